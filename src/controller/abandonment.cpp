@@ -4,13 +4,13 @@
 
 #include <algorithm>
 
+#include "metadata/id_block_allocator.h"
+
 namespace tessera {
 namespace {
 
 // Outlasts every lease that the worker has granted or held, counted from its last heartbeat.
 constexpr Duration kLeaseExpiryDelay = 3s;
-// Covers the id blocks that were allocated after the last heartbeats.
-constexpr uint64_t kIdBlockMargin = 1024;
 
 bool has_replica(const proto::ClusterShardRecord& shard, NodeId node_id) {
   return std::ranges::count(shard.replicas(), node_id) > 0;

@@ -39,12 +39,16 @@ Task<> IdBlockClient::wait_for_first_block(EventLoop& loop, const ClusterView& v
 Task<> IdBlockClient::request_blocks() {
   ClusterView& view = cluster_client_.get_view(0);
   while (!view.has_map()) co_await view.wait_for_change();
-  // The allocator's blocks are all above this one.
-  uint64_t skipped_block = 0;
+  // None of the allocator's blocks is below this one.
+  uint64_t first_block = 0;
   while (true) {
     const uint64_t lost_block = find_lost_id_block(view.get_map());
-    if (!allocator_.needs_block() && lost_block <= skipped_block) {
-      co_await loop_.sleep_for(kUsagePollInterval);
+    // Once the abandoned worker has been removed from the map, only the skipped blocks show it.
+    const bool has_lost_block =
+        lost_block >= first_block ||
+        cluster_client_.get_max_known_id_block() > first_block + kIdBlockMargin / 2;
+    if (!allocator_.needs_block() && !has_lost_block) {
+      co_await view.wait_for_change(loop_.get_time() + kUsagePollInterval);
       continue;
     }
     proto::IdBlockRequest request;
@@ -52,8 +56,10 @@ Task<> IdBlockClient::request_blocks() {
     const auto result = co_await view.get_primary_peer(kIdBlockShardId)
                             .call_method<proto::IdBlockResponse>(request, kRequestTimeout);
     if (result.status == RpcStatus::kOk) {
-      if (lost_block > skipped_block) allocator_.discard_blocks();
-      skipped_block = std::max(skipped_block, lost_block);
+      if (has_lost_block) {
+        first_block = result.response.block();
+        allocator_.discard_blocks();
+      }
       allocator_.add_block(result.response.block());
       has_block_ = true;
       cluster_client_.request_heartbeat();

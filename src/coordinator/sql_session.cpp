@@ -138,6 +138,9 @@ class SqlSession final : public Session {
     context_.cursors.remove_cursor(name);
   }
   Task<> synchronize_pipeline() override;
+  void report_overload(const SqlError& error) override {
+    overload_error_ = std::make_unique<SqlError>(error);
+  }
   void fail_transaction() override {
     group_executions_.clear();
     ungrouped_count_ = 0;
@@ -176,7 +179,16 @@ class SqlSession final : public Session {
     cancel_idle_timer();
     if (is_terminating_) throw make_termination_error();
     block_.admit_statement(syntax);
+    update_stall_timeout();
   }
+  // Returns 0 if the session may stay idle without a limit.
+  [[nodiscard]] Duration get_idle_timeout() const {
+    return block_.get_status() == BlockStatus::kIdle
+               ? Duration::zero()
+               : context_.settings.get_values().idle_in_transaction_timeout;
+  }
+  // A connection can also become half-open within a pipeline, a COPY or a result.
+  void update_stall_timeout() { context_.client.set_stall_timeout(get_idle_timeout()); }
   void cancel_idle_timer() {
     is_idle_ = false;
     if (idle_timer_id_ != 0)
@@ -200,6 +212,9 @@ class SqlSession final : public Session {
   // No message has arrived since ReadyForQuery.
   bool is_idle_ = false;
   bool is_terminating_ = false;
+  // DISCARD ALL has started and has not committed.
+  bool has_unfinished_discard_ = false;
+  std::unique_ptr<SqlError> overload_error_;
 };
 
 Task<> SqlSession::execute_query(std::string_view text) {
@@ -367,7 +382,7 @@ void SqlSession::send_description(const CompiledStatement& compiled,
 }
 
 bool SqlSession::can_start_group(bool has_row_limit) {
-  if (!group_executions_.empty()) return false;
+  if (!group_executions_.empty() || overload_error_) return false;
   if (ungrouped_count_ > 0) {
     --ungrouped_count_;
     return false;
@@ -450,6 +465,13 @@ Task<> SqlSession::run_portal(Portal& portal, size_t max_row_count,
   // Keeps the syntax tree alive if the statement is planned again or replaced.
   const std::shared_ptr<const CompiledStatement> compiled = portal.statement->compiled;
   context_.activity.record_statement(compiled->source->text);
+  if (overload_error_ && !compiled->relations.empty())
+    throw SqlError(*std::exchange(overload_error_, nullptr));
+  const auto* discard = compiled->find_node<ast::DiscardStatement>();
+  if (discard != nullptr && discard->target == ast::DiscardStatement::Target::kAll &&
+      block_.has_single_statement()) {
+    has_unfinished_discard_ = ends_implicit_transaction = true;
+  }
   StatementRun run{.start_time = context_.get_time(), .is_continuation = portal.has_started};
   if (!group_executions_.empty()) {
     portal.execution = std::move(group_executions_.front());
@@ -507,6 +529,8 @@ Task<> SqlSession::run_portal(Portal& portal, size_t max_row_count,
   if (ends_implicit_transaction && block_.has_implicit_transaction()) {
     co_await block_.commit_transaction();
   }
+  has_unfinished_discard_ = false;
+  update_stall_timeout();
   if (lost_result_error) throw SqlError(std::move(*lost_result_error));
   run.row_count = tag.row_count.value_or(0);
   context_.loop.statement_recorder.record_run(context_, *portal.statement, run);
@@ -546,14 +570,19 @@ BlockStatus SqlSession::enter_idle_state() {
   is_idle_ = true;
   ungrouped_count_ = 0;
   context_.activity.record_idle_state(block_.get_status());
-  const Duration timeout = context_.settings.get_values().idle_in_transaction_timeout;
-  if (is_terminating_) {
+  context_.client.set_stall_timeout(Duration::zero());
+  if (block_.get_status() == BlockStatus::kIdle) overload_error_.reset();
+  const Duration timeout = get_idle_timeout();
+  if (has_unfinished_discard_) {
+    // A pool ignores the error, and would give the role and the settings to its next client.
+    context_.client.terminate_connection(
+        {SqlState::kConnectionFailure, "terminating connection because DISCARD ALL has failed"});
+  } else if (is_terminating_) {
     schedule_termination({}, make_termination_error());
   } else if (context_.advisory_locks.has_lost_lock()) {
     schedule_termination({}, AdvisoryLocks::make_lost_lock_error());
-  } else if (timeout != Duration::zero() && block_.get_status() != BlockStatus::kIdle) {
-    schedule_termination(timeout, {SqlState::kIdleInTransactionSessionTimeout,
-                                   "terminating connection due to idle-in-transaction timeout"});
+  } else if (timeout != Duration::zero()) {
+    schedule_termination(timeout, make_idle_timeout_error());
   }
   return block_.get_status();
 }

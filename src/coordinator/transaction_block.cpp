@@ -69,6 +69,12 @@ Task<std::string_view> TransactionBlock::run_statement(const ast::TransactionSta
     session_.send_notice(NoticeSeverity::kWarning, {SqlState::kNoActiveSqlTransaction,
                                                     "there is no transaction in progress"});
   }
+  if (std::exchange(has_failed_rollback_, false) && statement.kind == Kind::kCommit) {
+    abort_transaction(/*keeps_modes=*/false);
+    throw SqlError(SqlState::kSerializationFailure,
+                   "could not commit: a rollback to a savepoint has failed")
+        .with_hint("The transaction did not commit and can be retried.");
+  }
   if (is_commit) {
     co_await commit_transaction(statement.is_chained);
   } else {
@@ -95,7 +101,12 @@ Task<std::string_view> TransactionBlock::run_savepoint_statement(
     savepoints_.release_savepoint(statement.savepoint_name);
     co_return "RELEASE";
   }
-  co_await savepoints_.roll_back_to_savepoint(statement.savepoint_name);
+  try {
+    co_await savepoints_.roll_back_to_savepoint(statement.savepoint_name);
+  } catch (const SqlError& error) {
+    has_failed_rollback_ |= error.sqlstate != SqlState::kInvalidSavepointSpecification;
+    throw;
+  }
   is_recoverable_ = false;
   status_ = BlockStatus::kInBlock;
   co_return "ROLLBACK";

@@ -64,6 +64,9 @@ class TransactionBlock {
   bool has_several_statements_ = false;
   // The block has failed, and its transaction is still open for a rollback to a savepoint.
   bool is_recoverable_ = false;
+  // ROLLBACK TO has failed for an existing savepoint. Drivers only log that error, because in
+  // PostgreSQL it implies a lost connection, so COMMIT must fail too.
+  bool has_failed_rollback_ = false;
 };
 
 }  // namespace tessera

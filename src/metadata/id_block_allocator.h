@@ -11,6 +11,8 @@ namespace tessera {
 
 // This shard's log allocates the blocks, so no loss of the metadata store can repeat one.
 inline constexpr ShardId kIdBlockShardId = 0;
+// An abandonment skips this many blocks, to cover those allocated after the last heartbeats.
+inline constexpr uint64_t kIdBlockMargin = 1024;
 
 // Allocates ids from a sequence of blocks of 2^block_bit_count ids. allocate_id and is_future_id
 // are thread-safe; the other methods belong to one thread.

@@ -31,6 +31,7 @@ class ChannelSessionClient : public SessionClient {
   void send_copy_done() override;
 
   void set_interruption(const SqlError* error) override { channel_.set_interruption(error); }
+  void set_stall_timeout(Duration timeout) override { channel_.set_stall_timeout(timeout); }
   void terminate_connection(const SqlError& error) override;
 
  private:

@@ -1,9 +1,12 @@
 #include "pgwire/client_channel.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "common/prefetch.h"
 #include "pgwire/message_reader.h"
+#include "pgwire/message_writer.h"
+#include "pgwire/session.h"
 #include "runtime/tls_stream.h"
 
 namespace tessera {
@@ -75,7 +78,10 @@ Task<bool> ClientChannel::wait_for_input() {
     throw_if_interrupted();
     input_.release_memory(kMaxIdleBufferCapacity);
     read_ahead_.release_memory(kMaxIdleBufferCapacity);
-    co_await progress_.wait_for_notification(group_.loop);
+    if (!co_await progress_.wait_for_notification(group_.loop, compute_stall_deadline())) {
+      write_error_message(output_, 'E', "FATAL", make_idle_timeout_error());
+      stop_input();
+    }
   }
   if (input_.is_empty()) {
     std::swap(input_, read_ahead_);
@@ -125,9 +131,19 @@ Task<bool> ClientChannel::flush_output(TimePoint deadline) {
   if (!is_write_blocked_) co_await group_.loop.yield_thread();
   while (is_write_blocked_) {
     throw_if_interrupted();
-    if (!co_await progress_.wait_for_notification(group_.loop, deadline)) co_return false;
+    const TimePoint stall_deadline = compute_stall_deadline();
+    if (co_await progress_.wait_for_notification(group_.loop, std::min(deadline, stall_deadline)))
+      continue;
+    if (deadline <= stall_deadline) co_return false;
+    is_broken_ = true;
+    handle_writable();
   }
   co_return !is_broken_;
+}
+
+TimePoint ClientChannel::compute_stall_deadline() const {
+  return stall_timeout_ == Duration::zero() ? TimePoint::max()
+                                            : group_.loop.get_time() + stall_timeout_;
 }
 
 void ClientChannel::set_interruption(const SqlError* error) {

@@ -64,6 +64,8 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
 
   // While `error` is not null, the methods above throw it instead of waiting for the client.
   void set_interruption(const SqlError* error);
+  // As in SessionClient.
+  void set_stall_timeout(Duration timeout) { stall_timeout_ = timeout; }
 
   // `handler` is called once, when the client stops sending or the channel breaks.
   void set_disconnect_handler(Callback handler);
@@ -75,6 +77,7 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   void handle_writable() override;
   std::optional<std::string_view> take_payload(size_t length_offset, size_t max_size);
   void throw_if_interrupted() const;
+  [[nodiscard]] TimePoint compute_stall_deadline() const;
   void write_output();
   void end_input();
 
@@ -87,6 +90,7 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   WaitQueue progress_;
   Callback disconnect_handler_;
   const SqlError* interruption_ = nullptr;
+  Duration stall_timeout_{};
   // Reading has stopped because `read_ahead_` is full, so no further event will come.
   bool is_read_paused_ = false;
   bool has_input_ended_ = false;

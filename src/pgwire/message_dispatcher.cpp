@@ -140,7 +140,7 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
     try {
       if (can_start_transaction(message->type) && std::exchange(needs_admission, false) &&
           !channel_.get_admission_queue().try_admit()) {
-        co_await channel_.get_admission_queue().wait_for_admission();
+        co_await wait_for_admission();
       }
       co_await handle_message(*message);
     } catch (const SqlError& error) {
@@ -159,6 +159,14 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
     status = session_.enter_idle_state();
     needs_admission = is_idle_ = status == BlockStatus::kIdle;
     send_ready_for_query(status);
+  }
+}
+
+Task<> MessageDispatcher::wait_for_admission() {
+  try {
+    co_await channel_.get_admission_queue().wait_for_admission();
+  } catch (const SqlError& error) {
+    session_.report_overload(error);
   }
 }
 

@@ -26,6 +26,7 @@ class MessageDispatcher {
 
  private:
   std::optional<FrontendMessage> take_message();
+  Task<> wait_for_admission();
   Task<> handle_message(FrontendMessage message);
   Task<> handle_parse(MessageReader reader);
   void handle_bind(MessageReader reader);

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/sql_error.h"
+#include "runtime/event_loop.h"
 #include "runtime/task.h"
 
 namespace tessera {
@@ -21,6 +22,11 @@ enum class NoticeSeverity : uint8_t { kNotice, kWarning };
 
 // A parameter or result value in its wire format. An empty optional is NULL.
 using WireValue = std::optional<std::string_view>;
+
+inline SqlError make_idle_timeout_error() {
+  return {SqlState::kIdleInTransactionSessionTimeout,
+          "terminating connection due to idle-in-transaction timeout"};
+}
 
 // One field of RowDescription.
 struct FieldDescription {
@@ -69,9 +75,12 @@ class SessionClient {
   // While `error` is not null, flush_output and read_copy_data throw it instead of waiting for the
   // client, also if they are waiting already. It must stay valid until the next call.
   virtual void set_interruption(const SqlError* /*error*/) {}
+  // Unless `timeout` is 0, the connection ends once the protocol layer has waited that long for the
+  // client to send or accept a byte.
+  virtual void set_stall_timeout(Duration /*timeout*/) {}
 
-  // Sends `error` as FATAL and closes the connection. Called from a timer while no Session method
-  // is running; it must not destroy the session before it returns.
+  // Sends `error` as FATAL and closes the connection. Called while no statement is running;
+  // it must not destroy the session before it returns.
   virtual void terminate_connection(const SqlError& error) = 0;
 };
 
@@ -136,6 +145,10 @@ class Session {
   // Sync: commits an implicit transaction. If it throws, no messages are discarded.
   virtual Task<> synchronize_pipeline() = 0;
 
+  // The next transaction has timed out in the admission queue. Its first statement that uses a
+  // table throws `error`. Drivers and pools assume that others, such as BEGIN and RESET, cannot
+  // fail.
+  virtual void report_overload(const SqlError& error) { throw SqlError(error); }
   // Aborts the open transaction; a transaction block enters the failed state. Call it for every
   // ErrorResponse, also for the protocol layer's own errors.
   virtual void fail_transaction() = 0;

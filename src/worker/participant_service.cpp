@@ -32,6 +32,7 @@ ParticipantService::ParticipantService(RpcNode& rpc_node, ClusterView& cluster_v
   register_method(&ParticipantService::commit_on_home);
   register_method(&ParticipantService::report_load);
   register_method(&ParticipantService::allocate_id_block);
+  register_method(&ParticipantService::report_id_assignment);
   rpc_node.register_handler<proto::FinishRequest>(
       [this](proto::FinishRequest request, RpcCaller caller) {
         rpc_node_.get_loop().spawn_task(finish_shards(std::move(request), caller));
@@ -90,6 +91,18 @@ Task<proto::IdBlockResponse> ParticipantService::allocate_id_block(proto::IdBloc
   proto::IdBlockResponse response;
   response.set_block(
       co_await get_primary(kIdBlockShardId)->allocate_id_block(request.max_known_block()));
+  co_return response;
+}
+
+Task<proto::IdAssignmentResponse> ParticipantService::report_id_assignment(
+    proto::IdAssignmentRequest request) {
+  const auto primary = get_primary(kIdBlockShardId);
+  co_await primary->wait_for_lease(0);
+  const TransactionId id = make_transaction_id(request.unique_id(), kIdBlockShardId);
+  const ShardState& state = primary->get_state();
+  proto::IdAssignmentResponse response;
+  response.set_is_future(get_id_block(id) > state.get_max_id_block() &&
+                         !state.get_decisions().is_lost(id));
   co_return response;
 }
 

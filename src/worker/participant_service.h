@@ -28,6 +28,7 @@ class ParticipantService {
 
   // Throws 40001 unless this loop is the shard's primary.
   std::shared_ptr<ShardParticipant> get_primary(ShardId shard_id);
+  Task<proto::IdAssignmentResponse> report_id_assignment(proto::IdAssignmentRequest request);
   Task<proto::IdBlockResponse> allocate_id_block(proto::IdBlockRequest request);
   Task<> update_load_rates();
   Task<proto::ShardLoadResponse> report_load(proto::ShardLoadRequest request);

@@ -120,6 +120,45 @@ def test_commits_once_after_a_lost_message(
         assert read_counters(endpoints[1]) == [1] * ROW_COUNT
 
 
+@pytest.mark.parametrize("step", ["pipeline", "copy", "result"])
+def test_commits_once_if_the_connection_becomes_half_open_within_a_request(
+    shared_cluster: LocalCluster, endpoints: list[str], step: str
+) -> None:
+    relay = Relay(("127.0.0.1", shared_cluster.port))
+    marker = "77777777"
+    rows = [(str(row_id), marker if row_id == 150 else "0") for row_id in range(100, 200)]
+    calls: list[Connection] = []
+
+    def truncate_requests(data: bytes) -> bytes:
+        if marker.encode() not in data:
+            return data
+        relay.requests.filter_data = lambda _: b""
+        relay.replies.is_open.clear()
+        threading.Timer(TIMEOUT_SECONDS / 3, relay.requests.is_open.clear).start()
+        return data if step == "result" else data[:data.index(marker.encode())]
+
+    def run_statements(connection: Connection) -> None:
+        calls.append(connection)
+        assert len(calls) <= 4, "the first attempt has kept its locks"
+        increment_counters(connection)
+        if step == "pipeline":
+            connection.cursor().executemany("INSERT INTO counters VALUES (%s, %s)", rows)
+        elif step == "copy":
+            with connection.cursor().copy("COPY counters FROM STDIN") as copy:
+                for row in rows:
+                    copy.write_row(row)
+        elif len(calls) == 1:
+            connection.execute(f"SELECT repeat('{marker}', 1000) FROM generate_series(1, 10000)")
+        connection.execute("DELETE FROM counters WHERE id >= 100")
+
+    relay.requests.filter_data = truncate_requests
+    with closing(relay):
+        relay_endpoint = make_conninfo(endpoints[0], port=relay.port, sslmode="disable")
+        run_exactly_once([relay_endpoint] + 4 * [endpoints[1]], run_statements, TIMEOUT_SECONDS)
+        assert not relay.replies.is_open.is_set()
+        assert read_counters(endpoints[1]) == [1] * ROW_COUNT
+
+
 def test_delayed_commit_fails_after_the_verdict(
     shared_cluster: LocalCluster, endpoints: list[str]
 ) -> None:

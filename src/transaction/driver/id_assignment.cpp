@@ -1,5 +1,6 @@
 #include "transaction/driver/id_assignment.h"
 
+#include "metadata/id_block_allocator.h"
 #include "runtime/task_group.h"
 #include "transaction/id_block.pb.h"
 
@@ -9,8 +10,7 @@ namespace {
 // Clients look up a status mostly after a coordinator has failed, and then wait this long.
 constexpr Duration kRequestTimeout = 100ms;
 
-Task<> query_coordinator(RpcPeer& peer, const proto::IdAssignmentRequest& request,
-                         bool& is_future) {
+Task<> query_assignment(RpcPeer& peer, const proto::IdAssignmentRequest& request, bool& is_future) {
   const auto result =
       co_await peer.call_method<proto::IdAssignmentResponse>(request, kRequestTimeout);
   is_future |= result.response.is_future();
@@ -21,13 +21,18 @@ Task<> query_coordinator(RpcPeer& peer, const proto::IdAssignmentRequest& reques
 Task<bool> is_future_transaction_id(DriverContext& context, TransactionId id) {
   proto::IdAssignmentRequest request;
   request.set_unique_id(id >> kShardIdBitCount);
-  bool is_future = context.id_allocator.is_future_id(request.unique_id());
+  if (context.id_allocator.is_future_id(request.unique_id())) co_return true;
+  bool is_future = false;
   TaskGroup calls(context.loop);
+  if (has_live_majority(context.cluster_view.get_map(), kIdBlockShardId)) {
+    calls.start_task(query_assignment(context.cluster_view.get_primary_peer(kIdBlockShardId),
+                                      request, is_future));
+  }
   for (const auto& [node_id, node] : context.cluster_view.get_map().nodes) {
     if (node.role == NodeRole::kCoordinator && node.is_alive &&
         node_id != context.cluster_view.get_local_node_id()) {
       calls.start_task(
-          query_coordinator(context.rpc_node.get_peer(node.rpc_address, 0), request, is_future));
+          query_assignment(context.rpc_node.get_peer(node.rpc_address, 0), request, is_future));
     }
   }
   co_await calls.wait_for_tasks();

@@ -6,7 +6,7 @@ from contextlib import suppress
 import pytest
 
 from faults.test_retry_recipe import run_exactly_once
-from reproductions.harness.promises import check_equal, known_bug
+from reproductions.harness.promises import check_equal
 from sql_client import start_thread, wait_until
 
 ROW_COUNT = 2000
@@ -44,7 +44,6 @@ class HalfOpenProxy:
                 target.shutdown(socket.SHUT_WR)
 
 
-@known_bug
 @pytest.mark.exclusive
 @pytest.mark.namespaces
 def test_retry_recipe_blocked_by_half_open_batch(start_cluster):

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "metadata/admin_client.h"
 #include "simulation/cluster/scenario_cluster.h"
 #include "simulation/environment.h"
 #include "simulation/session/recording_client.h"
@@ -67,6 +68,45 @@ TEST(IdBlocks, FirstWriteOnARestartedCoordinatorSucceeds) {
   client.select_database("tessera");
   EXPECT_THAT(client.run_query(make_deposit(cluster.accounts[0])),
               testing::StartsWith("C(UPDATE 1)"));
+}
+
+TEST(IdBlocks, LookupDoesNotAbortAnIdOfTheNextBlock) {
+  ScenarioCluster cluster({.coordinator_count = 1});
+  const uint64_t block =
+      get_id_block(std::stoull(cluster.run_with_retries("SELECT txid_current()")));
+  const auto look_up_status = [&](uint64_t id_block) {
+    return cluster.run_with_retries(fmt::format(
+        "SELECT txid_status({})", make_transaction_id((id_block << kIdBlockBitCount) + 1000, 1)));
+  };
+  EXPECT_EQ(look_up_status(block + 1), "error 22023");
+  cluster.coordinators[0].process.restart_process();
+  EXPECT_EQ(look_up_status(block), "aborted");
+}
+
+TEST(IdBlocks, CoordinatorThatMissesAnAbandonmentReplacesItsBlock) {
+  ScenarioCluster cluster({.worker_count = 4});
+  cluster.simulator.isolate_process(cluster.coordinators[1].process);
+  for (auto& worker : cluster.workers) worker.process.restart_process();
+  cluster.workers[0].process.crash_process();
+  SimulatedProcess& process = cluster.simulator.add_process("operator");
+  RpcServer& server = process.own_object(create_rpc_server(process, "", "tessera"));
+  for (const auto kind : {proto::AdminRequest::ABANDON_WORKER, proto::AdminRequest::REMOVE_NODE}) {
+    cluster.simulator.run_for(20s);
+    proto::AdminRequest request;
+    request.set_kind(kind);
+    request.set_node_name(cluster.workers[0].process.get_name());
+    cluster.simulator.run_task(
+        process.get_loop(0),
+        run_admin_request(server.get_node(0), request,
+                          {.controller_addresses = {"controller0:1", "controller1:1"}}));
+  }
+  cluster.simulator.heal_partitions();
+  cluster.simulator.run_for(5s);
+  for (const auto& account : cluster.accounts) {
+    const std::string id = cluster.run_with_retries("BEGIN;" + make_deposit(account) +
+                                                    "SELECT txid_current(); ROLLBACK");
+    ASSERT_EQ(cluster.run_with_retries(fmt::format("SELECT txid_status({})", id)), "aborted");
+  }
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "replication/replication.pb.h"
 #include "simulation/cluster/scenario_cluster.h"
 #include "transaction/log_entries.pb.h"
+#include "transaction/messages.pb.h"
 
 namespace tessera {
 namespace {
@@ -151,6 +152,37 @@ TEST_F(DecisionRetention, IgnoresAStepOfTheWallClock) {
   expect_full_retention();
 }
 
+TEST(DecisionExpiry, WaitsForAParticipantsUnreplicatedCommitEntry) {
+  ScenarioCluster cluster({.worker_count = 6, .shard_count = 12, .decision_retention = 32ms});
+  // The primary of shard 0 runs the expiry rounds, and must still reach the participant.
+  const Account& home = *std::ranges::find(cluster.accounts, 0, &Account::shard_id);
+  const Account& participant = *std::ranges::find_if(cluster.accounts, [&](const Account& account) {
+    return account.primary != home.primary &&
+           std::ranges::count(account.followers, home.primary) == 0;
+  });
+  // Concurrent commits fill a batch of decisions within the participant's lease.
+  std::vector<SqlClient*> clients;
+  for (int index = 0; index < 128; ++index) {
+    clients.push_back(&open_client(cluster));
+    cluster.run_query(
+        *clients.back(),
+        fmt::format("BEGIN; SELECT tessera_next_xact_id('accounts', {}); SELECT txid_current()",
+                    home.id));
+  }
+  cluster.intercept_request<proto::CommitRequest>([&] {
+    for (SimulatedProcess* follower : participant.followers)
+      cluster.simulator.block_link(*participant.primary, *follower);
+  });
+  ASSERT_EQ(
+      cluster.run_query(open_client(cluster), "SET tessera.parallel_commit = off;" +
+                                                  make_deposit(home) + make_deposit(participant)),
+      "");
+  for (SqlClient* client : clients) ScenarioCluster::start_query(*client, "COMMIT");
+  cluster.simulator.run_for(200ms);
+  participant.primary->crash_process({.is_silent = true});
+  EXPECT_EQ(cluster.run_with_retries(make_balance_query(participant)), "1");
+}
+
 // Two shards with one primary. The second keeps its majority without the followers of the first,
 // and so does shard 0.
 std::pair<const Account&, const Account&> find_sibling_accounts(const ScenarioCluster& cluster) {
@@ -207,6 +239,22 @@ TEST(UnknownOutcome, AbortAfterAFailoverOfTheHomeShardReleasesTheOtherLocks) {
     ASSERT_EQ(cluster.run_with_retries(make_lookup(id)), "aborted");
     EXPECT_EQ(cluster.run_with_retries(make_deposit(participant) + make_balance_query(participant)),
               "1");
+  }
+}
+
+TEST(FailedRollbackToSavepoint, MakesTheCommitFail) {
+  for (const std::string end : {"COMMIT", "COMMIT AND CHAIN", "ROLLBACK"}) {
+    ScenarioCluster cluster;
+    const Account& account = cluster.accounts[0];
+    const Account& remote = cluster.find_remote_account(account);
+    SqlClient& client = open_client(cluster);
+    cluster.run_query(client, "BEGIN;" + make_deposit(account) +
+                                  "SAVEPOINT first; SAVEPOINT second;" + make_deposit(remote));
+    remote.primary->crash_process();
+    ASSERT_EQ(cluster.run_query(client, "ROLLBACK TO second"), "error 40001");
+    ASSERT_EQ(cluster.run_query(client, "ROLLBACK TO first"), "error 3B001");
+    EXPECT_EQ(cluster.run_query(client, end), end == "ROLLBACK" ? "" : "error 40001");
+    EXPECT_EQ(cluster.run_query(client, "BEGIN;" + make_balance_query(account) + "COMMIT"), "0");
   }
 }
 

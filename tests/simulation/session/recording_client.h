@@ -38,6 +38,9 @@ class RecordingClient final : private SessionClient {
                     bool is_followed_by_sync = false);
   // Sends Parse, Bind and Execute for the unnamed statement.
   void send_statement(const std::string& text, bool is_followed_by_sync = false);
+  void report_overload() {
+    session_->report_overload({SqlState::kSerializationFailure, "overloaded"});
+  }
   void cancel_statement() { session_->cancel_statement(); }
 
   // The CopyData messages for the next COPY FROM. The element "FAIL" stands for CopyFail.

@@ -106,5 +106,34 @@ TEST_F(TransactionBlockTest, ReportsTheStatusOfTransactionIds) {
             query_value(client, "SELECT get_shard_id_for_distribution_column('items', '2')"));
 }
 
+TEST_F(TransactionBlockTest, OverloadFailsOnlyAStatementThatUsesATable) {
+  client.report_overload();
+  EXPECT_EQ(client.run_query("BEGIN"), "C(BEGIN) Z(T)");
+  EXPECT_EQ(client.run_query("DELETE FROM items"), "E(40001) Z(E)");
+  client.run_query("ROLLBACK");
+  for (const char* reset : {"DISCARD ALL", "SELECT pg_advisory_unlock_all(); RESET ALL"}) {
+    client.report_overload();
+    EXPECT_EQ(client.run_query(reset).find("E("), std::string::npos) << reset;
+  }
+  EXPECT_EQ(client.run_query("DELETE FROM items WHERE id = 2"), "C(DELETE 1) Z(I)");
+  client.report_overload();
+  EXPECT_EQ(client.run_query("TABLE items"), "E(40001) Z(I)");
+}
+
+TEST_F(TransactionBlockTest, FailedDiscardAllEndsTheConnection) {
+  EXPECT_EQ(client.run_query("BEGIN; DISCARD ALL"), "C(BEGIN) E(25001) Z(E)");
+  client.run_query("ROLLBACK; CREATE TEMPORARY TABLE staging (id int)");
+  for (auto& worker : cluster.workers) worker.process.crash_process();
+  EXPECT_EQ(client.run_query("DISCARD ALL"), "E(40001) FATAL(08006) Z(I)");
+}
+
+TEST_F(TransactionBlockTest, LaterErrorOfAPipelineDoesNotUndoDiscardAll) {
+  client.run_query("SET lock_timeout = 5");
+  client.send_statement("DISCARD ALL");
+  client.send_statement("TABLE missing");
+  EXPECT_EQ(client.send_sync(), "C(DISCARD ALL) E(42P01) Z(I)");
+  EXPECT_EQ(query_value(client, "SHOW lock_timeout"), "0");
+}
+
 }  // namespace
 }  // namespace tessera
