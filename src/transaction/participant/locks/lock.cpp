@@ -12,11 +12,17 @@ bool Lock::is_same_owner(const ShardTransaction& left, const ShardTransaction& r
          (is_advisory_ && left.locks.group_id != 0 && left.locks.group_id == right.locks.group_id);
 }
 
-bool Lock::is_upgrade(const ShardTransaction& transaction) const {
+// Foreign key checks ignore the queue, so their transactions could otherwise overtake without end.
+bool Lock::is_upgrade(const ShardTransaction& transaction, LockMode mode) const {
+  const bool ignores_key_share =
+      !is_relation_ && !is_advisory_ &&
+      ((queued_modes_ | get_mode_bit(mode)) & get_conflicting_modes(kKeyShareLock)) == 0;
   return std::ranges::any_of(holders_, [&](const Holder& holder) {
-    return is_same_owner(transaction, *holder.transaction);
+    return is_same_owner(transaction, *holder.transaction) &&
+           !(ignores_key_share && holder.modes == get_mode_bit(kKeyShareLock));
   });
 }
+
 namespace {
 
 // Until then the queue is first in, first out, as a few sessions expect.
@@ -67,7 +73,7 @@ void Lock::grant_lock(ShardTransaction& transaction, LockMode mode) {
 
 bool Lock::try_acquire(ShardTransaction& transaction, LockMode mode, bool ignores_queue) {
   if (has_conflicting_holder(transaction, mode)) return false;
-  if (!ignores_queue && find_conflicting_waiter(mode) != nullptr && !is_upgrade(transaction)) {
+  if (!ignores_queue && find_conflicting_waiter(mode) != nullptr && !is_upgrade(transaction, mode)) {
     return false;
   }
   grant_lock(transaction, mode);
@@ -98,7 +104,7 @@ Lock::Waiters::iterator Lock::find_queue_position(const LockWaiter& waiter) {
 }
 
 void Lock::enqueue_waiter(LockWaiter& waiter) {
-  waiter.is_upgrade = is_upgrade(waiter.transaction);
+  waiter.is_upgrade = is_upgrade(waiter.transaction, waiter.mode);
   waiters_.insert(find_queue_position(waiter), waiter);
   if (wait_count_ < kHotLockWaitCount) ++wait_count_;
   queued_modes_ |= get_mode_bit(waiter.mode);
@@ -160,14 +166,17 @@ void Lock::grant_waiter(LockWaiter& waiter) {
 void Lock::grant_waiters() {
   LockModes blocked_modes = 0;
   LockModes remaining_modes = 0;
+  // Upgrades precede all other requests, unless a later request has turned them into upgrades.
+  const bool can_have_late_upgrades = (queued_modes_ & get_conflicting_modes(kKeyShareLock)) != 0 &&
+      !is_relation_ && !is_advisory_ && find_holder(get_mode_bit(kKeyShareLock)) != nullptr;
   for (auto next = waiters_.begin(); next != waiters_.end();) {
     LockWaiter& waiter = *next++;
-    if (((get_mode_bit(waiter.mode) & blocked_modes) != 0 && !is_upgrade(waiter.transaction)) ||
+    if (((get_mode_bit(waiter.mode) & blocked_modes) != 0 && !is_upgrade(waiter.transaction, waiter.mode)) ||
         has_conflicting_holder(waiter.transaction, waiter.mode)) {
       blocked_modes |= get_conflicting_modes(waiter.mode);
       remaining_modes |= get_mode_bit(waiter.mode);
-      // Only upgrades overtake, and they precede all other requests.
-      if ((queued_modes_ & ~blocked_modes) == 0 && !is_upgrade(waiter.transaction)) return;
+      // Only upgrades overtake.
+      if ((queued_modes_ & ~blocked_modes) == 0 && !can_have_late_upgrades && !waiter.is_upgrade && !is_upgrade(waiter.transaction, waiter.mode)) return;
       continue;
     }
     grant_waiter(waiter);

@@ -53,7 +53,7 @@ struct LockWaiter : boost::intrusive::list_base_hook<WaitQueue::AutoUnlink> {
 };
 
 // A lock whose requests wait for the conflicting holders, and for the conflicting requests before
-// them. A holder's upgrade waits behind earlier upgrades only. Once the lock has been contended for
+// them. A holder's upgrade waits behind earlier upgrades only; a row's KEY SHARE lock counts for that only if a request conflicts with it. Once the lock has been contended for
 // a while, requests of transactions that hold other locks overtake those that hold none, a bounded
 // number of times.
 class Lock {
@@ -111,7 +111,7 @@ class Lock {
  private:
   [[nodiscard]] bool is_same_owner(const ShardTransaction& left,
                                    const ShardTransaction& right) const;
-  [[nodiscard]] bool is_upgrade(const ShardTransaction& transaction) const;
+  [[nodiscard]] bool is_upgrade(const ShardTransaction& transaction, LockMode mode) const;
   using Waiters = boost::intrusive::list<LockWaiter, boost::intrusive::constant_time_size<false>>;
 
   [[nodiscard]] bool has_conflicting_holder(const ShardTransaction& transaction,
