@@ -9,7 +9,6 @@ from reproductions.harness.promises import check_promise, intermittent_bug, know
 from sql_client import retry_query, start_thread, wait_until
 
 
-@known_bug
 @pytest.mark.namespaces
 def test_move_fails_read_committed_update(start_partitioned_cluster):
     """ISO-1: a move and a key change in another table do not fail a READ COMMITTED UPDATE."""

@@ -3,7 +3,7 @@
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
-from reproductions.harness.promises import check_promise, intermittent_bug
+from reproductions.harness.promises import check_promise
 
 BUYER_COUNT = 40
 MAX_OVERTAKER_COUNT = 8
@@ -61,7 +61,6 @@ def count_overtakers(cluster, is_escrow):
         return overtaker_count
 
 
-@intermittent_bug
 def test_row_lock_waiter_starves_behind_foreign_key_upgrades(database):
     """HOT-3: at most 8 later buyers overtake a waiting UPDATE, although each holds KEY SHARE
     through a foreign key.

@@ -18,6 +18,8 @@ std::string encode_chunk(const ShardTransaction& transaction, size_t& row_index,
   write_set.Clear();
   write_set.set_has_read_ranges(!transaction.reads.ranges.empty());
   write_set.set_has_key_changes(!transaction.writes.get_key_changes().is_empty());
+  for (const RelationId id : transaction.writes.get_key_changes().list_relations())
+    write_set.add_key_change_relation_ids(id);
   if (transaction.spill) write_set.set_spill_id(transaction.spill->id);
   const size_t end_index = std::min(transaction.locks.rows.size(), row_index + kChunkRowCount);
   for (size_t byte_count = 0; row_index < end_index && byte_count < kChunkSize; ++row_index) {
@@ -86,6 +88,8 @@ ShardParticipant::ShardParticipant(ShardEnvironment& environment, ShardState& st
     environment.undecided_counts.resize(shard_id_ + 1);
   environment.undecided_counts[shard_id_] = 0;
   key_changes_.mark_incomplete(state.get_key_change_timestamp());
+  for (const auto& [relation_id, timestamp] : state.get_relation_key_changes())
+    key_changes_.mark_relation_incomplete(relation_id, timestamp);
   // In log order, so that each transaction follows its predecessors.
   absl::btree_multimap<Timestamp, TransactionId> ids;
   for (const auto& [id, prepared] : state.get_prepared_transactions())
@@ -106,7 +110,9 @@ void ShardParticipant::restore_prepared(TransactionId id,
   for (const std::string& bytes : prepared.write_sets) {
     TESSERA_CHECK(write_set.ParseFromString(bytes), "malformed write set on shard {}", shard_id_);
     transaction.reads.is_validated |= write_set.has_read_ranges();
-    if (write_set.has_key_changes()) transaction.writes.get_key_changes().mark_unknown();
+    if (const auto& ids = write_set.key_change_relation_ids(); write_set.has_key_changes())
+      transaction.writes.get_key_changes().mark_unknown(
+          {ids.data(), static_cast<size_t>(ids.size())});
     if (write_set.spill_id() != 0) {
       transaction.spill = std::make_unique<TransactionSpill>(TransactionSpill{
           .id = write_set.spill_id(), .undone_levels = UndoneLevels(write_set.undone_levels())});

@@ -155,7 +155,11 @@ const proto::WriteSet& ShardState::parse_write_set(const std::string& bytes) {
 void ShardState::apply_write_set(const std::string& bytes, TransactionId id,
                                  Timestamp commit_timestamp) {
   const proto::WriteSet& write_set = parse_write_set(bytes);
-  if (write_set.has_key_changes()) {
+  for (const RelationId relation_id : write_set.key_change_relation_ids()) {
+    Timestamp& timestamp = relation_key_changes_[relation_id];
+    timestamp = std::max(timestamp, commit_timestamp);
+  }
+  if (write_set.has_key_changes() && write_set.key_change_relation_ids().empty()) {
     key_change_timestamp_ = std::max(key_change_timestamp_, commit_timestamp);
   }
   for (const proto::RowWrite& row : write_set.rows()) {
@@ -174,6 +178,7 @@ void ShardState::apply_write_set(const std::string& bytes, TransactionId id,
     unpublished_relations_.remove_relation(lock.relation_id());
     if (lock.new_version() == 0) {
       relations_.erase(lock.relation_id());
+      relation_key_changes_.erase(lock.relation_id());
       spills_.drop_relation(lock.relation_id());
       environment_.store.drop_table({lock.relation_id(), shard_id_});
     } else {
@@ -202,6 +207,11 @@ std::string ShardState::save_state() const {
   state.set_format_version(kShardStateFormatVersion);
   state.set_max_timestamp(max_timestamp_);
   state.set_key_change_timestamp(key_change_timestamp_);
+  for (const auto& [relation_id, timestamp] : relation_key_changes_) {
+    auto& saved = *state.add_key_changes();
+    saved.set_relation_id(relation_id);
+    saved.set_timestamp(timestamp);
+  }
   state.set_max_id_block(max_id_block_);
   for (const auto& [relation_id, relation] : relations_) {
     auto& saved = *state.add_relations();
@@ -236,6 +246,9 @@ void ShardState::restore_state(std::string_view bytes) {
                 state.format_version(), kShardStateFormatVersion);
   observe_timestamp(state.max_timestamp());
   key_change_timestamp_ = state.key_change_timestamp();
+  relation_key_changes_.clear();
+  for (const auto& saved : state.key_changes())
+    relation_key_changes_[saved.relation_id()] = saved.timestamp();
   max_id_block_ = state.max_id_block();
   relations_.clear();
   for (const auto& saved : state.relations()) {

@@ -73,7 +73,8 @@ void Lock::grant_lock(ShardTransaction& transaction, LockMode mode) {
 
 bool Lock::try_acquire(ShardTransaction& transaction, LockMode mode, bool ignores_queue) {
   if (has_conflicting_holder(transaction, mode)) return false;
-  if (!ignores_queue && find_conflicting_waiter(mode) != nullptr && !is_upgrade(transaction, mode)) {
+  if (!ignores_queue && find_conflicting_waiter(mode) != nullptr &&
+      !is_upgrade(transaction, mode)) {
     return false;
   }
   grant_lock(transaction, mode);
@@ -168,15 +169,19 @@ void Lock::grant_waiters() {
   LockModes remaining_modes = 0;
   // Upgrades precede all other requests, unless a later request has turned them into upgrades.
   const bool can_have_late_upgrades = (queued_modes_ & get_conflicting_modes(kKeyShareLock)) != 0 &&
-      !is_relation_ && !is_advisory_ && find_holder(get_mode_bit(kKeyShareLock)) != nullptr;
+                                      !is_relation_ && !is_advisory_ &&
+                                      find_holder(get_mode_bit(kKeyShareLock)) != nullptr;
   for (auto next = waiters_.begin(); next != waiters_.end();) {
     LockWaiter& waiter = *next++;
-    if (((get_mode_bit(waiter.mode) & blocked_modes) != 0 && !is_upgrade(waiter.transaction, waiter.mode)) ||
+    if (((get_mode_bit(waiter.mode) & blocked_modes) != 0 &&
+         !is_upgrade(waiter.transaction, waiter.mode)) ||
         has_conflicting_holder(waiter.transaction, waiter.mode)) {
       blocked_modes |= get_conflicting_modes(waiter.mode);
       remaining_modes |= get_mode_bit(waiter.mode);
       // Only upgrades overtake.
-      if ((queued_modes_ & ~blocked_modes) == 0 && !can_have_late_upgrades && !waiter.is_upgrade && !is_upgrade(waiter.transaction, waiter.mode)) return;
+      if ((queued_modes_ & ~blocked_modes) == 0 && !can_have_late_upgrades && !waiter.is_upgrade &&
+          !is_upgrade(waiter.transaction, waiter.mode))
+        return;
       continue;
     }
     grant_waiter(waiter);

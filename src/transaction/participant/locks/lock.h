@@ -53,9 +53,9 @@ struct LockWaiter : boost::intrusive::list_base_hook<WaitQueue::AutoUnlink> {
 };
 
 // A lock whose requests wait for the conflicting holders, and for the conflicting requests before
-// them. A holder's upgrade waits behind earlier upgrades only; a row's KEY SHARE lock counts for that only if a request conflicts with it. Once the lock has been contended for
-// a while, requests of transactions that hold other locks overtake those that hold none, a bounded
-// number of times.
+// them. A holder's upgrade waits behind earlier upgrades only; a row's KEY SHARE lock counts for
+// that only if a request conflicts with it. Once the lock has been contended for a while, requests
+// of transactions that hold other locks overtake those that hold none, a bounded number of times.
 class Lock {
  public:
   struct Holder {

@@ -42,9 +42,21 @@ void PendingKeyChanges::record_deletion(RelationId relation_id, std::string_view
   }
 }
 
+void PendingKeyChanges::mark_unknown(std::span<const RelationId> relation_ids) {
+  is_unknown_ |= relation_ids.empty();
+  unknown_relations_.insert(relation_ids.begin(), relation_ids.end());
+  discarded_count_ += relation_ids.size();
+}
+
+std::set<RelationId> PendingKeyChanges::list_relations() const {
+  std::set<RelationId> relation_ids = unknown_relations_;
+  for (const auto& [key, new_key] : operations_) relation_ids.insert(key.first);
+  return relation_ids;
+}
+
 void PendingKeyChanges::limit_operations() {
   if (operations_.size() <= kMaxHistorySize / kEntryOverheadSize) return;
-  for (const auto& [key, new_key] : operations_) unknown_relations_.insert(key.first);
+  unknown_relations_ = list_relations();
   discarded_count_ += operations_.size();
   truncate_operations(0);
 }

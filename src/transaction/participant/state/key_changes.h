@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <string_view>
 #include <tuple>
@@ -32,8 +33,9 @@ class PendingKeyChanges {
   // A new row takes the key of a deleted one.
   void record_reinsertion(RelationId relation_id, std::string_view key);
   void record_deletion(RelationId relation_id, std::string_view key);
-  // For a transaction of the log, which records only that there were changes.
-  void mark_unknown() { is_unknown_ = true; }
+  // For a transaction of the log, which records only the relations with changes. Empty means all.
+  void mark_unknown(std::span<const RelationId> relation_ids);
+  [[nodiscard]] std::set<RelationId> list_relations() const;
   [[nodiscard]] bool is_unknown() const { return is_unknown_; }
   // If there are more operations than a KeyChangeHistory holds, keeps only their relations.
   void limit_operations();
@@ -71,6 +73,7 @@ class KeyChangeHistory {
   void add_changes(const PendingKeyChanges& changes, Timestamp commit_timestamp);
   // Declares that changes at or below `timestamp` can be missing.
   void mark_incomplete(Timestamp timestamp);
+  void mark_relation_incomplete(RelationId relation_id, Timestamp timestamp);
   [[nodiscard]] bool is_complete_after(RelationId relation_id, Timestamp timestamp) const;
   // Returns the first change after `timestamp` of the row that had `key` at that time.
   [[nodiscard]] std::optional<Change> find_change(RelationId relation_id, std::string_view key,
@@ -81,8 +84,6 @@ class KeyChangeHistory {
       std::map<std::tuple<RelationId, std::string, Timestamp>, std::optional<std::string>>;
 
   static size_t get_entry_size(const Changes::value_type& entry);
-
-  void mark_relation_incomplete(RelationId relation_id, Timestamp timestamp);
 
   Changes changes_;
   // Oldest first.
