@@ -3,7 +3,7 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from reproductions.harness.promises import check_promise, known_bug
+from reproductions.harness.promises import check_promise
 from reproductions.harness.statements import get_sqlstate
 
 MAX_DETECTION_SECONDS = 10
@@ -15,7 +15,6 @@ INSERT INTO settings VALUES (1, 0);
 """
 
 
-@known_bug
 def test_setval_deadlock_is_not_detected(database):
     """LOCK-1: a cycle through setval and ALTER SEQUENCE ends within 10 s."""
     with ThreadPoolExecutor() as executor:
@@ -38,7 +37,6 @@ def test_setval_deadlock_is_not_detected(database):
     )
 
 
-@known_bug
 def test_sequence_deadlock_is_not_detected(database):
     """LOCK-1, LOCK-3, F3: a cycle through nextval and TRUNCATE ... RESTART IDENTITY gives 40P01."""
     first, second = database.open_session(0), database.open_session(1)

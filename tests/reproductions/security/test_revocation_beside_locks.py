@@ -2,12 +2,11 @@
 
 import time
 
-from reproductions.harness.promises import check_equal, intermittent_bug, known_bug
+from reproductions.harness.promises import check_equal, intermittent_bug
 from reproductions.harness.statements import receive_sqlstate, run_statement, send_statement
 from sql_client import start_thread
 
 
-@known_bug
 def test_write_after_lock_wait_ignores_revoke(database):
     """SEC-4, LOCK-7: An INSERT gets 42501 if the holder of SHARE has revoked its privilege."""
     database.create_role("checkout")
