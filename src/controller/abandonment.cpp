@@ -41,6 +41,7 @@ bool abandon_worker(StateChange& change, proto::ClusterNodeRecord& worker) {
   abandonment.set_map_version(state.version);
   abandonment.set_max_epoch(state.max_epoch);
   abandonment.set_max_id_block(state.max_id_block);
+  abandonment.set_max_timestamp(change.monitor.get_reported_maxima().timestamp);
   change.mark_changed(worker);
   spdlog::warn("abandoning the data of {}", worker.name());
   return true;

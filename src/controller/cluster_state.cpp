@@ -69,6 +69,10 @@ proto::ClusterMapDelta build_map_delta(const ClusterState& state, uint64_t base_
   delta.set_version(state.version);
   delta.set_shard_count(state.shards.size());
   delta.set_cluster_id(state.cluster_id);
+  delta.set_term_token(state.term_token);
+  for (const proto::LeaderTerm& term : state.history) {
+    if (term.max_map_version() >= base_version) *delta.add_history() = term;
+  }
   for (const auto& [id, node] : state.nodes) {
     if (node.version() > base_version) *delta.add_nodes() = node;
   }
@@ -96,6 +100,8 @@ MetadataRecords encode_state(const ClusterState& state, const std::string& key_p
   proto::ClusterHeaderRecord header;
   header.set_format_version(kFormatVersion);
   header.set_map_version(state.version);
+  header.set_term_token(state.term_token);
+  *header.mutable_history() = state.history;
   header.set_max_epoch(state.max_epoch);
   header.set_max_id_block(state.max_id_block);
   header.set_shard_count(state.shards.size());
@@ -122,12 +128,16 @@ ClusterState decode_state(const MetadataRecords& records, const std::string& key
   }
 
   ClusterState state{.version = header.map_version(),
+                     .term_token = header.term_token(),
+                     .history = header.history(),
                      .max_epoch = header.max_epoch(),
                      .max_id_block = header.max_id_block(),
                      .cluster_id = header.cluster_id(),
                      .failover_version = header.map_version(),
                      .max_move_id = header.max_move_id(),
                      .max_operation_id = header.max_operation_id()};
+  // Releases 0.1 and 0.2 stored no history.
+  record_map(state.history, state.term_token, state.version);
   // Bucket keys sort by index, so the shards arrive in id order.
   for (const auto& [key, record] : records) {
     if (key == header_key) continue;

@@ -8,6 +8,7 @@
 
 #include "metadata/admin.pb.h"
 #include "metadata/heartbeat.h"
+#include "metadata/map_history.h"
 #include "metadata/metadata_store.h"
 
 namespace tessera {
@@ -16,6 +17,9 @@ namespace tessera {
 // shard record that it modifies, which determines the delta to send.
 struct ClusterState {
   uint64_t version = 0;
+  // The term that wrote `version`.
+  uint64_t term_token = 0;
+  MapHistory history;
   // Epochs come from one counter, so that one number per worker reveals outdated metadata.
   Epoch max_epoch = 0;
   // The last id block that release 0.1 allocated here. A shard allocates the later ones.

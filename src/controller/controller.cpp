@@ -163,7 +163,8 @@ class Controller::Service {
         monitor_ = {};
       }
       heartbeat_pacer_.set_node_count(state_.nodes.size());
-      monitor_.forget_stops();
+      election_.take_lease_lapse();
+      monitor_.start_term(loop_.generate_random());
       has_state_ = true;
       for (const ConnectionId connection_id : std::exchange(rejected_connection_ids_, {})) {
         rpc_node_.send_to_connection(connection_id, proto::PeerProbeRequest());
@@ -190,8 +191,9 @@ class Controller::Service {
   // Returns false if a write fails.
   Task<bool> write_next_state(std::span<PendingOperation> pending_operations) {
     // The metadata can have been restored to this leader's last write, over another leader's.
-    if (!election_.has_lease()) monitor_.forget_stops();
-    StateChange change(state_, monitor_, admin_service_.get_loads(), loop_.get_wall_time());
+    if (election_.take_lease_lapse()) monitor_.start_term(loop_.generate_random());
+    StateChange change(state_, monitor_, admin_service_.get_loads(), loop_.get_wall_time(),
+                       election_.has_exclusive_lease());
     plan_state_change(change, options_, pending_operations);
     if (!change.is_changed) {
       if (!election_.needs_renewal()) co_return true;
@@ -319,6 +321,7 @@ class Controller::Service {
     response.set_rejection_reason(find_rejection_reason(state_, heartbeat));
     if (!response.rejection_reason().empty()) return response;
 
+    response.set_leader_term_token(monitor_.get_term_reports().get_term_token());
     response.set_garbage_collection_horizon(horizon_);
     response.set_max_id_block(
         std::max(state_.max_id_block, monitor_.get_reported_maxima().id_block));
@@ -326,7 +329,8 @@ class Controller::Service {
       response.set_incarnation_to_replace(state_.nodes.at(heartbeat.node().id()).incarnation());
       return response;
     }
-    if (knows_newer_map(state_, heartbeat) && !heartbeat.has_newest_map()) {
+    const bool is_outdated = knows_newer_map(state_, heartbeat);
+    if (is_outdated && !heartbeat.has_newest_map()) {
       response.set_needs_newest_map(true);
       return response;
     }
@@ -334,6 +338,9 @@ class Controller::Service {
     if (!is_idle_heartbeat(heartbeat)) record_activity();
     response.set_interval_nanoseconds(heartbeat_pacer_.get_interval().count());
     monitor_.record_heartbeat(heartbeat, connection_id);
+    if (registration == RegistrationStatus::kRegistered && !is_outdated) {
+      monitor_.get_term_reports().record_heartbeat(heartbeat);
+    }
     failure_detector_.record_heartbeat(heartbeat, loop_.get_time());
     if (!heartbeat.peer_health().suspicions().empty()) suspicion_reported_.notify_all();
     // A drained shard accepts no writes until its next primary is appointed.

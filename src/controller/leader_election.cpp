@@ -10,6 +10,8 @@ namespace tessera {
 namespace {
 
 constexpr Duration kLeaseDuration = 2s;
+// For monotonic clocks whose rates differ by up to 10%.
+constexpr Duration kLeaseDriftMargin = kLeaseDuration / 9;
 constexpr Duration kRenewalInterval = 400ms;
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kStandbyPollInterval = 400ms;
@@ -67,6 +69,9 @@ Task<bool> LeaderElection::acquire_leadership() {
                                    is_majority(unreachable_leader_times_);
     if (is_vacant || is_own || is_predecessor || read_time - observation_time >= kLeaseDuration ||
         (has_leader_failed && read_time - term_start_time >= kMinTermDuration)) {
+      if (!is_vacant && !is_own && !(is_predecessor && leader.has_exclusive_lease())) {
+        earlier_lease_expiry_ = observation_time + kLeaseDuration + kLeaseDriftMargin;
+      }
       expected_value_ = value;
       if (co_await write_as_leader({})) co_return is_continuous;
       co_await loop_.sleep_for(kRetryInterval);
@@ -103,10 +108,12 @@ Task<bool> LeaderElection::write_as_leader(MetadataRecords values) {
   leader.set_name(name_);
   leader.set_process_token(process_token_);
   leader.set_write_count(++write_count_);
+  leader.set_has_exclusive_lease(has_exclusive_lease());
   const std::string new_value = values[key_] = leader.SerializeAsString();
   const TimePoint start_time = loop_.get_time();
   if (!co_await store_.write_records({key_, expected_value_, std::move(values)})) co_return false;
   expected_value_ = new_value;
+  has_lease_lapsed_ |= !has_lease();
   lease_expiry_ = start_time + kLeaseDuration;
   co_return true;
 }

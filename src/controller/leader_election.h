@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <string>
+#include <utility>
 
 #include "common/ids.h"
 #include "metadata/heartbeat.pb.h"
@@ -30,6 +31,12 @@ class LeaderElection {
 
   // True if no standby can have timed out since the last successful write.
   [[nodiscard]] bool has_lease() const { return loop_.get_time() < lease_expiry_; }
+  // True if the leases of all earlier leaders have expired.
+  [[nodiscard]] bool has_exclusive_lease() const {
+    return loop_.get_time() >= earlier_lease_expiry_;
+  }
+  // Returns whether this process has been without the lease at any time since the last call.
+  bool take_lease_lapse() { return std::exchange(has_lease_lapsed_, false) || !has_lease(); }
   [[nodiscard]] bool needs_renewal() const;
 
  private:
@@ -47,6 +54,8 @@ class LeaderElection {
   std::string expected_value_;
   uint64_t write_count_ = 0;
   TimePoint lease_expiry_ = TimePoint::min();
+  TimePoint earlier_lease_expiry_ = TimePoint::min();
+  bool has_lease_lapsed_ = false;
   WorkerTimes rejection_times_;
   // Of the rejected workers that cannot connect to their last leader.
   WorkerTimes unreachable_leader_times_;

@@ -18,10 +18,6 @@ constexpr uint64_t kCounterMargin = 1024;
 constexpr uint64_t kMaxCounterOffset = uint64_t{1} << 30;
 
 // Takes each shard's placement from `map` if it is newer, and returns the number of such shards.
-//
-// A replica deletes its data only after its worker has saved a map without it, and a worker refuses
-// older placements than it has saved. So all replicas of a placement in use can be empty only if
-// the shard is new, even if the newest map is on a worker that has not reported.
 size_t adopt_placements(StateChange& change, const proto::ClusterMapDelta& map) {
   ClusterState& next = change.next;
   if (map.shards().empty() || (!next.shards.empty() && next.cluster_id != map.cluster_id())) {
@@ -33,8 +29,11 @@ size_t adopt_placements(StateChange& change, const proto::ClusterMapDelta& map) 
   size_t adopted_count = 0;
   for (const proto::ClusterShardRecord& shard : map.shards()) {
     proto::ClusterShardRecord& recorded = next.shards.at(shard.id());
-    if (had_shards && shard.replicas_version() <= recorded.replicas_version()) continue;
-    recorded = shard;
+    const bool is_newer = !had_shards || shard.replicas_version() > recorded.replicas_version();
+    const bool is_initialized = recorded.is_initialized() || shard.is_initialized();
+    if (is_newer) recorded = shard;
+    recorded.set_is_initialized(is_initialized);
+    if (!is_newer) continue;
     ++adopted_count;
     if (const auto move = next.active_moves.find(shard.id()); move != next.active_moves.end()) {
       move->second.set_error("the metadata store has lost the move's progress");
@@ -66,21 +65,29 @@ void adopt_abandonments(ClusterState& state, const proto::ClusterMapDelta& map) 
 }  // namespace
 
 bool knows_newer_map(const ClusterState& state, const proto::NodeHeartbeatRequest& heartbeat) {
-  return heartbeat.max_map_version() > state.version ||
+  return !contains_map(state.history, heartbeat.map_term_token(), heartbeat.max_map_version()) ||
          (state.shards.empty() && heartbeat.max_epoch() > 0);
 }
 
-// Nodes only learn values that were durable, so a higher report proves that the store lost writes.
+// Nodes only learn values that were durable, so an unknown one proves that the store lost writes.
 bool recover_outdated_metadata(StateChange& change) {
+  const ClusterState& previous = change.previous;
   size_t adopted_count = 0;
+  bool has_lost_writes = false;
   for (const proto::NodeHeartbeatRequest* heartbeat : change.monitor.get_heartbeats()) {
     adopted_count += adopt_placements(change, heartbeat->newest_map());
     adopt_abandonments(change.next, heartbeat->newest_map());
+    if (heartbeat->has_newest_map() && !contains_map(previous.history, heartbeat->map_term_token(),
+                                                     heartbeat->max_map_version())) {
+      record_map(change.next.history, heartbeat->map_term_token(), heartbeat->max_map_version());
+      has_lost_writes = true;
+    }
+    // A replica can have learned a lost epoch from its primary alone.
+    has_lost_writes |=
+        heartbeat->has_unmapped_epoch() && heartbeat->map_version() == previous.version;
   }
-  const ClusterState& previous = change.previous;
   const ReportedMaxima& maxima = change.monitor.get_reported_maxima();
-  if (adopted_count == 0 && maxima.map_version <= previous.version &&
-      maxima.epoch <= previous.max_epoch) {
+  if (adopted_count == 0 && !has_lost_writes && maxima.epoch <= previous.max_epoch) {
     return false;
   }
   spdlog::warn(
@@ -89,8 +96,8 @@ bool recover_outdated_metadata(StateChange& change) {
       previous.version, previous.max_epoch, maxima.map_version, maxima.epoch, adopted_count);
   ClusterState& next = change.next;
   const uint64_t offset = XXH3_64bits(&change.wall_time, sizeof(change.wall_time));
-  next.version =
-      std::max(previous.version, maxima.map_version) + kCounterMargin + offset % kMaxCounterOffset;
+  change.set_version(std::max(previous.version, maxima.map_version) + kCounterMargin +
+                     offset % kMaxCounterOffset);
   next.max_epoch =
       std::max(previous.max_epoch, maxima.epoch) + kCounterMargin + offset % kMaxCounterOffset;
   change.is_changed = true;

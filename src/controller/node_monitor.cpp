@@ -24,11 +24,17 @@ constexpr Duration kHorizonSlack = kSnapshotReportLifetime + 2s;
 
 }  // namespace
 
+void NodeMonitor::start_term(uint64_t term_token) {
+  stopped_ids_.clear();
+  term_reports_ = TermReports(term_token);
+}
+
 void NodeMonitor::record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat,
                                    ConnectionId connection_id) {
   maxima_.map_version = std::max(maxima_.map_version, heartbeat.max_map_version());
   maxima_.epoch = std::max(maxima_.epoch, heartbeat.max_epoch());
   maxima_.id_block = std::max(maxima_.id_block, heartbeat.max_id_block());
+  maxima_.timestamp = std::max(maxima_.timestamp, heartbeat.max_timestamp());
 
   if (heartbeat.final_log_id() != 0) stopped_ids_.insert(heartbeat.node().id());
 
@@ -42,6 +48,7 @@ void NodeMonitor::record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat,
   }
   if (!status.heartbeat.is_disk_full()) status.disk_full_time = time_;
   status.heartbeat = heartbeat;
+  std::ranges::sort(*status.heartbeat.mutable_incomplete_shards());
   status.connection_id = connection_id;
   status.heartbeat_time = time_;
   status.move_pacer.record_delay(Duration(heartbeat.foreground_delay_nanoseconds()), time_);
@@ -182,6 +189,22 @@ bool NodeMonitor::has_reported_on(const proto::ClusterNodeRecord& node,
   return status != nullptr && status->heartbeat.map_version() >= map_version;
 }
 
+bool NodeMonitor::has_complete_replica(const proto::ClusterNodeRecord& node,
+                                       const proto::ClusterShardRecord& shard) const {
+  if (!has_reported_on(node, std::max(shard.replicas_version(), node.incarnation()))) return false;
+  const proto::NodeHeartbeatRequest& heartbeat = find_status(node)->heartbeat;
+  return !heartbeat.is_starting() &&
+         !std::ranges::binary_search(heartbeat.incomplete_shards(), shard.id());
+}
+
+bool NodeMonitor::is_initialization_due(const ClusterState& state,
+                                        const proto::ClusterShardRecord& shard) const {
+  return !shard.is_initialized() && is_serving(state.nodes.at(shard.primary()), shard) &&
+         std::ranges::all_of(get_old_replicas(shard), [&](NodeId id) {
+           return has_complete_replica(state.nodes.at(id), shard);
+         });
+}
+
 bool NodeMonitor::is_serving(const proto::ClusterNodeRecord& primary,
                              const proto::ClusterShardRecord& shard) const {
   return is_responsive(primary) && has_reported_on(primary, shard.version()) &&
@@ -262,6 +285,8 @@ proto::ClusterStatusResponse NodeMonitor::build_status(const ClusterState& state
     }
   }
   for (const proto::ClusterShardRecord& shard : state.shards) {
+    // The next change records it. Until then, a loss of its replicas would not be detected.
+    if (is_initialization_due(state, shard)) lagging_ids.insert(shard.primary());
     for (const NodeId id : get_old_replicas(shard)) {
       const proto::ClusterNodeRecord& node = state.nodes.at(id);
       if (!is_ready(node) || !is_caught_up(node, shard.id(), 0s)) lagging_ids.insert(id);

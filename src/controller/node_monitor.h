@@ -6,6 +6,7 @@
 
 #include "controller/cluster_state.h"
 #include "controller/move_pacer.h"
+#include "controller/term_reports.h"
 #include "rpc/rpc_node.h"
 
 namespace tessera {
@@ -17,6 +18,7 @@ struct ReportedMaxima {
   uint64_t map_version = 0;
   Epoch epoch = 0;
   uint64_t id_block = 0;
+  Timestamp timestamp = 0;
 };
 
 // What the leader has learned from heartbeats since its election. None of it is durable.
@@ -35,14 +37,17 @@ class NodeMonitor {
   bool record_exit_if_disconnected(const proto::ClusterNodeRecord& node);
   // If `node` has not reported to this leader, returns true and makes is_alive false until it does.
   bool record_absence_if_silent(const proto::ClusterNodeRecord& node);
-  // Makes has_witnessed_stop false. Call it whenever another leader can have registered a process.
-  void forget_stops() { stopped_ids_.clear(); }
+  // Discards the witnessed stops and the TermReports. Call it whenever another leader can have
+  // written to the metadata store.
+  void start_term(uint64_t term_token);
+  TermReports& get_term_reports() { return term_reports_; }
   // Makes is_suspected true for the next second.
   void record_suspicion(const proto::ClusterNodeRecord& node);
 
   // Returns the last heartbeat of each node.
   [[nodiscard]] std::vector<const proto::NodeHeartbeatRequest*> get_heartbeats() const;
   [[nodiscard]] const ReportedMaxima& get_reported_maxima() const { return maxima_; }
+  [[nodiscard]] const TermReports& get_term_reports() const { return term_reports_; }
   // Returns the open connection of the process that `node` describes, or 0.
   [[nodiscard]] ConnectionId get_connection(const proto::ClusterNodeRecord& node) const;
   // True once every node that `state` records as alive has reported or has had time to.
@@ -54,7 +59,7 @@ class NodeMonitor {
   [[nodiscard]] bool is_responsive(const proto::ClusterNodeRecord& node) const;
   [[nodiscard]] bool is_suspected(const proto::ClusterNodeRecord& node) const;
   [[nodiscard]] bool is_stopping(const proto::ClusterNodeRecord& node) const;
-  // True if a process of the worker has reported its closed log since the last forget_stops.
+  // True if a process of the worker has reported its closed log during this term.
   [[nodiscard]] bool has_witnessed_stop(NodeId worker_id) const {
     return stopped_ids_.contains(worker_id);
   }
@@ -72,6 +77,12 @@ class NodeMonitor {
   // True if the last heartbeat of `node` was built from a map of at least `map_version`.
   [[nodiscard]] bool has_reported_on(const proto::ClusterNodeRecord& node,
                                      uint64_t map_version) const;
+  // True if `node` has reported on its replica of `shard`, and has not listed it as incomplete.
+  [[nodiscard]] bool has_complete_replica(const proto::ClusterNodeRecord& node,
+                                          const proto::ClusterShardRecord& shard) const;
+  // True if shard.is_initialized() is false and should be true.
+  [[nodiscard]] bool is_initialization_due(const ClusterState& state,
+                                           const proto::ClusterShardRecord& shard) const;
   // True if the responsive `primary` has reported that it serves this version of `shard`.
   [[nodiscard]] bool is_serving(const proto::ClusterNodeRecord& primary,
                                 const proto::ClusterShardRecord& shard) const;
@@ -119,6 +130,7 @@ class NodeMonitor {
   std::set<NodeId> absent_ids_;
   std::set<NodeId> stopped_ids_;
   ReportedMaxima maxima_;
+  TermReports term_reports_{0};
 };
 
 }  // namespace tessera

@@ -9,13 +9,21 @@ namespace tessera {
 // The successor of a durable state while it is being planned, and the inputs of the plan.
 struct StateChange {
   StateChange(const ClusterState& previous_state, const NodeMonitor& node_monitor,
-              const ShardLoadSamples& shard_loads, uint64_t current_wall_time)
+              const ShardLoadSamples& shard_loads, uint64_t current_wall_time,
+              bool is_lease_exclusive)
       : previous(previous_state),
         next(previous_state),
         monitor(node_monitor),
         loads(shard_loads),
-        wall_time(current_wall_time) {
-    ++next.version;
+        wall_time(current_wall_time),
+        has_exclusive_lease(is_lease_exclusive) {
+    next.term_token = monitor.get_term_reports().get_term_token();
+    set_version(previous.version + 1);
+  }
+
+  void set_version(uint64_t version) {
+    next.version = version;
+    record_map(next.history, next.term_token, version);
   }
 
   // Includes the node or shard `record` in the next map delta.
@@ -35,6 +43,8 @@ struct StateChange {
   // The latest measurement, which can be old or empty.
   const ShardLoadSamples& loads;
   const uint64_t wall_time;
+  // See LeaderElection::has_exclusive_lease.
+  const bool has_exclusive_lease;
   bool is_changed = false;
 };
 

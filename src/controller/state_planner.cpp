@@ -38,6 +38,8 @@ class StatePlanner {
     } else {
       record_move_progress(change_);
       appoint_primaries();
+      update_confirmations();
+      record_initialized_shards();
     }
     for (PendingOperation& operation : operations) start_operation(change_, operation);
     if (next_.shards.empty()) return;
@@ -60,6 +62,10 @@ class StatePlanner {
       }
       proto::ClusterNodeRecord& node = next_.nodes[process.id()];
       if (has_abandoned_data(node, *heartbeat)) continue;
+      // If the metadata is restored, a leader that has witnessed the stop and still has its lease
+      // would not notice that this process has run.
+      if (node.final_log_id() != 0 && !change_.has_exclusive_lease) continue;
+      has_registered_worker_ |= get_node_role(process) == NodeRole::kWorker;
       const proto::ClusterNodeRecord previous = std::exchange(node, process);
       node.set_is_draining(previous.is_draining());
       node.set_is_abandoned(previous.is_abandoned());
@@ -148,6 +154,25 @@ class StatePlanner {
     }
     if (appointment_count > 0) {
       spdlog::info("appointing the primaries of {} shards in epoch {}", appointment_count, epoch_);
+    }
+  }
+
+  // Only a new process and a new primary rely on the record being the latest one.
+  void update_confirmations() {
+    for (proto::ClusterShardRecord& shard : next_.shards) {
+      if (!shard.is_unconfirmed() && !has_registered_worker_ && shard.epoch() != epoch_) continue;
+      const bool is_unconfirmed = !monitor_.get_term_reports().is_confirmed(next_, shard);
+      if (shard.is_unconfirmed() == is_unconfirmed) continue;
+      shard.set_is_unconfirmed(is_unconfirmed);
+      change_.mark_changed(shard);
+    }
+  }
+
+  void record_initialized_shards() {
+    for (proto::ClusterShardRecord& shard : next_.shards) {
+      if (!monitor_.is_initialization_due(next_, shard)) continue;
+      shard.set_is_initialized(true);
+      change_.mark_changed(shard);
     }
   }
 
@@ -291,6 +316,7 @@ class StatePlanner {
   // The epoch of all appointments in this change, or 0 before the first.
   Epoch epoch_ = 0;
   bool is_outdated_ = false;
+  bool has_registered_worker_ = false;
 };
 
 }  // namespace

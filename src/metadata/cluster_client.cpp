@@ -11,6 +11,7 @@
 #include "metadata/health/peer_prober.h"
 #include "metadata/heartbeat.h"
 #include "metadata/map_file.h"
+#include "metadata/map_history.h"
 
 namespace tessera {
 namespace {
@@ -30,6 +31,12 @@ void merge_report(const LoopReport& report, proto::NodeHeartbeatRequest& request
   request.mutable_lagging_shards()->Add(report.lagging_shards.begin(), report.lagging_shards.end());
   request.mutable_unserved_shards()->Add(report.unserved_shards.begin(),
                                          report.unserved_shards.end());
+  request.mutable_incomplete_shards()->Add(report.incomplete_shards.begin(),
+                                           report.incomplete_shards.end());
+  request.mutable_lagging_followers()->Add(report.lagging_followers.begin(),
+                                           report.lagging_followers.end());
+  request.set_has_unmapped_epoch(request.has_unmapped_epoch() || report.has_unmapped_epoch);
+  request.set_max_timestamp(std::max(request.max_timestamp(), report.max_timestamp));
   request.set_is_starting(request.is_starting() || report.is_starting);
   request.set_is_disk_full(request.is_disk_full() || report.is_disk_full);
   request.set_recovered_log_id(report.recovered_log_id);
@@ -50,11 +57,12 @@ void merge_report(const LoopReport& report, proto::NodeHeartbeatRequest& request
   }
 }
 
-bool has_all_replica_nodes(const ClusterMap& map) {
-  return std::ranges::all_of(map.shards, [&](const ShardPlacement& shard) {
-    return !shard.replicas.empty() &&
-           std::ranges::all_of(shard.replicas, [&](NodeId id) { return map.nodes.contains(id); });
-  });
+std::vector<ShardId> list_unverified_shards(const ClusterMap& map) {
+  std::vector<ShardId> shard_ids;
+  for (ShardId id = 0; id < map.shards.size(); ++id) {
+    if (map.shards[id].is_epoch_unverified) shard_ids.push_back(id);
+  }
+  return shard_ids;
 }
 
 // All members other than `loops_`, `horizon_` and `prober_` belong to loop 0.
@@ -184,8 +192,11 @@ class HeartbeatClient final : public ClusterClient {
     request_.set_protocol_version(kHeartbeatProtocolVersion);
     *request_.mutable_node() = node_;
     request_.set_replaced_incarnation(replaced_incarnation_);
-    request_.set_map_version(is_whole_map_needed_ ? 0 : installed_version_);
+    request_.set_map_version(installed_version_);
     request_.set_max_map_version(newest_map_.map().version());
+    request_.set_map_term_token(newest_map_.map().term_token());
+    request_.set_leader_term_token(leader_term_token_);
+    request_.mutable_unverified_shards()->Add(unverified_shards_.begin(), unverified_shards_.end());
     request_.set_cluster_id(newest_map_.map().cluster_id());
     if (std::exchange(is_newest_map_needed_, false))
       *request_.mutable_newest_map() = newest_map_.map();
@@ -315,6 +326,12 @@ class HeartbeatClient final : public ClusterClient {
     horizon_ = response.garbage_collection_horizon();
     max_known_id_block_ = std::max(max_known_id_block_, response.max_id_block());
     if (response.has_delta()) receive_delta(response.delta());
+    // The leader appoints no primary until the workers have returned its token.
+    if (std::exchange(leader_term_token_, response.leader_term_token()) !=
+            response.leader_term_token() &&
+        !is_coordinator()) {
+      wake_sender();
+    }
     if (response.needs_newest_map()) {
       is_newest_map_needed_ = true;
       wake_sender();
@@ -329,9 +346,9 @@ class HeartbeatClient final : public ClusterClient {
   // first map is at least as recent as the start of the process.
   void receive_delta(const proto::ClusterMapDelta& delta) {
     if (delta.version() <= map_->version || delta.base_version() > map_->version) return;
-    // The replicas of an older placement may have deleted their data, and would start a new shard.
-    if (has_older_placement(delta, newest_map_.map())) {
-      is_newest_map_needed_ = true;
+    // The sender's metadata has been restored, and it has yet to recover from this node's map.
+    if (!contains_map(delta.history(), newest_map_.map().term_token(),
+                      newest_map_.map().version())) {
       return;
     }
     for (const proto::ClusterNodeRecord& node : delta.nodes()) {
@@ -345,10 +362,8 @@ class HeartbeatClient final : public ClusterClient {
     // A worker's whole map omits the removed nodes.
     if (delta.base_version() == 0) map->nodes.clear();
     apply_map_delta(delta, *map);
-    // The delta's base is another map of the same version, from before a restore of the metadata.
-    is_whole_map_needed_ = !has_all_replica_nodes(*map);
-    if (is_whole_map_needed_) return;
     map_ = std::move(map);
+    if (!is_coordinator()) unverified_shards_ = list_unverified_shards(*map_);
     worker_count_ = std::ranges::count_if(
         map_->nodes, [](const auto& entry) { return entry.second.role == NodeRole::kWorker; });
     must_save_map_ |= map_file_ && must_save_delta(delta, newest_map_.map(), node_.id());
@@ -431,9 +446,10 @@ class HeartbeatClient final : public ClusterClient {
   // Equal to `map_` once that is set, and until then the map that the previous process saved.
   proto::SavedClusterMap newest_map_;
   bool is_newest_map_needed_ = false;
-  bool is_whole_map_needed_ = false;
+  uint64_t leader_term_token_ = 0;
   // Workers only.
   std::optional<MapFile> map_file_;
+  std::vector<ShardId> unverified_shards_;
   bool must_save_map_ = false;
   bool has_progress_ = false;
   bool is_stopping_ = false;

@@ -45,13 +45,22 @@ struct LoopReport {
   std::vector<ShardId> unserved_shards;
   // Workers: replicas that have not caught up with their primary.
   std::vector<ShardId> lagging_shards;
+  // Workers: those of them that have no data, or have not caught up since their log was empty.
+  std::vector<ShardId> incomplete_shards;
+  // Workers: the members that lack committed entries of a primary here, and are not receiving them.
+  std::vector<NodeId> lagging_followers;
+  // Workers: a replica has a higher epoch than its shard has in the map.
+  bool has_unmapped_epoch = false;
+  // Coordinators: the newest snapshot in use. Workers: a bound on the timestamps served.
+  Timestamp max_timestamp = 0;
   // Workers: the highest epoch of any replica, and the highest id block of any applied transaction.
   Epoch max_epoch = 0;
   uint64_t max_id_block = 0;
   // Coordinators: a lower bound of the snapshots in use. Workers: the loop's clock.
   Timestamp oldest_snapshot = kMaxTimestamp;
   std::vector<ShardProgress> shard_progress;
-  // Coordinators: the process has no id block yet, so it cannot run writes.
+  // Coordinators: the process has no id block yet, so it cannot run writes. Workers: the replicas
+  // have not been recovered yet.
   bool is_starting = false;
   // Workers: the loop has served requests recently, so the process probes its peers.
   bool is_active = false;

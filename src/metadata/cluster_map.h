@@ -35,6 +35,8 @@ struct NodeInfo {
   bool is_abandoned = false;
   // Transactions with ids up to this block can have been lost in the worker's last abandonment.
   uint64_t lost_id_block = 0;
+  // No snapshot from before that abandonment is above this.
+  Timestamp lost_timestamp_ceiling = 0;
 };
 
 struct ShardPlacement {
@@ -55,6 +57,15 @@ struct ShardPlacement {
   bool is_failback = false;
   // The number of replicas, at the end of `replicas`, that an unfinished move has added.
   uint32_t added_replica_count = 0;
+  // The map version at which `replicas` last changed.
+  uint64_t replicas_version = 0;
+  // The placement can come from outdated metadata, so no takeover starts.
+  bool is_unconfirmed = false;
+  // It has been unconfirmed in every map of this process, so an earlier process of this worker can
+  // have accepted a higher epoch than `epoch`.
+  bool is_epoch_unverified = false;
+  // The shard has served with all of its replicas caught up, so an empty replica has lost data.
+  bool is_initialized = false;
 };
 
 // An immutable version of the cluster's metadata.

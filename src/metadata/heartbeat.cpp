@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "metadata/map_history.h"
+
 namespace tessera {
 
 NodeId derive_node_id(std::string_view name) {
@@ -15,7 +17,8 @@ bool is_idle_heartbeat(const proto::NodeHeartbeatRequest& heartbeat) {
   return heartbeat.node().incarnation() != 0 && !heartbeat.is_starting() &&
          !heartbeat.is_stopping() && heartbeat.final_log_id() == 0 && !heartbeat.is_disk_full() &&
          heartbeat.foreground_delay_nanoseconds() == 0 && !heartbeat.has_progress() &&
-         !heartbeat.has_newest_map() && heartbeat.lagging_shards().empty() &&
+         !heartbeat.has_newest_map() && !heartbeat.has_unmapped_epoch() &&
+         heartbeat.lagging_followers().empty() && heartbeat.lagging_shards().empty() &&
          heartbeat.unserved_shards().empty() && heartbeat.shard_progress().empty() &&
          heartbeat.peer_health().suspicions().empty();
 }
@@ -39,27 +42,25 @@ void apply_map_delta(const proto::ClusterMapDelta& delta, ClusterMap& map) {
                             .is_draining = node.is_draining(),
                             .has_verified_log = node.has_verified_log(),
                             .is_abandoned = node.is_abandoned(),
-                            .lost_id_block = node.abandonment().max_id_block()};
+                            .lost_id_block = node.abandonment().max_id_block(),
+                            .lost_timestamp_ceiling = node.abandonment().max_timestamp()};
   }
   if (map.shards.empty()) map.shards.resize(delta.shard_count());
   for (const proto::ClusterShardRecord& shard : delta.shards()) {
-    map.shards.at(shard.id()) = {.epoch = shard.epoch(),
-                                 .primary = shard.primary(),
-                                 .primary_incarnation = shard.primary_incarnation(),
-                                 .replicas = {shard.replicas().begin(), shard.replicas().end()},
-                                 .transfer_target = shard.transfer_target(),
-                                 .is_failback = shard.is_failback(),
-                                 .added_replica_count = shard.added_replica_count()};
+    ShardPlacement& placement = map.shards.at(shard.id());
+    const bool was_verified = placement.epoch != 0 && !placement.is_epoch_unverified;
+    placement = {.epoch = shard.epoch(),
+                 .primary = shard.primary(),
+                 .primary_incarnation = shard.primary_incarnation(),
+                 .replicas = {shard.replicas().begin(), shard.replicas().end()},
+                 .transfer_target = shard.transfer_target(),
+                 .is_failback = shard.is_failback(),
+                 .added_replica_count = shard.added_replica_count(),
+                 .replicas_version = shard.replicas_version(),
+                 .is_unconfirmed = shard.is_unconfirmed(),
+                 .is_epoch_unverified = shard.is_unconfirmed() && !was_verified,
+                 .is_initialized = shard.is_initialized()};
   }
-}
-
-bool has_older_placement(const proto::ClusterMapDelta& delta,
-                         const proto::ClusterMapDelta& whole_map) {
-  return std::ranges::any_of(delta.shards(), [&](const proto::ClusterShardRecord& shard) {
-    const int index = static_cast<int>(shard.id());
-    return index < whole_map.shards_size() &&
-           shard.replicas_version() < whole_map.shards(index).replicas_version();
-  });
 }
 
 void merge_map_delta(const proto::ClusterMapDelta& delta, proto::SavedClusterMap& saved_map) {
@@ -67,6 +68,10 @@ void merge_map_delta(const proto::ClusterMapDelta& delta, proto::SavedClusterMap
   map.set_version(delta.version());
   map.set_shard_count(delta.shard_count());
   map.set_cluster_id(delta.cluster_id());
+  map.set_term_token(delta.term_token());
+  for (const proto::LeaderTerm& term : delta.history()) {
+    record_map(*map.mutable_history(), term.token(), term.max_map_version());
+  }
   auto& nodes = *map.mutable_nodes();
   if (delta.base_version() == 0) nodes.Clear();
   for (const proto::ClusterNodeRecord& node : delta.nodes()) {

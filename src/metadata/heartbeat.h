@@ -10,7 +10,7 @@
 
 namespace tessera {
 
-inline constexpr uint32_t kHeartbeatProtocolVersion = 1;
+inline constexpr uint32_t kHeartbeatProtocolVersion = 2;
 inline constexpr Duration kHeartbeatInterval = 200ms;
 
 // Returns a hash of `name`. Shard logs store node ids, so an id must not change even if the
@@ -28,9 +28,5 @@ bool is_idle_heartbeat(const proto::NodeHeartbeatRequest& heartbeat);
 void apply_map_delta(const proto::ClusterMapDelta& delta, ClusterMap& map);
 // The same for the stored form.
 void merge_map_delta(const proto::ClusterMapDelta& delta, proto::SavedClusterMap& saved_map);
-
-// True if `delta` would revert a shard of `whole_map` to earlier replicas.
-bool has_older_placement(const proto::ClusterMapDelta& delta,
-                         const proto::ClusterMapDelta& whole_map);
 
 }  // namespace tessera

@@ -24,10 +24,15 @@ struct FileHeader {
   boost::endian::little_uint64_buf_t checksum;
 };
 
+std::string read_contents(File& file) {
+  std::string bytes(file.get_size(), '\0');
+  bytes.resize(file.read_at(0, bytes));
+  return bytes;
+}
+
 std::optional<proto::SavedClusterMap> read_map(FileSystem& file_system, const char* file_name) {
-  const std::unique_ptr<File> file = file_system.open_file(file_name);
-  std::string bytes(file->get_size(), '\0');
-  if (file->read_at(0, bytes) < sizeof(FileHeader)) return std::nullopt;
+  const std::string bytes = read_contents(*file_system.open_file(file_name));
+  if (bytes.size() < sizeof(FileHeader)) return std::nullopt;
   FileHeader header{};
   std::memcpy(&header, bytes.data(), sizeof(header));
   const std::string body = bytes.substr(sizeof(header), header.body_size.value());
@@ -56,10 +61,19 @@ proto::SavedClusterMap MapFile::load_map() {
     next_file_index_ = 1 - index;
   }
   file_system_.sync_directory(".");
+  must_sync_loaded_file_ = newest.map().version() > 0;
   return newest;
 }
 
 void MapFile::save_map(const proto::SavedClusterMap& saved_map) {
+  // After a kill or a failed sync, the loaded file can exist only in the page cache, and the other
+  // one has the only durable map. A failed sync leaves the pages clean, so they are written again.
+  if (must_sync_loaded_file_) {
+    const std::unique_ptr<File> file = file_system_.open_file(kFileNames[1 - next_file_index_]);
+    file->write_at(0, read_contents(*file));
+    file->sync_data();
+    must_sync_loaded_file_ = false;
+  }
   const std::string body = saved_map.SerializeAsString();
   FileHeader header{};
   header.format_version = kFormatVersion;

@@ -25,6 +25,7 @@ class MapFile {
  private:
   FileSystem& file_system_;
   size_t next_file_index_ = 0;
+  bool must_sync_loaded_file_ = false;
 };
 
 // True if `worker_id` must save the result of applying `delta` to `whole_map` before it uses that.

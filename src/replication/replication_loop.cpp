@@ -286,7 +286,13 @@ void ReplicationLoop::handle_request(proto::ReplicationRequest& request, RpcCall
 
 void ReplicationLoop::fill_report(LoopReport& report) {
   report.recovered_log_id = shared_log_.get_recovered_log_id();
+  report.is_starting |= !is_recovered_;
   if (!view_.has_map()) return;
+  report.max_timestamp = std::max(report.max_timestamp, ceiling_.get_requested_ceiling());
+  for (const ShardReplica* replica : replicas_) {
+    report.max_epoch = std::max(report.max_epoch, replica->get_epoch());
+    report.has_unmapped_epoch |= replica->get_epoch() > replica->get_placement().epoch;
+  }
   report.is_active |= !ceiling_.is_idle(event_loop_.get_time());
   report.is_disk_full = context_.store.is_disk_full();
   report.sync_delay = log_writer_.sample_sync_delay(event_loop_);
@@ -306,7 +312,6 @@ void ReplicationLoop::fill_report(LoopReport& report) {
 bool ReplicationLoop::add_shard_report(ShardId shard_id, LoopReport& report) {
   const ShardPlacement& placement = view_.get_map().shards[shard_id];
   ShardReplica* replica = find_replica(shard_id);
-  if (replica != nullptr) report.max_epoch = std::max(report.max_epoch, replica->get_epoch());
   const bool is_serving = replica != nullptr && replica->is_serving();
   const std::optional<ShardProgress> progress =
       is_serving ? replica->get_primary()->create_progress_report() : std::nullopt;

@@ -68,7 +68,11 @@ void EarlierLeases::add_report(const proto::LeaseReport& report, TimePoint now) 
 
 void EarlierLeases::add_release(const proto::LeaseReport& report) {
   released_epoch_ = std::max(released_epoch_, report.released_epoch());
-  released_timestamp_ = std::max(released_timestamp_, report.released_timestamp());
+  raise_ceiling(report.released_timestamp());
+}
+
+void EarlierLeases::raise_ceiling(Timestamp ceiling) {
+  released_timestamp_ = std::max(released_timestamp_, ceiling);
 }
 
 LeaseBound EarlierLeases::get_bound() const {

@@ -69,6 +69,8 @@ class EarlierLeases {
   void add_report(const proto::LeaseReport& report, TimePoint now);
   // Takes only the release from `report`, which can lower the bound but not raise its expiry.
   void add_release(const proto::LeaseReport& report);
+  // Raises the ceiling of the bound to at least `ceiling`, whatever is released later.
+  void raise_ceiling(Timestamp ceiling);
   [[nodiscard]] LeaseBound get_bound() const;
 
  private:

@@ -197,6 +197,9 @@ void ShardPrimary::handle_rejection(const SentAppend& append,
                                     const proto::AppendRejection& rejection) {
   Follower* follower = find_follower(append);
   if (follower == nullptr) return;
+  if (rejection.is_epoch_unverified()) {
+    return rewind_follower(*follower, append.previous_index + 1, Follower::Mode::kAwaitingCopy);
+  }
   follower->is_attached = true;
   const LogIndex matching_index =
       log_.contains_entry(rejection.last_index(), rejection.last_epoch())

@@ -95,10 +95,16 @@ LogIndex ShardReplica::append_local_entry(proto::LogEntry&& entry) {
   return log_.get_last_index();
 }
 
-void ShardReplica::write_record(LogIndex first_index) {
-  proto::LogRecord& record = context_.scratch_record;
+void ShardReplica::fill_record_header(proto::LogRecord& record, bool has_entries) {
   record.set_sequence(++record_sequence_);
   record.set_epoch(epoch_);
+  record.set_voted_takeover_id(has_entries ? 0 : voted_takeover_id_);
+  record.set_is_incomplete(is_incomplete_);
+}
+
+void ShardReplica::write_record(LogIndex first_index) {
+  proto::LogRecord& record = context_.scratch_record;
+  fill_record_header(record, /*has_entries=*/first_index != 0);
   record.set_commit_index(commit_index_);
   record.set_first_index(first_index);
   if (first_index != 0) {
@@ -132,18 +138,27 @@ void ShardReplica::raise_epoch(Epoch epoch) {
   takeover_.reset();
   lease_history_.detach_session(shard_id_, epoch_, epoch);
   epoch_ = epoch;
+  voted_takeover_id_ = 0;
   write_record(0);
+}
+
+bool ShardReplica::try_cast_vote(uint64_t takeover_id) {
+  if (voted_takeover_id_ == 0) {
+    voted_takeover_id_ = takeover_id;
+    write_record(0);
+  }
+  return voted_takeover_id_ == takeover_id;
 }
 
 void ShardReplica::handle_map_change() {
   const ShardPlacement& placement = get_placement();
   raise_epoch(placement.epoch);
-  if (placement.epoch == epoch_ && epoch_ > used_epoch_ &&
-      placement.primary == context_.view.get_local_node_id() &&
+  if (placement.epoch == epoch_ && epoch_ > used_epoch_ && voted_takeover_id_ == 0 &&
+      !placement.is_unconfirmed && placement.primary == context_.view.get_local_node_id() &&
       placement.primary_incarnation == context_.view.get_local_incarnation()) {
     used_epoch_ = epoch_;
     takeover_ = std::make_unique<ShardTakeover>(context_, *this);
-    await_record_sync();
+    try_cast_vote(takeover_->get_id());
   }
   if (primary_ != nullptr) primary_->update_followers();
   advance_takeover();
@@ -176,6 +191,7 @@ void ShardReplica::advance_takeover() {
   const std::optional<ShardTakeover::Result> result = takeover_->advance_takeover();
   if (!result) return;
   log_status_ = LogStatus::kCaughtUp;
+  is_incomplete_ = false;
   primary_ = std::make_unique<ShardPrimary>(context_, *this, takeover_->get_earlier_leases());
   takeover_.reset();
   primary_->append_membership(result->members, result->lost_id_block);
@@ -185,6 +201,7 @@ void ShardReplica::handle_vote(PeerLink& link, const proto::ShardFence& fence,
                                proto::ShardVote* vote) {
   if (vote != nullptr) raise_epoch(vote->epoch());
   if (fence.epoch() != epoch_) return;
+  if (vote != nullptr && vote->is_refused()) vote = nullptr;
   if (primary_ != nullptr && vote != nullptr) primary_->handle_late_vote(*vote);
   if (takeover_ != nullptr) takeover_->handle_vote(link, vote);
   advance_takeover();
@@ -200,6 +217,7 @@ proto::ShardVote ShardReplica::create_vote() const {
   vote.set_is_current(is_current(log_status_));
   vote.set_is_current_at_stop(log_status_ == LogStatus::kCurrentAtStop);
   vote.set_is_data_missing(data_status_.is_missing());
+  vote.set_is_incomplete(is_incomplete());
   *vote.mutable_lease() = lease_history_.create_report(epoch_, context_.event_loop.get_time());
   return vote;
 }
@@ -209,7 +227,13 @@ void ShardReplica::handle_fence(const proto::ShardFence& fence, proto::ShardVote
   ++request_count_;
   raise_epoch(fence.epoch());
   vote = create_vote();
-  if (fence.epoch() != epoch_ || !fence.is_fetch() || data_status_.is_missing() ||
+  if (fence.epoch() != epoch_) return;
+  // A deleted log no longer refers to the members that have the shard's later entries.
+  const bool has_left_placement =
+      vote.is_incomplete() && fence.replicas_version() < get_placement().replicas_version &&
+      !contains_node(get_placement().replicas, context_.view.get_local_node_id());
+  vote.set_is_refused(has_left_placement || !try_cast_vote(fence.takeover_id()));
+  if (vote.is_refused() || !fence.is_fetch() || data_status_.is_missing() ||
       entry_byte_count >= kMaxMessageEntryBytes) {
     return;
   }
@@ -231,8 +255,12 @@ std::optional<proto::AppendRejection> ShardReplica::handle_append(proto::ShardAp
                                                                   NodeId sender_id,
                                                                   LeaseSession& session) {
   raise_epoch(append.epoch());
-  if (append.epoch() == epoch_) {
-    TESSERA_CHECK(!is_appointed(), "shard {} has two primaries in epoch {}", shard_id_, epoch_);
+  const bool is_epoch_unverified = get_placement().is_epoch_unverified;
+  if (append.epoch() == epoch_ && !is_epoch_unverified) {
+    TESSERA_CHECK(primary_ == nullptr, "shard {} has two primaries in epoch {}", shard_id_, epoch_);
+    // The sender has won this epoch, even if restored metadata gives it to this process too.
+    takeover_.reset();
+    used_epoch_ = epoch_;
     ++request_count_;
     lease_history_.attach_session(session);
     const LogIndex last_index = append.previous_index() + append.entries_size();
@@ -242,6 +270,7 @@ std::optional<proto::AppendRejection> ShardReplica::handle_append(proto::ShardAp
         (is_accepted && append.completes_catch_up() && last_index >= removal_index_)) {
       log_status_ =
           commit_index_ < append.commit_index() ? LogStatus::kBehind : LogStatus::kCaughtUp;
+      if (std::exchange(is_incomplete_, false)) write_record(0);
     }
     if (is_accepted) {
       set_replicated_index(append.replicated_index());
@@ -254,6 +283,7 @@ std::optional<proto::AppendRejection> ShardReplica::handle_append(proto::ShardAp
   rejection.set_last_epoch(log_.get_last_epoch());
   rejection.set_commit_index(commit_index_);
   rejection.set_is_copying(is_copying());
+  rejection.set_is_epoch_unverified(is_epoch_unverified);
   return rejection;
 }
 

@@ -19,11 +19,11 @@ namespace tessera {
 // While it is the appointed primary it owns a ShardTakeover, and then a ShardPrimary.
 //
 // Invariants:
-// - Two logs with an entry of equal index and epoch are equal up to that entry, because an epoch
-//   has one primary process and entries are accepted only after a matching predecessor.
-// - The epoch never decreases, and requests of lower epochs are refused. After a restart it is at
-//   least the epoch in the first cluster map, which bounds every epoch that an earlier process can
-//   have accepted, whatever the disk contains.
+// - Two logs with an entry of equal index and epoch are equal up to that entry, because a replica
+//   votes once per epoch and accepts entries only after a matching predecessor.
+// - The epoch never decreases, and requests of lower epochs are refused. After a restart no append
+//   is accepted before a map with a confirmed placement. That bounds every epoch in which an
+//   earlier process can have been part of a quorum, whatever the disk contains.
 // - Every change of the epoch or the log is written as a LogRecord, and no response reveals it
 //   before that record is durable.
 class ShardReplica final : public Replica {
@@ -98,6 +98,9 @@ class ShardReplica final : public Replica {
   [[nodiscard]] bool is_appointed() const { return takeover_ != nullptr || primary_ != nullptr; }
   [[nodiscard]] bool is_serving() const { return primary_ != nullptr && primary_->is_serving(); }
   [[nodiscard]] bool is_lagging() const;
+  // True if the replica has not caught up since its log was empty.
+  [[nodiscard]] bool is_incomplete() const { return is_incomplete_ || log_.get_last_index() == 0; }
+  [[nodiscard]] bool is_data_missing() const { return data_status_.is_missing(); }
   [[nodiscard]] bool is_backlogged() const;
   // Returns the size of the applied entries if other replicas are catching up from them, or 0.
   [[nodiscard]] size_t get_pinned_byte_count() const;
@@ -112,6 +115,10 @@ class ShardReplica final : public Replica {
  private:
   // Writes a record with the entries from `first_index` on, or without entries if it is 0.
   void write_record(LogIndex first_index);
+  // Sets the sequence number and the state that every record has.
+  void fill_record_header(proto::LogRecord& record, bool has_entries);
+  // Returns false if another takeover has this replica's vote in the current epoch.
+  bool try_cast_vote(uint64_t takeover_id);
   void replay_record(proto::LogRecord record);
   void await_record_sync();
   void advance_takeover();
@@ -136,6 +143,8 @@ class ShardReplica final : public Replica {
   Epoch epoch_ = 0;
   // This process must not become the primary of this or a lower epoch (again).
   Epoch used_epoch_ = 0;
+  // 0 until this replica has voted in `epoch_`.
+  uint64_t voted_takeover_id_ = 0;
   LogIndex commit_index_ = 0;
   LogIndex replicated_index_ = 0;
   // Since when `replicated_index_` has been unchanged and below the applied index, on a primary.
@@ -149,6 +158,7 @@ class ShardReplica final : public Replica {
 
   LogStatus log_status_ = LogStatus::kUnverified;
   DataStatus data_status_;
+  bool is_incomplete_ = true;
   bool needs_checkpoint_ = false;
   bool is_apply_queued_ = false;
 

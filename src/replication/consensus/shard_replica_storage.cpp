@@ -70,6 +70,8 @@ std::string ShardReplica::encode_checkpoint() {
   checkpoint.set_version(kCheckpointVersion);
   checkpoint.set_sequence(record_sequence_);
   checkpoint.set_epoch(epoch_);
+  checkpoint.set_voted_takeover_id(voted_takeover_id_);
+  checkpoint.set_is_incomplete(is_incomplete_);
   checkpoint.set_is_data_missing(data_status_.is_missing());
   if (!data_status_.is_missing()) checkpoint.set_state(state_machine_->save_state());
   *checkpoint.mutable_base() = log_.describe_applied_entry();
@@ -92,8 +94,7 @@ void ShardReplica::write_stop_record() {
   const auto& nodes = context_.view.get_map().nodes;
   const auto local_node = nodes.find(context_.view.get_local_node_id());
   proto::LogRecord record;
-  record.set_sequence(++record_sequence_);
-  record.set_epoch(epoch_);
+  fill_record_header(record, /*has_entries=*/false);
   record.set_is_current_at_stop(is_current(log_status_) ||
                                 (log_status_ == LogStatus::kCurrentAtStop &&
                                  local_node != nodes.end() && local_node->second.has_verified_log));
@@ -110,8 +111,7 @@ void ShardReplica::store_checkpoint(std::string_view encoded) {
 
 Task<> ShardReplica::write_replacement(proto::ReplicaReplacement replacement) {
   proto::LogRecord record;
-  record.set_sequence(++record_sequence_);
-  record.set_epoch(epoch_);
+  fill_record_header(record, /*has_entries=*/false);
   replacement.set_checkpoint(encode_checkpoint());
   replacement.set_garbage_collection_horizon(context_.store.get_garbage_collection_horizon());
   store_checkpoint(replacement.checkpoint());
@@ -142,12 +142,18 @@ Task<> ShardReplica::recover_state(std::optional<std::string> encoded_checkpoint
   }
   for (proto::LogRecord& record : later_records) replay_record(std::move(record));
   used_epoch_ = epoch_;
+  // The first map can be outdated.
+  lease_history_.record_grant(epoch_, {});
+  // Releases 0.1 and 0.2 did not store the flag.
+  is_incomplete_ = is_incomplete();
 }
 
 Task<> ShardReplica::restore_checkpoint(proto::ReplicaCheckpoint checkpoint) {
   if (checkpoint.is_data_missing()) data_status_.mark_missing();
   record_sequence_ = checkpoint.sequence();
   epoch_ = checkpoint.epoch();
+  voted_takeover_id_ = checkpoint.voted_takeover_id();
+  is_incomplete_ = checkpoint.is_incomplete();
   log_.install_base(checkpoint.base());
   commit_index_ = log_.get_applied_index();
   for (proto::LogEntry& entry : *checkpoint.mutable_entries()) log_.append_entry(std::move(entry));
@@ -181,8 +187,12 @@ void ShardReplica::replay_record(proto::LogRecord record) {
   }
   needs_checkpoint_ = true;
   epoch_ = record.epoch();
+  is_incomplete_ = record.is_incomplete();
   log_status_ = record.is_current_at_stop() ? LogStatus::kCurrentAtStop : LogStatus::kUnverified;
-  if (record.first_index() == 0) return;
+  if (record.first_index() == 0) {
+    voted_takeover_id_ = record.voted_takeover_id();
+    return;
+  }
   if (record.first_index() <= commit_index_ || record.first_index() > log_.get_last_index() + 1) {
     throw CorruptionError(fmt::format("log record {} starts at index {}; expected {} to {}",
                                       record.sequence(), record.first_index(), commit_index_ + 1,
@@ -255,6 +265,7 @@ void ShardReplica::handle_removal(const proto::ReplicaRemoval& removal, uint64_t
 Task<> ShardReplica::delete_data(LogIndex removal_index) {
   data_status_.start_replacement();
   log_status_ = LogStatus::kUnverified;
+  is_incomplete_ = true;
   removal_index_ = removal_index;
   co_await mark_data_missing();
   // A log that starts at index 1 matches the empty base, which would keep its entries.

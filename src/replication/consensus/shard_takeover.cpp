@@ -16,7 +16,7 @@ std::pair<Epoch, LogIndex> get_log_position(const proto::ShardVote& vote) {
 }  // namespace
 
 ShardTakeover::ShardTakeover(ReplicaContext& context, ShardReplica& replica)
-    : context_(context), replica_(replica) {
+    : context_(context), replica_(replica), id_(context.event_loop.generate_random() | 1) {
   spdlog::debug("taking over shard {} in epoch {}", replica.get_shard_id(), replica.get_epoch());
   earlier_leases_.add_report(replica.create_vote().lease(), context.event_loop.get_time());
 }
@@ -55,6 +55,7 @@ std::optional<ShardTakeover::Result> ShardTakeover::advance_takeover() {
     if (result->lost_id_block != 0) {
       spdlog::warn("shard {} continues after entry {} without its abandoned replicas",
                    replica_.get_shard_id(), local_vote.last_index());
+      earlier_leases_.raise_ceiling(result->lost_timestamp_ceiling);
     }
     return result;
   }
@@ -82,6 +83,8 @@ void ShardTakeover::send_fence(Voter& voter, bool is_fetch) {
   proto::ShardFence fence;
   fence.set_shard_id(replica_.get_shard_id());
   fence.set_epoch(replica_.get_epoch());
+  fence.set_takeover_id(id_);
+  fence.set_replicas_version(replica_.get_placement().replicas_version);
   fence.set_is_fetch(is_fetch);
   if (is_fetch) fence.set_fetch_index(std::max(fetched_index_, replica_.get_commit_index()));
   voter.link->enqueue_fence(replica_, fence);
@@ -94,7 +97,7 @@ const NodeInfo* ShardTakeover::find_node(NodeId node_id) const {
 }
 
 std::optional<ShardTakeover::Result> ShardTakeover::count_votes(
-    std::vector<NodeId> members, MemberList all_nodes, const proto::ShardVote& local_vote) const {
+    std::vector<NodeId> members, MemberList all_nodes, const proto::ShardVote& local_vote) {
   const auto find_vote = [&](NodeId node_id) -> const proto::ShardVote* {
     if (node_id == context_.view.get_local_node_id()) return &local_vote;
     const std::optional<proto::ShardVote>& vote = voters_.at(node_id).vote;
@@ -112,7 +115,21 @@ std::optional<ShardTakeover::Result> ShardTakeover::count_votes(
     const NodeInfo* node = find_node(node_id);
     if (node == nullptr || !node->is_abandoned) return std::nullopt;
     result.lost_id_block = std::max(result.lost_id_block, node->lost_id_block);
+    result.lost_timestamp_ceiling =
+        std::max(result.lost_timestamp_ceiling, node->lost_timestamp_ceiling);
     std::erase(result.members, node_id);
+  }
+  const size_t incomplete_count = std::ranges::count_if(
+      result.members, [&](NodeId node_id) { return find_vote(node_id)->is_incomplete(); });
+  if (replica_.get_placement().is_initialized && result.lost_id_block == 0 &&
+      incomplete_count > result.members.size() / 2) {
+    if (!std::exchange(has_logged_data_loss_, true)) {
+      spdlog::error(
+          "shard {} is unavailable because {} of its {} replicas have lost their data: restore "
+          "their data directories, or run `tessera admin abandon`",
+          replica_.get_shard_id(), incomplete_count, result.members.size());
+    }
+    return std::nullopt;
   }
   if (result.members.empty()) result.members = {context_.view.get_local_node_id()};
   return result;

@@ -19,6 +19,7 @@ namespace tessera {
 // - All members. A committed entry was on a majority of disks, one of which is assumed to have
 //   survived. This includes the replicas of the placement, since an old disk can name an old
 //   membership, and the last committed membership, under which later epochs can have committed.
+//   The assumption is known to be false if a majority of the members have lost their logs.
 //
 // A forced takeover has the votes of all of those that are not abandoned. It can lose entries.
 class ShardTakeover {
@@ -27,6 +28,8 @@ class ShardTakeover {
     std::vector<NodeId> members;
     // Of LogEntry; 0 unless the takeover is forced.
     uint64_t lost_id_block = 0;
+    // A bound on the timestamps that only the abandoned members have granted.
+    Timestamp lost_timestamp_ceiling = 0;
   };
 
   ShardTakeover(ReplicaContext& context, ShardReplica& replica);
@@ -39,6 +42,7 @@ class ShardTakeover {
   void handle_copy_end(PeerLink& source);
   void handle_tick();
 
+  [[nodiscard]] uint64_t get_id() const { return id_; }
   [[nodiscard]] const EarlierLeases& get_earlier_leases() const { return earlier_leases_; }
 
  private:
@@ -56,10 +60,12 @@ class ShardTakeover {
   [[nodiscard]] const NodeInfo* find_node(NodeId node_id) const;
   // Returns nothing unless the votes suffice to adopt a log with `members`.
   [[nodiscard]] std::optional<Result> count_votes(std::vector<NodeId> members, MemberList all_nodes,
-                                                  const proto::ShardVote& local_vote) const;
+                                                  const proto::ShardVote& local_vote);
 
   ReplicaContext& context_;
   ShardReplica& replica_;
+  const uint64_t id_;
+  bool has_logged_data_loss_ = false;
   std::map<NodeId, Voter> voters_;
   EarlierLeases earlier_leases_;
   // The local log equals that of `fetch_source_` up to `fetched_index_`.

@@ -504,6 +504,7 @@ class LoopTransactionDriver final : public TransactionDriver {
   void fill_report(LoopReport& report) override {
     if (context_.snapshots.empty()) return;
     report.oldest_snapshot = std::min(report.oldest_snapshot, *context_.snapshots.begin());
+    report.max_timestamp = std::max(report.max_timestamp, *context_.snapshots.rbegin());
   }
 
   Task<proto::ActivityResponse> fetch_activity() override {

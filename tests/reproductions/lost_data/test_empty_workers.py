@@ -5,13 +5,12 @@ from collections import Counter
 import pytest
 
 from reproductions.harness.placements import find_keys
-from reproductions.harness.promises import check_promise, known_bug
+from reproductions.harness.promises import check_promise
 from sql_client import retry_query
 
 TRANSACTION_COUNT = 20
 
 
-@known_bug
 @pytest.mark.namespaces
 def test_two_empty_workers_lose_commits(start_partitioned_cluster):
     """P1, P3, TX-3: shards that have lost two disks refuse or have all rows, and report no commit

@@ -8,7 +8,7 @@ import time
 import pytest
 
 from reproductions.harness.placements import read_replica_roles
-from reproductions.harness.promises import check_promise, intermittent_bug
+from reproductions.harness.promises import check_promise
 from sql_client import retry_query, start_thread
 
 WRITER_COUNT = 2
@@ -23,7 +23,6 @@ def insert_rows(session, row_ids, acknowledged_ids, stop_event):
         time.sleep(random.uniform(0, 0.02))
 
 
-@intermittent_bug
 @pytest.mark.namespaces
 def test_restored_etcd_repeats_epoch(start_partitioned_cluster, disk_faults):
     """P1, REP-7: if etcd is restored to before a failover while the controllers reach only the old

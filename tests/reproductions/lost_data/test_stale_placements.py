@@ -6,7 +6,7 @@ import psycopg
 import pytest
 
 from reproductions.harness.placements import read_replica_roles
-from reproductions.harness.promises import check_promise, known_bug
+from reproductions.harness.promises import check_promise
 from sql_client import QueryResult, retry_query
 
 ROW_COUNT = 100
@@ -83,7 +83,6 @@ def run_stale_placement(start_partitioned_cluster, loses_disk):
     )
 
 
-@known_bug
 @pytest.mark.namespaces
 def test_stale_placement_loses_commits(start_partitioned_cluster):
     """P1, P6, P7, REP-7: after etcd is emptied, a former primary with its old disk does not serve
@@ -92,7 +91,6 @@ def test_stale_placement_loses_commits(start_partitioned_cluster):
     run_stale_placement(start_partitioned_cluster, loses_disk=False)
 
 
-@known_bug
 @pytest.mark.namespaces
 def test_stale_placement_starts_empty_shard(start_partitioned_cluster):
     """P6, P7, REP-7: after etcd is restored, a former primary with an empty disk does not serve the

@@ -57,8 +57,11 @@ class InterruptedCommit {
     Simulator& simulator = cluster_.simulator;
     const uint64_t fault_step = count_steps() + step_number;
     cluster_.tap.add_listener([this, fault, fault_step](const TappedFrame& frame) {
-      has_sent_statement_ |= &frame.source == &cluster_.coordinators[0].process &&
-                             frame.is_request<proto::ExecuteRequest>();
+      // The coordinator's background reads of the catalog take no locks.
+      if (!has_sent_statement_ && &frame.source == &cluster_.coordinators[0].process) {
+        const auto request = frame.parse_request<proto::ExecuteRequest>();
+        has_sent_statement_ = request && request->has_locking();
+      }
       if (std::ranges::count(victims_, &frame.source) == 0) return;
       ++message_count_;
       if (fault == Fault::kStalledMessage && count_steps() == fault_step) {
@@ -71,6 +74,8 @@ class InterruptedCommit {
     if (!simulator.run_until(is_due, kSecondPhaseDuration)) return false;
 
     for (SimulatedProcess* process : victims_) {
+      has_lost_client_ |=
+          process == &cluster_.coordinators[0].process && fault <= Fault::kPowerLoss;
       if (fault == Fault::kRestart) process->restart_process();
       if (fault == Fault::kPowerLoss)
         process->crash_process({.is_power_loss = true, .is_silent = true});
@@ -92,10 +97,9 @@ class InterruptedCommit {
     const std::string sum_query =
         "UPDATE accounts SET balance = balance; SELECT sum(balance) FROM accounts";
     // A statement that is still retrying its snapshot holds no locks, and can commit later.
-    const bool can_start_later =
-        !has_sent_statement_ && !reply_->has_value() &&
-        std::ranges::count(victims_, &cluster_.coordinators[0].process) == 0;
+    const bool can_start_later = !has_sent_statement_ && !reply_->has_value() && !has_lost_client_;
     const std::string balance_sum = cluster_.run_with_retries(sum_query);
+    if (can_start_later) cluster_.wait_for_reply(reply_);
     const std::string verdict = cluster_.run_with_retries(make_lookup());
     ASSERT_THAT(verdict, AnyOf("committed", "aborted"));
     const bool is_committed = verdict == "committed";
@@ -138,6 +142,7 @@ class InterruptedCommit {
   size_t row_count_ = 0;
   uint64_t message_count_ = 0;
   bool has_sent_statement_ = false;
+  bool has_lost_client_ = false;
   ScenarioCluster::Reply reply_;
   ScenarioCluster::Reply early_verdict_;
 };

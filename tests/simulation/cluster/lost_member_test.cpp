@@ -3,90 +3,12 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "metadata/admin_client.h"
-#include "simulation/cluster/scenario_cluster.h"
-#include "worker/worker.h"
+#include "simulation/cluster/lost_member_fixture.h"
 
 namespace tessera {
 namespace {
 
 using testing::HasSubstr;
-
-// Each of the three workers has a replica of every shard.
-class LostMember : public testing::Test, public ScenarioCluster {
- protected:
-  explicit LostMember(const ClusterShape& cluster_shape = {}) : ScenarioCluster(cluster_shape) {}
-
-  struct DiskImage {
-    SimulatedDisk::Image files;
-    SimulatedKeyValueStore store{1};
-  };
-
-  WorkerNode& find_worker(const SimulatedProcess& process) {
-    return *std::ranges::find(workers, &process, [](WorkerNode& node) { return &node.process; });
-  }
-  DiskImage save_disk(WorkerNode& worker) {
-    return {worker.process.get_disk().save_image(), worker.key_value_store};
-  }
-  void restart_with_disk(WorkerNode& worker, const DiskImage& image) {
-    worker.process.crash_process();
-    worker.process.get_disk().restore_image(image.files);
-    worker.key_value_store = image.store;
-    worker.process.restart_process();
-  }
-  void stop_cleanly(WorkerNode& worker) {
-    simulator.run_task(worker.process.get_loop(0), worker.role->prepare_exit(ShutdownMode::kFast));
-    worker.process.crash_process({.is_power_loss = true});
-  }
-  // Returns the error message, or an empty string.
-  std::string abandon_worker(WorkerNode& worker) {
-    proto::AdminRequest request;
-    request.set_kind(proto::AdminRequest::ABANDON_WORKER);
-    request.set_node_name(worker.process.get_name());
-    try {
-      simulator.run_task(
-          operator_process.get_loop(0),
-          run_admin_request(operator_server.get_node(0), request,
-                            {.controller_addresses = {"controller0:1", "controller1:1"}}));
-      return "";
-    } catch (const SqlError& error) {
-      return error.message;
-    }
-  }
-  std::string read_balance_once() {
-    simulator.run_for(5s);
-    return run_query(open_client(*this), make_balance_query(account));
-  }
-  // Returns the id of a transaction that makes a deposit and ends with `last_command`.
-  std::string run_deposit(const std::string& last_command = "COMMIT") {
-    SqlClient& client = open_client(*this);
-    std::string id = run_query(client, "BEGIN;" + make_deposit(account) + "SELECT txid_current()");
-    EXPECT_EQ(run_query(client, last_command), "");
-    return id;
-  }
-  std::string get_status(const std::string& id) {
-    return run_with_retries(fmt::format("SELECT txid_status({})", id));
-  }
-  // Commits a deposit without `survivor`, and loses the two workers that have it.
-  std::string lose_deposit() {
-    survivor.process.crash_process();
-    simulator.run_for(1s);
-    std::string id = run_deposit();
-    first.process.crash_process();
-    second.process.crash_process();
-    survivor.process.restart_process();
-    simulator.run_for(2s);
-    return id;
-  }
-
-  const Account& account = accounts[0];
-  WorkerNode& first = find_worker(*account.primary);
-  WorkerNode& second = find_worker(*account.followers[0]);
-  WorkerNode& survivor = find_worker(*account.followers[1]);
-  SimulatedProcess& operator_process = simulator.add_process("operator");
-  RpcServer& operator_server =
-      operator_process.own_object(create_rpc_server(operator_process, "", "tessera"));
-};
 
 TEST_F(LostMember, CleanlyStoppedMajorityServes) {
   run_deposit();
@@ -300,6 +222,60 @@ TEST_F(LostMember, AbandonedProcessCannotResume) {
   first.process.resume_process();
   simulator.run_for(2s);
   EXPECT_THAT(first.process.get_termination_reason(), HasSubstr("abandoned"));
+}
+
+TEST_F(LostMember, EmptyMajorityRefusesUntilItsDisksReturn) {
+  const std::string id = lose_deposit();
+  const DiskImage image = save_disk(first);
+  for (const bool loses_metadata : {false, true}) {
+    if (loses_metadata) metadata.restore_records({});
+    restart_with_disk(first, {});
+    restart_with_disk(second, {});
+    simulator.run_for(5s);
+    EXPECT_EQ(read_balance_once(), "error 40001");
+  }
+  restart_with_disk(first, image);
+  EXPECT_EQ(read_balance_once(), "1");
+  EXPECT_EQ(get_status(id), "committed");
+}
+
+TEST_F(LostMember, EmptyMajorityRefusesUntilAnAbandonment) {
+  const std::string lost_id = lose_deposit();
+  restart_with_disk(first, {});
+  restart_with_disk(second, {});
+  ASSERT_EQ(read_balance_once(), "error 40001");
+  first.process.crash_process();
+  simulator.run_for(2s);
+  ASSERT_EQ(abandon_worker(first), "");
+  EXPECT_EQ(read_balance_once(), "0");
+  EXPECT_EQ(get_status(lost_id), "");
+}
+
+TEST_F(LostMember, EmptyReplicasDoNotStartANewShard) {
+  run_deposit();
+  for (WorkerNode& worker : workers) restart_with_disk(worker, {});
+  EXPECT_EQ(read_balance_once(), "error 40001");
+}
+
+TEST_F(LostMember, SnapshotFromBeforeAnAbandonmentSeesNoLaterCommit) {
+  survivor.process.crash_process();
+  simulator.run_for(1s);
+  first.process.shift_wall_clock(1h);
+  second.process.shift_wall_clock(1h);
+  SqlClient& reader = open_client(*this);
+  ASSERT_EQ(
+      run_query(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ;" + make_balance_query(account)),
+      "0");
+  simulator.run_for(1s);
+  first.process.crash_process();
+  second.process.crash_process();
+  survivor.process.restart_process();
+  coordinators.back().process.restart_process();
+  simulator.run_for(2s);
+  ASSERT_EQ(abandon_worker(first), "");
+  ASSERT_EQ(abandon_worker(second), "");
+  ASSERT_EQ(run_with_retries(make_deposit(account)), "");
+  EXPECT_EQ(run_query(reader, make_balance_query(account)), "0");
 }
 
 TEST_F(LostMember, EmptyReplacementsDoNotHideTheLoss) {

@@ -318,6 +318,8 @@ TEST_F(ParallelCommit, ReadOfAllShardsSeesAChainOfSuccessorsAfterAFailover) {
         open_client(cluster), "BEGIN;" + make_deposit(account) + make_deposit(home) + "COMMIT"));
     cluster.simulator.run_for(10ms);
   }
+  // The last successor has to log its votes before the partition.
+  cluster.simulator.run_for(20ms);
   // The snapshot precedes the new primary's recovery.
   cluster.tap.add_listener([this, delayed_count = 0](const TappedFrame& frame) mutable {
     if (frame.is_request<proto::CommitVoteRequest>() && ++delayed_count <= 30)

@@ -116,6 +116,7 @@ void ReplicationCluster::appoint_primary(ShardId shard_id, NodeId node_id) {
 
 void ReplicationCluster::set_replicas(ShardId shard_id, std::vector<NodeId> replicas) {
   map_.shards[shard_id].replicas = std::move(replicas);
+  map_.shards[shard_id].replicas_version = map_.version + 1;
 }
 
 void ReplicationCluster::set_transfer_target(ShardId shard_id, NodeId node_id) {

@@ -50,6 +50,7 @@ class ReplicationCluster {
   void appoint_primary(ShardId shard_id, NodeId node_id);
   void set_replicas(ShardId shard_id, std::vector<NodeId> replicas);
   void set_transfer_target(ShardId shard_id, NodeId node_id);
+  ClusterMap& get_map() { return map_; }
   void publish_map();
   // Does the controller's part of the planned transfers: appoints the targets of drained shards.
   void appoint_drained_targets();

@@ -35,5 +35,27 @@ TEST(MapFile, KeepsThePreviousMapAfterATornWrite) {
   }
 }
 
+TEST(MapFile, KeepsAMapAfterAFailedSyncAndATornWrite) {
+  for (uint64_t seed = 1; seed <= 50; ++seed) {
+    SimulatedDisk disk(seed);
+    MapFile file(disk);
+    file.load_map();
+    file.save_map(make_map(1, 1000));
+    disk.fail_next_sync();
+    ASSERT_THROW(file.save_map(make_map(2, 1000)), std::runtime_error);
+    MapFile reopened_file(disk);
+    ASSERT_EQ(reopened_file.load_map().map().version(), 2);
+    disk.set_write_failure_probability(0.5);
+    const auto save_maps = [&] {
+      for (uint64_t version = 3; version < 100; ++version)
+        reopened_file.save_map(make_map(version, 1000));
+    };
+    ASSERT_THROW(save_maps(), std::runtime_error);
+    disk.simulate_power_loss();
+    disk.set_write_failure_probability(0);
+    ASSERT_GE(MapFile(disk).load_map().map().version(), 1) << "seed=" << seed;
+  }
+}
+
 }  // namespace
 }  // namespace tessera

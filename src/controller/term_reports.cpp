@@ -1,0 +1,36 @@
+#include "controller/term_reports.h"
+
+#include <algorithm>
+
+namespace tessera {
+
+void TermReports::record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat) {
+  if (heartbeat.leader_term_token() != term_token_ || heartbeat.map_version() == 0 ||
+      heartbeat.cluster_id() == 0 || heartbeat.is_starting() || heartbeat.has_unmapped_epoch()) {
+    return;
+  }
+  const auto& shard_ids = heartbeat.unverified_shards();
+  const auto entry =
+      unverified_shards_.try_emplace(heartbeat.node().id(), shard_ids.begin(), shard_ids.end())
+          .first;
+  std::erase_if(entry->second,
+                [&](ShardId id) { return !std::ranges::binary_search(shard_ids, id); });
+}
+
+bool TermReports::is_confirmed(const ClusterState& state,
+                               const proto::ClusterShardRecord& shard) const {
+  const auto is_verified = [&](NodeId id) {
+    const auto entry = unverified_shards_.find(id);
+    return entry != unverified_shards_.end() &&
+           !std::ranges::binary_search(entry->second, shard.id());
+  };
+  const auto has_majority = [&](std::span<const NodeId> ids) {
+    return std::ranges::count_if(ids, is_verified) * 2 > std::ssize(ids);
+  };
+  return has_majority(get_old_replicas(shard)) || has_majority(get_replicas(shard)) ||
+         std::ranges::all_of(get_old_replicas(shard), [&](NodeId id) {
+           return unverified_shards_.contains(id) || state.nodes.at(id).is_abandoned();
+         });
+}
+
+}  // namespace tessera

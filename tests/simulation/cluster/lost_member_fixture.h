@@ -1,0 +1,87 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "metadata/admin_client.h"
+#include "simulation/cluster/scenario_cluster.h"
+#include "worker/worker.h"
+
+namespace tessera {
+
+// By default, each of three workers has a replica of every shard.
+class LostMember : public testing::Test, public ScenarioCluster {
+ protected:
+  explicit LostMember(const ClusterShape& cluster_shape = {}) : ScenarioCluster(cluster_shape) {}
+
+  struct DiskImage {
+    SimulatedDisk::Image files;
+    SimulatedKeyValueStore store{1};
+  };
+
+  WorkerNode& find_worker(const SimulatedProcess& process) {
+    return *std::ranges::find(workers, &process, [](WorkerNode& node) { return &node.process; });
+  }
+  DiskImage save_disk(WorkerNode& worker) {
+    return {worker.process.get_disk().save_image(), worker.key_value_store};
+  }
+  void restart_with_disk(WorkerNode& worker, const DiskImage& image) {
+    worker.process.crash_process();
+    worker.process.get_disk().restore_image(image.files);
+    worker.key_value_store = image.store;
+    worker.process.restart_process();
+  }
+  void stop_cleanly(WorkerNode& worker) {
+    simulator.run_task(worker.process.get_loop(0), worker.role->prepare_exit(ShutdownMode::kFast));
+    worker.process.crash_process({.is_power_loss = true});
+  }
+  // Returns the error message, or an empty string.
+  std::string abandon_worker(WorkerNode& worker) {
+    proto::AdminRequest request;
+    request.set_kind(proto::AdminRequest::ABANDON_WORKER);
+    request.set_node_name(worker.process.get_name());
+    try {
+      simulator.run_task(
+          operator_process.get_loop(0),
+          run_admin_request(operator_server.get_node(0), request,
+                            {.controller_addresses = {"controller0:1", "controller1:1"}}));
+      return "";
+    } catch (const SqlError& error) {
+      return error.message;
+    }
+  }
+  std::string read_balance_once() {
+    simulator.run_for(5s);
+    return run_query(open_client(*this), make_balance_query(account));
+  }
+  // Returns the id of a transaction that makes a deposit and ends with `last_command`.
+  std::string run_deposit(const std::string& last_command = "COMMIT") {
+    SqlClient& client = open_client(*this);
+    std::string id = run_query(client, "BEGIN;" + make_deposit(account) + "SELECT txid_current()");
+    EXPECT_EQ(run_query(client, last_command), "");
+    return id;
+  }
+  std::string get_status(const std::string& id) {
+    return run_with_retries(fmt::format("SELECT txid_status({})", id));
+  }
+  // Commits a deposit without `survivor`, and loses the two workers that have it.
+  std::string lose_deposit() {
+    survivor.process.crash_process();
+    simulator.run_for(1s);
+    std::string id = run_deposit();
+    first.process.crash_process();
+    second.process.crash_process();
+    survivor.process.restart_process();
+    simulator.run_for(2s);
+    return id;
+  }
+
+  const Account& account = accounts[0];
+  WorkerNode& first = find_worker(*account.primary);
+  WorkerNode& second = find_worker(*account.followers[0]);
+  WorkerNode& survivor = find_worker(*account.followers[1]);
+  SimulatedProcess& operator_process = simulator.add_process("operator");
+  RpcServer& operator_server =
+      operator_process.own_object(create_rpc_server(operator_process, "", "tessera"));
+};
+
+}  // namespace tessera
