@@ -52,6 +52,7 @@ bool has_view_option(const RelationDescriptor& view, const std::string& name) {
 }
 
 Task<bool> authorize_relation_uses(SessionContext& session, std::span<const RelationUse> uses) {
+  if (uses.empty()) co_return true;
   const RoleRights caller = co_await session.access.load_rights();
   bool can_read_targets = true;
   for (const RelationUse& use : uses) {

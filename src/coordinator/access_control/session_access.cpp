@@ -77,8 +77,19 @@ Task<std::shared_ptr<const RoleDirectory>> SessionAccess::load_roles() {
       cache.verified_announcement_count != cache.announcement_count &&
       !can_be_announced(session_.loop, kRoleListOid);
   if (session_.get_time() >= cache.refresh_time || has_ended_announcement) {
-    if (!is_extended_by_outage(session_.loop, cache.expiry_time) || !co_await confirm_revision())
-      co_await verify_revision();
+    // The outage of the catalog's shard can become known only during the verification.
+    std::exception_ptr failure;
+    while (!is_extended_by_outage(session_.loop, cache.expiry_time) ||
+           !co_await confirm_revision()) {
+      if (failure) std::rethrow_exception(failure);
+      try {
+        co_await verify_revision();
+        break;
+      } catch (const SqlError& error) {
+        if (error.sqlstate != SqlState::kSerializationFailure) throw;
+        failure = std::current_exception();
+      }
+    }
   }
   co_return decode_roles(
       co_await session_.catalog.find_entry(make_roles_key(), CatalogStore::Source::kCache));

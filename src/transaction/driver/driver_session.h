@@ -39,6 +39,12 @@ struct ParticipantShard {
   uint32_t last_command_id = 0;
 };
 
+// The locking calls of one transaction whose streams were destroyed before their responses.
+struct DetachedCalls {
+  DriverSession& session;
+  size_t call_count = 0;
+};
+
 // The coordinator's record of one transaction.
 struct TransactionRecord {
   // 0 until the transaction takes a lock or a client asks for the id.
@@ -71,6 +77,8 @@ struct TransactionRecord {
   // The shards that have been asked for an advisory lock.
   std::vector<ShardId> advisory_shard_ids;
   RetryPolicy retry_policy;
+  // Null until there is one.
+  std::shared_ptr<DetachedCalls> detached_calls;
 
   [[nodiscard]] bool has_home_participant() const {
     return participants.contains(get_home_shard(id));

@@ -86,6 +86,9 @@ bool RequestStream::has_call_without_response() const {
 }
 
 bool RequestStream::follows_call_without_response() const {
+  if (const auto& detached = session_.transaction.detached_calls;
+      detached && detached->call_count > 0)
+    return true;
   return std::ranges::any_of(session_.streams, [this](const RequestStream* other) {
     return other != this && other->request_.takes_locks && other->has_call_without_response();
   });
@@ -104,6 +107,12 @@ RequestStream::~RequestStream() {
   for (const CallPointer& call : calls_) {
     call->stream = nullptr;
     cancel_call(*call);
+    if (call->result || !request_.takes_locks || transaction_number_ != session_.transaction_number)
+      continue;
+    auto& detached = session_.transaction.detached_calls;
+    if (!detached) detached = std::make_shared<DetachedCalls>(session_);
+    ++detached->call_count;
+    call->detached_calls = detached;
   }
 }
 
@@ -248,6 +257,10 @@ void RequestStream::send_rpc(const CallPointer& call, const Request& request) {
   call->peer.template start_call<proto::ExecuteResponse>(
       request, kNoTimeout, [call = call](RpcResult<proto::ExecuteResponse> result) {
         prefetch_object(*call);
+        if (const auto detached = call->detached_calls.lock()) {
+          --detached->call_count;
+          record_refusal(*call, result, &detached->session.transaction);
+        }
         if (call->stream == nullptr) return;
         prefetch_object(*call->stream);
         prefetch_object(call->stream->session_);
@@ -257,18 +270,21 @@ void RequestStream::send_rpc(const CallPointer& call, const Request& request) {
 
 // A shard's request count here is never below the number that the shard has accepted, so a primary
 // that finds the two equal has lost none.
-void RequestStream::record_result(Call& call, RpcResult<proto::ExecuteResponse> result) {
+void RequestStream::record_refusal(Call& call, const RpcResult<proto::ExecuteResponse>& result,
+                                   TransactionRecord* transaction) {
   call.is_refused = !call.has_received_batch && result.status != RpcStatus::kOk &&
                     (result.status == RpcStatus::kNotDelivered || is_refusal(*result.error));
-  if (call.is_refused && request_.takes_locks &&
-      transaction_number_ == session_.transaction_number) {
-    auto& participants = session_.transaction.participants;
-    for (const ShardId shard_id : call.request.shard_ids()) {
-      if (--participants.at(shard_id).request_count == 0) {
-        participants.erase(shard_id);
-      }
-    }
+  if (!call.is_refused || transaction == nullptr) return;
+  auto& participants = transaction->participants;
+  for (const ShardId shard_id : call.request.shard_ids()) {
+    if (--participants.at(shard_id).request_count == 0) participants.erase(shard_id);
   }
+}
+
+void RequestStream::record_result(Call& call, RpcResult<proto::ExecuteResponse> result) {
+  const bool is_counted =
+      request_.takes_locks && transaction_number_ == session_.transaction_number;
+  record_refusal(call, result, is_counted ? &session_.transaction : nullptr);
   // A rollback that fails leaves the shard to the rollback of an enclosing savepoint.
   if (is_rollback_ && result.status == RpcStatus::kOk &&
       transaction_number_ == session_.transaction_number) {
@@ -428,6 +444,10 @@ Task<> RequestStream::handle_failure(Call& call, RpcStatus status, const SqlErro
   for (const ShardId shard_id : call.request.shard_ids()) {
     shards.push_back({shard_id, std::string(get_shard_input(call.request, shards.size()))});
   }
+  // A shard that has refused every request has nothing to undo.
+  std::erase_if(shards, [this](const ShardInput& shard) {
+    return is_rollback_ && !session_.transaction.participants.contains(shard.shard_id);
+  });
   send_calls(std::move(shards));
 }
 

@@ -38,6 +38,8 @@ class RequestStream final : public ShardStream {
     RpcPeer& peer;
     // Null once the stream has dropped this call.
     RequestStream* stream = nullptr;
+    // Set if the call counts there. It expires when the transaction starts to end.
+    std::weak_ptr<DetachedCalls> detached_calls;
     // Has no operation and no `locking` once it has been sent.
     proto::ExecuteRequest request;
     bool can_commit = false;
@@ -60,7 +62,11 @@ class RequestStream final : public ShardStream {
   static void send_rpc(const CallPointer& call, const Request& request);
   // Runs when the result arrives, because a pipelined stream is read only much later.
   void record_result(Call& call, RpcResult<proto::ExecuteResponse> result);
-  // These two are true if another locking stream has such a call.
+  // Sets `call.is_refused`. If it is true, the call no longer counts in `transaction`, which is
+  // null if it does not count anyway.
+  static void record_refusal(Call& call, const RpcResult<proto::ExecuteResponse>& result,
+                             TransactionRecord* transaction);
+  // These two are true if another locking request has such a call.
   [[nodiscard]] bool follows_call_without_response() const;
   [[nodiscard]] bool follows_refused_call() const;
   // An error can reveal any row that the call could read.

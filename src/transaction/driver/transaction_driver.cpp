@@ -200,6 +200,8 @@ class SessionTransaction final : public DistributedTransaction {
     TransactionRecord& transaction = session_.transaction;
     if (transaction.id == 0) co_return;
     transaction.is_committing = true;
+    // A late refusal must not remove a participant from now on.
+    transaction.detached_calls.reset();
     if (!transaction.is_committed) {
       session_.statement = {};
       try {

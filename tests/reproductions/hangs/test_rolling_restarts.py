@@ -38,7 +38,6 @@ def insert_batches(connection, client_number, stop_event, results):
         time.sleep(0.002)
 
 
-@intermittent_bug
 @pytest.mark.exclusive
 def test_rollback_to_fails_in_rolling_restart(start_cluster):
     """REP-12, REP-5: ROLLBACK TO after a failed multi-shard INSERT succeeds during the restarts."""

@@ -8,7 +8,7 @@ import asyncpg
 
 from reproductions.harness.client_cluster import ROLE_PASSWORD
 from reproductions.harness.placements import find_key, read_placements
-from reproductions.harness.promises import check_equal, intermittent_bug
+from reproductions.harness.promises import check_equal
 from reproductions.harness.statements import fetch_value
 
 
@@ -38,7 +38,6 @@ async def run_payments(cluster, buyer_id, paused_names):
     return len(errors)
 
 
-@intermittent_bug
 def test_catalog_outage_repeats_payment_of_ordinary_role(start_cluster):
     """TX-1, REP-3: Neither an INSERT into a healthy shard nor the pool's reset gets 40001."""
     cluster = start_cluster(workers=5)

@@ -147,6 +147,21 @@ TEST_F(DriverTest, RollbackAfterAFailedUndoReachesTheShardAgain) {
   EXPECT_EQ(get_primary(0).count_calls<proto::ExecuteRequest>(), 1);
 }
 
+TEST_F(DriverTest, UndoSucceedsIfAShardRefusesTheWriteAfterItsStatementHasFailed) {
+  const Outcome write = start_write({0, 1});
+  auto late_call = take_call(0);
+  take_call(1).send_error(SqlState::kStalePlan);
+  ASSERT_EQ(poll_outcome(write), "TS001");
+  const Outcome undo = start_undo();
+  accept_request(1);
+  auto rollback_call = take_call(0);
+  EXPECT_TRUE(rollback_call.request.is_pipelined());
+  late_call.send_error(SqlState::kShardDraining);
+  rollback_call.send_error(SqlState::kNotPrimary);
+  simulator_.run_for(100ms);
+  EXPECT_EQ(poll_outcome(undo), "true");
+}
+
 TEST_F(DriverTest, CancellationDoesNotInterruptAnUndo) {
   fail_write_halfway();
   const Outcome undo = start_undo();
