@@ -206,13 +206,11 @@ Task<> lock_statement(SessionContext& session, StatementCompiler& compiler,
     const SessionCatalog::Stamp stamp = session.catalog.get_stamp();
     if (!compiler.is_current(statement)) co_await compiler.refresh_statement(statement);
     const std::shared_ptr<const CompiledStatement> compiled = statement.compiled;
-    if (!co_await session.catalog.lock_resolved_relations(compiled->locked_relations, stamp))
-      continue;
-    if (!is_statement_authorized(session, *compiled))
-      co_await authorize_statement(session, compiled);
     if (co_await locks.lock_relations(compiled->locked_relations, compiled->relation_uses, stamp))
-      co_return;
+      break;
   }
+  if (!is_statement_authorized(session, *statement.compiled))
+    co_await authorize_statement(session, statement.compiled);
 }
 
 }  // namespace
@@ -266,6 +264,7 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
     const bool allows_speculation = is_locked_write && speculation.allows_speculation(*plan);
     const uint32_t savepoint_id = transaction.begin_attempt();
     const uint64_t irreversible_call_count = session.get_irreversible_call_count();
+    const uint64_t nextval_count = session.sequence_values.nextval_count;
     std::unique_ptr<SqlError> failure;
     if (starts_plan) {
       const bool fixes_snapshot = session.transaction.is_repeatable_read() &&
@@ -288,7 +287,9 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
             max_row_count == kNoRowLimit ? kNoRowLimit : max_row_count - writer.get_row_count());
         prefetch_object(session);
         // The commit verifies the locks of a write that returns nothing, except for `target_locks`.
-        if (transaction.has_advisory_locks() && session.statement_uses_tables &&
+        if (transaction.has_advisory_locks() &&
+            (session.statement_uses_tables ||
+             session.sequence_values.nextval_count != nextval_count) &&
             (plan->returns_rows() ||
              (target_locks.has_transferred_lock() && transaction.get_committed_id() == 0)))
           co_await transaction.verify_advisory_locks();

@@ -7,6 +7,7 @@
 #include "coordinator/catalog/lost_invalidations.h"
 #include "coordinator/copy/copy_from.h"
 #include "coordinator/literals/literal_statement.h"
+#include "coordinator/locks/target_locks.h"
 #include "coordinator/pipelines/statement_group.h"
 #include "coordinator/query_runner.h"
 #include "coordinator/utility_runner.h"
@@ -280,7 +281,9 @@ Task<> SqlSession::parse_statement(std::string_view name, std::string_view text,
   const SessionTransaction::StatementScope scope(context_.transaction);
   AccessShareLocks& locks = context_.access_share_locks;
   if (statement) admit_statement(statement->compiled->syntax);
-  if (!statement || !locks.try_lock_tables(statement->compiled->locked_relations)) {
+  TargetLocks target_locks(context_);
+  if (!statement || !target_locks.try_lock_relations(statement->compiled->locked_relations,
+                                                     statement->compiled->relation_uses)) {
     try {
       const std::shared_ptr<const ParsedText> source = co_await compiler_.parse_text(text);
       if (source->statements.size() > 1) {
@@ -290,9 +293,12 @@ Task<> SqlSession::parse_statement(std::string_view name, std::string_view text,
       const ast::Statement* syntax =
           source->statements.empty() ? nullptr : source->statements.data();
       admit_statement(syntax);
-      statement = co_await compiler_.compile_statement(source, syntax,
-                                                       resolve_parameter_types(parameter_type_oids),
-                                                       ParameterPolicy::kInferUndeclared, &key);
+      for (bool is_current = false; !is_current;) {
+        statement = co_await compiler_.compile_statement(
+            source, syntax, resolve_parameter_types(parameter_type_oids),
+            ParameterPolicy::kInferUndeclared, &key);
+        is_current = co_await target_locks.wait_for_targets(statement->compiled->relation_uses);
+      }
     } catch (SqlError& error) {
       translate_error(error, text);
       throw;

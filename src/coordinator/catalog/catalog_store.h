@@ -47,6 +47,9 @@ class CatalogStore {
   // Locks the entry until the transaction ends, and returns its newest version. Also takes ACCESS
   // SHARE on a relation.
   Task<DescriptorPtr> lock_entry(CatalogKey key);
+  // Waits for the transactions that have locked the entry, and returns its newest version. It keeps
+  // no new lock.
+  Task<DescriptorPtr> wait_for_entry(CatalogKey key);
   // Keeps others from deleting or renaming the entry until the transaction ends. Returns false if
   // there is none.
   Task<bool> retain_entry(CatalogKey key);
@@ -89,6 +92,7 @@ class CatalogStore {
   [[nodiscard]] bool has_created_relation(RelationId id) const { return created_ids_.contains(id); }
   // Returns false if the transaction has recorded `id` before.
   bool record_locked_relation(RelationId id) { return locked_ids_.insert(id).second; }
+  void forget_locked_relation(RelationId id) { locked_ids_.erase(id); }
   // Returns the names that relations and types have received since the last call.
   std::vector<QualifiedName> take_new_names() { return std::exchange(new_names_, {}); }
   // For savepoints.

@@ -17,6 +17,8 @@ bool is_same_version(const DescriptorPtr& left, const DescriptorPtr& right) {
   if (left == right) return true;
   return left && right && left->get_relation_version() == right->get_relation_version() &&
          left->primary_key_name == right->primary_key_name &&
+         std::ranges::equal(left->foreign_keys, right->foreign_keys, {}, &ForeignKey::is_validated,
+                            &ForeignKey::is_validated) &&
          std::ranges::equal(left->indexes, right->indexes, {}, &IndexDescriptor::name,
                             &IndexDescriptor::name);
 }

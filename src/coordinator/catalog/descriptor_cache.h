@@ -16,7 +16,7 @@ namespace tessera {
 using DescriptorPtr = std::shared_ptr<const RelationDescriptor>;
 
 // Whether both are null or both describe the same version of the same relation. Renaming an index
-// keeps the version on the shards, but counts here.
+// and validating a foreign key keep the version on the shards, but count here.
 bool is_same_version(const DescriptorPtr& left, const DescriptorPtr& right);
 
 // The primary key of a catalog entry: the fields of the same names in its descriptor.

@@ -20,6 +20,9 @@ namespace {
 
 using CommitAction = ast::CreateTableStatement::CommitAction;
 
+// Each further attempt needs another concurrent change of a table's definition.
+constexpr int kMaxAttemptCount = 8;
+
 // Returns the new table without columns, or nothing if IF NOT EXISTS skips the statement.
 Task<std::optional<RelationDescriptor>> prepare_table(SessionContext& session,
                                                       const ast::CreateTableStatement& statement) {
@@ -72,6 +75,51 @@ std::shared_ptr<const StatementPlan> plan_query_insertion(const SessionContext& 
                                    .table = make_table_name(target->get_qualified_name()),
                                    .source = select}};
   return plan_statement(insert, session.create_binding_context(tables), parameter_types).plan;
+}
+
+Task<std::optional<uint64_t>> create_table_from_query(SessionContext& session,
+                                                      const ast::CreateTableAsStatement& statement,
+                                                      std::span<const DataType> parameter_types,
+                                                      const Row& parameters) {
+  const ast::Statement& query = *statement.query;
+  std::vector<DescriptorPtr> tables;
+  PlannedStatement source;
+  TargetLocks target_locks(session);
+  for (bool is_locked = false; !is_locked;) {
+    const SessionCatalog::Stamp stamp = session.catalog.get_stamp();
+    tables = co_await session.catalog.find_tables(query.referenced_tables,
+                                                  SessionCatalog::Source::kCatalog);
+    std::vector<DescriptorPtr> shared_relations = tables;
+    std::erase_if(shared_relations, std::not_fn(is_shared_relation));
+    if (!co_await session.catalog.lock_resolved_relations(shared_relations, stamp)) continue;
+    std::vector<RelationUse> uses;
+    source = plan_statement(query, session.create_binding_context(tables, &uses), parameter_types,
+                            ParameterPolicy::kDeclaredOnly);
+    if (!statement.has_data) break;
+    co_await authorize_relation_uses(session, uses);
+    is_locked = co_await target_locks.lock_relations(source.plan->relations, uses, stamp);
+  }
+  std::optional<RelationDescriptor> table = co_await prepare_table(session, statement.definition);
+  if (!table) co_return std::nullopt;
+  std::vector<std::string> column_names;
+  for (const ast::ColumnDefinition& column : statement.definition.columns)
+    column_names.push_back(column.name.name);
+  add_result_columns(source.plan->result_columns, column_names, *table);
+  assign_storage(session, *table);
+  std::optional<uint64_t> row_count;
+  if (statement.has_data) {
+    // The entry is inserted after the query has run, which is too late to report a duplicate name.
+    if (!statement.definition.if_not_exists)
+      co_await is_creation_skipped(session, *table, /*if_not_exists=*/false);
+    session.statement_uses_tables = true;
+    const SessionProgress::Scope progress(session.progress, "CREATE TABLE AS", &*table);
+    const auto plan = plan_query_insertion(session, query, parameter_types, tables, *table);
+    row_count = co_await load_new_table(session, *table, plan, parameters);
+  }
+  const DescriptorPtr stored =
+      co_await insert_table_entry(session, std::move(*table), statement.definition.commit_action);
+  if (!statement.has_data) co_await create_on_shards(session, *stored);
+  co_return row_count;
 }
 
 }  // namespace
@@ -127,45 +175,25 @@ Task<std::optional<uint64_t>> create_table_as(SessionContext& session,
                                               const ast::CreateTableAsStatement& statement,
                                               std::span<const DataType> parameter_types,
                                               const Row& parameters) {
-  const ast::Statement& query = *statement.query;
-  std::vector<DescriptorPtr> tables;
-  PlannedStatement source;
-  TargetLocks target_locks(session);
-  for (bool is_locked = false; !is_locked;) {
-    const SessionCatalog::Stamp stamp = session.catalog.get_stamp();
-    tables = co_await session.catalog.find_tables(query.referenced_tables,
-                                                  SessionCatalog::Source::kCatalog);
-    std::vector<DescriptorPtr> shared_relations = tables;
-    std::erase_if(shared_relations, std::not_fn(is_shared_relation));
-    if (!co_await session.catalog.lock_resolved_relations(shared_relations, stamp)) continue;
-    std::vector<RelationUse> uses;
-    source = plan_statement(query, session.create_binding_context(tables, &uses), parameter_types,
-                            ParameterPolicy::kDeclaredOnly);
-    if (!statement.has_data) break;
-    co_await authorize_relation_uses(session, uses);
-    is_locked = co_await target_locks.lock_relations(source.plan->relations, uses, stamp);
+  DistributedTransaction& transaction = session.transaction.get_distributed_transaction();
+  const uint64_t irreversible_call_count = session.get_irreversible_call_count();
+  const CatalogStore::Changes changes = session.catalog.get_changes();
+  for (int attempt_count = 1;; ++attempt_count) {
+    const uint32_t savepoint_id = transaction.get_savepoint_id();
+    std::unique_ptr<SqlError> failure;
+    try {
+      co_return co_await create_table_from_query(session, statement, parameter_types, parameters);
+    } catch (SqlError& error) {
+      if (error.sqlstate != SqlState::kStalePlan || attempt_count == kMaxAttemptCount ||
+          session.get_irreversible_call_count() != irreversible_call_count) {
+        throw;
+      }
+      failure = std::make_unique<SqlError>(std::move(error));
+    }
+    if (!co_await transaction.try_undo_statement(savepoint_id, SqlState::kStalePlan))
+      throw SqlError(std::move(*failure));
+    session.catalog.restore_changes(changes);
   }
-  std::optional<RelationDescriptor> table = co_await prepare_table(session, statement.definition);
-  if (!table) co_return std::nullopt;
-  std::vector<std::string> column_names;
-  for (const ast::ColumnDefinition& column : statement.definition.columns)
-    column_names.push_back(column.name.name);
-  add_result_columns(source.plan->result_columns, column_names, *table);
-  assign_storage(session, *table);
-  std::optional<uint64_t> row_count;
-  if (statement.has_data) {
-    // The entry is inserted after the query has run, which is too late to report a duplicate name.
-    if (!statement.definition.if_not_exists)
-      co_await is_creation_skipped(session, *table, /*if_not_exists=*/false);
-    session.statement_uses_tables = true;
-    const SessionProgress::Scope progress(session.progress, "CREATE TABLE AS", &*table);
-    const auto plan = plan_query_insertion(session, query, parameter_types, tables, *table);
-    row_count = co_await load_new_table(session, *table, plan, parameters);
-  }
-  const DescriptorPtr stored =
-      co_await insert_table_entry(session, std::move(*table), statement.definition.commit_action);
-  if (!statement.has_data) co_await create_on_shards(session, *stored);
-  co_return row_count;
 }
 
 }  // namespace tessera

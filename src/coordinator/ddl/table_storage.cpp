@@ -20,12 +20,20 @@ Task<> change_version(SessionContext& session, const RelationDescriptor& relatio
                       LockMode mode = LockMode::kAccessExclusive) {
   if (old_version != kNoVersion) co_await session.access_share_locks.lock_table(relation);
   if (session.catalog.record_locked_relation(relation.id) && old_version != kNoVersion) {
-    co_await change_table_storage(session, relation,
-                                  {.relation_id = relation.id,
-                                   .old_version = old_version,
-                                   .new_version = old_version,
-                                   .lock_mode = mode,
-                                   .is_tentative = true});
+    if (relation.persistence != RelationPersistence::kTemporary &&
+        !session.access_share_locks.has_announced_lock(relation.oid)) {
+      // Writers then wait before they evaluate anything: see TargetLocks.
+      co_await session.access_share_locks.announce_lock(make_writer_oid(relation.oid));
+    }
+    // The first shard's queue orders the requests for the whole table.
+    const std::vector<ShardId> shard_ids =
+        list_relation_shards(relation, session.loop.cluster_view.get_shard_count());
+    const RelationChange change{relation.id, old_version, old_version, mode, /*is_tentative=*/true};
+    for (const auto part : {std::span(shard_ids).first(1), std::span(shard_ids).subspan(1)}) {
+      if (part.empty()) continue;
+      session.transaction.begin_statement();
+      co_await session.transaction.get_distributed_transaction().change_relation(change, part);
+    }
   }
   co_await change_table_storage(session, relation, {relation.id, old_version, new_version, mode});
 }
@@ -153,7 +161,11 @@ Task<> drop_from_shards(SessionContext& session, const RelationDescriptor& relat
 }
 
 Task<> lock_on_shards(SessionContext& session, const RelationDescriptor& table) {
-  return change_version(session, table, table.version, table.version);
+  return lock_table_version(session, table, LockMode::kAccessExclusive);
+}
+
+Task<> lock_table_version(SessionContext& session, const RelationDescriptor& table, LockMode mode) {
+  return change_version(session, table, table.version, table.version, mode);
 }
 
 Task<> run_lock_request(SessionContext& session, ShardRequest request) {

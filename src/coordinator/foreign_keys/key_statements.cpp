@@ -102,7 +102,8 @@ Task<std::vector<Row>> KeyStatements::lock_referenced_rows(std::span<const Row> 
 Task<std::shared_ptr<const StatementPlan>> KeyStatements::plan_lock_attempt() {
   co_await load_tables(/*bypasses_cache=*/false);
   // Only run_statement waits for table locks.
-  if (session_.access_share_locks.is_announced_by_other(referenced_table_->oid)) co_return nullptr;
+  if (session_.access_share_locks.is_announced_by_other(make_writer_oid(referenced_table_->oid)))
+    co_return nullptr;
   const std::string text = format_statement(Kind::kLockReferenced, Form::kSingle) + " SKIP LOCKED";
   std::shared_ptr<const StatementPlan> plan;
   try {

@@ -25,6 +25,31 @@ uint32_t get_position(const RelationDescriptor& table, const IndexDescriptor& in
   return found - table.indexes.begin();
 }
 
+// Whether a foreign key needs the index, because nothing else makes its referenced columns unique.
+bool has_dependent_key(const RelationDescriptor& table, uint32_t position) {
+  RelationDescriptor remainder = table;
+  remainder.indexes.erase(remainder.indexes.begin() + position);
+  return std::ranges::any_of(table.referencing_keys, [&](const ReferencingKey& referencing) {
+    const std::vector<uint32_t>& columns = referencing.key.referenced_columns;
+    return !std::ranges::is_permutation(columns, table.primary_key) &&
+           find_unique_index(remainder, columns) == nullptr;
+  });
+}
+
+Task<> report_partial_commit(Task<> steps) {
+  try {
+    co_await std::move(steps);
+  } catch (const SqlError& error) {
+    constexpr SqlState kRetryableStates[] = {SqlState::kSerializationFailure,
+                                             SqlState::kDeadlockDetected, SqlState::kStalePlan,
+                                             SqlState::kNotPrimary};
+    if (std::ranges::count(kRetryableStates, error.sqlstate) == 0) throw;
+    throw SqlError(SqlState::kObjectNotInPrerequisiteState,
+                   "could not complete the concurrent index operation: {}", error.message)
+        .with_hint("Check pg_index.indisvalid, and drop or reindex an invalid index.");
+  }
+}
+
 // Two successive versions of the table can be in use at once, so an index passes through states of
 // which each is compatible with the one before. An entry is never written while some writer would
 // not delete it, and the backfill starts only once every writer inserts entries. A removal
@@ -34,6 +59,23 @@ class ConcurrentIndexChange {
   ConcurrentIndexChange(SessionContext& session, DescriptorPtr table)
       : session_(session), table_(std::move(table)) {}
 
+  // `replaced_index` can be null.
+  Task<> add_index(IndexDescriptor index, const IndexDescriptor* replaced_index) {
+    co_await build_index(index);
+    co_await publish_index(index, replaced_index);
+  }
+
+  Task<> drop_index(IndexDescriptor index) {
+    while (true) {
+      co_await remove_index(index, IndexState::kValid);
+      // A concurrent REINDEX can have given the index another id.
+      const auto rebuilt = std::ranges::find(table_->indexes, index.oid, &IndexDescriptor::oid);
+      if (rebuilt == table_->indexes.end()) co_return;
+      index = *rebuilt;
+    }
+  }
+
+ private:
   // Leaves `index` complete and in the state kBuilding.
   Task<> build_index(IndexDescriptor& index) {
     index.id = session_.loop.id_allocator.allocate_unique_id();
@@ -62,7 +104,6 @@ class ConcurrentIndexChange {
     std::rethrow_exception(failure);
   }
 
-  // `replaced_index` can be null.
   Task<> publish_index(const IndexDescriptor& index, const IndexDescriptor* replaced_index) {
     session_.progress.start_phase("waiting for writers before validation");
     co_await change_table(
@@ -85,7 +126,6 @@ class ConcurrentIndexChange {
         session_, [&] { return change_table_storage(session_, *table_, {index.id, 0, 0}); });
   }
 
- private:
   Task<> change_table(absl::FunctionRef<Task<>(RelationDescriptor&)> change) {
     table_ = co_await change_table_online(session_, get_catalog_key(*table_), table_->oid, change);
   }
@@ -135,6 +175,10 @@ class ConcurrentIndexChange {
   Task<> advance_removal(const IndexDescriptor& index, IndexState established_state,
                          RelationDescriptor& table) {
     const auto stored = table.indexes.begin() + get_position(table, index);
+    // The table is not locked between the steps, or between the attempts of one.
+    if (stored->is_constraint || (stored->state == IndexState::kValid &&
+                                  has_dependent_key(table, get_position(table, index))))
+      throw make_required_index_error(stored->name);
     if (stored->state != established_state) co_return;
     if (stored->is_delete_only()) {
       const RelationChange change{index.id, get_index_storage(*stored).version, 0};
@@ -154,16 +198,21 @@ class ConcurrentIndexChange {
 
 }  // namespace
 
+SqlError make_required_index_error(std::string_view name) {
+  return SqlError(SqlState::kDependentObjectsStillExist,
+                  "cannot drop index {} because a constraint requires it", name)
+      .with_hint("Drop the constraint instead.");
+}
+
 Task<> add_index_concurrently(SessionContext& session, DescriptorPtr table, IndexDescriptor index) {
   ConcurrentIndexChange change(session, std::move(table));
-  co_await change.build_index(index);
-  co_await change.publish_index(index, nullptr);
+  co_await report_partial_commit(change.add_index(std::move(index), nullptr));
 }
 
 Task<> remove_index_concurrently(SessionContext& session, DescriptorPtr table,
                                  IndexDescriptor index) {
   ConcurrentIndexChange change(session, std::move(table));
-  co_await change.remove_index(index, IndexState::kValid);
+  co_await report_partial_commit(change.drop_index(std::move(index)));
 }
 
 Task<> rebuild_index_concurrently(SessionContext& session, DescriptorPtr table,
@@ -173,8 +222,7 @@ Task<> rebuild_index_concurrently(SessionContext& session, DescriptorPtr table,
   copy.oid = 0;
   copy.is_constraint = false;
   ConcurrentIndexChange change(session, std::move(table));
-  co_await change.build_index(copy);
-  co_await change.publish_index(copy, &index);
+  co_await report_partial_commit(change.add_index(std::move(copy), &index));
 }
 
 }  // namespace tessera

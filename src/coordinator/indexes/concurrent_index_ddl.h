@@ -4,8 +4,11 @@
 
 // The CONCURRENTLY forms of the statements that define indexes. They commit transactions of the
 // session, which has no other statement in its transaction. `table` can be outdated, and `index`
-// is identified by its id.
+// is identified by its id. They give 55000 in place of a retryable error, because earlier steps can
+// have committed.
 namespace tessera {
+
+SqlError make_required_index_error(std::string_view name);
 
 // If it fails, the index can remain, with a state other than kValid.
 Task<> add_index_concurrently(SessionContext& session, DescriptorPtr table, IndexDescriptor index);

@@ -80,25 +80,9 @@ Task<LockedIndex> lock_index(SessionContext& session, const ast::TableName& name
   co_return LockedIndex{};
 }
 
-// Whether a foreign key needs the index, because nothing else makes its referenced columns unique.
-bool has_dependent_key(const RelationDescriptor& table, uint32_t position) {
-  RelationDescriptor remainder = table;
-  remainder.indexes.erase(remainder.indexes.begin() + position);
-  return absl::c_any_of(table.referencing_keys, [&](const ReferencingKey& referencing) {
-    const std::vector<uint32_t>& columns = referencing.key.referenced_columns;
-    return !std::ranges::is_permutation(columns, table.primary_key) &&
-           find_unique_index(remainder, columns) == nullptr;
-  });
-}
-
 Task<> drop_locked_index(SessionContext& session, LockedIndex locked, std::string name,
                          const ast::DropIndexStatement& statement) {
-  if (locked.index == nullptr || locked.index->is_constraint ||
-      (statement.is_concurrent && has_dependent_key(*locked.table, locked.get_position()))) {
-    throw SqlError(SqlState::kDependentObjectsStillExist,
-                   "cannot drop index {} because a constraint requires it", name)
-        .with_hint("Drop the constraint instead.");
-  }
+  if (locked.index == nullptr || locked.index->is_constraint) throw make_required_index_error(name);
   if (!locked.table->dependents.empty()) {
     co_await drop_index_dependents(session, locked.table, locked.index->oid, name,
                                    statement.is_cascading);

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <ranges>
 #include <span>
 #include <vector>
 
@@ -51,6 +52,9 @@ class AccessShareLocks {
   // the table's next lock_revocation_count, after `revocation_count`.
   Task<uint32_t> revoke_locks(uint32_t table_oid, uint32_t revocation_count);
 
+  [[nodiscard]] bool has_announced_lock(uint32_t table_oid) const {
+    return !announcements_.empty() && announcement_results_.contains(table_oid);
+  }
   // Whether another transaction can hold or request a lock on the table that blocks statements.
   [[nodiscard]] bool is_announced_by_other(uint32_t table_oid) const;
   // The transaction may have waited for a commit whose invalidation has yet to arrive.
@@ -79,8 +83,8 @@ class AccessShareLocks {
   // Ends a Parse message. Its locks then belong to the first statement that uses them.
   void defer_statement_locks();
   [[nodiscard]] uint32_t get_table_oid(size_t index) const { return locks_[index].table_oid; }
-  [[nodiscard]] bool has_transferred_lock() const {
-    return std::ranges::any_of(locks_,
+  [[nodiscard]] bool has_transferred_lock(size_t first_index = 0) const {
+    return std::ranges::any_of(locks_ | std::views::drop(first_index),
                                [](const TableLock& lock) { return lock.holder != nullptr; });
   }
   // A writer's only table is locked on its shards.

@@ -9,7 +9,10 @@ namespace tessera {
 // In a stored announcement, this replaces a list of several tables.
 inline constexpr uint32_t kAllTablesOid = 0;
 
-// A transaction requests ACCESS EXCLUSIVE on at least one table.
+// Replaces a table's OID in the announcement of a lock that blocks writers, but no reader.
+constexpr uint32_t make_writer_oid(uint32_t table_oid) { return table_oid | 1U << 31; }
+
+// A transaction requests ACCESS EXCLUSIVE on at least one table, or such a weaker lock.
 struct LockAnnouncement {
   std::vector<uint32_t> table_oids;
   TransactionId transaction_id = 0;

@@ -3,6 +3,7 @@
 #include "coordinator/access_control/role_directory.h"
 #include "coordinator/ddl/dependencies.h"
 #include "coordinator/ddl/table_storage.h"
+#include "coordinator/locks/writer_locks.h"
 #include "sql/parser/ast_schema_change.h"
 
 namespace tessera {
@@ -46,24 +47,6 @@ std::vector<ast::TableName> list_altered_relations(const ast::Statement& stateme
       names.push_back(object.name);
   }
   return names;
-}
-
-// Returns the table or the index of a concurrent index operation, or null.
-const ast::TableName* find_concurrent_target(const ast::Statement& statement) {
-  if (const auto* create = std::get_if<ast::CreateIndexStatement>(&statement.node))
-    return create->is_concurrent ? &create->table : nullptr;
-  if (const auto* drop = std::get_if<ast::DropIndexStatement>(&statement.node))
-    return drop->is_concurrent ? drop->indexes.data() : nullptr;
-  const auto* reindex = std::get_if<ast::ReindexStatement>(&statement.node);
-  return reindex != nullptr && reindex->is_concurrent ? &reindex->relation : nullptr;
-}
-
-// Returns the relation `name`, or the table of that index, or null.
-Task<DescriptorPtr> find_lock_target(SessionCatalog& catalog, const ast::TableName& name) {
-  const DescriptorPtr relation = co_await catalog.find_relation(name, Source::kCatalog);
-  if (!relation || relation->kind != RelationKind::kIndex) co_return relation;
-  co_return co_await catalog.find_entry(catalog.make_key({relation->schema, relation->index_table}),
-                                        Source::kCatalog);
 }
 
 // Returns the shared relations on which `statement` needs ACCESS EXCLUSIVE, without the dependents
@@ -192,10 +175,7 @@ Task<> lock_views_and_sources(SessionContext& session, const RoleRights& rights,
 Task<> lock_owned_tables(SessionContext& session, const ast::Statement& statement) {
   if (session.settings.get_transaction_modes().is_read_only) co_return;
   SessionCatalog& catalog = session.catalog;
-  if (const ast::TableName* name = find_concurrent_target(statement)) {
-    const DescriptorPtr table = co_await find_lock_target(catalog, *name);
-    if (is_shared_relation(table)) co_await session.access_share_locks.lock_table(*table);
-  }
+  co_await lock_indexed_tables(session, statement);
   std::vector<DescriptorPtr> relations = co_await find_altered_relations(catalog, statement);
   if (relations.empty()) co_return;
   const RoleRights rights = co_await session.access.load_rights();

@@ -22,8 +22,9 @@ SqlError make_unreachable_coordinator_error(const RelationDescriptor& table) {
 }
 
 // A transaction that has read `table` on an unreachable coordinator could still commit.
-Task<> announce_table_lock(SessionContext& session, const RelationDescriptor& table) {
-  if (co_await session.access_share_locks.announce_lock(table.oid, kCoordinatorTimeout) ==
+Task<> announce_table_lock(SessionContext& session, const RelationDescriptor& table,
+                           uint32_t announced_oid) {
+  if (co_await session.access_share_locks.announce_lock(announced_oid, kCoordinatorTimeout) ==
       AnnouncementResult::kIncomplete) {
     throw make_unreachable_coordinator_error(table);
   }
@@ -32,10 +33,10 @@ Task<> announce_table_lock(SessionContext& session, const RelationDescriptor& ta
 // A statement that still runs after the wait has lost its advisory lock, and gets another one.
 Task<> wait_for_running_statements(SessionContext& session, const RelationDescriptor& table,
                                    LockPolicy policy) {
-  co_await announce_table_lock(session, table);
+  co_await announce_table_lock(session, table, make_writer_oid(table.oid));
   const TransactionId id =
       co_await session.transaction.get_distributed_transaction().acquire_transaction_id();
-  const LockAnnouncement announcement{{table.oid}, id};
+  const LockAnnouncement announcement{{make_writer_oid(table.oid)}, id};
   while (true) {
     co_await wait_for_target_statements(session, table, policy);
     const std::optional<LockModes> modes = co_await fetch_target_modes(
@@ -47,7 +48,7 @@ Task<> wait_for_running_statements(SessionContext& session, const RelationDescri
 
 Task<> exclude_readers(SessionContext& session, const RelationDescriptor& table,
                        LockWaitPolicy wait_policy) {
-  co_await announce_table_lock(session, table);
+  co_await announce_table_lock(session, table, table.oid);
   if (!co_await session.access_share_locks.exclude_other_sessions(table, wait_policy)) {
     throw SqlError(SqlState::kSerializationFailure,
                    R"(could not lock table "{}": a reader that lost its lock can be committing)",
@@ -60,6 +61,7 @@ Task<> exclude_readers(SessionContext& session, const RelationDescriptor& table,
 Task<bool> try_lock_table(SessionContext& session, const RelationDescriptor& table,
                           LockPolicy policy) {
   const bool is_shared = table.persistence != RelationPersistence::kTemporary;
+  const size_t lock_count = session.access_share_locks.get_lock_count();
   if (is_shared && policy.mode == LockMode::kAccessExclusive) {
     co_await exclude_readers(session, table, policy.wait_policy);
   } else {
@@ -67,8 +69,11 @@ Task<bool> try_lock_table(SessionContext& session, const RelationDescriptor& tab
   }
   if (is_shared && policy.mode >= LockMode::kShare && policy.mode < LockMode::kAccessExclusive)
     co_await wait_for_running_statements(session, table, policy);
+  if (policy.wait_policy == LockWaitPolicy::kWait && policy.mode < LockMode::kAccessExclusive) {
+    if (!co_await wait_for_announced_lock(session, table, policy.mode, lock_count)) co_return false;
+  }
   const bool is_locked = co_await try_lock_on_shards(session, table, policy);
-  if (session.access_share_locks.is_announced_by_other(table.oid))
+  if (session.access_share_locks.is_announced_by_other(make_writer_oid(table.oid)))
     session.access_share_locks.record_wait();
   co_return is_locked;
 }
@@ -114,9 +119,7 @@ Task<> lock_table(SessionContext& session, const ast::TableName& name, LockPolic
       locked_relation = relation;
     }
   }
-  throw SqlError(SqlState::kSerializationFailure,
-                 R"(could not lock table "{}" due to concurrent changes of its definition)",
-                 name.name);
+  throw make_changing_table_error(name.name);
 }
 
 }  // namespace
@@ -138,6 +141,45 @@ Task<bool> try_lock_on_shards(SessionContext& session, const RelationDescriptor&
   transaction.start_rollback(savepoint_id);
   co_await transaction.finish_rollback();
   co_return false;
+}
+
+Task<bool> try_lock_first_shard(SessionContext& session, const RelationDescriptor& table,
+                                LockMode mode, size_t kept_lock_count) {
+  DistributedTransaction& transaction = session.transaction.get_distributed_transaction();
+  const uint32_t savepoint_id = transaction.begin_attempt();
+  ShardRequest request = make_lock_request(session, table, {mode});
+  request.shards.resize(1);
+  request.is_tentative = mode >= LockMode::kShareUpdateExclusive;
+  // This makes the request a deadlock's preferred victim, once.
+  request.is_concurrent = true;
+  std::unique_ptr<SqlError> failure;
+  try {
+    co_await run_lock_request(session, std::move(request));
+    co_return true;
+  } catch (SqlError& error) {
+    if (error.sqlstate != SqlState::kDeadlockDetected && error.sqlstate != SqlState::kStalePlan)
+      throw;
+    failure = std::make_unique<SqlError>(std::move(error));
+  }
+  if (!co_await transaction.try_undo_statement(savepoint_id, failure->sqlstate))
+    throw SqlError(std::move(*failure));
+  if (failure->sqlstate == SqlState::kStalePlan) co_return false;
+  // The repeated request is an ordinary member of the cycle, and its deadlock is final.
+  if (!session.access_share_locks.has_transferred_lock(kept_lock_count))
+    co_return co_await try_lock_first_shard(session, table, mode, kept_lock_count);
+  session.access_share_locks.release_locks(kept_lock_count);
+  co_return false;
+}
+
+Task<bool> wait_for_announced_lock(SessionContext& session, const RelationDescriptor& table,
+                                   LockMode mode, size_t kept_lock_count) {
+  if (!session.access_share_locks.is_announced_by_other(make_writer_oid(table.oid))) co_return true;
+  co_return co_await try_lock_first_shard(session, table, mode, kept_lock_count);
+}
+
+SqlError make_changing_table_error(std::string_view table_name) {
+  return {SqlState::kSerializationFailure,
+          R"(could not lock table "{}" due to concurrent changes of its definition)", table_name};
 }
 
 Task<> lock_tables(SessionContext& session, const ast::LockTableStatement& statement) {

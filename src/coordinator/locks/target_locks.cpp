@@ -8,8 +8,8 @@
 namespace tessera {
 namespace {
 
-// Each further attempt needs another concurrent change of a table's definition.
-constexpr int kMaxStalePlanCount = 8;
+// Each further attempt needs a deadlock or another concurrent change of a table's definition.
+constexpr int kMaxFailureCount = 16;
 
 using Holders = std::vector<std::unique_ptr<DistributedTransaction>>;
 
@@ -77,18 +77,47 @@ Task<bool> TargetLocks::lock_relations(std::span<const DescriptorPtr> relations,
     co_return targets_.size() == target_count || session_.catalog.get_stamp() == stamp;
   const RelationDescriptor& table = *use->relation;
   AccessShareLocks& access_share_locks = session_.access_share_locks;
-  const bool is_announced = access_share_locks.is_announced_by_other(table.oid);
-  if (session_.transaction.is_repeatable_read()) {
-    // As in PostgreSQL, the transaction's snapshot precedes the wait.
-    session_.transaction.begin_statement();
-    co_await session_.transaction.get_distributed_transaction().acquire_snapshot({}, {});
-  }
+  const bool is_announced = access_share_locks.is_announced_by_other(make_writer_oid(table.oid));
+  co_await begin_wait();
   const LockMode mode = get_target_mode(*use, uses);
-  const bool is_locked = co_await lock_first_shard(table, mode);
+  const bool is_locked = co_await try_lock_first_shard(session_, table, mode, earlier_lock_count_);
+  if (!is_locked && ++failure_count_ == kMaxFailureCount)
+    throw make_changing_table_error(table.name);
   if (is_locked) targets_.push_back({table.oid, mode, /*is_locked=*/true});
-  if (!is_locked || is_announced || access_share_locks.is_announced_by_other(table.oid))
+  if (!is_locked || is_announced ||
+      access_share_locks.is_announced_by_other(make_writer_oid(table.oid)))
     access_share_locks.record_wait();
   co_return false;
+}
+
+Task<bool> TargetLocks::wait_for_targets(std::span<const RelationUse> uses) {
+  const RelationUse* use = record_targets(uses);
+  if (use == nullptr) co_return true;
+  if (session_.transaction.get_distributed_transaction().has_transaction_id())
+    co_return co_await lock_relations({}, uses, session_.catalog.get_stamp());
+  // A lock of its own would give the reserved id to a transaction that may only prepare a
+  // statement.
+  co_await begin_wait();
+  session_.access_share_locks.release_locks(earlier_lock_count_);
+  const LockMode mode = get_target_mode(*use, uses);
+  const auto holder = create_holder(session_, session_.settings.get_values().lock_timeout);
+  try {
+    const auto stream = holder->start_request(make_lock_request(session_, *use->relation, {mode}));
+    std::string batch;
+    co_await stream->read_batch(batch);
+  } catch (const SqlError& error) {
+    if (error.sqlstate != SqlState::kStalePlan) throw;
+  }
+  targets_.push_back({use->relation->oid, mode, /*is_locked=*/true});
+  session_.access_share_locks.record_wait();
+  co_return false;
+}
+
+Task<> TargetLocks::begin_wait() {
+  session_.transaction.begin_statement();
+  // As in PostgreSQL, the transaction's snapshot precedes the wait.
+  if (session_.transaction.is_repeatable_read())
+    co_await session_.transaction.get_distributed_transaction().acquire_snapshot({}, {});
 }
 
 const RelationUse* TargetLocks::record_targets(std::span<const RelationUse> uses) {
@@ -101,35 +130,13 @@ const RelationUse* TargetLocks::record_targets(std::span<const RelationUse> uses
         })) {
       continue;
     }
-    if (locks_all_ || session_.access_share_locks.is_announced_by_other(table_oid)) return &use;
-    targets_.push_back({table_oid, mode});
+    AccessShareLocks& locks = session_.access_share_locks;
+    const bool is_locked = locks.has_shard_lock(table_oid, mode);
+    if (!is_locked && (locks_all_ || locks.is_announced_by_other(make_writer_oid(table_oid))))
+      return &use;
+    targets_.push_back({table_oid, mode, is_locked});
   }
   return nullptr;
-}
-
-Task<bool> TargetLocks::lock_first_shard(const RelationDescriptor& table, LockMode mode) {
-  DistributedTransaction& transaction = session_.transaction.get_distributed_transaction();
-  const uint32_t savepoint_id = transaction.begin_attempt();
-  ShardRequest request = make_lock_request(session_, table, {mode});
-  // This makes the request a deadlock's preferred victim, once.
-  request.is_concurrent = true;
-  std::unique_ptr<SqlError> failure;
-  try {
-    co_await run_lock_request(session_, std::move(request));
-    co_return true;
-  } catch (SqlError& error) {
-    if (error.sqlstate != SqlState::kDeadlockDetected &&
-        (error.sqlstate != SqlState::kStalePlan || ++stale_plan_count_ == kMaxStalePlanCount)) {
-      throw;
-    }
-    failure = std::make_unique<SqlError>(std::move(error));
-  }
-  if (!co_await transaction.try_undo_statement(savepoint_id, failure->sqlstate))
-    throw SqlError(std::move(*failure));
-  // In PostgreSQL a waiter has no ACCESS SHARE, so the holder can go on to take ACCESS EXCLUSIVE.
-  if (failure->sqlstate == SqlState::kDeadlockDetected)
-    session_.access_share_locks.release_locks(earlier_lock_count_);
-  co_return false;
 }
 
 Task<> TargetLocks::retain_targets(std::span<const RelationUse> uses) {
@@ -153,7 +160,8 @@ LockModes TargetLocks::start_transfers(const LockAnnouncement& announcement, Dur
                         ? 0
                         : outer_locks_->start_transfers(announcement, lock_timeout, transfers);
   for (const Target& target : targets_) {
-    if (target.is_locked || std::ranges::count(announcement.table_oids, target.table_oid) == 0)
+    if (target.is_locked ||
+        std::ranges::count(announcement.table_oids, make_writer_oid(target.table_oid)) == 0)
       continue;
     modes |= get_mode_bit(target.mode);
     if (!holders_) holders_ = std::make_shared<Holders>();

@@ -37,6 +37,9 @@ class TargetLocks {
   // lock_relations.
   bool try_lock_relations(std::span<const DescriptorPtr> relations,
                           std::span<const RelationUse> uses);
+  // For Parse: waits for an announced lock on a target among `uses`. Returns false if it has, and
+  // the caller must then compile the statement again.
+  Task<bool> wait_for_targets(std::span<const RelationUse> uses);
   // For a statement that has found no row, and so may have sent no locking request. Has a shard
   // lock its targets until the transaction ends.
   Task<> retain_targets(std::span<const RelationUse> uses);
@@ -63,15 +66,14 @@ class TargetLocks {
 
   // Records the targets up to the first that a shard must lock, and returns its use, or null.
   const RelationUse* record_targets(std::span<const RelationUse> uses);
-  // Returns false if the request has been undone because of a stale plan or a deadlock.
-  Task<bool> lock_first_shard(const RelationDescriptor& table, LockMode mode);
+  Task<> begin_wait();
 
   SessionContext& session_;
   // Those of the statement that runs this one, or null.
   TargetLocks* const outer_locks_;
   const bool locks_all_;
   const size_t earlier_lock_count_;
-  int stale_plan_count_ = 0;
+  int failure_count_ = 0;
   absl::InlinedVector<Target, 2> targets_;
   // The members of the session's lock group that hold the advisory locks.
   std::shared_ptr<std::vector<std::unique_ptr<DistributedTransaction>>> holders_;

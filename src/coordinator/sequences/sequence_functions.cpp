@@ -201,6 +201,7 @@ int64_t take_value(SessionSequenceValues& values) {
   const int64_t value =
       compute_value({relation, &get_sequence(*relation)}, range.base, range.next_index++);
   values.last_oid = relation->oid;
+  ++values.nextval_count;
   return values.current_values[relation->oid] = value;
 }
 
@@ -335,6 +336,7 @@ Task<> set_sequence_value(SessionContext& session, ast::TableName name, int64_t 
                    name.name, definition.min_value, definition.max_value);
   }
   LoopContext& loop = session.loop;
+  co_await session.transaction.get_distributed_transaction().verify_advisory_locks();
   if (!co_await store_sequence_position(session, sequence.relation->id, {value, is_called})) {
     co_return co_await set_sequence_value(session, std::move(name), value, is_called);
   }

@@ -41,6 +41,7 @@ struct SessionSequenceValues {
   // The sequence of the last nextval.
   uint32_t last_oid = 0;
   QualifiedName last_name;
+  uint64_t nextval_count = 0;
 
   // What the argument of the last nextval has resolved to, and the catalog's state then.
   struct ResolvedName {
