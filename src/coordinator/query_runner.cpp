@@ -268,15 +268,16 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
     std::unique_ptr<SqlError> failure;
     if (starts_plan) {
       const bool fixes_snapshot = session.transaction.is_repeatable_read() &&
-                                  !session.transaction.has_started() && !is_last_statement;
+                                  transaction.get_shareable_snapshot() == 0 && !is_last_statement;
       // A write after a speculative increment must not commit before its row count is known.
       start_execution(session, portal, is_last_statement && !speculation.has_increments());
       if (allows_speculation) transaction.allow_speculation();
       // The first query fixes the transaction's snapshot even if it reads no shard.
       if (fixes_snapshot) co_await transaction.acquire_snapshot({}, {});
-    } else if (portal.view) {
+    } else if (portal.view || (plan != nullptr && plan->has_session_calls)) {
+      // Its requests must not have the options of the session's last statement.
       session.transaction.begin_statement();
-      transaction.adopt_statement_view(*portal.view);
+      if (portal.view) transaction.adopt_statement_view(*portal.view);
     }
     try {
       bool has_more = true;

@@ -128,6 +128,11 @@ void SessionTransaction::begin_statement(bool is_last_statement, IsolationLevel 
        .allows_parallel_commit = settings_.get_values().allows_parallel_commit});
 }
 
+Task<> SessionTransaction::fix_snapshot() {
+  begin_statement();
+  if (is_repeatable_read()) co_await transaction_->acquire_snapshot({}, {});
+}
+
 std::unique_ptr<StatementExecution> SessionTransaction::start_plan(
     std::shared_ptr<const StatementPlan> plan, Row parameters, bool is_last_statement,
     std::optional<IsolationLevel> level) {

@@ -67,6 +67,8 @@ class SessionTransaction {
                        std::optional<IsolationLevel> level = std::nullopt);
   // The same for a statement that gets 55P03 instead of waiting for a lock.
   void begin_statement_without_waits();
+  // Begins a statement, and takes the transaction's snapshot if all of its statements share one.
+  Task<> fix_snapshot();
   // Begins a statement that runs `plan`.
   std::unique_ptr<StatementExecution> start_plan(
       std::shared_ptr<const StatementPlan> plan, Row parameters, bool is_last_statement = false,

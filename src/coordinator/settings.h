@@ -55,6 +55,8 @@ class SessionSettings {
 
   // Records that the transaction has run a query, after which its modes cannot be relaxed.
   void mark_query_started() { has_started_query_ = true; }
+  void unmark_query_started() { has_started_query_ = false; }
+  [[nodiscard]] bool has_started_query() const { return has_started_query_; }
   // With `keeps_modes`, the next transaction inherits the modes, as in COMMIT AND CHAIN.
   void end_transaction(bool is_committed, bool keeps_modes = false);
 

@@ -29,7 +29,7 @@ Task<std::string> export_snapshot(SessionContext& session) {
 }
 
 Task<> import_snapshot(SessionContext& session, std::string id) {
-  if (session.transaction.has_started()) {
+  if (session.settings.has_started_query()) {
     throw SqlError(SqlState::kActiveSqlTransaction,
                    "SET TRANSACTION SNAPSHOT must be called before any query");
   }

@@ -83,6 +83,7 @@ Task<std::string_view> UtilityRunner::run_command(const CompiledStatement& compi
   if (compiled.find_node<ast::UnlistenStatement>() != nullptr) co_return "UNLISTEN";
   if (const auto* close = compiled.find_node<ast::CloseStatement>()) co_return close_cursor(*close);
   if (const auto* prepare = compiled.find_node<ast::PrepareStatement>()) {
+    if (!block_.has_single_statement()) co_await session_.transaction.fix_snapshot();
     co_await prepare_statement(compiled, *prepare);
     co_return "PREPARE";
   }
@@ -225,6 +226,7 @@ Task<> UtilityRunner::bind_execute_statement(Portal& portal,
 Task<std::vector<Row>> UtilityRunner::explain_statement(const Portal& portal) {
   const std::shared_ptr<const CompiledStatement> compiled = portal.statement->compiled;
   const auto& statement = *compiled->find_node<ast::ExplainStatement>();
+  if (!block_.has_single_statement()) co_await session_.transaction.fix_snapshot();
   Portal target{.statement = portal.statement, .parameters = portal.parameters};
   if (const auto* execute = std::get_if<ast::ExecuteStatement>(&statement.statement->node)) {
     target.statement = compiler_.get_statement(execute->name);

@@ -63,7 +63,7 @@ HOLDERS = {
     "exclusive": (LOCK_EXCLUSIVE, f"{WRITE}; {SET_SEQUENCE}"),
     "access_exclusive": ("LOCK orders", f"{WRITE}; {SET_SEQUENCE}"),
     "lock_view": ("LOCK open_orders", WRITE),
-    "lock_child": ("LOCK lines IN EXCLUSIVE MODE", "INSERT INTO lines VALUES (3, 3), (8, 8)"),
+    "lock_child": ("LOCK lines IN EXCLUSIVE MODE", "UPDATE lines SET order_id = NULL WHERE id = 2"),
     "exclusive_then_shadow": (LOCK_EXCLUSIVE, SHADOW),
     "access_exclusive_then_shadow": ("LOCK orders", SHADOW),
     "exclusive_then_add_column": (LOCK_EXCLUSIVE, ADD_COLUMN),

@@ -1,5 +1,7 @@
 #include "coordinator/locks/table_locks.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "coordinator/ddl/table_storage.h"
 #include "coordinator/locks/lock_announcements.h"
 #include "coordinator/locks/target_locks.h"
@@ -183,6 +185,11 @@ SqlError make_changing_table_error(std::string_view table_name) {
 }
 
 Task<> lock_tables(SessionContext& session, const ast::LockTableStatement& statement) {
+  // It takes no snapshot, so SET TRANSACTION can follow it.
+  session.transaction.lower_isolation_level();
+  const absl::Cleanup restore_mark = [&session, is_marked = session.settings.has_started_query()] {
+    if (!is_marked) session.settings.unmark_query_started();
+  };
   for (const ast::TableName& name : statement.tables)
     co_await lock_table(session, name, statement.policy);
 }

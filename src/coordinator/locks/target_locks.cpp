@@ -78,7 +78,8 @@ Task<bool> TargetLocks::lock_relations(std::span<const DescriptorPtr> relations,
   const RelationDescriptor& table = *use->relation;
   AccessShareLocks& access_share_locks = session_.access_share_locks;
   const bool is_announced = access_share_locks.is_announced_by_other(make_writer_oid(table.oid));
-  co_await begin_wait();
+  // As in PostgreSQL, the transaction's snapshot precedes the wait.
+  co_await session_.transaction.fix_snapshot();
   const LockMode mode = get_target_mode(*use, uses);
   const bool is_locked = co_await try_lock_first_shard(session_, table, mode, earlier_lock_count_);
   if (!is_locked && ++failure_count_ == kMaxFailureCount)
@@ -97,7 +98,7 @@ Task<bool> TargetLocks::wait_for_targets(std::span<const RelationUse> uses) {
     co_return co_await lock_relations({}, uses, session_.catalog.get_stamp());
   // A lock of its own would give the reserved id to a transaction that may only prepare a
   // statement.
-  co_await begin_wait();
+  co_await session_.transaction.fix_snapshot();
   session_.access_share_locks.release_locks(earlier_lock_count_);
   const LockMode mode = get_target_mode(*use, uses);
   const auto holder = create_holder(session_, session_.settings.get_values().lock_timeout);
@@ -111,13 +112,6 @@ Task<bool> TargetLocks::wait_for_targets(std::span<const RelationUse> uses) {
   targets_.push_back({use->relation->oid, mode, /*is_locked=*/true});
   session_.access_share_locks.record_wait();
   co_return false;
-}
-
-Task<> TargetLocks::begin_wait() {
-  session_.transaction.begin_statement();
-  // As in PostgreSQL, the transaction's snapshot precedes the wait.
-  if (session_.transaction.is_repeatable_read())
-    co_await session_.transaction.get_distributed_transaction().acquire_snapshot({}, {});
 }
 
 const RelationUse* TargetLocks::record_targets(std::span<const RelationUse> uses) {

@@ -66,7 +66,6 @@ class TargetLocks {
 
   // Records the targets up to the first that a shard must lock, and returns its use, or null.
   const RelationUse* record_targets(std::span<const RelationUse> uses);
-  Task<> begin_wait();
 
   SessionContext& session_;
   // Those of the statement that runs this one, or null.

@@ -29,6 +29,8 @@ void forward_deadlock_probe(DriverSession& session, const proto::DeadlockProbe& 
   forward_to_streams(session, probe);
   if (!session.lock_group || probe.path().empty()) return;
   for (DriverSession* group_member : session.lock_group->members) {
+    // The undo of a statement does not release a lock that another member holds.
+    if (group_member != &session) record_blocked_wait(*group_member, probe);
     if (group_member == &session || group_member->transaction.id == 0 || !is_waiting(*group_member))
       continue;
     proto::DeadlockProbe redirected = probe;
@@ -41,7 +43,6 @@ void forward_deadlock_probe(DriverSession& session, const proto::DeadlockProbe& 
     } else {
       continue;
     }
-    record_blocked_wait(*group_member, probe);
     forward_to_streams(*group_member, redirected);
   }
 }

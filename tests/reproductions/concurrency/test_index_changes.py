@@ -1,11 +1,10 @@
 """CREATE INDEX and DROP INDEX beside other transactions."""
 
-from reproductions.harness.promises import check_equal, known_bug
+from reproductions.harness.promises import check_equal
 
 DROP_INDEX = "DROP INDEX CONCURRENTLY listing_codes"
 
 
-@known_bug
 def test_concurrent_drop_removes_index_of_foreign_key(database):
     """CON-3, DDL-2: a waiting DROP INDEX CONCURRENTLY keeps an index that a new foreign key needs,
     so no duplicate or orphan commits.
@@ -43,7 +42,6 @@ def test_concurrent_drop_removes_index_of_foreign_key(database):
 CREATE_INDEX = "CREATE INDEX ON orders (buyer_id)"
 
 
-@known_bug
 def test_waiting_index_build_deadlocks_with_writer(database):
     """LOCK-4, DDL-3: a writer can create a view of a table whose CREATE INDEX waits for it."""
     writer, migration = database.open_session(0), database.open_session(1)

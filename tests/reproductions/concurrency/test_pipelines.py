@@ -19,7 +19,6 @@ from reproductions.harness.wire_client import (
 )
 
 
-@known_bug
 def test_group_leaves_lock_timeout_for_cursor(database):
     """PRO-2, LOCK-1: after pipelined inserts, a FETCH waits for a lock if lock_timeout is 0."""
     session, holder = database.open_wire_connection(0), database.open_wire_connection(1)

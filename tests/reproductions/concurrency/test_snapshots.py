@@ -28,7 +28,6 @@ def test_asyncpg_cursor_sees_later_writes(database):
     check_equal(asyncio.run(read_cursor(**database.get_asyncpg_options())), [1, 2, 3])
 
 
-@known_bug
 def test_repeatable_read_snapshot_is_late_after_lock_table(database):
     """ISO-2, SQL-1: after LOCK TABLE in ACCESS SHARE mode, SELECT now() takes the REPEATABLE READ
     snapshot.
@@ -43,7 +42,6 @@ def test_repeatable_read_snapshot_is_late_after_lock_table(database):
     check_promise(row_count == 0, f"expected 0 rows, as at the first SELECT; got {row_count}")
 
 
-@known_bug
 def test_lock_table_delays_repeatable_read_snapshot(database):
     """ISO-2, SQL-1: after LOCK TABLE in SHARE mode, SELECT 1 takes the REPEATABLE READ snapshot."""
     reader, writer = database.open_session(0), database.open_session(1)
@@ -60,7 +58,6 @@ def test_lock_table_delays_repeatable_read_snapshot(database):
     check_equal(reader.fetch_value("SELECT balance FROM accounts"), 100)
 
 
-@known_bug
 def test_isolation_level_after_lock_table(check_sql_case):
     """SQL-1, PRO-3: SET TRANSACTION is allowed after LOCK TABLE."""
     check_sql_case()

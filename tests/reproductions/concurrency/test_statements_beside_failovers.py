@@ -5,7 +5,7 @@ import time
 import pytest
 
 from reproductions.harness.placements import find_keys, read_replica_roles
-from reproductions.harness.promises import check_promise, intermittent_bug, known_bug
+from reproductions.harness.promises import check_promise, known_bug
 from sql_client import retry_query, start_thread, wait_until
 
 
@@ -56,7 +56,6 @@ CREATE_INDEX = "CREATE UNIQUE INDEX CONCURRENTLY orders_code ON orders (code)"
 OUTAGE_SECONDS = 60
 
 
-@known_bug
 @pytest.mark.exclusive
 @pytest.mark.namespaces
 def test_concurrent_index_error_hides_commit(start_partitioned_cluster):
@@ -97,7 +96,6 @@ def test_concurrent_index_error_hides_commit(start_partitioned_cluster):
 TIMEOUT_SECONDS = 20
 
 
-@intermittent_bug
 @pytest.mark.exclusive
 @pytest.mark.namespaces
 def test_lost_advisory_lock_allows_nextval(start_partitioned_cluster):
