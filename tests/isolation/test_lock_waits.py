@@ -300,14 +300,12 @@ def test_waiting_statement_equals_postgres(
     differences = []
     for case in generate_cases(holder_name, seed):
         expected, actual = (server.run_case(holder_name, case) for server in servers)
-        if expected["has_waited"] and case.statement in EARLY_SNAPSHOT_STATEMENTS:
-            expected = servers[0].run_after_commit(holder_name, case)
-        if (
-            case.statement in DDL_STATEMENTS
-            if actual["has_waited"]
-            else holder_name in NONBLOCKING_HOLDERS
+        if (expected["has_waited"] and case.statement in EARLY_SNAPSHOT_STATEMENTS) or (
+            actual["has_waited"] > expected["has_waited"] and case.statement in DDL_STATEMENTS
         ):
-            expected["has_waited"] = actual["has_waited"]
+            expected = servers[0].run_after_commit(holder_name, case)
+        if holder_name in NONBLOCKING_HOLDERS:
+            expected["has_waited"] &= actual["has_waited"]
         if expected["result"] == "XX000":
             # PostgreSQL's "could not open relation with OID", for a dropped sequence.
             expected["result"] = "42P01"

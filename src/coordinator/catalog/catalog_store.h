@@ -92,7 +92,6 @@ class CatalogStore {
   [[nodiscard]] bool has_created_relation(RelationId id) const { return created_ids_.contains(id); }
   // Returns false if the transaction has recorded `id` before.
   bool record_locked_relation(RelationId id) { return locked_ids_.insert(id).second; }
-  void forget_locked_relation(RelationId id) { locked_ids_.erase(id); }
   // Returns the names that relations and types have received since the last call.
   std::vector<QualifiedName> take_new_names() { return std::exchange(new_names_, {}); }
   // For savepoints.

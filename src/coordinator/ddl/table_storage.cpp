@@ -161,11 +161,7 @@ Task<> drop_from_shards(SessionContext& session, const RelationDescriptor& relat
 }
 
 Task<> lock_on_shards(SessionContext& session, const RelationDescriptor& table) {
-  return lock_table_version(session, table, LockMode::kAccessExclusive);
-}
-
-Task<> lock_table_version(SessionContext& session, const RelationDescriptor& table, LockMode mode) {
-  return change_version(session, table, table.version, table.version, mode);
+  return change_version(session, table, table.version, table.version);
 }
 
 Task<> run_lock_request(SessionContext& session, ShardRequest request) {

@@ -34,8 +34,6 @@ Task<> lock_table_rows(SessionContext& session, const RelationDescriptor& table,
                        std::string_view action, LockMode mode = LockMode::kAccessExclusive);
 // Takes the same lock, for a caller that reads no rows.
 Task<> lock_on_shards(SessionContext& session, const RelationDescriptor& table);
-Task<> lock_table_version(SessionContext& session, const RelationDescriptor& table, LockMode mode);
-// For LOCK TABLE, which does not count as DDL in the choice of a deadlock's victim.
 Task<> lock_on_shards(SessionContext& session, const RelationDescriptor& table, LockPolicy policy);
 // The two parts of that function, for a lock that needs only one request.
 ShardRequest make_lock_request(const SessionContext& session, const RelationDescriptor& table,

@@ -1,7 +1,6 @@
 #include "coordinator/locks/writer_locks.h"
 
 #include "coordinator/access_control/role_directory.h"
-#include "coordinator/ddl/table_storage.h"
 #include "coordinator/locks/table_locks.h"
 #include "sql/parser/ast_schema_change.h"
 
@@ -78,22 +77,15 @@ Task<bool> try_lock_table(SessionContext& session, const TableRequest& request) 
   if (request.mode == kWriteBlockingChangeLock) {
     progress.emplace(session.progress, std::string(request.command), table.get());
     session.progress.start_phase("waiting for writers");
+    co_await session.access_share_locks.announce_lock(make_writer_oid(table->oid));
   }
   const size_t lock_count = session.access_share_locks.get_lock_count();
   co_await session.access_share_locks.lock_table(*table);
   if (!co_await wait_for_announced_lock(session, *table, request.mode, lock_count)) co_return false;
-  DistributedTransaction& transaction = session.transaction.get_distributed_transaction();
-  const uint32_t savepoint_id = transaction.get_savepoint_id();
-  try {
-    co_await lock_table_version(session, *table, request.mode);
-    co_return true;
-  } catch (const SqlError& error) {
-    if (error.sqlstate != SqlState::kStalePlan) throw;
-  }
-  transaction.start_rollback(savepoint_id);
-  co_await transaction.finish_rollback();
-  session.catalog.forget_locked_relation(table->id);
-  co_return false;
+  // This ranks the transaction as DDL in a deadlock. Without the entry's lock it must not set a
+  // version.
+  co_await session.transaction.get_distributed_transaction().change_relation({}, {});
+  co_return co_await try_lock_on_shards(session, *table, {request.mode});
 }
 
 }  // namespace

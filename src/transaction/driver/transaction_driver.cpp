@@ -149,7 +149,7 @@ class SessionTransaction final : public DistributedTransaction {
 
   Task<> change_relation(RelationChange change, std::span<const ShardId> shard_ids) override {
     session_.transaction.has_changed_relation = true;
-    co_await lock_shards(change, shard_ids);
+    if (!shard_ids.empty()) co_await lock_shards(change, shard_ids);
   }
 
   [[nodiscard]] uint32_t get_savepoint_id() const override { return session_.command_id + 1; }
