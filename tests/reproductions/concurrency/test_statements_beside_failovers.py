@@ -5,7 +5,7 @@ import time
 import pytest
 
 from reproductions.harness.placements import find_keys, read_replica_roles
-from reproductions.harness.promises import check_promise, known_bug
+from reproductions.harness.promises import check_promise
 from sql_client import retry_query, start_thread, wait_until
 
 
