@@ -8,6 +8,7 @@ for an `INSERT` that had committed, and the retry paid twice.
 **Cause.** `load_roles` chose between reading the catalog and confirming its cache before the outage was known, and every
 statement loaded the roles.
 
-**Fix.** A failed read falls back to the confirmation. A statement without relations loads no roles. It has no cost.
+**Fix.** A failed read falls back to the confirmation. Queries without relations, and the commands of a reset,
+load no roles. It has no cost.
 
-**Test.** `test_catalog_outage_repeats_payment_of_ordinary_role`.
+**Test.** `test_catalog_outage_repeats_payment_of_ordinary_role` and `TransactionBlockTest.ResetOfAnOrdinaryRoleNeedsNoShard`.

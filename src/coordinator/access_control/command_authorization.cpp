@@ -189,6 +189,13 @@ class CommandAuthorizer {
 }  // namespace
 
 Task<> authorize_command(SessionContext& session, const ast::Statement& statement) {
+  // Pools and drivers send these unasked, so they must not depend on the catalog's shard.
+  if (std::holds_alternative<ast::CloseStatement>(statement.node) ||
+      std::holds_alternative<ast::DeallocateStatement>(statement.node) ||
+      std::holds_alternative<ast::DiscardStatement>(statement.node) ||
+      std::holds_alternative<ast::UnlistenStatement>(statement.node)) {
+    co_return;
+  }
   const RoleRights rights = co_await session.access.load_rights();
   if (!rights.is_superuser())
     co_await CommandAuthorizer(session, rights).check_statement(statement);

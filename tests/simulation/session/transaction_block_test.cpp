@@ -120,6 +120,18 @@ TEST_F(TransactionBlockTest, OverloadFailsOnlyAStatementThatUsesATable) {
   EXPECT_EQ(client.run_query("TABLE items"), "E(40001) Z(I)");
 }
 
+TEST_F(TransactionBlockTest, ResetOfAnOrdinaryRoleNeedsNoShard) {
+  ASSERT_EQ(client.run_query("CREATE ROLE clerk"), "C(CREATE ROLE) Z(I)");
+  client.run_query("SET ROLE clerk");
+  ASSERT_EQ(query_value(client, "SELECT current_user"), "clerk");
+  cluster.simulator.run_for(60s);
+  for (auto& worker : cluster.workers) worker.process.crash_process();
+  for (const char* reset : {"SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL",
+                            "DEALLOCATE ALL", "DISCARD ALL"}) {
+    EXPECT_EQ(client.run_query(reset).find("E("), std::string::npos) << reset;
+  }
+}
+
 TEST_F(TransactionBlockTest, FailedDiscardAllEndsTheConnection) {
   EXPECT_EQ(client.run_query("BEGIN; DISCARD ALL"), "C(BEGIN) E(25001) Z(E)");
   client.run_query("ROLLBACK; CREATE TEMPORARY TABLE staging (id int)");
