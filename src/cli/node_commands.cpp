@@ -7,6 +7,7 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <cstdlib>
 #include <memory>
 #include <optional>
 
@@ -108,24 +109,34 @@ void check_directory_identity(const NodeArguments& arguments) {
 
 void check_advertised_address(const NodeOptions& node) {
   const std::string host = parse_socket_address(node.advertised_address).host;
-  if (host != "0.0.0.0" && host != "::") return;
-  throw std::runtime_error(
-      fmt::format("other nodes cannot connect to {}; set --advertise to an address of this machine",
-                  node.advertised_address));
+  if (host == "0.0.0.0" || host == "::") {
+    throw std::runtime_error(fmt::format(
+        "other nodes cannot connect to {}; set --advertise to an address of this machine",
+        node.advertised_address));
+  }
+  const auto remote = std::ranges::find_if_not(node.controller_addresses, is_loopback_address);
+  if (is_loopback_address(node.advertised_address) && remote != node.controller_addresses.end()) {
+    throw std::runtime_error(
+        fmt::format("{} is a loopback address, unlike that of the controller {}; set --listen to "
+                    "an address that other machines can reach",
+                    node.advertised_address, *remote));
+  }
+}
+
+// The environment has a lower priority than the flag and the configuration file.
+void apply_insecure_variable(const CLI::App& command, NodeArguments& arguments) {
+  const char* value = std::getenv("TESSERA_INSECURE");
+  if (command.count("--insecure") == 0 && value != nullptr)
+    arguments.is_insecure = std::string_view(value) == "1";
 }
 
 void configure_tls(NodeArguments& arguments) {
   arguments.tls_context = load_tls_context(arguments.tls_directory);
   if (arguments.tls_context != nullptr) return;
   if (!arguments.is_insecure) {
-    require_loopback_address("--listen", arguments.node.listen_address);
-    require_loopback_address("--sql-listen", arguments.coordinator.sql_listen_address);
-    for (const std::string& address : arguments.node.controller_addresses) {
-      require_loopback_address("--controllers", address);
-    }
-    for (const std::string& address : arguments.etcd_addresses) {
-      require_loopback_address("--etcd", address);
-    }
+    throw std::runtime_error(
+        "--tls-dir is required (see `tessera certificates --help`); --insecure or "
+        "TESSERA_INSECURE=1 runs the node without authentication and encryption");
   }
   spdlog::warn("without --tls-dir, any process that can connect to {} has full access",
                arguments.node.listen_address);
@@ -276,15 +287,15 @@ std::pair<CLI::App&, NodeArguments&> add_role_command(CLI::App& app, const std::
   add_address_flag(command, "--http-listen", arguments->http_address,
                    "Address for /health, /metrics and a coordinator's console");
   add_tls_directory_flag(command, arguments->tls_directory);
-  command
-      .add_flag("--insecure", arguments->is_insecure,
-                "Allow addresses other than loopback without --tls-dir, and clients without TLS")
-      ->envname("TESSERA_INSECURE");
+  command.add_flag(
+      "--insecure", arguments->is_insecure,
+      "Allow a start without --tls-dir, and clients without TLS; or set TESSERA_INSECURE=1");
   command.add_option("--log-level", arguments->log_level, "Lowest level that is logged")
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
 
   command.callback([&command, arguments, run_role] {
     if (!arguments->config_path.empty()) apply_config_file(command, arguments->config_path);
+    apply_insecure_variable(command, *arguments);
     std::optional<OpenFile> directory_lock;
     if (!arguments->data_directory.empty()) {
       directory_lock.emplace(lock_data_directory(arguments->data_directory));

@@ -3,12 +3,10 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
-#include <stdexcept>
 #include <vector>
 
 #include "cli/certificates.h"
 #include "cli/local_files.h"
-#include "runtime/socket_address.h"
 #include "runtime/tls_context.h"
 
 namespace tessera {
@@ -49,14 +47,6 @@ std::shared_ptr<const TlsContext> load_tls_context(const std::string& directory)
   auto context = std::make_shared<const TlsContext>(directory);
   require_private_file(std::filesystem::path(directory) / kNodeKeyFileName, "key file");
   return context;
-}
-
-void require_loopback_address(std::string_view flag, const std::string& address) {
-  if (is_loopback_address(address)) return;
-  throw std::runtime_error(fmt::format(
-      "{} {} is not a loopback address, so the node needs --tls-dir (see `tessera certificates "
-      "--help`); --insecure or TESSERA_INSECURE=1 runs it without authentication and encryption",
-      flag, address));
 }
 
 }  // namespace tessera

@@ -19,8 +19,4 @@ CLI::Option* add_tls_directory_flag(CLI::App& command, std::string& directory);
 // key that other users can access.
 std::shared_ptr<const TlsContext> load_tls_context(const std::string& directory);
 
-// For a node without certificates: throws std::runtime_error, naming `flag`, unless `address` is a
-// loopback address.
-void require_loopback_address(std::string_view flag, const std::string& address);
-
 }  // namespace tessera

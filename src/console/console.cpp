@@ -201,7 +201,8 @@ Task<HttpResponse> Console::log_in(const HttpRequest& request) {
                    user);
   }
   login_limiter_.refund_attempt(request.client_address);
-  ConsoleLogin login{user, arguments[2].empty() ? options_.database : arguments[2], stored_key};
+  ConsoleLogin login{user, arguments[2].empty() ? options_.database : arguments[2], stored_key,
+                     expected.login_generation};
   // The session checks LOGIN and CONNECT.
   co_await run_statement(login, "", {});
   co_return make_json_response(200,
@@ -211,7 +212,8 @@ Task<HttpResponse> Console::log_in(const HttpRequest& request) {
 Task<ConsoleLogin> Console::authenticate_token(std::string token) {
   if (std::optional<ConsoleLogin> login = logins_.find_login(token, loop_.get_time())) {
     const std::optional<ScramVerifier> verifier = co_await find_verifier(login->user);
-    if (verifier && is_same_key(verifier->stored_key, login->stored_key))
+    if (verifier && is_same_key(verifier->stored_key, login->stored_key) &&
+        verifier->login_generation == login->login_generation)
       co_return *std::move(login);
   }
   logins_.remove_login(token);

@@ -16,6 +16,7 @@
 #include <thread>
 
 #include "common/metrics.h"
+#include "runtime/descriptor_limit.h"
 #include "runtime/socket_address.h"
 #include "runtime/tls_context.h"
 
@@ -81,8 +82,10 @@ class HttpServer::Service {
       if (error) {
         timer.expires_after(kAcceptRetryDelay);
         co_await timer.async_wait(asio::use_awaitable);
-      } else {
-        asio::co_spawn(*context_, serve_connection(std::move(socket)), asio::detached);
+      } else if (connection_count_ < get_unauthenticated_connection_limit()) {
+        ++connection_count_;
+        asio::co_spawn(*context_, serve_connection(std::move(socket)),
+                       [this](const std::exception_ptr& /*error*/) { --connection_count_; });
       }
     }
   }
@@ -160,6 +163,7 @@ class HttpServer::Service {
 
   const std::shared_ptr<const TlsContext> tls_context_;
   const HttpHandler handler_;
+  size_t connection_count_ = 0;
   const std::shared_ptr<asio::io_context> context_ = std::make_shared<asio::io_context>();
   std::jthread thread_;
 };

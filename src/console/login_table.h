@@ -15,6 +15,8 @@ struct ConsoleLogin {
   std::string database;
   // ScramVerifier::stored_key at the login. A change of the password ends the login.
   std::string stored_key;
+  // ScramVerifier::login_generation at the login.
+  uint64_t login_generation = 0;
 };
 
 // The logins of one coordinator's console, by their bearer tokens.

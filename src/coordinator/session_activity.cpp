@@ -211,6 +211,15 @@ Task<bool> signal_session(SessionContext& caller, int32_t process_id, bool is_te
   co_return (co_await fetch_sessions(caller.loop, request)).sessions_size() > 0;
 }
 
+Task<> authorize_database_termination(SessionContext& caller, uint32_t database_oid) {
+  const Response response = co_await fetch_sessions(caller.loop, {});
+  for (const Response::Session& session : response.sessions()) {
+    // A background session has no process id, and is not terminated.
+    if (session.database_oid() == database_oid && session.process_id() != 0)
+      co_await authorize_signal(caller, session.role_oid());
+  }
+}
+
 void add_activity_view(SystemTableList& list) {
   list.add_session_view(
       "pg_stat_activity",

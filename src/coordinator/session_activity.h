@@ -72,5 +72,7 @@ Task<bool> is_snapshot_in_use(LoopContext& loop, int32_t process_id, Timestamp s
 
 // pg_cancel_backend and pg_terminate_backend. Returns false if no coordinator has the session.
 Task<bool> signal_session(SessionContext& caller, int32_t process_id, bool is_termination);
+// Throws 42501 unless `caller` may terminate every session of the database.
+Task<> authorize_database_termination(SessionContext& caller, uint32_t database_oid);
 
 }  // namespace tessera

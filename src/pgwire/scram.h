@@ -16,6 +16,8 @@ struct ScramVerifier {
   std::string stored_key;
   std::string server_key;
   int iteration_count = kScramIterationCount;
+  // Changes when the role's earlier logins become invalid. Not a part of the text form.
+  uint64_t login_generation = 0;
 };
 
 // `password` must be ASCII, which SASLprep leaves unchanged.

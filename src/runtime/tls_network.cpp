@@ -4,11 +4,13 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
+#include <list>
 #include <map>
 #include <optional>
 #include <utility>
 
 #include "runtime/byte_queue.h"
+#include "runtime/descriptor_limit.h"
 #include "runtime/tls_stream.h"
 
 namespace tessera {
@@ -46,6 +48,7 @@ class TlsNetwork : public Network {
   class Handshake;
 
   void open_connection(const std::string& address, Duration timeout, ConnectCallback callback);
+  void accept_connection(std::unique_ptr<Stream> stream, ConnectCallback callback);
 
   void log_failure(std::string_view peer, std::string_view error) {
     if (loop_.get_time() < next_log_time_) return;
@@ -61,6 +64,9 @@ class TlsNetwork : public Network {
   // By server address. A handshake removes its entry when it resumes or finishes.
   using SuspendedHandshakes = std::multimap<std::string, Handshake*>;
   SuspendedHandshakes suspended_handshakes_;
+  // The unfinished handshakes of accepted connections, and those without any input, oldest first.
+  size_t server_handshake_count_ = 0;
+  std::list<Handshake*> idle_handshakes_;
 };
 
 // One side of a handshake, owned by its timer and its running step. It ends with one encrypted byte
@@ -89,7 +95,16 @@ class TlsNetwork::Handshake : public std::enable_shared_from_this<Handshake>,
   void start_handshake(Duration timeout) {
     restart_timer(add_saturating(network_.loop_.get_time(), timeout));
     stream_->attach_to_loop(network_.loop_, *this);
-    if (!is_server()) start_step();
+    if (!is_server()) return start_step();
+    ++network_.server_handshake_count_;
+    idle_entry_ = network_.idle_handshakes_.insert(network_.idle_handshakes_.end(), this);
+  }
+
+  // Removes it from `idle_handshakes_`. Its first input can have arrived without an event yet.
+  void close_if_idle() {
+    const std::shared_ptr<Handshake> self = shared_from_this();
+    transfer_records();
+    if (idle_entry_) finish_handshake("too many unfinished TLS handshakes");
   }
 
   void resume_handshake(Duration timeout, ConnectCallback callback) {
@@ -128,6 +143,11 @@ class TlsNetwork::Handshake : public std::enable_shared_from_this<Handshake>,
     suspension_entry_.reset();
   }
 
+  void erase_idle_entry() {
+    if (idle_entry_) network_.idle_handshakes_.erase(*idle_entry_);
+    idle_entry_.reset();
+  }
+
   void transfer_records() {
     if (is_step_running_ || !callback_) return;
     const bool is_open = output_.write_to_stream(*stream_);
@@ -143,6 +163,7 @@ class TlsNetwork::Handshake : public std::enable_shared_from_this<Handshake>,
       return finish_handshake("connection closed during the TLS handshake");
     }
     if (result.byte_count == 0) return;
+    erase_idle_entry();
     BIO_write(SSL_get_rbio(session_.get()), buffer.data(), static_cast<int>(result.byte_count));
     start_step();
   }
@@ -188,6 +209,8 @@ class TlsNetwork::Handshake : public std::enable_shared_from_this<Handshake>,
     const std::shared_ptr<Handshake> self = shared_from_this();
     network_.loop_.cancel_timer(timer_id_);
     end_suspension();
+    erase_idle_entry();
+    if (is_server()) --network_.server_handshake_count_;
     ConnectCallback callback = std::exchange(callback_, nullptr);
     if (!error.empty()) {
       stream_.reset();
@@ -219,6 +242,7 @@ class TlsNetwork::Handshake : public std::enable_shared_from_this<Handshake>,
   TimePoint deadline_;
   TimePoint resume_deadline_;
   std::optional<SuspendedHandshakes::iterator> suspension_entry_;
+  std::optional<std::list<Handshake*>::iterator> idle_entry_;
   TimerId timer_id_ = 0;
 };
 
@@ -239,10 +263,21 @@ std::unique_ptr<Listener> TlsNetwork::create_listener(const std::string& address
   };
   listener->transport_listener =
       transport_->create_listener(address, [this, deliver_stream](std::unique_ptr<Stream> stream) {
-        std::make_shared<Handshake>(*this, std::move(stream), "", deliver_stream)
-            ->start_handshake(kAcceptTimeout);
+        accept_connection(std::move(stream), deliver_stream);
       });
   return listener;
+}
+
+void TlsNetwork::accept_connection(std::unique_ptr<Stream> stream, ConnectCallback callback) {
+  const size_t limit = get_unauthenticated_connection_limit();
+  while (server_handshake_count_ >= limit && !idle_handshakes_.empty())
+    idle_handshakes_.front()->close_if_idle();
+  if (server_handshake_count_ >= limit) {
+    return log_failure("a connecting process",
+                       "the unfinished handshakes use a quarter of the limit of open files");
+  }
+  std::make_shared<Handshake>(*this, std::move(stream), "", std::move(callback))
+      ->start_handshake(kAcceptTimeout);
 }
 
 void TlsNetwork::connect_stream(const std::string& address, Duration timeout,

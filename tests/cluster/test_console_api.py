@@ -144,21 +144,18 @@ def check_remote_access(directory):
 
     command = [TESSERA_BINARY, "coordinator", "--name=a", "--threads=1",
                f"--http-listen={REMOTE_HOST}:7411", f"--password-file={directory / 'password'}"]
-    for has_certificate in (True, False):
-        flags = [f"--tls-dir={directory / REMOTE_HOST}"] if has_certificate else []
-        with subprocess.Popen(command + flags) as coordinator:
-            try:
-                wait_until(is_healthy)
-                assert send_request("GET", "/metrics").status == 200
-                assert send_request("POST", "/api/login").status == 403
-                response = send_request("GET", "/")
-                assert b"<form" not in response.read()
-                if has_certificate:
-                    assert response.headers["Location"] == f"https://{REMOTE_HOST}:7411/"
-                    context = ssl.create_default_context(cafile=directory / "ca.crt")
-                    assert b"<form" in send_request("GET", "/", context).read()
-            finally:
-                coordinator.terminate()
+    with subprocess.Popen([*command, f"--tls-dir={directory / REMOTE_HOST}"]) as coordinator:
+        try:
+            wait_until(is_healthy)
+            assert send_request("GET", "/metrics").status == 200
+            assert send_request("POST", "/api/login").status == 403
+            response = send_request("GET", "/")
+            assert b"<form" not in response.read()
+            assert response.headers["Location"] == f"https://{REMOTE_HOST}:7411/"
+            context = ssl.create_default_context(cafile=directory / "ca.crt")
+            assert b"<form" in send_request("GET", "/", context).read()
+        finally:
+            coordinator.terminate()
 
 
 if __name__ == "__main__":

@@ -23,7 +23,7 @@ from local_cluster import TESSERA_BINARY, reserve_ports, run_tessera, wait_until
         ("[worker]\nthreads = 2", 'key "worker": unknown key'),
         ("name = ", "node.toml:1: Error while parsing"),
         ("threads = 2", "--name is required"),
-        ('name = "a"', "--data-dir is required"),
+        ('name = "a"\ninsecure = true', "--data-dir is required"),
     ],
 )
 def test_configuration_errors_name_their_cause(tmp_path, contents, expected_message):
@@ -45,6 +45,7 @@ def test_flags_override_the_configuration_file(tmp_path):
         http-listen = "127.0.0.1:{http_port}"
         controllers = ["127.0.0.1:{controller_port}"]
         threads = 1
+        insecure = true
         """
     )
     command = [str(TESSERA_BINARY), "worker", "--config", str(path), "--threads=3"]
@@ -61,6 +62,14 @@ def test_flags_override_the_configuration_file(tmp_path):
     assert 'belongs to worker "from-file" of cluster "tessera"' in result.stderr
 
 
+def test_loopback_address_is_refused_beside_a_remote_controller(tmp_path):
+    # The password file is missing too, so the node opens no socket even if the check is absent.
+    result = run_tessera("coordinator", "--name=a", "--insecure", "--controllers=192.0.2.1:7400",
+                         f"--password-file={tmp_path / 'missing'}", check=False)
+    assert result.returncode == 1
+    assert "127.0.0.1:7410 is a loopback address" in result.stderr
+
+
 @pytest.mark.parametrize("busy_index", [0, 1])
 def test_busy_port_is_named(busy_index):
     ports = reserve_ports(3)
@@ -69,7 +78,7 @@ def test_busy_port_is_named(busy_index):
         for flag, port in zip(["--listen", "--http-listen", "--etcd"], ports)
     ]
     with socket.create_server(("127.0.0.1", ports[busy_index])):
-        result = run_tessera("controller", "--name=controller", *flags, check=False)
+        result = run_tessera("controller", "--name=controller", "--insecure", *flags, check=False)
     assert result.returncode == 1
     assert f"127.0.0.1:{ports[busy_index]}" in result.stderr
     assert "Address already in use" in result.stderr
@@ -83,7 +92,8 @@ def test_coordinator_refuses_a_bad_password_file(tmp_path, contents, mode, expec
     path = tmp_path / "password"
     path.write_text(contents)
     path.chmod(mode)
-    result = run_tessera("coordinator", "--name=a", "--password-file", path, check=False)
+    result = run_tessera(
+        "coordinator", "--name=a", "--insecure", "--password-file", path, check=False)
     assert result.returncode == 1
     assert expected_message in result.stderr
 

@@ -153,12 +153,28 @@ def test_secrets_are_private(cluster):
         assert password not in Path(f"/proc/{pid}/cmdline").read_text() + cluster.read_log(name)
 
 
-@pytest.mark.parametrize("role, flag", [("worker", "--listen"), ("coordinator", "--sql-listen")])
-def test_node_refuses_other_addresses_without_certificates(role, flag):
+@pytest.mark.parametrize("role, flag", [
+    ("worker", "--listen=0.0.0.0:1"), ("worker", "--listen=127.0.0.1:1"),
+    ("coordinator", "--sql-listen=0.0.0.0:1"), ("coordinator", "--shared-sql-listen=0.0.0.0:1"),
+])
+def test_node_refuses_to_start_without_certificates(role, flag):
     # A required flag is missing too, so the node opens no socket even if the check is absent.
-    result = run_tessera(role, "--name=a", f"{flag}=0.0.0.0:1", check=False)
+    result = run_tessera(role, "--name=a", flag, check=False)
     assert result.returncode == 1
-    assert f"{flag} 0.0.0.0:1 is not a loopback address" in result.stderr
+    assert "--tls-dir is required" in result.stderr
+
+
+@pytest.mark.parametrize("variable, contents, missing_flag", [
+    ("1", "", "--data-dir"), ("0", "", "--tls-dir"),
+    ("1", "insecure = false", "--tls-dir"), ("0", "insecure = true", "--data-dir"),
+])
+def test_configuration_file_overrides_the_insecure_variable(
+    tmp_path, monkeypatch, variable, contents, missing_flag
+):
+    monkeypatch.setenv("TESSERA_INSECURE", variable)
+    (tmp_path / "node.toml").write_text(contents)
+    result = run_tessera("worker", "--name=a", "--config", tmp_path / "node.toml", check=False)
+    assert f"{missing_flag} is required" in result.stderr
 
 
 def test_bad_tls_directory_is_named(tmp_path, foreign_tls_directory):

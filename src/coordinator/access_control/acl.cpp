@@ -9,6 +9,8 @@
 #include "coordinator/ddl/object_lookup.h"
 #include "types/array.h"
 
+#include "coordinator/catalog/installed_extension.h"
+
 namespace tessera {
 namespace {
 
@@ -211,7 +213,9 @@ bool depends_on_role(const RelationDescriptor& entry, uint32_t role_oid) {
   const auto names_role = [&](const AclItem& item) {
     return item.grantee_oid == role_oid || item.grantor_oid == role_oid;
   };
-  return entry.owner_oid == role_oid || (entry.acl && std::ranges::any_of(*entry.acl, names_role));
+  return entry.owner_oid == role_oid ||
+         (entry.acl && std::ranges::any_of(*entry.acl, names_role)) ||
+         !list_owned_extensions(entry, role_oid).empty();
 }
 
 }  // namespace tessera

@@ -92,9 +92,11 @@ class CommandAuthorizer {
   Task<> operator()(const ast::CreateSchemaStatement& /*statement*/) {
     return check_creation(ast::ObjectKind::kSchema);
   }
-  // As for PostgreSQL's trusted extensions, this needs CREATE on the database.
-  Task<> operator()(const ast::ExtensionStatement& /*statement*/) {
-    return check_creation(ast::ObjectKind::kSchema);
+  // As for PostgreSQL's trusted extensions, creation needs CREATE on the database.
+  // change_extension checks the ownership for the other actions.
+  Task<> operator()(const ast::ExtensionStatement& statement) {
+    if (statement.action == ast::ExtensionStatement::Action::kCreate)
+      co_await check_creation(ast::ObjectKind::kSchema);
   }
   Task<> operator()(const ast::CreateDatabaseStatement& /*statement*/) {
     return check_creation(ast::ObjectKind::kDatabase);

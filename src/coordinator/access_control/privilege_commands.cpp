@@ -6,7 +6,9 @@
 
 #include "coordinator/access_control/command_authorization.h"
 #include "coordinator/access_control/role_directory.h"
+#include "coordinator/catalog/installed_extension.h"
 #include "coordinator/ddl/drop.h"
+#include "coordinator/ddl/extensions.h"
 #include "coordinator/ddl/object_lookup.h"
 #include "coordinator/sequences/sequence_ddl.h"
 
@@ -164,6 +166,18 @@ Task<std::vector<DescriptorPtr>> lock_dependent_entries(SessionContext& session,
   co_return locked_entries;
 }
 
+Task<> reassign_extensions(SessionContext& session, CatalogKey schema_key, uint32_t old_owner_oid,
+                           uint32_t new_owner_oid) {
+  const DescriptorPtr schema = co_await session.catalog.lock_entry(std::move(schema_key));
+  RelationDescriptor changed = *schema;
+  for (const std::string& name : list_owned_extensions(*schema, old_owner_oid)) {
+    std::string& text = changed.options.at(name);
+    text = encode_extension({decode_extension(text).oid, new_owner_oid});
+  }
+  if (changed.options != schema->options)
+    co_await session.access.replace_privileges(*schema, std::move(changed));
+}
+
 ast::ObjectKind get_object_kind(const RelationDescriptor& entry) {
   using enum ast::ObjectKind;
   for (const ast::ObjectKind kind : {kSequence, kView, kType, kSchema}) {
@@ -249,6 +263,9 @@ Task<> reassign_owned_objects(SessionContext& session,
   for (const DescriptorPtr& entry : entries) {
     if (oids.contains(entry->owner_oid) && !is_owned_sequence(*entry))
       co_await store_owner(session, entry, owner_oid);
+    if (entry->kind != RelationKind::kSchema) continue;
+    for (const uint32_t oid : oids)
+      co_await reassign_extensions(session, get_catalog_key(*entry), oid, owner_oid);
   }
 }
 
@@ -256,11 +273,18 @@ Task<> drop_owned_objects(SessionContext& session, const ast::DropOwnedStatement
   const std::set<uint32_t> oids = co_await resolve_old_owners(session, statement.roles);
   const std::vector<DescriptorPtr> entries = co_await lock_dependent_entries(session, oids);
   ast::DropStatement drop{.is_cascading = statement.is_cascading};
+  ast::ExtensionStatement extension_drop{.action = ast::ExtensionStatement::Action::kDrop,
+                                         .is_cascading = statement.is_cascading};
+  ast::DropStatement schema_drop{.is_cascading = statement.is_cascading};
   for (const DescriptorPtr& entry : entries) {
+    for (const uint32_t oid : oids)
+      std::ranges::copy(list_owned_extensions(*entry, oid),
+                        std::back_inserter(extension_drop.names));
     if (oids.contains(entry->owner_oid)) {
       if (entry->kind == RelationKind::kDatabase || is_owned_sequence(*entry)) continue;
-      drop.objects.push_back(
-          {get_object_kind(*entry), make_table_name(entry->get_qualified_name())});
+      (entry->kind == RelationKind::kSchema ? schema_drop : drop)
+          .objects.push_back(
+              {get_object_kind(*entry), make_table_name(entry->get_qualified_name())});
       continue;
     }
     RelationDescriptor changed = *entry;
@@ -272,6 +296,8 @@ Task<> drop_owned_objects(SessionContext& session, const ast::DropOwnedStatement
     co_await session.access.replace_privileges(*entry, std::move(changed));
   }
   if (!drop.objects.empty()) co_await drop_objects(session, drop);
+  if (!extension_drop.names.empty()) co_await change_extension(session, extension_drop);
+  if (!schema_drop.objects.empty()) co_await drop_objects(session, schema_drop);
 }
 
 }  // namespace tessera

@@ -4,6 +4,7 @@
 
 #include "coordinator/access_control/role_editor.h"
 #include "coordinator/access_control/session_identity.h"
+#include "coordinator/catalog/installed_extension.h"
 #include "coordinator/ddl/object_lookup.h"
 
 namespace tessera {
@@ -41,6 +42,20 @@ Role& get_altered_role(RoleEditor& editor, std::string_view name, bool is_self_s
   if (!is_self_service || role.oid() != editor.get_actor().oid())
     editor.require_authority(role, "alter");
   return role;
+}
+
+// All roles share one catalog entry, which self-service changes must not fill.
+void check_stored_size(RoleEditor& editor, const Role& role, std::string_view field_name,
+                       size_t size) {
+  constexpr size_t kMaxSize = 8192;
+  if (size <= kMaxSize || editor.get_actor().is_superuser()) return;
+  throw SqlError(SqlState::kProgramLimitExceeded,
+                 R"(the {} of role "{}" would take {} bytes, but the limit is {})", field_name,
+                 role.name(), size, kMaxSize);
+}
+
+void revoke_logins(Role& role) {
+  role.set_login_revocation_count(role.login_revocation_count() + 1);
 }
 
 Task<std::string> encode_password(SessionContext& session, std::string password) {
@@ -84,9 +99,12 @@ Task<> apply_option(SessionContext& session, RoleEditor& editor,
                      "must be superuser to set SUPERUSER, REPLICATION or BYPASSRLS");
     }
     (role.*attribute->set_value)(value == "true");
+    if (option.name == "canlogin" && !role.can_log_in()) revoke_logins(role);
   } else if (option.name == "password") {
     role.set_scram_verifier(co_await encode_password(session, value));
+    check_stored_size(editor, role, "password verifier", role.scram_verifier().size());
   } else if (option.name == "validUntil") {
+    if (has_expired_password(session.loop, role)) revoke_logins(role);
     role.set_password_expiry_time(
         parse_text_value(value, TypeId::kTimestamptz, session.transaction.get_format_context())
             .get_integer());
@@ -94,6 +112,12 @@ Task<> apply_option(SessionContext& session, RoleEditor& editor,
     throw SqlError(SqlState::kFeatureNotSupported, "{} of a role is not supported",
                    option.name == "sysid" ? "SYSID" : "CONNECTION LIMIT");
   }
+}
+
+std::string describe_dependency(const RelationDescriptor& entry, uint32_t role_oid) {
+  const std::vector<std::string> extension_names = list_owned_extensions(entry, role_oid);
+  if (!extension_names.empty()) return "owner of extension " + extension_names.front();
+  return (entry.owner_oid == role_oid ? "owner of " : "privileges for ") + describe_entry(entry);
 }
 
 Task<> reject_dependent_objects(SessionContext& session, const Role& role) {
@@ -104,9 +128,7 @@ Task<> reject_dependent_objects(SessionContext& session, const Role& role) {
       throw SqlError(SqlState::kDependentObjectsStillExist,
                      R"(role "{}" cannot be dropped because some objects depend on it)",
                      role.name())
-          .with_detail(fmt::format("{} {}",
-                                   entry->owner_oid == role.oid() ? "owner of" : "privileges for",
-                                   describe_entry(*entry)));
+          .with_detail(describe_dependency(*entry, role.oid()));
     }
     if (entry->kind != RelationKind::kDatabase) continue;
     const std::vector<DescriptorPtr> contents = co_await session.catalog.list_entries(entry->oid);
@@ -185,6 +207,9 @@ Task<> change_role_default(SessionContext& session, const ast::RoleSettingStatem
     Role::Setting& setting = *settings.Add();
     setting.set_name(name);
     setting.set_value(validated.get_setting(name));
+    size_t total_size = 0;
+    for (const Role::Setting& stored : settings) total_size += stored.ByteSizeLong();
+    check_stored_size(editor, role, "settings", total_size);
   }
   co_await editor.store_changes();
 }

@@ -10,18 +10,23 @@
 
 namespace tessera {
 
+bool has_expired_password(const LoopContext& loop, const proto::Role& role) {
+  const int64_t now =
+      convert_unix_nanoseconds_to_timestamp(static_cast<int64_t>(loop.event_loop.get_wall_time()));
+  return role.has_password_expiry_time() && role.password_expiry_time() < now;
+}
+
 Task<std::optional<ScramVerifier>> find_role_verifier(LoopContext& loop, std::string name) {
   NullClient client;
   SessionContext session(loop, {}, client);
   const SessionTransaction::StatementScope scope(session.transaction);
   const auto roles = co_await session.access.load_roles();
   const proto::Role* role = roles->find_role(name);
-  const int64_t now =
-      convert_unix_nanoseconds_to_timestamp(static_cast<int64_t>(loop.event_loop.get_wall_time()));
-  if (role == nullptr || (role->has_password_expiry_time() && role->password_expiry_time() < now)) {
-    co_return std::nullopt;
-  }
-  co_return parse_scram_verifier(role->scram_verifier());
+  if (role == nullptr || has_expired_password(loop, *role)) co_return std::nullopt;
+  std::optional<ScramVerifier> verifier = parse_scram_verifier(role->scram_verifier());
+  if (verifier)
+    verifier->login_generation = uint64_t{role->oid()} << 32 | role->login_revocation_count();
+  co_return verifier;
 }
 
 Task<> log_in_session(SessionContext& session, SessionStartup startup) {

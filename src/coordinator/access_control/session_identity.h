@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordinator/access_control/roles.pb.h"
 #include "coordinator/session_context.h"
 #include "pgwire/scram.h"
 
@@ -8,6 +9,7 @@ namespace tessera {
 
 // Returns nothing if there is no role `name`, or it has no password or an expired one.
 Task<std::optional<ScramVerifier>> find_role_verifier(LoopContext& loop, std::string name);
+bool has_expired_password(const LoopContext& loop, const proto::Role& role);
 
 // Makes the authenticated user of `startup` the session's role, in the database that has been
 // selected. Throws 28000 or 42501 if it may not log in or connect.

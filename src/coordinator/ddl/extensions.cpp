@@ -3,6 +3,8 @@
 #include <absl/strings/str_replace.h>
 #include <re2/re2.h>
 
+#include "coordinator/access_control/role_directory.h"
+#include "coordinator/catalog/installed_extension.h"
 #include "coordinator/ddl/object_lookup.h"
 #include "sql/parser/extension_list.h"
 
@@ -36,7 +38,8 @@ Task<> create_extension(SessionContext& session, std::string name, std::string s
   const DescriptorPtr schema = co_await lock_object(
       session, {ast::ObjectKind::kSchema, {.name = schema_name}}, /*requires_kind=*/true);
   RelationDescriptor changed = *schema;
-  changed.options[name] = std::to_string(co_await session.catalog.allocate_oid());
+  const uint32_t oid = co_await session.catalog.allocate_oid();
+  changed.options[name] = encode_extension({oid, session.settings.get_current_role().oid});
   co_await session.catalog.replace_entry(*schema, std::move(changed));
 }
 
@@ -90,7 +93,10 @@ Task<> change_extension(SessionContext& session, const ast::ExtensionStatement& 
       co_await create_extension(session, name, statement.schema);
     } else {
       RelationDescriptor changed = *schema;
-      const auto oid = static_cast<uint32_t>(std::stoul(changed.options.at(name)));
+      const auto [oid, owner_oid] = decode_extension(changed.options.at(name));
+      const RoleRights rights = co_await session.access.load_rights();
+      if (!rights.has_rights_of(owner_oid))
+        throw SqlError(SqlState::kInsufficientPrivilege, "must be owner of extension {}", name);
       changed.comments.erase(oid);
       if (!statement.comment.empty()) changed.comments[oid] = statement.comment;
       if (statement.action == Action::kDrop) {

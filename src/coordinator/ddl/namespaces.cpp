@@ -99,6 +99,7 @@ Task<> check_database_is_unused(SessionContext& session, const RelationDescripto
   co_await session.access_share_locks.announce_lock(database.oid);
   co_await session.access_share_locks.exclude_other_sessions(database, LockWaitPolicy::kWait);
   for (int attempt = 1;; ++attempt) {
+    if (terminates_sessions) co_await authorize_database_termination(session, database.oid);
     const uint64_t session_count = co_await count_database_sessions(
         session.loop.rpc_node, session.loop.cluster_view, database.oid, terminates_sessions);
     if (session_count == 0) co_return;

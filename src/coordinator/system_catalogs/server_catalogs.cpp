@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "coordinator/catalog/installed_extension.h"
 #include "coordinator/session_context.h"
 #include "coordinator/system_catalogs/catalog_reader.h"
 #include "sql/parser/extension_list.h"
@@ -34,9 +35,9 @@ Task<> write_database_comments(SessionContext& session, SystemRows& rows) {
 void write_extensions(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [schema_oid, schema] : catalog.get_objects().schemas) {
     if (schema.descriptor == nullptr) continue;
-    for (const auto& [name, oid] : schema.descriptor->options) {
-      rows.add_values({static_cast<uint32_t>(std::stoul(oid)), name, kBootstrapRoleOid, schema_oid,
-                       true, find_extension(name)->version});
+    for (const auto& [name, text] : schema.descriptor->options) {
+      const auto [oid, owner_oid] = decode_extension(text);
+      rows.add_values({oid, name, owner_oid, schema_oid, true, find_extension(name)->version});
     }
   }
 }

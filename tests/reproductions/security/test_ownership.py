@@ -5,7 +5,7 @@ import time
 
 import psycopg
 
-from reproductions.harness.promises import check_promise, known_bug
+from reproductions.harness.promises import check_promise
 from reproductions.harness.statements import run_statement
 
 CARD_NUMBER = "4111-1111-1111-1111"
@@ -66,7 +66,6 @@ def test_ddl_skips_ownership_check(start_cluster):
     )
 
 
-@known_bug
 def test_drop_database_force_terminates_superuser(start_cluster):
     """SEC-11: DROP DATABASE WITH (FORCE) by an ordinary role ends no superuser's session."""
     cluster = start_cluster()
@@ -89,7 +88,10 @@ def test_drop_database_force_terminates_superuser(start_cluster):
     )
 
 
-@known_bug
 def test_drop_extension_without_ownership(check_sql_case):
     """SEC-4: only its owner can drop an extension."""
+    check_sql_case()
+
+
+def test_extension_owner_follows_role_commands(check_sql_case):
     check_sql_case()

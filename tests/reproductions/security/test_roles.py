@@ -4,7 +4,7 @@ import http.client
 import json
 
 from reproductions.harness.client_cluster import ROLE_PASSWORD
-from reproductions.harness.promises import check_promise, known_bug
+from reproductions.harness.promises import check_promise
 from reproductions.harness.statements import run_statement
 
 
@@ -22,7 +22,6 @@ def post_request(cluster, path, arguments, token=""):
     return response.status, json.loads(response.read())
 
 
-@known_bug
 def test_console_login_survives_nologin(start_cluster):
     """SEC-7: NOLOGIN ends a console login permanently."""
     cluster = start_cluster()
@@ -34,6 +33,22 @@ def test_console_login_survives_nologin(start_cluster):
         superuser.execute("ALTER ROLE client " + change)
         statuses.append(post_request(cluster, "/api/statements/session", [], token)[0])
     check_promise(statuses == [401, 401], f"expected HTTP statuses [401, 401]; got {statuses}")
+
+
+def test_console_login_ends_without_an_intermediate_request(start_cluster):
+    cluster = start_cluster()
+    cluster.create_role("client")
+    superuser = cluster.open_connection()
+    for changes, expected_status in [
+        (["LOGIN", "VALID UNTIL '2999-01-01'"], 200),
+        (["NOLOGIN", "LOGIN"], 401),
+        (["VALID UNTIL '2001-01-01'", "VALID UNTIL 'infinity'"], 401),
+    ]:
+        token = post_request(cluster, "/api/login", ["client", ROLE_PASSWORD, ""])[1]["token"]
+        for change in changes:
+            superuser.execute("ALTER ROLE client " + change)
+        status = post_request(cluster, "/api/statements/session", [], token)[0]
+        assert status == expected_status, changes
 
 
 ROLE_NAME = " SUPERUSER;\nCREATE ROLE tessera;\nALTER ROLE tessera WITH "

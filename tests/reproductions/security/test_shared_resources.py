@@ -1,5 +1,7 @@
 """A client without privileges cannot use up a shared resource."""
 
+import contextlib
+import os
 import resource
 import socket
 import struct
@@ -10,7 +12,7 @@ import pytest
 
 from reproductions.harness.client_cluster import ROLE_PASSWORD
 from reproductions.harness.monitors import MemoryMonitor
-from reproductions.harness.promises import check_promise, intermittent_bug, known_bug
+from reproductions.harness.promises import check_promise
 from reproductions.harness.statements import run_statement
 
 OPEN_FILE_LIMIT = 4096
@@ -36,7 +38,6 @@ def hold_connections(port, stop_event):
         connection.close()
 
 
-@intermittent_bug
 @pytest.mark.exclusive
 def test_idle_connections_terminate_worker(start_cluster):
     """SEC-2, LIM-3: more idle connections to its RPC port than its limit of open files do not end a
@@ -79,6 +80,48 @@ def test_idle_connections_terminate_worker(start_cluster):
     )
 
 
+@pytest.mark.parametrize("port_key", ["port", "http_port"])
+def test_partial_requests_leave_descriptors_for_files(start_cluster, port_key):
+    descriptor_limit = 400
+    cluster = start_cluster()
+    worker = cluster.nodes["worker-1"]
+    resource.prlimit(worker["pid"], resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    with contextlib.ExitStack() as stack:
+        for _ in range(descriptor_limit):
+            address = ("127.0.0.1", worker[port_key])
+            with contextlib.suppress(ConnectionResetError, BrokenPipeError):
+                stack.enter_context(socket.create_connection(address)).send(b"\x16")
+        time.sleep(0.5)
+        assert len(os.listdir(f"/proc/{worker['pid']}/fd")) < descriptor_limit * 3 // 4
+    assert not cluster.list_exited_nodes()
+
+
+def test_coordinator_survives_idle_connections(start_cluster):
+    descriptor_limit = 400
+    cluster = start_cluster()
+    coordinator = cluster.nodes["coordinator-1"]
+    session = cluster.open_connection()
+    resource.prlimit(coordinator["pid"], resource.RLIMIT_NOFILE, (descriptor_limit,) * 2)
+    with contextlib.ExitStack() as stack:
+        for _ in range(descriptor_limit):
+            stack.enter_context(socket.create_connection(("127.0.0.1", coordinator["port"])))
+        session.execute("SET work_mem = '64kB'")
+        run_statement(session, "SELECT md5(i::text) FROM generate_series(1, 100000) i ORDER BY 1")
+    assert run_statement(session, "SELECT 1") == [(1,)]
+    assert run_statement(cluster.open_connection(), "SELECT 1") == [(1,)]
+
+
+def test_self_service_changes_have_size_limits(start_cluster):
+    cluster = start_cluster()
+    cluster.create_role("client")
+    client = cluster.open_role_connection("client")
+    key = "A" * 43 + "="
+    changes = [f"SET a.{name} = '{'a' * 5000}'" for name in ("first", "second", "first")]
+    changes.append(f"PASSWORD 'SCRAM-SHA-256$4096:{'A' * 10000}${key}:{key}'")
+    results = [run_statement(client, "ALTER ROLE client " + change) for change in changes]
+    assert results == ["ok", "54000", "ok", "54000"]
+
+
 MAX_ROW_SIZE = 32 << 20
 FILL_TIMEOUT_SECONDS = 140
 
@@ -102,7 +145,6 @@ def fill_role_list(session):
         size = 1024 if index == 1 else size // 2
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_role_settings_fill_role_list(start_cluster):
     """SEC-4, LIM-3: an ordinary role's settings cannot prevent CREATE ROLE."""

@@ -1,0 +1,25 @@
+SET client_min_messages = error;
+CREATE ROLE first_owner;
+CREATE ROLE second_owner;
+SELECT current_database() AS database_name \gset
+GRANT CREATE ON DATABASE :"database_name" TO first_owner;
+SET ROLE first_owner;
+CREATE EXTENSION pgcrypto;
+CREATE SCHEMA owned;
+CREATE EXTENSION "uuid-ossp" SCHEMA owned;
+RESET ROLE;
+REVOKE CREATE ON DATABASE :"database_name" FROM first_owner;
+ALTER SCHEMA owned OWNER TO second_owner;
+DROP ROLE first_owner;
+SET ROLE second_owner;
+COMMENT ON EXTENSION pgcrypto IS 'refused';
+RESET ROLE;
+REASSIGN OWNED BY first_owner TO second_owner;
+DROP ROLE first_owner;
+SELECT pg_get_userbyid(extowner) FROM pg_extension WHERE extname = 'pgcrypto';
+SET ROLE second_owner;
+DROP EXTENSION pgcrypto;
+RESET ROLE;
+DROP OWNED BY second_owner;
+DROP ROLE second_owner;
+SELECT count(*) FROM pg_extension WHERE extname IN ('pgcrypto', 'uuid-ossp');
