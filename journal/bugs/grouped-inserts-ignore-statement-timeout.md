@@ -7,6 +7,6 @@ Three, which form no group, failed after 0.3 s.
 
 **Cause:** By reading: `run_members` awaits the undo of a canceled group, and that rollback cannot be canceled.
 
-**Fix:** Open.
+**Fix:** No group forms under a `statement_timeout` ([group-shares-statement-timeout](group-shares-statement-timeout.md)).
 
 **Test:** `test_grouped_inserts_ignore_statement_timeout` in tests/reproductions/concurrency/test_pipeline_timeout.py.

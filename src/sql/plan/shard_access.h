@@ -176,6 +176,8 @@ class ShardAccess {
   virtual void ignore_pending_increments() {}
   // For NOWAIT: cursors throw 55P03 instead of waiting for a commit that is in doubt.
   virtual void limit_commit_waits() {}
+  // For a short transaction of no client: NOWAIT and SKIP LOCKED wait for its row locks.
+  virtual void mark_locks_internal() {}
   // Lets lock_row return provisional versions. `update` must outlive the program.
   virtual void accept_provisional_versions(const ProvisionalUpdate& /*update*/) {}
   // Waits until the versions that lock_row has returned are committed. Throws 40001 if one is not.

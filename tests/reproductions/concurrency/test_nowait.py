@@ -40,7 +40,6 @@ def lock_seat(connection, wait_clause):
         return f"55P03 from {wait_clause}"
 
 
-@intermittent_bug
 def test_concurrent_index_build_hides_unlocked_rows(start_cluster):
     """IDX-2, SQL-1: a concurrent index build makes no row appear locked."""
     schema = f"""
@@ -69,7 +68,6 @@ ROW_COUNT = 150000
 ROUND_COUNT = 3
 
 
-@intermittent_bug
 @pytest.mark.exclusive
 def test_nowait_fails_after_large_commit(start_cluster):
     """LOCK-5: the rows of a large transaction are free once its commit is acknowledged."""

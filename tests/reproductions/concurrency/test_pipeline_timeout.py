@@ -5,13 +5,12 @@ import time
 import psycopg
 import pytest
 
-from reproductions.harness.promises import check_promise, intermittent_bug
+from reproductions.harness.promises import check_promise
 
 # A connection to a worker is closed after 3 s of silence.
 MAX_ELAPSED_SECONDS = 2.5
 
 
-@intermittent_bug
 @pytest.mark.namespaces
 def test_grouped_inserts_ignore_statement_timeout(start_partitioned_cluster):
     """PRO-2, PRO-3: the timeout ends a group of INSERTs as early as a single one."""

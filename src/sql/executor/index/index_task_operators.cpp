@@ -51,6 +51,7 @@ class BackfillOperator final : public Operator {
         writer_(*scan.relation, node.indexes, context) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t /*max_row_count*/) override {
+    context_.access->mark_locks_internal();
     const bool has_more = co_await input_->read_batch(rows_, kBatchRowCount);
     batch.reset_rows(2);
     for (size_t index = 0; index < rows_.get_row_count(); ++index) {

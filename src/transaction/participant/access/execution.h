@@ -109,6 +109,10 @@ class Execution final : public ShardAccess {
                                     size_t key_count) override;
   bool has_reused_keys(ShardId shard_id) override;
   void limit_commit_waits() override { context_.limit_commit_waits(1ns); }
+  void mark_locks_internal() override {
+    for (RequestTarget& target : context_.get_targets())
+      target.transaction->locks.is_internal = true;
+  }
   [[nodiscard]] TimePoint get_time() const override { return context_.environment.loop.get_time(); }
   [[nodiscard]] const EventLoop* get_event_loop() const override {
     return &context_.environment.loop;

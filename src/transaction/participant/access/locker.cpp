@@ -46,17 +46,25 @@ Task<> wait_for_release(RequestContext& context, const RequestTarget& target,
   co_await context.wait_for_transaction(target, *holder, start_time + kMaxOutcomeDelay);
 }
 
+// `lock` and the result can be null.
+ShardTransactionPointer find_conflicting_holder(
+    const Lock* lock, LockMode mode, absl::FunctionRef<bool(const ShardTransaction&)> is_match) {
+  if (lock == nullptr) return nullptr;
+  for (const Lock::Holder& holder : lock->get_holders()) {
+    if ((holder.modes & get_conflicting_modes(mode)) != 0 && is_match(*holder.transaction))
+      return holder.transaction->shared_from_this();
+  }
+  return nullptr;
+}
+
 // `find_lock` returns the requested lock, or null.
 Task<> wait_for_finishing_holders(RequestContext& context, const RequestTarget& target,
                                   LockMode mode, absl::FunctionRef<const Lock*()> find_lock) {
-  while (const Lock* lock = find_lock()) {
-    const auto& holders = lock->get_holders();
-    const auto found = std::ranges::find_if(holders, [&](const Lock::Holder& holder) {
-      return (holder.modes & get_conflicting_modes(mode)) != 0 &&
-             is_finishing(*holder.transaction, context.environment.loop.get_time());
-    });
-    if (found == holders.end()) break;
-    co_await wait_for_release(context, target, found->transaction->shared_from_this());
+  const auto is_match = [&](const ShardTransaction& holder) {
+    return is_finishing(holder, context.environment.loop.get_time());
+  };
+  while (ShardTransactionPointer holder = find_conflicting_holder(find_lock(), mode, is_match)) {
+    co_await wait_for_release(context, target, std::move(holder));
   }
 }
 
@@ -261,12 +269,18 @@ Task<RowEntry*> Locker::acquire_row_lock(const RequestTarget& target, RelationId
     co_await context_.environment.loop.sleep_for(kOverloadPollInterval);
     context_.check_target(target);
   }
-  if (policy.wait_policy != LockWaitPolicy::kWait) {
-    co_await wait_for_finishing_holders(context_, target, policy.mode, [&] {
-      const RowTable& rows = target.primary->get_locks().get_rows();
-      const auto found = rows.find(RowIdView(relation_id, key));
-      return found == rows.end() ? nullptr : &found->second.lock;
-    });
+  const auto find_lock = [&] {
+    const RowTable& rows = target.primary->get_locks().get_rows();
+    const auto found = rows.find(RowIdView(relation_id, key));
+    return found == rows.end() ? nullptr : &found->second.lock;
+  };
+  while (policy.wait_policy != LockWaitPolicy::kWait) {
+    co_await wait_for_finishing_holders(context_, target, policy.mode, find_lock);
+    const ShardTransactionPointer holder = find_conflicting_holder(
+        find_lock(), policy.mode,
+        [](const ShardTransaction& other) { return other.locks.is_internal; });
+    if (!holder) break;
+    co_await wait_for_transaction_end(target, holder);
   }
   target.transaction->charge_memory(context_.environment.store.get_transaction_memory());
   if (!target.primary->get_spills().is_empty() &&

@@ -113,6 +113,12 @@ Task<> RequestContext::wait_until_ended(const RequestTarget& target,
           : environment.loop.get_time() + std::max(timeout, kMinCommitWaitTimeout);
   for (const ShardTransactionPointer& transaction : transactions) {
     while (!transaction->commit.has_ended()) {
+      // The client of a large transaction can know its outcome long before that is applied.
+      if (transaction->commit.get_phase() == CommitPhase::kApplying ||
+          transaction->resolution.is_outcome_queued) {
+        co_await wait_for_transaction(target, *transaction, TimePoint::max());
+        continue;
+      }
       if (environment.loop.get_time() >= deadline) {
         throw SqlError(SqlState::kLockNotAvailable,
                        "could not obtain lock: transaction {} has not ended on shard {}",
