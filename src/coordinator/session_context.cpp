@@ -37,6 +37,10 @@ Task<Value> SessionContext::call_function(const SessionFunction& function,
   return call_session_function(*this, function, arguments);
 }
 
+void SessionContext::update_format_context(FormatContext& context) const {
+  context = transaction.get_format_context();
+}
+
 std::optional<Value> SessionContext::try_call_function(const SessionFunction& function,
                                                        std::span<const Value> arguments) {
   return try_call_session_function(*this, function, arguments);

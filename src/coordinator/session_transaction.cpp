@@ -72,7 +72,8 @@ FormatContext SessionTransaction::get_format_context() const {
   return {.time_zone = values.time_zone,
           .transaction_timestamp = transaction_timestamp_.value_or(statement_timestamp_),
           .extra_float_digits = values.extra_float_digits,
-          .styles = values.styles};
+          .styles = values.styles,
+          .zone_abbreviation = values.zone_abbreviation};
 }
 
 FunctionContext SessionTransaction::create_function_context() {

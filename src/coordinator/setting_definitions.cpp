@@ -267,6 +267,7 @@ std::string parse_time_zone(const SettingDefinition& /*definition*/, std::string
                             SettingValues& values) {
   TimeZoneSetting setting = parse_time_zone_setting(text);
   values.time_zone = setting.time_zone;
+  values.zone_abbreviation = std::move(setting.abbreviation);
   return std::move(setting.name);
 }
 

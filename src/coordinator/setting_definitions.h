@@ -47,6 +47,7 @@ struct SettingValues {
   // In bytes. Negative: no limit.
   int64_t temp_file_limit = -1;
   absl::TimeZone time_zone;
+  std::optional<std::string> zone_abbreviation;
   int extra_float_digits = 1;
   TextStyles styles;
   bool sends_notices = true;

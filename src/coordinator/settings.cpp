@@ -69,6 +69,20 @@ std::shared_ptr<const SettingValues> copy_with_roles(
   return values;
 }
 
+// As in PostgreSQL, a custom setting stays defined for the rest of the session. Returns `values`
+// with an empty text for each one that only `previous` has.
+std::shared_ptr<const SettingValues> keep_custom_names(std::shared_ptr<const SettingValues> values,
+                                                       const SettingValues& previous) {
+  if (std::ranges::all_of(previous.custom_texts, [&](const auto& entry) {
+        return values->custom_texts.contains(entry.first);
+      })) {
+    return values;
+  }
+  const auto copy = std::make_shared<SettingValues>(*values);
+  for (const auto& [name, text] : previous.custom_texts) copy->custom_texts.try_emplace(name);
+  return copy;
+}
+
 }  // namespace
 
 SessionSettings::SessionSettings(
@@ -211,7 +225,8 @@ void SessionSettings::change_transaction_mode(const SettingDefinition& definitio
 void SessionSettings::apply_statement(const ast::SetStatement& statement) {
   if (statement.kind == ast::SetStatement::Kind::kResetAll) {
     pending_ = copy_with_roles(*startup_, pending_->session_role, pending_->assumed_role);
-    current_ = copy_with_roles(*startup_, current_->session_role, current_->assumed_role);
+    current_ = keep_custom_names(
+        copy_with_roles(*startup_, current_->session_role, current_->assumed_role), *current_);
     return;
   }
   if (statement.kind != ast::SetStatement::Kind::kSetValue) {
@@ -245,17 +260,19 @@ void SessionSettings::apply_statement(const ast::SetTransactionStatement& statem
   if (modes.is_deferrable) change_mode("deferrable", format_boolean(*modes.is_deferrable));
 }
 
-void SessionSettings::reset_all_settings() { pending_ = current_ = startup_; }
+void SessionSettings::reset_all_settings() {
+  pending_ = current_ = keep_custom_names(startup_, *current_);
+}
 
 void SessionSettings::restore_snapshot(const Snapshot& snapshot) {
   pending_ = snapshot.pending;
-  current_ = snapshot.current;
+  current_ = keep_custom_names(snapshot.current, *current_);
   modes_ = snapshot.modes;
 }
 
 void SessionSettings::end_transaction(bool is_committed, bool keeps_modes) {
   if (current_ != committed_ || pending_ != committed_) {
-    if (is_committed) committed_ = pending_;
+    committed_ = keep_custom_names(is_committed ? pending_ : committed_, *current_);
     pending_ = current_ = committed_;
   }
   if (!keeps_modes) modes_ = current_->default_modes;

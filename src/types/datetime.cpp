@@ -59,7 +59,13 @@ void append_traditional_datetime(absl::CivilDay day, std::optional<int64_t> time
   if (time_of_day) append_time_text(*time_of_day, output += ' ');
 }
 
-void append_zone_abbreviation(int64_t timestamp, absl::TimeZone time_zone, std::string& output) {
+void append_zone_abbreviation(int64_t timestamp, const FormatContext& context,
+                              std::string& output) {
+  if (context.zone_abbreviation) {
+    output += *context.zone_abbreviation;
+    return;
+  }
+  const absl::TimeZone time_zone = context.time_zone;
   const int64_t seconds = divide_floor(timestamp, kMicrosecondsPerSecond);
   const auto info = time_zone.At(absl::FromUnixSeconds(seconds - kUnixEpochDate * kSecondsPerDay));
   if (time_zone.name().starts_with("Fixed/")) return append_utc_offset(info.offset, output);
@@ -148,8 +154,7 @@ void append_datetime_text(int64_t datetime, TypeId type_id, const FormatContext&
   } else {
     append_traditional_datetime(day, is_date ? std::nullopt : std::optional(get_time_of_day(local)),
                                 context.styles, output);
-    if (type_id == TypeId::kTimestamptz)
-      append_zone_abbreviation(datetime, context.time_zone, output += ' ');
+    if (type_id == TypeId::kTimestamptz) append_zone_abbreviation(datetime, context, output += ' ');
   }
   if (day.year() <= 0) output += " BC";
 }

@@ -180,6 +180,7 @@ class IntervalParser {
       } else if (quantity.fraction == 0 && consume_character(input_, '-')) {
         const int64_t months = consume_number();
         if (months > 11) throw_field_overflow();
+        if (input_.starts_with('-')) throw_syntax_error();
         mark_units_used(TimeUnit::kMonth, TimeUnit::kMonth);
         add_quantity(quantity, TimeUnit::kYear);
         add_quantity({sign * months}, TimeUnit::kMonth);

@@ -132,7 +132,11 @@ std::optional<TimeZoneSetting> find_time_zone(std::string_view text) {
     if (absl::LoadTimeZone(entry->second, &time_zone)) return {{time_zone, entry->second}};
   }
   if (const std::optional<int> offset = parse_posix_offset(text)) {
-    return {{absl::FixedTimeZone(*offset), absl::AsciiStrToUpper({text.data(), text.size()})}};
+    const std::string name = absl::AsciiStrToUpper({text.data(), text.size()});
+    const std::string abbreviation = name.starts_with('<')
+                                         ? name.substr(1, name.find('>') - 1)
+                                         : name.substr(0, consume_letters(text).size());
+    return {{absl::FixedTimeZone(*offset), name, abbreviation}};
   }
   return std::nullopt;
 }

@@ -13,6 +13,8 @@ struct TimeZoneSetting {
   absl::TimeZone time_zone;
   // What SHOW TimeZone prints, such as "Europe/Berlin" for "europe/berlin".
   std::string name;
+  // The name in a POSIX offset, such as "ICT" for "ICT-7", which `time_zone` does not have.
+  std::optional<std::string> abbreviation = std::nullopt;
 };
 
 // Scans the time zone database, which the first lookup would otherwise do on its event loop.

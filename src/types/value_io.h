@@ -3,6 +3,7 @@
 #include <absl/time/time.h>
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -31,6 +32,8 @@ struct FormatContext {
   // Floats are printed with the shortest exact digits if this is positive.
   int extra_float_digits = 1;
   TextStyles styles{};
+  // As in TimeZoneSetting.
+  std::optional<std::string> zone_abbreviation = std::nullopt;
 };
 
 // Parses client input, validates its UTF-8, and applies `type.typmod` as an assignment does.

@@ -65,6 +65,15 @@ Task<> DeferrableKeys::verify_pending_keys(bool includes_deferred) {
   }
 }
 
+Task<> DeferrableKeys::verify_table_keys(DescriptorPtr table) {
+  for (uint32_t position = 0; position < table->indexes.size(); ++position) {
+    const auto pending = pending_keys_.find(table->indexes[position].oid);
+    if (pending == pending_keys_.end()) continue;
+    Task<> verification = verify_keys(table, position, pending->second);
+    co_await run_hiding_row_values(session_, std::move(verification));
+  }
+}
+
 Task<> DeferrableKeys::verify_keys(DescriptorPtr table, uint32_t position,
                                    const PendingKeys& pending) {
   for (const SpilledBlock& block : pending.spilled_operations) {

@@ -26,6 +26,8 @@ class DeferrableKeys {
   Task<> enforce_keys(std::span<const DescriptorPtr> tables, std::string_view operations);
   // Verifies the pending keys of all constraints, or of those that are no longer deferred.
   Task<> verify_pending_keys(bool includes_deferred);
+  // Verifies the pending keys of `table`, even the deferred ones.
+  Task<> verify_table_keys(DescriptorPtr table);
   [[nodiscard]] bool has_pending_keys() const { return !pending_keys_.empty(); }
   void end_transaction() { pending_keys_.clear(); }
 

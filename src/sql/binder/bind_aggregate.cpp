@@ -59,8 +59,11 @@ ExpressionPtr encode_sort_keys(const ast::AggregateClauses& clauses, const Expre
     require_comparable_type(keys[index]->type.id);
     const auto match = absl::c_find_if(fields, [&](const ExpressionPtr& field) {
       // An argument can have been cast to the parameter's type.
-      const bool is_relabeled = field->kind == ExpressionKind::kCast && field->cast.is_identity() &&
-                                field->cast.context != CastContext::kExplicit;
+      const bool is_relabeled =
+          field->kind == ExpressionKind::kCast &&
+          (field->cast.is_identity() ||
+           (field->cast.source.id == TypeId::kCitext && field->type.id == TypeId::kText)) &&
+          field->cast.context != CastContext::kExplicit;
       return are_expressions_equal(*field, *keys[index]) ||
              (is_relabeled && are_expressions_equal(*field->children[0], *keys[index]));
     });

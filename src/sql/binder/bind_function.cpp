@@ -4,6 +4,7 @@
 
 #include "sql/binder/errors.h"
 #include "sql/binder/expression_binder.h"
+#include "sql/binder/side_effects.h"
 #include "sql/binder/window_binder.h"
 #include "sql/functions/registry.h"
 
@@ -203,7 +204,9 @@ ExpressionPtr ExpressionBinder::bind_session_function(const ast::Expression& cal
     }
     arguments[indexes[index]] = std::move(value);
   }
-  return make_session_call(function, std::move(arguments));
+  ExpressionPtr result = make_session_call(function, std::move(arguments));
+  record_session_calls(state_, result);
+  return result;
 }
 
 ExpressionPtr ExpressionBinder::bind_value_function(const ast::Expression& function) {

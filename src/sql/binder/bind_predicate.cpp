@@ -24,6 +24,20 @@ ExpressionPtr make_null_test(bool is_negated, ExpressionPtr operand) {
                    make_expression(ExpressionKind::kIsNull, TypeId::kBool, {std::move(operand)}));
 }
 
+// Returns `tie_result` if the operands of `comparison` are equal, and otherwise `comparison`. Each
+// operand is evaluated once.
+ExpressionPtr compare_fields_once(ExpressionBuilder& builder, const Expression& comparison,
+                                  ExpressionPtr tie_result) {
+  const ExpressionPtr pair = builder.build_record(comparison.children);
+  const ExpressionList fields =
+      builder.expand_record(make_expression(ExpressionKind::kLetValue, pair->type));
+  const ExpressionPtr result =
+      make_expression(ExpressionKind::kCase, TypeId::kBool,
+                      {builder.build_operator("=", fields), std::move(tie_result),
+                       make_call(*comparison.function, fields, TypeId::kBool)});
+  return make_expression(ExpressionKind::kLet, TypeId::kBool, {pair, result});
+}
+
 }  // namespace
 
 ExpressionBinder::Operand ExpressionBinder::bind_operand(const ast::Expression& expression) {
@@ -73,6 +87,11 @@ ExpressionPtr ExpressionBinder::compare_operands(std::string_view symbol, const 
   size_t index = left.fields.size() - 1;
   ExpressionPtr result = compare_fields(symbol, index);
   while (index-- > 0) {
+    if (std::max(left.fields[index]->volatility, right.fields[index]->volatility) ==
+        Volatility::kVolatile) {
+      result = compare_fields_once(builder_, *compare_fields(symbol, index), std::move(result));
+      continue;
+    }
     result = make_connective(ExpressionKind::kOr,
                              {compare_fields(symbol.substr(0, 1), index), std::move(result)});
     result =
@@ -129,19 +148,23 @@ ExpressionPtr ExpressionBinder::bind_distinct_test(const ast::Expression& expres
 
 ExpressionPtr ExpressionBinder::bind_between(const ast::Expression& expression) {
   const auto& arguments = expression.arguments;
-  Operand value = bind_operand(arguments[0]);
-  const Operand first_bound = bind_operand(arguments[1]);
-  const Operand second_bound = bind_operand(arguments[2]);
-  const auto build_range_test = [&](const Operand& lower_bound, const Operand& upper_bound) {
-    ExpressionPtr lower_test = compare_operands(">=", value, lower_bound);
-    // The first comparison has determined the parameter's type.
-    if (arguments[0].kind == Syntax::kParameter) value = bind_operand(arguments[0]);
-    return make_connective(ExpressionKind::kAnd,
-                           {std::move(lower_test), compare_operands("<=", value, upper_bound)});
+  // By the index in `arguments`. Each is bound at its first use, when the earlier comparisons have
+  // determined the types of their parameters.
+  std::array<Operand, 3> operands;
+  const auto compare_with_bound = [&](std::string_view symbol, size_t bound_index) {
+    for (const size_t index : {size_t{0}, bound_index}) {
+      if (operands[index].fields.empty() || arguments[index].kind == Syntax::kParameter)
+        operands[index] = bind_operand(arguments[index]);
+    }
+    return compare_operands(symbol, operands[0], operands[bound_index]);
   };
-  ExpressionList tests = {build_range_test(first_bound, second_bound)};
+  const auto build_range_test = [&](size_t lower_index, size_t upper_index) {
+    return make_connective(ExpressionKind::kAnd, {compare_with_bound(">=", lower_index),
+                                                  compare_with_bound("<=", upper_index)});
+  };
+  ExpressionList tests = {build_range_test(1, 2)};
   const bool is_symmetric = expression.integer != 0;
-  if (is_symmetric) tests.push_back(build_range_test(second_bound, first_bound));
+  if (is_symmetric) tests.push_back(build_range_test(2, 1));
   return negate_if(expression.is_negated, make_connective(ExpressionKind::kOr, std::move(tests)));
 }
 

@@ -36,7 +36,10 @@ ExpressionPtr ExpressionBinder::bind_whole_row(std::string_view relation_name) {
   if (row.is_scalar) return row.columns[0].make_value();
   ExpressionList values;
   std::vector<std::string_view> names;
-  for (const Scope::Column& column : row.columns) {
+  for (Scope::Column column : row.columns) {
+    if (state_.view_recorder != nullptr && state_.view_recorder->whole_row_uses &&
+        column.is_used != nullptr)
+      state_.view_recorder->whole_row_uses->push_back(std::exchange(column.is_used, nullptr));
     values.push_back(column.make_value());
     names.push_back(column.declared_name.empty() ? column.name : column.declared_name);
   }

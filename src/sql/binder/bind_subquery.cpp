@@ -1,6 +1,7 @@
 #include "sql/binder/errors.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/select_binder.h"
+#include "sql/binder/side_effects.h"
 #include "sql/functions/internal_functions.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
@@ -22,6 +23,8 @@ class SubqueryBuilder {
         volatile_call_count_(state.volatile_call_count),
         cte_reference_count_(state.cte_references.size()),
         side_effect_count_(state.side_effects.size()),
+        session_call_count_(state.session_calls.size()),
+        earlier_accesses_(state.session_accesses),
         locking_clause_count_(state.locking_clause_count),
         correlation_{.variable_count = state.variable_count, .is_expression = true},
         scope_(&outer_scope, &correlation_) {}
@@ -39,6 +42,21 @@ class SubqueryBuilder {
            (state_.cte_references.size() == cte_reference_count_ ? side_effect_count_ : 0);
   }
 
+  // Returns whether a session call that can run before the subquery's first use affects its result.
+  // With `is_lazy`, that can also be a call that has not been bound yet.
+  bool check_session_dependency(bool is_lazy) {
+    if (correlation_.is_correlated) return false;
+    SessionAccesses accesses;
+    if (state_.cte_references.size() != cte_reference_count_) accesses = earlier_accesses_;
+    for (const ExpressionPtr& call : std::span(state_.session_calls).subspan(session_call_count_))
+      accesses.add_calls(*call);
+    if (depends_on_calls(accesses, earlier_accesses_)) return true;
+    if (!is_lazy) return false;
+    if (!state_.early_subquery_accesses) state_.early_subquery_accesses.emplace();
+    state_.early_subquery_accesses->add_accesses(accesses);
+    return depends_on_calls(accesses, state_.statement_accesses);
+  }
+
   // Makes an uncorrelated subquery run at its first use instead of before the statement.
   void defer_execution() { is_deferred_ = !std::exchange(correlation_.is_correlated, true); }
   BoundSelect bind_query() { return bind_select(state_, syntax_, &scope_); }
@@ -48,9 +66,15 @@ class SubqueryBuilder {
     ExpressionList arguments;
     arguments.reserve(correlation_.bindings.size());
     for (const auto& binding : correlation_.bindings) arguments.push_back(binding.value);
+    const uint32_t index = add_subquery(kind, std::move(select));
+    if (!correlation_.is_correlated)
+      return make_expression(ExpressionKind::kSubquery, type, std::move(arguments), index);
     return make_expression(
-        correlation_.is_correlated ? ExpressionKind::kSubplan : ExpressionKind::kSubquery, type,
-        std::move(arguments), add_subquery(kind, std::move(select)));
+        {.kind = ExpressionKind::kSubplan,
+         .type = type,
+         .index = index,
+         .children = std::move(arguments),
+         .value = Value::from_bool(state_.side_effects.size() > side_effect_count_)});
   }
 
   // Returns its index. The planner can turn a correlated test into a join, so those are not shared.
@@ -81,7 +105,10 @@ class SubqueryBuilder {
     for (const auto& binding : correlation_.bindings) {
       text += "," + format_type_name(binding.value->type) +
               encode_type_definition(binding.value->type.id);
+      text += fmt::format(" {}", static_cast<int>(binding.value->type.collation));
     }
+    for (const auto& [qualifier, name] : correlation_.names)
+      text += fmt::format(",{}:{},{}:{}", qualifier.size(), qualifier, name.size(), name);
     return text;
   }
 
@@ -91,6 +118,8 @@ class SubqueryBuilder {
   size_t volatile_call_count_;
   size_t cte_reference_count_;
   size_t side_effect_count_;
+  size_t session_call_count_;
+  SessionAccesses earlier_accesses_;
   size_t locking_clause_count_;
   bool is_deferred_ = false;
   Correlation correlation_;
@@ -98,7 +127,13 @@ class SubqueryBuilder {
 };
 
 bool is_output_clause(std::string_view name) {
-  return name == "SELECT" || name == "UPDATE" || name == "RETURNING" || name == "ORDER BY";
+  return name == "SELECT" || name == "UPDATE" || name == "RETURNING" || name == "ORDER BY" ||
+         name == "VALUES";
+}
+
+// Whether the clause is evaluated before the first row of its query.
+bool is_initial_clause(std::string_view name) {
+  return name == "LIMIT" || name == "OFFSET" || name == kFromFunctionClause;
 }
 
 bool is_conjunct(const ast::Expression& node, const ast::Expression& condition) {
@@ -189,12 +224,17 @@ ExpressionPtr ExpressionBinder::bind_subquery(const ast::Expression& expression)
   // The select list of EXISTS is never evaluated.
   std::optional<ExpressionBuilder::ConditionalRegion> region;
   if (expression.kind == Syntax::kExistsSubquery) region.emplace(builder_);
+  const bool is_lazy = is_conditional || is_output_clause(rules_.name);
+  const bool is_in_lazy_subquery = state_.lazy_subquery_depth > 0;
+  state_.lazy_subquery_depth += is_lazy ? 1 : 0;
   BoundSelect select = subquery.bind_query();
+  state_.lazy_subquery_depth -= is_lazy ? 1 : 0;
   region.reset();
   // An unconditional subquery in WHERE runs first, because its result selects shards and keys.
-  const bool is_deferred =
-      (is_conditional && subquery.takes_locks()) ||
-      (subquery.can_have_side_effects() && (is_conditional || is_output_clause(rules_.name)));
+  const bool is_deferred = (is_conditional && subquery.takes_locks()) ||
+                           (subquery.can_have_side_effects() && is_lazy) ||
+                           ((is_in_lazy_subquery || !is_initial_clause(rules_.name)) &&
+                            subquery.check_session_dependency(is_lazy || is_in_lazy_subquery));
   const bool is_comparison =
       expression.kind == Syntax::kInSubquery || expression.kind == Syntax::kQuantifiedSubquery;
   if (is_deferred && !is_comparison) subquery.defer_execution();

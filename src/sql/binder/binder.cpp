@@ -4,6 +4,7 @@
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/modification_binder.h"
 #include "sql/binder/select_binder.h"
+#include "sql/binder/side_effects.h"
 #include "sql/binder/with_binder.h"
 
 namespace tessera {
@@ -66,7 +67,15 @@ BoundStatement bind_statement(const ast::Statement& statement, const BindingCont
   const auto bind_with_markers = [&](bool adds_presence_markers) {
     StatementState state(context, declared_parameter_types, allows_undeclared_parameters);
     state.adds_presence_markers = adds_presence_markers;
-    return finish_statement(state, bind_command(state, statement, nullptr));
+    BoundStatement bound = bind_command(state, statement, nullptr);
+    if (!state.early_subquery_accesses ||
+        !depends_on_calls(*state.early_subquery_accesses, state.session_accesses)) {
+      return finish_statement(state, std::move(bound));
+    }
+    StatementState second_state(context, declared_parameter_types, allows_undeclared_parameters);
+    second_state.adds_presence_markers = adds_presence_markers;
+    second_state.statement_accesses = state.session_accesses;
+    return finish_statement(second_state, bind_command(second_state, statement, nullptr));
   };
   try {
     return bind_with_markers(false);

@@ -10,10 +10,7 @@ namespace tessera {
 namespace {
 
 uint32_t accept_arbiter(const BoundIndex& index) {
-  if (index.descriptor.is_deferrable()) {
-    throw SqlError(SqlState::kObjectNotInPrerequisiteState,
-                   "ON CONFLICT does not support deferrable unique constraints as arbiters");
-  }
+  if (index.descriptor.is_deferrable()) throw_deferrable_arbiter();
   return index.position;
 }
 
@@ -41,11 +38,12 @@ bool is_subset(const ExpressionList& subset, const ExpressionList& set) {
 
 }  // namespace
 
-std::vector<uint32_t> infer_arbiters(StatementState& state, const Scope& scope,
-                                     const RelationDescriptor& relation, const IndexList& indexes,
-                                     const ast::OnConflictClause& clause) {
+void infer_arbiters(StatementState& state, const Scope& scope, const RelationDescriptor& relation,
+                    const IndexList& indexes, const ast::OnConflictClause& clause,
+                    ConflictAction& action) {
   if (!clause.constraint_name.empty()) {
-    return {find_constraint_index(relation, indexes, clause.constraint_name)};
+    action.arbiters = {find_constraint_index(relation, indexes, clause.constraint_name)};
+    return;
   }
   ExpressionList keys;
   ExpressionBinder binder(state, scope, {.name = "index expression", .allows_subqueries = false});
@@ -59,6 +57,9 @@ std::vector<uint32_t> infer_arbiters(StatementState& state, const Scope& scope,
     if (!index.descriptor.is_unique || index.descriptor.is_delete_only()) continue;
     if (keys.empty() || (is_subset(keys, index.keys) && is_subset(index.keys, keys) &&
                          implies_predicate(condition, index.predicate))) {
+      action.has_deferrable_arbiter =
+          keys.empty() && !arbiters.empty() && index.descriptor.is_deferrable();
+      if (action.has_deferrable_arbiter) break;
       arbiters.push_back(accept_arbiter(index));
       has_valid_arbiter |= index.descriptor.state == IndexState::kValid;
     }
@@ -68,7 +69,7 @@ std::vector<uint32_t> infer_arbiters(StatementState& state, const Scope& scope,
         SqlState::kInvalidColumnReference,
         "there is no unique or exclusion constraint matching the ON CONFLICT specification");
   }
-  return arbiters;
+  action.arbiters = std::move(arbiters);
 }
 
 }  // namespace tessera

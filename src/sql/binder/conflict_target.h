@@ -6,10 +6,10 @@
 
 namespace tessera {
 
-// Returns the BoundIndex::position of each of `indexes` that the conflict target of `clause`
-// selects. Throws if it has a target that selects none. `scope` has only `relation`.
-std::vector<uint32_t> infer_arbiters(StatementState& state, const Scope& scope,
-                                     const RelationDescriptor& relation, const IndexList& indexes,
-                                     const ast::OnConflictClause& clause);
+// Sets `action.arbiters` to the BoundIndex::position of each of `indexes` that the conflict target
+// of `clause` selects. Throws if it has a target that selects none. `scope` has only `relation`.
+void infer_arbiters(StatementState& state, const Scope& scope, const RelationDescriptor& relation,
+                    const IndexList& indexes, const ast::OnConflictClause& clause,
+                    ConflictAction& action);
 
 }  // namespace tessera

@@ -234,7 +234,10 @@ ExpressionPtr ExpressionBinder::bind_nullif(const ast::Expression& expression) {
   ExpressionList operands = bind_expressions(expression.arguments);
   const ResolvedFunction equality =
       resolve_operator("=", operands[0]->type.id, operands[1]->type.id);
-  builder_.coerce_arguments(operands, equality.argument_types);
+  // PostgreSQL has operators for the mixed date and timestamp types, so the first one is kept.
+  const bool keeps_type =
+      operands[0]->type.id == TypeId::kDate || operands[0]->type.id == TypeId::kTimestamp;
+  if (!keeps_type) builder_.coerce_arguments(operands, equality.argument_types);
   const DataType type = inherit_collation(operands[0]->type, operands[1]->type);
   const ExpressionPtr value = make_expression(ExpressionKind::kLetValue, type);
   ExpressionPtr result = make_expression(

@@ -16,6 +16,11 @@ constexpr size_t kMaxRepeatedNodeCount = size_t{1} << 18;
 
 std::string_view get_display_name(DataType type) { return get_type_info(type.id).display_name; }
 
+bool casts_arguments_to_text(const ScalarFunction& function) {
+  return function.name == "||" || function.name == "quote_literal" ||
+         function.name == "quote_nullable";
+}
+
 }  // namespace
 
 ExpressionBuilder::ExpressionBuilder(const BindingContext& context,
@@ -122,7 +127,12 @@ ExpressionPtr ExpressionBuilder::apply_conversion(ExpressionPtr operand, DataTyp
   if (operand->kind == ExpressionKind::kConstant && cast->is_identity()) {
     return make_constant(operand->value, inherit_collation(target, operand->type));
   }
-  return fold_constants(make_cast(*cast, std::move(operand)));
+  const bool has_collation = is_collatable_type(operand->type.id);
+  return fold_constants(
+      make_expression({.kind = ExpressionKind::kCast,
+                       .type = has_collation ? cast->target : apply_type_collation(cast->target),
+                       .children = {std::move(operand)},
+                       .cast = *cast}));
 }
 
 ExpressionPtr ExpressionBuilder::coerce(ExpressionPtr operand, DataType target,
@@ -182,6 +192,12 @@ ExpressionPtr ExpressionBuilder::build_call(const ResolvedFunction& function,
         build_internal_call(type == TypeId::kTimestamp ? kDateAsTimestamp : kDateAsTimestamptz,
                             type, {arguments[index]});
   }
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    // The cast to text adds the prefix length, which the output function can omit.
+    if (arguments[index]->type.id == TypeId::kInet &&
+        function.argument_types[index] == TypeId::kAny && casts_arguments_to_text(*function.scalar))
+      arguments[index] = coerce(arguments[index], TypeId::kText, CastContext::kExplicit);
+  }
   coerce_arguments(arguments, function.argument_types);
   const ScalarFunction& scalar = select_collated_function(*this, *function.scalar, arguments);
   TypeId type = function.result_type;
@@ -210,6 +226,7 @@ ExpressionPtr ExpressionBuilder::build_record(ExpressionList values,
 }
 
 ExpressionPtr ExpressionBuilder::build_field(const ExpressionPtr& record, size_t index) {
+  has_field_selection_ = true;
   if (record->kind == ExpressionKind::kCall && record->function->name == kMakeRecord &&
       !record->contains_kind(ExpressionKind::kSetReturningCall)) {
     return record->children[index];

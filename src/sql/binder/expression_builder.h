@@ -84,6 +84,8 @@ class ExpressionBuilder {
   LiteralTypes& get_literal_types() { return literal_types_; }
   // The types of the literals so far that are enums, arrays of them or regclass, by position.
   absl::btree_map<int, TypeId>& get_catalog_literals() { return catalog_literals_; }
+  // Whether build_field has been called.
+  [[nodiscard]] bool has_field_selection() const { return has_field_selection_; }
 
  private:
   ExpressionPtr assign_leaf_type(const ExpressionPtr& leaf, DataType target);
@@ -101,6 +103,7 @@ class ExpressionBuilder {
   LiteralTypes literal_types_;
   absl::btree_map<int, TypeId> catalog_literals_;
   int conditional_depth_ = 0;
+  bool has_field_selection_ = false;
   size_t repeated_node_count_ = 0;
   // Raised last, because PostgreSQL folds constants after it has checked the whole statement.
   std::optional<SqlError> folding_error_;

@@ -34,10 +34,12 @@ ExpressionPtr bind_assigned_value(ExpressionBinder& binder, const ast::Expressio
   return value.kind == ast::ExpressionKind::kDefault ? nullptr : binder.bind_expression(value);
 }
 
-ExpressionPtr get_default(const RelationDescriptor& relation, const StoredExpressions& stored,
-                          size_t column_index) {
+ExpressionPtr use_default(StatementState& state, const RelationDescriptor& relation,
+                          const StoredExpressions& stored, size_t column_index) {
   const ExpressionPtr& value = stored.defaults[column_index];
-  return value != nullptr ? value : make_constant({}, relation.columns[column_index].type);
+  if (value == nullptr) return make_constant({}, relation.columns[column_index].type);
+  record_session_calls(state, value);
+  return value;
 }
 
 // Returns `rows`, which has all columns of `relation`, with the values of the generated ones.
@@ -99,7 +101,7 @@ class RowBuilder {
       if (defaults_[index] == nullptr) {
         const ColumnDescriptor& column = relation_.columns[index];
         defaults_[index] = column.is_generated ? make_constant({}, column.type)
-                                               : get_default(relation_, stored_, index);
+                                               : use_default(state_, relation_, stored_, index);
       }
       row[index] = defaults_[index];
     }
@@ -134,9 +136,23 @@ class RowBuilder {
   ExpressionList defaults_;
 };
 
+// Returns a query of `values`, whose rows have all columns of the table. As in PostgreSQL, it
+// evaluates a row's columns `targets` in that order, and then the defaults of the others.
+BoundSelect evaluate_defaults_last(ValuesNode values, std::span<const uint32_t> targets) {
+  ExpressionList outputs = values.rows[0];
+  for (uint32_t index = 0; index < targets.size(); ++index)
+    outputs[targets[index]] = make_column(index, outputs[targets[index]]->type);
+  for (ExpressionList& row : values.rows) {
+    ExpressionList listed_values;
+    for (const uint32_t target : targets) listed_values.push_back(std::move(row[target]));
+    row = std::move(listed_values);
+  }
+  return project_source(std::move(values), std::move(outputs));
+}
+
 BoundSelect bind_inserted_values(StatementState& state, const RelationDescriptor& relation,
                                  std::span<const std::vector<ast::Expression>> rows,
-                                 RowBuilder& row_builder) {
+                                 std::span<const uint32_t> targets, RowBuilder& row_builder) {
   if (rows.size() * relation.columns.size() > kMaxInsertValueCount) {
     throw SqlError(SqlState::kProgramLimitExceeded,
                    "INSERT has {} rows of {} columns, but at most {} values are allowed",
@@ -161,6 +177,12 @@ BoundSelect bind_inserted_values(StatementState& state, const RelationDescriptor
     separate_nested_calls(select);
     return select;
   }
+  targets = targets.first(rows[0].size());
+  const auto has_listed_call = [&](const ExpressionList& row) {
+    return std::ranges::any_of(targets, [&](uint32_t index) { return row[index]->can_suspend(); });
+  };
+  if (std::ranges::any_of(values.rows, has_listed_call))
+    return evaluate_defaults_last(std::move(values), targets);
   ExpressionList outputs;
   for (const auto& column : relation.columns) {
     outputs.push_back(make_column(outputs.size(), column.type));
@@ -188,7 +210,7 @@ BoundSelect bind_inserted_rows(StatementState& state, const ast::InsertStatement
     RowBuilder row_builder(state, relation, stored, targets, &insert);
     validate_values_sizes(source.values);
     validate_value_count(insert, targets.size(), source.values[0].size());
-    return bind_inserted_values(state, relation, source.values, row_builder);
+    return bind_inserted_values(state, relation, source.values, targets, row_builder);
   }
 
   // As in PostgreSQL, an error in the column list comes first.
@@ -262,12 +284,14 @@ std::vector<Assignment> bind_assignments(StatementState& state, const Scope& sco
     if (value == nullptr && target.is_view() && !column.is_generated)
       value = make_constant({}, column.type);
     value = run_at_position(assignment.value.position, [&] {
-      return value == nullptr ? get_default(relation, stored, column_index)
+      return value == nullptr ? use_default(state, relation, stored, column_index)
                               : state.builder.coerce_to_column(value, column);
     });
   }
   for (auto& [column_index, value] : containers)
     assignments.push_back({column_index, std::move(value)});
+  // PostgreSQL evaluates the assignments in the order of the columns.
+  std::ranges::sort(assignments, {}, &Assignment::column_index);
   assign_generated_columns(relation, stored, is_assigned, assignments);
   return assignments;
 }
@@ -283,7 +307,7 @@ std::optional<ConflictAction> bind_conflict_action(StatementState& state, const 
                         bind_where(state, scope, clause.where)};
   if (!action.assignments.empty())
     action.condition = target.guard_condition(state.builder, action.condition);
-  action.arbiters = infer_arbiters(state, table_scope, *target.get_table(), stored.indexes, clause);
+  infer_arbiters(state, table_scope, *target.get_table(), stored.indexes, clause, action);
   if (action.arbiters.empty()) return std::nullopt;
   return action;
 }

@@ -11,6 +11,13 @@ namespace {
   throw SqlError(SqlState::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", name);
 }
 
+// For a column of `*` or of a whole row, whose names affect the result but are not in the text.
+ExpressionPtr capture_expanded_column(Correlation& correlation, const Scope::Column& column) {
+  return correlation.capture_value(
+      column.make_value(),
+      fmt::format("{}:{}{}", column.name.size(), column.name, column.declared_name));
+}
+
 }  // namespace
 
 ExpressionPtr Correlation::capture_value(ExpressionPtr value, std::string_view qualifier,
@@ -236,7 +243,7 @@ Scope::WholeRow Scope::resolve_whole_row(std::string_view relation_name) const {
     WholeRow row = parent_->resolve_whole_row(relation_name);
     if (correlation_ == nullptr) return row;
     for (Column& column : row.columns)
-      column.merged_value = correlation_->capture_value(column.make_value());
+      column.merged_value = capture_expanded_column(*correlation_, column);
     if (row.presence_marker) row.presence_marker = correlation_->capture_value(row.presence_marker);
     return row;
   }
@@ -252,6 +259,9 @@ Scope::WholeRow Scope::resolve_whole_row(std::string_view relation_name) const {
       row.columns.push_back(
           {.name = column.name, .type = column.type, .index = relation->first_column + index});
     }
+    std::erase_if(row.columns, [&](const Column& column) {
+      return table->columns[column.index - relation->first_column].is_dropped;
+    });
   }
   if (!relation->is_nullable || relation->is_scalar) return row;
   row.presence_marker = relation->presence_marker;
@@ -284,7 +294,7 @@ std::vector<Scope::Column> Scope::expand_star(const ast::Expression& star) const
   columns = parent_->expand_star(star);
   if (correlation_ == nullptr) return columns;
   for (Column& column : columns) {
-    column.merged_value = correlation_->capture_value(column.make_value());
+    column.merged_value = capture_expanded_column(*correlation_, column);
   }
   return columns;
 }

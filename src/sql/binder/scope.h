@@ -23,7 +23,8 @@ struct Correlation {
   bool is_expression = false;
   std::vector<VariableBinding> bindings;
   // Parallel to `bindings`: the qualifier and name of the reference, or empty strings. They are
-  // copies, because a reference can be part of a temporary syntax tree.
+  // copies, because a reference can be part of a temporary syntax tree. An expanded column has no
+  // name, and a qualifier that describes it.
   std::vector<std::pair<std::string, std::string>> names;
   // Also set by uses that have no binding: outer variables, work tables and correlated WITH
   // queries.

@@ -13,18 +13,6 @@ namespace {
 // By column index: the expressions that compute the column, one for each row of a VALUES list.
 using ColumnValues = std::map<uint32_t, ExpressionList>;
 
-bool is_session_call(const Expression& node, std::string_view name) {
-  return node.kind == ExpressionKind::kSessionCall && node.session_function->name == name;
-}
-
-bool is_sequence_read(const Expression& node) {
-  return is_session_call(node, "currval") || is_session_call(node, "lastval");
-}
-
-bool is_sequence_write(const Expression& node) {
-  return is_session_call(node, "nextval") || is_session_call(node, "setval");
-}
-
 bool contains_call(const ExpressionList& expressions, bool (*predicate)(const Expression&)) {
   bool is_found = false;
   for (const ExpressionPtr& expression : expressions) {
@@ -119,6 +107,16 @@ bool replace_sequence_reads(StatementState& state, const RelationDescriptor& rel
 bool has_side_effect(const Expression& node) {
   return node.kind == ExpressionKind::kSessionCall &&
          node.session_function->volatility == Volatility::kVolatile && !is_sequence_read(node);
+}
+
+void record_session_calls(StatementState& state, const ExpressionPtr& expression) {
+  if (!expression->contains_kind(ExpressionKind::kSessionCall)) return;
+  state.session_calls.push_back(expression);
+  state.session_accesses.add_calls(*expression);
+}
+
+bool depends_on_calls(const SessionAccesses& subquery, const SessionAccesses& calls) {
+  return calls.changes_format() || subquery.reads_from(calls);
 }
 
 void resolve_returned_sequence_values(StatementState& state, BoundInsert& insert) {

@@ -14,6 +14,7 @@
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/scope.h"
 #include "sql/parser/ast.h"
+#include "sql/plan/session_accesses.h"
 
 namespace tessera {
 
@@ -36,6 +37,16 @@ struct StatementState {
   size_t volatile_call_count = 0;
   // The calls so far for which has_side_effect holds.
   ExpressionList side_effects;
+  // The session calls so far, including the column defaults that have one, and their accesses.
+  ExpressionList session_calls;
+  SessionAccesses session_accesses;
+  // Those of the uncorrelated subqueries that must be deferred if they depend on a call that is
+  // bound later. Unset without such subqueries.
+  std::optional<SessionAccesses> early_subquery_accesses;
+  // Those of the whole statement, if an earlier attempt to bind it has found such a call.
+  SessionAccesses statement_accesses;
+  // The subqueries being bound that are conditional or in an output clause.
+  int lazy_subquery_depth = 0;
   // The column name of each scalar subquery, which the select item around it inherits.
   absl::flat_hash_map<const ast::SelectStatement*, std::string> subquery_column_names;
   std::vector<BoundCte> ctes;

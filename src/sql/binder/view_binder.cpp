@@ -50,6 +50,22 @@ ViewSource make_view_source(const ViewRecorder::Source& recorded) {
   return source;
 }
 
+// An older release can have given an expression such as nullif(date, timestamp) another type.
+BoundSelect restore_column_types(ExpressionBuilder& builder, const RelationDescriptor& view,
+                                 BoundSelect select) {
+  ExpressionList outputs;
+  bool has_changed_type = false;
+  for (uint32_t index = 0; index < view.columns.size(); ++index) {
+    const DataType type = select.columns[index].type;
+    ExpressionPtr& output = outputs.emplace_back(make_column(index, type));
+    if (is_defined_type(type.id) || type.id == view.columns[index].type.id) continue;
+    output = builder.coerce_to_column(output, view.columns[index], "the view's expression");
+    has_changed_type = true;
+  }
+  return has_changed_type ? project_select(std::move(select), std::move(outputs))
+                          : std::move(select);
+}
+
 }  // namespace
 
 void ViewRecorder::record_type(const ast::Expression& expression, TypeId type) {
@@ -98,12 +114,15 @@ void bind_view_definition(const ast::Statement& query, std::span<const std::stri
                    "views must not contain data-modifying statements in WITH");
   }
   ViewRecorder recorder;
+  recorder.whole_row_uses.emplace();
   for (const ViewSource& source : std::exchange(view.view_sources, {}))
     recorder.sources[source.relation].column_count = source.column_count;
   StatementState state(context);
   state.view_recorder = &recorder;
   state.adds_presence_markers = true;
   add_result_columns(bind_select(state, select, nullptr).columns, column_names, view);
+  // A whole row follows its table's columns, unless the view can select one of its fields.
+  for (bool* is_used : *recorder.whole_row_uses) *is_used |= state.builder.has_field_selection();
   for (const auto& [name, source] : recorder.sources) {
     if (source.relation != nullptr) view.view_sources.push_back(make_view_source(source));
   }
@@ -192,7 +211,7 @@ BoundSelect expand_view(StatementState& state, const RelationDescriptor& view) {
   if (select.columns.size() != view.columns.size()) {
     throw SqlError(SqlState::kStalePlan, R"(the columns of view "{}" have changed)", view.name);
   }
-  return select;
+  return restore_column_types(state.builder, view, std::move(select));
 }
 
 Scope::ColumnAccess get_column_access(StatementState& state, const RelationDescriptor& relation) {

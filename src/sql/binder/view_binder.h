@@ -21,6 +21,8 @@ struct ViewRecorder {
   std::map<QualifiedName, Source> sources;
   // The elements of `column_uses` that a `*` stands for.
   std::set<const bool*> star_uses;
+  // If set, whole-row references add their elements of `column_uses` instead of setting them.
+  std::optional<std::vector<bool*>> whole_row_uses;
   // The SQL text that each `*` stands for.
   absl::flat_hash_map<const ast::Expression*, std::string> star_texts;
   // The type of each expression, by its position and kind.

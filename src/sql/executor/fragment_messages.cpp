@@ -64,6 +64,9 @@ std::string encode_arguments(const Fragment& fragment, ExecutionContext& context
                    ? Value()
                    : Value::from_string(functions.time_zone.name()),
                output);
+  encode_value(
+      functions.zone_abbreviation ? Value::from_string(*functions.zone_abbreviation) : Value(),
+      output);
   encode_integer(functions.transaction_timestamp, output);
   encode_integer(functions.statement_timestamp, output);
   encode_integer(functions.extra_float_digits, output);
@@ -95,6 +98,8 @@ void decode_arguments(std::string_view arguments, const FragmentProgram& program
   if (const Value name = decode_value(arguments); !name.is_null()) {
     functions.time_zone = load_time_zone(name.get_string());
   }
+  if (const Value name = decode_value(arguments); !name.is_null())
+    functions.zone_abbreviation = name.get_string();
   functions.transaction_timestamp = decode_integer(arguments);
   functions.statement_timestamp = decode_integer(arguments);
   functions.event_loop = context.access->get_event_loop();

@@ -12,6 +12,39 @@ namespace tessera {
 
 namespace {
 
+class RowByRowOperator final : public Operator {
+ public:
+  explicit RowByRowOperator(OperatorPtr input) : input_(std::move(input)) {}
+
+  Task<bool> read_batch(RowBatch& batch, size_t /*max_row_count*/) override {
+    return input_->read_batch(batch, 1);
+  }
+  void set_row_limit(uint64_t row_count) override { input_->set_row_limit(row_count); }
+
+ private:
+  OperatorPtr input_;
+};
+
+// For ConflictAction::has_deferrable_arbiter: fails if `insert` inserts a row.
+class DeferrableArbiterOperator final : public Operator {
+ public:
+  DeferrableArbiterOperator(OperatorPtr insert, ExecutionContext& context)
+      : insert_(std::move(insert)), context_(context) {
+    context.allows_whole_statement = false;
+  }
+
+  Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+    const uint64_t earlier_row_count = context_.affected_row_count;
+    const bool has_more = co_await insert_->read_batch(batch, max_row_count);
+    if (context_.affected_row_count != earlier_row_count) throw_deferrable_arbiter();
+    co_return has_more;
+  }
+
+ private:
+  OperatorPtr insert_;
+  ExecutionContext& context_;
+};
+
 class OperatorFactory {
  public:
   OperatorFactory(const PlanNode& node, ExecutionContext& context)
@@ -98,9 +131,11 @@ class OperatorFactory {
     return create_global_entries_operator(entries, context_);
   }
   OperatorPtr operator()(const RoutedInsertNode& insert) {
-    if (spans_shards(insert.on_conflict, *insert.relation, insert.indexes))
-      return create_global_upsert_operator(node_, create_input(), context_);
-    return create_routed_insert_operator(node_, create_input(), context_);
+    OperatorPtr result = spans_shards(insert.on_conflict, *insert.relation, insert.indexes)
+                             ? create_global_upsert_operator(node_, create_input(), context_)
+                             : create_routed_insert_operator(node_, create_input(), context_);
+    if (!insert.on_conflict || !insert.on_conflict->has_deferrable_arbiter) return result;
+    return std::make_unique<DeferrableArbiterOperator>(std::move(result), context_);
   }
   OperatorPtr operator()(const RoutedLockNode& /*lock*/) {
     return create_routed_lock_operator(node_, create_input(), context_);
@@ -164,6 +199,7 @@ class OperatorFactory {
 
 OperatorPtr create_operator(const PlanNode& node, ExecutionContext& context) {
   OperatorPtr result = std::visit(OperatorFactory(node, context), node.operation);
+  if (node.is_row_by_row) result = std::make_unique<RowByRowOperator>(std::move(result));
   if (context.statistics == nullptr) return result;
   return create_measuring_operator(node, std::move(result), context);
 }

@@ -21,6 +21,14 @@ bool is_data_error(const SqlError& error) {
   return code.starts_with("21") || code.starts_with("22");
 }
 
+// The same holds if a session function does not find the setting, object or sequence value that its
+// argument names.
+bool is_lookup_error(const SqlError& error) {
+  constexpr std::string_view kCodes[] = {"3F000", "42602", "42703", "42704",
+                                         "42883", "42P01", "55000"};
+  return std::ranges::count(kCodes, format_sqlstate(error.sqlstate)) > 0;
+}
+
 // A failed request that takes locks requires the transaction to abort.
 bool can_take_locks(const PlanNode& node, const StatementPlan& plan) {
   if (std::holds_alternative<CteScanNode>(node.operation)) return plan.takes_locks;
@@ -96,27 +104,44 @@ Task<Value> read_disjunction(OperatorPtr root) {
 Task<> SubqueryRunner::run_uncorrelated_subqueries() {
   const StatementPlan& plan = *context_.plan;
   context_.subqueries.resize(plan.subqueries.size());
-  const bool has_locking_subplan = std::ranges::any_of(plan.subqueries, [&](const auto& subquery) {
+  has_locking_subplan_ = std::ranges::any_of(plan.subqueries, [&](const auto& subquery) {
     return subquery.is_correlated && subquery.root && can_take_locks(*subquery.root, plan);
   });
   for (const uint32_t index : plan.subquery_order) {
-    const Subquery& subquery = plan.subqueries[index];
-    SubqueryResult& result = context_.subqueries[index];
-    try {
-      if (subquery.kind == Subquery::Kind::kIn) {
-        result.values = co_await read_distinct_values(*subquery.root);
-      } else if (subquery.kind == Subquery::Kind::kBroadcast) {
-        result.values = co_await read_broadcast_values(*subquery.root, context_);
-      } else {
-        result.values.push_back(co_await read_result(subquery, open_subquery(subquery)));
-      }
-    } catch (const SqlError& error) {
-      if (!is_data_error(error) || has_locking_subplan || can_take_locks(*subquery.root, plan)) {
-        throw;
-      }
-      result.error = std::make_unique<SqlError>(error);
+    co_await run_uncorrelated_subquery(index);
+    result_memory_.reserve_bytes(get_row_memory_size(context_.subqueries[index].values));
+  }
+}
+
+Task<> SubqueryRunner::run_uncorrelated_subquery(uint32_t index) {
+  const StatementPlan& plan = *context_.plan;
+  const Subquery& subquery = plan.subqueries[index];
+  SubqueryResult result;
+  try {
+    if (subquery.kind == Subquery::Kind::kIn) {
+      result.values = co_await read_distinct_values(*subquery.root);
+    } else if (subquery.kind == Subquery::Kind::kBroadcast) {
+      result.values = co_await read_broadcast_values(*subquery.root, context_);
+    } else {
+      result.values.push_back(co_await read_result(subquery, open_subquery(subquery)));
     }
-    result_memory_.reserve_bytes(get_row_memory_size(result.values));
+  } catch (const SqlError& error) {
+    const bool can_hold_locks =
+        !subquery.is_hoisted_call && (has_locking_subplan_ || can_take_locks(*subquery.root, plan));
+    if (can_hold_locks ||
+        !(is_data_error(error) || (plan.has_session_calls && is_lookup_error(error))))
+      throw;
+    result.error = std::make_unique<SqlError>(error);
+  }
+  context_.subqueries[index] = std::move(result);
+}
+
+Task<> SubqueryRunner::rerun_hoisted_calls() {
+  for (const uint32_t index : context_.plan->subquery_order) {
+    const SubqueryResult& result = context_.subqueries[index];
+    if (context_.plan->subqueries[index].is_hoisted_call &&
+        (result.error || !result.values.empty()))
+      co_await run_uncorrelated_subquery(index);
   }
 }
 

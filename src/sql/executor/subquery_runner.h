@@ -20,8 +20,11 @@ class SubqueryRunner final : public SubplanRunner {
   const Value* find_result(uint32_t index, std::span<const Value> arguments) override;
   Task<Value> run_subplan(uint32_t index, std::span<const Value> arguments) override;
   Task<> prefetch_results(const ExpressionList& expressions, const RowBatch& rows) override;
+  Task<> rerun_hoisted_calls() override;
 
  private:
+  // Sets element `index` of EvaluationContext::subqueries.
+  Task<> run_uncorrelated_subquery(uint32_t index);
   // `subplan` is a kSubplan over `rows`.
   Task<> prefetch_subplan(const Expression& subplan, const RowBatch& rows);
   // Sets the variables of `subquery` to `arguments`.
@@ -38,6 +41,7 @@ class SubqueryRunner final : public SubplanRunner {
   absl::flat_hash_map<std::string, Value> cached_results_;
   MemoryReservation cache_memory_;
   size_t cache_byte_count_ = 0;
+  bool has_locking_subplan_ = false;
 };
 
 }  // namespace tessera

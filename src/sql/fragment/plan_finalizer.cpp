@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/sql_error.h"
+#include "sql/fragment/evaluation_order.h"
 #include "sql/fragment/fragment_codec.h"
 #include "sql/plan/plan_traversal.h"
 #include "sql/plan/reference_changes.h"
@@ -144,7 +145,8 @@ class PlanFinalizer {
                        node->session_function->name);
       }
       const auto index = static_cast<uint32_t>(plan_.subqueries.size());
-      plan_.subqueries.push_back({.root = make_plan_node(ValuesNode{{{node}}})});
+      plan_.subqueries.push_back(
+          {.root = make_plan_node(ValuesNode{{{node}}}), .is_hoisted_call = true});
       plan_.subquery_order.push_back(index);
       return make_expression(ExpressionKind::kSubquery, node->type, {}, index);
     });
@@ -201,6 +203,7 @@ std::shared_ptr<const StatementPlan> create_statement_plan(StatementDefinition d
   auto plan = std::make_shared<StatementPlan>();
   static_cast<StatementDefinition&>(*plan) = std::move(definition);
   PlanFinalizer(*plan).finalize_plan();
+  enforce_evaluation_order(*plan);
   plan->speculation = analyze_speculation_traits(*plan);
   return plan;
 }

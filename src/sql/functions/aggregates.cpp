@@ -188,9 +188,8 @@ struct StringConcatenation {
 template <typename Order>
 Value select_extreme(const Value& current, const Value& input) {
   const int order = compare_values(current, input);
-  const bool keeps_current = order == 0 ? current.get_kind() == ValueKind::kPaddedString ||
-                                              current.get_kind() == ValueKind::kInterval
-                                        : Order()(order, 0);
+  const bool keeps_current =
+      order == 0 ? current.get_kind() == ValueKind::kPaddedString : Order()(order, 0);
   return keeps_current ? current : input;
 }
 

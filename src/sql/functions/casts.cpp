@@ -43,9 +43,8 @@ bool is_plain_string_type(TypeId type) { return type == kText || type == kVarcha
 bool is_exact_number_type(TypeId type) { return is_integer_type(type) || type == kNumeric; }
 
 Value convert_through_text(const Value& value, const Cast& cast, const FormatContext& context) {
-  // Only the input of an interval depends on the typmod, which apply_cast applies afterwards.
-  return parse_text_value(format_value(value, cast.source.id, context),
-                          cast.target.id == kInterval ? cast.target : cast.target.id, context);
+  // apply_cast applies the typmod afterwards. Unlike in a literal, it selects no interval unit.
+  return parse_text_value(format_value(value, cast.source.id, context), cast.target.id, context);
 }
 
 Value convert_padded_string(const Value& value, const Cast& cast, const FormatContext& context) {

@@ -21,8 +21,9 @@ struct Number {
 
 class DatetimeFormatter {
  public:
-  DatetimeFormatter(int64_t timestamp, const absl::TimeZone* time_zone) {
-    if (time_zone != nullptr) {
+  DatetimeFormatter(int64_t timestamp, const FormatContext* zone_context) {
+    if (zone_context != nullptr) {
+      const absl::TimeZone* time_zone = &zone_context->time_zone;
       const auto info = time_zone->At(absl::FromUnixSeconds(
           divide_floor(timestamp, kMicrosecondsPerSecond) - kUnixEpochDate * kSecondsPerDay));
       offset_ = info.offset;
@@ -31,6 +32,7 @@ class DatetimeFormatter {
       for (size_t index = 3;
            index < zone_abbreviation_.size() && time_zone->name().starts_with("Fixed/"); index += 3)
         zone_abbreviation_.insert(index, 1, ':');
+      if (zone_context->zone_abbreviation) zone_abbreviation_ = *zone_context->zone_abbreviation;
     }
     timestamp += offset_ * kMicrosecondsPerSecond;
     date_ = get_timestamp_date(timestamp);
@@ -195,7 +197,7 @@ class DatetimeFormatter {
 template <bool kHasTimeZone>
 Value format_timestamp(int64_t timestamp, std::string_view format, FunctionContext& context) {
   if (!is_finite_timestamp(timestamp)) return {};
-  return DatetimeFormatter(timestamp, kHasTimeZone ? &context.time_zone : nullptr)
+  return DatetimeFormatter(timestamp, kHasTimeZone ? &context : nullptr)
       .apply_template(format, context);
 }
 

@@ -42,6 +42,10 @@ std::string restrict_unicode_classes(const std::string& pattern, std::string_vie
   while (!text.empty()) characters.insert(consume_first_character(text));
   std::vector<std::pair<std::string, std::string>> replacements = {
       {"\\pL", "A-Za-z"}, {"\\p{Nd}", "0-9"}, {"\\p{Lu}", "A-Z"}, {"\\p{Ll}", "a-z"}};
+  // These occur only beside an ASCII class.
+  for (const char* name :
+       {"\\pM", "\\pN", "\\pP", "\\pS", "\\p{Cf}", "\\p{Co}", "\\p{No}", "\\p{Zs}"})
+    replacements.emplace_back(name, "");
   for (auto& [name, members] : replacements) {
     const RE2 unicode_class(name);
     for (const std::string_view character : characters) {

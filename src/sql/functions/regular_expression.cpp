@@ -31,11 +31,29 @@ struct Translation {
   // Empty where the construct is not supported or has no special meaning.
   string_view outside_brackets;
   string_view inside_brackets;
+  // For ASCII text, a later entry or RE2's own class applies.
+  bool is_for_unicode_text = false;
 };
 
+constexpr string_view kSpaces = "\u1680\u2000-\u2006\u2008-\u200A\u2028\u2029\u205F\u3000[:space:]";
 constexpr Translation kTranslations[] = {
     {"\\w", R"([\pL\p{Nd}_])", R"(\pL\p{Nd}_)"},
     {"\\W", R"([^\pL\p{Nd}_])", ""},
+    // The no-break spaces are not white space.
+    {"\\s", "[\t-\r \u1680\u2000-\u2006\u2008-\u200A\u2028\u2029\u205F\u3000]", kSpaces, true},
+    {"\\S", "[^\t-\r \u1680\u2000-\u2006\u2008-\u200A\u2028\u2029\u205F\u3000]",
+     "\\x00-\\x08\\x0E-\\x1F!-\u167F\u1681-\u1FFF\u2007\\x{200B}-\u2027\\x{202A}-\u205E\u2060-"
+     "\u2FFF\u3001-\U0010FFFF",
+     true},
+    {"[:space:]", "", kSpaces, true},
+    {"[:cntrl:]", "", "\u0080-\u009F[:cntrl:]", true},
+    {"[:print:]", "", R"(\pL\pM\pN\pP\pS\p{Cf}\p{Co}\p{Zs}[:print:])"},
+    {"[:graph:]", "",
+     "\\pL\u00A0\u2007\u202F"
+     R"(\pM\pN\pP\pS\p{Cf}\p{Co}[:graph:])"},
+    {"[:punct:]", "",
+     "\\pP\u00A0\u2007\u202F"
+     R"(\pS\p{No}\p{Cf}\p{Co}[:punct:])"},
     {"\\s", "[[:space:]]", "[:space:]"},
     {"\\S", "[^[:space:]]", "[:^space:]"},
     {"\\b", "\\x08", "\\x08"},

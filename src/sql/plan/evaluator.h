@@ -47,6 +47,8 @@ class SubplanRunner {
   // Runs subplans of `expressions` concurrently for `rows`, which are about to be evaluated.
   // find_result then has their results.
   virtual Task<> prefetch_results(const ExpressionList& expressions, const RowBatch& rows) = 0;
+  // Updates the results of the subqueries with Subquery::is_hoisted_call that have run.
+  virtual Task<> rerun_hoisted_calls() = 0;
 };
 
 struct LongCall {};

@@ -12,9 +12,11 @@ namespace {
 
 Volatility get_node_volatility(const Expression& node) {
   switch (node.kind) {
+    case ExpressionKind::kSubplan:
+      // `value` is TRUE if the subquery has side effects.
+      return node.value.is_true() ? Volatility::kVolatile : Volatility::kStable;
     case ExpressionKind::kParameter:
     case ExpressionKind::kVariable:
-    case ExpressionKind::kSubplan:
     case ExpressionKind::kSubquery:
     case ExpressionKind::kInSubquery:
       return Volatility::kStable;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/sql_error.h"
 #include "sql/plan/plan_traversal.h"
 
 namespace tessera {
@@ -84,6 +85,11 @@ uint32_t count_output_columns(const PlanNode& node) {
           },
       },
       node.operation);
+}
+
+void throw_deferrable_arbiter() {
+  throw SqlError(SqlState::kObjectNotInPrerequisiteState,
+                 "ON CONFLICT does not support deferrable unique constraints as arbiters");
 }
 
 bool is_arbiter(const ConflictAction& action, const BoundIndex& index) {

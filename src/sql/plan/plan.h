@@ -258,6 +258,9 @@ struct ConflictAction {
   ExpressionPtr condition;
   // The BoundIndex::position of each unique index whose violation triggers the action.
   std::vector<uint32_t> arbiters = {BoundIndex::kPrimaryKey};
+  // A deferrable index follows `arbiters`. As in PostgreSQL, a row that reaches it gives 55000.
+  // Coordinator only.
+  bool has_deferrable_arbiter = false;
 };
 
 struct EscrowUpdate;
@@ -397,6 +400,9 @@ struct PlanNode {
   PlanOperation operation;
   // None for a source of rows, and one unless the operation says otherwise.
   std::vector<PlanNodePtr> inputs;
+  // It computes a row only after its parents have processed the previous one. Coordinator only; see
+  // fragment/evaluation_order.h.
+  bool is_row_by_row = false;
 };
 
 PlanNodePtr make_plan_node(PlanOperation operation, PlanNodePtr input = nullptr);
@@ -428,6 +434,8 @@ struct Subquery {
   std::vector<uint32_t> variables;
   // The result depends on nothing but `variables`.
   bool is_cacheable = false;
+  // It replaces a row-independent session call, and runs again after each set_config.
+  bool is_hoisted_call = false;
 };
 
 // A WITH query that runs at most once.
@@ -509,6 +517,7 @@ struct StatementPlan : StatementDefinition {
   }
 };
 
+[[noreturn]] void throw_deferrable_arbiter();
 // Whether `index` is one of those whose violation triggers `action`.
 bool is_arbiter(const ConflictAction& action, const BoundIndex& index);
 // Whether `action` has a global index among its arbiters, or can move a row to another shard.

@@ -40,6 +40,8 @@ class SessionServices {
                                                  std::span<const Value> /*arguments*/) {
     return std::nullopt;
   }
+  // Copies the session's current settings to `context`.
+  virtual void update_format_context(FormatContext& /*context*/) const {}
   // Returns the rows of a VirtualTableNode, with all of the relation's columns. It can omit those
   // that one of `lookups` does not select.
   virtual std::unique_ptr<RowSource> open_virtual_table(const RelationDescriptor& relation,

@@ -4,6 +4,7 @@
 
 #include "sql/binder/select_binder.h"
 #include "sql/planner/conditions.h"
+#include "sql/planner/rewrite_safety.h"
 
 namespace tessera {
 namespace {
@@ -15,10 +16,28 @@ bool is_uncorrelated(const ExpressionPtr& expression) {
   return is_movable(*expression) && !expression->contains_kind(ExpressionKind::kVariable);
 }
 
+// Whether the join can evaluate the uncorrelated `filter` for rows that no run of the subquery
+// reads. Unless the subquery `is_conditional`, each run evaluates the row-independent parts too.
+bool can_filter_all_rows(const ExpressionPtr& filter, bool is_conditional) {
+  if (is_conditional) return is_safe_filter(filter);
+  return cannot_fail(rewrite_expression(filter, [](const ExpressionPtr& node) {
+    const bool is_computed = node->kind != ExpressionKind::kConstant && node->is_row_independent();
+    return is_computed ? make_constant({}, node->type) : nullptr;
+  }));
+}
+
+bool has_conditional_parts(const Expression& expression) {
+  using enum ExpressionKind;
+  return expression.contains_kind(kCase) || expression.contains_kind(kCoalesce) ||
+         expression.contains_kind(kOr);
+}
+
 // Joins the groups for `subplan` to `source`, and returns the expression that replaces `subplan`.
-// Returns null, and changes nothing, if the subquery has other correlations than equalities.
+// Returns null, and changes nothing, if the subquery has other correlations than equalities,
+// or conditions that can fail for rows that it does not need.
 ExpressionPtr join_groups(const Expression& subplan, const BoundSubquery& subquery,
-                          const AggregateNode& aggregation, BoundSource& source) {
+                          const AggregateNode& aggregation, bool is_conditional,
+                          BoundSource& source) {
   const auto substitute_variables = [&](const ExpressionPtr& expression) {
     return rewrite_expression(expression, [&](const ExpressionPtr& node) -> ExpressionPtr {
       if (node->kind != ExpressionKind::kVariable) return nullptr;
@@ -35,11 +54,12 @@ ExpressionPtr join_groups(const Expression& subplan, const BoundSubquery& subque
   ExpressionList outputs;
   for (const ExpressionPtr& conjunct : conjuncts) {
     if (is_uncorrelated(conjunct)) {
+      if (!can_filter_all_rows(conjunct, is_conditional)) return nullptr;
       filters.push_back(conjunct);
       continue;
     }
     const std::optional<size_t> key_index = find_key_operand(*conjunct);
-    if (!key_index) return nullptr;
+    if (!key_index || !cannot_fail(substitute_variables(conjunct))) return nullptr;
     const ExpressionPtr& key = grouping.group_keys.emplace_back(conjunct->children[*key_index]);
     outputs.push_back(make_column(outputs.size(), key->type));
     Expression condition = *conjunct;
@@ -87,7 +107,7 @@ bool is_plain_aggregation(const BoundSubquery& subquery) {
     return false;
   }
   return absl::c_all_of(select.grouping->aggregates, [](const AggregateCall& call) {
-    return (!call.filter || is_uncorrelated(call.filter)) &&
+    return (!call.filter || is_safe_filter(call.filter)) &&
            absl::c_all_of(call.arguments, [](const ExpressionPtr& argument) {
              return find_plain_column(*argument) != nullptr;
            });
@@ -101,7 +121,12 @@ void decorrelate_aggregates(BoundSelect& select, PlanningContext& context) {
       select.limit && !select.grouping ? ExpressionUses() : list_source_uses(select);
   if (select.where) uses.push_back(&select.where);
   size_t join_count = 0;
+  const bool has_aggregate_filter =
+      select.grouping && absl::c_any_of(select.grouping->aggregates, [](const AggregateCall& call) {
+        return call.filter != nullptr;
+      });
   for (ExpressionPtr* use : uses) {
+    const bool is_conditional = has_aggregate_filter || has_conditional_parts(**use);
     *use = rewrite_expression(*use, [&](const ExpressionPtr& node) -> ExpressionPtr {
       if (!node->contains_kind(ExpressionKind::kSubplan) || join_count == kMaxJoinCount)
         return node;
@@ -112,7 +137,8 @@ void decorrelate_aggregates(BoundSelect& select, PlanningContext& context) {
           !absl::c_all_of(node->children, [](const auto& child) { return is_movable(*child); })) {
         return node;
       }
-      ExpressionPtr value = join_groups(*node, subquery, *aggregation, select.source);
+      ExpressionPtr value =
+          join_groups(*node, subquery, *aggregation, is_conditional, select.source);
       join_count += value ? 1 : 0;
       return value ? value : node;
     });

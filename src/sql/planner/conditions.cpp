@@ -9,7 +9,8 @@ namespace {
 constexpr size_t kMaxFactCount = 512;
 constexpr size_t kMaxEqualityCount = 512;
 
-// Whether `expression` is NULL if all columns of `item` are.
+}  // namespace
+
 bool propagates_nulls(const Expression& expression, const BoundFromItem& item) {
   const ExpressionList& children = expression.children;
   switch (expression.kind) {
@@ -27,8 +28,6 @@ bool propagates_nulls(const Expression& expression, const BoundFromItem& item) {
       return false;
   }
 }
-
-}  // namespace
 
 void collect_columns(const ExpressionPtr& expression, ColumnSet& columns) {
   if (!expression || !expression->contains_kind(ExpressionKind::kColumn)) return;

@@ -45,6 +45,8 @@ std::optional<size_t> find_tested_operand(const Expression& condition);
 std::optional<size_t> find_key_operand(const Expression& condition);
 // Returns the conjuncts of `condition` that qualify for VirtualTableNode::lookup_conditions.
 ExpressionList list_lookup_conditions(const ExpressionPtr& condition);
+// Whether `expression` is NULL if all columns of `item` are.
+bool propagates_nulls(const Expression& expression, const BoundFromItem& item);
 // Whether `condition` cannot be TRUE if all columns of `item` are NULL.
 bool rejects_nulls(const Expression& condition, const BoundFromItem& item);
 

@@ -7,6 +7,7 @@
 #include "sql/planner/aggregate_decorrelation.h"
 #include "sql/planner/pipeline.h"
 #include "sql/planner/restrictions.h"
+#include "sql/planner/rewrite_safety.h"
 #include "sql/planner/rewrites.h"
 
 namespace tessera {
@@ -15,51 +16,8 @@ namespace {
 // Each join makes the plan deeper, and the planning of the others slower.
 constexpr size_t kMaxJoinCount = 16;
 
-// A join evaluates expressions for rows that no outer row needs, which must raise no error.
-bool cannot_fail(const ExpressionPtr& expression) {
-  using enum ExpressionKind;
-  switch (expression->kind) {
-    case kCall:
-      if (!expression->function->comparison) return false;
-      break;
-    case kCast:
-      if (!expression->cast.is_identity()) return false;
-      break;
-    case kColumn:
-    case kConstant:
-    case kParameter:
-    case kVariable:
-    case kAnd:
-    case kOr:
-    case kNot:
-    case kIsNull:
-    case kIsTrue:
-    case kIsFalse:
-    case kIsDistinct:
-    case kInList:
-    case kCase:
-    case kCoalesce:
-      break;
-    default:
-      return false;
-  }
-  return absl::c_all_of(expression->children, cannot_fail);
-}
-
 bool is_correlated(const ExpressionPtr& expression) {
   return expression->contains_kind(ExpressionKind::kVariable);
-}
-
-// Like cannot_fail, but an uncorrelated condition can also compare with values such as
-// now() - interval '1 day', which do not depend on the row.
-bool is_safe_filter(const ExpressionPtr& condition) {
-  return is_movable(*condition) && !is_correlated(condition) &&
-         cannot_fail(rewrite_expression(condition, [](const ExpressionPtr& node) -> ExpressionPtr {
-           const bool is_time = node->type.id == TypeId::kTimestamptz ||
-                                node->type.id == TypeId::kTimestamp ||
-                                node->type.id == TypeId::kDate;
-           return is_time && node->is_row_independent() ? make_constant({}, node->type) : nullptr;
-         }));
 }
 
 // Whether `select` is a correlated lookup that is cheaper as a join.
@@ -117,20 +75,6 @@ std::optional<BoundSelect> copy_lookup_subquery(const Expression& subplan,
   copy.limit = make_constant(Value::from_integer(1), TypeId::kInt8);
   if (!should_batch(copy)) return std::nullopt;
   return copy;
-}
-
-// Whether `source` reads only tables, whose rows have no order.
-bool is_unordered(const BoundSource& source) {
-  if (const auto* join = std::get_if<std::unique_ptr<BoundJoin>>(&source))
-    return is_unordered((*join)->left.source) && is_unordered((*join)->right.source);
-  return std::holds_alternative<BoundTable>(source);
-}
-
-// A join changes the order of the rows, and applications rely on that of a sorted subquery or a
-// function in FROM.
-bool can_reorder_source(const BoundSelect& select) {
-  return is_unordered(select.source) ||
-         (has_row_per_source_row(select) && !select.order_by.empty());
 }
 
 // `uses` are over the source of `select`.
@@ -219,11 +163,11 @@ void move_limit_to_source(BoundSelect& select, const PlanningContext& context) {
 }  // namespace
 
 void join_lookup_subqueries(BoundSelect& select, PlanningContext& context) {
-  if (context.subqueries.empty() || select.lock_policy) return;
-  const bool can_reorder = can_reorder_source(select);
-  if (can_reorder && select.limit) move_limit_to_source(select, context);
+  if (context.subqueries.empty() || select.lock_policy ||
+      !can_reorder_rows(select, select.source, context))
+    return;
+  if (select.limit) move_limit_to_source(select, context);
   decorrelate_aggregates(select, context);
-  if (!can_reorder) return;
   ExpressionUses uses =
       !select.limit || select.grouping ? list_source_uses(select) : ExpressionUses();
   // The join graph makes semi-joins of the conjuncts that are subquery tests.

@@ -9,6 +9,7 @@
 #include "sql/planner/join_order.h"
 #include "sql/planner/paging.h"
 #include "sql/planner/restrictions.h"
+#include "sql/planner/rewrite_safety.h"
 #include "sql/planner/row_demand.h"
 #include "sql/planner/select_planner.h"
 
@@ -141,7 +142,9 @@ bool has_one_row(const PlanNode& node) {
 // In all methods, `used_columns` are those that the result must have if its items have them.
 class JoinPlanner {
  public:
-  JoinPlanner(PlanningContext& context, RowDemand demand) : context_(context), demand_(demand) {}
+  // With `keeps_lateral_order`, a LATERAL item keeps the order of the rows that it is joined to.
+  JoinPlanner(PlanningContext& context, RowDemand demand, bool keeps_lateral_order = false)
+      : context_(context), demand_(demand), keeps_lateral_order_(keeps_lateral_order) {}
 
   // Clears `goal.order` if the result has that order.
   Pipeline plan_source(BoundSource source, const ExpressionPtr& condition,
@@ -307,7 +310,8 @@ class JoinPlanner {
   JoinedRows join_member(JoinedRows left, JoinGraph::Member member, const JoinStep& step,
                          const RowEstimate& clause, const ColumnSet& used_columns) {
     BoundFromItem& item = *member.item;
-    if (!member.bindings.empty() && !has_one_row(left.pipeline.get_root())) {
+    if (!member.bindings.empty() && !keeps_lateral_order_ &&
+        !has_one_row(left.pipeline.get_root())) {
       if (auto lookup = batch_lateral_lookup(item.source, member.bindings, next_column_))
         return join_batched_lookup(std::move(left), member, step, clause, std::move(*lookup),
                                    used_columns);
@@ -381,6 +385,7 @@ class JoinPlanner {
   uint32_t next_column_ = 0;
   PlanningContext& context_;
   RowDemand demand_;
+  bool keeps_lateral_order_;
 };
 
 }  // namespace
@@ -402,8 +407,12 @@ Pipeline plan_query_joins(BoundSelect& select, const ExpressionUses& uses, Plann
       .is_reduced =
           select.grouping || select.is_distinct || (select.limit && !select.order_by.empty()),
       .allows_broadcasts = context.allows_broadcasts && source_demand == RowDemand::kAllRows};
+  const BoundSource* first_source = &select.source;
+  while (const auto* join = std::get_if<std::unique_ptr<BoundJoin>>(first_source))
+    first_source = &(*join)->left.source;
+  const bool keeps_lateral_order = !can_reorder_rows(select, *first_source, context);
   Pipeline pipeline =
-      JoinPlanner(context, source_demand)
+      JoinPlanner(context, source_demand, keeps_lateral_order)
           .plan_source(std::move(select.source), std::exchange(select.where, nullptr), uses, goal);
   if (goal.order.size() < order.size()) select.order_by.clear();
   return pipeline;

@@ -75,7 +75,12 @@ ExpressionPtr KeyedScanBuilder::localize_columns(const ExpressionPtr& expression
   });
 }
 
-ExpressionPtr KeyedScanBuilder::localize_expression(const ExpressionPtr& expression) {
+ExpressionPtr KeyedScanBuilder::localize_expression(const ExpressionPtr& expression,
+                                                    bool changes_settings) {
+  if (changes_settings && expression->volatility != Volatility::kImmutable) {
+    guard_columns(expression);
+    return add_input(expression);
+  }
   return rewrite_expression(expression, [&](const ExpressionPtr& node) -> ExpressionPtr {
     if (!needs_coordinator(*node)) return localize_columns(node);
     if (node->kind != ExpressionKind::kSubplan && node->kind != ExpressionKind::kSessionCall &&

@@ -22,7 +22,8 @@ class KeyedScanBuilder {
   // Both return `expression`, which is over the FROM clause, as one over the Scan's row.
   // localize_columns leaves subplans in it.
   ExpressionPtr localize_columns(const ExpressionPtr& expression);
-  ExpressionPtr localize_expression(const ExpressionPtr& expression);
+  // With `changes_settings`, the coordinator evaluates all that can depend on a setting.
+  ExpressionPtr localize_expression(const ExpressionPtr& expression, bool changes_settings = false);
   // Requires the table's columns in `expression` to be unchanged when the row is locked.
   void guard_columns(const ExpressionPtr& expression);
 

@@ -6,13 +6,16 @@
 #include "sql/binder/table_definition.h"
 #include "sql/fragment/plan_finalizer.h"
 #include "sql/plan/plan_traversal.h"
+#include "sql/plan/session_accesses.h"
 #include "sql/planner/access_paths.h"
 #include "sql/planner/disjunctions.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/keyed_scan.h"
+#include "sql/planner/output_pullup.h"
 #include "sql/planner/query_estimates.h"
 #include "sql/planner/relocation.h"
 #include "sql/planner/restrictions.h"
+#include "sql/planner/rewrite_safety.h"
 #include "sql/planner/rewrites.h"
 #include "sql/planner/row_demand.h"
 #include "sql/planner/select_planner.h"
@@ -37,8 +40,18 @@ PlanNodePtr plan_modification(Statement& statement, Modification& modification,
         make_plan_node(build_scan(std::move(statement.relation), std::move(statement.where)));
     return make_plan_node(GatherNode{}, make_plan_node(std::move(modification), std::move(scan)));
   }
+  if (statement.from) {
+    ExpressionUses uses = list_uses(modification.returning);
+    for (Assignment& target : assignments) uses.push_back(&target.value);
+    if (statement.where) uses.push_back(&statement.where);
+    pull_up_outputs(*statement.from, std::move(uses), context);
+  }
   KeyedScanBuilder scan(statement.relation, 0, statement.where, context);
-  for (Assignment& target : assignments) target.value = scan.localize_expression(target.value);
+  SessionAccesses accesses;
+  if (statement.where) accesses.add_calls(*statement.where);
+  for (const Assignment& target : assignments) accesses.add_calls(*target.value);
+  for (Assignment& target : assignments)
+    target.value = scan.localize_expression(target.value, accesses.changes_settings());
   for (ExpressionPtr& output : modification.returning) output = scan.localize_columns(output);
   BoundFromItem source{.source = BoundTable{statement.relation}};
   source.column_count = count_source_columns(source.source);
@@ -194,6 +207,7 @@ std::shared_ptr<const StatementPlan> plan_bound_statement(
     const auto* select = std::get_if<BoundSelect>(&context.ctes[index].command);
     context.cte_uses[index].has_side_effects =
         select != nullptr && has_side_effects(*select, context);
+    context.cte_uses[index].is_unordered = select != nullptr && is_unordered(*select, context);
   }
   context.is_decorrelated.resize(context.subqueries.size());
   context.has_correlated_cte = std::ranges::any_of(context.ctes, &BoundCte::is_correlated);

@@ -19,6 +19,7 @@ enum class RowDemand : uint8_t {
 // What the readers of a WITH query, which are planned before it, need to know and to tell.
 struct CteUse {
   bool has_side_effects = false;
+  bool is_unordered = false;
   RowDemand demand = RowDemand::kAllRows;
   // Empty for a modification.
   std::optional<RowEstimate> rows;

@@ -2,8 +2,11 @@
 
 #include <absl/algorithm/container.h>
 
+#include <set>
+
 #include "sql/plan/plan_traversal.h"
 #include "sql/planner/conditions.h"
+#include "sql/planner/rewrite_safety.h"
 
 namespace tessera {
 namespace {
@@ -15,16 +18,6 @@ constexpr uint32_t kMaxMergedOutputNodeCount = 32;
 constexpr uint32_t kMaxExpandedConditionNodeCount = 256;
 
 bool has_row_limit(const BoundSelect& select) { return select.limit || select.offset; }
-
-bool only_filters_and_projects(const BoundSelect& select) {
-  return has_row_per_source_row(select) && select.order_by.empty() && !has_row_limit(select);
-}
-
-bool can_copy(const ExpressionPtr& output) {
-  return output->volatility != Volatility::kVolatile &&
-         !output->contains_kind(ExpressionKind::kSubplan) &&
-         output->node_count <= kMaxMergedOutputNodeCount;
-}
 
 // Returns `condition` with `values` for its columns, or null if those must not be copied.
 ExpressionPtr substitute_columns(const ExpressionPtr& condition, const ExpressionList& values) {
@@ -69,12 +62,50 @@ bool push_condition(const ExpressionPtr& condition, BoundSelect& select) {
   ExpressionPtr ungrouped = inner;
   if (select.grouping) {
     const ExpressionList& keys = select.grouping->group_keys;
-    ungrouped = keys.empty() || !select.grouping->omitted_keys.empty()
+    // HAVING can remove the groups for which `inner` fails.
+    ungrouped = keys.empty() || (select.having && !is_safe_filter(inner) && !cannot_fail(inner)) ||
+                        !select.grouping->omitted_keys.empty()
                     ? nullptr
                     : substitute_columns(inner, keys);
   }
   add_conjunct(ungrouped ? ungrouped : inner, ungrouped ? select.where : select.having);
   return true;
+}
+
+// Whether the `arguments` of an unused call can fail, and need not be evaluated.
+bool has_skippable_failure(const ExpressionList& arguments) {
+  return !absl::c_all_of(arguments, cannot_fail) &&
+         std::ranges::count(arguments, Volatility::kVolatile, &Expression::volatility) == 0;
+}
+
+void disable_unused_window_calls(BoundSelect& select) {
+  if (select.windows.empty()) return;
+  std::set<uint32_t> used_indexes;
+  for (const ExpressionPtr* use : list_output_uses(select)) {
+    visit_expression(**use, [&](const Expression& node) {
+      if (node.kind == ExpressionKind::kWindowCall) used_indexes.insert(node.index);
+    });
+  }
+  for (uint32_t window_index = 0; window_index < select.windows.size(); ++window_index) {
+    uint32_t index = window_index * kWindowIndexFactor;
+    for (WindowCall& call : select.windows[window_index].calls) {
+      if (!used_indexes.contains(index++) && has_skippable_failure(call.arguments))
+        call = {.function = WindowFunction::kRowNumber};
+    }
+  }
+}
+
+// Gives no input to the aggregates whose results are unused and whose arguments can fail.
+void disable_unused_aggregates(BoundSelect& select) {
+  if (!select.grouping) return;
+  ColumnSet used_columns;
+  collect_columns(select.having, used_columns);
+  for (const ExpressionPtr* use : list_output_uses(select)) collect_columns(*use, used_columns);
+  uint32_t column_index = select.grouping->group_keys.size();
+  for (AggregateCall& call : select.grouping->aggregates) {
+    if (!used_columns.contains(column_index++) && has_skippable_failure(call.arguments))
+      call.filter = make_constant(Value::from_bool(false), TypeId::kBool);
+  }
 }
 
 void remove_unused_outputs(const ColumnSet& used_columns, BoundSelect& select) {
@@ -86,6 +117,8 @@ void remove_unused_outputs(const ColumnSet& used_columns, BoundSelect& select) {
       output = make_constant({}, output->type);
     }
   }
+  disable_unused_window_calls(select);
+  disable_unused_aggregates(select);
 }
 
 // Finds the uses of some variables.
@@ -149,6 +182,16 @@ const Expression& remove_negation(const Expression& condition) {
 }
 
 }  // namespace
+
+bool only_filters_and_projects(const BoundSelect& select) {
+  return has_row_per_source_row(select) && select.order_by.empty() && !has_row_limit(select);
+}
+
+bool can_copy(const ExpressionPtr& output) {
+  return output->volatility != Volatility::kVolatile &&
+         !output->contains_kind(ExpressionKind::kSubplan) &&
+         output->node_count <= kMaxMergedOutputNodeCount;
+}
 
 void merge_simple_subqueries(BoundSelect& select, PlanningContext& context) {
   if (const auto* scan = std::get_if<CteScanNode>(&select.source)) {

@@ -7,6 +7,11 @@
 // Transformations of a bound query that keep its result.
 namespace tessera {
 
+// Whether `select` has no clauses but FROM, WHERE and its select list.
+bool only_filters_and_projects(const BoundSelect& select);
+// Whether each use of a subquery's `output` can evaluate a copy of it.
+bool can_copy(const ExpressionPtr& output);
+
 // Merges subqueries in FROM that only filter and project into `select`, so that its conditions
 // reach the scan. A WITH query that needs no materialization becomes such a subquery.
 void merge_simple_subqueries(BoundSelect& select, PlanningContext& context);

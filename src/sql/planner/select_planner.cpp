@@ -8,6 +8,7 @@
 #include "sql/planner/disjunctions.h"
 #include "sql/planner/join_locking.h"
 #include "sql/planner/join_planner.h"
+#include "sql/planner/output_pullup.h"
 #include "sql/planner/paging.h"
 #include "sql/planner/restrictions.h"
 #include "sql/planner/rewrites.h"
@@ -301,14 +302,20 @@ class SelectPlanner {
            });
   }
 
+  void compute_sort_keys() {
+    ExpressionUses keys;
+    ExpressionUses later_uses = list_output_uses(select_);
+    for (const BoundSortKey& key : select_.order_by) {
+      ExpressionPtr* output = &select_.outputs[key.output_index];
+      if (std::erase(later_uses, output) > 0) keys.push_back(output);
+    }
+    pipeline_.compute_uses(keys, later_uses);
+  }
+
   // Each worker keeps its own first row for each key.
   void plan_distinct_on(bool postpones_outputs) {
     if (postpones_outputs) {
-      ExpressionUses keys;
-      ExpressionUses later_uses = list_output_uses(select_);
-      for (const BoundSortKey& key : select_.order_by)
-        std::erase(later_uses, keys.emplace_back(&select_.outputs[key.output_index]));
-      pipeline_.compute_uses(keys, later_uses);
+      compute_sort_keys();
     } else {
       pipeline_.compute_uses(list_uses(select_.outputs));
     }
@@ -379,7 +386,12 @@ class SelectPlanner {
   void plan_order() {
     if (select_.order_by.empty() && !has_limit()) return;
     if (absl::c_any_of(select_.order_by, [&](const auto& key) { return needs_projection(key); })) {
-      pipeline_.compute_uses(list_uses(select_.outputs));
+      // As in PostgreSQL, the other outputs have their side effects in the sorted order.
+      if (has_side_effects_) {
+        compute_sort_keys();
+      } else {
+        pipeline_.compute_uses(list_uses(select_.outputs));
+      }
     }
     if (const ScanNode* scan = pipeline_.find_top_scan();
         scan != nullptr && should_share_limit(select_, *scan)) {
@@ -455,6 +467,7 @@ class SelectPlanner {
 
 Pipeline plan_query(BoundSelect select, PlanningContext& context, RowDemand demand) {
   merge_simple_subqueries(select, context);
+  pull_up_outputs(select, context);
   limit_grouped_table(select);
   split_extreme_values(select);
   join_lookup_subqueries(select, context);

@@ -1,21 +1,16 @@
 """Deferrable keys, and the dependencies of views."""
 
-from reproductions.harness.promises import known_bug
 
-
-@known_bug
 def test_do_nothing_beside_deferrable_key(check_sql_case):
     """CON-1: ON CONFLICT DO NOTHING skips a conflict in an index that precedes a deferrable one."""
     check_sql_case()
 
 
-@known_bug
 def test_rewrite_defers_duplicate_of_deferred_key(check_sql_case):
     """CON-1, SQL-1: ALTER TYPE fails at once if it creates duplicates of a deferred key."""
     check_sql_case()
 
 
-@known_bug
 def test_whole_row_view_blocks_drop_column(check_sql_case):
     """DDL-6, SQL-1: a whole-row reference in a view does not prevent DROP COLUMN."""
     check_sql_case()

@@ -3,19 +3,16 @@
 from reproductions.harness.promises import known_bug
 
 
-@known_bug
 def test_currval_after_batched_nextval(check_sql_case):
     """SQL-1: currval and lastval return the value of the current row's nextval."""
     check_sql_case()
 
 
-@known_bug
 def test_subquery_reads_stale_currval(check_sql_case):
     """SQL-1: currval and lastval in a subquery see their own statement's nextval."""
     check_sql_case()
 
 
-@known_bug
 def test_update_evaluates_in_set_order(check_sql_case):
     """SQL-1: UPDATE evaluates its assignments in column order."""
     check_sql_case()

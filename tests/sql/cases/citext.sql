@@ -51,5 +51,6 @@ SET search_path = '';
 SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'members_nickname_check';
 SELECT public.strpos(email, 'B'::public.citext) FROM public.members WHERE email OPERATOR(public.=) 'BOB@example.org';
 RESET search_path;
+SELECT string_agg(c, ',' ORDER BY c), string_agg(DISTINCT c, ',' ORDER BY c), array_agg(c ORDER BY c) FROM (VALUES ('a'::citext), ('B')) v (c);
 DROP TABLE logins, members;
 DROP EXTENSION citext;

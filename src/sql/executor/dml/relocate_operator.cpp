@@ -15,6 +15,7 @@ class RelocateOperator final : public Operator {
  public:
   RelocateOperator(const PlanNode& node, OperatorPtr input, ExecutionContext& context)
       : output_column_count_(std::get<RelocateNode>(node.operation).output_column_count),
+        is_row_by_row_(node.is_row_by_row),
         insert_(*node.inputs[1]),
         input_(std::move(input)),
         context_(context),
@@ -43,6 +44,12 @@ class RelocateOperator final : public Operator {
       co_await output_rows_.enforce_budget();
     }
     input_.reset();
+    if (is_row_by_row_ && output_rows_.get_spool()->get_row_count() > 1) {
+      throw SqlError(SqlState::kFeatureNotSupported,
+                     "reading a sequence value or setting for each row of an UPDATE that changes "
+                     "it and the distribution column is not supported")
+          .with_hint("Return the value from the UPDATE instead.");
+    }
     output_ = create_spool_operator(output_rows_.get_spool(), output_column_count_, context_);
     if (moved_rows.get_spool()->get_row_count() == 0) co_return;
 
@@ -54,6 +61,7 @@ class RelocateOperator final : public Operator {
   }
 
   size_t output_column_count_;
+  bool is_row_by_row_;
   const PlanNode& insert_;
   OperatorPtr input_;
   OperatorPtr output_;

@@ -121,7 +121,8 @@ class RoutedInsertOperator final : public Operator {
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     while (next_index_ == returned_order_.size() && (input_ || !streams_.empty())) {
-      if (input_ && streams_.size() + queued_chunks_.size() < kMaxChunksInFlight) {
+      const size_t max_chunk_count = node_.is_row_by_row ? 1 : kMaxChunksInFlight;
+      if (input_ && streams_.size() + queued_chunks_.size() < max_chunk_count) {
         try {
           const bool has_more = co_await input_->read_batch(batch, kBatchRowCount);
           add_rows(batch, has_more);
@@ -168,8 +169,9 @@ class RoutedInsertOperator final : public Operator {
       }
       chunk_.add_row(row, ordinal);
     }
+    if (has_more && node_.is_row_by_row && batch.get_row_count() > 0) send_chunk(/*is_last=*/false);
     if (has_more) return;
-    // The last chunk is empty only if the input is. It is sent to check the relation's version.
+    // The last chunk can be empty. It is then sent to check the relation's version.
     send_chunk(/*is_last=*/true);
     input_.reset();
   }

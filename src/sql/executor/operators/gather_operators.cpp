@@ -219,7 +219,8 @@ class KeyedGatherOperator final : public Operator {
     if (next_index_ == results_.get_row_count()) {
       if (!input_.has_next_row()) {
         input_.clear_rows();
-        co_await input_.buffer_rows(gather_.is_ordered ? max_row_count : kChunkRowCount);
+        co_await input_.buffer_rows(gather_.is_ordered || node_.is_row_by_row ? max_row_count
+                                                                              : kChunkRowCount);
       }
       co_await run_fragment(take_inputs(max_row_count));
     }

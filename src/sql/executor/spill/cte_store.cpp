@@ -47,7 +47,8 @@ Task<const CteStore::Result*> CteStore::buffer_rows(size_t cte_index, size_t row
       result.rows = std::make_unique<BudgetedSpool>(context_);
       result.input = create_operator(*plan.root, context_);
     }
-    if (plan.is_modifying) row_count = std::numeric_limits<size_t>::max();
+    if (plan.is_modifying && !plan.root->is_row_by_row)
+      row_count = std::numeric_limits<size_t>::max();
     RowSpool& spool = *result.rows->get_spool();
     RowBatch batch;
     while (result.input && spool.get_row_count() < row_count) {
@@ -69,7 +70,8 @@ Task<const CteStore::Result*> CteStore::buffer_rows(size_t cte_index, size_t row
 
 Task<> CteStore::finish_modifications() {
   for (size_t index = results_.size(); index-- > 0;) {
-    if (context_.plan->ctes[index].is_modifying) co_await buffer_rows(index, 0);
+    if (context_.plan->ctes[index].is_modifying)
+      co_await buffer_rows(index, std::numeric_limits<size_t>::max());
   }
 }
 

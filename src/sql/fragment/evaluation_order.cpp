@@ -1,0 +1,113 @@
+#include "sql/fragment/evaluation_order.h"
+
+#include <map>
+
+#include "sql/plan/plan_traversal.h"
+#include "sql/plan/session_accesses.h"
+
+namespace tessera {
+namespace {
+
+bool is_modification(const PlanNode& node) {
+  const auto* gather = std::get_if<KeyedGatherNode>(&node.operation);
+  return std::holds_alternative<RoutedInsertNode>(node.operation) ||
+         (gather != nullptr && gather->fragment.writes_rows);
+}
+
+bool reads_all_input_first(const PlanNode& node) {
+  return std::holds_alternative<SortNode>(node.operation) ||
+         std::holds_alternative<AggregateNode>(node.operation) ||
+         std::holds_alternative<RelocateNode>(node.operation);
+}
+
+// Whether `node` only completes a modification before its RETURNING list is evaluated.
+bool is_returning_buffer(const PlanNode& node) {
+  return std::holds_alternative<SortNode>(node.operation) && is_modification(*node.inputs[0]);
+}
+
+class EvaluationOrder {
+ public:
+  explicit EvaluationOrder(StatementPlan& plan) : plan_(plan), cte_readers_(plan.ctes.size()) {}
+
+  void mark_plan() {
+    mark_tree(plan_.root, {});
+    for (Subquery& subquery : plan_.subqueries) {
+      if (subquery.root) mark_tree(subquery.root, {});
+    }
+    // A WITH query can read only those before it.
+    for (size_t index = plan_.ctes.size(); index-- > 0;) {
+      if (plan_.ctes[index].root) mark_tree(plan_.ctes[index].root, cte_readers_[index]);
+    }
+    for (Subquery& subquery : plan_.subqueries) {
+      if (changes_settings_ && !subquery.variables.empty()) subquery.is_cacheable = false;
+    }
+  }
+
+ private:
+  SessionAccesses collect_node_accesses(PlanNode& node) {
+    SessionAccesses accesses;
+    for_each_expression(node.operation, [&](const ExpressionPtr& expression) {
+      accesses.add_calls(*expression);
+      if (!expression->contains_kind(ExpressionKind::kSubplan)) return;
+      visit_expression(*expression, [&](const Expression& part) {
+        if (part.kind == ExpressionKind::kSubplan && plan_.subqueries[part.index].root)
+          accesses.add_accesses(collect_tree_accesses(*plan_.subqueries[part.index].root));
+      });
+    });
+    return accesses;
+  }
+
+  const SessionAccesses& collect_tree_accesses(PlanNode& node) {
+    if (const auto entry = tree_accesses_.find(&node); entry != tree_accesses_.end())
+      return entry->second;
+    SessionAccesses& accesses = tree_accesses_[&node];
+    accesses = collect_node_accesses(node);
+    for (const PlanNodePtr& input : node.inputs)
+      accesses.add_accesses(collect_tree_accesses(*input));
+    if (const auto* scan = std::get_if<CteScanNode>(&node.operation);
+        scan != nullptr && plan_.ctes[scan->cte_index].root) {
+      accesses.add_accesses(collect_tree_accesses(*plan_.ctes[scan->cte_index].root));
+    }
+    return accesses;
+  }
+
+  // `readers` are the calls that PostgreSQL runs between two rows of `node`.
+  void mark_tree(PlanNodePtr& node, SessionAccesses readers) {
+    const SessionAccesses& accesses = collect_tree_accesses(*node);
+    changes_settings_ |= accesses.changes_settings();
+    const bool has_dependency = readers.reads_from(accesses) || accesses.reads_from(readers);
+    if (has_dependency && is_returning_buffer(*node)) node = std::move(node->inputs[0]);
+    // A modification needs a request for each row, which the mere order of two nextval calls does
+    // not justify. `readers` lacks the calls that have become subqueries, which can read settings.
+    const bool writes_rows =
+        is_modification(*node) || std::holds_alternative<RelocateNode>(node->operation);
+    node->is_row_by_row =
+        has_dependency || (!writes_rows && (accesses.changes_settings() ||
+                                            accesses.shares_written_sequence(readers)));
+    if (const auto* scan = std::get_if<CteScanNode>(&node->operation))
+      cte_readers_[scan->cte_index].add_accesses(readers);
+    if (reads_all_input_first(*node)) readers = {};
+    readers.add_accesses(collect_node_accesses(*node));
+    if (auto* join = std::get_if<JoinNode>(&node->operation);
+        join != nullptr && join->kind != JoinKind::kFull)
+      join->reads_left_on_demand |= readers.reads_from(collect_tree_accesses(*node->inputs[0]));
+    for (size_t index = node->inputs.size(); index-- > 0;) {
+      mark_tree(node->inputs[index], readers);
+      if (std::holds_alternative<LateralJoinNode>(node->operation))
+        readers.add_accesses(collect_tree_accesses(*node->inputs[index]));
+    }
+  }
+
+  StatementPlan& plan_;
+  std::vector<SessionAccesses> cte_readers_;
+  std::map<const PlanNode*, SessionAccesses> tree_accesses_;
+  bool changes_settings_ = false;
+};
+
+}  // namespace
+
+void enforce_evaluation_order(StatementPlan& plan) {
+  if (plan.has_session_calls) EvaluationOrder(plan).mark_plan();
+}
+
+}  // namespace tessera

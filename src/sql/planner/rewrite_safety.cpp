@@ -1,0 +1,115 @@
+#include "sql/planner/rewrite_safety.h"
+
+#include <absl/algorithm/container.h>
+
+#include "sql/functions/internal_functions.h"
+#include "sql/plan/plan_traversal.h"
+#include "sql/planner/conditions.h"
+
+namespace tessera {
+namespace {
+
+// Whether the function of `call` has a result for all arguments that it can get.
+bool is_total_function(const Expression& call) {
+  const std::string_view name = call.function->name;
+  if (call.kind == ExpressionKind::kCall && (name.starts_with("~~") || name.starts_with("!~~"))) {
+    const Expression& pattern = *call.children[1];
+    return pattern.kind == ExpressionKind::kConstant &&
+           (pattern.value.is_null() || !pattern.value.get_string().ends_with('\\'));
+  }
+  return call.function->comparison || name == kDateAsTimestamp || name == kDateAsTimestamptz ||
+         name == "lower" || name == "upper";
+}
+
+bool is_total_cast(const Cast& cast) {
+  return cast.is_identity() ||
+         (is_integer_type(cast.source.id) && cast.target.typmod == kNoTypmod &&
+          (cast.target.id == TypeId::kNumeric || cast.target.id == TypeId::kText));
+}
+
+bool is_unordered_source(const BoundSource& source, const PlanningContext& context) {
+  const auto test_select = [&](const BoundSelect& select) { return is_unordered(select, context); };
+  return std::visit(
+      Overloaded{
+          [](const BoundTable& /*table*/) { return true; },
+          [](const VirtualTableNode& /*table*/) { return true; },
+          [&](const std::unique_ptr<BoundSelect>& select) { return test_select(*select); },
+          [&](const std::unique_ptr<BoundJoin>& join) {
+            return is_unordered_source(join->left.source, context) &&
+                   is_unordered_source(join->right.source, context);
+          },
+          [&](const CteScanNode& scan) { return context.cte_uses[scan.cte_index].is_unordered; },
+          [](const auto& /*other*/) { return false; },
+      },
+      source);
+}
+
+bool ignores_input_order(const AggregateCall& call) {
+  constexpr std::string_view kNames[] = {"count", "sum",      "avg",    "min",
+                                         "max",   "bool_and", "bool_or"};
+  return absl::c_linear_search(kNames, call.function->name);
+}
+
+}  // namespace
+
+bool cannot_fail(const ExpressionPtr& expression) {
+  using enum ExpressionKind;
+  switch (expression->kind) {
+    case kCall:
+    case kArrayComparison:
+      if (!is_total_function(*expression)) return false;
+      break;
+    case kCast:
+      if (!is_total_cast(expression->cast)) return false;
+      break;
+    case kColumn:
+    case kConstant:
+    case kParameter:
+    case kVariable:
+    case kAnd:
+    case kOr:
+    case kNot:
+    case kIsNull:
+    case kIsTrue:
+    case kIsFalse:
+    case kIsDistinct:
+    case kInList:
+    case kCase:
+    case kCoalesce:
+    case kGreatest:
+    case kLeast:
+      break;
+    default:
+      return false;
+  }
+  return absl::c_all_of(expression->children, cannot_fail);
+}
+
+bool is_safe_filter(const ExpressionPtr& condition) {
+  return is_movable(*condition) && !condition->contains_kind(ExpressionKind::kVariable) &&
+         cannot_fail(rewrite_expression(condition, [](const ExpressionPtr& node) -> ExpressionPtr {
+           const bool is_time = node->type.id == TypeId::kTimestamptz ||
+                                node->type.id == TypeId::kTimestamp ||
+                                node->type.id == TypeId::kDate;
+           return is_time && node->is_row_independent() ? make_constant({}, node->type) : nullptr;
+         }));
+}
+
+bool is_unordered(const BoundSelect& select, const PlanningContext& context) {
+  return select.order_by.empty() && select.windows.empty() && select.set_returning_calls.empty() &&
+         absl::c_none_of(select.outputs,
+                         [](const ExpressionPtr& output) {
+                           return output->volatility == Volatility::kVolatile;
+                         }) &&
+         is_unordered_source(select.source, context);
+}
+
+bool can_reorder_rows(const BoundSelect& select, const BoundSource& source,
+                      const PlanningContext& context) {
+  if (is_unordered_source(source, context)) return true;
+  if (!select.grouping) return has_row_per_source_row(select) && !select.order_by.empty();
+  return (select.grouping->group_keys.empty() || !select.order_by.empty()) &&
+         absl::c_all_of(select.grouping->aggregates, ignores_input_order);
+}
+
+}  // namespace tessera

@@ -1,0 +1,51 @@
+-- Checks that set_config affects the rest of its statement, and when a missing setting is an error.
+SET client_min_messages = warning;
+SET TimeZone = 'UTC';
+SET app.id = '0';
+CREATE TABLE setting_rows (id int PRIMARY KEY, a text, b text, created_at timestamptz DEFAULT '2025-06-10 20:00Z');
+SELECT create_distributed_table('setting_rows', 'id') \g /dev/null
+CREATE SEQUENCE setting_numbers;
+INSERT INTO setting_rows VALUES (1, 'one'), (2, 'two'), (3, 'three');
+CREATE VIEW own_setting_rows AS SELECT * FROM setting_rows WHERE id = current_setting('app.id')::int;
+SELECT set_config('app.id', '2', false), (SELECT a FROM own_setting_rows);
+SELECT (SELECT a FROM own_setting_rows), set_config('app.id', '3', false), (SELECT a FROM own_setting_rows);
+SELECT set_config('app.id', '1', false), 1 IN (SELECT id FROM own_setting_rows), ARRAY(SELECT a FROM own_setting_rows);
+SELECT set_config('app.id', g::text, false), (SELECT a || z FROM own_setting_rows) FROM (VALUES (2, ''), (3, '')) v (g, z);
+SELECT (SELECT a FROM own_setting_rows) WHERE set_config('app.id', '1', false) <> '';
+SELECT (SELECT a FROM own_setting_rows) FROM set_config('app.id', '3', false);
+WITH s AS (SELECT set_config('app.id', '2', false)) SELECT (SELECT a FROM own_setting_rows) FROM s;
+SELECT set_config('app.id', '3', false), (SELECT count(*) FROM generate_series(1, current_setting('app.id')::int));
+SELECT v, current_setting('app.id') FROM (SELECT set_config('app.id', g::text, false) v FROM generate_series(1, 3) g) s;
+SELECT count(*) FROM (SELECT set_config('app.id', id::text, true) v FROM setting_rows) s WHERE v = current_setting('app.id');
+SELECT sum(current_setting('app.id')::int) FROM (SELECT set_config('app.id', id::text, true) FROM setting_rows) s;
+SELECT set_config('app.id', g::text, true), g::text = ANY (string_to_array(current_setting('app.id'), ',')) FROM generate_series(1, 3) g;
+UPDATE setting_rows SET b = current_setting('app.id'), a = set_config('app.id', id::text, true);
+INSERT INTO setting_rows VALUES (1, set_config('app.id', '9', false)) ON CONFLICT (id) DO UPDATE SET a = (SELECT 'x') || current_setting('app.id') RETURNING a;
+SELECT id, a, b FROM setting_rows ORDER BY id;
+SELECT set_config('TimeZone', 'Asia/Tokyo', true), (SELECT created_at::date FROM setting_rows WHERE id = 1);
+SELECT set_config('TimeZone', z, true), to_timestamp(0), to_timestamp(0)::text FROM unnest(ARRAY['Asia/Tokyo', 'Europe/Paris']) z;
+
+SELECT count(*) FROM setting_rows WHERE CASE WHEN id > 0 THEN true ELSE a = current_setting('app.unset') END;
+SELECT count(*) FROM setting_rows WHERE CASE WHEN id > 1 THEN true ELSE a = current_setting('app.unset') END;
+SELECT coalesce(id, (SELECT currval('setting_numbers'))) FROM setting_rows ORDER BY 1;
+SELECT coalesce(a, (SELECT current_setting('app.unset'))) FROM setting_rows ORDER BY 1;
+SELECT id, (SELECT currval('setting_numbers')) FROM setting_rows;
+UPDATE setting_rows SET a = current_setting('app.unset') WHERE id = 0;
+UPDATE setting_rows SET a = current_setting('app.unset') WHERE id = 1;
+DELETE FROM setting_rows WHERE id = current_setting('app.unset')::int;
+
+BEGIN;
+SAVEPOINT first;
+SET app.reverted = 'a';
+ROLLBACK TO first;
+SHOW app.reverted;
+ROLLBACK;
+SHOW app.reverted;
+DROP VIEW own_setting_rows;
+DROP TABLE setting_rows;
+DROP SEQUENCE setting_numbers;
+RESET ALL;
+SHOW app.id;
+SET app.id = '1';
+DISCARD ALL;
+SHOW app.id;
