@@ -41,6 +41,11 @@ struct CatalogState {
   std::set<uint32_t> upgraded_databases;
   // When the map showed that the catalog's shard had lost its majority. Empty while it has one.
   std::optional<TimePoint> outage_start_time;
+  // For wait_for_invalidation_poll: the cache's verification time when this loop last found it too
+  // old, and the end of the wait that began then.
+  std::optional<TimePoint> expired_verification_time;
+  TimePoint poll_deadline;
+  WaitQueue poll_waiters;
 };
 
 // What the sessions of one coordinator event loop share. Not thread-safe.

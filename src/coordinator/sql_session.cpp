@@ -172,6 +172,10 @@ class SqlSession final : public Session {
   void send_command_tag(const CommandTag& tag);
   void send_description(const CompiledStatement& compiled, std::span<const WireFormat> formats);
   void terminate_session();
+  // An open block can hold locks, so it is not delayed.
+  [[nodiscard]] bool needs_invalidation_poll() const {
+    return block_.get_status() == BlockStatus::kIdle && can_have_missed_invalidation(context_.loop);
+  }
   // With many clients, a session has left the cache by the time of its next statement.
   void prefetch_state() { prefetch_object(*this); }
   // Sends `error` as FATAL and closes the connection if the session is still idle after `delay`.
@@ -223,6 +227,7 @@ Task<> SqlSession::execute_query(std::string_view text) {
   cancel_idle_timer();
   compiler_.remove_statement("");
   portals_.remove_portal("");
+  if (needs_invalidation_poll()) co_await wait_for_invalidation_poll(context_.loop);
   const PlanCache::Key key{.text = text};
   PreparedStatementPtr cached = compiler_.find_cached_statement(key);
   // Parse has cached this text with inferred parameters, which are an error here.
@@ -276,6 +281,7 @@ Task<> SqlSession::parse_statement(std::string_view name, std::string_view text,
   cancel_idle_timer();
   context_.transaction.get_id_reservation().record_parse(text);
   if (name.empty()) compiler_.remove_statement(name);
+  if (needs_invalidation_poll()) co_await wait_for_invalidation_poll(context_.loop);
   const PlanCache::Key key{text, parameter_type_oids};
   PreparedStatementPtr statement = compiler_.find_cached_statement(key);
   const SessionTransaction::StatementScope scope(context_.transaction);

@@ -400,7 +400,7 @@ void CatalogStore::record_name_changes(const RelationDescriptor* old_entry,
     new_names_.push_back(entry.get_qualified_name());
   has_revoked_locks_ |= old_entry != nullptr &&
                         old_entry->lock_revocation_count != entry.lock_revocation_count &&
-                        entry.kind == RelationKind::kTable;
+                        entry.kind != RelationKind::kRoleList;
 }
 
 void CatalogStore::record_temporary_name(const RelationDescriptor& entry) {
@@ -479,12 +479,17 @@ Task<> CatalogStore::publish_changes() {
   const bool waits_for_poll = has_revoked_locks_;
   discard_changes();
   if (keys.empty()) co_return;
-  if (co_await broadcast_invalidation(loop_.rpc_node, loop_.cluster_view, std::move(keys),
-                                      waits_for_expiry)) {
-    co_return;
+  EventLoop& event_loop = loop_.event_loop;
+  const TimePoint poll_end_time = event_loop.get_time() + kUncheckedEntryLifetime;
+  if (waits_for_poll) report_lost_invalidation(loop_);
+  const bool is_acknowledged = co_await broadcast_invalidation(loop_.rpc_node, loop_.cluster_view,
+                                                               std::move(keys), waits_for_expiry);
+  if (is_acknowledged) co_return;
+  if (!waits_for_poll) {
+    report_lost_invalidation(loop_);
+  } else if (event_loop.get_time() < poll_end_time) {
+    co_await event_loop.sleep_for(poll_end_time - event_loop.get_time());
   }
-  report_lost_invalidation(loop_);
-  if (waits_for_poll) co_await loop_.event_loop.sleep_for(kUncheckedEntryLifetime);
 }
 
 }  // namespace tessera

@@ -98,6 +98,7 @@ void DescriptorCache::import_entry(const CatalogKey& key) {
 
 void DescriptorCache::record_lost_invalidation(uint64_t id, TimePoint read_time) {
   const std::scoped_lock lock(shared_->mutex);
+  if (read_time < get_verification_time()) return;
   if (std::exchange(shared_->lost_invalidation_id, id) != id) {
     shared_->cache.invalidate_all_keys();
     ++shared_->reset_count;

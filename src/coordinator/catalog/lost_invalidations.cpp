@@ -10,6 +10,7 @@ namespace tessera {
 namespace {
 
 constexpr Duration kPollInterval = kUncheckedEntryLifetime / 3;
+constexpr Duration kPollTimeout = 50ms;
 
 Task<> store_new_id(SessionContext& session) {
   Row parameters{
@@ -26,6 +27,16 @@ Task<uint64_t> fetch_id(LoopContext& loop) {
   co_return row ? std::stoull(std::string(row->front().get_string())) : 0;
 }
 
+Task<> poll_id(LoopContext& loop) {
+  const TimePoint read_time = loop.event_loop.get_time();
+  try {
+    loop.descriptor_cache.record_lost_invalidation(co_await fetch_id(loop), read_time);
+  } catch (const SqlError& error) {
+    spdlog::debug("could not poll for lost invalidations: {}", error.message);
+  }
+  if (!can_have_missed_invalidation(loop)) loop.catalog_state.poll_waiters.notify_all();
+}
+
 }  // namespace
 
 void report_lost_invalidation(LoopContext& loop) {
@@ -37,16 +48,23 @@ Task<> poll_lost_invalidations(LoopContext& loop) {
   while (true) {
     const TimePoint sleep_time = loop.event_loop.get_time();
     co_await loop.event_loop.sleep_for(kPollInterval);
-    const TimePoint read_time = loop.event_loop.get_time();
-    const bool was_paused = read_time - sleep_time > kUncheckedEntryLifetime;
+    const bool was_paused = loop.event_loop.get_time() - sleep_time > kUncheckedEntryLifetime;
     if (!loop.cluster_view.has_map() || (!loop.descriptor_cache.take_use() && !was_paused))
       continue;
-    try {
-      loop.descriptor_cache.record_lost_invalidation(co_await fetch_id(loop), read_time);
-    } catch (const SqlError& error) {
-      spdlog::debug("could not poll for lost invalidations: {}", error.message);
-    }
+    co_await poll_id(loop);
   }
+}
+
+Task<> wait_for_invalidation_poll(LoopContext& loop) {
+  CatalogState& state = loop.catalog_state;
+  if (state.outage_start_time) co_return;
+  const TimePoint verification_time = loop.descriptor_cache.get_verification_time();
+  if (std::exchange(state.expired_verification_time, verification_time) != verification_time) {
+    state.poll_deadline = loop.event_loop.get_time() + kPollTimeout;
+    loop.event_loop.spawn_task(poll_id(loop));
+  }
+  if (loop.event_loop.get_time() < state.poll_deadline)
+    co_await state.poll_waiters.wait_for_notification(loop.event_loop, state.poll_deadline);
 }
 
 bool can_have_missed_invalidation(const LoopContext& loop) {

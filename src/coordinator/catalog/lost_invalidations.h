@@ -11,6 +11,9 @@ namespace tessera {
 void report_lost_invalidation(LoopContext& loop);
 // Run it on one loop of the coordinator. It never returns.
 Task<> poll_lost_invalidations(LoopContext& loop);
+// For a statement that finds can_have_missed_invalidation true, as after an idle period. Polls at
+// once, and waits for the result, but only briefly and once per outage of the catalog's shard.
+Task<> wait_for_invalidation_poll(LoopContext& loop);
 // True if the last poll is so old that DDL which revoked this coordinator's locks can have been
 // acknowledged since.
 bool can_have_missed_invalidation(const LoopContext& loop);

@@ -35,6 +35,52 @@ TEST(TableLock, WriteTakesItsSnapshotAfterAnAnnouncedLock) {
   EXPECT_EQ(cluster.wait_for_reply(reply), "1");
 }
 
+TEST(TableLock, WaiterSeesAReplacedViewBeforeItsInvalidation) {
+  ScenarioCluster cluster;
+  SqlClient& migration = open_client(cluster, 0);
+  SqlClient& reader = open_client(cluster, 1);
+  ASSERT_EQ(cluster.run_query(migration, "CREATE VIEW fee AS SELECT 5"), "");
+  ASSERT_EQ(cluster.run_query(reader, "TABLE fee"), "5");
+  ASSERT_EQ(cluster.run_query(migration, "BEGIN; CREATE OR REPLACE VIEW fee AS SELECT 7"), "");
+  const auto reply = ScenarioCluster::start_query(reader, "TABLE fee");
+  cluster.simulator.run_for(100ms);
+  cluster.simulator.partition_processes(cluster.coordinators[0].process,
+                                        cluster.coordinators[1].process);
+  ASSERT_EQ(cluster.run_query(migration, "COMMIT"), "");
+  EXPECT_EQ(cluster.wait_for_reply(reply), "7");
+}
+
+// The error of the old default arises before a shard could reject the plan.
+TEST(TableLock, CacheFollowsDdlWhoseCoordinatorCrashesAtItsCommit) {
+  ScenarioCluster cluster;
+  SqlClient& writer = open_client(cluster, 1);
+  const std::string insert = "INSERT INTO events DEFAULT VALUES RETURNING id";
+  ASSERT_EQ(cluster.run_query(writer, "CREATE TABLE events (id serial)"), "");
+  ASSERT_EQ(cluster.run_query(writer, insert), "1");
+  SqlClient& migration = open_client(cluster, 0);
+  ASSERT_EQ(cluster.run_query(migration, "BEGIN; ALTER SEQUENCE events_id_seq RENAME TO ids"), "");
+  cluster.simulator.partition_processes(cluster.coordinators[0].process,
+                                        cluster.coordinators[1].process);
+  ScenarioCluster::start_query(migration, "COMMIT");
+  cluster.simulator.run_for(100ms);
+  cluster.coordinators[0].process.crash_process();
+  cluster.simulator.run_for(5s);
+  EXPECT_EQ(cluster.run_query(writer, insert), "2");
+}
+
+TEST(TableLock, CacheFollowsDdlOfAnUnreachableCoordinator) {
+  ScenarioCluster cluster;
+  SqlClient& writer = open_client(cluster, 1);
+  const std::string insert = "INSERT INTO events DEFAULT VALUES RETURNING id";
+  ASSERT_EQ(cluster.run_query(writer, "CREATE TABLE events (id serial)"), "");
+  ASSERT_EQ(cluster.run_query(writer, insert), "1");
+  cluster.simulator.partition_processes(cluster.coordinators[0].process,
+                                        cluster.coordinators[1].process);
+  ASSERT_EQ(
+      cluster.run_query(open_client(cluster, 0), "ALTER SEQUENCE events_id_seq RENAME TO ids"), "");
+  EXPECT_EQ(cluster.run_query(writer, insert), "2");
+}
+
 TEST(TableLock, ShareWaitsForAWriteThatHasOnlyItsSnapshot) {
   ScenarioCluster cluster;
   SqlClient& locker = open_client(cluster, 0);
