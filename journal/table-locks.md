@@ -161,5 +161,5 @@ A statement that holds the first shard can need another one that a queued `LOCK 
 locks tentatively at first, as DDL does, and the statement overtakes it. It also locks the first shard before the others. Without that,
 a second `SHARE` got the other shards, overtook the queued write on the first, and blocked the `INSERT` of the first `SHARE`'s holder.
 
-Two cases remain. A transaction that has blocked a running statement with `CREATE INDEX` deadlocks with it in a later
-`LOCK TABLE`. And a committing request that is already in flight does not notice if a failover loses its advisory lock.
+The cases that this design missed are in [bugs/evaluation-before-table-lock.md](bugs/evaluation-before-table-lock.md),
+[bugs/lost-statement-lock.md](bugs/lost-statement-lock.md) and [bugs/table-lock-deadlocks.md](bugs/table-lock-deadlocks.md).
