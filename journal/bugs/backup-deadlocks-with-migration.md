@@ -1,13 +1,19 @@
-# A backup and a migration deadlock without 40P01
+# A backup and a migration deadlocked without an error
 
-**Found by:** an independent model run that tested the operator's tools.
+**Found by:** An independent model run that tested the operator's tools.
 
-**How it showed:** A backup started while a transaction was between `ALTER TYPE ... ADD VALUE` or
-`create_distributed_table` and an `ALTER TABLE` of another table. Both waited until the migration's timeout.
+**Symptom:** A backup started between `ALTER TYPE`, `REINDEX` or `create_distributed_table` and an `ALTER TABLE` of the
+same transaction. Neither ever ended.
 
-**Cause:** The backup holds its locks in the session of `TableLocks`, and waits in that of pg_dump, so the server sees
-no cycle. The empty query of `TableLocks` does not wait for this DDL, but pg_dump's `LOCK TABLE` does.
+**Cause:** The backup holds its locks in one session, and the `LOCK TABLE` of its `pg_dump` waited on the shards in
+another, so the server saw no cycle.
 
-**Fix:** Open.
+**Fix:** In a transaction that has imported its snapshot, `LOCK TABLE` in `ACCESS SHARE` mode takes only the lock that a
+query takes. A timeout for `pg_dump` with a restart also ended the deadlock, but failed in every attempt if DDL was
+queued behind the exporter's own `LOCK TABLE`.
 
-**Test:** `test_backup_deadlocks_with_migration` in tests/reproductions/backups/test_backup_completion.py.
+**Cost:** `pg_dump --snapshot` no longer blocks `create_distributed_table` unless the exporter does; it gets 40001
+instead.
+
+**Test:** `test_migration_does_not_deadlock_with_the_sessions_of_a_backup` in `tests/cluster/test_backup.py`, and
+`test_backup_deadlocks_with_migration` in `tests/reproductions/backups`.

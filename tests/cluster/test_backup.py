@@ -4,7 +4,7 @@ import shutil
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import psycopg
@@ -110,6 +110,35 @@ def test_migration_holds_a_sequence_and_waits_for_a_backup(cluster, create_clust
         change.result()
     assert "Starting again" not in backup.result().stderr
     assert restore_tables(create_cluster, tmp_path) == [(1, 2)]
+
+
+def test_migration_does_not_deadlock_with_the_sessions_of_a_backup(cluster, tmp_path):
+    with cluster.open_connection() as migration:
+        with suspend_backup(cluster, tmp_path, "before") as (executor, backup):
+            migration.execute(
+                "SET lock_timeout = '60s'; BEGIN; SELECT create_distributed_table('a', 'id')")
+            change = executor.submit(migration.execute, "ALTER TABLE b ADD note text; COMMIT")
+        change.result()
+    assert backup.result().returncode == 0
+
+
+def test_backup_succeeds_beside_repeated_rewrites(cluster, tmp_path):
+    with cluster.open_connection() as connection, ThreadPoolExecutor() as executor:
+        connection.execute("CREATE TABLE a AS SELECT 1 id")
+        backup = executor.submit(run_tessera, "backup", tmp_path, env=cluster.get_environment())
+        calls = ["create_distributed_table('a', 'id')", "undistribute_table('a')"]
+        while not backup.done():
+            # The backup's LOCK TABLE can reach the shards in another order.
+            with suppress(psycopg.errors.DeadlockDetected):
+                connection.execute(f"SELECT {calls[0]}")
+                calls.reverse()
+    assert backup.result().returncode == 0
+
+
+def test_schema_cannot_take_the_name_of_one_that_backups_omit(shared_cluster):
+    with shared_cluster.open_connection() as connection:
+        with pytest.raises(psycopg.errors.DuplicateSchema):
+            connection.execute("CREATE SCHEMA s; ALTER SCHEMA s RENAME TO information_schema")
 
 
 def test_backup_starts_again_after_losing_its_locks(cluster, create_cluster, tmp_path):

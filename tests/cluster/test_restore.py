@@ -1,8 +1,9 @@
 """`tessera restore` of unusual objects, and of those that a cluster refuses."""
 
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
-from local_cluster import run_tessera
+from local_cluster import run_tessera, wait_until
 from psql_script import run_script
 
 UNUSUAL_OBJECTS = r"""
@@ -116,3 +117,26 @@ def test_restore_loads_all_else_and_names_each_failure(create_cluster, tmp_path)
             " FROM pg_constraint ORDER BY 1").fetchall() == [
                 ("at_noon", False, "Local time"), ("events_id_check", True, None),
                 ("events_id_key", True, None), ("notes_pkey", True, None)]
+
+
+def test_restore_survives_failovers_of_the_catalog(create_cluster, tmp_path):
+    source, target = (create_cluster(workers=3, shards=4) for _ in range(2))
+    run_script("".join(
+        f"CREATE ROLE r{index}; CREATE TABLE t{index} (id serial PRIMARY KEY REFERENCES t0);"
+        f"SELECT create_distributed_table('t{index}', 'id'); INSERT INTO t{index} DEFAULT VALUES;"
+        for index in range(60)), source.get_environment())
+    run_tessera("backup", tmp_path, env=source.get_environment())
+    with ThreadPoolExecutor() as executor, target.open_connection() as monitor:
+        restore = executor.submit(run_tessera, "restore", tmp_path, env=target.get_environment())
+        for condition in ("pg_roles WHERE rolname = 'r0'", "pg_class WHERE relname = 't0'",
+                          "pg_constraint WHERE contype = 'f'"):
+            wait_until(lambda: restore.done()
+                       or monitor.execute(f"SELECT 1 FROM {condition}").fetchall())
+            target.kill_nodes(*monitor.execute(
+                "SELECT primary_worker FROM tessera_shards WHERE shard_id = 0").fetchone())
+            target.start_nodes()
+            run_tessera("admin", "wait", "--data-dir", target.directory)
+    restore.result()
+    query = "\\d t*\n\\du\n" + "".join(f"TABLE t{index};" for index in range(60))
+    assert run_script(query, target.get_environment()) == run_script(
+        query, source.get_environment())

@@ -35,6 +35,11 @@ struct TableChangeError : std::runtime_error {
       : std::runtime_error(fmt::format("table {} changed during the backup", table)) {}
 };
 
+// A rewritten or altered table gives this 40001 in every attempt at the same snapshot.
+bool is_outdated_snapshot_error(const std::runtime_error& error) {
+  return absl::StrContains(error.what(), "after the snapshot");
+}
+
 // Returns each table's identity, which only ADD COLUMN extends without changing it, its COPY
 // target and its name.
 SqlConnection::Rows list_tables(SqlConnection& connection) {
@@ -49,11 +54,18 @@ SqlConnection::Rows list_tables(SqlConnection& connection) {
       kUserRelationCondition));
 }
 
-// An open transaction with ACCESS SHARE on the tables of a database. Unlike LOCK TABLE, an empty
-// query uses no shard, so the transaction neither delays a shard move nor ends with a failover.
+enum class LockMethod : uint8_t {
+  // An empty query uses no shard, so it neither delays a shard move nor ends with a failover.
+  kEmptyQuery,
+  // LOCK TABLE also blocks the rewrites that do not wait for readers.
+  kLockTable,
+};
+
+// An open transaction with ACCESS SHARE on the tables of a database.
 class TableLocks {
  public:
-  explicit TableLocks(const std::string& database_name) : connection_(database_name) {
+  TableLocks(const std::string& database_name, LockMethod method)
+      : connection_(database_name), method_(method) {
     connection_.run_query("BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY");
     lock_tables(list_tables(connection_));
   }
@@ -64,7 +76,9 @@ class TableLocks {
       if (!locked_identities_.insert(table[0]).second) continue;
       try {
         connection_.run_query(
-            fmt::format("SAVEPOINT s; SELECT FROM {} WHERE false; RELEASE s", table[2]));
+            method_ == LockMethod::kLockTable
+                ? fmt::format("SAVEPOINT s; LOCK {} IN ACCESS SHARE MODE; RELEASE s", table[2])
+                : fmt::format("SAVEPOINT s; SELECT FROM {} WHERE false; RELEASE s", table[2]));
       } catch (const QueryError& error) {
         // The table has been dropped or renamed, which the caller's next listing shows.
         if (error.kind != bench::ErrorKind::kUnexpected) throw;
@@ -76,6 +90,7 @@ class TableLocks {
 
  private:
   SqlConnection connection_;
+  LockMethod method_;
   std::set<std::string> locked_identities_;
 };
 
@@ -185,8 +200,7 @@ class DatabaseSnapshot {
             fmt::format("{}; SET TRANSACTION SNAPSHOT '{}'", kBeginCommand, snapshot_id_));
         return read_data(reader);
       } catch (const QueryError& error) {
-        // A rewritten or altered table gives 40001 in every attempt.
-        const bool is_outdated = absl::StrContains(error.what(), "after the snapshot");
+        const bool is_outdated = is_outdated_snapshot_error(error);
         if (error.kind == bench::ErrorKind::kUnexpected || is_outdated) check_table_identities();
         if (error.kind != bench::ErrorKind::kRetryable || attempt_count == kMaxAttemptCount ||
             is_outdated) {
@@ -222,8 +236,8 @@ class DatabaseSnapshot {
 // are locked before that is taken, so that no DDL which the locks have waited for is newer.
 class ClusterSnapshot {
  public:
-  explicit ClusterSnapshot(BackupDirectory& directory) {
-    for (const std::string& name : list_databases()) locks_.try_emplace(name, name);
+  ClusterSnapshot(BackupDirectory& directory, LockMethod lock_method) : lock_method_(lock_method) {
+    for (const std::string& name : list_databases()) locks_.try_emplace(name, name, lock_method_);
     // A new table can change before it is locked. The locks are kept for the next attempt.
     for (int attempt_count = 1;; ++attempt_count) {
       try {
@@ -253,11 +267,12 @@ class ClusterSnapshot {
     const std::string id =
         connection_.fetch_value(fmt::format("{}; SELECT pg_export_snapshot()", kBeginCommand));
     for (const auto& row : connection_.run_query("SELECT datname FROM pg_database ORDER BY 1")) {
-      TableLocks& locks = locks_.try_emplace(row[0], row[0]).first->second;
+      TableLocks& locks = locks_.try_emplace(row[0], row[0], lock_method_).first->second;
       databases_.emplace_back(row[0], id, locks, directory);
     }
   }
 
+  LockMethod lock_method_;
   // By database name.
   std::map<std::string, TableLocks> locks_;
   SqlConnection connection_{""};
@@ -304,13 +319,13 @@ Manifest read_base_manifest(const std::filesystem::path& path) {
   return base;
 }
 
-void save_cluster(const BackupOptions& options, const Manifest& base) {
+void save_cluster(const BackupOptions& options, const Manifest& base, LockMethod lock_method) {
   const std::filesystem::path& path = options.path;
   BackupDirectory directory(path, options.base_path);
   ProgressMeter progress("Saved", 0);
   check_server_release();
-  Manifest manifest =
-      ClusterSnapshot(directory).save_contents(directory, base, options.thread_count, progress);
+  Manifest manifest = ClusterSnapshot(directory, lock_method)
+                          .save_contents(directory, base, options.thread_count, progress);
   if (!options.base_path.empty())
     manifest.base_directory = std::filesystem::relative(options.base_path, path);
   directory.write_manifest(manifest);
@@ -338,11 +353,13 @@ void create_backup(const BackupOptions& options) {
   // A wrong address or password is not retried.
   std::ignore = SqlConnection("");
   const OpenFile directory_lock = lock_empty_directory(path);
+  LockMethod lock_method = LockMethod::kEmptyQuery;
   for (int start_count = 1;; ++start_count) {
     try {
-      return save_cluster(options, base);
+      return save_cluster(options, base, lock_method);
     } catch (const std::runtime_error& error) {
       if (!is_transient(error) || start_count == kMaxStartCount) throw;
+      if (is_outdated_snapshot_error(error)) lock_method = LockMethod::kLockTable;
       fmt::print(stderr, "Starting again with a new snapshot: {}\n", error.what());
     }
     for (const auto& file : std::filesystem::directory_iterator(path))

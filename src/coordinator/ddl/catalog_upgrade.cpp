@@ -69,6 +69,7 @@ void bind_table(BindingContext context, RelationDescriptor& table) {
   const RelationDescriptor old_table = table;
   const std::vector<DescriptorPtr> enums = list_enum_entries(old_table);
   context.tables = enums;
+  context.has_unbound_names = true;
   const auto expand_valid_text = [&](const std::string& text) {
     try {
       StatementState state(context);
@@ -119,6 +120,7 @@ Task<> bind_view(SessionContext& session, std::span<const DescriptorPtr> entries
   }
   BindingContext context = session.create_binding_context(tables);
   context.search_path = search_path;
+  context.has_unbound_names = true;
   RelationDescriptor bound{
       .name = view.name, .view_sources = view.view_sources, .kind = RelationKind::kView};
   std::vector<std::string> column_names;

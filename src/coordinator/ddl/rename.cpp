@@ -79,7 +79,7 @@ Task<> rename_schema(SessionContext& session, DescriptorPtr schema, std::string 
   validate_schema_name(name);
   RelationDescriptor changed = *schema;
   changed.name = name;
-  if (name == schema->name) throw make_duplicate_entry_error(changed);
+  if (name == schema->name || is_system_schema(name)) throw make_duplicate_entry_error(changed);
   co_await session.catalog.replace_entry(*schema, std::move(changed));
   const std::vector<DescriptorPtr> entries = co_await lock_schema_contents(session, *schema);
   for (const DescriptorPtr& listed : entries) {

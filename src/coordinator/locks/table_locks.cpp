@@ -69,6 +69,9 @@ Task<bool> try_lock_table(SessionContext& session, const RelationDescriptor& tab
   } else {
     co_await session.access_share_locks.lock_table(table, policy.wait_policy);
   }
+  // DDL that holds or awaits the shards' locks can be waiting for the snapshot's exporter.
+  if (policy.mode == LockMode::kAccessShare && session.system_catalog.has_imported_snapshot())
+    co_return true;
   if (is_shared && policy.mode >= LockMode::kShare && policy.mode < LockMode::kAccessExclusive)
     co_await wait_for_running_statements(session, table, policy);
   if (policy.wait_policy == LockWaitPolicy::kWait && policy.mode < LockMode::kAccessExclusive) {

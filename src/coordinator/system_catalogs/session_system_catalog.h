@@ -39,6 +39,7 @@ class SessionSystemCatalog {
                                         std::vector<ColumnLookup> lookups);
 
   void record_snapshot_import() { has_imported_snapshot_ = true; }
+  [[nodiscard]] bool has_imported_snapshot() const { return has_imported_snapshot_; }
   // Whether the transaction is READ ONLY, and has imported its snapshot or read the catalog at it.
   // Its client can rely on the definitions of the TransactionCatalog: see dump_consistency.h.
   [[nodiscard]] bool is_dump_transaction() const;

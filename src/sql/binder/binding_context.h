@@ -54,6 +54,8 @@ struct BindingContext {
   bool joins_in_subqueries = false;
   // Optional; see planner/table_statistics.h. It affects only the speed of the plan.
   StatisticsSource* statistics = nullptr;
+  // The text is that of an entry with `has_unbound_names`.
+  bool has_unbound_names = false;
 };
 
 }  // namespace tessera

@@ -208,9 +208,26 @@ BoundIndex bind_table_index(const RelationDescriptor& table, uint32_t position,
   return index;
 }
 
+IndexList bind_maintained_indexes(const RelationDescriptor& table, const BindingContext& context) {
+  IndexList indexes;
+  if (!table.primary_key.empty())
+    indexes.push_back(bind_table_index(table, BoundIndex::kPrimaryKey, context));
+  for (uint32_t position = 0; position < table.indexes.size(); ++position) {
+    const IndexDescriptor& index = table.indexes[position];
+    if (!index.has_outdated_entries || index.is_unique)
+      indexes.push_back(bind_table_index(table, position, context));
+  }
+  return indexes;
+}
+
 IndexList bind_table_indexes(const std::shared_ptr<const RelationDescriptor>& table,
                              const BindingContext& context) {
-  return StoredExpressionCache::load_expressions(context, table)->indexes;
+  try {
+    return StoredExpressionCache::load_expressions(context, table)->indexes;
+  } catch (const SqlError&) {
+    // A default or check from an earlier release need not bind, and must not prevent reads.
+    return bind_maintained_indexes(*table, context);
+  }
 }
 
 bool has_input_column(const BoundIndex& index, uint32_t column_index) {

@@ -22,6 +22,8 @@ ExpressionPtr bind_index_key(StatementState& state, const RelationDescriptor& ta
 ExpressionPtr bind_index_predicate(StatementState& state, const RelationDescriptor& table,
                                    const ast::Expression& expression);
 
+// Like bind_table_indexes, without the cache.
+IndexList bind_maintained_indexes(const RelationDescriptor& table, const BindingContext& context);
 // Binds RelationDescriptor::indexes[position], or the primary key.
 BoundIndex bind_table_index(const RelationDescriptor& table, uint32_t position,
                             const BindingContext& context);

@@ -32,14 +32,7 @@ std::shared_ptr<const StoredExpressions> bind_stored_expressions(
     expressions->checks.push_back(
         bind_check(state, relation, parse_stored_expression(relation, check.expression)));
   }
-  if (!relation.primary_key.empty()) {
-    expressions->indexes.push_back(bind_table_index(relation, BoundIndex::kPrimaryKey, context));
-  }
-  for (uint32_t position = 0; position < relation.indexes.size(); ++position) {
-    const IndexDescriptor& index = relation.indexes[position];
-    if (index.has_outdated_entries && !index.is_unique) continue;
-    expressions->indexes.push_back(bind_table_index(relation, position, context));
-  }
+  expressions->indexes = bind_maintained_indexes(relation, context);
   return expressions;
 }
 

@@ -93,7 +93,9 @@ std::string StoredTextWriter::replace_literal(const ast::Expression& node) {
 
 std::string StoredTextWriter::replace_type(const ast::TypeName& type_name) {
   const auto match = named_enums_.find({type_name.schema, type_name.name});
-  return match == named_enums_.end() ? "" : write_enum(match->second);
+  if (match != named_enums_.end()) return write_enum(match->second);
+  // The schema of the extension can be renamed.
+  return type_name.name == "citext" ? format_name(type_name.name) : "";
 }
 
 void StoredTextWriter::add_references(RelationDescriptor& owner) const {

@@ -8,14 +8,17 @@ namespace {
 // `find_defined_type` returns the type of this name, or kNone. It is not called for a built-in
 // type.
 DataType bind_type_name(const ast::TypeName& type_name,
-                        absl::FunctionRef<TypeId()> find_defined_type) {
+                        absl::FunctionRef<TypeId()> find_defined_type, bool hides_citext = false) {
   return run_at_position(type_name.position, [&] {
-    const bool is_builtin = type_name.schema.empty() && find_type_by_name(type_name.name);
+    const bool is_builtin = type_name.schema.empty() && find_type_by_name(type_name.name) &&
+                            !(hides_citext && type_name.name == "citext");
     DataType type = is_builtin ? TypeId::kNone : find_defined_type();
     if (type.id == TypeId::kNone) {
-      type = resolve_type_name(
-          type_name.schema.empty() ? type_name.name : type_name.schema + "." + type_name.name,
-          type_name.modifiers);
+      // PostgreSQL has citext in the schema of its extension.
+      type = resolve_type_name(type_name.schema.empty() || type_name.name == "citext"
+                                   ? type_name.name
+                                   : type_name.schema + "." + type_name.name,
+                               type_name.modifiers);
     } else if (!type_name.modifiers.empty()) {
       throw SqlError(SqlState::kSyntaxError, "type modifier is not allowed for type \"{}\"",
                      type_name.name);
@@ -87,20 +90,27 @@ TypeId find_unbound_enum(const BindingContext& context, const RelationDescriptor
 // `find_other_type` is for a name in a statement that is not among the enums of the context.
 DataType bind_expression_type(StatementState& state, const ast::TypeName& type_name,
                               absl::FunctionRef<TypeId()> find_other_type) {
-  return bind_type_name(type_name, [&] {
-    const BindingContext& context = state.context;
-    if (const RelationDescriptor* owner = state.find_text_owner()) {
-      return owner->has_unbound_names && owner->kind == RelationKind::kView
-                 ? find_unbound_enum(context, *owner, type_name)
-                 : find_enum(list_used_enums(*owner), type_name);
-    }
-    const RelationDescriptor* entry = find_entry(context, context.search_path, type_name);
-    const TypeId type = entry != nullptr ? entry->enum_type : find_other_type();
-    if (type == TypeId::kNone) reject_row_type(context, type_name);
-    if (find_base_enum(type) != TypeId::kNone)
-      state.named_enums[{type_name.schema, type_name.name}] = type;
-    return type;
-  });
+  const RelationDescriptor* owner = state.find_text_owner();
+  // Release 0.1 had no such built-in type, so the name means an enum.
+  const bool hides_citext =
+      owner != nullptr ? owner->has_unbound_names : state.context.has_unbound_names;
+  return bind_type_name(
+      type_name,
+      [&] {
+        const BindingContext& context = state.context;
+        if (owner != nullptr) {
+          return owner->has_unbound_names && owner->kind == RelationKind::kView
+                     ? find_unbound_enum(context, *owner, type_name)
+                     : find_enum(list_used_enums(*owner), type_name);
+        }
+        const RelationDescriptor* entry = find_entry(context, context.search_path, type_name);
+        const TypeId type = entry != nullptr ? entry->enum_type : find_other_type();
+        if (type == TypeId::kNone) reject_row_type(context, type_name);
+        if (find_base_enum(type) != TypeId::kNone)
+          state.named_enums[{type_name.schema, type_name.name}] = type;
+        return type;
+      },
+      hides_citext);
 }
 
 }  // namespace

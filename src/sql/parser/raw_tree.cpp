@@ -47,7 +47,7 @@ ast::TypeName Converter::convert_type_name(const TypeName& type) {
                      .position = type.location + 1,
                      .is_array = type.arrayBounds != nullptr};
   if (const std::string_view schema = parts.size() == 2 ? get_string(parts[0]) : "";
-      schema != "pg_catalog" && name.name != "citext") {
+      schema != "pg_catalog" && (name.name != "citext" || !schema.empty())) {
     name.schema = schema;
     referenced_tables_.push_back({name.schema, name.name, name.position, true});
   }

@@ -6,12 +6,11 @@ import pytest
 
 from local_cluster import TESSERA_BINARY
 from reproductions.harness.client_cluster import run_program
-from reproductions.harness.promises import check_equal, check_promise, known_bug, require_timing
+from reproductions.harness.promises import check_equal, check_promise, require_timing
 from reproductions.harness.statements import fetch_value, run_statement, try_statement
 from sql_client import wait_until
 
 
-@known_bug
 def test_backup_deadlocks_with_migration(start_cluster, tmp_path):
     """LOCK-1, BAK-1: a lock cycle through two sessions of one backup is avoided or detected."""
     cluster = start_cluster(workers=3, threads=1)
@@ -33,7 +32,6 @@ def test_backup_deadlocks_with_migration(start_cluster, tmp_path):
     check_promise(sqlstate in (None, "40P01"), f"the migration got {sqlstate}")
 
 
-@known_bug
 def test_schema_renamed_to_information_schema_is_lost(database):
     """DDL-2, BAK-1: a schema cannot take the name of a system schema, which hides its tables."""
     connection = database.open_connection()

@@ -4,7 +4,7 @@ import pytest
 
 from postgres_server import run_postgres_server
 from reproductions.harness.client_cluster import run_program, run_psql
-from reproductions.harness.promises import check_equal
+from reproductions.harness.promises import check_equal, known_bug
 
 
 @pytest.fixture
@@ -64,3 +64,15 @@ def test_pg_dump_quotes_grouping(start_cluster, postgres_environment):
     check_equal(
         errors[0] if errors else run_psql(QUERY, postgres_environment), cluster.run_script(QUERY)
     )
+
+
+@known_bug
+def test_pg_dump_has_private_index_option(start_cluster, postgres_environment):
+    """BAK-6: an index that was created WITH (global = true) is restored."""
+    cluster = start_cluster(workers=3, threads=1)
+    cluster.run_script("CREATE TABLE t (id int); CREATE INDEX ON t (id) WITH (global = true);")
+    dump = run_program(
+        "pg_dump", "--no-security-labels", environment=cluster.get_tool_environment()
+    )
+    output = run_psql(dump.stdout, postgres_environment, check=False)
+    check_equal([line for line in output.splitlines() if "ERROR" in line], [])

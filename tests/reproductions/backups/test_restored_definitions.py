@@ -1,6 +1,6 @@
 """A restore accepts and keeps every definition that the source has stored."""
 
-from reproductions.harness.promises import check_equal, check_promise
+from reproductions.harness.promises import check_equal, check_promise, known_bug
 from reproductions.harness.statements import run_statement
 
 
@@ -90,3 +90,18 @@ def test_restore_loses_index_comments(start_cluster, tmp_path):
     source.run_tool("backup", tmp_path / "backup")
     target.run_tool("restore", tmp_path / "backup")
     check_equal(target.run_script(query), source.run_script(query))
+
+
+@known_bug
+def test_restore_refuses_computed_values(start_cluster, tmp_path):
+    """BAK-3: values that a function has computed are restored, although no literal can be."""
+    source = start_cluster(workers=3, threads=1)
+    source.run_script(
+        """
+        CREATE TABLE times AS SELECT timetz '12:00+00' AT TIME ZONE interval '20 hours';
+        CREATE TABLE arrays AS
+            SELECT json_build_array((repeat('[', 1000) || repeat(']', 1000))::json);"""
+    )
+    source.run_tool("backup", tmp_path / "backup")
+    target = start_cluster(workers=3, threads=1)
+    check_equal(target.run_tool("restore", tmp_path / "backup", check=False).returncode, 0)

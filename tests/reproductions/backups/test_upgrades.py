@@ -52,6 +52,18 @@ def test_upgrade_makes_regex_index_unwritable(start_cluster):
     )
 
 
+def test_upgrade_takes_enum_for_citext(start_cluster, tmp_path):
+    """UPG-1: an enum with a later built-in type's name keeps working, and a backup succeeds."""
+    cluster = upgrade_archived_cluster(start_cluster, "citext_enum")
+    script = "INSERT INTO notes DEFAULT VALUES RETURNING kind; TABLE kinds;"
+    check_equal(cluster.run_script(script, check=False).splitlines(), ["a", "a"])
+    check_equal(cluster.run_tool("backup", tmp_path / "backup", check=False).returncode, 0)
+    # The first DDL converts the stored expressions.
+    check_equal(
+        cluster.run_script(f"CREATE TABLE other (); {script}", check=False).splitlines(), ["a", "a"]
+    )
+
+
 QUERY = "SELECT string_agg(command, '; ' ORDER BY command) FROM tessera_tables"
 
 

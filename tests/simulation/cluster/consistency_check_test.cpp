@@ -60,9 +60,8 @@ TEST_F(ConsistencyCheck, FindsRowOnWrongShardOfAllReplicas) {
 }
 
 TEST_F(ConsistencyCheck, DoesNotReportALaggingReplicaAsDifferent) {
-  for (const size_t index : {1, 2})
-    cluster_.simulator.partition_processes(cluster_.workers[0].process,
-                                           cluster_.workers[index].process);
+  // The controller does not declare a worker dead that only one other worker cannot reach.
+  cluster_.simulator.partition_processes(cluster_.workers[0].process, cluster_.workers[1].process);
   cluster_.simulator.run_for(5s);
   ASSERT_EQ(cluster_.run_with_retries("UPDATE accounts SET note = 'new'"), "");
   SqlClient client(cluster_.coordinators[0]);
