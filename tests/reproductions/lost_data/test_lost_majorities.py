@@ -3,8 +3,10 @@
 import signal
 import subprocess
 import time
+from contextlib import suppress
 from unittest.mock import patch
 
+import psycopg
 import pytest
 
 from local_cluster import REPOSITORY_ROOT
@@ -16,6 +18,11 @@ ARCHIVED_PORT = 9700
 LOST_WORKERS = ["worker-1", "worker-2"]
 
 pytestmark = pytest.mark.namespaces
+
+
+def abandon_worker(cluster, name):
+    arguments = ["abandon", name, "--accept-data-loss"]
+    assert wait_until(lambda: cluster.run_admin(*arguments, check=False).returncode == 0, 30)
 
 
 def check_row_or_refusal(session):
@@ -103,8 +110,7 @@ def test_snapshot_sees_commit_after_abandonment(start_partitioned_cluster, tmp_p
     cluster.kill_nodes(*LOST_WORKERS, *controllers)
     cluster.restart_nodes("worker-3", *controllers)
     for name in LOST_WORKERS:
-        arguments = ["abandon", name, "--accept-data-loss"]
-        assert wait_until(lambda: cluster.run_admin(*arguments, check=False).returncode == 0, 30)
+        abandon_worker(cluster, name)
     assert retry_query(writer, "UPDATE accounts SET balance = 100", 30).sqlstate is None
     cluster.heal_network()
     result = reader.try_query("TABLE accounts")
@@ -126,3 +132,35 @@ def test_restarted_follower_waits_after_etcd_restart(start_partitioned_cluster):
     cluster.restart_nodes("etcd-1", "worker-2")
     result = retry_query(session, "TABLE items", 15)
     check_promise(result.sqlstate is None, f"the shard is still unavailable: {result}")
+
+
+@known_bug
+def test_restored_survivor_confirms_alone(start_partitioned_cluster):
+    """P6, P7, REP-7: images of etcd and one worker from during an abandonment hide no commit."""
+    cluster = start_partitioned_cluster(workers=3, shards=1)
+    session = cluster.open_session()
+    session.run_query("CREATE TABLE items (id int)")
+    session.run_query("SELECT tessera_move_shard(0, 'worker-3')")
+    cluster.kill_nodes(*LOST_WORKERS)
+    for name in LOST_WORKERS:
+        cluster.wipe_node(name)
+        abandon_worker(cluster, name)
+    assert retry_query(session, "TABLE items", 30).sqlstate is None
+    cluster.save_etcd_snapshot()
+    cluster.pause_nodes("worker-3")
+    subprocess.run(["cp", "-a", "worker-3", "worker-3.image"], cwd=cluster.directory, check=True)
+    cluster.signal_nodes(signal.SIGCONT, "worker-3")
+    cluster.restart_nodes(*LOST_WORKERS)
+    assert cluster.wait_for_catch_up()
+    session.run_query("INSERT INTO items VALUES (1)")
+
+    restarted_nodes = [name for name in cluster.list_nodes() if name not in LOST_WORKERS]
+    cluster.kill_nodes(*restarted_nodes)
+    cluster.block_links(LOST_WORKERS, cluster.list_nodes("controller"))
+    cluster.restore_etcd_snapshot()
+    cluster.wipe_node("worker-3")
+    (cluster.directory / "worker-3.image").rename(cluster.directory / "worker-3")
+    cluster.restart_nodes(*restarted_nodes)
+    # A login can fail while the shard refuses.
+    with suppress(psycopg.OperationalError):
+        check_row_or_refusal(cluster.open_session())
