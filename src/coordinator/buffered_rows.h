@@ -27,4 +27,19 @@ class BufferedRows final : public StatementExecution {
   size_t next_index_ = 0;
 };
 
+// A result of which only the row count remains.
+class SkippedRows final : public StatementExecution {
+ public:
+  explicit SkippedRows(uint64_t row_count) : row_count_(row_count) {}
+
+  Task<bool> read_rows(RowBatch& batch, size_t /*max_row_count*/) override {
+    batch.reset_rows(0);
+    co_return false;
+  }
+  [[nodiscard]] uint64_t get_affected_row_count() const override { return row_count_; }
+
+ private:
+  uint64_t row_count_;
+};
+
 }  // namespace tessera

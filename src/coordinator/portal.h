@@ -41,6 +41,8 @@ struct Portal {
   std::optional<StatementView> view = std::nullopt;
   // For EXPLAIN ANALYZE, whose rows are discarded.
   PlanStatistics* statistics = nullptr;
+  // Set during MOVE.
+  bool discards_rows = false;
 };
 
 // The open portals of one session. A running portal is also owned by its caller, so it survives
@@ -64,6 +66,9 @@ class PortalTable {
       throw SqlError(SqlState::kInvalidCursorName, R"(portal "{}" does not exist)", name);
     }
     return entry->second;
+  }
+  [[nodiscard]] bool has_named_portal(std::string_view name) const {
+    return named_portals_.contains(name);
   }
   void remove_portal(std::string_view name) {
     if (name.empty()) {

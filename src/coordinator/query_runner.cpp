@@ -26,7 +26,7 @@ class ResultWriter {
         columns_(compiled_.result_columns),
         formats_(portal.result_formats),
         cursor_(portal.cursor),
-        discards_rows_(portal.statistics != nullptr),
+        discards_rows_(portal.discards_rows || portal.statistics != nullptr),
         sends_description_(portal.sends_description && compiled_.returns_rows) {
     if (const auto* copy = compiled_.find_node<ast::CopyStatement>()) prepare_copy(*copy);
     if (portal.view && cursor_ != nullptr &&

@@ -70,6 +70,8 @@ Task<> reject_enum_call(SessionCatalog& catalog, const SqlError& failure) {
   throw std::move(error).with_hint("Use CAST or the :: operator.");
 }
 
+bool is_user_type_oid(uint32_t oid) { return oid >= kFirstUserTypeOid; }
+
 bool has_outdated_statistics(const CompiledStatement& compiled) {
   return std::ranges::any_of(compiled.statistics_uses, &StatisticsUse::is_outdated);
 }
@@ -160,7 +162,13 @@ Task<PreparedStatementPtr> StatementCompiler::compile_statement(
                            compiled->find_node<ast::FetchStatement>() == nullptr;
   if (const ast::Statement* query = syntax == nullptr ? nullptr : find_query(*syntax)) {
     const uint64_t unchecked_count = session_.catalog.get_unchecked_lookup_count();
-    PlannedStatement planned = co_await plan_query(*query, declared_types, policy, *compiled);
+    const std::span<const uint32_t> type_oids =
+        cache_key != nullptr ? cache_key->parameter_type_oids : std::span<const uint32_t>();
+    Task<PlannedStatement> planning = policy == ParameterPolicy::kInferUndeclared &&
+                                              std::ranges::any_of(type_oids, is_user_type_oid)
+                                          ? plan_query_with_enums(*query, type_oids, *compiled)
+                                          : plan_query(*query, declared_types, policy, *compiled);
+    PlannedStatement planned = co_await planning;
     compiled->has_unchecked_names =
         unchecked_count != session_.catalog.get_unchecked_lookup_count();
     reject_copied_view(*compiled);
@@ -232,6 +240,28 @@ Task<PlannedStatement> StatementCompiler::plan_query(const ast::Statement& query
     co_await reject_enum_call(catalog, *failure);
     throw SqlError(std::move(*failure));
   }
+}
+
+// Finding a type by its OID reads the whole catalog, so inference is tried first.
+Task<PlannedStatement> StatementCompiler::plan_query_with_enums(const ast::Statement& query,
+                                                                std::span<const uint32_t> type_oids,
+                                                                CompiledStatement& compiled) {
+  constexpr auto kPolicy = ParameterPolicy::kInferUndeclared;
+  try {
+    PlannedStatement planned =
+        co_await plan_query(query, compiled.declared_types, kPolicy, compiled);
+    const auto is_declared_type = [](uint32_t oid, DataType type) {
+      return !is_user_type_oid(oid) || oid == get_type_oid(type.id);
+    };
+    if (std::ranges::equal(type_oids,
+                           std::span(planned.plan->parameter_types).first(type_oids.size()),
+                           is_declared_type))
+      co_return planned;
+  } catch (const SqlError& error) {
+    if (!is_compilation_error(error)) throw;
+  }
+  co_await resolve_enum_oids(session_.catalog, type_oids, compiled.declared_types);
+  co_return co_await plan_query(query, compiled.declared_types, kPolicy, compiled);
 }
 
 Task<PlannedStatement> StatementCompiler::plan_resolved_query(

@@ -180,8 +180,34 @@ Task<> UtilityRunner::fill_cursor(Cursor& cursor, size_t row_count) {
   cursor.has_failed = false;
 }
 
+Task<uint64_t> UtilityRunner::move_portal(const ast::FetchStatement& fetch) {
+  const std::shared_ptr<Portal> portal = portals_.get_portal(fetch.name);
+  const CompiledStatement& compiled = *portal->statement->compiled;
+  if (fetch.kind != ast::FetchStatement::Kind::kScan || fetch.count <= 0 ||
+      !compiled.returns_rows || !compiled.syntax->is_plannable()) {
+    throw SqlError(
+        SqlState::kFeatureNotSupported,
+        R"(MOVE in protocol-level portal "{}" is supported only forward and for a query)",
+        fetch.name);
+  }
+  if (!portal->has_started) portals_.attach_to_savepoint(*portal);
+  portal->discards_rows = true;
+  try {
+    const QueryProgress progress =
+        co_await run_query(session_, compiler_, *portal, fetch.count, /*is_last_statement=*/false);
+    portal->discards_rows = false;
+    co_return progress.row_count;
+  } catch (const SqlError&) {
+    portals_.remove_portal(fetch.name);
+    throw;
+  }
+}
+
 Task<std::unique_ptr<StatementExecution>> UtilityRunner::move_cursor(
     const ast::FetchStatement& fetch) {
+  if (fetch.is_move && session_.cursors.find_cursor(fetch.name) == nullptr &&
+      portals_.has_named_portal(fetch.name))
+    co_return std::make_unique<SkippedRows>(co_await move_portal(fetch));
   Cursor& cursor = session_.cursors.get_cursor(fetch.name);
   if (cursor.source && !cursor.source->has_started &&
       !can_suspend_plan(*cursor.source->statement->compiled->plan)) {

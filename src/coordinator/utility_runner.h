@@ -27,6 +27,8 @@ class UtilityRunner {
  private:
   // Reads `row_count` more rows of the cursor's query, or all that remain.
   Task<> fill_cursor(Cursor& cursor, size_t row_count);
+  // Runs MOVE on a portal of the protocol, and returns the number of rows that it passes.
+  Task<uint64_t> move_portal(const ast::FetchStatement& fetch);
   Task<> bind_execute_statement(Portal& portal, const ast::ExecuteStatement& statement);
   Task<std::vector<Row>> explain_statement(const Portal& portal);
   [[nodiscard]] std::vector<Row> show_settings(const ast::ShowStatement& statement) const;

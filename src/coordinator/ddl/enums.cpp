@@ -204,6 +204,20 @@ Task<std::vector<DataType>> refresh_enum_types(SessionCatalog& catalog,
   co_return types;
 }
 
+Task<> resolve_enum_oids(SessionCatalog& catalog, std::span<const uint32_t> type_oids,
+                         std::span<DataType> types) {
+  const std::vector<DescriptorPtr> entries = co_await catalog.list_entries();
+  for (const DescriptorPtr& entry : entries) {
+    if (entry->kind != RelationKind::kEnum) continue;
+    const EnumDefinition& definition = get_enum_definition(entry->enum_type);
+    for (size_t index = 0; index < type_oids.size(); ++index) {
+      const bool is_array = type_oids[index] == definition.array_oid;
+      if (is_array || type_oids[index] == definition.oid)
+        types[index] = select_type(entry->enum_type, is_array);
+    }
+  }
+}
+
 Task<> follow_enum_rename(SessionContext& session, DescriptorPtr entry) {
   EnumDefinition definition = get_enum_definition(entry->enum_type);
   definition.schema = entry->schema;

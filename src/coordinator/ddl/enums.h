@@ -13,6 +13,9 @@ Task<> alter_enum(SessionContext& session, const ast::AlterEnumStatement& statem
 // Returns `types` with the current version of each enum that still has its name.
 Task<std::vector<DataType>> refresh_enum_types(SessionCatalog& catalog,
                                                std::vector<DataType> types);
+// Sets each element of `types` whose element of `type_oids` is an enum or an array of one.
+Task<> resolve_enum_oids(SessionCatalog& catalog, std::span<const uint32_t> type_oids,
+                         std::span<DataType> types);
 
 // Completes a change of the name or the schema of the locked `entry`.
 Task<> follow_enum_rename(SessionContext& session, DescriptorPtr entry);

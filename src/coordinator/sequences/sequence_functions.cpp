@@ -283,8 +283,14 @@ Task<int64_t> get_last_sequence_value(SessionContext& session) {
   const SessionSequenceValues& values = session.sequence_values;
   if (values.last_oid != 0) {
     const ast::TableName name = make_table_name(values.last_name);
-    const DescriptorPtr relation = co_await session.catalog.find_relation(name);
-    if (relation && relation->oid == values.last_oid) {
+    DescriptorPtr relation = co_await session.catalog.find_relation(name);
+    if (!relation || relation->oid != values.last_oid) {
+      // It has been renamed or dropped.
+      const std::vector<DescriptorPtr> entries = co_await session.catalog.list_entries();
+      const auto entry = std::ranges::find(entries, values.last_oid, &RelationDescriptor::oid);
+      relation = entry != entries.end() ? *entry : nullptr;
+    }
+    if (relation) {
       co_await session.access.require_privilege(relation, kReadPrivileges);
       co_return values.current_values.at(values.last_oid);
     }

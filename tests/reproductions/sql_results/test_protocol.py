@@ -7,7 +7,7 @@ import asyncpg
 import psycopg
 from psycopg.types.enum import EnumInfo, register_enum
 
-from reproductions.harness.promises import check_equal, known_bug
+from reproductions.harness.promises import check_equal
 
 
 async def skip_rows(**connection_options):
@@ -23,7 +23,6 @@ async def skip_rows(**connection_options):
         await connection.close()
 
 
-@known_bug
 def test_asyncpg_cursor_forward_fails(database):
     """PRO-1, PRO-4: MOVE accepts the name of a protocol-level portal."""
     check_equal(asyncio.run(skip_rows(**database.get_asyncpg_options())), 10)
@@ -43,7 +42,6 @@ CASES = [
 ]
 
 
-@known_bug
 def test_declared_enum_parameter_becomes_text(database):
     """PRO-1, PRO-4, SQL-5: a parameter that Parse declares as an enum has that type."""
     connection = database.open_connection()
@@ -57,3 +55,17 @@ def test_declared_enum_parameter_becomes_text(database):
         except psycopg.DatabaseError as error:
             results.append(error.sqlstate)
     check_equal(results, [expected for _, _, expected in CASES])
+
+
+def test_declared_enum_parameter_accepts_new_label(database):
+    """PRO-4: a prepared statement without tables follows a change of its parameter's enum."""
+    connection = database.open_connection()
+    connection.execute("CREATE TYPE priority AS ENUM ('low', 'high')")
+    register_enum(EnumInfo.fetch(connection, "priority"), connection, Priority)
+    query = "SELECT %s < %s"
+    for _ in range(3):
+        row = connection.execute(query, [Priority.low, Priority.high], prepare=True).fetchone()
+        check_equal(row, (True,))
+    database.open_connection().execute("ALTER TYPE priority ADD VALUE 'medium' BEFORE 'high'")
+    row = connection.execute(query, [Priority.medium, Priority.high], prepare=True).fetchone()
+    check_equal(row, (True,))
