@@ -374,6 +374,24 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
   co_return true;
 }
 
+std::vector<ShardId> RequestStream::list_other_participants(const Call& call) const {
+  absl::btree_map<ShardId, uint32_t> outstanding_counts;
+  for (const RequestStream* stream : session_.streams) {
+    for (const CallPointer& other : stream->calls_) {
+      if (!stream->takes_locks() || other->result || other->has_received_batch) continue;
+      for (const ShardId shard_id : other->request.shard_ids()) ++outstanding_counts[shard_id];
+    }
+  }
+  std::vector<ShardId> shard_ids;
+  for (const auto& [shard_id, participant] : session_.transaction.participants) {
+    if (participant.request_count > outstanding_counts[shard_id] &&
+        !std::ranges::binary_search(call.request.shard_ids(), shard_id)) {
+      shard_ids.push_back(shard_id);
+    }
+  }
+  return shard_ids;
+}
+
 void RequestStream::record_failed_reads(const Call& call) {
   for (const ShardId shard_id : call.request.shard_ids()) {
     ReadSet& reads = session_.transaction.read_sets[shard_id];
@@ -433,6 +451,8 @@ Task<> RequestStream::handle_failure(Call& call, RpcStatus status, const SqlErro
       if (is_duplicate) co_await check_reads(session_);
       record_failed_reads(call);
     }
+    // The conflicting write can come from a transaction that has taken over a lost lock.
+    if (is_duplicate) co_await check_participants(session_, list_other_participants(call));
     throw SqlError(error);
   }
   if (error.sqlstate == SqlState::kShardDraining) retry_pacer_.restart_timeout();

@@ -242,6 +242,24 @@ TEST(UnknownOutcome, AbortAfterAFailoverOfTheHomeShardReleasesTheOtherLocks) {
   }
 }
 
+TEST(LostRowLock, GivesARetryableErrorInsteadOfAUniqueViolation) {
+  ScenarioCluster cluster;
+  const Account& account = cluster.accounts[0];
+  const Account& mutex = cluster.find_remote_account(account);
+  ASSERT_EQ(cluster.run_with_retries("DELETE FROM accounts WHERE id = 0"), "");
+  SqlClient& client = open_client(cluster);
+  ASSERT_EQ(cluster.run_query(
+                client,
+                fmt::format("BEGIN; UPDATE accounts SET note = 'locked' WHERE id = {};", mutex.id) +
+                    make_balance_query(account)),
+            "");
+  mutex.primary->crash_process();
+  const std::string insert = "INSERT INTO accounts VALUES (0, 0, '')";
+  ASSERT_EQ(cluster.run_with_retries(make_deposit(mutex) + insert), "");
+  EXPECT_EQ(cluster.run_query(client, insert), "error 40001");
+  EXPECT_EQ(cluster.run_with_retries(make_deposit(mutex) + insert), "error 23505");
+}
+
 TEST(FailedRollbackToSavepoint, MakesTheCommitFail) {
   for (const std::string end : {"COMMIT", "COMMIT AND CHAIN", "ROLLBACK"}) {
     ScenarioCluster cluster;
