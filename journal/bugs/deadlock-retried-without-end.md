@@ -4,6 +4,7 @@
 
 **How it showed:** A deadlock of `TRUNCATE ... CASCADE` and the key check of an `INSERT` on several shards
 took 10 to 54 s to give 40P01.
+It showed while the lock order of statements was being changed; the test passes on release 0.2.
 
 **Cause:** The statement is repeated until a wait for its transaction outlasts the undo. This wait was for
 another member of its lock group, which the transaction did not record.

@@ -182,3 +182,18 @@ def test_planning_fixes_repeatable_read_snapshot(database, statement):
     reader.run_query(f"BEGIN ISOLATION LEVEL REPEATABLE READ; {statement}")
     writer.run_query("INSERT INTO orders VALUES (1)")
     assert reader.run_query("TABLE orders") == []
+
+
+def test_share_locks_beside_concurrent_index_builds_give_no_deadlock(database):
+    migration, locker = database.open_session(0), database.open_session(1)
+    migration.run_query("CREATE TABLE orders (id int)")
+    migration.run_query("SELECT create_distributed_table('orders', 'id')")
+
+    def build_indexes():
+        for _ in range(60):
+            migration.run_query("CREATE INDEX CONCURRENTLY ON orders (id)")
+
+    future = start_thread(build_indexes)
+    while not future.done():
+        locker.run_query("BEGIN; LOCK orders IN SHARE MODE; COMMIT")
+    future.result()

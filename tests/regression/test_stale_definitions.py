@@ -100,3 +100,14 @@ def test_shards_reject_table_that_user_schema_shadows(network_cluster):
             CREATE VIEW tessera.labels AS SELECT 'tessera' AS schema_name""")
         assert client.fetch_value("TABLE notes") == "tessera"
         assert client.fetch_value("TABLE labels") == "tessera"
+
+
+def test_whole_row_index_follows_added_and_dropped_columns(cluster):
+    session = cluster.open_session()
+    session.run_query("""
+        CREATE TABLE orders (id int PRIMARY KEY, note text);
+        INSERT INTO orders VALUES (1, NULL), (2, 'paid');
+        CREATE INDEX ON orders ((orders IS NOT NULL))""")
+    for action in ("DROP note", "ADD amount int"):
+        session.run_query(f"ALTER TABLE orders {action}")
+        assert session.try_query("SELECT tessera_check_indexes('orders')").sqlstate is None

@@ -1,5 +1,6 @@
 #include "coordinator/ddl/alter_table.h"
 
+#include "coordinator/catalog/stored_sql.h"
 #include "coordinator/ddl/object_lookup.h"
 #include "coordinator/ddl/table_alteration.h"
 #include "coordinator/ddl/table_options.h"
@@ -46,6 +47,11 @@ Task<> alter_other_object(SessionContext& session, DescriptorPtr entry,
     }
   }
   if (changed != *entry) co_await session.catalog.replace_entry(*entry, std::move(changed));
+}
+
+bool uses_whole_row(const IndexDescriptor& index) {
+  return mentions_whole_row(index.predicate) ||
+         std::ranges::any_of(index.keys, mentions_whole_row, &IndexKey::expression);
 }
 
 }  // namespace
@@ -163,6 +169,11 @@ Task<> TableAlteration::change_persistence(Kind kind) {
 }
 
 Task<> TableAlteration::store_changes() {
+  // The entries of an index on the whole row change with the set of columns.
+  needs_rewrite_ |=
+      std::ranges::any_of(table_.indexes, uses_whole_row) &&
+      !std::ranges::equal(table_.columns, stored_->columns, {}, &ColumnDescriptor::is_dropped,
+                          &ColumnDescriptor::is_dropped);
   if (std::exchange(needs_rewrite_, false)) {
     stored_ = co_await rewrite_table(session_, stored_, table_, "rewriting",
                                      std::exchange(new_values_, {}));

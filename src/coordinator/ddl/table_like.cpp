@@ -61,8 +61,7 @@ Task<ast::ColumnDefinition> copy_column(SessionContext& session, const LikeSourc
 }
 
 void reject_whole_row(std::string_view text) {
-  if (std::ranges::count(list_placeholders(text), Placeholder::Kind::kTable, &Placeholder::kind) >
-      0)
+  if (mentions_whole_row(text))
     throw SqlError(SqlState::kFeatureNotSupported, "cannot convert whole-row table reference");
 }
 

@@ -25,15 +25,8 @@ Task<> change_version(SessionContext& session, const RelationDescriptor& relatio
       // Writers then wait before they evaluate anything: see TargetLocks.
       co_await session.access_share_locks.announce_lock(make_writer_oid(relation.oid));
     }
-    // The first shard's queue orders the requests for the whole table.
-    const std::vector<ShardId> shard_ids =
-        list_relation_shards(relation, session.loop.cluster_view.get_shard_count());
-    const RelationChange change{relation.id, old_version, old_version, mode, /*is_tentative=*/true};
-    for (const auto part : {std::span(shard_ids).first(1), std::span(shard_ids).subspan(1)}) {
-      if (part.empty()) continue;
-      session.transaction.begin_statement();
-      co_await session.transaction.get_distributed_transaction().change_relation(change, part);
-    }
+    co_await change_table_storage(
+        session, relation, {relation.id, old_version, old_version, mode, /*is_tentative=*/true});
   }
   co_await change_table_storage(session, relation, {relation.id, old_version, new_version, mode});
 }
@@ -129,8 +122,14 @@ Task<> change_table_storage(SessionContext& session, const RelationDescriptor& t
                             RelationChange change) {
   const std::vector<ShardId> shard_ids =
       list_relation_shards(table, session.loop.cluster_view.get_shard_count());
-  session.transaction.begin_statement();
-  co_await session.transaction.get_distributed_transaction().change_relation(change, shard_ids);
+  // The first shard's queue orders the requests for the whole table.
+  const size_t first_count = change.is_tentative || change.lock_mode == kOnlineChangeLock ? 1 : 0;
+  for (const auto part :
+       {std::span(shard_ids).first(first_count), std::span(shard_ids).subspan(first_count)}) {
+    if (part.empty()) continue;
+    session.transaction.begin_statement();
+    co_await session.transaction.get_distributed_transaction().change_relation(change, part);
+  }
 }
 
 Task<DescriptorPtr> lock_existing_table(SessionContext& session, const ast::TableName& name) {
