@@ -71,10 +71,20 @@ void Lock::grant_lock(ShardTransaction& transaction, LockMode mode) {
   holder->is_suspended = false;
 }
 
+// A queued UPDATE can turn out to change a key. It then waits for the KEY SHARE holders, and would
+// deadlock with one that is queued behind it.
+bool Lock::try_overtake_as_holder(const ShardTransaction& transaction) {
+  if (!is_held_by(transaction)) return false;
+  const auto overtaken = std::ranges::find(waiters_, false, &LockWaiter::is_upgrade);
+  if (overtaken == waiters_.end() || overtaken->overtaken_count == kMaxOvertakenCount) return false;
+  ++overtaken->overtaken_count;
+  return true;
+}
+
 bool Lock::try_acquire(ShardTransaction& transaction, LockMode mode, bool ignores_queue) {
   if (has_conflicting_holder(transaction, mode)) return false;
   if (!ignores_queue && find_conflicting_waiter(mode) != nullptr &&
-      !is_upgrade(transaction, mode)) {
+      !is_upgrade(transaction, mode) && !try_overtake_as_holder(transaction)) {
     return false;
   }
   grant_lock(transaction, mode);
@@ -105,7 +115,8 @@ Lock::Waiters::iterator Lock::find_queue_position(const LockWaiter& waiter) {
 }
 
 void Lock::enqueue_waiter(LockWaiter& waiter) {
-  waiter.is_upgrade = is_upgrade(waiter.transaction, waiter.mode);
+  waiter.is_upgrade =
+      is_upgrade(waiter.transaction, waiter.mode) || try_overtake_as_holder(waiter.transaction);
   waiters_.insert(find_queue_position(waiter), waiter);
   if (wait_count_ < kHotLockWaitCount) ++wait_count_;
   queued_modes_ |= get_mode_bit(waiter.mode);

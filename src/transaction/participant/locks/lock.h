@@ -53,9 +53,9 @@ struct LockWaiter : boost::intrusive::list_base_hook<WaitQueue::AutoUnlink> {
 };
 
 // A lock whose requests wait for the conflicting holders, and for the conflicting requests before
-// them. A holder's upgrade waits behind earlier upgrades only; a row's KEY SHARE lock counts for
-// that only if a request conflicts with it. Once the lock has been contended for a while, requests
-// of transactions that hold other locks overtake those that hold none, a bounded number of times.
+// them. A holder's upgrade waits behind earlier upgrades only. Two kinds of requests overtake a
+// waiter a bounded number of times: those of a row's KEY SHARE holders that block no waiter, and,
+// once the lock has been contended for a while, those of transactions that hold other locks.
 class Lock {
  public:
   struct Holder {
@@ -112,6 +112,8 @@ class Lock {
   [[nodiscard]] bool is_same_owner(const ShardTransaction& left,
                                    const ShardTransaction& right) const;
   [[nodiscard]] bool is_upgrade(const ShardTransaction& transaction, LockMode mode) const;
+  // Counts a holder's request as overtaking the first waiter that is no upgrade, if it still may.
+  bool try_overtake_as_holder(const ShardTransaction& transaction);
   using Waiters = boost::intrusive::list<LockWaiter, boost::intrusive::constant_time_size<false>>;
 
   [[nodiscard]] bool has_conflicting_holder(const ShardTransaction& transaction,
