@@ -10,6 +10,14 @@ constexpr Duration kMinAcknowledgementDelay = 500us;
 constexpr Duration kMaxAcknowledgementDelay = 1s;
 // Limits the attempts with kMaxAcknowledgementDelay.
 constexpr Duration kSnapshotTimeout = 30s;
+// An attempt that takes longer has probably waited for slow commits.
+constexpr Duration kSlowAttemptDuration = 50ms;
+
+std::vector<ShardId> list_shards_with_primary(const ClusterView& view) {
+  std::vector<ShardId> shard_ids = list_all_shards(view);
+  std::erase_if(shard_ids, [&](ShardId shard_id) { return !has_live_primary(view, shard_id); });
+  return shard_ids;
+}
 
 // The answers of one round. It outlives a canceled statement.
 struct Round {
@@ -126,12 +134,19 @@ Task<Timestamp> agree_on_snapshot(DriverSession& session, std::span<const Relati
       shard_count > 1 ? std::max(2 * context.snapshot_duration, kMinAcknowledgementDelay) : 0s;
   TimePoint deadline = TimePoint::max();
   Duration previous_duration = 0s;
+  bool reads_only_clocks = false;
   while (true) {
     delay = std::min(delay, kMaxAcknowledgementDelay);
     const TimePoint start_time = context.loop.get_time();
     request.set_acknowledgement_delay_nanoseconds(delay.count());
-    if (!requires_all_shards || !should_collect_all_clocks(session, shard_count) ||
-        !co_await try_collect_all_clocks(session, request)) {
+    if (reads_only_clocks) {
+      // The first attempt has waited for the commits that the snapshot must have. Those that were
+      // acknowledged since have their timestamps from these clocks.
+      request.set_is_announcement(true);
+      std::vector<ShardId> live_shard_ids = list_shards_with_primary(context.cluster_view);
+      co_await run_round(session, request, live_shard_ids, /*requires_all_shards=*/false);
+    } else if (!requires_all_shards || !should_collect_all_clocks(session, shard_count) ||
+               !co_await try_collect_all_clocks(session, request)) {
       co_await run_round(session, request, shard_ids, requires_all_shards);
     }
     proto::SnapshotRequest announcement;
@@ -153,6 +168,7 @@ Task<Timestamp> agree_on_snapshot(DriverSession& session, std::span<const Relati
     // One slow attempt, as during a failover, must not delay later commits as long.
     delay = 2 * std::max(delay, std::min(previous_duration, now - start_time));
     previous_duration = now - start_time;
+    reads_only_clocks |= previous_duration > kSlowAttemptDuration;
   }
 }
 
@@ -172,8 +188,7 @@ Task<Timestamp> acquire_transaction_snapshot(DriverSession& session) {
   if (transaction.snapshot == 0) {
     const ClusterView& view = session.context.cluster_view;
     const std::vector<ShardId> all_shard_ids = list_all_shards(view);
-    std::vector<ShardId> shard_ids = all_shard_ids;
-    std::erase_if(shard_ids, [&](ShardId shard_id) { return !has_live_primary(view, shard_id); });
+    std::vector<ShardId> shard_ids = list_shards_with_primary(view);
     transaction.snapshot =
         co_await agree_on_snapshot(session, {}, shard_ids, /*requires_all_shards=*/false);
     std::ranges::set_difference(all_shard_ids, shard_ids,
