@@ -12,10 +12,12 @@ COMMITTED, and one per transaction at REPEATABLE READ. An edge means "is earlier
 
 At REPEATABLE READ a write also reads the snapshot, because the first updater wins. Both levels
 therefore require an acyclic graph, which still permits write skew at both levels, and read skew
-between statements at READ COMMITTED. Real-time order is checked per key, as P6 states it.
+between statements at READ COMMITTED. Real-time order is checked per key, as P6 states it, and
+among the commits of each snapshot.
 """
 
 import graphlib
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -79,6 +81,7 @@ class ListChecker:
         for transaction in self.outcomes.history.transactions:
             yield from self.collect_observations(transaction)
         yield from self.check_real_time_order()
+        yield from self.check_commit_order()
         yield from self.check_locks()
         yield from self.check_dependency_cycles()
 
@@ -200,6 +203,32 @@ class ListChecker:
                         f"{observation.describe_read()} saw transaction number {writer.number}"
                         " before its commit was sent",
                     )
+
+    def check_commit_order(self) -> Iterator[Violation]:
+        """A snapshot has no commit without those that were acknowledged before that one began."""
+        # By snapshot, each with its transaction's number.
+        last_starts: dict[GraphNode, tuple[float, int]] = defaultdict(lambda: (-math.inf, 0))
+        first_misses: dict[GraphNode, tuple[float, int]] = defaultdict(lambda: (math.inf, 0))
+        for observation in self.observations:
+            key, length, snapshot = observation.key, observation.length, observation.snapshot
+            if observation.is_locked:
+                continue
+            if length > 0:
+                writer = self.get_writer(key, length - 1)
+                start = (writer.statements[0].start_time, writer.number)
+                last_starts[snapshot] = max(last_starts[snapshot], start)
+            if length < len(self.final_lists.get(key, [])):
+                writer = self.get_writer(key, length)
+                if writer.outcome == COMMITTED:
+                    miss = (writer.end_time, writer.number)
+                    first_misses[snapshot] = min(first_misses[snapshot], miss)
+        for snapshot, (acknowledgement_time, earlier_number) in first_misses.items():
+            start_time, later_number = last_starts[snapshot]
+            if acknowledgement_time < start_time:
+                yield Violation(
+                    "P6", "later commit without earlier",
+                    f"{snapshot} has transaction number {later_number}, but not {earlier_number}",
+                )
 
     def check_locks(self) -> Iterator[Violation]:
         """A transaction that commits has held each of its row locks until it sent COMMIT."""

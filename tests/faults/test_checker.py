@@ -370,3 +370,16 @@ def test_serializable_transactions_read_distinct_totals(
         builder.add_statement(transaction, operation, rows=[[total]])
         builder.add_commit(transaction, transaction_outcome)
     assert find_anomalies(builder, {}) == expected
+
+
+@pytest.mark.parametrize("are_concurrent", [False, True])
+def test_snapshot_with_later_commit_needs_earlier_one(
+    builder: HistoryBuilder, are_concurrent: bool
+) -> None:
+    builder.add_reader({0: [], 1: [2]}).end_time += 100
+    earlier = builder.add_writer({0: [1]})
+    if are_concurrent:
+        delay_acknowledgement(earlier)
+    builder.add_writer({1: [2]})
+    expected = NO_ANOMALY if are_concurrent else {"later commit without earlier"}
+    assert find_anomalies(builder, {0: [1], 1: [2]}) == expected
