@@ -197,3 +197,15 @@ def test_share_locks_beside_concurrent_index_builds_give_no_deadlock(database):
     while not future.done():
         locker.run_query("BEGIN; LOCK orders IN SHARE MODE; COMMIT")
     future.result()
+
+
+def test_create_table_as_runs_again_after_index_build(database):
+    migration, report = database.open_session(0), database.open_session(1)
+    migration.run_query("CREATE TABLE orders AS SELECT generate_series(1, 100) AS id")
+    migration.run_query("SELECT create_distributed_table('orders', 'id')")
+    # The schema's lock delays the statement between its plan and its first read.
+    migration.run_query("BEGIN; COMMENT ON SCHEMA public IS ''; CREATE INDEX ON orders (id)")
+    future = database.start_waiter(report.try_query, "CREATE TABLE copies AS TABLE orders")
+    migration.run_query("COMMIT")
+    assert future.result(RESULT_TIMEOUT_SECONDS).sqlstate is None
+    assert report.fetch_value("SELECT count(*) FROM copies") == 100

@@ -3,6 +3,7 @@
 #include "coordinator/catalog/invalidation.h"
 #include "coordinator/catalog/lost_invalidations.h"
 #include "coordinator/locks/access_share_locks.h"
+#include "coordinator/undo_scope.h"
 #include "sql/plan/stored_text.h"
 #include "types/defined_types.h"
 
@@ -20,30 +21,6 @@ constexpr int64_t kOidReservationSize = int64_t{32} * kOidStride;
 // The low bits of a version count the online changes since it was allocated: see
 // kAcceptsPreviousVersion. No statement is planned for one of those before it has committed.
 constexpr int kOnlineChangeBitCount = 13;
-
-// Lets the caller release the row locks that the transaction takes within its lifetime.
-class RowLockScope {
- public:
-  explicit RowLockScope(SessionTransaction& transaction) : transaction_(transaction) {
-    // Without a savepoint, the shard could not undo a row lock.
-    if (!has_savepoint_) transaction_.set_savepoint_id(savepoint_id_);
-  }
-  RowLockScope(const RowLockScope&) = delete;
-  RowLockScope& operator=(const RowLockScope&) = delete;
-  ~RowLockScope() {
-    if (!has_savepoint_) transaction_.set_savepoint_id(0);
-  }
-
-  Task<> release_locks() {
-    transaction_.get_distributed_transaction().start_rollback(savepoint_id_);
-    return transaction_.get_distributed_transaction().finish_rollback();
-  }
-
- private:
-  SessionTransaction& transaction_;
-  const uint32_t savepoint_id_ = transaction_.get_distributed_transaction().get_savepoint_id();
-  const bool has_savepoint_ = transaction_.has_savepoint();
-};
 
 Row make_key_parameters(const CatalogKey& key) {
   return {Value::from_integer(key.database_oid), Value::from_string(key.schema),
@@ -197,13 +174,13 @@ Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source,
 Task<DescriptorPtr> CatalogStore::lock_entry(CatalogKey key) {
   if (const auto change = changes_.find(key); change != changes_.end()) co_return change->second;
   if (can_be_initial_entry(key)) co_await initialize_catalog();
-  RowLockScope scope(transaction_);
+  UndoScope scope(transaction_);
   DescriptorPtr entry = co_await lock_row(key);
   if (!is_shared_relation(entry) ||
       co_await table_locks_.request_lock(*entry, LockWaitPolicy::kNoWait)) {
     co_return entry;
   }
-  co_await scope.release_locks();
+  co_await scope.undo_requests();
   co_await table_locks_.lock_table(*entry);
   entry = co_await lock_row(key);
   if (is_shared_relation(entry)) co_await table_locks_.lock_table(*entry);
@@ -211,10 +188,10 @@ Task<DescriptorPtr> CatalogStore::lock_entry(CatalogKey key) {
 }
 
 Task<DescriptorPtr> CatalogStore::wait_for_entry(CatalogKey key) {
-  RowLockScope scope(transaction_);
+  UndoScope scope(transaction_);
   DescriptorPtr entry = decode_catalog_row(co_await transaction_.run_plan(
       loop_.catalog_plans.share_row, make_key_parameters(key), IsolationLevel::kReadCommitted));
-  co_await scope.release_locks();
+  co_await scope.undo_requests();
   co_return entry;
 }
 

@@ -11,6 +11,7 @@
 #include "coordinator/ddl/table_storage.h"
 #include "coordinator/locks/target_locks.h"
 #include "coordinator/sequences/sequence_ddl.h"
+#include "coordinator/undo_scope.h"
 #include "sql/binder/table_definition.h"
 #include "sql/binder/view_binder.h"
 #include "sql/planner/planner.h"
@@ -175,23 +176,19 @@ Task<std::optional<uint64_t>> create_table_as(SessionContext& session,
                                               const ast::CreateTableAsStatement& statement,
                                               std::span<const DataType> parameter_types,
                                               const Row& parameters) {
-  DistributedTransaction& transaction = session.transaction.get_distributed_transaction();
   const uint64_t irreversible_call_count = session.get_irreversible_call_count();
   const CatalogStore::Changes changes = session.catalog.get_changes();
   for (int attempt_count = 1;; ++attempt_count) {
-    const uint32_t savepoint_id = transaction.get_savepoint_id();
-    std::unique_ptr<SqlError> failure;
+    UndoScope scope(session.transaction);
     try {
       co_return co_await create_table_from_query(session, statement, parameter_types, parameters);
-    } catch (SqlError& error) {
+    } catch (const SqlError& error) {
       if (error.sqlstate != SqlState::kStalePlan || attempt_count == kMaxAttemptCount ||
           session.get_irreversible_call_count() != irreversible_call_count) {
         throw;
       }
-      failure = std::make_unique<SqlError>(std::move(error));
     }
-    if (!co_await transaction.try_undo_statement(savepoint_id, SqlState::kStalePlan))
-      throw SqlError(std::move(*failure));
+    co_await scope.undo_requests();
     session.catalog.restore_changes(changes);
   }
 }
