@@ -46,6 +46,12 @@ bool takes_resolved_name(const SessionFunction& function) {
   return get_session_functions()[function.id].takes_resolved_name;
 }
 
+SequenceChecks get_sequence_checks(const SessionFunction& function) {
+  if (get_session_functions()[function.id].is_identity_default) return SequenceChecks::kNone;
+  return takes_resolved_name(function) ? SequenceChecks::kSequence
+                                       : SequenceChecks::kSequenceAndSchema;
+}
+
 Task<ast::TableName> parse_sequence_name(Call call) {
   if (takes_resolved_name(call.function)) co_return parse_table_name(call.get_text(0));
   co_return co_await parse_authorized_name(call.session, call.get_text(0));
@@ -254,7 +260,7 @@ Task<Value> change_setting(Call call) {
 
 Task<Value> call_nextval(Call call) {
   co_return Value::from_integer(co_await advance_sequence(call.session, call.get_text(0),
-                                                          !takes_resolved_name(call.function)));
+                                                          get_sequence_checks(call.function)));
 }
 
 Task<Value> call_currval(Call call) {
@@ -491,6 +497,7 @@ FunctionTable::FunctionTable() {
     for (auto& definition : std::span(definitions).subspan(first_index))
       definition.takes_resolved_name = is_resolved;
   }
+  add_function("nextval", {kText}, kInt8, kVolatile, call_nextval).is_identity_default = true;
   add_function("lastval", {}, kInt8, kVolatile, call_lastval);
   add_function("pg_get_serial_sequence", {kText, kText}, kText, kStable, get_serial_sequence);
 
@@ -532,7 +539,7 @@ std::optional<Value> try_call_session_function(SessionContext& session,
                                                std::span<const Value> arguments) {
   if (get_function_table().implementations[function.id] == call_nextval) {
     const std::optional<int64_t> value =
-        try_advance_sequence(session, arguments[0].get_string(), !takes_resolved_name(function));
+        try_advance_sequence(session, arguments[0].get_string(), get_sequence_checks(function));
     return value ? std::optional(Value::from_integer(*value)) : std::nullopt;
   }
   const std::span<const CatalogFunction> functions = get_catalog_functions();

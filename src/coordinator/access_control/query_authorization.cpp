@@ -1,7 +1,5 @@
 #include "coordinator/access_control/query_authorization.h"
 
-#include "coordinator/sequences/sequence_ddl.h"
-
 namespace tessera {
 namespace {
 
@@ -27,21 +25,6 @@ bool has_row_values(const SqlError& error) {
   constexpr SqlState kStates[] = {SqlState::kNotNullViolation, SqlState::kCheckViolation,
                                   SqlState::kUniqueViolation, SqlState::kForeignKeyViolation};
   return std::ranges::count(kStates, error.sqlstate) > 0;
-}
-
-// Whether the role can write rows of `table`, directly or through a view.
-Task<bool> can_write_rows(SessionContext& session, const RoleRights& rights, DescriptorPtr table) {
-  std::vector<QualifiedName> names{table->get_qualified_name()};
-  for (size_t index = 0; index < names.size(); ++index) {
-    const DescriptorPtr relation = co_await find_cached_entry(session, names[index]);
-    if (!relation) continue;
-    if ((rights.get_privileges(*relation) & (kInsertPrivilege | kUpdatePrivilege)) != 0)
-      co_return true;
-    for (const QualifiedName& name : relation->dependents) {
-      if (std::ranges::count(names, name) == 0) names.push_back(name);
-    }
-  }
-  co_return false;
 }
 
 }  // namespace
@@ -129,23 +112,6 @@ Task<> run_hiding_row_values(SessionContext& session, Task<> task) {
       violation->detail.clear();
   }
   throw SqlError(std::move(*violation));
-}
-
-Task<> authorize_nextval(SessionContext& session, DescriptorPtr sequence) {
-  constexpr Privileges kPrivileges = kUsagePrivilege | kUpdatePrivilege;
-  const RoleRights rights = co_await session.access.load_rights();
-  if ((rights.get_privileges(*sequence) & kPrivileges) != 0) co_return;
-  // The default of an identity column needs no privilege on its sequence.
-  const SequenceDefinition& definition = get_sequence(*sequence);
-  if (!definition.owner_table.empty() && session.statement_uses_tables) {
-    const QualifiedName name{sequence->schema, definition.owner_table};
-    const DescriptorPtr table = co_await find_cached_entry(session, name);
-    const auto index = table ? table->find_column(definition.owner_column) : std::nullopt;
-    if (index && table->columns[*index].identity != ColumnIdentity::kNone) {
-      if (co_await can_write_rows(session, rights, table)) co_return;
-    }
-  }
-  rights.require_privilege(*sequence, kPrivileges);
 }
 
 }  // namespace tessera

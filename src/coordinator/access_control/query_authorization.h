@@ -37,8 +37,6 @@ void hide_row_values(const SessionContext& session, const CompiledStatement& com
 // Does the same for an error of `task`, whose writes or checks belong to no compiled statement.
 Task<> run_hiding_row_values(SessionContext& session, Task<> task);
 
-Task<> authorize_nextval(SessionContext& session, DescriptorPtr sequence);
-
 // Whether the boolean option `name` is on.
 bool has_view_option(const RelationDescriptor& view, const std::string& name);
 

@@ -208,9 +208,9 @@ int64_t take_value(SessionSequenceValues& values) {
 }  // namespace
 
 std::optional<int64_t> try_advance_sequence(SessionContext& session, std::string_view text,
-                                            bool checks_schema) {
+                                            SequenceChecks checks) {
   const SessionSequenceValues::ResolvedName& resolved = session.sequence_values.resolved_name;
-  if (!resolved.range || resolved.text != text || (checks_schema && !resolved.is_schema_checked) ||
+  if (!resolved.range || resolved.text != text || checks > resolved.passed_checks ||
       resolved.catalog_stamp != session.catalog.get_stamp() ||
       resolved.range->next_index == resolved.range->end_index ||
       resolved.range->verification_time < session.get_time() - kVerificationInterval ||
@@ -221,21 +221,24 @@ std::optional<int64_t> try_advance_sequence(SessionContext& session, std::string
   return take_value(session.sequence_values);
 }
 
-Task<int64_t> advance_sequence(SessionContext& session, std::string_view text, bool checks_schema) {
+Task<int64_t> advance_sequence(SessionContext& session, std::string_view text,
+                               SequenceChecks checks) {
   const ast::TableName name = parse_table_name(text);
   const auto stamp = session.catalog.get_stamp();
   // Later invalidations are concurrent with this call, so it need not observe them.
   const uint64_t generation = session.loop.descriptor_cache.get_generation();
   const TimePoint oldest_verification_time = std::max(
       session.get_time() - kVerificationInterval, session.access_share_locks.get_min_read_time());
-  if (checks_schema && !name.schema.empty())
+  if (checks == SequenceChecks::kSequenceAndSchema && !name.schema.empty())
     co_await session.access.require_schema_privilege(name.schema, kUsagePrivilege);
   while (true) {
     const Sequence sequence = co_await resolve_sequence(session, name, Source::kCache);
     check_writable(session, *sequence.relation, "nextval()");
     if (!co_await session.catalog.lock_resolved_relations({&sequence.relation, 1}, stamp))
-      co_return co_await advance_sequence(session, text, checks_schema);
-    co_await authorize_nextval(session, sequence.relation);
+      co_return co_await advance_sequence(session, text, checks);
+    if (checks != SequenceChecks::kNone)
+      co_await session.access.require_privilege(sequence.relation,
+                                                kUsagePrivilege | kUpdatePrivilege);
     const RelationId id = sequence.relation->id;
     const std::shared_ptr<SequenceRange> range = open_range(session.loop.sequence_ranges, id);
     const bool is_verified = range->verified_generation >= generation &&
@@ -260,7 +263,7 @@ Task<int64_t> advance_sequence(SessionContext& session, std::string_view text, b
       }
     }
     SessionSequenceValues& values = session.sequence_values;
-    values.resolved_name = {std::string(text), stamp, sequence.relation, range, checks_schema};
+    values.resolved_name = {std::string(text), stamp, sequence.relation, range, checks};
     const int64_t value = take_value(values);
     values.last_name = sequence.relation->get_qualified_name();
     co_return value;

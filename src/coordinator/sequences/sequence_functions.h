@@ -6,11 +6,12 @@
 // commit before a value is returned, so neither a rollback nor a crash can repeat a value.
 namespace tessera {
 
-// `text` is the sequence's name. With `checks_schema`, a schema in it needs the USAGE privilege.
-Task<int64_t> advance_sequence(SessionContext& session, std::string_view text, bool checks_schema);
+// `text` is the sequence's name.
+Task<int64_t> advance_sequence(SessionContext& session, std::string_view text,
+                               SequenceChecks checks);
 // The same if `text` repeats the last call and a reserved value is left. Otherwise returns nothing.
 std::optional<int64_t> try_advance_sequence(SessionContext& session, std::string_view text,
-                                            bool checks_schema);
+                                            SequenceChecks checks);
 Task<int64_t> get_current_sequence_value(SessionContext& session, ast::TableName name);
 Task<int64_t> get_last_sequence_value(SessionContext& session);
 Task<> set_sequence_value(SessionContext& session, ast::TableName name, int64_t value,

@@ -10,6 +10,9 @@
 
 namespace tessera {
 
+// The objects on which nextval needs a privilege. Each value includes the previous one.
+enum class SequenceChecks : uint8_t { kNone, kSequence, kSequenceAndSchema };
+
 // The values of one sequence that an event loop has reserved for its sessions. An index counts
 // increments from `base`.
 struct SequenceRange {
@@ -49,7 +52,7 @@ struct SessionSequenceValues {
     std::array<uint64_t, 3> catalog_stamp{};
     std::shared_ptr<const RelationDescriptor> sequence;
     std::shared_ptr<SequenceRange> range;
-    bool is_schema_checked = false;
+    SequenceChecks passed_checks = SequenceChecks::kNone;
   };
   ResolvedName resolved_name;
 };

@@ -182,7 +182,9 @@ ExpressionPtr ExpressionBinder::bind_session_function(const ast::Expression& cal
   std::vector<const SessionFunctionDefinition*> candidates;
   std::vector<std::vector<TypeId>> candidate_types;
   for (const SessionFunctionDefinition& function : state_.context.session_functions) {
-    if (function.name != call.text || function.takes_resolved_name != is_resolved) continue;
+    if (function.name != call.text || function.takes_resolved_name != is_resolved ||
+        function.is_identity_default)
+      continue;
     const auto indexes = match_arguments(function, call.arguments);
     if (!indexes) continue;
     candidates.push_back(&function);

@@ -17,6 +17,8 @@ namespace tessera {
 struct SessionFunctionDefinition : SessionFunction {
   // The overload for a relation that was given by its OID, whose schema needs no USAGE privilege.
   bool takes_resolved_name = false;
+  // The nextval of an identity column, which needs no privilege. No statement can name it.
+  bool is_identity_default = false;
 };
 
 // The session function that completes a value of an OID alias type or of its array; see

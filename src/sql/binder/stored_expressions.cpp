@@ -47,6 +47,13 @@ ExpressionPtr bind_default(StatementState& state, const ColumnDescriptor& column
   state.assigned_type = column.type.id;
   ExpressionPtr value = binder.bind_expression(expression);
   state.assigned_type = TypeId::kNone;
+  if (column.identity != ColumnIdentity::kNone && value->kind == ExpressionKind::kSessionCall) {
+    Expression call = *value;
+    for (const SessionFunctionDefinition& function : state.context.session_functions) {
+      if (function.is_identity_default) call.session_function = &function;
+    }
+    value = make_expression(std::move(call));
+  }
   return state.builder.coerce_to_column(std::move(value), column, "default expression");
 }
 

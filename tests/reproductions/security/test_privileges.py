@@ -1,6 +1,6 @@
 """Stored expressions, views and sequences use the privileges of the right role."""
 
-from reproductions.harness.promises import check_promise, known_bug
+from reproductions.harness.promises import check_promise
 from reproductions.harness.statements import run_statement
 
 
@@ -37,9 +37,12 @@ def test_set_default_action_runs_as_deleting_role(start_cluster):
     )
 
 
-@known_bug
 def test_identity_sequence_without_privilege(check_sql_case):
     """SEC-4: INSERT on a table does not permit nextval on its identity sequence."""
+    check_sql_case()
+
+
+def test_identity_default_authorizes_no_explicit_call(check_sql_case):
     check_sql_case()
 
 
