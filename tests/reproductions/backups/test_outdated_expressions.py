@@ -1,0 +1,38 @@
+"""Expressions that release 0.1 stored keep their constraints and survive a restore."""
+
+import pytest
+
+from reproductions.backups.test_upgrades import upgrade_archived_cluster
+from reproductions.harness.promises import check_equal, known_bug
+
+# The archive has the same fixed ports as those of test_upgrades.py.
+pytestmark = pytest.mark.namespaces
+
+
+def compare_restored_rows(start_cluster, backup_directory, query):
+    source = upgrade_archived_cluster(start_cluster, "outdated_expressions")
+    expected_rows = source.run_script(query)
+    source.run_tool("backup", backup_directory)
+    target = start_cluster(workers=3, threads=1)
+    print(target.run_tool("restore", backup_directory, check=False).stdout)
+    check_equal(target.run_script(query, check=False), expected_rows)
+
+
+@known_bug
+def test_outdated_unique_index_accepts_duplicate(start_cluster):
+    """CON-1, UPG-1: a unique index that has not been rebuilt refuses a copy of a stored row."""
+    cluster = upgrade_archived_cluster(start_cluster, "outdated_expressions")
+    cluster.run_script("INSERT INTO buyers VALUES (4, 'Mrs Smith')", check=False)
+    check_equal(cluster.run_script("SELECT count(*) FROM buyers WHERE name = 'Mrs Smith'"), "1")
+
+
+@known_bug
+def test_restore_recomputes_generated_values(start_cluster, tmp_path):
+    """BAK-1, BAK-3: a restore keeps all rows although a generated key's function has changed."""
+    compare_restored_rows(start_cluster, tmp_path / "backup", "SELECT name FROM sellers ORDER BY 1")
+
+
+@known_bug
+def test_restore_omits_upgraded_regclass_view(start_cluster, tmp_path):
+    """BAK-2, UPG-1: a view with a regclass literal is restored without DDL after the upgrade."""
+    compare_restored_rows(start_cluster, tmp_path / "backup", "TABLE buyer_columns ORDER BY 1")
