@@ -1,13 +1,13 @@
-# A forced takeover waits for a removed worker
+# A forced takeover waited for a removed worker
 
-**Found by:** an independent model run that tested commits, replication and recovery under faults.
+**Found by:** an independent model run that tested node records and restores.
 
-**How it showed:** A replica was down while another was moved and its worker removed. After the two remaining workers
-had been abandoned, the shard stayed unavailable. The removed worker could not be abandoned.
+**Symptom:** The shard stayed unavailable after both other replicas were abandoned.
 
-**Cause:** `ShardTakeover::count_votes` needs the vote of each member of the surviving log that is not abandoned, even
-if the map has no such node.
+**Cause:** The survivor's old log named a member that had left the cluster, and so could not be abandoned.
 
-**Fix:** Open.
+**Fix:** A takeover that is forced anyway skips such a member.
 
-**Test:** `test_abandonment_waits_for_removed_worker` in tests/reproductions/lost_data/test_outdated_node_records.py.
+**Cost:** None.
+
+**Tests:** `test_abandonment_waits_for_removed_worker` in tests/reproductions.

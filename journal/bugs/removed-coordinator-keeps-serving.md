@@ -1,13 +1,17 @@
-# The readers of a removed coordinator hold no table locks
+# A removed or replaced coordinator kept serving
 
-**Found by:** an independent model run that tested the operator's tools.
+**Found by:** two independent model runs, which tested node records and the operator's tools.
 
-**How it showed:** A coordinator that was cut off from the controllers was removed. It kept serving: its open
-transaction read a table beside `ACCESS EXCLUSIVE`, `TRUNCATE` did not wait for it, and it committed a write.
+**Symptom:** It reached no controller. `LOCK TABLE` and `TRUNCATE` on other coordinators ignored its readers.
 
-**Cause:** As in [replaced-coordinator-ignores-table-locks.md](replaced-coordinator-ignores-table-locks.md): only a
-controller's rejection stops the process.
+**Cause:** Only a controller told it to exit.
 
-**Fix:** Open.
+**Fix:** It exits when a worker's map shows the change. That alone still failed, because a migration ran before its next
+request for the map. The controller now announces the exit in the map 1.5 s ahead. A coordinator that is paused
+meanwhile can still serve for a moment after it resumes. Closing that window needs workers that
+check each request's sender.
 
-**Test:** `test_removed_coordinator_keeps_serving` in tests/reproductions/lost_data/test_operator_runbooks.py.
+**Cost:** Removing a coordinator, or starting it at another address, takes 1.5 s longer.
+
+**Tests:** `test_removed_coordinator_keeps_serving` and `test_replaced_coordinator_ignores_table_locks` in
+tests/reproductions.

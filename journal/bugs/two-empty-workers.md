@@ -12,7 +12,8 @@ them from the members of a new shard.
 **Fix:** The map records that a shard has served with all replicas caught up, and a replica records that it
 has not caught up since its log was empty. A majority of such replicas makes the shard refuse until a disk
 returns or a worker is abandoned. A directory id in etcd was rejected: it does not say which shards have
-caught up since. Two older disk images remain undetectable.
+caught up since. An independent model run then found the
+flag missing after an upgrade, and from saved maps; older shards now get it, and workers save it. Two older disk images remain undetectable.
 
 **Cost:** A shard whose only replica is empty now refuses instead of starting again without rows. A new
 cluster writes each shard record once more.

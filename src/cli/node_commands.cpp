@@ -216,7 +216,7 @@ void run_coordinator(const NodeArguments& arguments) {
 
 void serve_shards(const NodeArguments& arguments) {
   discard_corrupt_data(
-      arguments.data_directory,
+      arguments.data_directory, arguments.node.name,
       {arguments.node.controller_addresses, arguments.node.cluster_name, arguments.tls_context});
   const auto runtime = create_process_runtime(
       {.loop_count = arguments.thread_count,

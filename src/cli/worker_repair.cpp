@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <mutex>
 #include <system_error>
 #include <thread>
@@ -19,12 +20,14 @@ constexpr auto kPollInterval = std::chrono::milliseconds(250);
 constexpr int kRequiredPollCount = 16;
 constexpr int kPollsPerWarning = 40;
 
-void wait_until_served_elsewhere(const ControllerEndpoints& controllers) {
+void wait_until_served_elsewhere(const std::string& worker_name,
+                                 const ControllerEndpoints& controllers) {
   for (int poll_count = 1, success_count = 0; success_count < kRequiredPollCount; ++poll_count) {
     std::this_thread::sleep_for(kPollInterval);
     const auto status = fetch_controller_status(controllers);
     const bool is_served = status && status->shard_count() > 0 &&
-                           status->serving_shard_count() == status->shard_count();
+                           (status->serving_shard_count() == status->shard_count() ||
+                            std::ranges::count(status->redundant_workers(), worker_name) > 0);
     success_count = is_served ? success_count + 1 : 0;
     if (!is_served && poll_count % kPollsPerWarning == 0) {
       spdlog::warn("the corrupt data is kept until other workers serve every shard");
@@ -45,11 +48,11 @@ void mark_data_corrupt(const std::filesystem::path& data_directory, std::string_
 }
 
 void discard_corrupt_data(const std::filesystem::path& data_directory,
-                          const ControllerEndpoints& controllers) {
+                          const std::string& worker_name, const ControllerEndpoints& controllers) {
   const std::filesystem::path marker_path = data_directory / kMarkerName;
   if (!std::filesystem::exists(marker_path)) return;
   spdlog::error("the data is corrupt: {}", read_file(marker_path));
-  wait_until_served_elsewhere(controllers);
+  wait_until_served_elsewhere(worker_name, controllers);
   for (const char* name : {"log", "rocksdb"}) std::filesystem::remove_all(data_directory / name);
   // The marker must outlast every remainder of the data.
   if (syncfs(OpenFile(data_directory, O_RDONLY).get_descriptor()) != 0) {

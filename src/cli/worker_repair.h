@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <string>
 #include <string_view>
 
 #include "cli/controller_probe.h"
@@ -11,9 +12,9 @@ namespace tessera {
 void mark_data_corrupt(const std::filesystem::path& data_directory, std::string_view reason);
 
 // If the data is marked as corrupt, deletes it, so that the worker copies its shards from the other
-// replicas. That is safe only while those serve every shard without this worker, so it first waits
-// for that, however long it takes. Call it before the worker registers.
+// replicas. That is safe only while those serve every shard without this worker or are all running,
+// so it first waits for that, however long it takes. Call it before the worker registers.
 void discard_corrupt_data(const std::filesystem::path& data_directory,
-                          const ControllerEndpoints& controllers);
+                          const std::string& worker_name, const ControllerEndpoints& controllers);
 
 }  // namespace tessera

@@ -26,7 +26,9 @@ bool abandon_worker(StateChange& change, proto::ClusterNodeRecord& worker) {
   ClusterState& state = change.next;
   for (const proto::ClusterShardRecord& shard : state.shards) {
     if (std::ranges::all_of(get_old_replicas(shard), [&](NodeId id) {
-          return id == worker.id() || change.get_node(id).is_abandoned();
+          return id == worker.id() || change.get_node(id).is_abandoned() ||
+                 (shard.is_initialized() &&
+                  change.monitor.has_incomplete_replica(change.get_node(id), shard.id()));
         })) {
       throw SqlError(SqlState::kObjectNotInPrerequisiteState,
                      R"(worker "{}" has the last replica of shard {})", worker.name(), shard.id())

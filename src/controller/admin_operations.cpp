@@ -3,10 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <optional>
 #include <set>
 #include <utility>
 
 #include "controller/abandonment.h"
+#include "controller/coordinator_exit.h"
 #include "controller/move_creation.h"
 #include "controller/move_planner.h"
 #include "metadata/admin_client.h"
@@ -39,6 +41,18 @@ uint32_t count_shards_on(const ClusterState& state, NodeId node_id) {
            (move != state.active_moves.end() &&
             (std::ranges::count(move->second.old_replicas(), node_id) > 0 ||
              std::ranges::count(move->second.new_replicas(), node_id) > 0));
+  });
+}
+
+// Returns the primary, unless replacing another replica by `target` leaves the shard in more zones.
+NodeId choose_replaced_replica(const ClusterState& state, const proto::ClusterShardRecord& shard,
+                               const ClusterNodeRecord& target) {
+  return std::ranges::max(shard.replicas(), {}, [&](NodeId replaced_id) {
+    std::set<std::string> zones{target.zone()};
+    for (const NodeId id : shard.replicas()) {
+      if (id != replaced_id) zones.insert(state.nodes.at(id).zone());
+    }
+    return std::pair(zones.size(), replaced_id == shard.primary());
   });
 }
 
@@ -140,7 +154,7 @@ class OperationStarter {
                                      "remain free.",
                                      free_byte_count >> 20, size >> 20, kDiskReserveBytes >> 20));
       }
-      std::erase(replicas, shard.primary());
+      std::erase(replicas, choose_replaced_replica(state_, shard, target));
     }
     replicas.insert(replicas.begin(), target.id());
     if (shard.primary() == target.id() && shard.replicas(0) == target.id()) return true;
@@ -287,8 +301,9 @@ void mark_removed(StateChange& change, ClusterNodeRecord& node) {
   }
 }
 
-// Returns the number of shards that the drain or removal still waits for.
-uint32_t advance_evacuation(StateChange& change, AdminOperation& operation) {
+// Returns the number of shards that the drain or removal still waits for, or nothing if it waits
+// for a coordinator to exit.
+std::optional<uint32_t> advance_evacuation(StateChange& change, AdminOperation& operation) {
   const AdminRequest& request = operation.request();
   ClusterNodeRecord* node = find_node(change.next, request.node_name());
   if (node == nullptr) return 0;
@@ -296,6 +311,9 @@ uint32_t advance_evacuation(StateChange& change, AdminOperation& operation) {
     operation.set_error(fmt::format(R"(worker "{}" was activated again)", node->name()));
     return 0;
   }
+  if (get_node_role(*node) == NodeRole::kCoordinator &&
+      !request_coordinator_exit(change, *node, kRemovalReason))
+    return std::nullopt;
   const uint32_t shard_count = count_shards_on(change.next, node->id());
   if (shard_count == 0 && request.kind() == AdminRequest::REMOVE_NODE) mark_removed(change, *node);
   return shard_count;
@@ -305,7 +323,9 @@ void advance_operation(StateChange& change, AdminOperation& operation) {
   const auto& canceled_ids = operation.canceled_move_ids();
   uint32_t remaining_count = operation.move_count() - operation.finished_move_count();
   if (is_evacuation(operation.request())) {
-    remaining_count = advance_evacuation(change, operation);
+    const std::optional<uint32_t> shard_count = advance_evacuation(change, operation);
+    if (!shard_count) return;
+    remaining_count = *shard_count;
     operation.set_move_count(std::max(operation.move_count(), remaining_count));
   } else if (!canceled_ids.empty()) {
     const std::set<uint64_t> ids(canceled_ids.begin(), canceled_ids.end());

@@ -58,8 +58,9 @@ RegistrationStatus get_registration_status(const ClusterState& state,
     return RegistrationStatus::kRegistrable;
   // An incarnation is the map version of its registration, and a replaced process gets no later
   // map. Without that evidence, the record is from metadata that was restored over this process's.
-  const bool is_replaced =
-      process.incarnation() < node.incarnation() && heartbeat.map_version() < node.incarnation();
+  const bool is_replaced = process.incarnation() < node.incarnation() &&
+                           (heartbeat.map_version() < node.incarnation() ||
+                            process.process_token() == node.replaced_process_token());
   return is_replaced ? RegistrationStatus::kReplaced : RegistrationStatus::kRegistrable;
 }
 
@@ -151,6 +152,10 @@ ClusterState decode_state(const MetadataRecords& records, const std::string& key
     for (const proto::AdminOperation& operation : bucket.operations()) {
       state.operations[operation.request().token()] = operation;
     }
+  }
+  // Releases 0.1 and 0.2 did not store the flag.
+  if (header.history().empty()) {
+    for (proto::ClusterShardRecord& shard : state.shards) shard.set_is_initialized(true);
   }
   std::ranges::sort(state.finished_moves, {}, &proto::ShardMove::end_time);
   if (state.shards.size() != header.shard_count()) {

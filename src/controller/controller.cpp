@@ -12,6 +12,7 @@
 #include "controller/failure_detector.h"
 #include "controller/handover.h"
 #include "controller/heartbeat_pacer.h"
+#include "controller/horizon_tracker.h"
 #include "controller/leader_election.h"
 #include "controller/metadata_recovery.h"
 #include "controller/node_monitor.h"
@@ -35,7 +36,7 @@ constexpr Duration kSuspicionEvaluationInterval = 10ms;
 constexpr Duration kMaxReceiverHeartbeatAge = 3s;
 
 // Returns why the sender of `heartbeat` cannot be a member of the cluster, or an empty string.
-std::string find_rejection_reason(const ClusterState& state,
+std::string find_rejection_reason(const ClusterState& state, const NodeMonitor& monitor,
                                   const proto::NodeHeartbeatRequest& heartbeat) {
   const proto::ClusterNodeRecord& process = heartbeat.node();
   if (heartbeat.protocol_version() != kHeartbeatProtocolVersion) {
@@ -49,6 +50,18 @@ std::string find_rejection_reason(const ClusterState& state,
       heartbeat.cluster_id() != state.cluster_id) {
     return "it belongs to another cluster of the same name";
   }
+  // A coordinator would answer its own lock announcements in place of the other one.
+  if (process.incarnation() == 0 && get_node_role(process) == NodeRole::kCoordinator) {
+    for (const proto::NodeHeartbeatRequest* other : monitor.get_heartbeats()) {
+      if (other->node().id() != process.id() &&
+          other->node().rpc_address() == process.rpc_address() &&
+          monitor.is_responsive(other->node())) {
+        return fmt::format(
+            R"(node "{}" already has the address {}; use one that the other nodes can reach)",
+            other->node().name(), process.rpc_address());
+      }
+    }
+  }
   const auto entry = state.nodes.find(process.id());
   if (entry == state.nodes.end()) {
     if (state.nodes.size() < kMaxNodeCount) return "";
@@ -56,7 +69,7 @@ std::string find_rejection_reason(const ClusterState& state,
   }
   const proto::ClusterNodeRecord& node = entry->second;
   if (node.is_removed() && node.process_token() == process.process_token()) {
-    return "it has been removed from the cluster";
+    return kRemovalReason;
   }
   if (has_abandoned_data(node, heartbeat)) {
     return "its data has been abandoned; start it with an empty data directory";
@@ -69,8 +82,7 @@ std::string find_rejection_reason(const ClusterState& state,
     return fmt::format(R"(the name "{}" belongs to a node with another role)", node.name());
   }
   if (get_registration_status(state, heartbeat) == RegistrationStatus::kReplaced) {
-    return fmt::format(R"(a newer process at {} has registered the name "{}")", node.rpc_address(),
-                       node.name());
+    return describe_replacement(node);
   }
   return "";
 }
@@ -144,7 +156,7 @@ class Controller::Service {
         monitor_ = {};
         failure_detector_ = {};
         heartbeat_pacer_ = {};
-        horizon_ = 0;
+        horizon_tracker_ = {};
       }
       // These requests can be arbitrarily old. A client that still waits repeats its own.
       admin_service_.respond_to_batch(admin_service_.take_batch());
@@ -203,6 +215,8 @@ class Controller::Service {
          stored_state_.plan_writes(encode_state(change.next, state_prefix_))) {
       if (!co_await election_.write_as_leader(std::move(values))) co_return false;
     }
+    // The reports so far can be from processes that the recovery has found to be replaced.
+    if (change.is_recovery) monitor_.start_term(loop_.generate_random());
     publish_state(std::move(change.next));
     co_return true;
   }
@@ -252,7 +266,7 @@ class Controller::Service {
       if (!is_cluster_settled(state_, monitor_)) record_activity();
       if (!heartbeat_pacer_.advance_tick(monitor_.has_initial_reports(state_))) continue;
       monitor_.advance_tick();
-      horizon_ = monitor_.compute_garbage_collection_horizon(state_);
+      horizon_tracker_.record_reports(state_, monitor_, loop_.get_time());
     }
   }
 
@@ -318,11 +332,12 @@ class Controller::Service {
         !monitor_.is_responsive(state_.nodes.at(heartbeat.node().id()))) {
       return response;
     }
-    response.set_rejection_reason(find_rejection_reason(state_, heartbeat));
+    response.set_rejection_reason(find_rejection_reason(state_, monitor_, heartbeat));
     if (!response.rejection_reason().empty()) return response;
 
     response.set_leader_term_token(monitor_.get_term_reports().get_term_token());
-    response.set_garbage_collection_horizon(horizon_);
+    response.set_garbage_collection_horizon(horizon_tracker_.get_horizon());
+    response.set_min_clock_timestamp(horizon_tracker_.get_min_clock_timestamp());
     response.set_max_id_block(
         std::max(state_.max_id_block, monitor_.get_reported_maxima().id_block));
     if (registration == RegistrationStatus::kIncarnationMismatch) {
@@ -378,7 +393,7 @@ class Controller::Service {
   std::map<ConnectionId, TimePoint> large_delta_times_;
   // These nodes are asked to repeat their heartbeats once this controller leads.
   std::set<ConnectionId> rejected_connection_ids_;
-  Timestamp horizon_ = 0;
+  HorizonTracker horizon_tracker_;
   bool is_change_requested_ = false;
   WaitQueue change_requested_;
   std::unique_ptr<RpcServer> rpc_server_;

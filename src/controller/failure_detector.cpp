@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kResponseTimeout = 20ms;
 // Otherwise its observers must agree for this long.
 constexpr Duration kAgreementDuration = 300ms;
+// One of several coordinators suffices after this long, since its clients have no other route.
+constexpr Duration kSingleCoordinatorDuration = 5s;
 constexpr Duration kProbeRequestInterval = 800ms;
 
 // A disk is slow if its syncs take this much longer than kSyncDelayFactor times those of any worker
@@ -21,6 +23,8 @@ constexpr Duration kProbeRequestInterval = 800ms;
 constexpr Duration kSlowSyncDelay = 150ms;
 constexpr int kSyncDelayFactor = 4;
 constexpr Duration kSlowDiskDuration = 1500ms;
+// Disks with at least this delay are not compared with each other.
+constexpr Duration kHungSyncDelay = 2500ms;
 // A peak halves in 5 heartbeats.
 constexpr int kPeakDecayDivisor = 8;
 
@@ -91,7 +95,7 @@ bool FailureDetector::confirm_suspicion(const Evidence& evidence, size_t live_co
   if (!is_corroborated &&
       evidence.coordinator_count < std::max<size_t>(1, live_coordinator_count)) {
     episode.agreement_time.reset();
-    return false;
+    return evidence.coordinator_count > 0 && now - episode.start_time >= kSingleCoordinatorDuration;
   }
   if (!episode.agreement_time) episode.agreement_time = now;
   return now - *episode.agreement_time >= kAgreementDuration ||
@@ -111,6 +115,7 @@ std::vector<NodeId> FailureDetector::find_slow_disks(const ClusterState& state,
     std::optional<Duration> peer_delay;
     for (const NodeId peer_id : list_replica_peers(state, worker_id)) {
       if (!disks_.contains(peer_id) || monitor.is_suspected(state.nodes.at(peer_id))) continue;
+      if (std::min(disk.sync_delay, disks_.at(peer_id).sync_delay) >= kHungSyncDelay) continue;
       peer_delay = std::max(peer_delay.value_or(0ms), disks_.at(peer_id).peak_sync_delay);
     }
     if (peer_delay && disk.sync_delay >= kSlowSyncDelay + kSyncDelayFactor * *peer_delay) {

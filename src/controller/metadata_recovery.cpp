@@ -30,7 +30,9 @@ size_t adopt_placements(StateChange& change, const proto::ClusterMapDelta& map) 
   for (const proto::ClusterShardRecord& shard : map.shards()) {
     proto::ClusterShardRecord& recorded = next.shards.at(shard.id());
     const bool is_newer = !had_shards || shard.replicas_version() > recorded.replicas_version();
-    const bool is_initialized = recorded.is_initialized() || shard.is_initialized();
+    // The maps of releases 0.1 and 0.2 have neither the flag nor a history.
+    const bool is_initialized =
+        recorded.is_initialized() || shard.is_initialized() || map.history().empty();
     if (is_newer) recorded = shard;
     recorded.set_is_initialized(is_initialized);
     if (!is_newer) continue;
@@ -49,16 +51,29 @@ size_t adopt_placements(StateChange& change, const proto::ClusterMapDelta& map) 
   return adopted_count;
 }
 
-void adopt_abandonments(ClusterState& state, const proto::ClusterMapDelta& map) {
+void adopt_node(const proto::ClusterNodeRecord& node, const MapHistory& history,
+                proto::ClusterNodeRecord& recorded) {
+  const proto::ClusterNodeRecord previous = recorded;
+  // Incarnations are comparable only if the map of `node` succeeds the recorded registration.
+  if (node.incarnation() > previous.incarnation() &&
+      node.process_token() != previous.process_token() &&
+      contains_map(history, previous.incarnation_term_token(), previous.incarnation())) {
+    recorded = node;
+    if (previous.id() != 0) recorded.set_replaced_process_token(previous.process_token());
+  }
+  // A readmission follows the abandonment that it ends.
+  const auto get_order = [](const proto::ClusterNodeRecord& record) {
+    return std::pair(record.abandonment().map_version(), !record.is_abandoned());
+  };
+  const proto::ClusterNodeRecord& latest = get_order(node) > get_order(previous) ? node : previous;
+  recorded.set_is_abandoned(latest.is_abandoned());
+  if (latest.has_abandonment()) *recorded.mutable_abandonment() = latest.abandonment();
+}
+
+void adopt_nodes(ClusterState& state, const proto::ClusterMapDelta& map) {
   if (state.cluster_id != map.cluster_id()) return;
   for (const proto::ClusterNodeRecord& node : map.nodes()) {
-    const auto recorded = state.nodes.find(node.id());
-    if (recorded == state.nodes.end() ||
-        node.abandonment().map_version() <= recorded->second.abandonment().map_version()) {
-      continue;
-    }
-    recorded->second.set_is_abandoned(node.is_abandoned());
-    *recorded->second.mutable_abandonment() = node.abandonment();
+    adopt_node(node, map.history(), state.nodes[node.id()]);
   }
 }
 
@@ -76,10 +91,10 @@ bool recover_outdated_metadata(StateChange& change) {
   bool has_lost_writes = false;
   for (const proto::NodeHeartbeatRequest* heartbeat : change.monitor.get_heartbeats()) {
     adopted_count += adopt_placements(change, heartbeat->newest_map());
-    adopt_abandonments(change.next, heartbeat->newest_map());
     if (heartbeat->has_newest_map() && !contains_map(previous.history, heartbeat->map_term_token(),
                                                      heartbeat->max_map_version())) {
       record_map(change.next.history, heartbeat->map_term_token(), heartbeat->max_map_version());
+      adopt_nodes(change.next, heartbeat->newest_map());
       has_lost_writes = true;
     }
     // A replica can have learned a lost epoch from its primary alone.

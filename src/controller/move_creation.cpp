@@ -102,7 +102,7 @@ class EvacuationPlanner {
 
 bool accepts_replicas(const proto::ClusterNodeRecord& node, const NodeMonitor& monitor) {
   return get_node_role(node) == NodeRole::kWorker && !node.is_removed() && !node.is_draining() &&
-         node.is_alive() && monitor.is_responsive(node);
+         node.is_alive() && monitor.is_responsive(node) && !monitor.is_persistently_suspected(node);
 }
 
 std::map<NodeId, uint64_t> compute_free_space(const ClusterState& state,

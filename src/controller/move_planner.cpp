@@ -124,6 +124,9 @@ class MovePlanner {
       if (change_.monitor.get_heartbeat_age(node) >= kTargetTimeout) {
         return fmt::format(R"(worker "{}" is down)", node.name());
       }
+      if (change_.monitor.is_persistently_suspected(node)) {
+        return fmt::format(R"(worker "{}" is slow or unreachable)", node.name());
+      }
       if (is_copy_target && node.is_draining()) {
         return fmt::format(R"(worker "{}" is draining)", node.name());
       }
@@ -203,16 +206,20 @@ class MovePlanner {
     return members != nullptr && subtract_nodes(*members, shard.replicas()).empty();
   }
 
-  // True if `replicas` include the primary, and a majority of them are caught-up members. Only then
-  // may other replicas leave the placement.
+  // True if `replicas` include the primary, and a majority of those that are not abandoned are
+  // caught-up members. Only then may other replicas leave the placement.
   [[nodiscard]] bool can_serve_alone(const NodeIds& replicas,
                                      const proto::ClusterShardRecord& shard) const {
     const NodeIds* members = find_members(shard);
     return members != nullptr && contains_id(replicas, shard.primary()) &&
-           std::ranges::count_if(replicas, [&](NodeId id) {
-             return contains_id(*members, id) &&
-                    change_.monitor.is_caught_up(change_.get_node(id), shard.id(), 0s);
-           }) > replicas.size() / 2;
+           std::ranges::count_if(
+               replicas,
+               [&](NodeId id) {
+                 return contains_id(*members, id) &&
+                        change_.monitor.is_caught_up(change_.get_node(id), shard.id(), 0s);
+               }) * 2 >
+               std::ranges::count_if(
+                   replicas, [&](NodeId id) { return !change_.get_node(id).is_abandoned(); });
   }
 
   // A takeover can need a vote from the whole placement, so dead targets leave it even if the shard

@@ -18,9 +18,7 @@ constexpr Duration kSuspicionDuration = 1s;
 constexpr Duration kFlappingPeriod = 30s;
 constexpr Duration kMinSuspicionBackoff = 2s;
 constexpr Duration kMaxSuspicionBackoff = 5min;
-constexpr Duration kSnapshotReportLifetime = 10s;
-// A coordinator can take a snapshot just after a report that is used for kSnapshotReportLifetime.
-constexpr Duration kHorizonSlack = kSnapshotReportLifetime + 2s;
+constexpr Duration kPersistentSuspicionDuration = 10s;
 
 }  // namespace
 
@@ -43,7 +41,8 @@ void NodeMonitor::record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat,
       heartbeat.node().process_token() != status.heartbeat.node().process_token()) {
     status = {};
   } else if (time_ - status.heartbeat_time >= kFailureTimeout || status.has_exited) {
-    status = {.suspicion_end_time = status.suspicion_end_time,
+    status = {.suspicion_start_time = status.suspicion_start_time,
+              .suspicion_end_time = status.suspicion_end_time,
               .suspicion_backoff = status.suspicion_backoff};
   }
   if (!status.heartbeat.is_disk_full()) status.disk_full_time = time_;
@@ -56,6 +55,11 @@ void NodeMonitor::record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat,
     status.reporting_start_time = std::min(status.reporting_start_time, time_);
   }
   for (const ShardId shard_id : heartbeat.lagging_shards()) status.lagging_times[shard_id] = time_;
+  for (const proto::LaggingFollowerReport& report : heartbeat.lagging_followers()) {
+    const auto follower = statuses_.find(report.node_id());
+    if (follower == statuses_.end()) continue;
+    follower->second.lagging_times[report.shard_id()] = time_ + 2 * kHeartbeatInterval;
+  }
   const auto previous_start_times = std::exchange(status.unserved_start_times, {});
   for (const ShardId shard_id : heartbeat.unserved_shards()) {
     const auto previous = previous_start_times.find(shard_id);
@@ -92,6 +96,7 @@ void NodeMonitor::record_suspicion(const proto::ClusterNodeRecord& node) {
   if (find_status(node) == nullptr) return;
   NodeStatus& status = statuses_.at(node.id());
   if (!is_suspected(node)) {
+    status.suspicion_start_time = time_;
     const bool is_flapping =
         time_ < status.suspicion_end_time + status.suspicion_backoff + kFlappingPeriod;
     status.suspicion_backoff = is_flapping ? std::clamp(2 * status.suspicion_backoff,
@@ -104,6 +109,11 @@ void NodeMonitor::record_suspicion(const proto::ClusterNodeRecord& node) {
 bool NodeMonitor::is_suspected(const proto::ClusterNodeRecord& node) const {
   const NodeStatus* status = find_status(node);
   return status != nullptr && time_ < status->suspicion_end_time;
+}
+
+bool NodeMonitor::is_persistently_suspected(const proto::ClusterNodeRecord& node) const {
+  return is_suspected(node) &&
+         time_ - find_status(node)->suspicion_start_time >= kPersistentSuspicionDuration;
 }
 
 bool NodeMonitor::is_stopping(const proto::ClusterNodeRecord& node) const {
@@ -132,6 +142,11 @@ std::vector<const proto::NodeHeartbeatRequest*> NodeMonitor::get_heartbeats() co
   heartbeats.reserve(statuses_.size());
   for (const auto& [id, status] : statuses_) heartbeats.push_back(&status.heartbeat);
   return heartbeats;
+}
+
+const proto::NodeHeartbeatRequest* NodeMonitor::find_heartbeat(NodeId node_id) const {
+  const auto entry = statuses_.find(node_id);
+  return entry == statuses_.end() ? nullptr : &entry->second.heartbeat;
 }
 
 const NodeMonitor::NodeStatus* NodeMonitor::find_status(
@@ -192,9 +207,14 @@ bool NodeMonitor::has_reported_on(const proto::ClusterNodeRecord& node,
 bool NodeMonitor::has_complete_replica(const proto::ClusterNodeRecord& node,
                                        const proto::ClusterShardRecord& shard) const {
   if (!has_reported_on(node, std::max(shard.replicas_version(), node.incarnation()))) return false;
-  const proto::NodeHeartbeatRequest& heartbeat = find_status(node)->heartbeat;
-  return !heartbeat.is_starting() &&
-         !std::ranges::binary_search(heartbeat.incomplete_shards(), shard.id());
+  return !find_status(node)->heartbeat.is_starting() && !has_incomplete_replica(node, shard.id());
+}
+
+bool NodeMonitor::has_incomplete_replica(const proto::ClusterNodeRecord& node,
+                                         ShardId shard_id) const {
+  const NodeStatus* status = find_status(node);
+  return status != nullptr &&
+         std::ranges::binary_search(status->heartbeat.incomplete_shards(), shard_id);
 }
 
 bool NodeMonitor::is_initialization_due(const ClusterState& state,
@@ -245,24 +265,22 @@ bool NodeMonitor::is_transfer_blocked(const proto::ClusterNodeRecord& primary,
   return progress != nullptr && progress->is_blocked();
 }
 
-Timestamp NodeMonitor::compute_garbage_collection_horizon(const ClusterState& state) const {
-  Timestamp oldest_snapshot = kMaxTimestamp;
-  bool has_worker_clock = false;
-  for (const auto& [id, node] : state.nodes) {
-    if (node.is_removed()) continue;
-    const auto entry = statuses_.find(id);
-    if (entry == statuses_.end()) {
-      if (time_ < kSnapshotReportLifetime) return 0;
-      continue;
-    }
-    const NodeStatus& status = entry->second;
-    if (time_ - status.heartbeat_time >= kSnapshotReportLifetime) continue;
-    const Timestamp timestamp = status.heartbeat.oldest_snapshot();
-    oldest_snapshot = std::min(oldest_snapshot, timestamp);
-    has_worker_clock |= get_node_role(node) == NodeRole::kWorker && timestamp != kMaxTimestamp;
-  }
-  if (!has_worker_clock) return 0;
-  return oldest_snapshot - std::min<Timestamp>(oldest_snapshot, kHorizonSlack.count());
+bool NodeMonitor::is_redundant_worker(const ClusterState& state,
+                                      const proto::ClusterNodeRecord& node) const {
+  const auto is_needed = [&](const proto::ClusterShardRecord& shard) {
+    if (std::ranges::count(shard.replicas(), node.id()) == 0 ||
+        is_serving(state.nodes.at(shard.primary()), shard))
+      return false;
+    return get_old_replicas(shard).size() == 1 ||
+           std::ranges::any_of(shard.replicas(), [&](NodeId id) {
+             const proto::ClusterNodeRecord& peer = state.nodes.at(id);
+             const bool is_added = std::ranges::count(get_old_replicas(shard), id) == 0;
+             return id != node.id() &&
+                    !(is_responsive(peer) && (is_added || has_complete_replica(peer, shard)));
+           });
+  };
+  return get_node_role(node) == NodeRole::kWorker && !node.is_alive() && !node.is_removed() &&
+         !state.shards.empty() && std::ranges::none_of(state.shards, is_needed);
 }
 
 proto::ClusterStatusResponse NodeMonitor::build_status(const ClusterState& state) const {
@@ -278,6 +296,7 @@ proto::ClusterStatusResponse NodeMonitor::build_status(const ClusterState& state
   };
   std::set<NodeId> lagging_ids;
   for (const auto& [id, node] : state.nodes) {
+    if (is_redundant_worker(state, node)) response.add_redundant_workers(node.name());
     if (is_ready(node)) {
       response.add_ready_nodes(node.name());
     } else if (node.is_alive()) {

@@ -46,6 +46,8 @@ class NodeMonitor {
 
   // Returns the last heartbeat of each node.
   [[nodiscard]] std::vector<const proto::NodeHeartbeatRequest*> get_heartbeats() const;
+  // Returns the last heartbeat of any process of the node, or null.
+  [[nodiscard]] const proto::NodeHeartbeatRequest* find_heartbeat(NodeId node_id) const;
   [[nodiscard]] const ReportedMaxima& get_reported_maxima() const { return maxima_; }
   [[nodiscard]] const TermReports& get_term_reports() const { return term_reports_; }
   // Returns the open connection of the process that `node` describes, or 0.
@@ -58,6 +60,8 @@ class NodeMonitor {
   // is not abandoned.
   [[nodiscard]] bool is_responsive(const proto::ClusterNodeRecord& node) const;
   [[nodiscard]] bool is_suspected(const proto::ClusterNodeRecord& node) const;
+  // True if is_suspected has been true for 10 s.
+  [[nodiscard]] bool is_persistently_suspected(const proto::ClusterNodeRecord& node) const;
   [[nodiscard]] bool is_stopping(const proto::ClusterNodeRecord& node) const;
   // True if a process of the worker has reported its closed log during this term.
   [[nodiscard]] bool has_witnessed_stop(NodeId worker_id) const {
@@ -80,6 +84,9 @@ class NodeMonitor {
   // True if `node` has reported on its replica of `shard`, and has not listed it as incomplete.
   [[nodiscard]] bool has_complete_replica(const proto::ClusterNodeRecord& node,
                                           const proto::ClusterShardRecord& shard) const;
+  // True if the last heartbeat of `node` has listed the replica as incomplete.
+  [[nodiscard]] bool has_incomplete_replica(const proto::ClusterNodeRecord& node,
+                                            ShardId shard_id) const;
   // True if shard.is_initialized() is false and should be true.
   [[nodiscard]] bool is_initialization_due(const ClusterState& state,
                                            const proto::ClusterShardRecord& shard) const;
@@ -99,7 +106,6 @@ class NodeMonitor {
   [[nodiscard]] bool is_transfer_blocked(const proto::ClusterNodeRecord& primary,
                                          const proto::ClusterShardRecord& shard) const;
 
-  [[nodiscard]] Timestamp compute_garbage_collection_horizon(const ClusterState& state) const;
   [[nodiscard]] proto::ClusterStatusResponse build_status(const ClusterState& state) const;
 
  private:
@@ -112,16 +118,20 @@ class NodeMonitor {
     bool has_exited = false;
     // The first heartbeat of the current series that reports a full disk.
     Duration disk_full_time{};
+    Duration suspicion_start_time{};
     Duration suspicion_end_time = Duration::min();
     // Extends the wait for the return of primaries after a suspicion.
     Duration suspicion_backoff{};
     MovePacer move_pacer;
-    // The last heartbeat that listed each shard as lagging.
+    // The last heartbeat that listed each shard as lagging, or the expiry of its primary's report.
     std::map<ShardId, Duration> lagging_times;
     // For each shard that the last heartbeat listed as unserved, the first one of that series.
     std::map<ShardId, Duration> unserved_start_times;
   };
 
+  // See ClusterStatusResponse.redundant_workers.
+  [[nodiscard]] bool is_redundant_worker(const ClusterState& state,
+                                         const proto::ClusterNodeRecord& node) const;
   // Returns null unless the last heartbeat came from the process that `node` describes.
   [[nodiscard]] const NodeStatus* find_status(const proto::ClusterNodeRecord& node) const;
 

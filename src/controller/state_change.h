@@ -46,6 +46,8 @@ struct StateChange {
   // See LeaderElection::has_exclusive_lease.
   const bool has_exclusive_lease;
   bool is_changed = false;
+  // `previous` has lost writes.
+  bool is_recovery = false;
 };
 
 }  // namespace tessera

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "controller/abandonment.h"
+#include "controller/coordinator_exit.h"
 #include "controller/handover.h"
 #include "controller/metadata_recovery.h"
 #include "controller/move_creation.h"
@@ -28,7 +29,7 @@ class StatePlanner {
       : change_(change), next_(change.next), monitor_(change.monitor) {}
 
   void plan_change(const ControllerOptions& options, std::span<PendingOperation> operations) {
-    is_outdated_ = recover_outdated_metadata(change_);
+    change_.is_recovery = recover_outdated_metadata(change_);
     register_nodes();
     record_clean_stops();
     update_liveness();
@@ -65,6 +66,12 @@ class StatePlanner {
       // If the metadata is restored, a leader that has witnessed the stop and still has its lease
       // would not notice that this process has run.
       if (node.final_log_id() != 0 && !change_.has_exclusive_lease) continue;
+      // A process that has taken over the address proves the exit of its predecessor.
+      if (get_node_role(node) == NodeRole::kCoordinator && !node.is_removed() &&
+          process.incarnation() == 0 && node.rpc_address() != process.rpc_address() &&
+          !request_coordinator_exit(change_, node, describe_replacement(process))) {
+        continue;
+      }
       has_registered_worker_ |= get_node_role(process) == NodeRole::kWorker;
       const proto::ClusterNodeRecord previous = std::exchange(node, process);
       node.set_is_draining(previous.is_draining());
@@ -75,7 +82,10 @@ class StatePlanner {
                                 monitor_.has_witnessed_stop(node.id()) &&
                                 previous.final_log_id() == heartbeat->recovered_log_id());
       // A process that already has an incarnation is missing from outdated metadata.
-      if (node.incarnation() == 0) node.set_incarnation(next_.version);
+      if (node.incarnation() == 0) {
+        node.set_incarnation(next_.version);
+        node.set_incarnation_term_token(next_.term_token);
+      }
       node.set_is_alive(true);
       change_.mark_changed(node);
       spdlog::info("registering {} at {} with incarnation {}", node.name(), node.rpc_address(),
@@ -143,7 +153,7 @@ class StatePlanner {
     size_t appointment_count = 0;
     for (proto::ClusterShardRecord& shard : next_.shards) {
       const NodeId primary = choose_primary(shard);
-      if (primary == shard.primary() && !has_restarted_primary(shard) && !is_outdated_ &&
+      if (primary == shard.primary() && !has_restarted_primary(shard) && !change_.is_recovery &&
           !needs_forced_takeover(change_, shard)) {
         continue;
       }
@@ -207,9 +217,14 @@ class StatePlanner {
         target = 0;
       }
       const bool is_failback = target != 0 && !is_moving && !is_stopping;
-      if (target == shard.transfer_target() && is_failback == shard.is_failback()) continue;
+      const bool is_handover = target != 0 && is_stopping;
+      if (target == shard.transfer_target() && is_failback == shard.is_failback() &&
+          is_handover == shard.is_handover()) {
+        continue;
+      }
       shard.set_transfer_target(target);
       shard.set_is_failback(is_failback);
+      shard.set_is_handover(is_handover);
       ++arrival_counts[target];
       change_.mark_changed(shard);
     }
@@ -252,9 +267,14 @@ class StatePlanner {
   NodeId choose_primary(const proto::ClusterShardRecord& shard) {
     const bool is_primary_alive = next_.nodes.at(shard.primary()).is_alive() &&
                                   !next_.nodes.at(shard.primary()).is_abandoned();
+    // It would have to copy the shard before it serves.
+    const bool is_primary_incomplete =
+        shard.is_initialized() &&
+        monitor_.has_incomplete_replica(next_.nodes.at(shard.primary()), shard.id());
     const bool is_primary_intact =
-        is_primary_alive && !next_.nodes.at(shard.primary()).is_suspected() &&
-        !has_restarted_primary(shard) && !can_avoid_full_disk(shard) &&
+        is_primary_alive && !is_primary_incomplete &&
+        !next_.nodes.at(shard.primary()).is_suspected() && !has_restarted_primary(shard) &&
+        !can_avoid_full_disk(shard) &&
         !monitor_.is_stalled(next_.nodes.at(shard.primary()), shard.id());
     const NodeId preferred = shard.replicas(0);
     if (is_primary_intact && shard.transfer_target() == 0) return shard.primary();
@@ -281,10 +301,15 @@ class StatePlanner {
     if (is_caught_up(preferred, shard, kFailbackDelay) && !is_disk_full(preferred))
       return preferred;
 
+    const auto is_complete = [&](NodeId id) {
+      return monitor_.has_complete_replica(next_.nodes.at(id), shard);
+    };
     const NodeId best = std::ranges::min(replicas, {}, [&](NodeId id) {
       return std::tuple(!is_responsive(id), is_copying && std::ranges::count(old_replicas, id) == 0,
-                        !is_caught_up(id, shard, 0s), is_disk_full(id), primary_counts_[id]);
+                        !is_caught_up(id, shard, 0s), !is_complete(id), is_disk_full(id),
+                        primary_counts_[id]);
     });
+    if (is_primary_incomplete && is_complete(best)) return best;
     // A live primary keeps the shard unless another replica is caught up.
     return is_primary_alive && !is_caught_up(best, shard, 0s) ? shard.primary() : best;
   }
@@ -305,6 +330,7 @@ class StatePlanner {
     shard.set_primary(primary);
     shard.clear_transfer_target();
     shard.clear_is_failback();
+    shard.clear_is_handover();
     shard.set_primary_incarnation(next_.nodes.at(primary).incarnation());
     change_.mark_changed(shard);
   }
@@ -315,7 +341,6 @@ class StatePlanner {
   std::map<NodeId, int> primary_counts_;
   // The epoch of all appointments in this change, or 0 before the first.
   Epoch epoch_ = 0;
-  bool is_outdated_ = false;
   bool has_registered_worker_ = false;
 };
 

@@ -33,8 +33,11 @@ void merge_report(const LoopReport& report, proto::NodeHeartbeatRequest& request
                                          report.unserved_shards.end());
   request.mutable_incomplete_shards()->Add(report.incomplete_shards.begin(),
                                            report.incomplete_shards.end());
-  request.mutable_lagging_followers()->Add(report.lagging_followers.begin(),
-                                           report.lagging_followers.end());
+  for (const LaggingFollower& follower : report.lagging_followers) {
+    proto::LaggingFollowerReport& entry = *request.add_lagging_followers();
+    entry.set_shard_id(follower.shard_id);
+    entry.set_node_id(follower.node_id);
+  }
   request.set_has_unmapped_epoch(request.has_unmapped_epoch() || report.has_unmapped_epoch);
   request.set_max_timestamp(std::max(request.max_timestamp(), report.max_timestamp));
   request.set_is_starting(request.is_starting() || report.is_starting);
@@ -65,7 +68,7 @@ std::vector<ShardId> list_unverified_shards(const ClusterMap& map) {
   return shard_ids;
 }
 
-// All members other than `loops_`, `horizon_` and `prober_` belong to loop 0.
+// All members other than `loops_`, `prober_` and the atomic ones belong to loop 0.
 class HeartbeatClient final : public ClusterClient {
  public:
   HeartbeatClient(Runtime& runtime, RpcServer& rpc_server, NodeRole role,
@@ -147,6 +150,7 @@ class HeartbeatClient final : public ClusterClient {
     }
   }
   [[nodiscard]] Timestamp get_garbage_collection_horizon() const override { return horizon_; }
+  [[nodiscard]] Timestamp get_min_clock_timestamp() const override { return min_clock_timestamp_; }
   [[nodiscard]] uint64_t get_max_known_id_block() const override { return max_known_id_block_; }
 
  private:
@@ -235,7 +239,7 @@ class HeartbeatClient final : public ClusterClient {
     idle_deadline_ = TimePoint::min();
     if (now - leader_response_time_ > kLeaderResponseTimeout) {
       leader_index_.reset();
-      if (is_coordinator() && !map_->shards.empty()) request_map_from_worker();
+      if (!map_->shards.empty()) request_map_from_worker();
     }
     if (now - std::max(leader_response_time_, missing_leader_log_time_) >
         kMissingLeaderLogInterval) {
@@ -275,18 +279,30 @@ class HeartbeatClient final : public ClusterClient {
     rpc_node_.get_peer(map_->nodes.at(worker_id).rpc_address, 0)
         .start_call<proto::ClusterMapDelta>(
             request, kHeartbeatTimeout, [this](const RpcResult<proto::ClusterMapDelta>& result) {
-              if (result.status == RpcStatus::kOk && !has_successor(result.response))
-                receive_delta(result.response);
+              if (result.status == RpcStatus::kOk) receive_worker_map(result.response);
             });
   }
 
-  // The controller recognizes a replaced process by a map version below its successor's
-  // incarnation, so this process must not install such a map.
-  [[nodiscard]] bool has_successor(const proto::ClusterMapDelta& map) const {
-    return std::ranges::any_of(map.nodes(), [this](const proto::ClusterNodeRecord& node) {
-      return node.id() == node_.id() && node.process_token() != node_.process_token() &&
-             node.incarnation() > node_.incarnation();
-    });
+  // The controller recognizes a replaced or abandoned process by its map version, so this process
+  // installs only maps in which it is a member.
+  void receive_worker_map(const proto::ClusterMapDelta& map) {
+    if (map.version() <= map_->version || !is_successor_map(map)) return;
+    const auto node = std::ranges::find(map.nodes(), node_.id(), &proto::ClusterNodeRecord::id);
+    if (node == map.nodes().end()) {
+      // The other coordinators no longer respect this one's table locks.
+      if (is_coordinator()) exit_as_rejected(kRemovalReason);
+    } else if (node->process_token() != node_.process_token() &&
+               node->incarnation() > node_.incarnation()) {
+      if (is_coordinator() && node->is_alive()) exit_as_rejected(describe_replacement(*node));
+    } else if (node_.incarnation() >= node->abandonment().map_version()) {
+      receive_delta(map);
+    }
+  }
+
+  // False if the metadata has been restored, and has not been recovered from this node's map.
+  [[nodiscard]] bool is_successor_map(const proto::ClusterMapDelta& delta) const {
+    return contains_map(delta.history(), newest_map_.map().term_token(),
+                        newest_map_.map().version());
   }
 
   void receive_suspicions(const PeerProber::Suspicions& suspicions) {
@@ -307,12 +323,12 @@ class HeartbeatClient final : public ClusterClient {
     progress_.notify_all();
   }
 
+  void exit_as_rejected(const std::string& reason) {
+    runtime_.terminate_process("the controller rejected this node: " + reason);
+  }
+
   void receive_response(size_t controller_index, const proto::NodeHeartbeatResponse& response) {
-    if (!response.rejection_reason().empty()) {
-      runtime_.terminate_process("the controller rejected this node: " +
-                                 response.rejection_reason());
-      return;
-    }
+    if (!response.rejection_reason().empty()) return exit_as_rejected(response.rejection_reason());
     leader_index_ = last_leader_index_ = controller_index;
     is_leader_unreachable_ = false;
     leader_response_time_ = loop_.get_time();
@@ -324,6 +340,7 @@ class HeartbeatClient final : public ClusterClient {
     }
     if (is_stopping_) is_handover_pending_ = response.is_handover_pending();
     horizon_ = response.garbage_collection_horizon();
+    min_clock_timestamp_ = response.min_clock_timestamp();
     max_known_id_block_ = std::max(max_known_id_block_, response.max_id_block());
     if (response.has_delta()) receive_delta(response.delta());
     // The leader appoints no primary until the workers have returned its token.
@@ -346,11 +363,7 @@ class HeartbeatClient final : public ClusterClient {
   // first map is at least as recent as the start of the process.
   void receive_delta(const proto::ClusterMapDelta& delta) {
     if (delta.version() <= map_->version || delta.base_version() > map_->version) return;
-    // The sender's metadata has been restored, and it has yet to recover from this node's map.
-    if (!contains_map(delta.history(), newest_map_.map().term_token(),
-                      newest_map_.map().version())) {
-      return;
-    }
+    if (!is_successor_map(delta)) return;
     for (const proto::ClusterNodeRecord& node : delta.nodes()) {
       if (node.id() == node_.id() && node.process_token() == node_.process_token()) {
         receive_own_record(node);
@@ -422,10 +435,12 @@ class HeartbeatClient final : public ClusterClient {
   }
 
   void receive_own_record(const proto::ClusterNodeRecord& node) {
+    if (!node.exit_reason().empty()) return exit_as_rejected(node.exit_reason());
     recorded_log_id_ = node.final_log_id();
     if (node_.incarnation() == 0) {
       spdlog::info("registered {} with incarnation {}", node.name(), node.incarnation());
       node_.set_incarnation(node.incarnation());
+      node_.set_incarnation_term_token(node.incarnation_term_token());
     }
   }
 
@@ -437,6 +452,7 @@ class HeartbeatClient final : public ClusterClient {
   std::deque<LoopState> loops_;
   uint64_t max_known_id_block_ = 0;
   std::atomic<Timestamp> horizon_ = 0;
+  std::atomic<Timestamp> min_clock_timestamp_ = 0;
 
   proto::ClusterNodeRecord node_;
   uint64_t replaced_incarnation_ = 0;

@@ -39,6 +39,12 @@ struct ShardProgress {
   bool is_blocked = false;
 };
 
+// A serving primary's report of a member that lacks committed entries and acknowledges none.
+struct LaggingFollower {
+  ShardId shard_id = 0;
+  NodeId node_id = 0;
+};
+
 // What one event loop contributes to its node's heartbeat.
 struct LoopReport {
   // Workers: the shards whose primary is here and does not serve requests.
@@ -47,8 +53,7 @@ struct LoopReport {
   std::vector<ShardId> lagging_shards;
   // Workers: those of them that have no data, or have not caught up since their log was empty.
   std::vector<ShardId> incomplete_shards;
-  // Workers: the members that lack committed entries of a primary here, and are not receiving them.
-  std::vector<NodeId> lagging_followers;
+  std::vector<LaggingFollower> lagging_followers;
   // Workers: a replica has a higher epoch than its shard has in the map.
   bool has_unmapped_epoch = false;
   // Coordinators: the newest snapshot in use. Workers: a bound on the timestamps served.
@@ -103,6 +108,9 @@ class ClusterClient {
   virtual Task<> record_clean_stop(uint64_t final_log_id) = 0;
   // Returns a timestamp that no live node's snapshot is below, or 0. Thread-safe.
   [[nodiscard]] virtual Timestamp get_garbage_collection_horizon() const = 0;
+  // Returns a timestamp that this worker's clocks must observe, because a clock that stays behind
+  // the others holds back the horizon. Thread-safe.
+  [[nodiscard]] virtual Timestamp get_min_clock_timestamp() const = 0;
   // Returns the highest id block that the controller knows of. Call it on loop 0.
   [[nodiscard]] virtual uint64_t get_max_known_id_block() const = 0;
 };

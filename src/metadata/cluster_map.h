@@ -55,6 +55,8 @@ struct ShardPlacement {
   NodeId transfer_target = 0;
   // That transfer only returns the shard to its preferred primary, so it aborts no transaction.
   bool is_failback = false;
+  // That transfer is from a primary that is about to exit, so it pauses writers for longer.
+  bool is_handover = false;
   // The number of replicas, at the end of `replicas`, that an unfinished move has added.
   uint32_t added_replica_count = 0;
   // The map version at which `replicas` last changed.

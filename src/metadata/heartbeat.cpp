@@ -1,5 +1,6 @@
 #include "metadata/heartbeat.h"
 
+#include <fmt/core.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -11,6 +12,11 @@ namespace tessera {
 
 NodeId derive_node_id(std::string_view name) {
   return std::max<NodeId>(XXH32(name.data(), name.size(), 0), 1);
+}
+
+std::string describe_replacement(const proto::ClusterNodeRecord& successor) {
+  return fmt::format(R"(a newer process at {} has registered the name "{}")",
+                     successor.rpc_address(), successor.name());
 }
 
 bool is_idle_heartbeat(const proto::NodeHeartbeatRequest& heartbeat) {
@@ -55,6 +61,7 @@ void apply_map_delta(const proto::ClusterMapDelta& delta, ClusterMap& map) {
                  .replicas = {shard.replicas().begin(), shard.replicas().end()},
                  .transfer_target = shard.transfer_target(),
                  .is_failback = shard.is_failback(),
+                 .is_handover = shard.is_handover(),
                  .added_replica_count = shard.added_replica_count(),
                  .replicas_version = shard.replicas_version(),
                  .is_unconfirmed = shard.is_unconfirmed(),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <string_view>
 
 #include "common/ids.h"
@@ -12,6 +13,7 @@ namespace tessera {
 
 inline constexpr uint32_t kHeartbeatProtocolVersion = 2;
 inline constexpr Duration kHeartbeatInterval = 200ms;
+inline constexpr const char* kRemovalReason = "it has been removed from the cluster";
 
 // Returns a hash of `name`. Shard logs store node ids, so an id must not change even if the
 // metadata store loses its contents. The controller rejects a name whose id is in use.
@@ -20,6 +22,9 @@ NodeId derive_node_id(std::string_view name);
 inline NodeRole get_node_role(const proto::ClusterNodeRecord& node) {
   return static_cast<NodeRole>(node.role());
 }
+
+// Returns the message with which an earlier process of `successor` exits.
+std::string describe_replacement(const proto::ClusterNodeRecord& successor);
 
 // True if the sender has no requests, and nothing that the controller may have to act on.
 bool is_idle_heartbeat(const proto::NodeHeartbeatRequest& heartbeat);

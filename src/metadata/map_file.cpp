@@ -94,6 +94,7 @@ bool must_save_delta(const proto::ClusterMapDelta& delta, const proto::ClusterMa
   return std::ranges::any_of(delta.shards(), [&](const proto::ClusterShardRecord& shard) {
     const proto::ClusterShardRecord& previous = whole_map.shards(static_cast<int>(shard.id()));
     return (shard.epoch() != previous.epoch() ||
+            shard.is_initialized() != previous.is_initialized() ||
             shard.replicas_version() != previous.replicas_version()) &&
            (std::ranges::count(previous.replicas(), worker_id) > 0 ||
             std::ranges::count(shard.replicas(), worker_id) > 0);

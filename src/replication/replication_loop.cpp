@@ -321,7 +321,13 @@ bool ReplicationLoop::add_shard_report(ShardId shard_id, LoopReport& report) {
   if (progress) report.shard_progress.push_back(*progress);
   if (is_unserved) report.unserved_shards.push_back(shard_id);
   if (is_lagging) report.lagging_shards.push_back(shard_id);
-  return progress || is_unserved || is_lagging;
+  if (is_lagging && is_recovered_ && replica != nullptr &&
+      (replica->is_incomplete() || replica->is_data_missing())) {
+    report.incomplete_shards.push_back(shard_id);
+  }
+  const bool has_lagging_follower =
+      is_serving && replica->get_primary()->report_lagging_followers(report);
+  return progress || is_unserved || is_lagging || has_lagging_follower;
 }
 
 }  // namespace tessera

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 #include <utility>
+#include "runtime/monotonic_clock.h"
 
 namespace tessera {
 namespace {
@@ -92,7 +93,7 @@ double get_follower_share(TimePoint now) { return follower_share.get_share(now);
 void ThreadThrottle::pause_if_due(double min_share, const std::atomic<bool>* is_interrupted) {
   thread_local TimePoint slice_end_time;
   thread_local Duration charged_cpu_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
-  TimePoint now = std::chrono::steady_clock::now();
+  TimePoint now = read_monotonic_clock();
   if (now < slice_end_time) return;
   const Duration cpu_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
   const Duration pause = compute_pause(
@@ -105,8 +106,8 @@ void ThreadThrottle::pause_if_due(double min_share, const std::atomic<bool>* is_
     const TimePoint end_time = std::max(start_time, now) + pause;
     while (now < end_time && (is_interrupted == nullptr || !*is_interrupted) &&
            get_background_share(now) < 1) {
-      std::this_thread::sleep_until(std::min(end_time, now + BackgroundShare::kWindow));
-      now = std::chrono::steady_clock::now();
+      std::this_thread::sleep_for(std::min<Duration>(end_time - now, BackgroundShare::kWindow));
+      now = read_monotonic_clock();
     }
   } else {
     resume_time_ = now;

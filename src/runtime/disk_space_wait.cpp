@@ -15,6 +15,8 @@ constexpr int kRetriesPerMessage = 600;
 
 std::atomic<bool> is_wait_enabled = false;
 std::atomic<int> retry_count = 0;
+std::atomic<std::chrono::steady_clock::time_point> last_wait_time =
+    std::chrono::steady_clock::time_point::min();
 
 }  // namespace
 
@@ -25,8 +27,13 @@ bool wait_for_disk_space(int error_number) {
   if (retry_count++ % kRetriesPerMessage == 0) {
     spdlog::error("no space is left on the disk; a write waits until some is freed");
   }
+  last_wait_time = std::chrono::steady_clock::now();
   std::this_thread::sleep_for(kRetryInterval);
   return true;
+}
+
+bool has_recent_disk_space_wait() {
+  return last_wait_time.load() > std::chrono::steady_clock::now() - std::chrono::seconds(1);
 }
 
 }  // namespace tessera

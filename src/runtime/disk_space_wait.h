@@ -10,4 +10,8 @@ void set_disk_space_wait_enabled(bool is_enabled);
 // repeated. A failed sync must never be repeated.
 bool wait_for_disk_space(int error_number);
 
+// True if a thread has waited for space within the last second. Free bytes do not show an exceeded
+// quota or a lack of inodes.
+bool has_recent_disk_space_wait();
+
 }  // namespace tessera

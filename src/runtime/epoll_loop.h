@@ -12,6 +12,7 @@
 #include "runtime/event_loop.h"
 #include "runtime/loop_thread.h"
 #include "runtime/memory_watcher.h"
+#include "runtime/monotonic_clock.h"
 #include "runtime/network.h"
 #include "runtime/poller.h"
 #include "runtime/ready_queue.h"
@@ -36,7 +37,7 @@ class EpollLoop : public EventLoop {
             boost::asio::io_context& connect_context);
   ~EpollLoop() override { drop_queued_work(); }
 
-  [[nodiscard]] TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
+  [[nodiscard]] TimePoint get_time() const override { return read_monotonic_clock(); }
   [[nodiscard]] uint64_t get_wall_time() const override;
   uint64_t generate_random() override { return random_(); }
   Network& get_network() override { return *network_; }

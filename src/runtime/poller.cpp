@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "common/check.h"
+#include "runtime/monotonic_clock.h"
 
 namespace tessera {
 namespace {
@@ -59,7 +60,7 @@ void DescriptorWatcher::record_events(uint32_t epoll_events) {
 Poller::Poller()
     : epoll_descriptor_(::epoll_create1(EPOLL_CLOEXEC)),
       wake_descriptor_(::eventfd(0, EFD_CLOEXEC)),
-      timer_descriptor_(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)) {
+      timer_descriptor_(::timerfd_create(kMonotonicClockId, TFD_CLOEXEC)) {
   change_registration(EPOLL_CTL_ADD, wake_descriptor_, EPOLLIN, &wake_descriptor_);
   change_registration(EPOLL_CTL_ADD, timer_descriptor_, EPOLLIN, &timer_descriptor_);
 }

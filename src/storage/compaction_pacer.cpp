@@ -1,6 +1,7 @@
 #include "storage/compaction_pacer.h"
 
 #include <algorithm>
+#include "runtime/monotonic_clock.h"
 
 namespace tessera {
 namespace {
@@ -48,7 +49,7 @@ double CompactionPacer::compute_min_share(TimePoint now) {
 }
 
 void CompactionPacer::pause_if_due() {
-  throttle_.pause_if_due(compute_min_share(std::chrono::steady_clock::now()));
+  throttle_.pause_if_due(compute_min_share(read_monotonic_clock()));
 }
 
 }  // namespace tessera

@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "common/metrics.h"
+#include "runtime/disk_space_wait.h"
 #include "storage/write_pipeline.h"
 
 namespace tessera {
@@ -56,7 +57,7 @@ Task<> measure_free_space(EngineContext& context, EventLoop& loop,
     const uint64_t reserve_size = kFixedReserveSize + count_pending_bytes() +
                                   context.key_value_store.get_compaction_space() +
                                   (was_full ? kHysteresisSize : 0);
-    const bool is_full = *free_size < reserve_size;
+    const bool is_full = *free_size < reserve_size || has_recent_disk_space_wait();
     if (is_full != was_full) {
       context.is_disk_full = is_full;
       full_gauge.Set(is_full ? 1 : 0);

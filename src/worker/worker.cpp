@@ -36,6 +36,7 @@ struct Worker::Components {
   std::unique_ptr<ReplicationService> replication;
 
   void fill_report(size_t loop_index, LoopReport& report) {
+    loops[loop_index].clock.observe_timestamp(cluster_client->get_min_clock_timestamp());
     replication->fill_report(loop_index, report);
     loops[loop_index].participant.fill_report(report);
     storage->get_store(loop_index)

@@ -37,7 +37,8 @@ def overwrite_bytes(cluster, name, pattern):
     paths = list(Path(cluster.get_node(name)["data_dir"]).glob(pattern))
     assert paths
     for path in paths:
-        with path.open("r+b") as file:
+        # A compaction can have deleted the file.
+        with suppress(FileNotFoundError), path.open("r+b") as file:
             file.seek(100)
             file.write(b"\xff" * 16)
 

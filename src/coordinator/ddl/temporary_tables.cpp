@@ -31,8 +31,8 @@ bool is_abandoned(const std::string& schema_name, const ClusterMap& map) {
   }
   const auto node = map.nodes.find(node_id);
   if (node != map.nodes.end()) return node->second.incarnation > incarnation;
-  // The map can be older than a node, but then has none with a higher id.
-  return std::ranges::any_of(map.nodes, [&](const auto& other) { return other.first > node_id; });
+  // An incarnation is the version of the first map that has the node.
+  return map.version > incarnation;
 }
 
 Task<> remove_abandoned_schemas(SessionContext& session) {

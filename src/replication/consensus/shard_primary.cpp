@@ -11,6 +11,7 @@ namespace {
 
 // A learner becomes a member when it lacks at most this many entries, so commits do not stall.
 constexpr LogIndex kMaxPromotionLag = 1000;
+constexpr Duration kFollowerStallTimeout = 1s;
 
 }  // namespace
 
@@ -161,6 +162,8 @@ void ShardPrimary::handle_acknowledgement(const SentAppend& append, bool is_back
   if (follower == nullptr) return;
   follower->is_backlogged = is_backlogged;
   follower->is_attached = true;
+  follower->copy_start_time.reset();
+  if (append.last_index > follower->match_index) follower->stall_start_time.reset();
   follower->match_index = std::max(follower->match_index, append.last_index);
   if (follower->mode == Follower::Mode::kProbeInFlight &&
       append.last_index + 1 == follower->next_index) {
@@ -201,6 +204,8 @@ void ShardPrimary::handle_rejection(const SentAppend& append,
     return rewind_follower(*follower, append.previous_index + 1, Follower::Mode::kAwaitingCopy);
   }
   follower->is_attached = true;
+  if (rejection.is_copying() && !follower->copy_start_time)
+    follower->copy_start_time = context_.event_loop.get_time();
   const LogIndex matching_index =
       log_.contains_entry(rejection.last_index(), rejection.last_epoch())
           ? rejection.last_index()
@@ -292,7 +297,8 @@ bool ShardPrimary::check_or_renew_lease(TimePoint now, Timestamp timestamp) {
 bool ShardPrimary::has_majority(TimePoint now) const {
   const size_t follower_count = std::ranges::count_if(followers_, [now](const Follower& follower) {
     return follower.is_member && follower.is_attached && !follower.link->is_peer_down() &&
-           follower.link->get_contact_time() > now - kMajorityLossTimeout;
+           follower.link->get_contact_time() > now - kMajorityLossTimeout &&
+           follower.copy_start_time.value_or(now) > now - kMajorityLossTimeout;
   });
   return follower_count + (is_local_member_ ? 1 : 0) >= majority_size_;
 }
@@ -361,6 +367,8 @@ void ShardPrimary::handle_tick(TimePoint now) {
   for (Follower& follower : followers_) {
     if (follower.link == nullptr) continue;
     follower.link->mark_used();
+    if (follower.match_index < replica_.get_commit_index() && !follower.stall_start_time)
+      follower.stall_start_time = now;
     if (follower.mode == Follower::Mode::kAwaitingCopy) follower.mode = Follower::Mode::kProbeDue;
     if (follower.mode == Follower::Mode::kAwaitingPacer) try_start_streaming(follower);
     if (follower.mode == Follower::Mode::kProbeDue || follower.is_backlogged ||
@@ -371,9 +379,26 @@ void ShardPrimary::handle_tick(TimePoint now) {
   }
   if (is_serving_ && !has_majority(now)) stop_serving();
   start_serving_if_ready();
-  if (!is_serving_) return;
+  if (!is_serving_) {
+    // The removal of a move's dead target can restore the majority.
+    if (has_served_ && !try_revert_addition()) change_membership();
+    return;
+  }
   record_catch_up_progress(now);
   advance_move();
+}
+
+// The log alternates between two memberships whose majorities intersect, so the first change need
+// not have committed.
+bool ShardPrimary::try_revert_addition() {
+  const MemberList members = log_.get_latest_members();
+  const MemberList old_members = log_.get_members(replica_.get_commit_index());
+  if (members.size() != old_members.size() + 1 ||
+      contains_node(replica_.get_placement().replicas, members.back())) {
+    return false;
+  }
+  append_membership({old_members.begin(), old_members.end()});
+  return true;
 }
 
 void ShardPrimary::change_membership() {
@@ -410,6 +435,17 @@ void ShardPrimary::change_membership() {
   members.erase(surplus_member);
   unreported_membership_index_ = log_.get_last_index() + 1;
   append_membership(members);
+}
+
+bool ShardPrimary::report_lagging_followers(LoopReport& report) const {
+  const size_t previous_count = report.lagging_followers.size();
+  for (const Follower& follower : followers_) {
+    if (follower.is_member && follower.stall_start_time && !follower.link->is_peer_down() &&
+        context_.event_loop.get_time() - *follower.stall_start_time >= kFollowerStallTimeout) {
+      report.lagging_followers.push_back({replica_.get_shard_id(), follower.node_id});
+    }
+  }
+  return report.lagging_followers.size() > previous_count;
 }
 
 bool ShardPrimary::is_replica_removed(NodeId node_id) const {

@@ -21,8 +21,8 @@ namespace tessera {
 // Invariants:
 // - Only an entry of this epoch is committed by counting replicas; earlier ones commit with it.
 // - Majorities are those of the latest membership in the log. A change adds or removes one member,
-//   and starts only while serving and after the previous change has committed. The majorities of
-//   successive memberships therefore intersect.
+//   and starts only after this primary has served and the previous change has committed. The
+//   majorities of successive memberships therefore intersect.
 class ShardPrimary final : public SharedLease::Member {
  public:
   // append_membership must follow, for the first entry of the epoch.
@@ -70,6 +70,8 @@ class ShardPrimary final : public SharedLease::Member {
   [[nodiscard]] bool has_target_whole_log() const;
   // Returns nothing if the shard has reached its placement. Requires is_serving.
   [[nodiscard]] std::optional<ShardProgress> create_progress_report() const;
+  // Returns true if it has added any to `report`.
+  bool report_lagging_followers(LoopReport& report) const;
 
  private:
   // One process of another replica.
@@ -87,6 +89,10 @@ class ShardPrimary final : public SharedLease::Member {
     LogIndex catch_up_index = 0;
     LogIndex sent_commit_index = 0;
     LogIndex sent_replicated_index = 0;
+    // Since when it has lacked committed entries without acknowledging any.
+    std::optional<TimePoint> stall_start_time{};
+    // Since when it has rejected every append because it is copying.
+    std::optional<TimePoint> copy_start_time{};
     bool is_member = false;
     // The follower has answered an append of this epoch, so the lease of `link` covers this shard.
     bool is_attached = false;
@@ -120,12 +126,15 @@ class ShardPrimary final : public SharedLease::Member {
   [[nodiscard]] bool is_lease_granted(TimePoint time, Timestamp timestamp) const;
   // Returns is_lease_granted, and if that is false, renews the expired leases.
   bool check_or_renew_lease(TimePoint now, Timestamp timestamp);
-  // True if a majority has responded within kMajorityLossTimeout, and is not known to be down.
+  // True if a majority has responded within kMajorityLossTimeout, is not known to be down, and
+  // has not been copying for that long.
   [[nodiscard]] bool has_majority(TimePoint now) const;
   // False while a member is being added and no majority of the old members has synced that entry.
   [[nodiscard]] bool is_addition_known(LogIndex local_index) const;
   void await_lease_expiry(TimePoint expiry);
   void change_membership();
+  // Undoes an uncommitted addition of a member that has left the placement. Returns true if so.
+  bool try_revert_addition();
   [[nodiscard]] const Follower* find_transfer_target() const;
   // Makes `transfer_target_` that of the placement, and ends a cutover to another target.
   void update_transfer_target();

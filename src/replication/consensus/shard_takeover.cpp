@@ -110,15 +110,21 @@ std::optional<ShardTakeover::Result> ShardTakeover::count_votes(
   });
   Result result{.members = std::move(members)};
   if (current_count > result.members.size() / 2) return result;
+  bool has_removed_member = false;
   for (const NodeId node_id : all_nodes) {
     if (find_vote(node_id) != nullptr) continue;
     const NodeInfo* node = find_node(node_id);
-    if (node == nullptr || !node->is_abandoned) return std::nullopt;
+    std::erase(result.members, node_id);
+    has_removed_member |= node == nullptr;
+    if (node == nullptr) continue;
+    if (!node->is_abandoned) return std::nullopt;
     result.lost_id_block = std::max(result.lost_id_block, node->lost_id_block);
     result.lost_timestamp_ceiling =
         std::max(result.lost_timestamp_ceiling, node->lost_timestamp_ceiling);
-    std::erase(result.members, node_id);
   }
+  // An old log can name a worker that has been removed from the cluster, and so cannot be
+  // abandoned.
+  if (has_removed_member && result.lost_id_block == 0) return std::nullopt;
   const size_t incomplete_count = std::ranges::count_if(
       result.members, [&](NodeId node_id) { return find_vote(node_id)->is_incomplete(); });
   if (replica_.get_placement().is_initialized && result.lost_id_block == 0 &&

@@ -21,6 +21,30 @@ constexpr size_t kStatePartSize = size_t{1} << 20;
 // An export keeps table files on the disk.
 constexpr Duration kExportIdleTimeout = 60s;
 constexpr Duration kResumeTimeout = 10s;
+// A source with a hung disk keeps its connections, but loses its primaries.
+constexpr Duration kPartTimeout = 60s;
+constexpr Duration kDeposedSourceTimeout = 3s;
+
+using PartResult = RpcResult<proto::ShardCopyResponse>;
+
+// Returns nothing if the response is late and `replica` has left `epoch`.
+Task<std::optional<PartResult>> request_part(RpcPeer& source, const ShardReplica& replica,
+                                             Epoch epoch, const proto::ShardCopyRequest& request) {
+  struct Call {
+    std::optional<PartResult> result;
+    WaitQueue finished;
+  };
+  const auto call = std::make_shared<Call>();
+  source.start_call<proto::ShardCopyResponse>(request, kPartTimeout, [call](PartResult result) {
+    call->result = std::move(result);
+    call->finished.notify_all();
+  });
+  EventLoop& loop = source.get_loop();
+  do {
+    co_await call->finished.wait_for_notification(loop, loop.get_time() + kDeposedSourceTimeout);
+  } while (!call->result && replica.get_epoch() == epoch);
+  co_return std::move(call->result);
+}
 
 }  // namespace
 
@@ -62,8 +86,10 @@ Task<std::optional<proto::ShardCopyResponse>> ShardCopier::fetch_part(
   const Epoch epoch = replica.get_epoch();
   std::optional<TimePoint> deadline;
   while (true) {
-    RpcResult<proto::ShardCopyResponse> result =
-        co_await source.get_rpc_peer().call_method<proto::ShardCopyResponse>(request);
+    std::optional<PartResult> outcome =
+        co_await request_part(source.get_rpc_peer(), replica, epoch, request);
+    if (!outcome) co_return std::nullopt;
+    PartResult& result = *outcome;
     if (result.status == RpcStatus::kOk) {
       co_await rate_limiter_.acquire_bytes(loop_, result.response.chunk().size());
       co_return std::move(result.response);

@@ -15,6 +15,9 @@ constexpr Duration kPollInterval = 1ms;
 constexpr Duration kMinDrainTimeout = 30ms;
 constexpr Duration kMaxDrainTimeout = 400ms;
 constexpr int kDrainTimeoutDivisor = 50;
+// A stopping worker has only 10 s, after which its exit aborts the open transactions.
+constexpr Duration kMaxHandoverDrainTimeout = 1400ms;
+constexpr int kHandoverDrainTimeoutDivisor = 2;
 // Failed drains take at most 1 / (1 + kRetryDelayFactor) of the time.
 constexpr int kRetryDelayFactor = 5;
 constexpr Duration kAbortTimeout = 30s;
@@ -22,6 +25,7 @@ constexpr Duration kAbortTimeout = 30s;
 constexpr Duration kMaxFailbackRetryDelay = 60s;
 // The longest attempt. An appointment after it still succeeds, but fails the open transactions.
 constexpr Duration kMaxPause = 1s;
+constexpr Duration kMinAppointmentTimeout = 400ms;
 // The controller or the metadata store is down, so attempts become rare.
 constexpr Duration kMinAppointmentRetryDelay = 2s;
 constexpr Duration kMaxAppointmentRetryDelay = 16s;
@@ -34,7 +38,11 @@ void ShardCutover::try_start(TimePoint now) {
   if (phase_ != Phase::kOpen || (!first_try_time_ && now < next_attempt_time_)) return;
   if (!first_try_time_) first_try_time_ = now;
   const Duration elapsed = now - *first_try_time_;
-  drain_timeout_ = std::clamp(elapsed / kDrainTimeoutDivisor, kMinDrainTimeout, kMaxDrainTimeout);
+  drain_timeout_ =
+      replica_.get_placement().is_handover
+          ? std::clamp(elapsed / kHandoverDrainTimeoutDivisor, kMinDrainTimeout,
+                       kMaxHandoverDrainTimeout)
+          : std::clamp(elapsed / kDrainTimeoutDivisor, kMinDrainTimeout, kMaxDrainTimeout);
   must_abort_ = elapsed >= kAbortTimeout && !is_failback_;
   const bool is_promising = check_open_transactions(now);
   if (now < next_attempt_time_ || (!is_promising && !must_abort_)) return;
@@ -59,6 +67,7 @@ bool ShardCutover::check_open_transactions(TimePoint now) {
 void ShardCutover::poll_attempt() {
   const TimePoint now = loop_.get_time();
   const Duration pause = now - attempt_start_time_;
+  const Duration max_pause = std::max(kMaxPause, drain_timeout_ + kMinAppointmentTimeout);
   if (phase_ == Phase::kDraining) {
     ShardStateMachine& state_machine = replica_.get_state_machine();
     if (state_machine.is_drained() && replica_.get_primary()->has_target_whole_log()) {
@@ -69,13 +78,14 @@ void ShardCutover::poll_attempt() {
     } else if (pause >= drain_timeout_) {
       if (!must_abort_ || pause >= drain_timeout_ + drain_timeout_ / 2) {
         spdlog::debug("could not drain shard {} in {} us", replica_.get_shard_id(), pause / 1us);
+        if (replica_.get_placement().is_handover) return end_attempt(drain_timeout_);
         const Duration overdue_duration = now - *first_try_time_ - kAbortTimeout;
         return end_attempt(std::clamp(must_abort_ ? 0s : overdue_duration,
                                       kRetryDelayFactor * drain_timeout_, kMaxFailbackRetryDelay));
       }
       state_machine.abort_unprepared_transactions();
     }
-  } else if (pause >= kMaxPause) {
+  } else if (pause >= max_pause) {
     spdlog::warn("shard {} resumes writes: no new primary was appointed within {} ms",
                  replica_.get_shard_id(), pause / 1ms);
     appointment_retry_delay_ = std::clamp(2 * appointment_retry_delay_, kMinAppointmentRetryDelay,
@@ -84,7 +94,7 @@ void ShardCutover::poll_attempt() {
     return request_report_();
   }
   timer_id_ =
-      loop_.start_timer(is_drained() ? attempt_start_time_ + kMaxPause : now + kPollInterval,
+      loop_.start_timer(is_drained() ? attempt_start_time_ + max_pause : now + kPollInterval,
                         [this] { poll_attempt(); });
 }
 

@@ -7,7 +7,7 @@ import time
 import pytest
 
 from reproductions.harness.placements import read_placements
-from reproductions.harness.promises import check_promise, intermittent_bug, known_bug
+from reproductions.harness.promises import check_promise
 from reproductions.harness.statements import load_random_rows, try_statement
 from sql_client import wait_until
 
@@ -21,7 +21,6 @@ def repeat_until_success(connection, statement, outcomes):
         time.sleep(0.2)
 
 
-@intermittent_bug
 @pytest.mark.exclusive
 def test_copy_waits_for_hung_source(start_cluster, disk_faults):
     """REP-4, MOVE-10, P5: a follower whose source hangs copies from the new primary, and writes
@@ -74,7 +73,6 @@ def run_updates(connection, is_stopping):
         try_statement(connection, "UPDATE accounts SET balance = balance + 1")
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_drain_waits_for_hung_target(start_cluster, disk_faults):
     """MOVE-4, MOVE-8: a drain ends although a possible target has a hung disk."""

@@ -6,14 +6,13 @@ import time
 import pytest
 
 from reproductions.harness.placements import read_placements
-from reproductions.harness.promises import check_promise, intermittent_bug, known_bug
+from reproductions.harness.promises import check_promise
 from reproductions.harness.statements import load_random_rows, try_statement
 from sql_client import wait_until
 
 ANSWER_TIMEOUT_SECONDS = 10
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_commit_hangs_while_follower_copies(start_cluster):
     """P5, REP-2: statements get an answer while the only reachable follower is copying."""
@@ -63,7 +62,6 @@ VERDICT_TIMEOUT_SECONDS = 30
 SHARD_COUNT = 3
 
 
-@intermittent_bug
 @pytest.mark.exclusive
 def test_empty_worker_appointed_primary(start_cluster):
     """P3, REP-19: after a restart of all workers, shards serve before an empty worker has copied

@@ -8,7 +8,7 @@ import psycopg
 import pytest
 
 from reproductions.harness.power_loss import KILL_AFTER, PowerLossDisk
-from reproductions.harness.promises import check_promise, known_bug
+from reproductions.harness.promises import check_promise
 from reproductions.harness.statements import try_statement
 from sql_client import wait_until
 
@@ -100,7 +100,6 @@ def flip_log_byte(log_directory):
         segment.write(bytes([contents[offset] ^ 1]))
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_corrupt_worker_blocks_restart(start_cluster):
     """REP-8, REP-19: every shard serves if the log of one worker has a corrupt frame."""

@@ -9,7 +9,7 @@ import psycopg
 import pytest
 
 from reproductions.harness.placements import find_keys, read_placements, read_replica_roles
-from reproductions.harness.promises import check_promise, known_bug
+from reproductions.harness.promises import check_promise
 from reproductions.harness.statements import load_random_rows
 from sql_client import retry_query, start_thread, wait_until
 
@@ -17,7 +17,6 @@ SHARD_COUNT = 16
 TIMEOUT_SECONDS = 20
 
 
-@known_bug
 @pytest.mark.exclusive
 @pytest.mark.namespaces
 def test_two_hung_disks_block_failover(start_partitioned_cluster, disk_faults):
@@ -84,7 +83,6 @@ def use_all_inodes(directory):
     raise RuntimeError("the file system has no limit of inodes")
 
 
-@known_bug
 @pytest.mark.exclusive
 @pytest.mark.namespaces
 def test_enospc_without_failover(start_cluster, request):

@@ -7,7 +7,7 @@ import time
 import pytest
 
 from reproductions.harness.node_control import build_clock_environment
-from reproductions.harness.promises import check_promise, known_bug
+from reproductions.harness.promises import check_promise
 from reproductions.harness.statements import load_random_rows, try_statement
 from sql_client import wait_until
 
@@ -16,7 +16,6 @@ RECLAIM_TIMEOUT_SECONDS = 60
 HEALTHY_WORKERS = ["worker-2", "worker-3"]
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_hung_worker_stops_garbage_collection(start_cluster, disk_faults):
     """DISK-1: healthy workers reclaim deleted rows while a read is blocked on a hung disk."""
@@ -63,7 +62,6 @@ def restart_worker(cluster, name, environment=None):
     assert cluster.wait_for_catch_up(), f"{name} has not caught up"
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_wrong_wall_clock_stops_garbage_collection(start_cluster, tmp_path):
     """DISK-1, DISK-4: deleted rows are reclaimed after one worker's wall clock was a day ahead."""

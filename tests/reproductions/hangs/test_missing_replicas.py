@@ -61,7 +61,6 @@ def test_locking_cursor_needs_unrelated_shards(start_cluster):
 LOADED_MB = 30
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_admin_wait_ignores_unreachable_follower(start_cluster, tmp_path):
     """CLI-10: `admin wait` does not succeed while the primary cannot reach a follower."""

@@ -6,14 +6,13 @@ import time
 import pytest
 
 from reproductions.harness.placements import read_placements
-from reproductions.harness.promises import check_promise, intermittent_bug, known_bug
+from reproductions.harness.promises import check_promise, intermittent_bug
 from reproductions.harness.statements import load_random_rows, try_statement
 from sql_client import wait_until
 
 RECOVERY_TIMEOUT_SECONDS = 40
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_dead_move_target_disables_single_replica(start_cluster):
     """MOVE-4: with one replica, a move whose target dies rolls back, and the shard accepts writes.
@@ -114,7 +113,6 @@ def test_move_never_converges_under_batches(start_cluster):
     )
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_move_reduces_zone_spread(start_cluster):
     """REP-15: a move keeps the replicas in three zones, or is refused."""

@@ -5,11 +5,10 @@ import time
 import pytest
 
 from reproductions.harness.placements import find_keys, read_replica_roles
-from reproductions.harness.promises import check_promise, intermittent_bug, known_bug
+from reproductions.harness.promises import check_promise
 from sql_client import retry_query, start_thread
 
 
-@intermittent_bug
 @pytest.mark.exclusive
 @pytest.mark.namespaces
 def test_lost_controllers_stall_cutover(start_partitioned_cluster):
@@ -44,7 +43,6 @@ def test_lost_controllers_stall_cutover(start_partitioned_cluster):
     )
 
 
-@known_bug
 @pytest.mark.exclusive
 @pytest.mark.namespaces
 def test_one_coordinator_loses_worker(start_partitioned_cluster):

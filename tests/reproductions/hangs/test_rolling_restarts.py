@@ -10,7 +10,7 @@ from collections import Counter
 import psycopg
 import pytest
 
-from reproductions.harness.promises import check_promise, intermittent_bug
+from reproductions.harness.promises import check_promise
 
 BATCH_SIZE = 12
 
@@ -87,7 +87,6 @@ def run_client(connection, account_id, is_stopping, outcomes):
             outcomes.append(error.sqlstate)
 
 
-@intermittent_bug
 @pytest.mark.exclusive
 def test_rolling_restart_aborts_short_transactions(start_cluster):
     """REP-12, REP-9: overlapping transactions of 0.5 to 1 s commit during the restarts."""

@@ -11,7 +11,7 @@ import pytest
 
 from local_cluster import REPOSITORY_ROOT
 from reproductions.harness.node_control import build_clock_environment
-from reproductions.harness.promises import check_promise, intermittent_bug, known_bug
+from reproductions.harness.promises import check_promise, known_bug
 from sql_client import retry_query, wait_until
 
 ARCHIVED_PORT = 9700
@@ -33,7 +33,6 @@ def check_row_or_refusal(session):
     )
 
 
-@known_bug
 def test_empty_workers_serve_after_upgrade(start_cluster):
     """P1, UPG-1: a shard of release 0.2 refuses if two of its workers start empty."""
     cluster = start_cluster(
@@ -48,7 +47,6 @@ def test_empty_workers_serve_after_upgrade(start_cluster):
     assert any("have lost their data" in path.read_text() for path in log_paths)
 
 
-@intermittent_bug
 def test_empty_workers_serve_after_etcd_loss(start_partitioned_cluster):
     """P1, REP-7: a shard with two empty workers also refuses if etcd is empty."""
     cluster = start_partitioned_cluster(workers=3, shards=1)

@@ -5,7 +5,7 @@ import time
 import pytest
 
 from reproductions.harness.placements import read_replica_roles
-from reproductions.harness.promises import check_promise, known_bug
+from reproductions.harness.promises import check_promise
 from reproductions.harness.statements import load_random_rows, run_statement, send_statement
 from sql_client import wait_until
 
@@ -39,7 +39,6 @@ def wait_for_copy(connection, target_name):
     assert wait_until(lambda: run_statement(connection, query, [target_name]) == [(1,)], 30)
 
 
-@known_bug
 def test_abandon_accepts_last_replica(start_cluster):
     """REP-13: workers that are still copying a shard do not count as its other replicas."""
     row_count = 4 * ROW_COUNT
@@ -63,7 +62,6 @@ def test_abandon_accepts_last_replica(start_cluster):
     )
 
 
-@known_bug
 @pytest.mark.parametrize("reason", ["request", "replacement"])
 def test_move_blocks_replacement_after_abandon(start_cluster, reason):
     """MOVE-2, REP-14: a move ends or rolls back although most old replicas are abandoned."""
@@ -94,7 +92,6 @@ def test_move_blocks_replacement_after_abandon(start_cluster, reason):
     )
 
 
-@known_bug
 @pytest.mark.namespaces
 def test_removed_coordinator_keeps_serving(start_partitioned_cluster):
     """LOCK-8, LOCK-12: a reader on a removed coordinator keeps its lock, or fails."""

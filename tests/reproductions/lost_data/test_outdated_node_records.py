@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from reproductions.harness.promises import check_equal, check_promise, intermittent_bug, known_bug
+from reproductions.harness.promises import check_equal, check_promise
 from sql_client import retry_query, wait_until
 
 ROW_COUNT = 20
@@ -51,7 +51,6 @@ def count_rows(cluster):
     return result.rows[0][0]
 
 
-@intermittent_bug
 def test_restored_etcd_repeats_abandonment(start_partitioned_cluster):
     """P1, REP-7: a backup of etcd from during an abandonment does not abandon rebuilt workers."""
     cluster = start_partitioned_cluster(workers=3, shards=1)
@@ -79,7 +78,6 @@ def test_restored_etcd_repeats_abandonment(start_partitioned_cluster):
     check_equal(count_rows(cluster), ROW_COUNT)
 
 
-@known_bug
 def test_replaced_worker_votes_after_etcd_restore(start_partitioned_cluster):
     """P1, REP-7, CLI-6: a replaced process and a lagging replica are no majority."""
     cluster = start_partitioned_cluster(workers=4, shards=1)
@@ -108,7 +106,6 @@ def test_replaced_worker_votes_after_etcd_restore(start_partitioned_cluster):
     check_equal(count_rows(cluster), ROW_COUNT)
 
 
-@known_bug
 def test_etcd_loss_drops_live_temporary_tables(start_partitioned_cluster):
     """P1, REP-7, DDL-10: a session keeps its temporary table, or fails."""
     cluster = start_partitioned_cluster(workers=3, shards=1)
@@ -127,7 +124,6 @@ def test_etcd_loss_drops_live_temporary_tables(start_partitioned_cluster):
     check_equal(count_rows(cluster), ROW_COUNT)
 
 
-@known_bug
 def test_replaced_coordinator_ignores_table_locks(start_partitioned_cluster):
     """LOCK-8, LOCK-12, CLI-6: a reader on a replaced coordinator keeps its lock, or fails."""
     cluster = start_partitioned_cluster(workers=3, shards=1, coordinators=3)
@@ -146,7 +142,6 @@ def test_replaced_coordinator_ignores_table_locks(start_partitioned_cluster):
     check_promise(not reader.try_query("TABLE settled").rows, "the reader saw the row twice")
 
 
-@known_bug
 def test_default_listen_address_disables_table_locks(start_partitioned_cluster):
     """LOCK-12: coordinators with equal loopback addresses exit, or see each other's readers."""
     cluster = start_partitioned_cluster(workers=3, shards=1)
@@ -167,7 +162,6 @@ def test_default_listen_address_disables_table_locks(start_partitioned_cluster):
     check_promise(result.sqlstate is not None, "LOCK TABLE did not wait for the reader")
 
 
-@known_bug
 def test_abandonment_waits_for_removed_worker(start_partitioned_cluster):
     """REP-13: a shard continues from a replica whose log still has a removed worker as a member."""
     cluster = start_partitioned_cluster(workers=5, shards=1)

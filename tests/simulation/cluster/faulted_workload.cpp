@@ -154,9 +154,10 @@ Task<> FaultedWorkload::run_client(SimulatedCluster::CoordinatorNode& node, size
 void expect_no_violations(const WorkloadFactory& create_workload, uint64_t default_seed_count,
                           const std::string& progress_path,
                           std::initializer_list<const char*> required_paths, bool always_spills) {
-  const std::vector<uint64_t> seeds = list_seeds(default_seed_count);
+  std::vector<uint64_t> seeds = list_seeds(default_seed_count);
   PathCounts totals;
-  for (const uint64_t seed : seeds) {
+  for (size_t index = 0; index < seeds.size(); ++index) {
+    const uint64_t seed = seeds[index];
     fmt::print(stderr, "seed {}\n", seed);
     const bool spills = always_spills || (seed > default_seed_count && seed % 3 == 0);
     const auto violations = run_seed(seed, create_workload, progress_path, spills, totals);
@@ -164,6 +165,12 @@ void expect_no_violations(const WorkloadFactory& create_workload, uint64_t defau
         << fmt::format("{}\nreplay with TESSERA_FIRST_SEED={} TESSERA_SEED_COUNT=1",
                        fmt::join(violations, "\n"), seed);
     if (testing::Test::HasFailure() && GTEST_FLAG_GET(fail_fast)) return;
+    // Any change of the timing decides anew which seeds take a rare path.
+    if (index + 1 == seeds.size() && seeds.size() >= default_seed_count &&
+        seeds.size() < 10 * default_seed_count &&
+        std::ranges::any_of(required_paths, [&](const char* name) { return totals[name] == 0; })) {
+      seeds.push_back(seed + 1);
+    }
   }
   for (const auto& [name, count] : totals) fmt::print("{:>9} {}\n", count, name);
 

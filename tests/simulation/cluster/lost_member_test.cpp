@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "controller/controller_records.pb.h"
 #include "simulation/cluster/lost_member_fixture.h"
 
 namespace tessera {
@@ -106,6 +107,8 @@ TEST_F(LostMember, PausedLeaderForgetsACleanStop) {
   simulator.run_for(5s);
   ASSERT_EQ(read_balance_once(), "0");
   run_deposit();
+  // The two other disks are restored, so `first` must have logged the deposit.
+  simulator.run_for(100ms);
   for (SimulatedProcess* process : list_processes()) {
     if (process != controllers[0]) process->crash_process();
   }
@@ -257,6 +260,88 @@ TEST_F(LostMember, EmptyReplicasDoNotStartANewShard) {
   EXPECT_EQ(read_balance_once(), "error 40001");
 }
 
+TEST_F(LostMember, EmptyMajorityRefusesAfterASimultaneousLossOfMetadata) {
+  simulator.run_for(2s);
+  simulator.crash_all_processes();
+  metadata.restore_records({});
+  restart_with_disk(first, {});
+  restart_with_disk(second, {});
+  heal_cluster();
+  EXPECT_EQ(read_balance_once(), "error 40001");
+}
+
+TEST_F(LostMember, EmptyReplicasRefuseWithMetadataOfAnEarlierRelease) {
+  simulator.crash_all_processes();
+  MetadataRecords records = metadata.get_records();
+  for (auto& [key, value] : records) {
+    if (proto::ClusterHeaderRecord header;
+        key.ends_with("/header") && header.ParseFromString(value)) {
+      header.clear_term_token();
+      header.clear_history();
+      value = header.SerializeAsString();
+    } else if (proto::ClusterRecordBucket bucket;
+               key.find("/bucket/") != std::string::npos && bucket.ParseFromString(value)) {
+      for (auto& shard : *bucket.mutable_shards()) shard.clear_is_initialized();
+      value = bucket.SerializeAsString();
+    }
+  }
+  metadata.restore_records(records);
+  for (WorkerNode& worker : workers) restart_with_disk(worker, {});
+  heal_cluster();
+  EXPECT_EQ(read_balance_once(), "error 40001");
+}
+
+TEST_F(LostMember, AbandonmentDoesNotCountEmptyReplicas) {
+  survivor.process.crash_process();
+  restart_with_disk(first, {});
+  restart_with_disk(second, {});
+  simulator.run_for(2s);
+  EXPECT_THAT(abandon_worker(survivor), HasSubstr("last replica"));
+}
+
+class LostMemberWithSpares : public LostMember {
+ protected:
+  LostMemberWithSpares() : LostMember({.spare_worker_count = 3, .shard_count = 1}) {
+    simulator.run_for(1s);
+  }
+
+  WorkerNode& spare_ = workers[3];
+  const std::string move_query_ = "SELECT tessera_move_shard(0, 'worker3')";
+};
+
+TEST_F(LostMemberWithSpares, ForcedTakeoverSkipsARemovedWorker) {
+  survivor.process.crash_process();
+  run_with_retries(move_query_);
+  for (const char* function : {"tessera_drain_worker", "tessera_remove_node"}) {
+    run_with_retries(fmt::format("SELECT {}('{}')", function, first.process.get_name()));
+  }
+  ASSERT_EQ(run_with_retries("SELECT primary_worker FROM tessera_shards"), "worker3");
+  simulator.run_for(1s);
+  ASSERT_FALSE(first.process.is_running());
+  second.process.crash_process();
+  spare_.process.crash_process();
+  survivor.process.restart_process();
+  simulator.run_for(2s);
+  ASSERT_EQ(abandon_worker(second), "");
+  ASSERT_EQ(abandon_worker(spare_), "");
+  EXPECT_EQ(read_balance_once(), "0");
+}
+
+TEST_F(LostMemberWithSpares, MoveEndsAfterItsFollowersAreAbandoned) {
+  simulator.partition_processes(first.process, spare_.process);
+  const Reply reply = start_query(open_client(*this), move_query_);
+  simulator.run_for(1s);
+  ASSERT_EQ(run_with_retries("SELECT phase FROM tessera_moves"), "copying");
+  second.process.crash_process();
+  survivor.process.crash_process();
+  simulator.heal_partitions();
+  simulator.run_for(2s);
+  ASSERT_EQ(abandon_worker(second), "");
+  ASSERT_EQ(abandon_worker(survivor), "");
+  simulator.run_for(20s);
+  EXPECT_EQ(run_with_retries("SELECT count(*) FROM tessera_moves WHERE finished_at IS NULL"), "0");
+}
+
 TEST_F(LostMember, SnapshotFromBeforeAnAbandonmentSeesNoLaterCommit) {
   survivor.process.crash_process();
   simulator.run_for(1s);
@@ -269,6 +354,7 @@ TEST_F(LostMember, SnapshotFromBeforeAnAbandonmentSeesNoLaterCommit) {
   simulator.run_for(1s);
   first.process.crash_process();
   second.process.crash_process();
+  simulator.run_for(4s);
   survivor.process.restart_process();
   coordinators.back().process.restart_process();
   simulator.run_for(2s);

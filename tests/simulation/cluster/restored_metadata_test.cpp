@@ -112,6 +112,29 @@ TEST_F(RestoredMetadata, IsDetectedAfterItsCountersHaveCaughtUp) {
   expect_balance_after_healing("1");
 }
 
+TEST_F(RestoredMetadata, KeepsACoordinatorThatHasNotReported) {
+  restore_metadata({}, {&first.process, &second.process, &survivor.process});
+  simulator.run_for(8s);
+  EXPECT_EQ(run_with_retries("SELECT count(*) FROM tessera_nodes WHERE role = 'coordinator'"), "2");
+}
+
+TEST_F(LostMember, RestoredMetadataDoesNotRepeatAnAbandonment) {
+  lose_deposit();
+  ASSERT_EQ(abandon_worker(first), "");
+  ASSERT_EQ(abandon_worker(second), "");
+  const MetadataRecords records = metadata.get_records();
+  restart_with_disk(first, {});
+  restart_with_disk(second, {});
+  simulator.run_for(20s);
+  simulator.partition_processes(survivor.process, first.process);
+  simulator.partition_processes(survivor.process, second.process);
+  run_deposit();
+  metadata.restore_records(records);
+  simulator.run_for(10s);
+  simulator.heal_partitions();
+  EXPECT_EQ(read_balance_once(), "1");
+}
+
 // A second leader's term, a commit and both restores would fit into the first leader's lease.
 TEST_F(LostMember, NewLeaderRegistersNoStoppedWorkerWithinTheOldLease) {
   controllers[1]->crash_process();

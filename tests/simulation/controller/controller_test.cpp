@@ -345,6 +345,41 @@ TEST_F(ControllerTest, TerminatesAReplacedCoordinatorThatCouldReachOnlyWorkers) 
   EXPECT_EQ(cluster_.get_map().version, map_version);
 }
 
+TEST_F(ControllerTest, RemovedCoordinatorExitsWithoutAController) {
+  for (SimulatedProcess* controller : cluster_.controllers) {
+    simulator_.partition_processes(*cluster_.coordinator->process, *controller);
+  }
+  simulator_.run_for(3s);
+  ASSERT_EQ(cluster_.wait_for_outcome(cluster_.start_request(proto::AdminRequest::REMOVE_NODE,
+                                                             cluster_.coordinator->name, 0)),
+            "");
+  simulator_.run_for(500ms);
+  EXPECT_THAT(cluster_.coordinator->process->get_termination_reason(), HasSubstr("removed"));
+}
+
+TEST_F(ControllerTest, RestoredMetadataDoesNotReviveAReplacedWorker) {
+  const MetadataRecords backup = cluster_.metadata.get_records();
+  worker_.process->pause_process();
+  const TestNode& successor = cluster_.add_node(worker_.name, NodeRole::kWorker, "host-b");
+  simulator_.run_for(5s);
+  successor.process->crash_process();
+  cluster_.metadata.restore_records(backup);
+  for (SimulatedProcess* controller : cluster_.controllers) controller->restart_process();
+  worker_.process->resume_process();
+  simulator_.run_for(8s);
+  EXPECT_THAT(worker_.process->get_termination_reason(), HasSubstr("newer process at host-b:1"));
+}
+
+TEST_F(ControllerTest, HorizonTrailsAJumpOfAllClocks) {
+  simulator_.run_for(15s);
+  const Timestamp snapshot = worker_.process->get_loop(0).get_wall_time();
+  for (const TestNode* worker : cluster_.workers) worker->process->shift_wall_clock(1h);
+  simulator_.run_for(10s);
+  EXPECT_LE(worker_.client->get_garbage_collection_horizon(), snapshot);
+  simulator_.run_for(4s);
+  EXPECT_GT(worker_.client->get_garbage_collection_horizon(), snapshot);
+}
+
 TEST_F(ControllerTest, HoldsTheHorizonBelowLiveSnapshots) {
   EventLoop& worker_loop = worker_.process->get_loop(0);
   const Timestamp snapshot = worker_loop.get_wall_time();

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <string>
+
+#include "controller/state_change.h"
+
+namespace tessera {
+
+// Tells the process of `coordinator` to exit with `reason`, and returns true once it has had time
+// to. Only then may it leave the map, after which other coordinators ignore its table locks. It can
+// be serving although the controller has lost it, and then gets the request from a worker.
+bool request_coordinator_exit(StateChange& change, proto::ClusterNodeRecord& coordinator,
+                              const std::string& reason);
+
+}  // namespace tessera

@@ -1,0 +1,58 @@
+#include "controller/horizon_tracker.h"
+
+#include <algorithm>
+
+namespace tessera {
+namespace {
+
+constexpr Duration kSnapshotReportLifetime = 10s;
+// A coordinator can take a snapshot just after a report that is used for kSnapshotReportLifetime.
+constexpr Duration kHorizonDelay = kSnapshotReportLifetime + 2s;
+// Clocks that differ by less than this are not raised.
+constexpr Duration kClockPropagationDelay = 2s;
+
+// A read that is blocked on a hung disk keeps its snapshot after its shard has failed over.
+bool has_only_failed_reads(const ClusterState& state, const NodeMonitor& monitor,
+                           const proto::ClusterNodeRecord& node) {
+  return monitor.is_suspected(node) &&
+         std::ranges::count(state.shards, node.id(), &proto::ClusterShardRecord::primary) == 0;
+}
+
+}  // namespace
+
+void HorizonTracker::record_reports(const ClusterState& state, const NodeMonitor& monitor,
+                                    TimePoint now) {
+  Sample sample{.time = now};
+  bool is_report_missing = false;
+  bool has_worker_clock = false;
+  for (const auto& [id, node] : state.nodes) {
+    if (node.is_removed() || monitor.get_heartbeat_age(node) >= kSnapshotReportLifetime ||
+        has_only_failed_reads(state, monitor, node)) {
+      continue;
+    }
+    const proto::NodeHeartbeatRequest* heartbeat = monitor.find_heartbeat(id);
+    is_report_missing |= heartbeat == nullptr;
+    if (heartbeat == nullptr || heartbeat->oldest_snapshot() == kMaxTimestamp) continue;
+    sample.oldest_snapshot = std::min(sample.oldest_snapshot, heartbeat->oldest_snapshot());
+    if (get_node_role(node) != NodeRole::kWorker) continue;
+    has_worker_clock = true;
+    if (monitor.is_responsive(node))
+      sample.highest_clock = std::max(sample.highest_clock, heartbeat->oldest_snapshot());
+  }
+  horizon_ = min_clock_timestamp_ = 0;
+  if (!has_worker_clock) return;
+  samples_.push_back(sample);
+  while (samples_.size() > 1 && samples_[1].time <= now - kHorizonDelay) samples_.pop_front();
+  for (const Sample& earlier : samples_) {
+    if (earlier.time <= now - kClockPropagationDelay) min_clock_timestamp_ = earlier.highest_clock;
+  }
+  if (is_report_missing) return;
+  const Timestamp oldest_snapshot =
+      std::ranges::min(samples_, {}, &Sample::oldest_snapshot).oldest_snapshot;
+  // A new leader extrapolates to the time before its first sample.
+  const Duration unsampled_duration =
+      std::max(samples_.front().time - (now - kHorizonDelay), Duration::zero());
+  horizon_ = oldest_snapshot - std::min<Timestamp>(oldest_snapshot, unsampled_duration.count());
+}
+
+}  // namespace tessera
