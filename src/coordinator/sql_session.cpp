@@ -257,6 +257,9 @@ Task<> SqlSession::execute_query(std::string_view text) {
       if (is_bound && !portal.statement->compiled->foldable_expressions.empty()) {
         is_bound = co_await literals.fold_constants(portal);
       }
+      // Compilation can wait for a table lock.
+      if (is_template ? !is_bound : !portal.statement)
+        context_.activity.record_statement(is_template ? text : source->text);
       if (is_template && !is_bound) {
         portal.parameters.clear();
         portal.statement = co_await compiler_.compile_text(text);
@@ -299,6 +302,7 @@ Task<> SqlSession::parse_statement(std::string_view name, std::string_view text,
       const ast::Statement* syntax =
           source->statements.empty() ? nullptr : source->statements.data();
       admit_statement(syntax);
+      context_.activity.record_statement(source->text);
       for (bool is_current = false; !is_current;) {
         statement = co_await compiler_.compile_statement(
             source, syntax, resolve_parameter_types(parameter_type_oids),
