@@ -8,6 +8,7 @@
 #include "coordinator/copy/copy_from.h"
 #include "coordinator/literals/literal_statement.h"
 #include "coordinator/locks/target_locks.h"
+#include "coordinator/membership_lease.h"
 #include "coordinator/pipelines/statement_group.h"
 #include "coordinator/query_runner.h"
 #include "coordinator/utility_runner.h"
@@ -99,6 +100,20 @@ bool is_order_dependent_command(const CompiledStatement& compiled) {
     return control->kind != kCommit && control->kind != kRollback;
   }
   return compiled.syntax != nullptr && !compiled.syntax->is_plannable();
+}
+
+template <typename... Nodes>
+bool is_any_statement_of(const CompiledStatement& compiled) {
+  return ((compiled.find_node<Nodes>() != nullptr) || ...);
+}
+
+bool can_use_relations(const CompiledStatement& compiled) {
+  if (compiled.syntax == nullptr) return false;
+  if (compiled.syntax->is_plannable()) return !compiled.relations.empty();
+  return !is_any_statement_of<ast::TransactionStatement, ast::SetTransactionStatement,
+                              ast::SetStatement, ast::ShowStatement, ast::DiscardStatement,
+                              ast::CloseStatement, ast::UnlistenStatement,
+                              ast::DeallocateStatement>(compiled);
 }
 
 class SqlSession final : public Session {
@@ -406,7 +421,7 @@ bool SqlSession::can_start_group(bool has_row_limit) {
   const Portal& portal = *portals_.get_portal("");
   return !(has_row_limit && portal.statement->compiled->returns_rows) &&
          block_.get_status() != BlockStatus::kFailed &&
-         find_group_kind(context_, compiler_, portal);
+         find_group_kind(context_, compiler_, portal) && check_membership_lease(context_.loop);
 }
 
 std::shared_ptr<Portal> SqlSession::create_group_portal(const PipelinedStatement& statement,
@@ -483,6 +498,9 @@ Task<> SqlSession::run_portal(Portal& portal, size_t max_row_count,
   context_.activity.record_statement(compiled->source->text);
   if (overload_error_ && !compiled->relations.empty())
     throw SqlError(*std::exchange(overload_error_, nullptr));
+  if (group_executions_.empty() && can_use_relations(*compiled) &&
+      !check_membership_lease(context_.loop))
+    co_await acquire_membership_lease(context_);
   const auto* discard = compiled->find_node<ast::DiscardStatement>();
   if (discard != nullptr && discard->target == ast::DiscardStatement::Target::kAll &&
       block_.has_single_statement()) {

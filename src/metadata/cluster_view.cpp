@@ -18,6 +18,15 @@ void update_map_metrics(const ClusterMap& map, NodeId local_node_id) {
           std::ranges::count(map.shards, local_node_id, &ShardPlacement::primary)));
 }
 
+// A successor at the same address proves that its predecessor has exited.
+bool has_lost_coordinator(const ClusterMap& previous_map, const ClusterMap& map) {
+  return std::ranges::any_of(previous_map.nodes, [&](const auto& entry) {
+    if (entry.second.role != NodeRole::kCoordinator) return false;
+    const auto node = map.nodes.find(entry.first);
+    return node == map.nodes.end() || node->second.rpc_address != entry.second.rpc_address;
+  });
+}
+
 }  // namespace
 
 RpcPeer& ClusterView::get_shard_peer(NodeId node_id, ShardId shard_id) {
@@ -35,6 +44,8 @@ RpcPeer& ClusterView::get_primary_peer(ShardId shard_id) {
 
 void ClusterView::install_map(std::shared_ptr<const ClusterMap> map, NodeId local_node_id,
                               uint64_t local_incarnation) {
+  if (map_ && has_lost_coordinator(*map_, *map))
+    departure_deadline_ = get_time() + kDepartureGracePeriod;
   map_ = std::move(map);
   local_node_id_ = local_node_id;
   local_incarnation_ = local_incarnation;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <utility>
 #include <vector>
@@ -9,6 +10,10 @@
 #include "runtime/wait_queue.h"
 
 namespace tessera {
+
+// See coordinator/membership_lease.h. The difference is the time for a map to reach the workers.
+inline constexpr Duration kMembershipLeaseDuration = 2s;
+inline constexpr Duration kDepartureGracePeriod = 3s;
 
 // One event loop's copy of the cluster map, which can be stale. Not thread-safe.
 class ClusterView {
@@ -31,6 +36,20 @@ class ClusterView {
   // Returns whether get_primary_peer has been called since the last call of this method.
   bool take_usage_flag() { return std::exchange(is_used_, false); }
 
+  // A request that has found this process in a worker's map renews the lease.
+  [[nodiscard]] TimePoint get_lease_expiry_time() const { return lease_expiry_time_; }
+  void renew_lease(TimePoint request_time) {
+    lease_expiry_time_ = std::max(lease_expiry_time_, request_time + kMembershipLeaseDuration);
+  }
+  // Returns true at most once per `interval`.
+  bool try_start_lease_request(Duration interval) {
+    if (get_time() < next_lease_request_time_) return false;
+    next_lease_request_time_ = get_time() + interval;
+    return true;
+  }
+  // Whether a coordinator's process that has left the map can still have its lease.
+  [[nodiscard]] bool has_departing_coordinator() const { return get_time() < departure_deadline_; }
+
   // Returns after the next map has been installed, or at `deadline`.
   WaitQueue::Awaiter wait_for_change(TimePoint deadline = TimePoint::max()) {
     return changed_.wait_for_notification(rpc_node_.get_loop(), deadline);
@@ -41,6 +60,8 @@ class ClusterView {
                    uint64_t local_incarnation);
 
  private:
+  [[nodiscard]] TimePoint get_time() const { return rpc_node_.get_loop().get_time(); }
+
   RpcNode& rpc_node_;
   std::shared_ptr<const ClusterMap> map_;
   NodeId local_node_id_ = 0;
@@ -48,6 +69,9 @@ class ClusterView {
   // Indexed by ShardId; null until first used with the current map.
   std::vector<RpcPeer*> primary_peers_;
   bool is_used_ = false;
+  TimePoint lease_expiry_time_ = TimePoint::min();
+  TimePoint next_lease_request_time_ = TimePoint::min();
+  TimePoint departure_deadline_ = TimePoint::min();
   std::vector<Callback> listeners_;
   WaitQueue changed_;
 };

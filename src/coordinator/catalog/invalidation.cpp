@@ -104,8 +104,11 @@ Task<bool> broadcast_invalidation(RpcNode& rpc_node, const ClusterView& cluster_
     calls.start_task(send_invalidation(rpc_node.get_loop(), recipient, request, waits_for_expiry,
                                        unacknowledged_count));
   }
+  const bool has_unlisted_recipient = cluster_view.has_departing_coordinator();
+  if (has_unlisted_recipient && waits_for_expiry)
+    co_await rpc_node.get_loop().sleep_for(kUncheckedEntryLifetime);
   co_await calls.wait_for_tasks();
-  co_return unacknowledged_count == 0;
+  co_return unacknowledged_count == 0 && !has_unlisted_recipient;
 }
 
 Task<uint64_t> count_database_sessions(RpcNode& rpc_node, const ClusterView& cluster_view,

@@ -156,7 +156,8 @@ struct Broadcast {
 
   // Returns true if no loop is left.
   Task<bool> run_round() {
-    const bool has_current_map = loop.cluster_view.get_map().version >= min_map_version;
+    const bool has_current_map = loop.cluster_view.get_map().version >= min_map_version &&
+                                 !loop.cluster_view.has_departing_coordinator();
     size_t expected_count = acknowledged_loops.size();
     TaskGroup calls(loop.event_loop);
     for (const CoordinatorLoop& recipient :
