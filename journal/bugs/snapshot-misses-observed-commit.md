@@ -10,6 +10,13 @@ No snapshot did if the client waited for the order's acknowledgement.
 **Cause:** While a snapshot is being announced, `AcknowledgementDelay` delays only the response to the committing client.
 Reads and status lookups reveal the commit at once, so a slower clock can put a dependent commit below the snapshot.
 
-**Fix:** Open.
+**Fix:** A worker remembers its clock at the start of each delay. It waits out the delay before it reports a later commit
+as `committed`, also to a coordinator that has lost the commit's response, and before it sends rows or an error from a shard
+that has such a commit. By reading, a READ COMMITTED snapshot keeps one gap: a client can read the commit on another of its
+shards, whose worker is not in that snapshot's rounds.
 
-**Test:** `test_snapshot_misses_observed_commit` in `tests/reproductions/concurrency/test_observed_commits.py`.
+**Cost:** While snapshots of several shards are being taken, a statement on a shard that has just been written waits as long
+as a commit does, and keeps its row locks meanwhile.
+
+**Tests:** `test_snapshot_misses_observed_commit`, `CommitOrder.SnapshotHasNoCommitWithoutOneThatWasRead` and the mutation
+`commit_is_read_during_a_snapshot_round`.

@@ -22,6 +22,20 @@ constexpr size_t kMaxCommittingBatchSize = kMaxRpcPayloadSize / 2;
 // with other requests.
 constexpr size_t kMaxDirectShardCount = 16;
 
+// Precedes a response that depends on the rows of the request's shards.
+Task<> wait_until_answerable(RequestContext& context) {
+  if (context.request.has_run_program()) {
+    Timestamp timestamp = 0;
+    for (const RequestTarget& target : context.get_targets()) {
+      if (!target.primary->is_stopped())
+        timestamp = std::max(timestamp, target.primary->get_state().get_max_timestamp());
+    }
+    if (!context.request.has_locking()) timestamp = std::min(timestamp, context.get_snapshot());
+    co_await context.environment.wait_before_revealing(timestamp);
+  }
+  co_await context.confirm_leases();
+}
+
 }  // namespace
 
 ExecutionService::ExecutionService(RpcNode& rpc_node, ShardSet& shards,
@@ -131,7 +145,7 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
     } else if (failure) {
       // 55P03 says nothing about the rows, and must not be delayed.
       if (!is_redirected && failure->sqlstate != SqlState::kLockNotAvailable) {
-        co_await execution.get_context().confirm_leases();
+        co_await wait_until_answerable(execution.get_context());
       }
       rpc_node_.send_error(stream.caller, *failure);
     } else {
@@ -260,7 +274,7 @@ Task<> ExecutionService::send_batch(Stream& stream, proto::ExecuteResponse& resp
   if (stream.execution.get_provisional_reader().has_provisional_reads())
     co_await stream.execution.get_provisional_reader().prepare_response(response);
   RequestContext& context = stream.execution.get_context();
-  co_await context.confirm_leases();
+  co_await wait_until_answerable(context);
   // DDL continues only once every shard has its revocation, so one shard is enough.
   context.get_targets().front().primary->check_lock_tokens(context.request.lock_tokens());
   response.set_is_speculative(stream.execution.get_speculative_writer().has_incremented());

@@ -160,7 +160,8 @@ Task<proto::SnapshotResponse> ParticipantService::take_snapshot(proto::SnapshotR
                                              request.relation_ids().end());
   if (!request.predecessor_ids().empty()) co_await wait_for_preparations(request);
   environment.acknowledgement_delay.extend_delay(
-      environment.loop.get_time(), Duration(request.acknowledgement_delay_nanoseconds()));
+      environment.loop.get_time(), Duration(request.acknowledgement_delay_nanoseconds()),
+      environment.clock.generate_timestamp());
   const std::shared_ptr<const PrimaryTable> table = shards_.get_primary_table();
   std::vector<std::pair<ShardId, ShardTransactionPointer>> undecided;
   proto::SnapshotResponse response;

@@ -1,30 +1,46 @@
 #pragma once
 
 #include <algorithm>
+#include <deque>
 
+#include "common/ids.h"
 #include "runtime/event_loop.h"
 
 namespace tessera {
 
-// Keeps the commits of one worker loop from being acknowledged while a snapshot is being announced.
-// Otherwise a client could start another commit, which a slower clock puts below that snapshot
-// although the first one is above it.
+// Keeps clients from learning of the commits of one worker loop while a snapshot is being
+// announced. Otherwise a client could start another commit, which a slower clock puts below that
+// snapshot although the first one is above it.
 class AcknowledgementDelay {
  public:
+  // The snapshot will be at least `min_snapshot`, which increases with each call.
+  void extend_delay(TimePoint now, Duration duration, Timestamp min_snapshot) {
+    while (!periods_.empty() && periods_.front().end_time <= now) periods_.pop_front();
+    const TimePoint end_time = now + add_drift_margin(duration);
+    if (end_time > (periods_.empty() ? now : periods_.back().end_time)) {
+      periods_.push_back({min_snapshot, end_time});
+    }
+  }
+  // Returns for how long no client may learn of a commit at `timestamp`.
+  [[nodiscard]] Duration get_remaining_delay(TimePoint now,
+                                             Timestamp timestamp = kMaxTimestamp) const {
+    const auto next = std::ranges::lower_bound(periods_, timestamp, {}, &Period::min_snapshot);
+    if (next == periods_.begin() || std::prev(next)->end_time <= now) return Duration::zero();
+    return add_drift_margin(std::prev(next)->end_time - now);
+  }
+
+ private:
+  struct Period {
+    Timestamp min_snapshot = 0;
+    TimePoint end_time;
+  };
+
   // Returns how long one node must wait so that `duration` passes on any other. The rates of
   // monotonic clocks differ by at most 10%.
   static Duration add_drift_margin(Duration duration) { return duration + duration / 8; }
 
-  void extend_delay(TimePoint now, Duration duration) {
-    end_time_ = std::max(end_time_, now + add_drift_margin(duration));
-  }
-  // Returns the time for which the receiver of a vote or a commit must wait.
-  [[nodiscard]] Duration get_remaining_delay(TimePoint now) const {
-    return now < end_time_ ? add_drift_margin(end_time_ - now) : Duration::zero();
-  }
-
- private:
-  TimePoint end_time_ = TimePoint::min();
+  // Both fields increase.
+  std::deque<Period> periods_;
 };
 
 }  // namespace tessera

@@ -221,6 +221,12 @@ Task<> TransactionRecovery::serve_request(proto::ResolveRequest request, RpcCall
     }
   }
   co_await lookups.wait_for_tasks();
+  Timestamp max_timestamp = 0;
+  for (const proto::TransactionStatus& status : response.statuses()) {
+    if (status.code() != proto::TransactionStatus::COMMITTED) continue;
+    max_timestamp = std::max(max_timestamp, status.commit_timestamp());
+  }
+  co_await shards_.get_environment().wait_before_revealing(max_timestamp);
   rpc_node_.send_response(caller, response);
 }
 

@@ -27,6 +27,11 @@ struct ShardEnvironment {
     clock.observe_timestamp(store.get_garbage_collection_horizon());
     return clock.generate_timestamp();
   }
+  // Precedes a response that can reveal the commits up to `timestamp`.
+  Task<> wait_before_revealing(Timestamp timestamp) const {
+    const Duration delay = acknowledgement_delay.get_remaining_delay(loop.get_time(), timestamp);
+    if (delay > Duration::zero()) co_await loop.sleep_for(delay);
+  }
   // `response` reports a vote or a commit.
   template <typename Response>
   void report_acknowledgement_delay(Response& response) const {

@@ -7,13 +7,17 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
+import psycopg
+import pytest
+
 from reproductions.harness.node_control import build_clock_environment
 from reproductions.harness.placements import list_keys_by_primary
-from reproductions.harness.promises import check_promise, intermittent_bug
+from reproductions.harness.promises import BrokenPromiseError, check_promise
 
 SCHEMA = """
 CREATE TABLE events (key int, id int, kind text, PRIMARY KEY (key, id));
 SELECT create_distributed_table('events', 'key');
+CREATE TABLE unrelated (id int PRIMARY KEY);
 """
 
 
@@ -40,7 +44,25 @@ def run_writers(cluster, keys, writer_count):
         list(results)
 
 
-@intermittent_bug
+@pytest.mark.exclusive
+def test_slow_commits_starve_snapshots(disk_faults, start_cluster):
+    """ISO-3: beside commits that take 3 s, a reader of another table needs less than 15 s."""
+    cluster = start_cluster(workers=3, shards=8)
+    reader = cluster.open_connection()
+    reader.execute(SCHEMA)
+    reader.execute("SET statement_timeout = '15s'")
+    with run_writers(cluster, range(12), writer_count=12):
+        for name in cluster.list_nodes("worker"):
+            cluster.set_sync_delay(name, 1000)
+        time.sleep(4)
+        for _ in range(5):
+            try:
+                reader.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE unrelated; COMMIT")
+            except psycopg.errors.QueryCanceled as error:
+                raise BrokenPromiseError("expected a snapshot within 15 s") from error
+
+
+@pytest.mark.exclusive
 def test_snapshot_misses_observed_commit(disk_faults, start_cluster, tmp_path):
     """ISO-2: a snapshot with a payment has the order that the client had read before paying."""
     environment = build_clock_environment(tmp_path, "worker-1", 500)
