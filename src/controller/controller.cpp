@@ -146,6 +146,8 @@ class Controller::Service {
  private:
   [[nodiscard]] bool is_leader() const { return has_state_ && election_.has_lease(); }
 
+  void start_term() { monitor_.start_term(loop_.generate_random(), state_.version); }
+
   Task<> run_terms() {
     // The role's constructor must return before the store is used.
     co_await loop_.yield_thread();
@@ -176,7 +178,7 @@ class Controller::Service {
       }
       heartbeat_pacer_.set_node_count(state_.nodes.size());
       election_.take_lease_lapse();
-      monitor_.start_term(loop_.generate_random());
+      start_term();
       has_state_ = true;
       for (const ConnectionId connection_id : std::exchange(rejected_connection_ids_, {})) {
         rpc_node_.send_to_connection(connection_id, proto::PeerProbeRequest());
@@ -203,7 +205,7 @@ class Controller::Service {
   // Returns false if a write fails.
   Task<bool> write_next_state(std::span<PendingOperation> pending_operations) {
     // The metadata can have been restored to this leader's last write, over another leader's.
-    if (election_.take_lease_lapse()) monitor_.start_term(loop_.generate_random());
+    if (election_.take_lease_lapse()) start_term();
     StateChange change(state_, monitor_, admin_service_.get_loads(), loop_.get_wall_time(),
                        election_.has_exclusive_lease());
     plan_state_change(change, options_, pending_operations);
@@ -215,9 +217,9 @@ class Controller::Service {
          stored_state_.plan_writes(encode_state(change.next, state_prefix_))) {
       if (!co_await election_.write_as_leader(std::move(values))) co_return false;
     }
-    // The reports so far can be from processes that the recovery has found to be replaced.
-    if (change.is_recovery) monitor_.start_term(loop_.generate_random());
     publish_state(std::move(change.next));
+    // The reports so far can be from processes that the recovery has found to be replaced.
+    if (change.is_recovery) start_term();
     co_return true;
   }
 

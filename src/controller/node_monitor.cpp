@@ -22,9 +22,9 @@ constexpr Duration kPersistentSuspicionDuration = 10s;
 
 }  // namespace
 
-void NodeMonitor::start_term(uint64_t term_token) {
+void NodeMonitor::start_term(uint64_t term_token, uint64_t map_version) {
   stopped_ids_.clear();
-  term_reports_ = TermReports(term_token);
+  term_reports_ = TermReports(term_token, map_version);
 }
 
 void NodeMonitor::record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat,

@@ -39,7 +39,7 @@ class NodeMonitor {
   bool record_absence_if_silent(const proto::ClusterNodeRecord& node);
   // Discards the witnessed stops and the TermReports. Call it whenever another leader can have
   // written to the metadata store.
-  void start_term(uint64_t term_token);
+  void start_term(uint64_t term_token, uint64_t map_version);
   TermReports& get_term_reports() { return term_reports_; }
   // Makes is_suspected true for the next second.
   void record_suspicion(const proto::ClusterNodeRecord& node);
@@ -140,7 +140,7 @@ class NodeMonitor {
   std::set<NodeId> absent_ids_;
   std::set<NodeId> stopped_ids_;
   ReportedMaxima maxima_;
-  TermReports term_reports_{0};
+  TermReports term_reports_{0, 0};
 };
 
 }  // namespace tessera

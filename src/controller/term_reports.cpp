@@ -27,10 +27,20 @@ bool TermReports::is_confirmed(const ClusterState& state,
   const auto has_majority = [&](std::span<const NodeId> ids) {
     return std::ranges::count_if(ids, is_verified) * 2 > std::ssize(ids);
   };
-  return has_majority(get_old_replicas(shard)) || has_majority(get_replicas(shard)) ||
-         std::ranges::all_of(get_old_replicas(shard), [&](NodeId id) {
-           return unverified_shards_.contains(id) || state.nodes.at(id).is_abandoned();
-         });
+  const std::span<const NodeId> replicas = get_old_replicas(shard);
+  if (has_majority(replicas) || has_majority(get_replicas(shard))) return true;
+  size_t report_count = 0;
+  bool has_witnessed_abandonment = false;
+  for (const NodeId id : replicas) {
+    const proto::ClusterNodeRecord& node = state.nodes.at(id);
+    if (unverified_shards_.contains(id)) {
+      ++report_count;
+    } else if (!node.is_abandoned()) {
+      return false;
+    }
+    has_witnessed_abandonment |= node.abandonment().map_version() > start_version_;
+  }
+  return report_count * 2 > replicas.size() || has_witnessed_abandonment;
 }
 
 }  // namespace tessera

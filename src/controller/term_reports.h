@@ -12,10 +12,12 @@ namespace tessera {
 // record is trusted only once a quorum of its replicas has done so. As in a takeover, a quorum is:
 // - A majority, of processes that have had a confirmed record of the shard. Another process can
 //   have lost a later epoch with its disk.
-// - All replicas that are not abandoned.
+// - All replicas that are not abandoned. If those are no majority, an abandonment must be of this
+//   term: an earlier one can have ended in writes that a restore has lost.
 class TermReports {
  public:
-  explicit TermReports(uint64_t term_token) : term_token_(term_token) {}
+  TermReports(uint64_t term_token, uint64_t start_version)
+      : term_token_(term_token), start_version_(start_version) {}
 
   // `heartbeat` is from a registered process whose map is in the leader's history.
   void record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat);
@@ -26,6 +28,8 @@ class TermReports {
 
  private:
   uint64_t term_token_;
+  // The last map version before the term.
+  uint64_t start_version_;
   // For each worker that has reported, the sorted shards that all its reports list as unverified.
   std::map<NodeId, std::vector<ShardId>> unverified_shards_;
 };

@@ -132,7 +132,6 @@ def test_restarted_follower_waits_after_etcd_restart(start_partitioned_cluster):
     check_promise(result.sqlstate is None, f"the shard is still unavailable: {result}")
 
 
-@known_bug
 def test_restored_survivor_confirms_alone(start_partitioned_cluster):
     """P6, P7, REP-7: images of etcd and one worker from during an abandonment hide no commit."""
     cluster = start_partitioned_cluster(workers=3, shards=1)
