@@ -8,7 +8,10 @@ the readers of the other one, and `nextval` there continued its old range after 
 **Cause:** The controller registers both as 127.0.0.1:7410. Announcements and invalidations name no recipient, so each
 coordinator acknowledges its own request on behalf of the other.
 
-**Fix:** Open.
+**Fix:** A node with a loopback address refuses to start unless all controllers have one. The controller also
+[rejects a duplicate address](coordinators-share-an-address.md).
+
+**Cost:** A node with remote controllers needs `--listen`.
 
 **Test:** `test_default_listen_address_disables_table_locks` in
 tests/reproductions/lost_data/test_outdated_node_records.py.

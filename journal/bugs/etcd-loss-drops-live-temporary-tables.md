@@ -9,6 +9,7 @@ process under the name of the cut-off coordinator had the same effect.
 **Cause:** `is_abandoned` treats a node that the map lacks as removed if another has a higher id, but ids are hashes of
 names. The session does not notice that its schema is gone.
 
-**Fix:** Open.
+**Fix:** The controller [recovers the node records](restore-reverts-node-records.md), and `is_abandoned` compares the
+incarnation with the map's version. A replaced process [exits](removed-coordinator-keeps-serving.md).
 
 **Test:** `test_etcd_loss_drops_live_temporary_tables` in tests/reproductions/lost_data/test_outdated_node_records.py.

@@ -8,8 +8,7 @@
 
 **Fix:** It exits when a worker's map shows the change. That alone still failed, because a migration ran before its next
 request for the map. The controller now announces the exit in the map 1.5 s ahead. A coordinator that is paused
-meanwhile can still serve for a moment after it resumes. Closing that window needs workers that
-check each request's sender.
+meanwhile is stopped by its [membership lease](resumed-coordinator-runs-statements.md).
 
 **Cost:** Removing a coordinator, or starting it at another address, takes 1.5 s longer.
 

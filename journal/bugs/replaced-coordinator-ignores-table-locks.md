@@ -9,7 +9,8 @@ process counted it in both and committed.
 **Cause:** An announcement is complete once the processes in the map have acknowledged it, so no lock is revoked. The
 old process sees its successor in the maps of the workers, but keeps serving.
 
-**Fix:** Open.
+**Fix:** As for a [removed coordinator](removed-coordinator-keeps-serving.md). After a loss of etcd, the controller
+[recovers the node records](restore-reverts-node-records.md).
 
 **Test:** `test_replaced_coordinator_ignores_table_locks` in
 tests/reproductions/lost_data/test_outdated_node_records.py.
