@@ -12,6 +12,9 @@ once.
 statement after a deadlock, and queues again. An index build or a new foreign key locks the shards before the
 catalog row. The first version of that also set the version of the table from its unlocked descriptor, and
 `IndexFaults` showed shards that disagreed with the catalog for good.
+An independent model run that attacked this fix found a new deadlock with other DDL, which locks the row first. The
+build now requests the row without waiting, and otherwise releases the shards and starts again
+(`test_two_ddl_statements_queue_behind_writer`).
 
 **Cost:** One more round trip for DDL on a distributed table. Two DDL statements on one table still wait for
 each other, and `LOCK TABLE` still needs every coordinator (K43).

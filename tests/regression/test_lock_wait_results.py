@@ -209,3 +209,23 @@ def test_create_table_as_runs_again_after_index_build(database):
     migration.run_query("COMMIT")
     assert future.result(RESULT_TIMEOUT_SECONDS).sqlstate is None
     assert report.fetch_value("SELECT count(*) FROM copies") == 100
+
+
+@pytest.mark.parametrize(
+    "first_statement",
+    ["CREATE INDEX ON orders (id)", "ALTER TABLE lines ADD FOREIGN KEY (id) REFERENCES orders"],
+)
+@pytest.mark.parametrize(
+    "second_statement", ["CREATE TABLE notes (id int REFERENCES orders)", "REINDEX TABLE orders"]
+)
+def test_two_ddl_statements_queue_behind_writer(database, first_statement, second_statement):
+    writer = database.open_session()
+    writer.run_query("CREATE TABLE orders (id int PRIMARY KEY, code int UNIQUE)")
+    writer.run_query("CREATE TABLE lines (id int)")
+    writer.run_query("BEGIN; INSERT INTO orders VALUES (1)")
+    futures = [
+        database.start_waiter(database.open_session(index).try_query, statement)
+        for index, statement in enumerate([first_statement, second_statement])
+    ]
+    writer.run_query("COMMIT")
+    assert [future.result(RESULT_TIMEOUT_SECONDS).sqlstate for future in futures] == [None, None]

@@ -35,6 +35,7 @@ CatalogPlans::CatalogPlans() {
   const std::string query = "SELECT descriptor FROM tessera_catalog";
   select_row = plan_text(query + key_condition);
   lock_row = plan_text(query + key_condition + " FOR UPDATE");
+  try_lock_row = plan_text(query + key_condition + " FOR UPDATE SKIP LOCKED");
   share_row = plan_text(query + key_condition + " FOR KEY SHARE");
   insert_row = plan_text("INSERT INTO tessera_catalog VALUES ($1, $2, $3, $4)");
   update_row = plan_text("UPDATE tessera_catalog SET descriptor = $4" + key_condition);

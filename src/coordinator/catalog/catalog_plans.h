@@ -17,6 +17,8 @@ struct CatalogPlans {
 
   std::shared_ptr<const StatementPlan> select_row;
   std::shared_ptr<const StatementPlan> lock_row;
+  // Returns no row instead of waiting.
+  std::shared_ptr<const StatementPlan> try_lock_row;
   std::shared_ptr<const StatementPlan> share_row;
   std::shared_ptr<const StatementPlan> insert_row;
   std::shared_ptr<const StatementPlan> update_row;

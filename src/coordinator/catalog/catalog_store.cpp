@@ -195,6 +195,12 @@ Task<DescriptorPtr> CatalogStore::wait_for_entry(CatalogKey key) {
   co_return entry;
 }
 
+Task<bool> CatalogStore::try_lock_entry(CatalogKey key) {
+  const std::optional<Row> row = co_await transaction_.run_plan(
+      loop_.catalog_plans.try_lock_row, make_key_parameters(key), IsolationLevel::kReadCommitted);
+  co_return row.has_value();
+}
+
 Task<DescriptorPtr> CatalogStore::lock_row(const CatalogKey& key) {
   DescriptorPtr descriptor = decode_catalog_row(
       co_await transaction_.run_plan(loop_.catalog_plans.lock_row, make_key_parameters(key)));

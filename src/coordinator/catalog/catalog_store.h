@@ -50,6 +50,8 @@ class CatalogStore {
   // Waits for the transactions that have locked the entry, and returns its newest version. It keeps
   // no new lock.
   Task<DescriptorPtr> wait_for_entry(CatalogKey key);
+  // Locks the entry, or returns false if another transaction has, or if there is none.
+  Task<bool> try_lock_entry(CatalogKey key);
   // Keeps others from deleting or renaming the entry until the transaction ends. Returns false if
   // there is none.
   Task<bool> retain_entry(CatalogKey key);

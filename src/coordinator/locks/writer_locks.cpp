@@ -2,6 +2,7 @@
 
 #include "coordinator/access_control/role_directory.h"
 #include "coordinator/locks/table_locks.h"
+#include "coordinator/undo_scope.h"
 #include "sql/parser/ast_schema_change.h"
 
 namespace tessera {
@@ -59,7 +60,7 @@ std::vector<TableRequest> list_requests(const ast::Statement& statement) {
   return requests;
 }
 
-// Returns false if a concurrent change has replaced the descriptor.
+// Returns false if a concurrent change has replaced the descriptor or locked its entry.
 Task<bool> try_lock_table(SessionContext& session, const TableRequest& request) {
   const DescriptorPtr table = co_await find_lock_target(session.catalog, request.name);
   if (!is_shared_relation(table) || table->kind != RelationKind::kTable ||
@@ -81,11 +82,17 @@ Task<bool> try_lock_table(SessionContext& session, const TableRequest& request) 
   }
   const size_t lock_count = session.access_share_locks.get_lock_count();
   co_await session.access_share_locks.lock_table(*table);
+  UndoScope scope(session.transaction);
   if (!co_await wait_for_announced_lock(session, *table, request.mode, lock_count)) co_return false;
   // This ranks the transaction as DDL in a deadlock. Without the entry's lock it must not set a
   // version.
   co_await session.transaction.get_distributed_transaction().change_relation({}, {});
-  co_return co_await try_lock_on_shards(session, *table, {request.mode});
+  if (co_await try_lock_on_shards(session, *table, {request.mode})) {
+    // Other DDL locks the entry first, and can be waiting for the shards by now.
+    if (co_await session.catalog.try_lock_entry(get_catalog_key(*table))) co_return true;
+  }
+  co_await scope.undo_requests();
+  co_return false;
 }
 
 }  // namespace
