@@ -7,8 +7,8 @@ client had locked, and `NOWAIT` gave 55P03.
 
 **Cause:** The backfill takes ordinary `FOR SHARE` locks.
 
-**Fix:** Its transactions mark their locks as internal. A request that would not wait does wait for those, and takes
-part in deadlock detection.
+**Fix:** Its transactions mark their locks as internal. A request that would not wait does wait for those, for up to
+[1 s](skip-locked-waits-for-blocked-index-build.md).
 
 **Cost:** Such a request can wait for one batch of up to 4,096 rows.
 

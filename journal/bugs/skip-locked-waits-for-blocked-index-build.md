@@ -9,7 +9,9 @@ reported those rows as locked.
 **Cause:** `acquire_row_lock` waits for an internal transaction without a timeout, and the backfill keeps its row locks
 while it waits for a client's entry in a global index.
 
-**Fix:** Open.
+**Fix:** After 1 s, the request aborts the batch, which the build then repeats.
+
+**Cost:** A build whose batch is aborted again and again runs out of attempts, and leaves an invalid index.
 
 **Test:** `test_skip_locked_waits_for_blocked_index_build` in
 tests/reproductions/concurrency/test_blocked_index_build.py.

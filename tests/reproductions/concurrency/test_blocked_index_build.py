@@ -2,12 +2,11 @@
 
 import time
 
-from reproductions.harness.promises import check_equal, known_bug, require_timing
+from reproductions.harness.promises import check_equal, require_timing
 
 ROW_COUNT = 50000
 
 
-@known_bug
 def test_skip_locked_waits_for_blocked_index_build(database):
     """IDX-2, LOCK-2: SKIP LOCKED returns a row that no client has locked without waiting."""
     builder, writer, reader = (database.open_session() for _ in range(3))

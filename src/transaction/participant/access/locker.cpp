@@ -15,6 +15,7 @@ namespace {
 // doubling intervals, cover lost messages and transactions that wait on several shards at once.
 constexpr Duration kFirstProbeInterval = 4ms;
 constexpr Duration kMaxProbeInterval = 256ms;
+constexpr Duration kMaxInternalLockWait = 1s;
 constexpr Duration kMaxWindowWait = 1s;
 // A transaction that has been prepared for longer than this is probably in doubt.
 constexpr Duration kMaxOutcomeDelay = 200ms;
@@ -44,6 +45,20 @@ Task<> wait_for_release(RequestContext& context, const RequestTarget& target,
   const TimePoint start_time =
       awaits_outcome ? holder->commit.get_prepare_time() : context.environment.loop.get_time();
   co_await context.wait_for_transaction(target, *holder, start_time + kMaxOutcomeDelay);
+}
+
+// A holder that takes longer than kMaxInternalLockWait is probably waiting for a client. It is
+// aborted, and its coordinator repeats it.
+Task<> end_internal_holder(RequestContext& context, const RequestTarget& target,
+                           ShardTransactionPointer holder) {
+  EventLoop& loop = context.environment.loop;
+  const TimePoint deadline = loop.get_time() + kMaxInternalLockWait;
+  while (!holder->commit.has_ended() && loop.get_time() < deadline) {
+    co_await context.wait_for_transaction(target, *holder, deadline);
+  }
+  if (holder->commit.is_active()) target.primary->abort_transaction(*holder);
+  std::vector<ShardTransactionPointer> transactions{std::move(holder)};
+  co_await context.wait_until_ended(target, std::move(transactions));
 }
 
 // `lock` and the result can be null.
@@ -279,8 +294,8 @@ Task<RowEntry*> Locker::acquire_row_lock(const RequestTarget& target, RelationId
     const ShardTransactionPointer holder = find_conflicting_holder(
         find_lock(), policy.mode,
         [](const ShardTransaction& other) { return other.locks.is_internal; });
-    if (!holder) break;
-    co_await wait_for_transaction_end(target, holder);
+    if (!holder || target.transaction->locks.is_internal) break;
+    co_await end_internal_holder(context_, target, holder);
   }
   target.transaction->charge_memory(context_.environment.store.get_transaction_memory());
   if (!target.primary->get_spills().is_empty() &&
