@@ -9,7 +9,8 @@ restores both.
 **Cause:** `is_citext_operation` examines only the first two operands, and treats an array as its element type. All
 operands are then rewritten as citext.
 
-**Fix:** Open.
+**Fix:** An expression is rewritten only if each of its comparisons uses an operator of citext. An array stands for its
+elements only on the right of `ANY` or `ALL`. An expression that mixes citext and text keeps its form, so in PostgreSQL,
+unlike in Tessera, all its comparisons respect case after a restore.
 
-**Test:** `test_restore_changes_citext_views` in `tests/reproductions/backups/test_restored_citext_views.py`, an
-expected failure.
+**Test:** `test_restore_changes_citext_views` in `tests/reproductions/backups/test_restored_citext_views.py`.

@@ -26,28 +26,40 @@ class PortableFormatter {
   [[nodiscard]] const FormatHooks& get_hooks() const { return hooks_; }
 
  private:
-  [[nodiscard]] TypeId get_scalar_type(const ast::Expression& node) const {
+  [[nodiscard]] TypeId get_type(const ast::Expression& node) const {
     const auto type = recorder_.expression_types.find({node.position, node.kind});
-    if (type == recorder_.expression_types.end()) return TypeId::kUnknown;
-    return is_array_type(type->second) ? get_element_type(type->second) : type->second;
+    return type == recorder_.expression_types.end() ? TypeId::kUnknown : type->second;
   }
 
-  // With an operand of another string type, PostgreSQL chooses the operator of text.
-  [[nodiscard]] bool compares_citext(const ast::Expression& left,
-                                     const ast::Expression& right) const {
-    std::set<TypeId> types{get_scalar_type(left), get_scalar_type(right)};
-    types.erase(TypeId::kUnknown);
-    return types == std::set{TypeId::kCitext};
+  // The types of the values that `node` compares with its first argument.
+  [[nodiscard]] std::vector<TypeId> list_right_types(const ast::Expression& node) const {
+    if (const ast::SelectStatement* query = node.subquery.get()) {
+      while (query->set_operation) query = query->set_operation->operands[0].get();
+      return {get_type(query->items.empty() ? node.arguments[0] : query->items[0].expression)};
+    }
+    std::vector<TypeId> types;
+    const size_t stride = node.kind == Syntax::kSimpleCase ? 2 : 1;
+    for (size_t index = 1; index + stride <= node.arguments.size(); index += stride) {
+      const TypeId type = get_type(node.arguments[index]);
+      const bool compares_elements = node.kind == Syntax::kArrayComparison && is_array_type(type);
+      types.push_back(compares_elements ? get_element_type(type) : type);
+    }
+    return types;
   }
 
+  // Whether every comparison of `node` uses an operator of citext. With an operand of another
+  // string type, PostgreSQL chooses the operator of text. Arrays have built-in operators.
   [[nodiscard]] bool is_citext_operation(const ast::Expression& node) const {
     if (citext_qualifier_.empty() || node.arguments.empty()) return false;
-    const ast::SelectStatement* query = node.subquery.get();
-    if (query == nullptr)
-      return node.arguments.size() > 1 && compares_citext(node.arguments[0], node.arguments[1]);
-    while (query->set_operation) query = query->set_operation->operands[0].get();
-    return compares_citext(node.arguments[0],
-                           query->items.empty() ? node.arguments[0] : query->items[0].expression);
+    const TypeId left_type = get_type(node.arguments[0]);
+    // CASE resolves an untyped operand as text.
+    if (node.kind == Syntax::kSimpleCase && left_type == TypeId::kUnknown) return false;
+    const std::vector<TypeId> right_types = list_right_types(node);
+    return !right_types.empty() && std::ranges::all_of(right_types, [&](TypeId right_type) {
+      std::set<TypeId> types{left_type, right_type};
+      types.erase(TypeId::kUnknown);
+      return types == std::set{TypeId::kCitext};
+    });
   }
 
   [[nodiscard]] std::string format_node(const ast::Expression& node) const {
@@ -76,7 +88,7 @@ class PortableFormatter {
     if (call.text == "grouping") return "GROUPING" + text.substr(text.find('('));
     const bool has_citext_overload =
         call.text == "citext" || (!call.arguments.empty() && is_extension_object(call.text) &&
-                                  get_scalar_type(call.arguments[0]) == TypeId::kCitext);
+                                  get_type(call.arguments[0]) == TypeId::kCitext);
     if (const Extension* extension = find_function_extension(call.text))
       return catalog_.format_extension_qualifier(extension->name) + text;
     return has_citext_overload ? citext_qualifier_ + text : text;

@@ -2,16 +2,16 @@
 
 import pytest
 
-from reproductions.harness.promises import check_equal, known_bug
+from reproductions.harness.promises import check_equal
 
 EXPRESSIONS = {
     "text_operand": "name IN ('x', alias) a, name BETWEEN 'A' AND alias b,"
-    " CASE name WHEN 'x' THEN 1 WHEN alias THEN 2 END c",
+    " CASE name WHEN 'x' THEN 1 WHEN alias THEN 2 END c, 'alice' IN (name || 'x', alias) d,"
+    " CASE 'ALICE' WHEN name THEN 1 END e, 'BOB' IN (name, 'bob') f",
     "array_operand": "tags IN ('{A}', '{y}') a, tags IS DISTINCT FROM '{A}' b",
 }
 
 
-@known_bug
 @pytest.mark.parametrize("operand_kind", EXPRESSIONS)
 def test_restore_changes_citext_views(start_cluster, tmp_path, operand_kind):
     """BAK-2, DDL-6: a view with citext beside text, or with citext arrays, keeps its rows."""
