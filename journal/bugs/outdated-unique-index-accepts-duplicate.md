@@ -8,7 +8,9 @@ with non-ASCII punctuation while another index was being rebuilt. If the rebuild
 
 **Cause:** Writers look up the key of the corrected function among the entries that the earlier release computed.
 
-**Fix:** Open.
+**Fix:** `require_current_entries` refuses a new key, and an `ON CONFLICT` lookup, in such an index with 40001. Unique
+indexes are rebuilt before the others, and a failed rebuild no longer doubles the delay before the next one.
 
-**Test:** `test_outdated_unique_index_accepts_duplicate` in `tests/reproductions/backups/test_outdated_expressions.py`,
-an expected failure.
+**Cost:** Until the rebuild, insertions and key changes in that table fail. Deletions and other updates work.
+
+**Test:** `test_outdated_unique_index_accepts_duplicate` in `tests/reproductions/backups/test_outdated_expressions.py`.

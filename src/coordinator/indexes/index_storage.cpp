@@ -7,6 +7,7 @@
 #include "coordinator/ddl/table_loader.h"
 #include "coordinator/indexes/online_changes.h"
 #include "sql/binder/index_definition.h"
+#include "sql/executor/index/index_entries.h"
 
 namespace tessera {
 namespace {
@@ -161,12 +162,7 @@ Task<> backfill_index(SessionContext& session, DescriptorPtr table, uint32_t pos
 }
 
 Task<int64_t> check_indexes(SessionContext& session, DescriptorPtr table) {
-  for (const IndexDescriptor& index : table->indexes) {
-    if (!index.has_outdated_entries || index.state != IndexState::kValid) continue;
-    throw SqlError(SqlState::kSerializationFailure,
-                   R"(index "{}" has not been rebuilt since the upgrade)", index.name)
-        .with_detail("The coordinators rebuild it. If that has failed, REINDEX shows the cause.");
-  }
+  for (const IndexDescriptor& index : table->indexes) require_current_entries(index);
   IndexList indexes = bind_table_indexes(table, session.create_binding_context({}));
   std::erase_if(indexes, [](const BoundIndex& index) {
     return index.descriptor.state != IndexState::kValid ||

@@ -20,9 +20,13 @@ bool is_transient(const SqlError& error) {
 
 class IndexUpgrade {
  public:
+  explicit IndexUpgrade(bool is_unique) : is_unique_(is_unique) {}
+
   [[nodiscard]] bool is_finished() const { return is_finished_; }
 
   Task<> rebuild_next_index(SessionContext& session) {
+    // An empty transaction ends run_in_background, which resets its retry interval.
+    if (std::exchange(has_failed_, false)) co_return;
     const std::vector<DescriptorPtr> entries = co_await session.catalog.list_entries();
     const auto listed = std::ranges::find_if(
         entries, [&](const DescriptorPtr& entry) { return find_position(entry).has_value(); });
@@ -40,7 +44,8 @@ class IndexUpgrade {
     } catch (const SqlError& error) {
       if (is_transient(error)) throw;
       failed_ids_.insert(index.id);
-      spdlog::warn(R"(queries cannot use index "{}" until REINDEX succeeds: {})", index.name,
+      has_failed_ = true;
+      spdlog::warn(R"(index "{}" is unusable until REINDEX succeeds: {})", index.name,
                    error.message);
       throw;
     }
@@ -51,12 +56,16 @@ class IndexUpgrade {
     if (!table || !needs_index_upgrade(*table)) return std::nullopt;
     for (uint32_t position = 0; position < table->indexes.size(); ++position) {
       const IndexDescriptor& index = table->indexes[position];
-      if (needs_rebuild(index) && !failed_ids_.contains(index.id)) return position;
+      if (needs_rebuild(index) && index.is_unique == is_unique_ && !failed_ids_.contains(index.id))
+        return position;
     }
     return std::nullopt;
   }
 
+  // Selects the unique indexes or the others.
+  const bool is_unique_;
   std::set<RelationId> failed_ids_;
+  bool has_failed_ = false;
   bool is_finished_ = false;
 };
 
@@ -68,10 +77,13 @@ bool needs_index_upgrade(const RelationDescriptor& table) {
 }
 
 Task<> upgrade_indexes(LoopContext& loop, uint32_t database_oid) {
-  for (IndexUpgrade upgrade; !upgrade.is_finished();) {
-    co_await run_in_background(
-        loop, database_oid, "rebuild the remaining outdated indexes",
-        [&upgrade](SessionContext& session) { return upgrade.rebuild_next_index(session); });
+  // Unique indexes are first, because they refuse new keys until they are rebuilt.
+  for (const bool is_unique : std::array{true, false}) {
+    for (IndexUpgrade upgrade(is_unique); !upgrade.is_finished();) {
+      co_await run_in_background(
+          loop, database_oid, "rebuild the remaining outdated indexes",
+          [&upgrade](SessionContext& session) { return upgrade.rebuild_next_index(session); });
+    }
   }
 }
 

@@ -1,5 +1,7 @@
 """Expressions that release 0.1 stored keep their constraints and survive a restore."""
 
+import re
+
 import pytest
 
 from reproductions.backups.test_upgrades import upgrade_archived_cluster
@@ -18,11 +20,23 @@ def compare_restored_rows(start_cluster, backup_directory, query):
     check_equal(target.run_script(query, check=False), expected_rows)
 
 
-@known_bug
 def test_outdated_unique_index_accepts_duplicate(start_cluster):
     """CON-1, UPG-1: a unique index that has not been rebuilt refuses a copy of a stored row."""
     cluster = upgrade_archived_cluster(start_cluster, "outdated_expressions")
-    cluster.run_script("INSERT INTO buyers VALUES (4, 'Mrs Smith')", check=False)
+    script = r"""
+        \set VERBOSITY sqlstate
+        INSERT INTO buyers VALUES (4, 'Mrs Smith');
+        INSERT INTO buyers VALUES (4, 'Mrs Smith') ON CONFLICT DO NOTHING;
+        INSERT INTO buyers VALUES (4, 's Smith') ON CONFLICT DO NOTHING;
+        UPDATE buyers SET name = 'Mrs Smith' WHERE id = 1;
+        UPDATE buyers SET name = name;
+        INSERT INTO buyers VALUES (5, NULL);
+        DELETE FROM buyers WHERE id = 2;
+        REINDEX TABLE buyers;
+        INSERT INTO buyers VALUES (4, 'Mrs Smith');
+        INSERT INTO buyers VALUES (4, 'Mrs Jones');"""
+    sqlstates = re.findall(r"ERROR: +(\w+)", cluster.run_script(script, check=False))
+    check_equal(sqlstates, ["40001"] * 4 + ["23505"])
     check_equal(cluster.run_script("SELECT count(*) FROM buyers WHERE name = 'Mrs Smith'"), "1")
 
 

@@ -61,6 +61,7 @@ Task<std::optional<std::string>> ConflictFinder::find_entry_owner(ShardId shard_
     if (arbiter.is_primary_key() || !is_arbiter(action_, arbiter)) continue;
     co_await ComputationStep(context_, [&] { entry_.assign_row(arbiter, row, key, context_); });
     if (!entry_.is_unique()) continue;
+    require_current_entries(arbiter.descriptor);
     if (auto found = co_await context_.access->find_conflicting_row(shard_id, arbiter.descriptor.id,
                                                                     entry_.get_local_key(),
                                                                     /*locks_existing_row=*/false)) {

@@ -71,7 +71,9 @@ class GlobalUpsertOperator final : public Operator {
       for (size_t number = 0; number < arbiters_.size(); ++number) {
         IndexEntry& entry = row.entries[number];
         entry.assign_row(*arbiters_[number], row.values, /*row_key=*/"-", context_);
-        if (entry.is_unique() && !keys.emplace(number, entry.get_local_key()).second) return;
+        if (!entry.is_unique()) continue;
+        require_current_entries(arbiters_[number]->descriptor);
+        if (!keys.emplace(number, entry.get_local_key()).second) return;
       }
       byte_count += get_row_memory_size(row.values);
       group_.push_back(std::move(row));

@@ -134,4 +134,11 @@ GlobalEntryOperation::Encoded GlobalEntryOperation::split_operation(std::string_
   return operation;
 }
 
+void require_current_entries(const IndexDescriptor& index) {
+  if (!index.has_outdated_entries || index.state != IndexState::kValid) return;
+  throw SqlError(SqlState::kSerializationFailure,
+                 R"(index "{}" has not been rebuilt since the upgrade)", index.name)
+      .with_detail("The coordinators rebuild it. If that has failed, REINDEX shows the cause.");
+}
+
 }  // namespace tessera

@@ -122,4 +122,8 @@ struct GlobalEntryOperation {
   std::string row_key;
 };
 
+// Throws if `index` is valid but has `has_outdated_entries`. Those entries cannot show whether a
+// key exists.
+void require_current_entries(const IndexDescriptor& index);
+
 }  // namespace tessera

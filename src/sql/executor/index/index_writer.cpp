@@ -145,6 +145,7 @@ Task<bool> IndexWriter::insert_local_entry(const BoundIndex& index, ShardId shar
                                            std::string_view key) {
   if (index.descriptor.is_delete_only()) co_return false;
   if (index.is_primary_key()) co_return true;
+  if (new_entry_.is_constrained()) require_current_entries(index.descriptor);
   ShardAccess& access = *context_.access;
   const RelationId index_id = index.descriptor.id;
   const std::string& entry_key = new_entry_.get_local_key();
