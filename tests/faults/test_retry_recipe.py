@@ -12,6 +12,7 @@ import psycopg
 import pytest
 from psycopg.conninfo import make_conninfo
 
+from faults.injector import is_process_paused
 from faults.relay import Relay
 from local_cluster import REPOSITORY_ROOT, LocalCluster, wait_until
 
@@ -83,6 +84,8 @@ def test_commits_once_after_a_lost_message(
     def inject_failure(data: bytes) -> bytes:
         if failure == "pause":
             shared_cluster.signal_nodes(signal.SIGSTOP, coordinator)
+            # On a busy machine, threads can serve requests for milliseconds after the signal.
+            wait_until(lambda: is_process_paused(shared_cluster.get_pids()[coordinator]))
             return data
         getattr(relay, lost_direction).is_open.clear()
         if failure == "kill":

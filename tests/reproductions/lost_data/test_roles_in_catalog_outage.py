@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import signal
 import time
 
 import asyncpg
@@ -56,7 +57,9 @@ def test_catalog_outage_repeats_payment_of_ordinary_role(start_cluster):
     )
     buyer_id = find_key(owner, "payments", shard_id)
     error_count = asyncio.run(run_payments(cluster, buyer_id, paused_names))
-    cluster.kill_nodes(*paused_names)
+    # The owner's event loop may not have cached the table.
+    cluster.signal_nodes(signal.SIGCONT, *paused_names)
+    assert cluster.wait_for_catch_up()
     duplicate_count = fetch_value(
         owner, f"SELECT count(*) - count(DISTINCT id) FROM payments WHERE buyer_id = {buyer_id}"
     )
