@@ -8,7 +8,7 @@
 
 **Cause:** `lock_indexed_tables` locks the shards before the catalog entry, and the other DDL uses the opposite order.
 
-**Fix:** Open.
+**Fix:** An index build releases its shard locks if other DDL has the catalog row, and waits for that first.
 
 **Test:** `test_queued_ddl_statements_deadlock` in
 tests/reproductions/concurrency/test_lock_queues.py.

@@ -7,7 +7,7 @@ and executes the statement. Every attempt gets 40001. Release 0.2 and PostgreSQL
 
 **Cause:** `verify_parsed_types` takes any other table within the transaction of the Parse for a concurrent change.
 
-**Fix:** Open.
+**Fix:** That check is skipped if the session has changed its `search_path` or role since the Parse.
 
 **Test:** `test_search_path_change_fails_prepared_statement` in
 tests/reproductions/concurrency/test_parse_messages.py.

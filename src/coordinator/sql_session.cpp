@@ -331,6 +331,7 @@ Task<> SqlSession::parse_statement(std::string_view name, std::string_view text,
   }
   locks.defer_statement_locks();
   statement->parse_transaction_number = locks.get_transaction_number();
+  statement->parse_scope_id = context_.catalog.get_scope_id();
   statement->has_unverified_types = can_have_missed_invalidation(context_.loop);
   compiler_.add_statement(name, std::move(statement));
 }

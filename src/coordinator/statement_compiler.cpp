@@ -296,6 +296,7 @@ Task<> StatementCompiler::verify_parsed_types(const PreparedStatement& statement
       !std::ranges::equal(tables, parsed->relations, {}, &RelationDescriptor::lock_revocation_count,
                           &RelationDescriptor::lock_revocation_count);
   if (session_.catalog.has_changes() ||
+      (statement.parse_scope_id != session_.catalog.get_scope_id() && is_same_transaction) ||
       (!is_same_transaction && !(statement.has_unverified_types && has_revocation))) {
     co_return;
   }

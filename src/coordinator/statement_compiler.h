@@ -30,6 +30,8 @@ struct PreparedStatement {
   // For a Parse message: AccessShareLocks::get_transaction_number, and the result of
   // can_have_missed_invalidation.
   uint64_t parse_transaction_number = 0;
+  // The scope in which Parse has resolved the names.
+  uint64_t parse_scope_id = 0;
   bool has_unverified_types = false;
 };
 using PreparedStatementPtr = std::shared_ptr<PreparedStatement>;

@@ -23,7 +23,6 @@ def writer(database):
     return session
 
 
-@known_bug
 @pytest.mark.parametrize(
     "statement, tag",
     [
@@ -43,7 +42,6 @@ def test_queued_ddl_statements_deadlock(database, writer, statement, tag):
     check_equal([future.result() for future in futures], [tag, "CREATE TABLE"])
 
 
-@known_bug
 @pytest.mark.parametrize(
     "begin, second_write",
     [("BEGIN", UPDATE_ALL), ("BEGIN; SAVEPOINT nested", UPDATE_ROW)],

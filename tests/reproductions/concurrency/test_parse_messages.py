@@ -1,9 +1,8 @@
 """Parse takes table locks, and its statement stays usable within the transaction."""
 
-from reproductions.harness.promises import check_equal, known_bug
+from reproductions.harness.promises import check_equal
 
 
-@known_bug
 def test_search_path_change_fails_prepared_statement(database):
     """DDL-7, ISO-1: a statement follows a change of search_path without 40001."""
     connection = database.open_connection()

@@ -2,7 +2,7 @@
 
 import time
 
-from reproductions.harness.promises import check_equal, intermittent_bug
+from reproductions.harness.promises import check_equal
 from reproductions.harness.statements import receive_sqlstate, run_statement, send_statement
 from sql_client import start_thread
 
@@ -19,7 +19,6 @@ def test_write_after_lock_wait_ignores_revoke(database):
     check_equal(receive_sqlstate(writer), "42501")
 
 
-@intermittent_bug
 def test_revoked_role_reads_rows_of_revoking_transaction(database):
     """SEC-4: A role never reads a value that exists only while it lacks the SELECT privilege."""
     database.create_role("analyst")

@@ -103,10 +103,12 @@ Task<> Locker::lock_relation(const RequestTarget& target) {
   const auto record_lock = [&] {
     target.transaction->locks.relations.push_back({.relation_id = relation_id, .lock = &lock});
   };
-  target.transaction->locks.tentative_lock = {};
+  const auto previous = std::exchange(target.transaction->locks.tentative_lock, {});
   if (context_.request.open_relation().is_tentative()) {
-    const auto new_modes =
+    auto new_modes =
         static_cast<LockModes>(get_mode_bit(policy.mode) & ~lock.get_modes(*target.transaction));
+    // Another tentative request makes no lock final.
+    if (previous.lock == &lock) new_modes |= previous.modes;
     target.transaction->locks.tentative_lock = {&lock, new_modes};
   }
   co_await acquire_lock(target, lock, /*row_id=*/nullptr, policy, record_lock);
