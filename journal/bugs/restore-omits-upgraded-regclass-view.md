@@ -8,7 +8,6 @@ because the named relation does not exist. The restore of release 0.2 stops at t
 **Cause:** Until the first DDL binds the view, its definition prints the literal without a schema, and a restore has an
 empty `search_path`.
 
-**Fix:** Open.
+**Fix:** `format_view` prints such a view from a copy that `upgrade_entry` has bound, as the first DDL would.
 
-**Test:** `test_restore_omits_upgraded_regclass_view` in `tests/reproductions/backups/test_outdated_expressions.py`, an
-expected failure.
+**Test:** `test_restore_omits_upgraded_regclass_view` in `tests/reproductions/backups/test_outdated_expressions.py`.

@@ -9,7 +9,9 @@ exited with 1.
 **Cause:** An upgrade keeps stored generated values, but a backup omits them, so the restore computes them with the
 corrected function. `postpone_constraints` does not postpone a primary key.
 
-**Fix:** Open.
+**Fix:** A backup stores generated values and a restore loads them, through the `INCLUDE_GENERATED` option of `COPY`.
+Only a superuser can load them. The values are still computed for a backup of a 0.2 cluster and for `pg_dump`'s output.
 
-**Test:** `test_restore_recomputes_generated_values` in `tests/reproductions/backups/test_outdated_expressions.py`, an
-expected failure.
+**Cost:** Backups grow by the size of the generated values.
+
+**Test:** `test_restore_recomputes_generated_values` in `tests/reproductions/backups/test_outdated_expressions.py`.

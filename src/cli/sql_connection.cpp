@@ -60,7 +60,7 @@ void SqlConnection::read_rows(const std::string& command,
 }
 
 void SqlConnection::write_table(const std::string& table, std::string_view rows) {
-  run_query("COPY " + table + " FROM STDIN");
+  run_query("COPY " + table + " FROM STDIN (INCLUDE_GENERATED)");
   // The result reports a failure of these calls.
   constexpr size_t kMaxMessageSize = size_t{4} << 20;
   for (size_t offset = 0; offset < rows.size(); offset += kMaxMessageSize) {

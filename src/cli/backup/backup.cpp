@@ -40,6 +40,27 @@ bool is_outdated_snapshot_error(const std::runtime_error& error) {
   return absl::StrContains(error.what(), "after the snapshot");
 }
 
+// Whether COPY has INCLUDE_GENERATED, which release 0.2 lacks. Only the first call asks the server.
+bool can_copy_generated_columns() {
+  static const bool is_supported = [] {
+    constexpr std::string_view kSyntaxErrorState = "42601";
+    try {
+      SqlConnection("").read_rows("COPY (SELECT 1) TO STDOUT (INCLUDE_GENERATED)",
+                                  [](std::string_view /*row*/) {});
+    } catch (const QueryError& error) {
+      if (error.sqlstate != kSyntaxErrorState) throw;
+      return false;
+    }
+    return true;
+  }();
+  return is_supported;
+}
+
+std::string format_copy_options(std::optional<size_t> shard_id) {
+  return fmt::format("(FORMAT text{}{})", can_copy_generated_columns() ? ", INCLUDE_GENERATED" : "",
+                     shard_id ? fmt::format(", SHARD {}", *shard_id) : "");
+}
+
 // Returns each table's identity, which only ADD COLUMN extends without changing it, its COPY
 // target and its name.
 SqlConnection::Rows list_tables(SqlConnection& connection) {
@@ -49,9 +70,9 @@ SqlConnection::Rows list_tables(SqlConnection& connection) {
       "oid::regclass::text || coalesce("
       "' (' || string_agg(quote_ident(attname), ', ' ORDER BY attnum) || ')', ''), oid::regclass "
       "FROM pg_class LEFT JOIN pg_attribute "
-      "ON attrelid = oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '' "
+      "ON attrelid = oid AND attnum > 0 AND NOT attisdropped AND ({} OR attgenerated = '') "
       "WHERE relkind = 'r' AND {} GROUP BY oid ORDER BY 1",
-      kUserRelationCondition));
+      can_copy_generated_columns(), kUserRelationCondition));
 }
 
 enum class LockMethod : uint8_t {
@@ -178,14 +199,14 @@ class DatabaseSnapshot {
                   fmt::format("SELECT FROM {} OFFSET {} LIMIT 1", name, kMaxSmallTableRowCount))
               .empty()) {
         table.parts.resize(1);
-        parts.push_back({table, 0, {""}});
+        parts.push_back({table, 0, {format_copy_options(std::nullopt)}});
         continue;
       }
       table.parts.resize(std::min(shard_count, kMaxPartCount));
       for (size_t index = 0, shard_id = 0; index < table.parts.size(); ++index) {
         Part& part = parts.emplace_back(table, index);
         for (; shard_id * table.parts.size() / shard_count == index; ++shard_id)
-          part.copy_options.push_back(fmt::format("(SHARD {})", shard_id));
+          part.copy_options.push_back(format_copy_options(shard_id));
       }
     }
     return parts;

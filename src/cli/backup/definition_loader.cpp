@@ -65,7 +65,8 @@ bool DefinitionLoader::create_table_in_parts(const ScriptStatement& statement,
     std::vector<ScriptStatement> parts = split_table_definition(statement, keeps_generation);
     if (parts.empty() || try_statement(parts.front())) continue;
     if (!keeps_generation)
-      log_failure(statement, fmt::format("{}; its generated columns are NULL", error.what()));
+      log_failure(statement,
+                  fmt::format("{}; its generated columns are ordinary columns", error.what()));
     for (ScriptStatement& part : std::span(parts).subspan(1)) postpone_statement(std::move(part));
     return true;
   }

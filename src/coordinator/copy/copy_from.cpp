@@ -12,6 +12,7 @@
 #include "coordinator/copy/staged_copy.h"
 #include "coordinator/locks/target_locks.h"
 #include "sql/executor/dml/row_errors.h"
+#include "sql/parser/copy_statement.h"
 #include "sql/planner/planner.h"
 
 namespace tessera {
@@ -144,6 +145,8 @@ Task<uint64_t> copy_from_client(SessionContext& session, const ast::CopyStatemen
       session.transaction.check_writable("COPY FROM");
     is_locked = co_await target_locks.lock_relations(tables, uses, stamp);
   }
+  if (includes_generated_columns(statement))
+    (co_await session.access.load_rights()).require_superuser("copy into generated columns");
   std::vector<std::string> column_names;
   column_names.reserve(copy.column_indexes.size());
   for (const uint32_t index : copy.column_indexes) {

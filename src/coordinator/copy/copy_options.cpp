@@ -21,9 +21,10 @@ void require_condition(bool condition, std::string_view message,
 }
 
 OptionsByName index_options(std::span<const ast::Option> options) {
-  constexpr std::string_view kNames[] = {"format",         "freeze",     "delimiter", "null",
-                                         "header",         "quote",      "escape",    "force_quote",
-                                         "force_not_null", "force_null", "encoding",  "shard"};
+  constexpr std::string_view kNames[] = {
+      "format",   "freeze", "delimiter",        "null",           "header",
+      "quote",    "escape", "force_quote",      "force_not_null", "force_null",
+      "encoding", "shard",  "include_generated"};
   OptionsByName indexed;
   for (const ast::Option& option : options) {
     if (std::ranges::count(kNames, option.name) == 0) {
@@ -161,6 +162,10 @@ CopyOptions resolve_copy_options(std::span<const ast::Option> options, bool is_f
                     "COPY escape available only in CSV mode");
   require_condition(!is_from || !indexed.contains("shard"),
                     "COPY shard only available using COPY TO");
+  const auto generated_option = indexed.find("include_generated");
+  require_condition(generated_option == indexed.end() || (!generated_option->second->value &&
+                                                          generated_option->second->list.empty()),
+                    "include_generated takes no parameter", SqlState::kSyntaxError);
   resolved.delimiter = get_character_option(indexed, "delimiter", is_csv ? ',' : '\t');
   resolved.quote = get_character_option(indexed, "quote", '"');
   resolved.escape = get_character_option(indexed, "escape", resolved.quote);

@@ -103,12 +103,9 @@ void identify_sources(std::span<const DescriptorPtr> entries, RelationDescriptor
   }
 }
 
-// `entries` are all entries of the database.
-Task<> bind_view(SessionContext& session, std::span<const DescriptorPtr> entries,
-                 RelationDescriptor& view) {
-  const ast::TableName name = make_table_name(view.get_qualified_name());
-  std::vector<DescriptorPtr> tables =
-      co_await session.catalog.find_tables({&name, 1}, SessionCatalog::Source::kCatalog);
+void bind_view(BindingContext context, std::span<const DescriptorPtr> entries,
+               RelationDescriptor& view) {
+  std::vector<DescriptorPtr> tables(context.tables.begin(), context.tables.end());
   // The enums that the query names without a schema are among its sources.
   std::vector<std::string> search_path;
   for (const DescriptorPtr& entry : entries) {
@@ -118,7 +115,7 @@ Task<> bind_view(SessionContext& session, std::span<const DescriptorPtr> entries
         0)
       search_path.push_back(entry->schema);
   }
-  BindingContext context = session.create_binding_context(tables);
+  context.tables = tables;
   context.search_path = search_path;
   context.has_unbound_names = true;
   RelationDescriptor bound{
@@ -129,7 +126,7 @@ Task<> bind_view(SessionContext& session, std::span<const DescriptorPtr> entries
   try {
     bind_view_definition(parse_statements(view.view_query).at(0), column_names, context, bound);
   } catch (const SqlError&) {
-    co_return identify_sources(entries, view);
+    return identify_sources(entries, view);
   }
   view.view_query = std::move(bound.view_query);
   view.view_sources = std::move(bound.view_sources);
@@ -137,6 +134,18 @@ Task<> bind_view(SessionContext& session, std::span<const DescriptorPtr> entries
 }
 
 }  // namespace
+
+RelationDescriptor upgrade_entry(const BindingContext& context,
+                                 std::span<const DescriptorPtr> entries, RelationDescriptor entry) {
+  entry.has_unbound_names = false;
+  if (entry.kind == RelationKind::kView) {
+    bind_view(context, entries, entry);
+  } else {
+    bind_table(context, entry);
+  }
+  resolve_literals(entries, entry);
+  return entry;
+}
 
 Task<> upgrade_catalog(SessionContext& session) {
   SessionCatalog& catalog = session.catalog;
@@ -153,14 +162,13 @@ Task<> upgrade_catalog(SessionContext& session) {
   for (const DescriptorPtr& listed : old_entries) {
     // An earlier entry can have become its dependent.
     const DescriptorPtr entry = co_await catalog.lock_entry(get_catalog_key(*listed));
-    RelationDescriptor changed = *entry;
-    changed.has_unbound_names = false;
+    std::vector<DescriptorPtr> tables;
     if (entry->kind == RelationKind::kView) {
-      co_await bind_view(session, entries, changed);
-    } else {
-      bind_table(session.create_binding_context({}), changed);
+      const ast::TableName name = make_table_name(entry->get_qualified_name());
+      tables = co_await catalog.find_tables({&name, 1}, SessionCatalog::Source::kCatalog);
     }
-    resolve_literals(entries, changed);
+    RelationDescriptor changed =
+        upgrade_entry(session.create_binding_context(tables), entries, *entry);
     // Both texts have the same meaning, so a table keeps its version.
     const DescriptorPtr stored = co_await catalog.replace_entry(*entry, std::move(changed));
     co_await add_dependencies(session, *stored);

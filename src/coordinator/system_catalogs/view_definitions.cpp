@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "coordinator/catalog/session_catalog.h"
+#include "coordinator/ddl/catalog_upgrade.h"
 #include "coordinator/system_catalogs/object_definitions.h"
 #include "coordinator/system_catalogs/portable_query.h"
 #include "sql/binder/deparser.h"
@@ -218,10 +219,14 @@ bool has_result_names(const BindingContext& context, const RelationDescriptor& v
 }  // namespace
 
 std::string format_view(const CatalogReader& catalog, const RelationObject& view) {
-  const RelationDescriptor& descriptor = *view.descriptor;
   BindingContext context = catalog.create_binding_context();
   const std::vector<DescriptorPtr> entries = list_queryable_entries(catalog);
   context.tables = entries;
+  // The literals of an unbound view would depend on the search path.
+  const RelationDescriptor descriptor =
+      view.descriptor->has_unbound_names
+          ? upgrade_entry(context, catalog.get_objects().get_entries(), *view.descriptor)
+          : *view.descriptor;
   const std::string query =
       format_portable_query(catalog, context,
                             hide_added_columns(catalog, context, descriptor,

@@ -11,6 +11,7 @@
 #include "sql/binder/set_function_levels.h"
 #include "sql/binder/side_effects.h"
 #include "sql/binder/stored_expressions.h"
+#include "sql/parser/copy_statement.h"
 
 namespace tessera {
 namespace {
@@ -43,14 +44,17 @@ ExpressionPtr use_default(StatementState& state, const RelationDescriptor& relat
 }
 
 // Returns `rows`, which has all columns of `relation`, with the values of the generated ones.
+// Those in `supplied_columns` keep their values.
 BoundSelect compute_generated_columns(BoundSelect rows, const RelationDescriptor& relation,
-                                      const StoredExpressions& stored) {
+                                      const StoredExpressions& stored,
+                                      std::span<const uint32_t> supplied_columns = {}) {
   if (std::ranges::none_of(relation.columns, &ColumnDescriptor::is_generated)) return rows;
   ExpressionList outputs;
   for (const ColumnDescriptor& column : relation.columns) {
     const size_t index = outputs.size();
-    outputs.push_back(column.is_generated ? stored.defaults[index]
-                                          : make_column(index, column.type));
+    const bool is_computed =
+        column.is_generated && std::ranges::count(supplied_columns, index) == 0;
+    outputs.push_back(is_computed ? stored.defaults[index] : make_column(index, column.type));
   }
   return project_select(std::move(rows), std::move(outputs));
 }
@@ -84,6 +88,8 @@ class RowBuilder {
         insert_(insert),
         defaults_(relation.columns.size()) {}
 
+  void allow_generated_values() { allows_generated_values_ = true; }
+
   // Returns all columns. A null or missing element of `values` gives the default. `syntax` is
   // empty or parallel to `values`, and provides the positions of errors.
   ExpressionList build_row(ExpressionList values, std::span<const ast::Expression> syntax = {}) {
@@ -111,7 +117,7 @@ class RowBuilder {
  private:
   // Returns false if the column gets its default although the statement supplies a value.
   [[nodiscard]] bool accepts_value(const ColumnDescriptor& column) const {
-    if (column.is_generated) {
+    if (column.is_generated && !allows_generated_values_) {
       throw SqlError(
           insert_ != nullptr ? SqlState::kGeneratedAlways : SqlState::kInvalidColumnReference,
           R"(cannot insert a non-DEFAULT value into column "{}")", column.name)
@@ -132,6 +138,7 @@ class RowBuilder {
   const StoredExpressions& stored_;
   std::span<const uint32_t> targets_;
   const ast::InsertStatement* insert_;
+  bool allows_generated_values_ = false;
   // Set on first use, and shared by all rows.
   ExpressionList defaults_;
 };
@@ -390,11 +397,12 @@ BoundCopy bind_copy_from(const ast::CopyStatement& copy, const BindingContext& c
     values.push_back(make_column(values.size(), relation->columns[target].type));
   }
   const auto stored = StoredExpressionCache::load_expressions(state.context, relation);
-  BoundSelect rows =
-      project_source(CopySourceNode{static_cast<uint32_t>(targets.size())},
-                     RowBuilder(state, *relation, *stored, targets).build_row(values));
+  RowBuilder builder(state, *relation, *stored, targets);
+  if (includes_generated_columns(copy)) builder.allow_generated_values();
+  BoundSelect rows = project_source(CopySourceNode{static_cast<uint32_t>(targets.size())},
+                                    builder.build_row(values));
   return {BoundInsert{relation,
-                      compute_generated_columns(std::move(rows), *relation, *stored),
+                      compute_generated_columns(std::move(rows), *relation, *stored, targets),
                       stored->checks,
                       {}},
           std::move(targets)};

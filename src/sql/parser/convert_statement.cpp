@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "sql/parser/copy_statement.h"
 #include "sql/parser/raw_tree.h"
 
 namespace tessera::raw_tree {
@@ -168,8 +169,9 @@ ast::VacuumStatement convert_vacuum(const VacuumStmt& node) {
 ast::Statement make_copy_query(const ast::CopyStatement& copy) {
   ast::SelectStatement select{.from = {{.source = copy.table}}};
   for (const ast::ColumnName& column : copy.columns) {
-    select.items.push_back(
-        {.expression = {.kind = ast::ExpressionKind::kColumn, .integer = 1, .text = column.name}});
+    select.items.push_back({.expression = {.kind = ast::ExpressionKind::kColumn,
+                                           .integer = includes_generated_columns(copy) ? 0 : 1,
+                                           .text = column.name}});
   }
   if (copy.columns.empty()) {
     select.items.push_back({.expression = {.kind = ast::ExpressionKind::kStar, .integer = 1}});

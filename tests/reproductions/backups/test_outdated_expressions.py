@@ -5,7 +5,7 @@ import re
 import pytest
 
 from reproductions.backups.test_upgrades import upgrade_archived_cluster
-from reproductions.harness.promises import check_equal, known_bug
+from reproductions.harness.promises import check_equal
 
 # The archive has the same fixed ports as those of test_upgrades.py.
 pytestmark = pytest.mark.namespaces
@@ -40,13 +40,25 @@ def test_outdated_unique_index_accepts_duplicate(start_cluster):
     check_equal(cluster.run_script("SELECT count(*) FROM buyers WHERE name = 'Mrs Smith'"), "1")
 
 
-@known_bug
 def test_restore_recomputes_generated_values(start_cluster, tmp_path):
     """BAK-1, BAK-3: a restore keeps all rows although a generated key's function has changed."""
-    compare_restored_rows(start_cluster, tmp_path / "backup", "SELECT name FROM sellers ORDER BY 1")
+    compare_restored_rows(start_cluster, tmp_path / "backup", "TABLE sellers ORDER BY 1")
 
 
-@known_bug
+def test_copy_into_generated_column_needs_superuser(start_cluster):
+    """CON-1: a role with INSERT cannot choose the value of a generated column."""
+    script = r"""
+        \set VERBOSITY sqlstate
+        CREATE TABLE prices (net int, gross int GENERATED ALWAYS AS (net * 2) STORED);
+        CREATE ROLE clerk;
+        GRANT ALL ON prices TO clerk;
+        COPY prices (net, gross) TO STDOUT (INCLUDE_GENERATED false);
+        SET ROLE clerk;
+        COPY prices (net, gross) FROM STDIN (INCLUDE_GENERATED);"""
+    output = start_cluster(workers=3, threads=1).run_script(script, check=False)
+    check_equal(re.findall(r"ERROR: +(\w+)", output), ["42601", "42501"])
+
+
 def test_restore_omits_upgraded_regclass_view(start_cluster, tmp_path):
     """BAK-2, UPG-1: a view with a regclass literal is restored without DDL after the upgrade."""
     compare_restored_rows(start_cluster, tmp_path / "backup", "TABLE buyer_columns ORDER BY 1")
