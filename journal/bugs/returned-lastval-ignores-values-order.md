@@ -9,6 +9,8 @@ too, unlike in 0.2.
 **Cause:** `replace_sequence_reads` assumes column order, but `evaluate_defaults_last` evaluates defaults after the
 listed values.
 
-**Fix:** Open.
+**Fix:** It orders the columns as they are evaluated: those of the source first, and then the defaults.
+
+**Cost:** None.
 
 **Test:** `test_returned_lastval_ignores_values_order` in tests/reproductions/sql_results/test_session_call_order.py.

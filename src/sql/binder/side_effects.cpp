@@ -75,10 +75,21 @@ std::map<uint32_t, ExpressionPtr> find_sequence_columns(const StatementState& st
   return sequences;
 }
 
-// Returns whether a column stores a result of nextval.
+// Returns whether a column stores a result of nextval. `outputs` are those of an INSERT's rows.
 bool replace_sequence_reads(StatementState& state, const RelationDescriptor& relation,
-                            const ColumnValues& columns, ExpressionList& returning) {
-  const auto sequences = find_sequence_columns(state, columns, returning);
+                            const ColumnValues& columns, ExpressionList& returning,
+                            const ExpressionList& outputs = {}) {
+  const auto sequence_columns = find_sequence_columns(state, columns, returning);
+  std::vector<std::pair<uint32_t, ExpressionPtr>> sequences(sequence_columns.begin(),
+                                                            sequence_columns.end());
+  if (!outputs.empty()) {
+    // The columns of the source are evaluated in their order, before the other outputs.
+    std::ranges::sort(sequences, {}, [&](const auto& entry) {
+      const Expression& output = remove_integer_casts(*outputs[entry.first]);
+      return std::pair(output.kind == ExpressionKind::kColumn ? output.index : UINT32_MAX,
+                       entry.first);
+    });
+  }
   ExpressionBuilder& builder = state.builder;
   const auto replace_read = [&](const ExpressionPtr& node) -> ExpressionPtr {
     if (!is_sequence_read(*node)) return nullptr;
@@ -127,7 +138,8 @@ void resolve_returned_sequence_values(StatementState& state, BoundInsert& insert
   ColumnValues columns;
   for (uint32_t index = 0; index < insert.rows.columns.size(); ++index)
     columns[index] = trace_output(insert.rows, index);
-  if (replace_sequence_reads(state, *insert.relation, columns, insert.returning) &&
+  if (replace_sequence_reads(state, *insert.relation, columns, insert.returning,
+                             insert.rows.outputs) &&
       insert.on_conflict && !insert.on_conflict->assignments.empty()) {
     throw_unsupported_sequence_read();
   }

@@ -3,7 +3,6 @@
 from reproductions.harness.promises import known_bug
 
 
-@known_bug
 def test_returned_lastval_ignores_values_order(check_sql_case):
     """SQL-1: lastval and currval in RETURNING return the row's last result of nextval."""
     check_sql_case()
