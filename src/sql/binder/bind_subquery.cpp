@@ -1,6 +1,7 @@
 #include "sql/binder/errors.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/select_binder.h"
+#include "sql/binder/session_independence.h"
 #include "sql/binder/side_effects.h"
 #include "sql/functions/internal_functions.h"
 #include "sql/functions/registry.h"
@@ -136,6 +137,16 @@ bool is_initial_clause(std::string_view name) {
   return name == "LIMIT" || name == "OFFSET" || name == kFromFunctionClause;
 }
 
+// A comparison can add a cast to `select`, which for other types can depend on the time zone.
+bool is_independent_subquery(const BoundSelect& select, bool is_comparison,
+                             const StatementState& state) {
+  const auto is_integer_or_text = [](const ResultColumn& column) {
+    return is_integer_type(column.type.id) || is_collatable_type(column.type.id);
+  };
+  return (!is_comparison || std::ranges::all_of(select.columns, is_integer_or_text)) &&
+         is_session_independent(select, state.ctes);
+}
+
 bool is_conjunct(const ast::Expression& node, const ast::Expression& condition) {
   return &node == &condition ||
          (condition.kind == Syntax::kAnd &&
@@ -230,13 +241,14 @@ ExpressionPtr ExpressionBinder::bind_subquery(const ast::Expression& expression)
   BoundSelect select = subquery.bind_query();
   state_.lazy_subquery_depth -= is_lazy ? 1 : 0;
   region.reset();
+  const bool is_comparison =
+      expression.kind == Syntax::kInSubquery || expression.kind == Syntax::kQuantifiedSubquery;
   // An unconditional subquery in WHERE runs first, because its result selects shards and keys.
   const bool is_deferred = (is_conditional && subquery.takes_locks()) ||
                            (subquery.can_have_side_effects() && is_lazy) ||
                            ((is_in_lazy_subquery || !is_initial_clause(rules_.name)) &&
-                            subquery.check_session_dependency(is_lazy || is_in_lazy_subquery));
-  const bool is_comparison =
-      expression.kind == Syntax::kInSubquery || expression.kind == Syntax::kQuantifiedSubquery;
+                            subquery.check_session_dependency(is_lazy || is_in_lazy_subquery) &&
+                            !is_independent_subquery(select, is_comparison, state_));
   if (is_deferred && !is_comparison) subquery.defer_execution();
   if (expression.kind == Syntax::kExistsSubquery)
     return subquery.add_reference(Subquery::Kind::kExists, std::move(select), TypeId::kBool);

@@ -30,6 +30,15 @@ bool can_be_format_setting(const Expression& name) {
          0;
 }
 
+// Returns an empty name unless `call` accesses only one custom setting.
+std::string get_custom_setting_name(const Expression& call) {
+  if (!is_setting_change(call) && !is_session_call(call, "current_setting")) return {};
+  const Expression& argument = *call.children[0];
+  if (argument.kind != ExpressionKind::kConstant || argument.value.is_null()) return {};
+  const std::string name(argument.value.get_string());
+  return std::ranges::count(name, '.') == 0 ? std::string() : absl::AsciiStrToLower(name);
+}
+
 bool can_overlap(const std::set<std::string>& left, const std::set<std::string>& right) {
   return !right.empty() && std::ranges::any_of(left, [&](const std::string& name) {
     return name.empty() || right.contains("") || right.contains(name);
@@ -58,23 +67,24 @@ void SessionAccesses::add_calls(const Expression& root) {
     if (node.kind != ExpressionKind::kSessionCall) return;
     if (is_sequence_read(node)) read_sequences_.insert(normalize_sequence_name(node));
     if (is_sequence_write(node)) written_sequences_.insert(normalize_sequence_name(node));
-    changes_settings_ |= is_setting_change(node);
+    if (is_setting_change(node)) written_settings_.insert(get_custom_setting_name(node));
     changes_format_ |= is_setting_change(node) && can_be_format_setting(*node.children[0]);
     // Most stable functions depend on the role or the search path.
-    reads_settings_ |= node.session_function->volatility != Volatility::kVolatile;
+    if (node.session_function->volatility != Volatility::kVolatile)
+      read_settings_.insert(get_custom_setting_name(node));
   });
 }
 
 void SessionAccesses::add_accesses(const SessionAccesses& other) {
   read_sequences_.insert(other.read_sequences_.begin(), other.read_sequences_.end());
   written_sequences_.insert(other.written_sequences_.begin(), other.written_sequences_.end());
-  reads_settings_ |= other.reads_settings_;
-  changes_settings_ |= other.changes_settings_;
+  read_settings_.insert(other.read_settings_.begin(), other.read_settings_.end());
+  written_settings_.insert(other.written_settings_.begin(), other.written_settings_.end());
   changes_format_ |= other.changes_format_;
 }
 
 bool SessionAccesses::reads_from(const SessionAccesses& writer) const {
-  return (reads_settings_ && writer.changes_settings_) ||
+  return can_overlap(read_settings_, writer.written_settings_) ||
          can_overlap(read_sequences_, writer.written_sequences_);
 }
 

@@ -20,7 +20,7 @@ class SessionAccesses {
   void add_calls(const Expression& root);
   void add_accesses(const SessionAccesses& other);
 
-  [[nodiscard]] bool changes_settings() const { return changes_settings_; }
+  [[nodiscard]] bool changes_settings() const { return !written_settings_.empty(); }
   // Whether it can change a setting such as TimeZone, on which any expression can depend.
   [[nodiscard]] bool changes_format() const { return changes_format_; }
   // Whether a call such as currval or current_setting can return what a call of `writer` has set.
@@ -32,8 +32,9 @@ class SessionAccesses {
   // Lowercase names without schemas. An empty name stands for any sequence.
   std::set<std::string> read_sequences_;
   std::set<std::string> written_sequences_;
-  bool reads_settings_ = false;
-  bool changes_settings_ = false;
+  // Lowercase names of custom settings. An empty name stands for any setting.
+  std::set<std::string> read_settings_;
+  std::set<std::string> written_settings_;
   bool changes_format_ = false;
 };
 

@@ -20,7 +20,6 @@ def test_set_config_breaks_grouping_by_subquery(check_sql_case):
     check_sql_case()
 
 
-@known_bug
 def test_session_call_breaks_independent_subquery(check_sql_case):
     """SQL-1: LIMIT and ON CONFLICT accept a subquery that no session call affects."""
     check_sql_case()
