@@ -8,6 +8,9 @@ subquery gave 42803, even within a view, and `DISTINCT` with `ORDER BY` gave 42P
 **Cause:** Such a call defers every subquery. Deferred subqueries are not shared, so the two expressions compare as
 different.
 
-**Fix:** Open.
+**Fix:** The reference to a deferred subquery without volatile calls or locks holds its text, and references with the
+same text are equal. The copies are still not shared, because a `set_config` can run between them.
+
+**Cost:** None.
 
 **Test:** `test_set_config_breaks_grouping_by_subquery` in tests/reproductions/sql_results/test_session_call_order.py.

@@ -60,6 +60,12 @@ class SubqueryBuilder {
 
   // Makes an uncorrelated subquery run at its first use instead of before the statement.
   void defer_execution() { is_deferred_ = !std::exchange(correlation_.is_correlated, true); }
+  // Makes the reference to a deferred subquery equal to those of its copies, as GROUP BY requires.
+  // The copies still run separately. `usage` identifies the construct around the subquery.
+  void allow_matching(std::string_view usage) {
+    if (state_.volatile_call_count == volatile_call_count_ && !takes_locks())
+      identity_ = Value::from_string(fmt::format("{} {}", usage, format_identity()));
+  }
   BoundSelect bind_query() { return bind_select(state_, syntax_, &scope_); }
 
   // Returns a reference of `type` to the result.
@@ -75,7 +81,9 @@ class SubqueryBuilder {
          .type = type,
          .index = index,
          .children = std::move(arguments),
-         .value = Value::from_bool(state_.side_effects.size() > side_effect_count_)});
+         .value = identity_.is_null()
+                      ? Value::from_bool(state_.side_effects.size() > side_effect_count_)
+                      : identity_});
   }
 
   // Returns its index. The planner can turn a correlated test into a join, so those are not shared.
@@ -123,6 +131,7 @@ class SubqueryBuilder {
   SessionAccesses earlier_accesses_;
   size_t locking_clause_count_;
   bool is_deferred_ = false;
+  Value identity_;
   Correlation correlation_;
   Scope scope_;
 };
@@ -249,7 +258,11 @@ ExpressionPtr ExpressionBinder::bind_subquery(const ast::Expression& expression)
                            ((is_in_lazy_subquery || !is_initial_clause(rules_.name)) &&
                             subquery.check_session_dependency(is_lazy || is_in_lazy_subquery) &&
                             !is_independent_subquery(select, is_comparison, state_));
-  if (is_deferred && !is_comparison) subquery.defer_execution();
+  if (is_deferred && !is_comparison) {
+    if (!subquery.get_correlation().is_correlated && expression.arguments.empty())
+      subquery.allow_matching(std::to_string(static_cast<int>(expression.kind)));
+    subquery.defer_execution();
+  }
   if (expression.kind == Syntax::kExistsSubquery)
     return subquery.add_reference(Subquery::Kind::kExists, std::move(select), TypeId::kBool);
   // In SET (a, b) = (SELECT ...), the arguments are the index of the column and the column count.
@@ -318,6 +331,9 @@ ExpressionPtr ExpressionBinder::bind_subquery(const ast::Expression& expression)
                         subquery.add_reference(Subquery::Kind::kScalar, std::move(select), type)},
            .function = test->function});
     }
+    // An untyped operand has no binding, and is part of `test` instead.
+    if (is_deferred && !is_correlated && correlation.bindings.size() == select.columns.size())
+      subquery.allow_matching(fmt::format("{} {}", expression.text, is_all));
     test = negate_if(is_all, std::move(test));
     BoundSource source = is_correlated ? std::make_unique<BoundSelect>(std::move(select))
                                        : materialize_select(state_, std::move(select));

@@ -10,11 +10,18 @@ namespace tessera {
 
 namespace {
 
+// Whether `node` is a kSubplan whose `value` identifies the copies of its subquery.
+bool has_subquery_identity(const Expression& node) {
+  return node.kind == ExpressionKind::kSubplan && !node.value.is_null() &&
+         node.value.get_kind() != ValueKind::kBool;
+}
+
 Volatility get_node_volatility(const Expression& node) {
   switch (node.kind) {
     case ExpressionKind::kSubplan:
       // `value` is TRUE if the subquery has side effects.
-      return node.value.is_true() ? Volatility::kVolatile : Volatility::kStable;
+      return !has_subquery_identity(node) && node.value.is_true() ? Volatility::kVolatile
+                                                                  : Volatility::kStable;
     case ExpressionKind::kParameter:
     case ExpressionKind::kVariable:
     case ExpressionKind::kSubquery:
@@ -133,8 +140,9 @@ bool are_expressions_equal(const Expression& left, const Expression& right) {
     return cast.context == CastContext::kExplicit && cast.target.typmod != kNoTypmod;
   };
   return left.kind == right.kind && left.node_count == right.node_count &&
-         left.type == right.type && left.index == right.index && left.value == right.value &&
-         left.function == right.function && left.session_function == right.session_function &&
+         left.type == right.type && (left.index == right.index || has_subquery_identity(left)) &&
+         left.value == right.value && left.function == right.function &&
+         left.session_function == right.session_function &&
          is_truncating(left.cast) == is_truncating(right.cast) &&
          std::ranges::equal(left.children, right.children,
                             [](const ExpressionPtr& left_child, const ExpressionPtr& right_child) {

@@ -14,7 +14,6 @@ def test_returning_reads_setting_of_other_row(check_sql_case):
     check_sql_case()
 
 
-@known_bug
 def test_set_config_breaks_grouping_by_subquery(check_sql_case):
     """SQL-1: beside set_config, a subquery in an output matches its copy in GROUP BY."""
     check_sql_case()
