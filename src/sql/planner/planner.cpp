@@ -105,12 +105,44 @@ StatementDefinition plan_node(BoundDelete&& deletion, PlanningContext& context) 
   return {.command = CommandKind::kDelete, .root = plan_modification(deletion, node, {}, context)};
 }
 
+// Adds the calls that compute the outputs of `select`.
+void add_output_calls(const BoundSelect& select, SessionAccesses& accesses) {
+  for (const ExpressionPtr& output : select.outputs) accesses.add_calls(*output);
+  if (select.where) accesses.add_calls(*select.where);
+  if (const auto* subquery = std::get_if<std::unique_ptr<BoundSelect>>(&select.source))
+    add_output_calls(**subquery, accesses);
+  if (const auto* values = std::get_if<ValuesNode>(&select.source)) {
+    for (const ExpressionList& row : values->rows) {
+      for (const ExpressionPtr& value : row) accesses.add_calls(*value);
+    }
+  }
+}
+
+// Whether `output` can read a setting that `command` changes for each row.
+template <typename Command>
+bool reads_row_setting(const Expression& output, const Command& command) {
+  if (!output.contains_kind(ExpressionKind::kSessionCall)) return false;
+  SessionAccesses writer;
+  if constexpr (std::is_same_v<Command, BoundInsert>) {
+    add_output_calls(command.rows, writer);
+  } else if (command.where) {
+    writer.add_calls(*command.where);
+  }
+  if constexpr (std::is_same_v<Command, BoundUpdate>) {
+    for (const Assignment& target : command.assignments) writer.add_calls(*target.value);
+  }
+  SessionAccesses reader;
+  reader.add_calls(output);
+  return reader.reads_from(writer);
+}
+
 // If RETURNING needs the coordinator for each row, the workers return only its columns. A sort
 // without keys completes the modification before the first of them is used.
 template <typename Command>
 StatementDefinition plan_with_returning(Command& command, PlanningContext& context) {
-  if (absl::c_any_of(command.returning, [](const ExpressionPtr& output) {
-        return needs_coordinator(*output) && !output->is_row_independent();
+  if (absl::c_any_of(command.returning, [&](const ExpressionPtr& output) {
+        return (needs_coordinator(*output) && !output->is_row_independent()) ||
+               reads_row_setting(*output, command);
       })) {
     ExpressionList outputs = std::move(command.returning);
     command.returning = Pipeline::renumber_columns(list_uses(outputs));

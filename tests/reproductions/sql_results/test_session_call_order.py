@@ -1,14 +1,11 @@
 """Statements that combine session calls with subqueries or RETURNING."""
 
-from reproductions.harness.promises import known_bug
-
 
 def test_returned_lastval_ignores_values_order(check_sql_case):
     """SQL-1: lastval and currval in RETURNING return the row's last result of nextval."""
     check_sql_case()
 
 
-@known_bug
 def test_returning_reads_setting_of_other_row(check_sql_case):
     """SQL-1: current_setting in RETURNING returns the value of the same row's set_config."""
     check_sql_case()

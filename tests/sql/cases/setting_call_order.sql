@@ -22,6 +22,9 @@ SELECT set_config('app.id', g::text, true), g::text = ANY (string_to_array(curre
 UPDATE setting_rows SET b = current_setting('app.id'), a = set_config('app.id', id::text, true);
 INSERT INTO setting_rows VALUES (1, set_config('app.id', '9', false)) ON CONFLICT (id) DO UPDATE SET a = (SELECT 'x') || current_setting('app.id') RETURNING a;
 SELECT id, a, b FROM setting_rows ORDER BY id;
+SELECT set_config('app.id', '2', false), id - (SELECT id FROM own_setting_rows) FROM set_config('app.id', '2', false), setting_rows GROUP BY id - (SELECT id FROM own_setting_rows) ORDER BY 2;
+SELECT DISTINCT id IN (SELECT id FROM own_setting_rows) FROM set_config('app.id', '2', false), setting_rows ORDER BY id IN (SELECT id FROM own_setting_rows);
+SELECT (SELECT a FROM own_setting_rows), set_config('app.id', '3', false), (SELECT a FROM own_setting_rows), id FROM setting_rows ORDER BY id;
 SELECT set_config('TimeZone', 'Asia/Tokyo', true), (SELECT created_at::date FROM setting_rows WHERE id = 1);
 SELECT set_config('TimeZone', z, true), to_timestamp(0), to_timestamp(0)::text FROM unnest(ARRAY['Asia/Tokyo', 'Europe/Paris']) z;
 
@@ -33,6 +36,12 @@ SELECT id, (SELECT currval('setting_numbers')) FROM setting_rows;
 UPDATE setting_rows SET a = current_setting('app.unset') WHERE id = 0;
 UPDATE setting_rows SET a = current_setting('app.unset') WHERE id = 1;
 DELETE FROM setting_rows WHERE id = current_setting('app.unset')::int;
+
+SELECT set_config('TimeZone', 'Asia/Tokyo', true), '2025-06-10 15:00Z'::timestamptz IN (SELECT date '2025-06-11'), (SELECT concat(created_at) FROM setting_rows WHERE id = 1);
+SELECT set_config('APP.Id', '7', true), (SELECT current_setting('app.ID'));
+INSERT INTO setting_rows VALUES (4, set_config('app.id', '4', true)), (5, set_config('app.id', '5', true)) RETURNING id, current_setting('app.id');
+INSERT INTO setting_rows SELECT g, set_config('app.id', g::text, true) FROM generate_series(6, 8) g RETURNING id, current_setting('app.id');
+WITH d AS (DELETE FROM setting_rows WHERE set_config('app.id', id::text, true)::int > 3 RETURNING id, current_setting('app.id')) SELECT * FROM d ORDER BY id;
 
 BEGIN;
 SAVEPOINT first;
