@@ -1,5 +1,6 @@
 #include "coordinator/sql_session.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include "common/prefetch.h"
@@ -128,7 +129,10 @@ class SqlSession final : public Session {
         utilities_(context_, compiler_, block_, portals_) {
     context_.activity.terminate_session = [this] { terminate_session(); };
   }
-  ~SqlSession() override { cancel_idle_timer(); }
+  ~SqlSession() override {
+    cancel_idle_timer();
+    if (termination_error_) context_.client.set_interruption(nullptr);
+  }
 
   Task<> select_database(std::string name) override {
     // The allocation of an id cannot wait.
@@ -161,6 +165,7 @@ class SqlSession final : public Session {
     group_executions_.clear();
     ungrouped_count_ = 0;
     block_.fail_transaction();
+    interrupt_if_terminating();
   }
   Task<> wait_for_releases() override {
     return context_.transaction.get_distributed_transaction().wait_for_releases();
@@ -187,6 +192,11 @@ class SqlSession final : public Session {
   void send_command_tag(const CommandTag& tag);
   void send_description(const CompiledStatement& compiled, std::span<const WireFormat> formats);
   void terminate_session();
+  // Makes the protocol layer end the connection instead of waiting for the next message of a
+  // pipeline. The end of a canceled StatementScope resets that interruption.
+  void interrupt_if_terminating() {
+    if (termination_error_) context_.client.set_interruption(termination_error_.get());
+  }
   // An open block can hold locks, so it is not delayed.
   [[nodiscard]] bool needs_invalidation_poll() const {
     return block_.get_status() == BlockStatus::kIdle && can_have_missed_invalidation(context_.loop);
@@ -197,7 +207,7 @@ class SqlSession final : public Session {
   void schedule_termination(Duration delay, SqlError error);
   void admit_statement(const ast::Statement* syntax) {
     cancel_idle_timer();
-    if (is_terminating_) throw make_termination_error();
+    if (termination_error_) throw SqlError(*termination_error_);
     block_.admit_statement(syntax);
     update_stall_timeout();
   }
@@ -231,7 +241,8 @@ class SqlSession final : public Session {
   TimerId idle_timer_id_ = 0;
   // No message has arrived since ReadyForQuery.
   bool is_idle_ = false;
-  bool is_terminating_ = false;
+  // Null until terminate_session.
+  std::unique_ptr<SqlError> termination_error_;
   // DISCARD ALL has started and has not committed.
   bool has_unfinished_discard_ = false;
   std::unique_ptr<SqlError> overload_error_;
@@ -297,6 +308,7 @@ Task<> SqlSession::execute_query(std::string_view text) {
 Task<> SqlSession::parse_statement(std::string_view name, std::string_view text,
                                    std::span<const uint32_t> parameter_type_oids) {
   cancel_idle_timer();
+  const absl::Cleanup restore_interruption = [this] { interrupt_if_terminating(); };
   context_.transaction.get_id_reservation().record_parse(text);
   if (name.empty()) compiler_.remove_statement(name);
   if (needs_invalidation_poll()) co_await wait_for_invalidation_poll(context_.loop);
@@ -468,6 +480,7 @@ Task<> SqlSession::start_group(std::span<const PipelinedStatement> next_statemen
 
 Task<> SqlSession::execute_portal(std::string_view name, uint32_t max_row_count,
                                   bool is_followed_by_sync) {
+  const absl::Cleanup restore_interruption = [this] { interrupt_if_terminating(); };
   const std::shared_ptr<Portal> portal = portals_.get_portal(name);
   const CompiledStatement& compiled = *portal->statement->compiled;
   admit_statement(compiled.syntax);
@@ -589,6 +602,7 @@ void SqlSession::send_command_tag(const CommandTag& tag) {
 
 Task<> SqlSession::synchronize_pipeline() {
   if (!block_.has_implicit_transaction()) co_return;
+  if (termination_error_) throw SqlError(*termination_error_);
   // Deferred checks can wait for locks.
   const SessionTransaction::StatementScope scope(context_.transaction);
   try {
@@ -612,8 +626,9 @@ BlockStatus SqlSession::enter_idle_state() {
     // A pool ignores the error, and would give the role and the settings to its next client.
     context_.client.terminate_connection(
         {SqlState::kConnectionFailure, "terminating connection because DISCARD ALL has failed"});
-  } else if (is_terminating_) {
-    schedule_termination({}, make_termination_error());
+  } else if (termination_error_) {
+    context_.client.set_interruption(nullptr);
+    schedule_termination({}, *termination_error_);
   } else if (context_.advisory_locks.has_lost_lock()) {
     schedule_termination({}, AdvisoryLocks::make_lost_lock_error());
   } else if (timeout != Duration::zero()) {
@@ -623,11 +638,13 @@ BlockStatus SqlSession::enter_idle_state() {
 }
 
 void SqlSession::terminate_session() {
-  is_terminating_ = true;
+  if (!termination_error_)
+    termination_error_ = std::make_unique<SqlError>(make_termination_error());
   if (is_idle_) {
     enter_idle_state();
   } else {
-    context_.transaction.cancel_statement(make_termination_error());
+    context_.transaction.cancel_statement(*termination_error_);
+    interrupt_if_terminating();
   }
 }
 

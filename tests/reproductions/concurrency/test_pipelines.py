@@ -5,7 +5,7 @@ from contextlib import suppress
 
 import pytest
 
-from reproductions.harness.promises import check_equal, known_bug
+from reproductions.harness.promises import check_equal
 from reproductions.harness.wire_client import (
     FLUSH,
     SYNC,
@@ -97,7 +97,6 @@ def test_grouped_inserts_share_statement_timeout(start_cluster):
     check_equal((row_count, sqlstates), (statement_count, []))
 
 
-@known_bug
 def test_terminated_session_keeps_locks_and_commits(database):
     """PRO-5, PRO-1: a session that is terminated before its Sync holds no lock and commits nothing.
     """
