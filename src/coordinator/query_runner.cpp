@@ -8,6 +8,7 @@
 #include "coordinator/copy/single_shard_dispatcher.h"
 #include "coordinator/locks/target_locks.h"
 #include "coordinator/system_catalogs/dump_consistency.h"
+#include "transaction/available_shards.h"
 
 namespace tessera {
 namespace {
@@ -219,6 +220,15 @@ Task<> lock_query_tables(SessionContext& session, StatementCompiler& compiler,
                          PreparedStatement& query, bool locks_all) {
   TargetLocks target_locks(session, locks_all);
   co_await lock_statement(session, compiler, query, target_locks);
+}
+
+Task<> acquire_portal_view(SessionContext& session, StatementCompiler& compiler, Portal& portal) {
+  co_await lock_query_tables(session, compiler, *portal.statement, /*locks_all=*/true);
+  DistributedTransaction& transaction = session.transaction.get_distributed_transaction();
+  session.transaction.begin_statement(/*is_last_statement=*/false);
+  // The plan can be stale, so the snapshot is not limited to its relations and shards.
+  co_await transaction.acquire_snapshot({}, kAllAvailableShards);
+  portal.view = transaction.get_statement_view();
 }
 
 std::string_view format_command(CommandKind command) {

@@ -31,4 +31,8 @@ std::string_view format_command(CommandKind command);
 Task<> lock_query_tables(SessionContext& session, StatementCompiler& compiler,
                          PreparedStatement& query, bool locks_all);
 
+// Locks the tables of a query that has not started, and fixes what it will see in `portal.view`.
+// `portal` must not share its statement.
+Task<> acquire_portal_view(SessionContext& session, StatementCompiler& compiler, Portal& portal);
+
 }  // namespace tessera

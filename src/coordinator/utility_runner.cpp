@@ -1,7 +1,5 @@
 #include "coordinator/utility_runner.h"
 
-#include <numeric>
-
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 
@@ -145,17 +143,9 @@ Task<> UtilityRunner::declare_cursor(Portal& portal, const ast::DeclareCursorSta
              .cursor = cursor.get()});
   portals_.attach_to_savepoint(*cursor->source);
   if (plan.takes_locks) {
-    PreparedStatement& query = *cursor->source->statement;
-    co_await lock_query_tables(session_, compiler_, query, /*locks_all=*/true);
     // FETCH locks the rows, and skips those that the transaction has changed by then.
-    DistributedTransaction& transaction = session_.transaction.get_distributed_transaction();
-    session_.transaction.begin_statement(/*is_last_statement=*/false);
-    // The plan can be stale, so the snapshot covers all relations and shards.
-    std::vector<ShardId> shard_ids(transaction.get_shard_count());
-    std::iota(shard_ids.begin(), shard_ids.end(), 0);
-    co_await transaction.acquire_snapshot({}, shard_ids);
-    cursor->set_columns(query.compiled->plan->result_columns);
-    cursor->source->view = transaction.get_statement_view();
+    co_await acquire_portal_view(session_, compiler_, *cursor->source);
+    cursor->set_columns(cursor->source->statement->compiled->plan->result_columns);
   } else {
     // The first rows fix the snapshot. A plan that cannot be suspended would buffer the others.
     const bool reads_all = statement.is_holdable || !can_suspend_plan(plan);

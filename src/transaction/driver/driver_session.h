@@ -67,6 +67,8 @@ struct TransactionRecord {
   Timestamp oldest_snapshot = 0;
   // Sorted. `snapshot` can miss acknowledged commits on these shards, so they cannot be used.
   std::vector<ShardId> missed_shard_ids;
+  // The same for the StatementViews of READ COMMITTED, by their command ids.
+  absl::btree_map<uint32_t, std::vector<ShardId>> view_missed_shard_ids;
   absl::btree_map<ShardId, ParticipantShard> participants;
   bool is_serializable = false;
   absl::btree_map<ShardId, ReadSet> read_sets;

@@ -23,6 +23,25 @@ bool is_refusal(const SqlError& error) {
   return error.sqlstate == SqlState::kNotPrimary || error.sqlstate == SqlState::kShardDraining;
 }
 
+// Returns null if the view of `view_command_id` covers all shards, or if that id is 0.
+const std::vector<ShardId>* find_missed_shards(const TransactionRecord& transaction,
+                                               uint32_t view_command_id) {
+  const auto entry = transaction.view_missed_shard_ids.find(view_command_id);
+  return entry == transaction.view_missed_shard_ids.end() ? nullptr : &entry->second;
+}
+
+void reject_missed_shards(std::span<const ShardInput> shards,
+                          std::span<const ShardId> missed_shard_ids) {
+  for (const ShardInput& shard : shards) {
+    if (std::ranges::binary_search(missed_shard_ids, shard.shard_id)) {
+      throw SqlError(SqlState::kSerializationFailure,
+                     "could not serialize access: shard {} was unavailable when the "
+                     "transaction took its snapshot",
+                     shard.shard_id);
+    }
+  }
+}
+
 }  // namespace
 
 RequestStream::RequestStream(DriverSession& session, ShardRequest request,
@@ -49,7 +68,9 @@ RequestStream::RequestStream(DriverSession& session, ShardRequest request,
                     !request_.program.empty() &&
                     (snapshot_ == 0 || !session.transaction.missed_shard_ids.empty());
   // Otherwise read_batch sends the request, after the snapshot or the earlier requests.
-  if (!needs_snapshot_ && !follows_refused_call()) send_calls(std::exchange(request_.shards, {}));
+  if (!needs_snapshot_ && !follows_refused_call() &&
+      find_missed_shards(session.transaction, view_command_id_) == nullptr)
+    send_calls(std::exchange(request_.shards, {}));
 }
 
 // A mark costs the shard an undo log. A statement's only request needs none if it has one shard,
@@ -319,15 +340,10 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
   }
   if (std::exchange(needs_snapshot_, false)) {
     snapshot_ = co_await acquire_transaction_snapshot(session_);
-    for (const ShardInput& shard : request_.shards) {
-      if (std::ranges::binary_search(session_.transaction.missed_shard_ids, shard.shard_id)) {
-        throw SqlError(SqlState::kSerializationFailure,
-                       "could not serialize access: shard {} was unavailable when the "
-                       "transaction took its snapshot",
-                       shard.shard_id);
-      }
-    }
+    reject_missed_shards(request_.shards, session_.transaction.missed_shard_ids);
   }
+  if (const auto* shard_ids = find_missed_shards(session_.transaction, view_command_id_))
+    reject_missed_shards(request_.shards, *shard_ids);
   if (!request_.shards.empty()) send_calls(std::exchange(request_.shards, {}));
   while (!calls_.empty() && (withheld_batches_.empty() || withholding_budget_ > 0)) {
     const CallPointer call = co_await wait_for_result();

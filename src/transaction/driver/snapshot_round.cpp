@@ -183,6 +183,23 @@ Task<Timestamp> collect_snapshot(DriverSession& session, std::span<const Relatio
   co_return snapshot;
 }
 
+Task<Timestamp> collect_view_snapshot(DriverSession& session) {
+  const ClusterView& view = session.context.cluster_view;
+  const std::vector<ShardId> all_shard_ids = list_all_shards(view);
+  std::vector<ShardId> shard_ids = all_shard_ids;
+  std::erase_if(shard_ids,
+                [&](ShardId shard_id) { return !has_live_majority(view.get_map(), shard_id); });
+  if (shard_ids.size() == all_shard_ids.size())
+    co_return co_await collect_snapshot(session, {}, shard_ids);
+  const Timestamp snapshot =
+      co_await agree_on_snapshot(session, {}, shard_ids, /*requires_all_shards=*/false);
+  std::ranges::set_difference(
+      all_shard_ids, shard_ids,
+      std::back_inserter(session.transaction.view_missed_shard_ids[session.command_id]));
+  session.retain_snapshot(snapshot);
+  co_return snapshot;
+}
+
 Task<Timestamp> acquire_transaction_snapshot(DriverSession& session) {
   TransactionRecord& transaction = session.transaction;
   if (transaction.snapshot == 0) {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "runtime/task_group.h"
+#include "transaction/available_shards.h"
 #include "transaction/driver/abort_notice.h"
 #include "transaction/driver/commit_protocol.h"
 #include "transaction/driver/id_assignment.h"
@@ -109,10 +110,13 @@ class SessionTransaction final : public DistributedTransaction {
   Task<> acquire_snapshot(std::span<const RelationId> relations,
                           std::span<const ShardId> shard_ids) override {
     if (session_.statement.view_command_id != 0) co_return;
-    session_.statement.snapshot =
-        session_.statement.options.isolation_level != IsolationLevel::kReadCommitted
-            ? co_await acquire_transaction_snapshot(session_)
-            : co_await collect_snapshot(session_, relations, shard_ids);
+    if (session_.statement.options.isolation_level != IsolationLevel::kReadCommitted) {
+      session_.statement.snapshot = co_await acquire_transaction_snapshot(session_);
+    } else if (std::ranges::equal(shard_ids, kAllAvailableShards)) {
+      session_.statement.snapshot = co_await collect_view_snapshot(session_);
+    } else {
+      session_.statement.snapshot = co_await collect_snapshot(session_, relations, shard_ids);
+    }
   }
 
   [[nodiscard]] Timestamp get_shareable_snapshot() const override {

@@ -33,7 +33,6 @@ def run_in_transaction(connection, statements):
     return sqlstate
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_locking_cursor_needs_unrelated_shards(start_cluster):
     """REP-3: a FOR UPDATE cursor works while a shard that it does not use has no majority."""
