@@ -184,6 +184,31 @@ void start_execution(SessionContext& session, Portal& portal, bool is_last_state
   if (portal.statistics != nullptr) portal.execution->collect_statistics(*portal.statistics);
 }
 
+// A portal with a view starts after other statements, possibly with a new plan. Throws unless that
+// plan, `current`, reads what `declared` would have read.
+void check_cursor_relations(const SessionCatalog& catalog, const CompiledStatement& declared,
+                            const CompiledStatement& current) {
+  if (!std::ranges::equal(declared.relations, current.relations, {}, &RelationDescriptor::oid,
+                          &RelationDescriptor::oid)) {
+    throw SqlError(SqlState::kObjectNotInPrerequisiteState,
+                   "a name in the cursor's query refers to another relation than at DECLARE");
+  }
+  const auto count_dropped_columns = [](const RelationDescriptor& relation) {
+    return std::ranges::count_if(relation.columns, &ColumnDescriptor::is_dropped);
+  };
+  for (size_t index = 0; index < current.relations.size(); ++index) {
+    const RelationDescriptor& old_relation = *declared.relations[index];
+    const RelationDescriptor& relation = *current.relations[index];
+    if (!catalog.has_changed_entry(relation)) continue;
+    if (relation.id != old_relation.id || relation.view_query != old_relation.view_query ||
+        count_dropped_columns(relation) != count_dropped_columns(old_relation)) {
+      throw SqlError(SqlState::kObjectInUse,
+                     R"(relation "{}" was truncated or altered while a cursor was using it)",
+                     relation.name);
+    }
+  }
+}
+
 void invalidate_plan(SessionContext& session, PreparedStatement& statement) {
   for (const DescriptorPtr& relation : statement.compiled->relations) {
     session.loop.descriptor_cache.invalidate_descriptor(relation);
@@ -239,6 +264,8 @@ std::string_view format_command(CommandKind command) {
 Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compiler, Portal& portal,
                               size_t max_row_count, bool is_last_statement) {
   const bool starts_plan = !std::exchange(portal.has_started, true);
+  const std::shared_ptr<const CompiledStatement> declared =
+      starts_plan && portal.view ? portal.statement->compiled : nullptr;
   if (max_row_count != kNoRowLimit && starts_plan &&
       locks_unread_rows(*portal.statement->compiled, max_row_count))
     portal.statement = co_await compiler.compile_on_demand_variant(*portal.statement);
@@ -265,6 +292,7 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
     const bool is_select = statement.compiled->find_node<ast::SelectStatement>() != nullptr;
     session.statement_uses_tables = plan != nullptr && !plan->relations.empty();
     ResultWriter writer(session, portal);
+    if (declared) check_cursor_relations(session.catalog, *declared, *statement.compiled);
     if (starts_plan && session.system_catalog.is_dump_transaction())
       co_await writer.use_dumped_columns();
     const bool is_locked_write = starts_plan && portal.statistics == nullptr &&

@@ -117,6 +117,21 @@ bool can_use_relations(const CompiledStatement& compiled) {
                               ast::DeallocateStatement>(compiled);
 }
 
+// Whether a portal reads the snapshot of its Bind. As in PostgreSQL, a write does not.
+bool needs_bind_snapshot(const CompiledStatement& compiled) {
+  return compiled.find_node<ast::SelectStatement>() != nullptr && compiled.plan &&
+         !compiled.plan->scans.empty() &&
+         std::ranges::none_of(compiled.plan->ctes, &CtePlan::is_modifying);
+}
+
+// Such a statement must not fail because of another portal's snapshot.
+bool is_commit_or_rollback(const CompiledStatement& compiled) {
+  using enum ast::TransactionStatement::Kind;
+  const auto* control = compiled.find_node<ast::TransactionStatement>();
+  return control != nullptr &&
+         (control->kind == kCommit || control->kind == kRollback || control->kind == kRollbackTo);
+}
+
 class SqlSession final : public Session {
  public:
   SqlSession(LoopContext& loop, const IdBlockClient& id_blocks, const SessionStartup& startup,
@@ -189,6 +204,10 @@ class SqlSession final : public Session {
   // Returns null if the statement cannot join a group of `kind`.
   std::shared_ptr<Portal> create_group_portal(const PipelinedStatement& statement, GroupKind kind);
   Task<> run_portal(Portal& portal, size_t max_row_count, bool ends_implicit_transaction);
+  // Removes `starting_portal` and closed portals from `bound_queries_`. Returns whether others
+  // remain, and can get their views now.
+  bool prune_bound_queries(const Portal* starting_portal);
+  Task<> acquire_bound_views();
   void send_command_tag(const CommandTag& tag);
   void send_description(const CompiledStatement& compiled, std::span<const WireFormat> formats);
   void terminate_session();
@@ -234,6 +253,9 @@ class SqlSession final : public Session {
   PortalTable portals_;
   TransactionBlock block_;
   UtilityRunner utilities_;
+  // The portals with needs_bind_snapshot that have no snapshot yet. They get one before the next
+  // other statement or ReadyForQuery, so Bind followed by its Execute needs no snapshot round.
+  std::vector<std::weak_ptr<Portal>> bound_queries_;
   // Those of the next Execute messages.
   GroupExecutions group_executions_;
   // This many further statements of a pipeline run alone, because their group has not succeeded.
@@ -367,7 +389,26 @@ void SqlSession::bind_portal(const BindRequest& request) {
   bind_parameters(request, *portal);
   portal->result_formats.assign(request.result_formats.begin(), request.result_formats.end());
   context_.cursors.check_name_is_unused(request.portal_name);
+  if (needs_bind_snapshot(compiled)) bound_queries_.push_back(portal);
   portals_.add_portal(request.portal_name, std::move(portal));
+}
+
+bool SqlSession::prune_bound_queries(const Portal* starting_portal) {
+  std::erase_if(bound_queries_, [&](const std::weak_ptr<Portal>& entry) {
+    const std::shared_ptr<Portal> portal = entry.lock();
+    return !portal || portal.get() == starting_portal;
+  });
+  return !bound_queries_.empty() && block_.get_status() != BlockStatus::kFailed;
+}
+
+Task<> SqlSession::acquire_bound_views() {
+  co_await context_.transaction.get_speculation().require_exclusive_locks();
+  for (; !bound_queries_.empty(); bound_queries_.pop_back()) {
+    const std::shared_ptr<Portal> portal = bound_queries_.back().lock();
+    if (!portal) continue;
+    portal->statement = std::make_shared<PreparedStatement>(*portal->statement);
+    co_await acquire_portal_view(context_, compiler_, *portal);
+  }
 }
 
 void SqlSession::bind_parameters(const BindRequest& request, Portal& portal) {
@@ -432,6 +473,7 @@ bool SqlSession::can_start_group(bool has_row_limit) {
     return false;
   }
   const Portal& portal = *portals_.get_portal("");
+  if (prune_bound_queries(&portal)) return false;
   return !(has_row_limit && portal.statement->compiled->returns_rows) &&
          block_.get_status() != BlockStatus::kFailed &&
          find_group_kind(context_, compiler_, portal) && check_membership_lease(context_.loop);
@@ -515,6 +557,8 @@ Task<> SqlSession::run_portal(Portal& portal, size_t max_row_count,
   if (group_executions_.empty() && can_use_relations(*compiled) &&
       !check_membership_lease(context_.loop))
     co_await acquire_membership_lease(context_);
+  if (prune_bound_queries(&portal) && !is_commit_or_rollback(*compiled))
+    co_await acquire_bound_views();
   const auto* discard = compiled->find_node<ast::DiscardStatement>();
   if (discard != nullptr && discard->target == ast::DiscardStatement::Target::kAll &&
       block_.has_single_statement()) {
@@ -601,12 +645,17 @@ void SqlSession::send_command_tag(const CommandTag& tag) {
 }
 
 Task<> SqlSession::synchronize_pipeline() {
-  if (!block_.has_implicit_transaction()) co_return;
+  const bool has_bound_queries = prune_bound_queries(nullptr);
+  if (!block_.has_implicit_transaction() && !has_bound_queries) co_return;
   if (termination_error_) throw SqlError(*termination_error_);
   // Deferred checks can wait for locks.
   const SessionTransaction::StatementScope scope(context_.transaction);
   try {
-    co_await block_.commit_transaction();
+    if (block_.has_implicit_transaction()) {
+      co_await block_.commit_transaction();
+    } else {
+      co_await acquire_bound_views();
+    }
   } catch (SqlError& error) {
     translate_error(error, "");
     throw;

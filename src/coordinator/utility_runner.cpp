@@ -21,34 +21,6 @@
 #include "sql/binder/type_binder.h"
 
 namespace tessera {
-namespace {
-
-// A locking cursor starts at its first FETCH, possibly with a new plan. Throws unless that plan,
-// `current`, reads what `declared` would have read.
-void check_cursor_relations(const SessionCatalog& catalog, const CompiledStatement& declared,
-                            const CompiledStatement& current) {
-  if (!std::ranges::equal(declared.relations, current.relations, {}, &RelationDescriptor::oid,
-                          &RelationDescriptor::oid)) {
-    throw SqlError(SqlState::kObjectNotInPrerequisiteState,
-                   "a name in the cursor's query refers to another relation than at DECLARE");
-  }
-  const auto count_dropped_columns = [](const RelationDescriptor& relation) {
-    return std::ranges::count_if(relation.columns, &ColumnDescriptor::is_dropped);
-  };
-  for (size_t index = 0; index < current.relations.size(); ++index) {
-    const RelationDescriptor& old_relation = *declared.relations[index];
-    const RelationDescriptor& relation = *current.relations[index];
-    if (!catalog.has_changed_entry(relation)) continue;
-    if (relation.id != old_relation.id || relation.view_query != old_relation.view_query ||
-        count_dropped_columns(relation) != count_dropped_columns(old_relation)) {
-      throw SqlError(SqlState::kObjectInUse,
-                     R"(relation "{}" was truncated or altered while a cursor was using it)",
-                     relation.name);
-    }
-  }
-}
-
-}  // namespace
 
 Task<std::string_view> UtilityRunner::run_command(const CompiledStatement& compiled,
                                                   const Row& parameters) {
@@ -162,10 +134,7 @@ Task<> UtilityRunner::fill_cursor(Cursor& cursor, size_t row_count) {
   if (!cursor.source || row_count == 0) co_return;
   cursor.has_failed = true;
   const std::shared_ptr<Portal> source = std::move(cursor.source);
-  const std::shared_ptr<const CompiledStatement> declared = source->statement->compiled;
   co_await run_query(session_, compiler_, *source, row_count, /*is_last_statement=*/false);
-  if (source->view)
-    check_cursor_relations(session_.catalog, *declared, *source->statement->compiled);
   if (source->execution) cursor.source = source;
   cursor.has_failed = false;
 }

@@ -121,3 +121,35 @@ def test_terminated_session_keeps_locks_and_commits(database):
         session.exchange_messages(SYNC)
     total = operator.fetch_value("SELECT sum(cents) FROM accounts")
     check_equal((lock_sqlstate, total), (None, "200"))
+
+
+@pytest.mark.parametrize("lock_clause", ["", "FOR SHARE"])
+def test_portal_ignores_later_writes_of_its_pipeline(database, lock_clause):
+    """PRO-4: a portal does not see a write between its Bind and its Execute."""
+    session = database.open_wire_connection(0)
+    session.run_query("CREATE TABLE holds (id int PRIMARY KEY); INSERT INTO holds VALUES (1)")
+    messages = session.exchange_messages(
+        encode_parse(f"SELECT id FROM holds {lock_clause}"),
+        encode_bind(portal="reader"),
+        encode_statement("INSERT INTO holds VALUES (2)"),
+        encode_execute("reader"),
+        SYNC,
+    )
+    check_equal([row[0] for row in extract_rows(messages)], ["1"])
+    check_equal(session.fetch_value("SELECT count(*) FROM holds"), "2")
+
+
+def test_portal_ignores_commits_after_its_sync(database):
+    """PRO-4: a bound portal sees neither a later commit nor a truncated table."""
+    session, writer = database.open_wire_connection(0), database.open_wire_connection(1)
+    session.run_query("CREATE TABLE holds (id int PRIMARY KEY); INSERT INTO holds VALUES (1)")
+    session.run_query("BEGIN")
+    binds = [encode_bind(portal=name) for name in ("first", "second")]
+    session.exchange_messages(encode_parse("SELECT id FROM holds"), *binds, SYNC)
+    writer.run_query("UPDATE holds SET id = 2")
+    messages = session.exchange_messages(encode_execute("first"), SYNC)
+    check_equal([row[0] for row in extract_rows(messages)], ["1"])
+    with pytest.raises(SqlError) as error:
+        session.run_query("TRUNCATE holds")
+        extract_rows(session.exchange_messages(encode_execute("second"), SYNC))
+    check_equal(error.value.sqlstate, "55006")

@@ -4,7 +4,7 @@ import asyncio
 
 import asyncpg
 
-from reproductions.harness.promises import check_equal, check_promise, known_bug
+from reproductions.harness.promises import check_equal, check_promise
 from reproductions.harness.statements import fetch_value
 
 
@@ -22,7 +22,6 @@ async def read_cursor(**connection_options):
     return [row["id"] for row in rows]
 
 
-@known_bug
 def test_asyncpg_cursor_sees_later_writes(database):
     """PRO-1, PRO-4: a portal reads the snapshot of its Bind."""
     check_equal(asyncio.run(read_cursor(**database.get_asyncpg_options())), [1, 2, 3])
