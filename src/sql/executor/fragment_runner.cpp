@@ -85,6 +85,7 @@ class FragmentExecution final : public ProgramExecution {
       if (const auto& update = program_->provisional_update) {
         context_.access->accept_provisional_versions(*update);
       }
+      if (program_->limits_commit_waits) context_.access->limit_commit_waits();
       if (has_several_sources(*program_->root)) {
         co_await context_.access->fix_snapshot(context_.access->get_shards()[0],
                                                find_scan(*program_->root)->relation->id);

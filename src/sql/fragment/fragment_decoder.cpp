@@ -94,7 +94,7 @@ class FragmentDecoder {
       }
     }
     return {std::move(root), program_.parameter_count(), program_.subquery_count(),
-            std::move(provisional_update)};
+            std::move(provisional_update), program_.limits_commit_waits()};
   }
 
  private:

@@ -335,4 +335,11 @@ Fragment encode_fragment(const PlanNode& root, std::shared_ptr<const RelationDes
   return FragmentEncoder().encode_program(root, std::move(relation));
 }
 
+void limit_commit_waits(Fragment& fragment) {
+  Message option;
+  option.set_limits_commit_waits(true);
+  // The parser merges concatenated messages.
+  fragment.program += option.SerializeAsString();
+}
+
 }  // namespace tessera

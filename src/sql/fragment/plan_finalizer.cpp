@@ -28,7 +28,24 @@ std::optional<Fragment> create_shard_probe(const ScanNode& scan) {
                .index = scan.index,
                .shard_row_limit = make_constant(Value::from_integer(1), TypeId::kInt8)});
   const ProjectNode shard_id{{make_column(scan.relation->columns.size(), TypeId::kInt4)}};
-  return encode_fragment(*make_plan_node(shard_id, std::move(first_rows)), scan.relation);
+  Fragment probe = encode_fragment(*make_plan_node(shard_id, std::move(first_rows)), scan.relation);
+  limit_commit_waits(probe);
+  return probe;
+}
+
+// Returns the relation in which `node` locks the rows of its first input with NOWAIT.
+std::optional<RelationId> find_nowait_relation(const PlanNode& node) {
+  if (const auto* lock = std::get_if<RoutedLockNode>(&node.operation);
+      lock != nullptr && lock->policy.wait_policy == LockWaitPolicy::kNoWait)
+    return lock->relation->id;
+  if (!std::holds_alternative<KeyedGatherNode>(node.operation)) return std::nullopt;
+  for (const PlanNode* input = node.inputs[1].get(); !input->inputs.empty();
+       input = input->inputs[0].get()) {
+    const auto* lock = std::get_if<LockNode>(&input->operation);
+    if (lock != nullptr && lock->policy.wait_policy == LockWaitPolicy::kNoWait)
+      return find_scan(*input)->relation->id;
+  }
+  return std::nullopt;
 }
 
 class PlanFinalizer {
@@ -60,10 +77,12 @@ class PlanFinalizer {
     PlanOperation& operation = node.operation;
     auto* gather = std::get_if<GatherNode>(&operation);
     auto* keyed_gather = std::get_if<KeyedGatherNode>(&operation);
+    nowait_relation_ids_.push_back(find_nowait_relation(node));
     for (const PlanNodePtr& input : node.inputs) {
       finalize_node(*input, is_in_fragment || gather != nullptr ||
                                 (keyed_gather != nullptr && input == node.inputs[1]));
     }
+    nowait_relation_ids_.pop_back();
     JoinDefinition* join = find_join(operation);
     has_fragment_join_ |= join != nullptr && is_in_fragment;
     repeats_scans_ |= (join != nullptr && !is_in_fragment) ||
@@ -155,6 +174,11 @@ class PlanFinalizer {
   Fragment create_fragment(const PlanNode& root,
                            const std::shared_ptr<const RelationDescriptor>& relation) {
     Fragment fragment = encode_fragment(root, relation);
+    const auto is_nowait = [&](const std::shared_ptr<const RelationDescriptor>& table) {
+      return std::ranges::count(nowait_relation_ids_, table->id) > 0;
+    };
+    if (is_nowait(relation) || std::ranges::any_of(fragment.joined_relations, is_nowait))
+      limit_commit_waits(fragment);
     plan_.takes_locks |= fragment.takes_locks;
     fragment.writes_rows = std::holds_alternative<InsertNode>(root.operation) ||
                            std::holds_alternative<UpdateNode>(root.operation) ||
@@ -189,6 +213,8 @@ class PlanFinalizer {
 
   StatementPlan& plan_;
   std::vector<bool> is_cte_finalized_;
+  // The results of find_nowait_relation for the ancestors of the current node.
+  std::vector<std::optional<RelationId>> nowait_relation_ids_;
   // A fragment has several scans or can run several times.
   bool repeats_scans_ = false;
   // Since the last Gather.

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from reproductions.harness.promises import check_promise, intermittent_bug
+from reproductions.harness.promises import check_promise
 from reproductions.harness.statements import (
     fetch_value,
     get_sqlstate,
@@ -94,11 +94,12 @@ MAX_WAIT_SECONDS = 1.5
 
 STATEMENTS = (
     "SELECT * FROM seats WHERE code = 7 FOR UPDATE NOWAIT",
+    "SELECT * FROM seats WHERE code = 7 ORDER BY price LIMIT 1 FOR UPDATE NOWAIT",
+    "SELECT * FROM seats JOIN seats AS other USING (code) WHERE code = 7 FOR UPDATE NOWAIT",
     "SET lock_timeout = 100; UPDATE seats SET price = 1 WHERE code = 7",
 )
 
 
-@intermittent_bug
 @pytest.mark.exclusive
 def test_shard_probe_ignores_nowait_and_lock_timeout(start_cluster, disk_faults):
     """LOCK-6, LOCK-1: with 64 shards, NOWAIT and lock_timeout end the wait for a row in doubt."""
@@ -146,6 +147,6 @@ def test_shard_probe_ignores_nowait_and_lock_timeout(start_cluster, disk_faults)
     )
     check_promise(
         has_held,
-        f"expected 55P03 within {MAX_WAIT_SECONDS} s from both statements; got (SQLSTATE,"
+        f"expected 55P03 within {MAX_WAIT_SECONDS} s from each statement; got (SQLSTATE,"
         f" seconds) {results}",
     )

@@ -94,12 +94,18 @@ class GatherOperator final : public Operator {
     // The probe has no effect, so the next request can still commit by itself.
     const bool allows_whole_statement = context_.allows_whole_statement;
     const std::unique_ptr<ShardStream> stream =
-        send_fragment(node_, probe, std::move(shards), /*is_last_request=*/false, context_);
+        send_fragment(node_, probe, shards, /*is_last_request=*/false, context_);
     RowBatch rows;
     rows.reset_rows(1);
-    while (co_await stream->read_batch(decoder_.get_buffer())) {
-      decoder_.start_batch(context_);
-      decoder_.decode_rows(rows, std::numeric_limits<size_t>::max());
+    try {
+      while (co_await stream->read_batch(decoder_.get_buffer())) {
+        decoder_.start_batch(context_);
+        decoder_.decode_rows(rows, std::numeric_limits<size_t>::max());
+      }
+    } catch (const SqlError& error) {
+      if (error.sqlstate != SqlState::kLockNotAvailable) throw;
+      // A commit is in doubt. Only the locking request has the wait policy and lock_timeout.
+      co_return shards;
     }
     context_.allows_whole_statement = allows_whole_statement;
     std::vector<ShardInput> selected(std::max<size_t>(rows.get_row_count(), 1));
