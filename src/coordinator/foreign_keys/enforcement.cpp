@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "catalog/table_indexes.h"
+#include "common/window_lock_error.h"
 #include "coordinator/access_control/query_authorization.h"
 #include "coordinator/access_control/session_identity.h"
 #include "coordinator/foreign_keys/key_definition.h"
@@ -59,7 +60,10 @@ Task<> count_locked_row(SessionTransaction& transaction, std::shared_ptr<const S
   try {
     if (!(co_await read_all_rows(*execution)).empty()) ++locked_count;
   } catch (const SqlError& error) {
-    if (error.sqlstate != SqlState::kStalePlan) throw;
+    // SKIP LOCKED waits for a speculating transaction. The ordinary check repeats a failed wait.
+    if (error.sqlstate != SqlState::kStalePlan && error.sqlstate != SqlState::kDeadlockDetected &&
+        !is_window_lock_error(error))
+      throw;
   }
 }
 

@@ -4,7 +4,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from reproductions.harness.promises import check_promise, intermittent_bug, known_bug
+from reproductions.harness.promises import check_promise, known_bug
 from reproductions.harness.statements import get_sqlstate, receive_sqlstate, send_statement
 
 
@@ -65,7 +65,6 @@ def insert_order(writer, buyer, order_id):
     return sqlstate or receive_sqlstate(buyer, 10)
 
 
-@intermittent_bug
 def test_insert_with_two_foreign_keys_fails_instead_of_waiting(start_cluster):
     """ISO-1, HOT-1: an INSERT with two foreign keys waits for a row that a speculating transaction
     has locked.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "common/window_lock_error.h"
 #include "transaction/participant/early_release/provisional_versions.h"
 #include "transaction/participant/spill/spill_loader.h"
 
@@ -16,7 +17,6 @@ namespace {
 constexpr Duration kFirstProbeInterval = 4ms;
 constexpr Duration kMaxProbeInterval = 256ms;
 constexpr Duration kMaxInternalLockWait = 1s;
-constexpr Duration kMaxWindowWait = 1s;
 // A transaction that has been prepared for longer than this is probably in doubt.
 constexpr Duration kMaxOutcomeDelay = 200ms;
 
@@ -201,9 +201,7 @@ Task<> Locker::wait_for_lock(const RequestTarget& target, LockWaiter& waiter) {
       throw SqlError(SqlState::kLockNotAvailable, "canceling statement due to lock timeout");
     }
     if (now >= window_wait_deadline_) {
-      throw SqlError(SqlState::kSerializationFailure,
-                     "could not serialize access: a transaction with speculative increments has "
-                     "locked the row");
+      throw make_window_lock_error();
     }
     if (now >= probe_time) {
       deadlock_detector_.start_probe(waiter);
