@@ -83,7 +83,6 @@ def probe_jobs(start_partitioned_cluster, job_statement, lock_clause, kills_prim
     return outcomes
 
 
-@intermittent_bug
 @pytest.mark.exclusive
 @pytest.mark.namespaces
 def test_nowait_reveals_speculation(start_partitioned_cluster):

@@ -108,7 +108,7 @@ class Execution final : public ShardAccess {
   Task<std::string> find_tail_start(ShardId shard_id, RelationId relation_id, const KeyRange& range,
                                     size_t key_count) override;
   bool has_reused_keys(ShardId shard_id) override;
-  void limit_commit_waits() override { context_.limit_commit_waits(1ns); }
+  void limit_commit_waits() override { context_.apply_nowait_policy(); }
   void mark_locks_internal() override {
     for (RequestTarget& target : context_.get_targets())
       target.transaction->locks.is_internal = true;

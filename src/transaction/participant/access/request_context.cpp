@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "common/window_lock_error.h"
 
 namespace tessera {
 namespace {
@@ -111,12 +112,19 @@ Task<> RequestContext::wait_until_ended(const RequestTarget& target,
       timeout == Duration::zero()
           ? TimePoint::max()
           : environment.loop.get_time() + std::max(timeout, kMinCommitWaitTimeout);
+  const TimePoint window_deadline = environment.loop.get_time() + kMaxWindowWait;
   for (const ShardTransactionPointer& transaction : transactions) {
     while (!transaction->commit.has_ended()) {
       // The client of a large transaction can know its outcome long before that is applied.
       if (transaction->commit.get_phase() == CommitPhase::kApplying ||
           transaction->resolution.is_outcome_queued) {
         co_await wait_for_transaction(target, *transaction, TimePoint::max());
+        continue;
+      }
+      // 55P03 would reveal the speculation, as in Locker::acquire_row_lock.
+      if (is_nowait_ && !transaction->requests.window_locks.empty()) {
+        if (environment.loop.get_time() >= window_deadline) throw make_window_lock_error();
+        co_await wait_for_transaction(target, *transaction, window_deadline);
         continue;
       }
       if (environment.loop.get_time() >= deadline) {

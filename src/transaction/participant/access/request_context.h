@@ -88,6 +88,10 @@ class RequestContext {
                           std::vector<ShardTransactionPointer> transactions);
   // Replaces the lock timeout for wait_until_ended.
   void limit_commit_waits(Duration timeout) { commit_wait_timeout_ = timeout; }
+  void apply_nowait_policy() {
+    limit_commit_waits(1ns);
+    is_nowait_ = true;
+  }
 
   ShardEnvironment& environment;
   const proto::ExecuteRequest& request;
@@ -98,6 +102,7 @@ class RequestContext {
   Timestamp snapshot_;
   // 0 is no timeout.
   Duration commit_wait_timeout_;
+  bool is_nowait_ = false;
   TimeSlice time_slice_;
   WaitQueue* current_queue_ = nullptr;
   bool is_canceled_ = false;
