@@ -8,7 +8,7 @@ import pytest
 
 from faults.preload import build_preload_library
 from reproductions.harness.placements import read_placements
-from reproductions.harness.promises import check_promise, known_bug
+from reproductions.harness.promises import check_promise
 from reproductions.harness.statements import fetch_value, get_sqlstate, load_random_rows
 from sql_client import wait_until
 
