@@ -1,14 +1,15 @@
-# A slow snapshot needs shards that its statement does not read
+# A slow snapshot depended on an unrelated shard
 
-**Found by:** an independent model run that tested recent fixes.
+**Found by:** an independent model run that reviewed the changed tests and recent fixes.
 
-**How it showed:** The controllers and one worker were down, so the map listed it as alive. A query read two shards of
-other workers, one of which paused for 200 ms. It got 40001 after 40 s, and commits on a healthy shard took up to 1.3 s
-meanwhile. Release 0.2 answers after 200 ms.
+**How it showed:** After a needed primary had paused for 200 ms, a read of two healthy shards got 40001 after 40 s,
+because an unrelated worker was unreachable. No release had this bug; it came with the fix for [slow
+commits](slow-commits-starve-snapshots.md).
 
-**Cause:** After an attempt of over 50 ms, `agree_on_snapshot` reads the clocks of all shards with a live primary.
-`run_round` retries the unreachable ones for longer than the maximum acknowledgement delay, so no attempt succeeds.
+**Cause:** Each attempt that read all clocks retried the unreachable shard for 3 s, and so outlasted its delay.
 
-**Fix:** Open.
+**Fix:** Such a shard is asked once, and left out of later attempts.
 
-**Test:** `test_slow_snapshot_needs_unrelated_shard` in tests/reproductions/hangs/test_slow_snapshots.py.
+**Cost:** None.
+
+**Tests:** `Snapshot.SlowAttemptNeedsNoUnrelatedShard`.

@@ -19,6 +19,13 @@ std::vector<ShardId> list_shards_with_primary(const ClusterView& view) {
   return shard_ids;
 }
 
+void remove_shards(std::vector<ShardId>& shard_ids, std::vector<ShardId> removed_ids) {
+  std::ranges::sort(removed_ids);
+  std::erase_if(shard_ids, [&](ShardId shard_id) {
+    return std::ranges::binary_search(removed_ids, shard_id);
+  });
+}
+
 // The answers of one round. It outlives a canceled statement.
 struct Round {
   // Null while the session is not waiting.
@@ -79,16 +86,24 @@ bool should_collect_all_clocks(const DriverSession& session, size_t shard_count)
   return shard_count >= kMinShardCountPerLoop * loop_count;
 }
 
-// Each commit timestamp comes from the clock of some shard, so the clocks of all shards cover the
-// acknowledged commits without a wait for prepared transactions. Returns false if one is missing.
-Task<bool> try_collect_all_clocks(DriverSession& session, proto::SnapshotRequest request) {
+// Asks once for the clocks of `shard_ids`. Removes the shards that do not answer, and returns
+// whether all did. Each commit timestamp comes from the clock of some shard, so the clocks of all
+// shards cover the acknowledged commits without a wait for prepared transactions.
+Task<bool> try_collect_clocks(DriverSession& session, proto::SnapshotRequest request,
+                              std::vector<ShardId>& shard_ids) {
   const auto round = std::make_shared<Round>();
-  round->failed_shard_ids = list_all_shards(session.context.cluster_view);
+  round->failed_shard_ids = shard_ids;
   request.set_is_announcement(true);
   send_round(session, request, round);
   co_await wait_for_round(session, *round);
   session.observe_timestamp(round->max_timestamp);
+  remove_shards(shard_ids, round->failed_shard_ids);
   co_return round->failed_shard_ids.empty();
+}
+
+Task<bool> try_collect_all_clocks(DriverSession& session, const proto::SnapshotRequest& request) {
+  std::vector<ShardId> shard_ids = list_all_shards(session.context.cluster_view);
+  co_return co_await try_collect_clocks(session, request, shard_ids);
 }
 
 // Raises the session's latest timestamp to the answers. Removes the missed shards from
@@ -115,9 +130,7 @@ Task<> run_round(DriverSession& session, const proto::SnapshotRequest& prototype
                    "could not take a snapshot: shard {} is unavailable",
                    round->missed_shard_ids.front());
   }
-  std::erase_if(shard_ids, [&](ShardId shard_id) {
-    return std::ranges::binary_search(round->missed_shard_ids, shard_id);
-  });
+  remove_shards(shard_ids, round->missed_shard_ids);
 }
 
 // Collects the clocks of `shard_ids` and announces the highest. No commit above it is acknowledged
@@ -134,17 +147,17 @@ Task<Timestamp> agree_on_snapshot(DriverSession& session, std::span<const Relati
       shard_count > 1 ? std::max(2 * context.snapshot_duration, kMinAcknowledgementDelay) : 0s;
   TimePoint deadline = TimePoint::max();
   Duration previous_duration = 0s;
-  bool reads_only_clocks = false;
+  // Set once only clocks are read.
+  std::optional<std::vector<ShardId>> clock_shard_ids;
   while (true) {
     delay = std::min(delay, kMaxAcknowledgementDelay);
     const TimePoint start_time = context.loop.get_time();
     request.set_acknowledgement_delay_nanoseconds(delay.count());
-    if (reads_only_clocks) {
+    if (clock_shard_ids) {
       // The first attempt has waited for the commits that the snapshot must have. Those that were
       // acknowledged since have their timestamps from these clocks.
       request.set_is_announcement(true);
-      std::vector<ShardId> live_shard_ids = list_shards_with_primary(context.cluster_view);
-      co_await run_round(session, request, live_shard_ids, /*requires_all_shards=*/false);
+      co_await try_collect_clocks(session, request, *clock_shard_ids);
     } else if (!requires_all_shards || !should_collect_all_clocks(session, shard_count) ||
                !co_await try_collect_all_clocks(session, request)) {
       co_await run_round(session, request, shard_ids, requires_all_shards);
@@ -168,7 +181,9 @@ Task<Timestamp> agree_on_snapshot(DriverSession& session, std::span<const Relati
     // One slow attempt, as during a failover, must not delay later commits as long.
     delay = 2 * std::max(delay, std::min(previous_duration, now - start_time));
     previous_duration = now - start_time;
-    reads_only_clocks |= previous_duration > kSlowAttemptDuration;
+    if (!clock_shard_ids && previous_duration > kSlowAttemptDuration) {
+      clock_shard_ids = list_shards_with_primary(context.cluster_view);
+    }
   }
 }
 

@@ -83,5 +83,26 @@ TEST_P(CommitOrder, SnapshotHasNoCommitWithoutOneThatWasRead) {
 INSTANTIATE_TEST_SUITE_P(Levels, CommitOrder,
                          testing::Values("read committed", "repeatable read", "serializable"));
 
+TEST(Snapshot, SlowAttemptNeedsNoUnrelatedShard) {
+  ScenarioCluster cluster;
+  const auto& first = cluster.accounts[0];
+  const auto& second = cluster.find_remote_account(first);
+  const auto unrelated = std::ranges::find_if(cluster.accounts, [&](const auto& account) {
+    return account.primary != first.primary && account.primary != second.primary;
+  });
+  SqlClient& reader = open_client(cluster);
+  const std::string query =
+      fmt::format("SELECT count(*) FROM accounts WHERE id IN ({}, {})", first.id, second.id);
+  ASSERT_EQ(cluster.run_query(reader, query), "2");
+  for (SimulatedProcess* controller : cluster.controllers) controller->crash_process();
+  unrelated->primary->crash_process();
+  cluster.simulator.block_link(cluster.coordinators[0].process, *second.primary);
+  const Reply reply = ScenarioCluster::start_query(reader, query);
+  cluster.simulator.run_for(200ms);
+  cluster.simulator.unblock_link(cluster.coordinators[0].process, *second.primary);
+  cluster.simulator.run_for(1s);
+  EXPECT_EQ(*reply, "2");
+}
+
 }  // namespace
 }  // namespace tessera
