@@ -33,6 +33,12 @@ constexpr size_t kSuspectedShareDivisor = 4;
 // An observer that suspects more than 1 in this many of its targets, and more than 1, is ignored.
 constexpr size_t kCredibleShareDivisor = 3;
 
+bool is_move_target(const ClusterState& state, NodeId worker_id) {
+  return std::ranges::any_of(state.active_moves, [worker_id](const auto& entry) {
+    return std::ranges::count(entry.second.new_replicas(), worker_id) > 0;
+  });
+}
+
 }  // namespace
 
 void FailureDetector::record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat,
@@ -77,7 +83,7 @@ std::map<NodeId, FailureDetector::Evidence> FailureDetector::collect_evidence(
       accused.push_back(&evidence);
       if (!monitor.is_suspected(worker)) ++unconfirmed_count;
     }
-    if (monitor.is_suspected(observer->second) ||
+    if (monitor.has_confirmed_suspicion(observer->second) ||
         unconfirmed_count > std::max<size_t>(1, report.target_count() / kCredibleShareDivisor)) {
       continue;
     }
@@ -95,7 +101,7 @@ bool FailureDetector::confirm_suspicion(const Evidence& evidence, size_t live_co
   if (!is_corroborated &&
       evidence.coordinator_count < std::max<size_t>(1, live_coordinator_count)) {
     episode.agreement_time.reset();
-    return evidence.coordinator_count > 0 && now - episode.start_time >= kSingleCoordinatorDuration;
+    return false;
   }
   if (!episode.agreement_time) episode.agreement_time = now;
   return now - *episode.agreement_time >= kAgreementDuration ||
@@ -114,7 +120,8 @@ std::vector<NodeId> FailureDetector::find_slow_disks(const ClusterState& state,
     if (!disk.slow_start_time || now - *disk.slow_start_time < kSlowDiskDuration) continue;
     std::optional<Duration> peer_delay;
     for (const NodeId peer_id : list_replica_peers(state, worker_id)) {
-      if (!disks_.contains(peer_id) || monitor.is_suspected(state.nodes.at(peer_id))) continue;
+      if (!disks_.contains(peer_id) || monitor.has_confirmed_suspicion(state.nodes.at(peer_id)))
+        continue;
       if (std::min(disk.sync_delay, disks_.at(peer_id).sync_delay) >= kHungSyncDelay) continue;
       peer_delay = std::max(peer_delay.value_or(0ms), disks_.at(peer_id).peak_sync_delay);
     }
@@ -133,23 +140,27 @@ FailureDetector::Evaluation FailureDetector::evaluate_reports(const ClusterState
   for (const auto& [id, node] : state.nodes) {
     if (!node.is_alive()) continue;
     ++(get_node_role(node) == NodeRole::kWorker ? live_worker_count : live_coordinator_count);
-    if (monitor.is_suspected(node)) ++suspected_count;
+    if (monitor.has_confirmed_suspicion(node)) ++suspected_count;
   }
   Evaluation evaluation;
-  const auto suspect_worker = [&](const proto::ClusterNodeRecord& worker, std::string_view cause) {
-    if (!monitor.is_suspected(worker)) {
+  const auto suspect_worker = [&](const proto::ClusterNodeRecord& worker, std::string_view cause,
+                                  bool is_confirmed = true) {
+    if (!monitor.has_confirmed_suspicion(worker)) {
       if (suspected_count >= std::max<size_t>(1, live_worker_count / kSuspectedShareDivisor))
         return;
       ++suspected_count;
+    }
+    if (!monitor.is_suspected(worker)) {
       evaluation.has_new_failure = true;
       spdlog::warn("{} is suspected: {}", worker.name(), cause);
     }
-    monitor.record_suspicion(worker);
+    monitor.record_suspicion(worker, is_confirmed);
   };
 
   const std::map<NodeId, Evidence> evidence_by_worker = collect_evidence(state, monitor);
   std::erase_if(episodes_,
                 [&](const auto& entry) { return !evidence_by_worker.contains(entry.first); });
+  std::vector<NodeId> unconfirmed_ids;
   for (const auto& [worker_id, evidence] : evidence_by_worker) {
     const proto::ClusterNodeRecord& worker = state.nodes.at(worker_id);
     Episode& episode = episodes_.try_emplace(worker_id, Episode{.start_time = now}).first->second;
@@ -168,10 +179,22 @@ FailureDetector::Evaluation FailureDetector::evaluate_reports(const ClusterState
       } else {
         suspect_worker(worker, "it does not respond to the probes of other nodes in time");
       }
+    } else if (evidence.coordinator_count > 0 &&
+               now - episode.start_time >= kSingleCoordinatorDuration &&
+               !is_move_target(state, worker_id)) {
+      // Existing suspicions have priority over new ones.
+      unconfirmed_ids.insert(
+          monitor.is_suspected(worker) ? unconfirmed_ids.begin() : unconfirmed_ids.end(),
+          worker_id);
     }
   }
   for (const NodeId worker_id : find_slow_disks(state, monitor, now)) {
     suspect_worker(state.nodes.at(worker_id), "its log syncs take much longer than its peers'");
+  }
+  // These are evaluated last, so that they expire if confirmed suspicions reach the limit.
+  for (const NodeId worker_id : unconfirmed_ids) {
+    suspect_worker(state.nodes.at(worker_id), "one coordinator cannot reach it",
+                   /*is_confirmed=*/false);
   }
   return evaluation;
 }

@@ -41,7 +41,8 @@ void NodeMonitor::record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat,
       heartbeat.node().process_token() != status.heartbeat.node().process_token()) {
     status = {};
   } else if (time_ - status.heartbeat_time >= kFailureTimeout || status.has_exited) {
-    status = {.suspicion_start_time = status.suspicion_start_time,
+    status = {.confirmation_start_time = status.confirmation_start_time,
+              .confirmation_end_time = status.confirmation_end_time,
               .suspicion_end_time = status.suspicion_end_time,
               .suspicion_backoff = status.suspicion_backoff};
   }
@@ -92,11 +93,14 @@ bool NodeMonitor::record_absence_if_silent(const proto::ClusterNodeRecord& node)
   return true;
 }
 
-void NodeMonitor::record_suspicion(const proto::ClusterNodeRecord& node) {
+void NodeMonitor::record_suspicion(const proto::ClusterNodeRecord& node, bool is_confirmed) {
   if (find_status(node) == nullptr) return;
   NodeStatus& status = statuses_.at(node.id());
+  if (is_confirmed) {
+    if (!has_confirmed_suspicion(node)) status.confirmation_start_time = time_;
+    status.confirmation_end_time = time_ + kSuspicionDuration;
+  }
   if (!is_suspected(node)) {
-    status.suspicion_start_time = time_;
     const bool is_flapping =
         time_ < status.suspicion_end_time + status.suspicion_backoff + kFlappingPeriod;
     status.suspicion_backoff = is_flapping ? std::clamp(2 * status.suspicion_backoff,
@@ -111,9 +115,14 @@ bool NodeMonitor::is_suspected(const proto::ClusterNodeRecord& node) const {
   return status != nullptr && time_ < status->suspicion_end_time;
 }
 
+bool NodeMonitor::has_confirmed_suspicion(const proto::ClusterNodeRecord& node) const {
+  const NodeStatus* status = find_status(node);
+  return status != nullptr && time_ < status->confirmation_end_time;
+}
+
 bool NodeMonitor::is_persistently_suspected(const proto::ClusterNodeRecord& node) const {
-  return is_suspected(node) &&
-         time_ - find_status(node)->suspicion_start_time >= kPersistentSuspicionDuration;
+  return has_confirmed_suspicion(node) &&
+         time_ - find_status(node)->confirmation_start_time >= kPersistentSuspicionDuration;
 }
 
 bool NodeMonitor::is_stopping(const proto::ClusterNodeRecord& node) const {

@@ -41,8 +41,8 @@ class NodeMonitor {
   // written to the metadata store.
   void start_term(uint64_t term_token, uint64_t map_version);
   TermReports& get_term_reports() { return term_reports_; }
-  // Makes is_suspected true for the next second.
-  void record_suspicion(const proto::ClusterNodeRecord& node);
+  // Makes is_suspected true for the next second, and has_confirmed_suspicion if `is_confirmed`.
+  void record_suspicion(const proto::ClusterNodeRecord& node, bool is_confirmed);
 
   // Returns the last heartbeat of each node.
   [[nodiscard]] std::vector<const proto::NodeHeartbeatRequest*> get_heartbeats() const;
@@ -60,7 +60,9 @@ class NodeMonitor {
   // is not abandoned.
   [[nodiscard]] bool is_responsive(const proto::ClusterNodeRecord& node) const;
   [[nodiscard]] bool is_suspected(const proto::ClusterNodeRecord& node) const;
-  // True if is_suspected has been true for 10 s.
+  // True if `node` is suspected, and one broken link to a coordinator cannot be the only cause.
+  [[nodiscard]] bool has_confirmed_suspicion(const proto::ClusterNodeRecord& node) const;
+  // True if has_confirmed_suspicion has been true for 10 s.
   [[nodiscard]] bool is_persistently_suspected(const proto::ClusterNodeRecord& node) const;
   [[nodiscard]] bool is_stopping(const proto::ClusterNodeRecord& node) const;
   // True if a process of the worker has reported its closed log during this term.
@@ -118,7 +120,8 @@ class NodeMonitor {
     bool has_exited = false;
     // The first heartbeat of the current series that reports a full disk.
     Duration disk_full_time{};
-    Duration suspicion_start_time{};
+    Duration confirmation_start_time{};
+    Duration confirmation_end_time = Duration::min();
     Duration suspicion_end_time = Duration::min();
     // Extends the wait for the return of primaries after a suspicion.
     Duration suspicion_backoff{};

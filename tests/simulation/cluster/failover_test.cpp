@@ -161,6 +161,38 @@ TEST(Failover, DemotesNoWorkerThatOnlyOneCoordinatorSuspects) {
   EXPECT_EQ(cluster.find_max_epoch(), "1");
 }
 
+TEST(Failover, HungDiskHasPriorityOverABrokenLink) {
+  LoadedCluster cluster;
+  const std::string query = "SELECT name FROM tessera_nodes WHERE is_suspected";
+  SimulatedProcess& unreachable_worker = *cluster.accounts[0].followers[0];
+  cluster.simulator.partition_processes(unreachable_worker, cluster.coordinators[0].process);
+  cluster.simulator.run_for(8s);
+  ASSERT_EQ(cluster.run_with_retries(query), unreachable_worker.get_name());
+  cluster.worker.set_delays({.log = 1h});
+  cluster.simulator.run_for(6s);
+  EXPECT_EQ(cluster.run_with_retries(query), cluster.worker.get_name());
+  EXPECT_EQ(cluster.count_primaries(), "0");
+}
+
+TEST(Failover, WorkerWithABrokenLinkAcceptsReplicas) {
+  LoadedCluster cluster;
+  cluster.simulator.partition_processes(*cluster.accounts[0].followers[0],
+                                        cluster.coordinators[0].process);
+  cluster.simulator.run_for(17s);
+  const auto reply = ScenarioCluster::start_query(
+      open_client(cluster, 1),
+      fmt::format("SELECT tessera_drain_worker('{}')", cluster.worker.get_name()));
+  for (Duration elapsed{}; elapsed < 60s && !reply->has_value(); elapsed += 1s) {
+    cluster.simulator.run_for(1s);
+  }
+  EXPECT_EQ(reply->value_or("timeout"), "");
+  EXPECT_EQ(cluster.count_primaries(), "0");
+  EXPECT_EQ(cluster.run_with_retries(fmt::format(
+                "SELECT count(*) FROM tessera_shards WHERE replica_workers::text LIKE '%{}%'",
+                cluster.worker.get_name())),
+            "0");
+}
+
 TEST(Failover, SuspectsNoWorkerWhoseFirstHandshakesAreSlow) {
   LoadedCluster cluster;
   cluster.worker.crash_process();
