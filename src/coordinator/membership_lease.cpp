@@ -8,6 +8,9 @@ namespace {
 constexpr Duration kAcquisitionTimeout = 3s;
 constexpr Duration kRequestInterval = 50ms;
 constexpr Duration kFirstPollInterval = 250us;
+// On a data connection, large results can delay a response beyond the lease duration. A waiting
+// statement then uses dedicated connections, which cost a socket per loop and worker.
+constexpr Duration kDedicatedRequestInterval = 400ms;
 
 // A worker responds with an empty map if it has no newer one than the caller.
 bool confirms_membership(const proto::ClusterMapDelta& map, const ClusterView& view) {
@@ -18,16 +21,15 @@ bool confirms_membership(const proto::ClusterMapDelta& map, const ClusterView& v
   });
 }
 
-void request_confirmations(LoopContext& loop) {
+void request_confirmations(LoopContext& loop, uint32_t peer_loop_index) {
   ClusterView& view = loop.cluster_view;
   const TimePoint now = loop.event_loop.get_time();
-  if (!view.try_start_lease_request(kRequestInterval)) return;
   const ClusterMap& map = view.get_map();
   proto::ClusterMapRequest request;
   request.set_map_version(map.version);
   for (const NodeId id :
        map.shards[loop.event_loop.generate_random() % map.shards.size()].replicas) {
-    loop.rpc_node.get_peer(map.nodes.at(id).rpc_address, 0)
+    loop.rpc_node.get_peer(map.nodes.at(id).rpc_address, peer_loop_index)
         .start_call<proto::ClusterMapDelta>(
             request, kMembershipLeaseDuration,
             [&view, now](const RpcResult<proto::ClusterMapDelta>& result) {
@@ -42,19 +44,27 @@ void request_confirmations(LoopContext& loop) {
 bool check_membership_lease(LoopContext& loop) {
   const TimePoint now = loop.event_loop.get_time();
   const TimePoint expiry_time = loop.cluster_view.get_lease_expiry_time();
-  if (now + kMembershipLeaseDuration / 2 >= expiry_time) request_confirmations(loop);
+  if (now + kMembershipLeaseDuration / 2 >= expiry_time &&
+      loop.cluster_view.try_start_lease_request(kRequestInterval)) {
+    request_confirmations(loop, 0);
+  }
   return now < expiry_time;
 }
 
 Task<> acquire_membership_lease(SessionContext& session) {
   LoopContext& loop = session.loop;
   const TimePoint deadline = loop.event_loop.get_time() + kAcquisitionTimeout;
+  TimePoint dedicated_request_time = loop.event_loop.get_time() + kDedicatedRequestInterval;
   for (Duration interval = kFirstPollInterval; !check_membership_lease(loop);
        interval = std::min(2 * interval, kRequestInterval)) {
     if (loop.event_loop.get_time() >= deadline) {
       throw SqlError(SqlState::kSerializationFailure,
                      "could not confirm that this coordinator is a member of the cluster")
           .with_hint("Retry the transaction, if possible on another coordinator.");
+    }
+    if (loop.event_loop.get_time() >= dedicated_request_time) {
+      dedicated_request_time = loop.event_loop.get_time() + kDedicatedRequestInterval;
+      request_confirmations(loop, kHeartbeatLoopIndex);
     }
     co_await session.transaction.sleep_for(interval);
   }

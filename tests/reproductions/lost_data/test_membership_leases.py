@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from reproductions.harness.placements import find_key
 from reproductions.harness.promises import check_equal, intermittent_bug, known_bug
 from reproductions.lost_data.test_outdated_node_records import run_admin_until_accepted
 from sql_client import start_thread
@@ -45,3 +46,32 @@ def test_held_cursor_needs_membership_lease(start_partitioned_cluster):
     cluster.kill_nodes(*cluster.list_nodes("worker"))
     time.sleep(3)
     check_equal(session.try_query("FETCH 1 FROM held").rows, [(1,)])
+
+
+@pytest.mark.exclusive
+def test_saturated_link_expires_membership_lease(start_partitioned_cluster):
+    """P5: reads that saturate a link of 50 Mbit/s get no 40001."""
+    cluster = start_partitioned_cluster(workers=3, shards=3, coordinators=2)
+    session = cluster.open_session()
+    session.run_query("CREATE TABLE items (id bigint PRIMARY KEY, payload text)")
+    session.run_query("SELECT create_distributed_table('items', 'id')")
+    keys = [find_key(session.connection, "items", shard_id) for shard_id in range(3)]
+    for key in keys:
+        session.run_query(f"INSERT INTO items VALUES ({key}, repeat('x', 2000000))")
+    readers = [(cluster.open_session(), key) for key in keys * 8]
+    device = f"veth{list(cluster.namespaces).index('coordinator-1')}"
+    cluster.router.run_command(
+        *f"tc qdisc add dev {device} root tbf rate 50mbit burst 256kb latency 20ms".split()
+    )
+    end_time = time.monotonic() + 15
+
+    def collect_errors(reader, key):
+        errors = set()
+        while time.monotonic() < end_time:
+            result = reader.try_query(f"SELECT payload FROM items WHERE id = {key}")
+            if result.sqlstate is not None:
+                errors.add(result.sqlstate)
+        return errors
+
+    futures = [start_thread(collect_errors, reader, key) for reader, key in readers]
+    check_equal(set().union(*(future.result() for future in futures)), set())
