@@ -36,7 +36,9 @@ async def create_tables(connection: Any, endpoint_count: int) -> Setup:
     """Replaces the tables. fault_probes gets one row per shard and endpoint."""
     for table, columns in TABLES.items():
         await connection.execute(f"DROP TABLE IF EXISTS {table}")
-        await connection.execute(f"CREATE TABLE {table} ({columns}) WITH (speculative_increments)")
+        # The lists test early release, and the other tables the default.
+        options = " WITH (speculative_increments)" if table == "fault_lists" else ""
+        await connection.execute(f"CREATE TABLE {table} ({columns}){options}")
         await connection.execute("SELECT create_distributed_table($1, $2)", table,
                                  columns.split()[0])
     await connection.execute(

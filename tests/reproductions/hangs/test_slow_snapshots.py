@@ -4,11 +4,10 @@ import signal
 import threading
 
 from reproductions.harness.placements import find_key, read_placements
-from reproductions.harness.promises import check_equal, known_bug
+from reproductions.harness.promises import check_equal
 from reproductions.harness.statements import try_statement
 
 
-@known_bug
 def test_slow_snapshot_needs_unrelated_shard(start_cluster):
     """REP-3, REP-6: a read of two available shards does not wait for a third one."""
     cluster = start_cluster(workers=3, coordinators=1, shards=3, threads=1)

@@ -354,7 +354,6 @@ TEST_F(LostMember, SnapshotFromBeforeAnAbandonmentSeesNoLaterCommit) {
   simulator.run_for(1s);
   first.process.crash_process();
   second.process.crash_process();
-  simulator.run_for(4s);
   survivor.process.restart_process();
   coordinators.back().process.restart_process();
   simulator.run_for(2s);

@@ -77,8 +77,10 @@ TEST_F(PipelineGroup, EightStatementsShareTheirRoundTrips) {
       return client_.get_loop().get_time() - start_time;
     };
     const Duration round_trip = measure_duration({text == kInsert ? 100 : 0});
-    // Reads need two rounds for their snapshot, whose delay first adapts to the network.
-    for (int count = 0; text == kSelect && count < 16; ++count) measure_duration(spread_ids_);
+    // Reads need two rounds for their snapshot, and three attempts until its delay has adapted.
+    for (int count = 0; text == kSelect && count < 16; ++count) {
+      EXPECT_LT(measure_duration(spread_ids_), 8 * round_trip);
+    }
     EXPECT_LT(measure_duration(text == kInsert ? std::vector{101, 102, 103, 104, 105, 106, 107, 108}
                                                : spread_ids_),
               (text == kSelect ? 4 : 3) * round_trip)
