@@ -3,6 +3,9 @@
 Each entry records one design decision: the problem, the options with their numbers, and what failed.
 Entries describe the code as it was when they were written. The [manual](../docs) describes it today.
 
+[bugs/](bugs) has one entry for each bug found since release 0.2. [known-bugs](known-bugs.md) has the state of the
+earlier ones, and [promises](promises.md) what that release promised.
+
 ## Transactions
 
 | Entry | Decision |

@@ -9,6 +9,6 @@ did not return with the original directories.
 **Cause:** `ShardTakeover::count_votes` refuses only if the placement has `is_initialized`. The records of 0.2
 lack it, and `must_save_delta` does not save a map in which only that flag has changed.
 
-**Fix:** Open.
+**Fix:** Shards of older releases get the flag, and workers save a change of it ([two-empty-workers](two-empty-workers.md)).
 
 **Tests:** `test_empty_workers_serve_after_*` in tests/reproductions/lost_data/test_lost_majorities.py.

@@ -9,6 +9,7 @@ original directories, as docs/operations/failures.md says, the rows were gone wi
 **Cause:** Only a takeover refuses an empty majority; a running primary rebuilds it. For that shard the original
 directories are two older images.
 
-**Fix:** Open.
+**Fix:** Open, and not yet attempted. The runbook now returns one directory at a time, which is no fix. One has to record,
+for each shard and worker, the directory that last caught up.
 
 **Test:** `test_original_directories_lose_later_commits` in tests/reproductions/lost_data/test_lost_majorities.py.

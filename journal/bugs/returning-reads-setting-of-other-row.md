@@ -14,3 +14,5 @@ FROM` is not yet detected.
 **Cost:** Such a statement needs a request for each row.
 
 **Test:** `test_returning_reads_setting_of_other_row` in tests/reproductions/sql_results/test_session_call_order.py.
+
+**Still open:** a `set_config` within a subquery, as `test_returning_reads_setting_of_other_joined_row` shows.

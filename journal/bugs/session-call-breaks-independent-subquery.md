@@ -15,3 +15,6 @@ that no setting or sequence affects it or its `WITH` queries.
 `set_config` of `TimeZone`, and gives 0A000 in these clauses.
 
 **Test:** `test_session_call_breaks_independent_subquery` in tests/reproductions/sql_results/test_session_call_order.py.
+
+**Still open:** a subquery that the setting can affect gives 0A000 in `ON CONFLICT`, and 42803 in `GROUP BY` after an untyped
+literal, as `test_set_config_refuses_deferred_subqueries` shows.

@@ -12,4 +12,4 @@ commits](slow-commits-starve-snapshots.md).
 
 **Cost:** None.
 
-**Tests:** `Snapshot.SlowAttemptNeedsNoUnrelatedShard`.
+**Tests:** `test_slow_snapshot_needs_unrelated_shard`, `Snapshot.SlowAttemptNeedsNoUnrelatedShard`.

@@ -8,6 +8,7 @@ while one coordinator was cut off from those. Its REPEATABLE READ transaction re
 **Cause:** `ReportedMaxima::timestamp` is only in the leader's memory, and nothing invalidates the snapshots of a
 coordinator that has not reported to it.
 
-**Fix:** Open.
+**Fix:** Open, and not yet attempted. Waiting for every coordinator would block an abandonment on a dead one. A snapshot
+would have to carry the abandonments that it follows.
 
 **Test:** `test_snapshot_sees_commit_after_abandonment` in tests/reproductions/lost_data/test_lost_majorities.py.
