@@ -1,0 +1,167 @@
+"""The console in a real browser, during node failures and lock waits."""
+
+import re
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+
+import psycopg
+import pytest
+
+from browser import open_console_page
+from local_cluster import wait_until
+from reproductions.harness.promises import check_promise, intermittent_bug
+
+pytestmark = pytest.mark.exclusive
+
+DETECTION_TIMEOUT_SECONDS = 15
+UPDATE_ALL_ROWS = "UPDATE accounts SET balance = balance + 1"
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster(workers=4, coordinators=2)
+    cluster.run_script("""
+        CREATE TABLE accounts (id int PRIMARY KEY, balance int);
+        SELECT create_distributed_table('accounts', 'id');
+        INSERT INTO accounts SELECT generate_series(1, 100), 0;""")
+    return cluster
+
+
+@pytest.fixture
+def page(cluster):
+    with open_console_page() as page:
+        page.submit_login(cluster, "tessera", cluster.get_connection_parameters()["password"])
+        page.wait_for_text("#nodes .summary", "6 of 6 alive")
+        yield page
+
+
+@contextmanager
+def repeat_statement(connection, statement):
+    """Runs `statement` in a background thread until the context exits, and ignores its errors."""
+    is_stopping = threading.Event()
+
+    def run_statements():
+        while not is_stopping.wait(0.005):
+            with suppress(psycopg.Error):
+                connection.execute(statement)
+
+    with ThreadPoolExecutor() as executor:
+        executor.submit(run_statements)
+        try:
+            yield
+        finally:
+            is_stopping.set()
+            connection.cancel()
+
+
+def check_within_timeout(predicate, message):
+    deadline = time.monotonic() + DETECTION_TIMEOUT_SECONDS
+    while not predicate():
+        check_promise(time.monotonic() < deadline, f"{message} after {DETECTION_TIMEOUT_SECONDS} s")
+        time.sleep(0.2)
+
+
+def check_nodes_panel_reports_failure(page):
+    check_within_timeout(
+        lambda: page.read_texts("#nodes:not(.stale) .summary") != ["6 of 6 alive"],
+        "#nodes shows '6 of 6 alive' as current",
+    )
+
+
+@intermittent_bug
+def test_hot_shards_are_marked_stale(cluster, page):
+    """Without its coordinator, "Hottest shards" is marked as not current, like the other panels."""
+    with repeat_statement(cluster.open_connection(1), UPDATE_ALL_ROWS):
+        page.wait_for_text("#hot_shards td", "worker-")
+        cluster.kill_nodes("coordinator-1")
+    page.find_element("#shards.stale")
+    check_within_timeout(lambda: page.read_texts("#hot_shards.stale"), "#hot_shards is not stale")
+
+
+@intermittent_bug
+def test_paused_coordinator_marks_panels_stale(cluster, page):
+    """A panel whose request gets no response is marked as not current."""
+    cluster.signal_nodes(signal.SIGSTOP, "coordinator-1")
+    check_nodes_panel_reports_failure(page)
+
+
+@intermittent_bug
+def test_logout_with_paused_coordinator(cluster, page):
+    """A logout removes the token and the data without waiting for the coordinator."""
+    cluster.signal_nodes(signal.SIGSTOP, "coordinator-1")
+    page.find_element("#logout").click()
+    script = "return sessionStorage.length + document.querySelectorAll('.node').length"
+    check_within_timeout(lambda: page.driver.execute_script(script) == 0, "token or data remain")
+
+
+@intermittent_bug
+def test_move_error_survives_refresh(cluster, page):
+    """The error of a move to a dead worker stays on the page."""
+    page.find_element(".cell").click()
+    target = page.find_element("#move-target").get_attribute("value")
+    cluster.kill_nodes(target)
+    page.wait_for_text(".node.down", target)
+    page.find_element("#move-submit").click()
+    page.find_element("#action-result.error")
+    time.sleep(3)  # Three refresh intervals of #moves.
+    check_promise(any(page.read_texts("#action-result")), "#action-result is empty")
+
+
+@intermittent_bug
+def test_node_health_without_controllers(cluster, page):
+    """Without controllers, a dead worker is shown as down, or health as unknown."""
+    cluster.kill_nodes(*(node["name"] for node in cluster.get_nodes("controller")))
+    cluster.kill_nodes("worker-2")
+    check_nodes_panel_reports_failure(page)
+
+
+@intermittent_bug
+def test_throughput_history_after_coordinator_restart(cluster, page):
+    """The history keeps a restarted coordinator's transactions, or is marked as incomplete."""
+    transaction_count = 2000
+    monitor, client = cluster.open_connection(0), cluster.open_connection(1)
+
+    def is_history_complete():
+        query = "SELECT sum(xact_count) FROM tessera_throughput"  # The chart's source.
+        return monitor.execute(query).fetchone()[0] >= transaction_count
+
+    for _ in range(transaction_count):
+        client.execute("SELECT balance FROM accounts WHERE id = 1")
+    wait_until(is_history_complete)
+    cluster.kill_nodes("coordinator-2")
+    cluster.start_nodes()
+    check_within_timeout(
+        lambda: is_history_complete() or "incomplete" in page.read_texts("#throughput")[0].lower(),
+        "#throughput omits the transactions of coordinator-2 without a note",
+    )
+
+
+@intermittent_bug
+def test_throughput_distinguishes_failed_transactions(cluster, page):
+    """Transactions that fail are excluded from the throughput, or reported as failures."""
+    with repeat_statement(cluster.open_connection(), "INSERT INTO accounts VALUES (1, 0)"):
+        time.sleep(8)  # The summary averages 5 s, and is refreshed every 2 s.
+        text = page.read_texts("#throughput")[0]
+    rate = int(re.search(r"([\d,]+) transactions/s", text)[1].replace(",", ""))
+    check_promise(rate < 20 or "fail" in text.lower(), f"{rate} transactions/s without a commit")
+
+
+@intermittent_bug
+def test_multi_shard_lock_wait_leaves_other_waits_visible(cluster, page):
+    """A statement that waits on every shard does not fill the list of lock waits."""
+    cluster.run_script("CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders VALUES (1)")
+    delete_row = "DELETE FROM orders WHERE id = 1"
+    blocker, monitor, waiter = (cluster.open_connection() for _ in range(3))
+    blocker.execute(f"BEGIN; {UPDATE_ALL_ROWS}; {delete_row}")
+    query = f"SELECT 1 FROM tessera_lock_waits WHERE pid = {waiter.info.backend_pid}"
+    with repeat_statement(cluster.open_connection(), UPDATE_ALL_ROWS):
+        page.wait_for_text("#lock_waits td", UPDATE_ALL_ROWS)
+        with repeat_statement(waiter, delete_row):
+            wait_until(lambda: monitor.execute(query).fetchall())
+            check_within_timeout(
+                lambda: delete_row in page.read_texts("#lock_waits td"),
+                "#lock_waits omits the second waiter",
+            )

@@ -1,0 +1,210 @@
+"""Documented differences from PostgreSQL 15, which also verifies each expected result."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from local_cluster import wait_until
+from reproductions.harness.promises import check_equal, known_bug
+
+SCHEMA = """
+    CREATE TABLE items (id int PRIMARY KEY, quantity int CHECK (quantity >= 0));
+    INSERT INTO items SELECT generate_series(1, 10), 1;
+    CREATE SEQUENCE counter;
+    CREATE TYPE order_state AS ENUM ('open')"""
+START_SNAPSHOT = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM items"
+LOCK_ROW = "BEGIN; SELECT * FROM items WHERE id = 1 FOR UPDATE"
+
+
+class InOtherSession(str):
+    """A statement for the second connection."""
+
+
+def run_statements(open_connection, statements):
+    """Returns the rows or the SQLSTATE of the last statement. All others must succeed."""
+    with open_connection() as connection, open_connection() as other_connection:
+        for statement in (SCHEMA, *statements[:-1]):
+            is_other = isinstance(statement, InOtherSession)
+            (other_connection if is_other else connection).execute(statement)
+        try:
+            cursor = connection.execute(statements[-1])
+            while cursor.nextset():
+                pass
+            return cursor.fetchall() if cursor.description else []
+        except psycopg.Error as error:
+            assert error.sqlstate, error
+            return error.sqlstate
+        finally:
+            connection.rollback()
+
+
+def update_after_lock_wait(open_connection):
+    """Returns the error, if any, of an UPDATE whose subquery uses a concurrently changed column."""
+    statement = """
+        UPDATE items SET quantity = quantity + 1
+        WHERE id = 1 AND (SELECT count(*) FROM items other WHERE other.id > items.quantity) > 0"""
+    with open_connection() as blocker, open_connection() as waiter:
+        blocker.execute(SCHEMA)
+        query = f"SELECT pg_blocking_pids({waiter.info.backend_pid})"
+        with ThreadPoolExecutor() as executor, blocker.transaction():
+            blocker.execute("UPDATE items SET quantity = 2 WHERE id = 1")
+            update = executor.submit(waiter.execute, statement)
+            wait_until(lambda: blocker.execute(query).fetchone()[0], timeout_seconds=20)
+        return update.exception()
+
+
+@pytest.fixture
+def open_postgres_connection(postgres):
+    """A function that connects to a new database of PostgreSQL."""
+    with postgres.open_connection() as admin:
+        admin.execute("CREATE DATABASE differences")
+        yield lambda: postgres.open_connection(dbname="differences")
+        admin.execute("DROP DATABASE differences WITH (FORCE)")
+
+
+@pytest.fixture
+def check_last_result(database, open_postgres_connection):
+    def check_result(*statements, expected):
+        assert run_statements(open_postgres_connection, statements) == expected
+        check_equal(run_statements(database.open_connection, statements), expected)
+
+    return check_result
+
+
+@known_bug
+def test_window_above_nextval_subquery(check_last_result):
+    check_last_result(
+        "SELECT row_number() OVER (), value"
+        " FROM (SELECT nextval('counter') AS value FROM items) numbered LIMIT 1",
+        "SELECT last_value <= 2 FROM counter",
+        expected=[(True,)],
+    )
+
+
+@known_bug
+def test_set_returning_function_above_locking_subquery(check_last_result):
+    check_last_result(
+        InOtherSession(
+            "BEGIN; SELECT id, generate_series(1, 2)"
+            " FROM (SELECT id FROM items ORDER BY id FOR UPDATE) locked LIMIT 3"
+        ),
+        "SELECT count(*) FROM (SELECT id FROM items FOR UPDATE SKIP LOCKED) unlocked",
+        expected=[(8,)],
+    )
+
+
+@known_bug
+def test_enum_label_before_commit(check_last_result):
+    check_last_result(
+        "BEGIN; ALTER TYPE order_state ADD VALUE 'paid'",
+        "SELECT 'paid'::order_state",
+        expected="55P04",
+    )
+
+
+@known_bug
+def test_mixed_explicit_collations(check_last_result):
+    check_last_result(
+        """SELECT 'a' COLLATE "C" < 'b' COLLATE "POSIX" """,
+        expected="42P21",
+    )
+
+
+@known_bug
+def test_trunc_of_unknown_literal(check_last_result):
+    check_last_result(
+        "SELECT trunc('1.5')",
+        expected="42725",
+    )
+
+
+@known_bug
+def test_constant_division_by_zero_in_untaken_branch(check_last_result):
+    check_last_result(
+        "SELECT CASE WHEN id > 0 THEN 1 ELSE 1 / 0 END FROM items",
+        expected="22012",
+    )
+
+
+@known_bug
+def test_repeatable_read_of_table_created_after_snapshot(check_last_result):
+    check_last_result(
+        START_SNAPSHOT,
+        InOtherSession("CREATE TABLE orders (id int PRIMARY KEY)"),
+        "SELECT * FROM orders",
+        expected=[],
+    )
+
+
+@known_bug
+def test_repeatable_read_locks_reinserted_key(check_last_result):
+    check_last_result(
+        START_SNAPSHOT,
+        InOtherSession("DELETE FROM items WHERE id = 1"),
+        "INSERT INTO items VALUES (1, 5)",
+        "SELECT id FROM items WHERE id = 1 AND quantity = 5 FOR UPDATE",
+        expected=[(1,)],
+    )
+
+
+@known_bug
+def test_duplicate_insert_ignores_row_lock(check_last_result):
+    check_last_result(
+        InOtherSession(LOCK_ROW),
+        "SET lock_timeout = '1s'",
+        "INSERT INTO items VALUES (1, 1)",
+        expected="23505",
+    )
+
+
+@known_bug
+def test_check_violation_ignores_row_lock(check_last_result):
+    check_last_result(
+        InOtherSession(LOCK_ROW),
+        "SET lock_timeout = '1s'",
+        "UPDATE items SET quantity = -1 WHERE id = 1",
+        expected="23514",
+    )
+
+
+@known_bug
+def test_function_style_enum_cast_in_definition(check_last_result):
+    check_last_result(
+        "CREATE TABLE orders (id int PRIMARY KEY, state order_state DEFAULT order_state('open'))",
+        expected=[],
+    )
+
+
+@known_bug
+def test_error_in_row_that_cursor_never_fetches(check_last_result):
+    check_last_result(
+        "BEGIN; DECLARE quotients CURSOR FOR SELECT 1 / (2 - id) FROM items;"
+        "FETCH 1 FROM quotients",
+        expected=[(1,)],
+    )
+
+
+@known_bug
+def test_rename_with_deferred_checks(check_last_result):
+    check_last_result(
+        "CREATE TABLE orders (id int PRIMARY KEY REFERENCES items INITIALLY DEFERRED)",
+        "BEGIN; INSERT INTO orders VALUES (1)",
+        "ALTER TABLE orders RENAME TO purchases",
+        expected=[],
+    )
+
+
+@known_bug
+def test_unpaired_surrogate_in_json(check_last_result):
+    check_last_result(
+        r"""SELECT json_typeof('"\ud800"'::json)""",
+        expected=[("string",)],
+    )
+
+
+@known_bug
+def test_read_committed_rechecks_correlated_subquery(database, open_postgres_connection):
+    """After a lock wait, an UPDATE evaluates its condition on the row's new version."""
+    assert update_after_lock_wait(open_postgres_connection) is None
+    check_equal(update_after_lock_wait(database.open_connection), None)
