@@ -4,7 +4,7 @@ Each entry records one design decision: the problem, the options with their numb
 Entries describe the code as it was when they were written. The [manual](../docs) describes it today.
 
 [bugs/](bugs) has one entry for each bug found since release 0.2. [known-bugs](known-bugs.md) has the state of the
-earlier ones, and [promises](promises.md) what that release promised.
+earlier ones, and [promises](promises.md) what that release promised. [cost-of-fixes](cost-of-fixes.md) has the measurements.
 
 ## Transactions
 

@@ -2,7 +2,8 @@
 
 K1 to K60 are the bugs and observations that the project's records had at release 0.2, and X1 to X39 the exceptions and
 contradictions in its [promises](promises.md). [bugs/](bugs) has one entry for each bug that was reproduced. "Open" without
-an attempt means that nobody has tried a fix yet.
+an attempt means that nobody has tried a fix yet. `test_postgres_differences.py` has expected failures for K12, K17, K32, K38,
+K39, K44 and K45.
 
 ## Bugs of release 0.2
 
