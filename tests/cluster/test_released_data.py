@@ -74,13 +74,14 @@ def test_outdated_objects_are_usable_and_restorable(create_cluster, tmp_path):
     """Those of outdated_objects.sql."""
     source = start_archived_cluster(create_cluster, DIRECTORY / "0.2.tar.xz")
     with source.open_connection(dbname="released_outdated") as connection:
-        # The table is writable even if this index's expression now fails.
-        connection.execute("UPDATE events SET day = day - 400 WHERE id = 1; DROP INDEX open_hours")
         for index, condition in [("open_days", "nullif(day, closes_at) = '2025-01-08'"),
                                  ("lower_names", "lower(name) = 'event 7'")]:
             query = f"SELECT id FROM events WHERE {condition}"
             wait_until(lambda: index in str(connection.execute(f"EXPLAIN {query}").fetchall()))
             assert connection.execute(query).fetchall() == [(7,)]
+        # Once the unique indexes are rebuilt, the table is writable, although the expression of
+        # open_hours now fails.
+        connection.execute("UPDATE events SET day = day - 400 WHERE id = 1; DROP INDEX open_hours")
     run_tessera("check", env=source.get_environment())
     logs = "".join(source.read_log(node["name"]) for node in source.get_nodes("coordinator"))
     assert "upper_emails" in logs and "open_orders" not in logs
