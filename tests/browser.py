@@ -35,8 +35,9 @@ class ConsolePage:
     def wait_for_text(self, selector: str, expected: str) -> None:
         wait_until(lambda: any(expected in text for text in self.read_texts(selector)))
 
-    def submit_login(self, cluster: LocalCluster, user: str, password: str) -> None:
-        self.driver.get(f"http://127.0.0.1:{cluster.get_node('coordinator-1')['http_port']}/")
+    def submit_login(self, cluster: LocalCluster, user: str, password: str,
+                     scheme: str = "http") -> None:
+        self.driver.get(f"{scheme}://127.0.0.1:{cluster.get_node('coordinator-1')['http_port']}/")
         self.driver.execute_script("sessionStorage.clear()")
         self.driver.refresh()
         self.find_element("#login:not([hidden]) [name=user]").send_keys(user)
@@ -47,6 +48,7 @@ class ConsolePage:
 @contextmanager
 def open_console_page() -> Iterator[ConsolePage]:
     options = webdriver.ChromeOptions()
+    options.accept_insecure_certs = True  # Each cluster has its own certificate authority.
     for flag in CHROMIUM_FLAGS + (("--no-sandbox",) if os.geteuid() == 0 else ()):
         options.add_argument(flag)
     driver_path = shutil.which("chromedriver")

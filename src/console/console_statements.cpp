@@ -13,7 +13,8 @@ constexpr std::pair<std::string_view, std::string_view> kQueries[] = {
       SELECT current_user AS role_name, current_database() AS database_name,
         current_setting('is_superuser')::bool AS is_superuser)"},
     {"throughput", R"(
-      SELECT extract(epoch FROM started_at)::int8 AS time, xact_count, p50_ms, p99_ms
+      SELECT extract(epoch FROM started_at)::int8 AS time, xact_count, p50_ms, p99_ms, failed_count,
+        is_complete
       FROM tessera_throughput ORDER BY started_at)"},
     {"nodes", R"(
       SELECT name, role, address, zone, is_alive, is_draining, is_suspected
@@ -35,8 +36,10 @@ constexpr std::pair<std::string_view, std::string_view> kQueries[] = {
       SELECT waits.*, waiter.query, blocker.query AS blocking_query, blocker.state AS blocking_state
       FROM (SELECT pid, blocking_pid, blocking_xact_id::text AS blocking_xact_id, shard_id, key,
               relation::regclass::text AS relation, extract(epoch FROM age)::float8 AS age,
-              count(*) OVER () AS total_count
-            FROM tessera_lock_waits ORDER BY 7 DESC LIMIT 8) waits
+              wait_count, count(*) OVER () AS total_count
+            FROM (SELECT DISTINCT ON (xact_id) *, count(*) OVER (PARTITION BY xact_id) AS wait_count
+                  FROM tessera_lock_waits ORDER BY xact_id, age DESC) oldest_waits
+            ORDER BY 7 DESC LIMIT 8) waits
         LEFT JOIN pg_stat_activity waiter ON waiter.pid = waits.pid
           AND waiter.query_start < statement_timestamp()
         LEFT JOIN pg_stat_activity blocker ON blocker.pid = waits.blocking_pid

@@ -82,13 +82,13 @@ Task<> authorize_signal(SessionContext& caller, uint32_t target_role_oid) {
 prometheus::Gauge& get_session_gauge() { return get_gauge("sessions", "Open SQL sessions."); }
 
 // The times are timestamptz values.
-void record_transaction(LoopContext& loop, int64_t start_time, int64_t end_time) {
+void record_transaction(LoopContext& loop, int64_t start_time, int64_t end_time, bool has_failed) {
   thread_local prometheus::Histogram& histogram = get_duration_histogram(
       "transaction_duration_seconds",
       "Time from a transaction's first statement until the session is idle again.");
   const int64_t microseconds = std::max<int64_t>(end_time - start_time, 0);
   histogram.Observe(static_cast<double>(microseconds) / 1e6);
-  loop.transaction_history.record_transaction(end_time / 1'000'000, microseconds);
+  loop.transaction_history.record_transaction(end_time / 1'000'000, microseconds, has_failed);
 }
 
 }  // namespace
@@ -122,9 +122,10 @@ void SessionActivity::record_idle_state(BlockStatus status) {
   idle_status_ = status;
   state_change_time_ = read_clock();
   if (status == BlockStatus::kIdle && transaction_start_time_) {
-    record_transaction(session_.loop, *transaction_start_time_, state_change_time_);
+    record_transaction(session_.loop, *transaction_start_time_, state_change_time_, has_failed_);
     transaction_start_time_.reset();
   }
+  has_failed_ = status == BlockStatus::kFailed;
 }
 
 void SessionActivity::describe_session(Response::Session& description) const {

@@ -39,6 +39,7 @@ class SessionActivity {
 
   // Keeps the start of `text`.
   void record_statement(std::string_view text);
+  void record_error() { has_failed_ = true; }
   void record_idle_state(BlockStatus status);
   void describe_session(proto::SessionActivityResponse_Session& description) const;
   [[nodiscard]] SessionContext& get_session() const { return session_; }
@@ -55,6 +56,8 @@ class SessionActivity {
   std::string query_;
   // Empty while a statement runs.
   std::optional<BlockStatus> idle_status_ = BlockStatus::kIdle;
+  // Whether the current transaction has had an error that no ROLLBACK TO has undone.
+  bool has_failed_ = false;
   // These are timestamptz values.
   const int64_t start_time_ = read_clock();
   int64_t state_change_time_ = start_time_;

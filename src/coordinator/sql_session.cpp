@@ -179,6 +179,7 @@ class SqlSession final : public Session {
   void fail_transaction() override {
     group_executions_.clear();
     ungrouped_count_ = 0;
+    context_.activity.record_error();
     block_.fail_transaction();
     interrupt_if_terminating();
   }

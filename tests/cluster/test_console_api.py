@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from browser import open_console_page
 from local_cluster import TESSERA_BINARY, run_tessera, wait_until
 
 
@@ -154,6 +155,10 @@ def check_remote_access(directory):
             assert response.headers["Location"] == f"https://{REMOTE_HOST}:7411/"
             context = ssl.create_default_context(cafile=directory / "ca.crt")
             assert b"<form" in send_request("GET", "/", context).read()
+            with open_console_page() as page:
+                page.driver.get(f"http://{REMOTE_HOST}:7411/")
+                page.find_element("#login:not([hidden])")
+                assert page.driver.current_url == f"https://{REMOTE_HOST}:7411/"
         finally:
             coordinator.terminate()
 

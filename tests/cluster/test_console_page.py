@@ -110,6 +110,11 @@ def test_role_without_privileges_sees_no_keys_and_cannot_move(
     assert page.read_texts(".cell") == []
 
 
+def test_login_over_https(shared_cluster, admin, page):
+    page.submit_login(shared_cluster, admin.info.user, admin.info.password, scheme="https")
+    page.wait_for_text("#nodes .summary", "alive")
+
+
 def test_shows_a_failed_worker_and_an_unreachable_coordinator(shared_cluster, admin_page):
     try:
         shared_cluster.kill_nodes("worker-2")

@@ -19,7 +19,8 @@ function describeTotal(rows) {
 
 export function renderHotKeys(keys) {
   renderTable("hot_keys", keys, "No key has been used repeatedly in the last seconds.", [
-    ["Relation", (key) => (key.schemaname === "public" ? "" : `${key.schemaname}.`) + key.relname],
+    ["Relation", (key) => (key.schemaname === "public" ? "" : `${key.schemaname}.`) + key.relname,
+      "long"],
     ["Key", (key) => key.key ?? "not shown", "long code"],
     ["Shard", (key) => createShardLink(key.shard_id), "number"],
     ["Reads/s", (key) => formatCount(key.reads_per_second), "number"],
@@ -48,6 +49,7 @@ export function renderLockWaits(waits) {
     ["Wait", (wait) => createAge(wait.age), "number"],
     ["Lock", (wait) => [wait.relation, wait.key].filter(Boolean).join(" "), "long code"],
     ["Shard", (wait) => createShardLink(wait.shard_id), "number"],
+    ["Other shards", (wait) => wait.wait_count > 1 ? wait.wait_count - 1 : "", "number"],
     ["Waiter", (wait) => wait.pid],
     ["Its statement", (wait) => wait.query, "long code"],
     ["Blocker", describeBlocker],

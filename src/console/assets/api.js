@@ -1,5 +1,7 @@
 // The token is sent in a header, so no other origin can make the browser use it.
 const TOKEN_KEY = "tessera-token";
+// Above the statement_timeout of the console's sessions.
+const REQUEST_TIMEOUT_MILLISECONDS = 7000;
 
 export class ApiError extends Error {
   constructor(status, { message, sqlstate }) {
@@ -9,8 +11,10 @@ export class ApiError extends Error {
   }
 }
 
-async function postRequest(path, values) {
+async function postRequest(
+  path, values, options = { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS) }) {
   const response = await fetch(path, {
+    ...options,
     method: "POST",
     headers: {
       "Content-Type": "application/json",
@@ -36,7 +40,8 @@ export async function logIn(user, password, database) {
   sessionStorage.setItem(TOKEN_KEY, token);
 }
 
-export const logOut = () => postRequest("api/logout", []).finally(discardToken);
+// The request has no timeout, so that a paused coordinator revokes the token when it resumes.
+export const revokeToken = () => postRequest("api/logout", [], { keepalive: true });
 
 // Returns the rows of one of the statements in console_statements.cpp.
 export const runStatement = (name, ...parameters) =>

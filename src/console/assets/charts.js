@@ -1,7 +1,11 @@
-import { createElement, formatCount, formatMilliseconds, getElement } from "./elements.js";
+import {
+  createElement, formatCount, formatMilliseconds, getElement, setOmission,
+} from "./elements.js";
 
 const MARGIN = { left: 56, right: 4, top: 6, bottom: 18 };
 const SUMMARY_SECOND_COUNT = 5;
+
+const formatTime = (row) => new Date(row.time * 1000).toLocaleTimeString("en-GB");
 
 function createShape(tagName, attributes, text = "") {
   const shape = document.createElementNS("http://www.w3.org/2000/svg", tagName);
@@ -51,7 +55,7 @@ function drawChart(svg, rows, series, createAxis, formatValue) {
   rows.forEach((row, index) => {
     if (row.time % labelInterval !== 0 || getX(index) > width - 28) return;
     shapes.push(createShape("text", { x: getX(index), y: height - 3, "text-anchor": "middle" },
-      new Date(row.time * 1000).toLocaleTimeString("en-GB")));
+      formatTime(row)));
   });
   for (const [column, className] of Object.entries(series)) {
     const commands = rows.map((row, index) => {
@@ -64,21 +68,40 @@ function drawChart(svg, rows, series, createAxis, formatValue) {
   svg.replaceChildren(...shapes);
 }
 
+const countSuccesses = (row) => row.xact_count - row.failed_count;
+
+function describeOmission(rows) {
+  const lastRow = rows.findLast((row) => !row.is_complete);
+  if (lastRow === undefined) return "";
+  if (lastRow === rows.at(-1)) return "not every coordinator has reported";
+  return `a coordinator started at ${formatTime(lastRow)}, and has no earlier figures`;
+}
+
 // `allRows` has one row for each second, the oldest first.
 export function renderThroughput(allRows) {
   const MIN_SECOND_COUNT = 60;
   const firstIndex = Math.max(allRows.findIndex((row) => row.xact_count > 0), 0);
   const rows = allRows.slice(Math.min(firstIndex, allRows.length - MIN_SECOND_COUNT));
-  drawChart(getElement("throughput-chart"), rows, { xact_count: "blue" }, createLinearAxis,
-    formatCount);
+  const countRows = rows.map((row) => ({
+    time: row.time,
+    complete: row.is_complete ? countSuccesses(row) : null,
+    incomplete: row.is_complete ? null : countSuccesses(row),
+    failed: row.failed_count || null,
+  }));
+  drawChart(getElement("throughput-chart"), countRows,
+    { incomplete: "gray", failed: "red", complete: "blue" }, createLinearAxis, formatCount);
+  setOmission("throughput", describeOmission(rows));
   drawChart(getElement("latency-chart"), rows, { p99_ms: "orange", p50_ms: "blue" },
     createLogarithmicAxis, formatMilliseconds);
 
   const recentRows = rows.slice(-SUMMARY_SECOND_COUNT);
-  const recentCount = recentRows.reduce((sum, row) => sum + row.xact_count, 0);
+  const computeRate = (getCount) =>
+    recentRows.reduce((sum, row) => sum + getCount(row), 0) / recentRows.length;
+  const failureRate = Math.ceil(computeRate((row) => row.failed_count));
   const createFigure = (className, text) => createElement("span", { className }, text);
   getElement("throughput-summary").replaceChildren(
-    createFigure("blue", `${formatCount(recentCount / recentRows.length)} transactions/s`));
+    createFigure("blue", `${formatCount(computeRate(countSuccesses))} transactions/s`),
+    failureRate > 0 ? createFigure("red", `${formatCount(failureRate)} failures/s`) : "");
   const lastRow = recentRows.findLast((row) => row.xact_count > 0);
   getElement("latency-summary").replaceChildren(...lastRow === undefined ? [] : [
     createFigure("blue", `p50 ${formatMilliseconds(lastRow.p50_ms)}`),

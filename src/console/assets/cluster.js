@@ -2,7 +2,8 @@
 
 import { runStatement } from "./api.js";
 import {
-  createElement, createLink, formatBytes, formatCount, getElement, renderTable, setSummary,
+  createElement, createLink, formatBytes, formatCount, getElement, renderTable, setOmission,
+  setSummary,
 } from "./elements.js";
 import { describeShard, getShardLoad, renderHeatMap, sumLoads } from "./heat_map.js";
 
@@ -39,6 +40,8 @@ const isHealthy = (node) => getNodeState(node) === "";
 export function renderNodes(rows) {
   nodes = rows;
   setSummary("nodes", `${nodes.filter((node) => node.is_alive).length} of ${nodes.length} alive`);
+  const hasDeadCoordinator = nodes.some((node) => node.role === "coordinator" && !node.is_alive);
+  setOmission("statements", hasDeadCoordinator ? "a coordinator is down" : "");
   const sortedNodes = [...nodes.filter((node) => !isHealthy(node)), ...nodes.filter(isHealthy)];
   getElement("nodes").querySelector(".content").replaceChildren(...sortedNodes.map((node) => {
     const state = getNodeState(node);
@@ -53,6 +56,10 @@ export const createShardLink = (shardId) => createLink(shardId, () => openMoveDi
 export function renderShards(rows) {
   shards = rows;
   setSummary("shards", `${formatCount(shards.length)} shards; select one to move it`);
+  const silentCount = shards.filter((shard) => shard.reads === null).length;
+  for (const sectionId of ["hot_shards", "hot_keys", "prepared_xacts", "lock_waits"]) {
+    setOmission(sectionId, silentCount > 0 ? `${silentCount} of the shards did not report` : "");
+  }
   renderHeatMap(groupShardsByWorker(), openMoveDialog);
   const hotShards = shards.filter((shard) => getShardLoad(shard) > 0)
     .sort((left, right) => getShardLoad(right) - getShardLoad(left)).slice(0, HOT_SHARD_COUNT);
@@ -65,11 +72,17 @@ export function renderShards(rows) {
   ]);
 }
 
+// The error stays until it is dismissed, also when other actions follow.
+function showActionError(text) {
+  const line = createElement("p", { className: "error" }, `${text} `,
+    createLink("Dismiss", () => line.remove()));
+  getElement("action-errors").append(line);
+}
+
 // Reports the outcome above the list of moves.
 async function runAction(description, name, ...parameters) {
   const result = getElement("action-result");
-  const showResult = (text, className = "") =>
-    Object.assign(result, { textContent: `${description}: ${text}`, className });
+  const showResult = (text) => result.replaceChildren(`${description}: ${text}`);
   showResult("requested.");
   result.scrollIntoView({ block: "nearest" });
   try {
@@ -77,8 +90,9 @@ async function runAction(description, name, ...parameters) {
     showResult("done.");
   } catch (error) {
     // The statement timeout ends only the wait.
-    if (error.sqlstate === QUERY_CANCELED) showResult("see the list for its progress.");
-    else showResult(error.message, "error");
+    if (error.sqlstate === QUERY_CANCELED) return showResult("see the list for its progress.");
+    result.replaceChildren();
+    showActionError(`${description}: ${error.message}`);
   }
 }
 

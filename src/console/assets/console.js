@@ -3,10 +3,11 @@
 import {
   renderHotKeys, renderLockWaits, renderPreparedTransactions, renderStatements,
 } from "./activity.js";
-import { discardToken, hasToken, logIn, logOut, runStatement } from "./api.js";
+import { discardToken, hasToken, logIn, revokeToken, runStatement } from "./api.js";
 import { renderThroughput } from "./charts.js";
 import { renderMoves, renderNodes, renderShards, setMovePermission } from "./cluster.js";
-import { getElement } from "./elements.js";
+import { createElement, createLink, getElement } from "./elements.js";
+import { setRefreshFailure } from "./staleness.js";
 
 const UNAUTHORIZED = 401;
 // The name of a statement and its section, its renderer, and the refresh interval in seconds.
@@ -23,28 +24,32 @@ const PANELS = [
 
 const sleepFor = (seconds) => new Promise((resolve) => setTimeout(resolve, seconds * 1000));
 
-// The reload removes all data from the page.
+// Removes the token and all data without waiting for the coordinator.
 function endLogin() {
   discardToken();
-  location.reload();
+  document.body.replaceChildren(createElement("p", { id: "logout-result" },
+    "You are logged out. ", createLink("Log in", () => location.reload())));
 }
 
 // Each panel has its own requests, so that one view that hangs or fails leaves the others current.
 async function refreshPanel(name, renderRows, intervalSeconds) {
-  const section = getElement(name);
-  while (true) {
+  while (hasToken()) {
     // A hidden page sends nothing, which lets its login expire.
+    let failure = "the page was hidden";
     if (!document.hidden) {
-      let message = "";
       try {
         renderRows(await runStatement(name));
+        failure = "";
       } catch (error) {
-        if (error.status === UNAUTHORIZED) return endLogin();
-        message = `Not current: ${error.message}`;
+        if (!hasToken()) return;
+        if (error.status === UNAUTHORIZED) {
+          endLogin();
+          return location.reload();
+        }
+        failure = error.message;
       }
-      section.querySelector(".error").textContent = message;
-      section.classList.toggle("stale", message !== "");
     }
+    setRefreshFailure(name, failure);
     await sleepFor(intervalSeconds);
   }
 }
@@ -72,7 +77,11 @@ getElement("login").onsubmit = async (event) => {
   password.value = "";
   button.disabled = false;
 };
-getElement("logout").onclick = () => logOut().finally(endLogin);
+getElement("logout").onclick = () => {
+  // A reload would replace the page with a browser error if the coordinator is unreachable.
+  revokeToken().then(() => location.reload(), () => {});
+  endLogin();
+};
 
 if (hasToken()) showDashboard().catch(showLogin);
 else showLogin();

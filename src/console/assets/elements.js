@@ -35,6 +35,11 @@ export function setSummary(sectionId, text) {
   getElement(sectionId).querySelector(".summary").textContent = text;
 }
 
+// `reason` says what the section omits, or is "".
+export function setOmission(sectionId, reason) {
+  getElement(sectionId).querySelector(".note").textContent = reason && `Incomplete: ${reason}.`;
+}
+
 export const formatCount = (count) => Math.round(count).toLocaleString("en-US");
 
 const formatDecimal = (number) => number.toLocaleString("en-US", { maximumSignificantDigits: 3 });

@@ -106,32 +106,51 @@ int64_t read_current_second(const LoopContext& loop) {
   return convert_unix_nanoseconds_to_timestamp(nanoseconds) / kMicrosecondsPerSecond;
 }
 
-TransactionHistoryResponse describe_history(const LoopContext& loop) {
+TransactionHistoryResponse describe_history(const LoopContext& loop, int64_t start_second) {
   TransactionHistoryResponse response;
   const int64_t current_second = read_current_second(loop);
+  response.set_start_age_seconds(current_second - start_second);
   for (uint32_t age = 1; age <= TransactionHistory::kSecondCount; ++age) {
     const auto* histogram = loop.transaction_history.find_histogram(current_second - age);
     if (histogram == nullptr) continue;
     auto& second = *response.add_seconds();
     second.set_age_seconds(age);
+    second.set_failed_count(histogram->failed_count);
     second.mutable_counts()->Assign(histogram->counts.begin(), histogram->counts.end());
   }
   return response;
+}
+
+// Includes the coordinators that are down.
+size_t count_coordinator_loops(const ClusterMap& cluster_map) {
+  size_t loop_count = 0;
+  for (const auto& [node_id, node] : cluster_map.nodes) {
+    if (node.role == NodeRole::kCoordinator) loop_count += node.loop_count;
+  }
+  return loop_count;
 }
 
 Task<> write_throughput(SessionContext& caller, SystemRows& rows) {
   const int64_t current_second = read_current_second(caller.loop);
   // By age in seconds.
   std::vector<DurationHistogram> histograms(TransactionHistory::kSecondCount + 1);
+  // The seconds from this age on can lack the transactions of a coordinator.
+  int64_t incomplete_age = INT64_MAX;
+  size_t response_count = 0;
   const auto merge_response = [&](const TransactionHistoryResponse& response) {
+    ++response_count;
+    incomplete_age = std::min(incomplete_age, response.start_age_seconds());
     for (const auto& second : response.seconds()) {
       if (second.age_seconds() >= histograms.size()) continue;
       auto& counts = histograms[second.age_seconds()].counts;
       std::ranges::transform(counts, second.counts(), counts.begin(), std::plus());
+      histograms[second.age_seconds()].failed_count += second.failed_count();
     }
   };
   co_await query_coordinators<TransactionHistoryResponse>(
       caller, proto::TransactionHistoryRequest(), merge_response);
+  if (response_count < count_coordinator_loops(caller.loop.cluster_view.get_map()))
+    incomplete_age = 0;
   for (int64_t age = TransactionHistory::kSecondCount; age > 0; --age) {
     const DurationHistogram& histogram = histograms[age];
     const uint64_t count = histogram.count_transactions();
@@ -141,7 +160,7 @@ Task<> write_throughput(SessionContext& caller, SystemRows& rows) {
                                1e3);
     };
     rows.add_values({(current_second - age) * kMicrosecondsPerSecond, count, estimate_quantile(0.5),
-                     estimate_quantile(0.99)});
+                     estimate_quantile(0.99), histogram.failed_count, age < incomplete_age});
   }
 }
 
@@ -160,8 +179,9 @@ void register_statistics_handlers(LoopContext& loop) {
         rpc_node.send_response(caller, StatementStatisticsResponse());
       });
   rpc_node.register_handler<proto::TransactionHistoryRequest>(
-      [&](const proto::TransactionHistoryRequest& /*request*/, RpcCaller caller) {
-        rpc_node.send_response(caller, describe_history(loop));
+      [&, start_second = read_current_second(loop)](
+          const proto::TransactionHistoryRequest& /*request*/, RpcCaller caller) {
+        rpc_node.send_response(caller, describe_history(loop, start_second));
       });
 }
 
@@ -181,7 +201,8 @@ void add_statistics_views(SystemTableList& list) {
       "stddev_exec_time float8, rows int8",
       write_statements);
   list.add_session_view("tessera_throughput",
-                        "started_at timestamptz, xact_count int8, p50_ms float8, p99_ms float8",
+                        "started_at timestamptz, xact_count int8, p50_ms float8, p99_ms float8, "
+                        "failed_count int8, is_complete bool",
                         write_throughput);
 }
 

@@ -36,10 +36,12 @@ double DurationHistogram::estimate_quantile_microseconds(double fraction) const 
   return get_lower_bound(index) + width * rank / std::max(counts[index], 1U);
 }
 
-void TransactionHistory::record_transaction(int64_t second, uint64_t microseconds) {
+void TransactionHistory::record_transaction(int64_t second, uint64_t microseconds,
+                                            bool has_failed) {
   Slot& slot = slots_[static_cast<uint64_t>(second) % kSlotCount];
   if (slot.second != second) slot = {.second = second};
   slot.histogram.add_duration(microseconds);
+  if (has_failed) ++slot.histogram.failed_count;
 }
 
 const DurationHistogram* TransactionHistory::find_histogram(int64_t second) const {

@@ -18,6 +18,8 @@ struct DurationHistogram {
   [[nodiscard]] double estimate_quantile_microseconds(double fraction) const;
 
   std::array<uint32_t, kBucketCount> counts{};
+  // The transactions in `counts` that an error has ended.
+  uint32_t failed_count = 0;
 };
 
 // One event loop's transaction durations for each of the last seconds of the wall clock.
@@ -25,7 +27,7 @@ class TransactionHistory {
  public:
   static constexpr int64_t kSecondCount = 300;
 
-  void record_transaction(int64_t second, uint64_t microseconds);
+  void record_transaction(int64_t second, uint64_t microseconds, bool has_failed = false);
   // Returns null if no transaction has ended in `second`, or if that is too long ago.
   [[nodiscard]] const DurationHistogram* find_histogram(int64_t second) const;
 

@@ -12,9 +12,7 @@ import pytest
 
 from browser import open_console_page
 from local_cluster import wait_until
-from reproductions.harness.promises import check_promise, intermittent_bug
-
-pytestmark = pytest.mark.exclusive
+from reproductions.harness.promises import check_promise
 
 DETECTION_TIMEOUT_SECONDS = 15
 UPDATE_ALL_ROWS = "UPDATE accounts SET balance = balance + 1"
@@ -71,7 +69,6 @@ def check_nodes_panel_reports_failure(page):
     )
 
 
-@intermittent_bug
 def test_hot_shards_are_marked_stale(cluster, page):
     """Without its coordinator, "Hottest shards" is marked as not current, like the other panels."""
     with repeat_statement(cluster.open_connection(1), UPDATE_ALL_ROWS):
@@ -81,14 +78,12 @@ def test_hot_shards_are_marked_stale(cluster, page):
     check_within_timeout(lambda: page.read_texts("#hot_shards.stale"), "#hot_shards is not stale")
 
 
-@intermittent_bug
 def test_paused_coordinator_marks_panels_stale(cluster, page):
     """A panel whose request gets no response is marked as not current."""
     cluster.signal_nodes(signal.SIGSTOP, "coordinator-1")
     check_nodes_panel_reports_failure(page)
 
 
-@intermittent_bug
 def test_logout_with_paused_coordinator(cluster, page):
     """A logout removes the token and the data without waiting for the coordinator."""
     cluster.signal_nodes(signal.SIGSTOP, "coordinator-1")
@@ -97,7 +92,6 @@ def test_logout_with_paused_coordinator(cluster, page):
     check_within_timeout(lambda: page.driver.execute_script(script) == 0, "token or data remain")
 
 
-@intermittent_bug
 def test_move_error_survives_refresh(cluster, page):
     """The error of a move to a dead worker stays on the page."""
     page.find_element(".cell").click()
@@ -105,12 +99,13 @@ def test_move_error_survives_refresh(cluster, page):
     cluster.kill_nodes(target)
     page.wait_for_text(".node.down", target)
     page.find_element("#move-submit").click()
-    page.find_element("#action-result.error")
+    page.find_element("#action-errors .error")
     time.sleep(3)  # Three refresh intervals of #moves.
-    check_promise(any(page.read_texts("#action-result")), "#action-result is empty")
+    check_promise(any(page.read_texts("#action-errors")), "#action-errors is empty")
+    page.find_element("#action-errors button").click()
+    assert page.read_texts("#action-errors") == [""]
 
 
-@intermittent_bug
 def test_node_health_without_controllers(cluster, page):
     """Without controllers, a dead worker is shown as down, or health as unknown."""
     cluster.kill_nodes(*(node["name"] for node in cluster.get_nodes("controller")))
@@ -118,7 +113,6 @@ def test_node_health_without_controllers(cluster, page):
     check_nodes_panel_reports_failure(page)
 
 
-@intermittent_bug
 def test_throughput_history_after_coordinator_restart(cluster, page):
     """The history keeps a restarted coordinator's transactions, or is marked as incomplete."""
     transaction_count = 2000
@@ -131,25 +125,28 @@ def test_throughput_history_after_coordinator_restart(cluster, page):
     for _ in range(transaction_count):
         client.execute("SELECT balance FROM accounts WHERE id = 1")
     wait_until(is_history_complete)
+    kill_time = monitor.execute("SELECT now()").fetchone()[0]
     cluster.kill_nodes("coordinator-2")
     cluster.start_nodes()
     check_within_timeout(
         lambda: is_history_complete() or "incomplete" in page.read_texts("#throughput")[0].lower(),
         "#throughput omits the transactions of coordinator-2 without a note",
     )
+    query = "SELECT min(started_at) FROM tessera_throughput WHERE is_complete"
+    wait_until(lambda: monitor.execute(query).fetchone()[0] is not None)
+    assert not monitor.execute(f"{query} AND started_at < %s", [kill_time]).fetchone()[0]
 
 
-@intermittent_bug
 def test_throughput_distinguishes_failed_transactions(cluster, page):
     """Transactions that fail are excluded from the throughput, or reported as failures."""
     with repeat_statement(cluster.open_connection(), "INSERT INTO accounts VALUES (1, 0)"):
-        time.sleep(8)  # The summary averages 5 s, and is refreshed every 2 s.
+        page.wait_for_text("#throughput-summary", "failures/s")
+        time.sleep(5)  # The summary averages 5 s.
         text = page.read_texts("#throughput")[0]
     rate = int(re.search(r"([\d,]+) transactions/s", text)[1].replace(",", ""))
-    check_promise(rate < 20 or "fail" in text.lower(), f"{rate} transactions/s without a commit")
+    check_promise(rate < 20, f"{rate} transactions/s without a commit")
 
 
-@intermittent_bug
 def test_multi_shard_lock_wait_leaves_other_waits_visible(cluster, page):
     """A statement that waits on every shard does not fill the list of lock waits."""
     cluster.run_script("CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders VALUES (1)")
@@ -165,3 +162,16 @@ def test_multi_shard_lock_wait_leaves_other_waits_visible(cluster, page):
                 lambda: delete_row in page.read_texts("#lock_waits td"),
                 "#lock_waits omits the second waiter",
             )
+
+
+def test_long_table_name_leaves_hot_keys_readable(cluster, page):
+    """At 1,280 px, a name of 63 characters neither truncates a short key nor hides the rates."""
+    table_name = "w" * 63
+    cluster.run_script(f"ALTER TABLE accounts RENAME TO {table_name}")
+    page.driver.set_window_size(1280, 1200)
+    script = """
+        const elements = document.querySelectorAll("#hot_keys :is(.content, td.code)");
+        return elements.length > 1 && [...elements].every((e) => e.scrollWidth <= e.clientWidth)"""
+    with repeat_statement(cluster.open_connection(), f"SELECT FROM {table_name} WHERE id = 100"):
+        page.wait_for_text("#hot_keys td", table_name)
+        check_within_timeout(lambda: page.driver.execute_script(script), "#hot_keys overflows")
