@@ -18,6 +18,7 @@
 #include "controller/node_monitor.h"
 #include "controller/state_planner.h"
 #include "controller/stored_state.h"
+#include "rpc/busy_peer_tracker.h"
 #include "rpc/rpc_node.h"
 #include "runtime/wait_queue.h"
 
@@ -34,6 +35,9 @@ constexpr Duration kLargeDeltaTimeout = 2s;
 constexpr Duration kSuspicionEvaluationInterval = 10ms;
 // A paused process would let the deltas queue up without limit.
 constexpr Duration kMaxReceiverHeartbeatAge = 3s;
+// A node whose heartbeat is this old is asked whether it is busy.
+constexpr Duration kLateHeartbeatAge = 500ms;
+constexpr Duration kMaxBusyResponseAge = 300ms;
 
 // Returns why the sender of `heartbeat` cannot be a member of the cluster, or an empty string.
 std::string find_rejection_reason(const ClusterState& state, const NodeMonitor& monitor,
@@ -267,8 +271,23 @@ class Controller::Service {
       if (!is_leader()) continue;
       if (!is_cluster_settled(state_, monitor_)) record_activity();
       if (!heartbeat_pacer_.advance_tick(monitor_.has_initial_reports(state_))) continue;
+      record_busy_nodes();
       monitor_.advance_tick();
       horizon_tracker_.record_reports(state_, monitor_, loop_.get_time());
+    }
+  }
+
+  // A failover would abort the work that delays the heartbeat, and its retry would delay the next
+  // primary's.
+  void record_busy_nodes() {
+    for (const auto& [id, node] : state_.nodes) {
+      if (monitor_.get_heartbeat_age(node) < kLateHeartbeatAge || !monitor_.is_alive(node) ||
+          monitor_.get_connection(node) == 0) {
+        continue;
+      }
+      RpcPeer& peer = rpc_node_.get_peer(node.rpc_address(), kHeartbeatLoopIndex);
+      if (poll_peer_busy_time(peer) > loop_.get_time() - kMaxBusyResponseAge)
+        monitor_.record_busy_node(node);
     }
   }
 

@@ -4,6 +4,8 @@
 #include <set>
 #include <utility>
 
+#include "rpc/busy_peer_tracker.h"
+
 namespace tessera {
 namespace {
 
@@ -69,6 +71,12 @@ void NodeMonitor::record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat,
     // A replica that is cut off from its peers cannot know that it lags.
     if (time_ - start_time >= kStallTimeout) status.lagging_times[shard_id] = time_;
   }
+}
+
+void NodeMonitor::record_busy_node(const proto::ClusterNodeRecord& node) {
+  if (find_status(node) == nullptr) return;
+  NodeStatus& status = statuses_.at(node.id());
+  status.busy_time = std::min(time_, status.heartbeat_time + kMaxBusyDuration - kFailureTimeout);
 }
 
 NodeId NodeMonitor::record_disconnect(ConnectionId connection_id) {
@@ -186,7 +194,8 @@ bool NodeMonitor::is_alive(const proto::ClusterNodeRecord& node) const {
   if (status == nullptr) {
     return node.is_alive() && time_ < kFailureTimeout && !absent_ids_.contains(node.id());
   }
-  return !status->has_exited && time_ - status->heartbeat_time < kFailureTimeout;
+  return !status->has_exited &&
+         time_ - std::max(status->heartbeat_time, status->busy_time) < kFailureTimeout;
 }
 
 bool NodeMonitor::is_responsive(const proto::ClusterNodeRecord& node) const {

@@ -30,6 +30,8 @@ class NodeMonitor {
   void advance_tick() { time_ += kMonitorTickInterval; }
   // `heartbeat` is from the process that is recorded for the node, or is about to replace it.
   void record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat, ConnectionId connection_id);
+  // Restarts the heartbeat timeout of the live `node`, up to kMaxBusyDuration after its heartbeat.
+  void record_busy_node(const proto::ClusterNodeRecord& node);
   // Returns the node that used the connection, or 0.
   NodeId record_disconnect(ConnectionId connection_id);
   // If the connection of `node` has closed, returns true and makes is_alive false until its next
@@ -115,6 +117,7 @@ class NodeMonitor {
     proto::NodeHeartbeatRequest heartbeat;
     ConnectionId connection_id = 0;
     Duration heartbeat_time{};
+    Duration busy_time{};
     // The start of the current series of heartbeats of a registered process that has no long gap.
     Duration reporting_start_time = Duration::max();
     bool has_exited = false;

@@ -190,7 +190,8 @@ class HeartbeatClient final : public ClusterClient {
     }
   }
 
-  // A blocked loop delays the heartbeat, so the controller treats it as a failure of the node.
+  // A blocked loop delays the heartbeat, so the controller treats it as a failure of the node. For
+  // a loop that is computing, see RpcPeer::poll_busy_time.
   Task<> build_request() {
     request_.Clear();
     request_.set_protocol_version(kHeartbeatProtocolVersion);

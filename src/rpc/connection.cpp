@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "rpc/busy_peer_tracker.h"
 #include "rpc/shared_link_pool.h"
 
 namespace tessera {
@@ -113,9 +114,18 @@ void RpcConnection::send_error(uint64_t request_id, const SqlError& error) {
   schedule_flush();
 }
 
+bool RpcConnection::has_receive_timeout_expired() {
+  const Duration silent_duration = silent_interval_count_ * kRpcKeepaliveInterval;
+  if (silent_duration < kRpcReceiveTimeout / 2) return false;
+  const bool is_peer_busy =
+      !is_incoming_ && owner_.poll_busy_time(address_) > loop_.get_time() - kRpcReceiveTimeout;
+  return silent_duration > (is_peer_busy ? kMaxBusyDuration : kRpcReceiveTimeout);
+}
+
 void RpcConnection::check_keepalive() {
   if (!is_established_ || is_closed_ || (!uses_keepalives_ && pending_calls_.empty())) return;
-  if (++silent_interval_count_ > kRpcReceiveTimeout / kRpcKeepaliveInterval) {
+  ++silent_interval_count_;
+  if (has_receive_timeout_expired()) {
     return close_connection(fmt::format("nothing received for {} ms", kRpcReceiveTimeout / 1ms));
   }
   if (!uses_keepalives_) return;
@@ -249,9 +259,12 @@ void RpcConnection::schedule_flush() {
 void RpcConnection::flush_output() {
   is_flush_scheduled_ = false;
   if (is_closed_) return;
+  const size_t queued_byte_count = output_.get_size();
   if (!output_.write_to_stream(*stream_)) return close_connection(std::string(kClosedByPeer));
   has_written_in_interval_ = true;
-  is_write_blocked_ = !output_.is_empty();
+  if (was_last_write_partial_ && output_.get_size() < queued_byte_count)
+    drain_time_ = loop_.get_time();
+  was_last_write_partial_ = is_write_blocked_ = !output_.is_empty();
   output_.release_memory(kMaxIdleBufferCapacity);
 }
 

@@ -40,6 +40,8 @@ class RpcConnectionOwner {
   virtual void remove_connection(RpcConnection& connection) = 0;
   // Returns scratch space that the connections of one loop share.
   virtual std::span<char> get_read_buffer() = 0;
+  // As in BusyPeerTracker.
+  virtual TimePoint poll_busy_time(const std::string& address) = 0;
 };
 
 // One connection with its buffers and pending calls. Private to src/rpc.
@@ -76,6 +78,8 @@ class RpcConnection : private StreamObserver {
   // Stays true after the connection has closed.
   [[nodiscard]] bool is_established() const { return is_established_; }
   [[nodiscard]] size_t get_queued_byte_count() const { return output_.get_size(); }
+  // Returns when the other side last made space for output that was blocked.
+  [[nodiscard]] TimePoint get_drain_time() const { return drain_time_; }
 
  private:
   struct PendingCall {
@@ -83,6 +87,7 @@ class RpcConnection : private StreamObserver {
     TimerId timer_id = 0;
   };
 
+  bool has_receive_timeout_expired();
   void send_idle_query();
   void handle_readable() override;
   void handle_writable() override;
@@ -117,6 +122,7 @@ class RpcConnection : private StreamObserver {
   uint64_t peer_cluster_id_ = 0;
   TimerId handshake_timer_id_ = 0;
   TimerId read_timer_id_ = 0;
+  TimePoint drain_time_ = TimePoint::min();
   int silent_interval_count_ = 0;
   // Keepalive intervals since the last request.
   int idle_interval_count_ = 0;
@@ -127,6 +133,7 @@ class RpcConnection : private StreamObserver {
   bool is_closed_ = false;
   bool is_flush_scheduled_ = false;
   bool is_write_blocked_ = false;
+  bool was_last_write_partial_ = false;
   bool has_written_in_interval_ = false;
 };
 

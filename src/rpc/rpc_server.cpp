@@ -10,10 +10,12 @@
 #include <utility>
 #include <vector>
 
+#include "rpc/busy_peer_tracker.h"
 #include "rpc/rpc_node.h"
 #include "rpc/shared_link_pool.h"
 #include "rpc/stream_rpc_node.h"
 #include "rpc/transport.pb.h"
+#include "runtime/process_runtime.h"
 
 namespace tessera {
 namespace {
@@ -34,6 +36,11 @@ class StreamRpcServer : public RpcServer {
           std::make_unique<StreamRpcNode>(runtime.get_loop(index), cluster_name_, &link_pool_));
     }
     nodes_.push_back(std::make_unique<StreamRpcNode>(loop_, cluster_name_, nullptr));
+    if (auto* process = dynamic_cast<ProcessRuntime*>(&runtime)) {
+      busy_peers_.emplace(*process, *nodes_.back());
+      for (size_t index = 0; index < runtime.get_loop_count(); ++index)
+        nodes_[index]->set_busy_peer_tracker(*busy_peers_);
+    }
     if (listen_address.empty()) return;
     listener_ = loop_.get_network().create_listener(
         listen_address, std::bind_front(&StreamRpcServer::start_handshake, this));
@@ -140,6 +147,7 @@ class StreamRpcServer : public RpcServer {
   const std::string cluster_name_;
   // The last one is that of the monitor loop.
   std::vector<std::unique_ptr<StreamRpcNode>> nodes_;
+  std::optional<BusyPeerTracker> busy_peers_;
   std::list<Handshake> handshakes_;
   std::unique_ptr<Listener> listener_;
   TimePoint next_log_time_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "rpc/busy_peer_tracker.h"
 #include "rpc/transport.pb.h"
 #include "runtime/socket_address.h"
 
@@ -25,6 +26,11 @@ class StreamRpcNode::Peer : public RpcPeer {
 
   [[nodiscard]] size_t get_queued_byte_count() const override {
     return connection_ != nullptr ? connection_->get_queued_byte_count() : 0;
+  }
+  TimePoint poll_busy_time() {
+    if (node_.busy_peers_ == nullptr) return TimePoint::min();
+    return std::max(node_.poll_busy_time(address_),
+                    connection_ != nullptr ? connection_->get_drain_time() : TimePoint::min());
   }
   EventLoop& get_loop() override { return node_.loop_; }
 
@@ -84,6 +90,11 @@ class StreamRpcNode::Peer : public RpcPeer {
   RpcConnection* connection_ = nullptr;
   TimePoint next_attempt_time_;
 };
+
+TimePoint poll_peer_busy_time(RpcPeer& peer) {
+  auto* stream_peer = dynamic_cast<StreamRpcNode::Peer*>(&peer);
+  return stream_peer != nullptr ? stream_peer->poll_busy_time() : TimePoint::min();
+}
 
 StreamRpcNode::StreamRpcNode(EventLoop& loop, std::string cluster_name, SharedLinkPool* link_pool)
     : loop_(loop),
@@ -185,6 +196,11 @@ void StreamRpcNode::remove_connection(RpcConnection& connection) {
     connection_peers_.extract(connection_id).mapped()->release_connection(connection);
   }
   connections_.erase(connection_id);
+}
+
+TimePoint StreamRpcNode::poll_busy_time(const std::string& address) {
+  return busy_peers_ != nullptr ? busy_peers_->poll_busy_time(address, loop_.get_time())
+                                : TimePoint::min();
 }
 
 RpcConnection& StreamRpcNode::create_connection() {

@@ -18,9 +18,13 @@
 
 namespace tessera {
 
+class BusyPeerTracker;
+
 // The RpcNode of one event loop, over Streams. Private to src/rpc.
 class StreamRpcNode : public RpcNode, private RpcConnectionOwner {
  public:
+  class Peer;
+
   // If `link_pool` is null, each outgoing connection gets a socket of its own.
   StreamRpcNode(EventLoop& loop, std::string cluster_name, SharedLinkPool* link_pool);
   ~StreamRpcNode() override;
@@ -35,11 +39,11 @@ class StreamRpcNode : public RpcNode, private RpcConnectionOwner {
 
   // Takes over a detached stream whose handshake has been verified.
   void adopt_stream(std::unique_ptr<Stream> stream, const proto::RpcHandshake& handshake);
+  void set_busy_peer_tracker(BusyPeerTracker& tracker) { busy_peers_ = &tracker; }
   // Thread-safe.
   void set_cluster_id(uint64_t cluster_id) { cluster_id_ = cluster_id; }
 
  private:
-  class Peer;
   using RawHandler = absl::AnyInvocable<bool(std::string_view, RpcCaller)>;
 
   void register_raw(MethodId method_id, RawHandler handler) override;
@@ -48,6 +52,7 @@ class StreamRpcNode : public RpcNode, private RpcConnectionOwner {
   bool handle_request(RpcConnection& connection, const Frame& frame) override;
   void remove_connection(RpcConnection& connection) override;
   std::span<char> get_read_buffer() override { return read_buffer_; }
+  TimePoint poll_busy_time(const std::string& address) override;
 
   RpcConnection& create_connection();
   // Returns null if the connection has closed.
@@ -57,6 +62,7 @@ class StreamRpcNode : public RpcNode, private RpcConnectionOwner {
   EventLoop& loop_;
   const std::string cluster_name_;
   SharedLinkPool* const link_pool_;
+  BusyPeerTracker* busy_peers_ = nullptr;
   std::atomic<uint64_t> cluster_id_ = 0;
   std::vector<char> read_buffer_;
   // These two have stable addresses, because a running handler can register another.

@@ -63,8 +63,10 @@ void EpollLoop::run_loop(std::string thread_name) {
 }
 
 void EpollLoop::run_iteration() {
+  iteration_start_time_.store(TimePoint::max(), std::memory_order_relaxed);
   poll_events();
   const TimePoint now = get_time();
+  iteration_start_time_.store(now, std::memory_order_relaxed);
   set_resume_time(now);
   poller_.dispatch_events();
   utilization_meter_.advance_window(now);

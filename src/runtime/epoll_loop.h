@@ -69,6 +69,11 @@ class EpollLoop : public EventLoop {
   Poller& get_poller() { return poller_; }
   MemoryWatcherSet& get_memory_watchers() { return memory_watchers_; }
   [[nodiscard]] const UtilizationMeter& get_utilization_meter() const { return utilization_meter_; }
+  // Returns the time since the last poll, or 0 while the loop polls. Thread-safe.
+  [[nodiscard]] Duration get_iteration_duration() const {
+    return std::max(get_time() - iteration_start_time_.load(std::memory_order_relaxed), 0ns);
+  }
+  [[nodiscard]] const LoopThread& get_thread() const { return thread_; }
 
  private:
   void post_background(Duration used_time, Callback resume) override {
@@ -101,6 +106,7 @@ class EpollLoop : public EventLoop {
   TimerQueue timers_;
   std::vector<Callback> running_posted_;
   bool is_running_ = false;
+  std::atomic<TimePoint> iteration_start_time_ = TimePoint::max();
 
   // Guards the members below it, which other threads write.
   alignas(64) std::mutex posted_mutex_;

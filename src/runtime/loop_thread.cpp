@@ -10,6 +10,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "common/check.h"
@@ -83,6 +84,13 @@ bool LoopThread::start_computation(Computation& computation) {
   has_computation_ended_ = false;
   switch_stack(loop_registers_, carrier_registers_);
   return has_computation_ended_;
+}
+
+bool LoopThread::is_runnable() const {
+  std::ifstream file(fmt::format("/proc/self/task/{}/stat", carrier_id_.load()));
+  std::string fields;
+  std::getline(file, fields);
+  return fields.find(") R ") != std::string::npos;
 }
 
 void LoopThread::carry_loop() {

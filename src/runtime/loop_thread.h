@@ -33,6 +33,8 @@ class LoopThread {
   void run_body(std::string thread_name, absl::FunctionRef<void()> body);
   // Implements EventLoop::start_computation. Only `body` may call it.
   bool start_computation(Computation& computation);
+  // Whether the carrier is running or waiting for a core. Thread-safe.
+  [[nodiscard]] bool is_runnable() const;
 
  private:
   static void enter_body(LoopThread* self, const absl::FunctionRef<void()>* body);
@@ -53,7 +55,7 @@ class LoopThread {
   Computation* computation_ = nullptr;
   bool has_computation_ended_ = false;
   uint64_t computation_count_ = 0;
-  pid_t carrier_id_ = 0;
+  std::atomic<pid_t> carrier_id_ = 0;
   clockid_t carrier_clock_{};
   // See LoopClaim.
   std::atomic<uint64_t> running_id_ = 0;

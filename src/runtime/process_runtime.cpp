@@ -24,6 +24,10 @@ namespace tessera {
 namespace {
 
 constexpr size_t kMaxOverflowThreadCount = 1024;
+// A loop is busy once an iteration has lasted this long, provided that its thread is runnable.
+constexpr Duration kMinBusyDuration = 20ms;
+// Otherwise it is blocked after this long.
+constexpr Duration kMinBlockedDuration = 400ms;
 
 class EpollRuntime : public ProcessRuntime {
  public:
@@ -65,6 +69,17 @@ class EpollRuntime : public ProcessRuntime {
   [[nodiscard]] size_t get_loop_count() const override { return loops_.size() - 1; }
   EventLoop& get_loop(size_t loop_index) override { return *loops_.at(loop_index); }
   EventLoop& get_monitor_loop() override { return *loops_.back(); }
+  [[nodiscard]] bool has_busy_loop() const override {
+    bool is_busy = false;
+    for (size_t index = 0; index < get_loop_count(); ++index) {
+      const Duration duration = loops_[index]->get_iteration_duration();
+      if (duration < kMinBusyDuration) continue;
+      const bool is_runnable = loops_[index]->get_thread().is_runnable();
+      if (!is_runnable && duration >= kMinBlockedDuration) return false;
+      is_busy |= is_runnable;
+    }
+    return is_busy;
+  }
   FileSystem& get_file_system() override {
     TESSERA_CHECK(file_system_ != nullptr, "data_directory is empty");
     return *file_system_;

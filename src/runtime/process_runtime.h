@@ -38,6 +38,8 @@ struct ProcessRuntimeOptions {
 // exits with status 1 without running destructors.
 class ProcessRuntime : public Runtime {
  public:
+  // Whether a loop is computing in a long iteration, and none is blocked in one. Thread-safe.
+  [[nodiscard]] virtual bool has_busy_loop() const = 0;
   // Runs each loop on its own thread until request_stop. Before it returns, the loops and pools
   // have stopped, queued work is dropped and spawned tasks are destroyed. Call it at most once.
   virtual void run_loops() = 0;

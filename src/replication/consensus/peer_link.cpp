@@ -10,6 +10,8 @@ namespace tessera {
 namespace {
 
 constexpr int kLeaseDurationPerResponseTime = 3;
+// A longer interval between two ticks is a stall of this loop.
+constexpr Duration kMaxTickInterval = 3 * kReplicationTickInterval;
 
 }  // namespace
 
@@ -82,7 +84,18 @@ void PeerLink::add_appends(SentRequest& sent) {
   }
 }
 
+void PeerLink::discount_busy_time(TimePoint now) {
+  const Duration tick_interval = now - std::exchange(tick_time_, now);
+  if (remaining_used_ticks_ == 0 || !has_contact(now - std::max(tick_interval, 0ns))) return;
+  silence_start_time_ = std::max(silence_start_time_, contact_time_);
+  if (tick_interval > kMaxTickInterval)
+    silence_start_time_ = std::min(silence_start_time_ + tick_interval, now);
+  if (silence_start_time_ < now - kMajorityLossTimeout / 2)
+    silence_start_time_ = std::max(silence_start_time_, poll_peer_busy_time(rpc_peer_));
+}
+
 void PeerLink::handle_tick(TimePoint now) {
+  discount_busy_time(now);
   if (remaining_used_ticks_ == 0) return;
   --remaining_used_ticks_;
   catch_up_pacer_.handle_tick();

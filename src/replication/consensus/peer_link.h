@@ -10,6 +10,7 @@
 #include "replication/protocol_constants.h"
 #include "replication/replication.pb.h"
 #include "replication/transfer/catch_up_pacer.h"
+#include "rpc/busy_peer_tracker.h"
 #include "rpc/rpc_node.h"
 
 namespace tessera {
@@ -60,6 +61,13 @@ class PeerLink {
   [[nodiscard]] TimePoint get_lease_expiry() const { return lease_expiry_; }
   // Returns when the latest request that has succeeded was sent.
   [[nodiscard]] TimePoint get_contact_time() const { return contact_time_; }
+  // False once the peer has been silent for kMajorityLossTimeout while neither side was busy.
+  [[nodiscard]] bool has_contact(TimePoint now) const {
+    // The next tick discounts a stall of this loop.
+    const TimePoint time = std::min(now, add_saturating(tick_time_, kReplicationTickInterval));
+    return std::max(contact_time_, silence_start_time_) > time - kMajorityLossTimeout &&
+           contact_time_ > now - kMaxBusyDuration;
+  }
   [[nodiscard]] bool is_responsive(TimePoint now) const {
     return now - kIdleHeartbeatInterval * 3 / 2 < contact_time_;
   }
@@ -97,6 +105,7 @@ class PeerLink {
   };
 
   [[nodiscard]] bool can_send_appends() const;
+  void discount_busy_time(TimePoint now);
   void add_appends(SentRequest& sent);
   void send_heartbeat();
   void send_request(SentRequest sent);
@@ -122,6 +131,9 @@ class PeerLink {
   TimePoint heartbeat_time_ = TimePoint::min();
 
   TimePoint contact_time_ = TimePoint::min();
+  // `contact_time_`, advanced by the time for which either side was busy.
+  TimePoint silence_start_time_ = TimePoint::min();
+  TimePoint tick_time_ = TimePoint::max();
   // A multiple of the recent response times, so that a grant is still valid when it arrives.
   Duration lease_duration_ = kMinLeaseDuration;
   TimePoint lease_expiry_ = TimePoint::min();

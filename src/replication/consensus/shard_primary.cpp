@@ -297,7 +297,7 @@ bool ShardPrimary::check_or_renew_lease(TimePoint now, Timestamp timestamp) {
 bool ShardPrimary::has_majority(TimePoint now) const {
   const size_t follower_count = std::ranges::count_if(followers_, [now](const Follower& follower) {
     return follower.is_member && follower.is_attached && !follower.link->is_peer_down() &&
-           follower.link->get_contact_time() > now - kMajorityLossTimeout &&
+           follower.link->has_contact(now) &&
            follower.copy_start_time.value_or(now) > now - kMajorityLossTimeout;
   });
   return follower_count + (is_local_member_ ? 1 : 0) >= majority_size_;

@@ -1,6 +1,8 @@
 """Load does not look like a failure."""
 
 import collections
+import os
+import subprocess
 import threading
 import time
 
@@ -53,3 +55,27 @@ def test_expensive_reads_cause_failovers(start_cluster):
         f"expected unchanged epochs, and no writer's error; got sum of epochs {epoch_sum} ->"
         f" {new_epoch_sum}, writer {dict(writer_results)}, readers {dict(reader_results)}",
     )
+
+
+@pytest.mark.exclusive
+def test_large_key_on_a_busy_machine_causes_failover(start_cluster):
+    """MEM-6: a worker that is busy with a key of 30 MB keeps its primaries."""
+    session = start_cluster(memory_mib=1024).open_connection()
+    session.execute("CREATE TABLE notes (id int PRIMARY KEY, body text UNIQUE)")
+    epoch_sum = run_statement(session, EPOCH_QUERY)
+    processes = [
+        subprocess.Popen(["timeout", "300", "sh", "-c", "while :; do :; done"])
+        for _ in range(6 * len(os.sched_getaffinity(0)))
+    ]
+    try:
+        results = [
+            run_statement(session, "INSERT INTO notes VALUES (1, repeat('x', 30000000))"),
+            run_statement(session, "DELETE FROM notes"),
+        ]
+    finally:
+        for process in processes:
+            process.terminate()
+            process.wait()
+    results.append(run_statement(session, EPOCH_QUERY))
+    expected = ["ok", "ok", epoch_sum]
+    check_promise(results == expected, f"expected {expected}; got {results}")

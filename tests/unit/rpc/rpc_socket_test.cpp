@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <string>
+#include <thread>
 
 #include "rpc/rpc_node.h"
 #include "runtime/process_runtime.h"
@@ -82,6 +83,45 @@ TEST(RpcSocket, ReportsBusyPortAndRefusedConnection) {
   runtime->run_loops();
   ASSERT_EQ(result.status, RpcStatus::kNotDelivered);
   EXPECT_THAT(result.error->message, testing::HasSubstr("Connection refused"));
+}
+
+// Returns the status of a call whose handler repeats `step` for longer than kRpcReceiveTimeout.
+RpcStatus call_stalled_loop(void (*step)()) {
+  const auto runtime = create_process_runtime({.loop_count = 2});
+  std::unique_ptr<RpcServer> server;
+  const std::string address = listen_on_free_port(
+      [&](const std::string& candidate) { server = create_rpc_server(*runtime, candidate, "c"); });
+  // The caller's loop counts the time, as it does for its timeout.
+  std::atomic<int> interval_count = 0;
+  runtime->get_loop(0).spawn_task([](EventLoop& loop, std::atomic<int>& count) -> Task<> {
+    for (;; ++count) co_await loop.sleep_for(kRpcReceiveTimeout / 6);
+  }(runtime->get_loop(0), interval_count));
+  std::atomic<bool> has_call_ended = false;
+  RpcNode& node = server->get_node(1);
+  node.register_handler<BytesValue>([&](const BytesValue& request, RpcCaller caller) {
+    for (interval_count = 0; interval_count < 10 && !has_call_ended;) step();
+    node.send_response(caller, request);
+  });
+  RpcStatus status{};
+  server->get_node(0)
+      .get_peer(address, 1)
+      .start_call<BytesValue>(BytesValue(), kNoTimeout, [&](const RpcResult<BytesValue>& result) {
+        status = result.status;
+        has_call_ended = true;
+        runtime->request_stop();
+      });
+  runtime->run_loops();
+  return status;
+}
+
+TEST(RpcSocket, WaitsForAComputingLoop) {
+  EXPECT_EQ(call_stalled_loop([] {}), RpcStatus::kOk);
+}
+
+TEST(RpcSocket, TimesOutOnABlockedLoop) {
+  // The first sleep outlasts the timeout, so that the thread is never runnable before it.
+  EXPECT_EQ(call_stalled_loop([] { std::this_thread::sleep_for(2 * kRpcReceiveTimeout); }),
+            RpcStatus::kOutcomeUnknown);
 }
 
 }  // namespace
