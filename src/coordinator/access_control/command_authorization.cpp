@@ -199,7 +199,8 @@ Task<> authorize_command(SessionContext& session, const ast::Statement& statemen
     co_return;
   }
   const RoleRights rights = co_await session.access.load_rights();
-  if (!rights.is_superuser())
+  // LOCK of a view also needs the privileges of its owner.
+  if (!rights.is_superuser() || std::holds_alternative<ast::LockTableStatement>(statement.node))
     co_await CommandAuthorizer(session, rights).check_statement(statement);
 }
 

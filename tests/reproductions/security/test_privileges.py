@@ -46,6 +46,10 @@ def test_identity_default_authorizes_no_explicit_call(check_sql_case):
     check_sql_case()
 
 
+def test_superuser_locks_through_unprivileged_view(check_sql_case):
+    check_sql_case()
+
+
 def test_superuser_skips_view_owner_privileges(check_sql_case):
     """SEC-10: a superuser's statement on a view has the privileges of the view's owner."""
     check_sql_case()

@@ -1,0 +1,12 @@
+CREATE ROLE lock_view_owner;
+CREATE TABLE cards (id int);
+CREATE VIEW card_view AS TABLE cards;
+ALTER VIEW card_view OWNER TO lock_view_owner;
+BEGIN;
+LOCK card_view;
+ROLLBACK;
+GRANT UPDATE ON cards TO lock_view_owner;
+BEGIN;
+LOCK card_view;
+SELECT 'control', count(*) FROM cards;
+COMMIT;
