@@ -24,6 +24,7 @@ void BlockingThreadPool::submit_callback(Callback callback) {
   {
     const std::lock_guard lock(mutex_);
     if (is_stopped_) return;
+    ++unfinished_count_;
     callbacks_.push_back(std::move(callback));
     if (callbacks_.size() > idle_thread_count_ && threads_.size() < max_thread_count_) {
       threads_.emplace_back([this] { run_thread(); });
@@ -56,6 +57,7 @@ void BlockingThreadPool::run_thread() {
     callbacks_.pop_front();
     lock.unlock();
     callback();
+    --unfinished_count_;
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <cstddef>
 #include <deque>
@@ -27,6 +28,8 @@ class BlockingThreadPool {
   void submit_callback(Callback callback);
   // Waits for the running callbacks and drops the queued ones.
   void stop_threads();
+  // Thread-safe, and takes no lock.
+  [[nodiscard]] bool has_unfinished_callbacks() const { return unfinished_count_ > 0; }
 
  private:
   void run_thread();
@@ -34,6 +37,7 @@ class BlockingThreadPool {
   const std::string thread_name_;
   const size_t max_thread_count_;
   const ThreadPriority priority_;
+  std::atomic<size_t> unfinished_count_ = 0;
   std::mutex mutex_;
   std::condition_variable condition_;
   std::deque<Callback> callbacks_;

@@ -12,6 +12,7 @@
 #include <csignal>
 #include <fstream>
 #include <thread>
+#include <utility>
 
 #include "common/check.h"
 #include "runtime/background_throttle.h"
@@ -65,6 +66,7 @@ void LoopThread::run_body(std::string thread_name, absl::FunctionRef<void()> bod
 
   std::unique_lock lock(mutex_);
   thread_ended_.wait(lock, [this] { return thread_count_ == 0; });
+  for (const pthread_t thread : std::exchange(unjoined_threads_, {})) pthread_join(thread, nullptr);
   munmap(stack, kStackSize);
 }
 
@@ -117,17 +119,28 @@ void LoopThread::carry_loop() {
 void LoopThread::start_standby() {
   const std::lock_guard lock(mutex_);
   ++thread_count_;
-  // Joining would make the loop wait for a thread of low priority.
-  std::thread([this] {
-    run_standby();
-    const std::lock_guard exit_lock(mutex_);
-    --thread_count_;
-    thread_ended_.notify_all();
-  }).detach();
+  const auto run_thread = [](void* argument) -> void* {
+    auto& self = *static_cast<LoopThread*>(argument);
+    self.run_standby();
+    const std::lock_guard exit_lock(self.mutex_);
+    self.unjoined_threads_.push_back(pthread_self());
+    if (--self.thread_count_ == 0) self.thread_ended_.notify_all();
+    return nullptr;
+  };
+  pthread_t thread{};
+  const int error_number = pthread_create(&thread, nullptr, run_thread, this);
+  TESSERA_CHECK(error_number == 0, "could not start a thread: errno {}", error_number);
+}
+
+void LoopThread::join_exited_threads() {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(unjoined_threads_,
+                [](pthread_t thread) { return pthread_tryjoin_np(thread, nullptr) == 0; });
 }
 
 void LoopThread::run_standby() {
   set_current_thread_name("standby");
+  join_exited_threads();
   const bool has_loop = watch_carrier();
   ThreadPriority priority = ThreadPriority::kComputation;
   {

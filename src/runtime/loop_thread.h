@@ -9,6 +9,7 @@
 #include <ctime>
 #include <mutex>
 #include <string>
+#include <vector>
 
 #include "runtime/computation.h"
 
@@ -35,11 +36,14 @@ class LoopThread {
   bool start_computation(Computation& computation);
   // Whether the carrier is running or waiting for a core. Thread-safe.
   [[nodiscard]] bool is_runnable() const;
+  // Whether there are threads besides the carrier and its standby. Thread-safe.
+  [[nodiscard]] bool has_detached_threads() const { return thread_count_ > 2; }
 
  private:
   static void enter_body(LoopThread* self, const absl::FunctionRef<void()>* body);
   void start_standby();
   void run_standby();
+  void join_exited_threads();
   // Returns true when this thread has taken the loop from the carrier, or false if the body ended.
   bool watch_carrier();
   bool try_take_loop();
@@ -64,7 +68,10 @@ class LoopThread {
   std::mutex mutex_;
   std::condition_variable thread_ended_;
   // The threads that start_standby has created and that still use this object.
-  size_t thread_count_ = 0;
+  std::atomic<size_t> thread_count_ = 0;
+  // The others. A thread that freed its own stack would hold a lock that pthread_create needs, at a
+  // low priority.
+  std::vector<pthread_t> unjoined_threads_;
   bool has_body_ended_ = false;
   // 0 until the standby thread can receive signals.
   pid_t standby_id_ = 0;

@@ -70,11 +70,17 @@ class EpollRuntime : public ProcessRuntime {
   EventLoop& get_loop(size_t loop_index) override { return *loops_.at(loop_index); }
   EventLoop& get_monitor_loop() override { return *loops_.back(); }
   [[nodiscard]] bool has_busy_loop() const override {
+    // A loop can wait for a lock of the allocator or the C library that such a thread holds.
+    const bool has_low_priority_work =
+        pools_[static_cast<size_t>(BlockingPool::kComputationOverflow)]
+            .has_unfinished_callbacks() ||
+        std::ranges::any_of(
+            loops_, [](const auto& loop) { return loop->get_thread().has_detached_threads(); });
     bool is_busy = false;
     for (size_t index = 0; index < get_loop_count(); ++index) {
       const Duration duration = loops_[index]->get_iteration_duration();
       if (duration < kMinBusyDuration) continue;
-      const bool is_runnable = loops_[index]->get_thread().is_runnable();
+      const bool is_runnable = has_low_priority_work || loops_[index]->get_thread().is_runnable();
       if (!is_runnable && duration >= kMinBlockedDuration) return false;
       is_busy |= is_runnable;
     }

@@ -30,6 +30,12 @@ bool should_start_on_pool(const ExecutionContext& context) {
          context.get_time() < last_detachment_time.load() + kPooledStartDuration;
 }
 
+// Each detachment stalls the loop for milliseconds, so it polls for I/O between two of them.
+bool has_detached_since_poll(const EventLoop& loop) {
+  const TimePoint detachment_time = last_detachment_time;
+  return detachment_time > loop.get_resume_time() && detachment_time <= loop.get_time();
+}
+
 void record_long_step(Duration duration, ExecutionContext& context) {
   context.pooled_step_count = kPooledStepCount;
   context.last_long_step_duration = duration;
@@ -52,7 +58,8 @@ bool ComputationStep::await_ready() {
   }
   if (context_.step_count == 0 && should_start_on_pool(context_))
     record_long_step(kLongComputationDuration, context_);
-  if (++context_.step_count % kStepCountPerYield == 0 || context_.pooled_step_count > 0) {
+  if (++context_.step_count % kStepCountPerYield == 0 || context_.pooled_step_count > 0 ||
+      has_detached_since_poll(*context_.spill_storage->get_loop())) {
     return false;
   }
   is_detached_ = !context_.spill_storage->get_loop()->start_computation(computation_);
@@ -104,6 +111,7 @@ Task<> ComputationStep::finish_step() {
         co_await start_on_pool(loop, BlockingPool::kComputationOverflow, TimePoint::max());
       co_return co_await wait_for_end(loop);
     }
+    while (has_detached_since_poll(loop)) co_await loop.yield_thread();
     if (loop.start_computation(computation_)) co_return;
   }
   last_detachment_time = loop.get_time();

@@ -9,7 +9,7 @@ import time
 import pytest
 
 from reproductions.harness.monitors import MemoryMonitor
-from reproductions.harness.promises import check_promise, intermittent_bug
+from reproductions.harness.promises import check_promise
 from reproductions.harness.statements import run_statement
 
 READER_COUNT = 100
@@ -20,7 +20,6 @@ QUERY = (
 EPOCH_QUERY = "SELECT sum(epoch)::int FROM tessera_shards"
 
 
-@intermittent_bug
 @pytest.mark.exclusive
 def test_expensive_reads_cause_failovers(start_cluster):
     """MEM-6: 100 sessions with expensive reads cause no failover and no error of a writer."""
