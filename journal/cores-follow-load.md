@@ -39,8 +39,8 @@ third replica only in batches.
 | **A further port with `SO_REUSEPORT`** | No cost per message; the kernel drops a dead listener |
 
 A cancel request is a new connection and reaches the wrong coordinator half of the time, which forwards
-it. A coordinator joins the port only once it has a cluster map. A paused coordinator still gets its share
-of new connections, which wait until it resumes.
+it. A coordinator joins the port only once it has a cluster map. The coordinators now
+[share one socket](bugs/paused-coordinator-blocks-shared-port.md), because a paused one kept its share of new connections.
 
 512 clients on this port ran 129,488 transactions/s, against 134,748 on the coordinators' own ports.
 

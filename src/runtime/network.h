@@ -75,8 +75,8 @@ class Network {
                                                            AcceptCallback callback) {
     return create_listener(address, std::move(callback));
   }
-  // Like create_client_listener, but other processes of this user can listen on `address` too. The
-  // kernel divides new connections among the listeners.
+  // Like create_client_listener, but other processes of this user can listen on `address` too. New
+  // connections are divided among those that are running.
   virtual std::unique_ptr<Listener> create_shared_listener(const std::string& address,
                                                            AcceptCallback callback) {
     return create_client_listener(address, std::move(callback));

@@ -22,6 +22,7 @@
 #include <vector>
 
 #include "runtime/epoll_loop.h"
+#include "runtime/shared_socket.h"
 #include "runtime/socket_address.h"
 
 namespace tessera {
@@ -31,6 +32,11 @@ using boost::asio::ip::tcp;
 using boost::system::error_code;
 
 constexpr Duration kAcceptRetryDelay = 100ms;
+// The processes that share a socket each wait for a random time before they accept, which divides
+// the connections evenly among those that are running.
+constexpr Duration kMaxSharedAcceptDelay = 1ms;
+// Each of them then takes this fraction of the queue, so that a burst needs few rounds.
+constexpr size_t kSharedQueueDivisor = 8;
 
 class TcpStream : public Stream, private DescriptorWatcher {
  public:
@@ -110,8 +116,11 @@ class TcpStream : public Stream, private DescriptorWatcher {
 
 class TcpListener : public Listener, private DescriptorWatcher {
  public:
-  TcpListener(EpollLoop& loop, int descriptor, Network::AcceptCallback callback)
-      : loop_(loop), descriptor_(descriptor), callback_(std::move(callback)) {
+  TcpListener(EpollLoop& loop, int descriptor, bool is_shared, Network::AcceptCallback callback)
+      : loop_(loop),
+        descriptor_(descriptor),
+        is_shared_(is_shared),
+        callback_(std::move(callback)) {
     start_watching(loop.get_poller(), descriptor);
   }
   ~TcpListener() override {
@@ -122,12 +131,26 @@ class TcpListener : public Listener, private DescriptorWatcher {
 
  private:
   void handle_event(Event /*event*/) override {
-    if (retry_timer_id_ == 0) accept_connections();
+    if (retry_timer_id_ != 0) return;
+    if (!is_shared_) return accept_connections();
+    schedule_accept(Duration(loop_.generate_random() % kMaxSharedAcceptDelay.count()));
+  }
+
+  void schedule_accept(Duration delay) {
+    retry_timer_id_ = loop_.start_timer(loop_.get_time() + delay, [this] { accept_connections(); });
+  }
+
+  [[nodiscard]] size_t get_queue_length() const {
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    ::getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &info, &size);
+    return info.tcpi_unacked;
   }
 
   void accept_connections() {
     retry_timer_id_ = 0;
-    while (true) {
+    const size_t max_count = is_shared_ ? 1 + get_queue_length() / kSharedQueueDivisor : SIZE_MAX;
+    for (size_t count = 0; count < max_count; ++count) {
       const int descriptor = ::accept4(descriptor_, nullptr, nullptr, SOCK_CLOEXEC);
       if (descriptor >= 0) {
         callback_(std::make_unique<TcpStream>(descriptor));
@@ -135,15 +158,15 @@ class TcpListener : public Listener, private DescriptorWatcher {
         return;
       } else if (errno != ECONNABORTED) {
         spdlog::warn("could not accept a connection: {}", std::generic_category().message(errno));
-        retry_timer_id_ = loop_.start_timer(loop_.get_time() + kAcceptRetryDelay,
-                                            [this] { accept_connections(); });
-        return;
+        return schedule_accept(kAcceptRetryDelay);
       }
     }
+    handle_event(kReadable);
   }
 
   EpollLoop& loop_;
   const int descriptor_;
+  const bool is_shared_;
   Network::AcceptCallback callback_;
   TimerId retry_timer_id_ = 0;
 };
@@ -261,10 +284,20 @@ class TcpNetwork : public Network {
       ::setsockopt(acceptor.native_handle(), SOL_SOCKET, SO_REUSEPORT, &reuses_port,
                    sizeof(reuses_port));
       acceptor.bind(endpoint);
-      acceptor.listen();
       acceptor.non_blocking(true);
       ::fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
-      return std::make_unique<TcpListener>(loop_, acceptor.release(), std::move(callback));
+      if (!is_shared) {
+        acceptor.listen();
+        return std::make_unique<TcpListener>(loop_, acceptor.release(), is_shared,
+                                             std::move(callback));
+      }
+      return join_shared_socket(
+          loop_, fmt::format("{}:{}", endpoint.address().to_string(), endpoint.port()),
+          acceptor.release(),
+          [this, callback = std::make_shared<AcceptCallback>(std::move(callback))](int descriptor) {
+            return std::make_unique<TcpListener>(loop_, descriptor, /*is_shared=*/true,
+                                                 std::ref(*callback));
+          });
     } catch (const boost::system::system_error& error) {
       throw make_error(error.code().message());
     }

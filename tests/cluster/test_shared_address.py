@@ -1,6 +1,7 @@
 """The address that `cluster env` prints, on which all coordinators listen."""
 
 import json
+import signal
 import socket
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -17,6 +18,7 @@ CONNECTION_COUNT = 32
 def open_connections(cluster: LocalCluster) -> list[psycopg.Connection[Any]]:
     parameters = cluster.get_connection_parameters()
     parameters["port"] = cluster.get_shared_environment()["PGPORT"]
+    parameters["connect_timeout"] = "30"
     return [psycopg.connect(autocommit=True, **parameters) for _ in range(CONNECTION_COUNT)]
 
 
@@ -38,6 +40,18 @@ def test_address_spreads_clients_and_outlives_each_coordinator(cluster: LocalClu
         assert count_usable_connections(connections) > 0
         assert count_usable_connections(open_connections(cluster)) == CONNECTION_COUNT
         cluster.start_nodes()
+
+
+def test_paused_coordinator_gets_no_new_connection(cluster: LocalCluster) -> None:
+    # The restarted coordinator has to receive the socket from the other one.
+    cluster.kill_nodes("coordinator-1")
+    cluster.start_nodes()
+    for name in ("coordinator-1", "coordinator-2"):
+        cluster.signal_nodes(signal.SIGSTOP, name)
+        try:
+            assert len(open_connections(cluster)) == CONNECTION_COUNT
+        finally:
+            cluster.signal_nodes(signal.SIGCONT, name)
 
 
 def test_cancel_request_finds_its_session(shared_cluster: LocalCluster) -> None:

@@ -4,13 +4,12 @@ import time
 
 import pytest
 
-from reproductions.harness.promises import check_promise, known_bug
+from reproductions.harness.promises import check_promise
 from sql_client import start_thread, wait_until
 
 CONNECTION_COUNT = 20
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_paused_coordinator_blocks_shared_port(start_cluster):
     """CLI-4: the port of `cluster env` serves every connection while one coordinator is paused."""

@@ -1,0 +1,16 @@
+# A paused coordinator blocked its share of the shared port (K29)
+
+**Found by:** an independent model run that reproduced the documented limits.
+
+**Symptom:** With one of two coordinators paused, about half of the new connections to the port of `cluster env` hung.
+
+**Cause:** With `SO_REUSEPORT`, each coordinator had its own accept queue, which the kernel fills whether or not its process runs.
+
+**Fix:** The coordinators accept from one socket. A starting one receives it from any running one through an abstract Unix
+socket, after both have checked the other's user. Each waits for a random time before it accepts, which spreads the clients.
+A coordinator that starts while all others are paused listens on a second socket until one resumes, and meanwhile gets
+only its share of the connections.
+
+**Cost:** Up to 1 ms for each new connection to that port.
+
+**Tests:** `test_paused_coordinator_blocks_shared_port` in tests/reproductions, and `test_paused_coordinator_gets_no_new_connection`.

@@ -1,0 +1,169 @@
+#include "runtime/shared_socket.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <cstring>
+#include <system_error>
+#include <utility>
+
+#include "runtime/epoll_loop.h"
+
+namespace tessera {
+namespace {
+
+constexpr Duration kAnswerTimeout = 1s;
+constexpr Duration kRetryDelay = 100ms;
+
+// The TCP listener and the Unix listener.
+using DescriptorPair = std::array<int, 2>;
+
+// One byte with a DescriptorPair as ancillary data. It points into itself.
+struct DescriptorMessage {
+  char byte = 0;
+  iovec data{&byte, 1};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(DescriptorPair))> control{};
+  msghdr header{.msg_iov = &data,
+                .msg_iovlen = 1,
+                .msg_control = control.data(),
+                .msg_controllen = control.size()};
+};
+
+void send_descriptors(int connection, const DescriptorPair& descriptors) {
+  DescriptorMessage message;
+  cmsghdr* control = CMSG_FIRSTHDR(&message.header);
+  control->cmsg_len = CMSG_LEN(sizeof(descriptors));
+  control->cmsg_level = SOL_SOCKET;
+  control->cmsg_type = SCM_RIGHTS;
+  std::memcpy(CMSG_DATA(control), descriptors.data(), sizeof(descriptors));
+  ::sendmsg(connection, &message.header, MSG_DONTWAIT | MSG_NOSIGNAL);
+}
+
+// An abstract socket has no file permissions.
+bool is_same_user(int connection) {
+  ucred credentials{};
+  socklen_t size = sizeof(credentials);
+  return ::getsockopt(connection, SOL_SOCKET, SO_PEERCRED, &credentials, &size) == 0 &&
+         credentials.uid == ::geteuid();
+}
+
+void close_descriptor(int& descriptor) {
+  if (descriptor >= 0) ::close(std::exchange(descriptor, -1));
+}
+
+class SharedSocket : public Listener, private DescriptorWatcher {
+ public:
+  SharedSocket(EpollLoop& loop, const std::string& address, int bound_descriptor,
+               ListenerFactory create_listener)
+      : loop_(loop),
+        create_listener_(std::move(create_listener)),
+        tcp_descriptor_(bound_descriptor) {
+    fmt::format_to_n(unix_address_.sun_path + 1, sizeof(unix_address_.sun_path) - 1,
+                     "tessera-{}-{}", ::geteuid(), address);
+    fallback_timer_id_ =
+        loop.start_timer(loop.get_time() + kAnswerTimeout, [this] { start_listening(); });
+    join_group();
+  }
+  ~SharedSocket() override {
+    loop_.cancel_timer(fallback_timer_id_);
+    loop_.cancel_timer(retry_timer_id_);
+    close_unix_socket();
+    if (!listener_) close_descriptor(tcp_descriptor_);
+  }
+
+ private:
+  void join_group() {
+    unix_descriptor_ = ::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+    const auto* address = reinterpret_cast<const sockaddr*>(&unix_address_);
+    if (::bind(unix_descriptor_, address, sizeof(unix_address_)) == 0 &&
+        ::listen(unix_descriptor_, SOMAXCONN) == 0) {
+      is_member_ = true;
+      start_listening();
+    } else if (::connect(unix_descriptor_, address, sizeof(unix_address_)) != 0 ||
+               !is_same_user(unix_descriptor_)) {
+      return retry_join();
+    }
+    start_watching(loop_.get_poller(), unix_descriptor_);
+  }
+
+  void retry_join() {
+    close_unix_socket();
+    retry_timer_id_ = loop_.start_timer(loop_.get_time() + kRetryDelay, [this] { join_group(); });
+  }
+
+  void close_unix_socket() {
+    stop_watching();
+    close_descriptor(unix_descriptor_);
+  }
+
+  void start_listening() {
+    if (listener_) return;
+    if (::listen(tcp_descriptor_, SOMAXCONN) == 0) {
+      listener_ = create_listener_(tcp_descriptor_);
+    } else {
+      spdlog::error("could not listen on the shared address: {}",
+                    std::generic_category().message(errno));
+    }
+  }
+
+  void handle_event(Event /*event*/) override {
+    if (!is_member_) return receive_descriptors();
+    while (true) {
+      const int connection = ::accept4(unix_descriptor_, nullptr, nullptr, SOCK_CLOEXEC);
+      if (connection < 0) return;
+      if (is_same_user(connection))
+        send_descriptors(connection, {tcp_descriptor_, unix_descriptor_});
+      ::close(connection);
+    }
+  }
+
+  void receive_descriptors() {
+    DescriptorMessage message;
+    const ssize_t byte_count = ::recvmsg(unix_descriptor_, &message.header, MSG_CMSG_CLOEXEC);
+    if (byte_count < 0 && errno == EAGAIN) return;
+    DescriptorPair descriptors{-1, -1};
+    if (const cmsghdr* control = CMSG_FIRSTHDR(&message.header);
+        byte_count > 0 && control != nullptr) {
+      std::memcpy(descriptors.data(), CMSG_DATA(control), control->cmsg_len - CMSG_LEN(0));
+    }
+    if (descriptors[1] < 0) {
+      close_descriptor(descriptors[0]);
+      return retry_join();
+    }
+    close_unix_socket();
+    if (!std::exchange(listener_, nullptr)) close_descriptor(tcp_descriptor_);
+    tcp_descriptor_ = descriptors[0];
+    unix_descriptor_ = descriptors[1];
+    is_member_ = true;
+    start_listening();
+    start_watching(loop_.get_poller(), unix_descriptor_);
+  }
+
+  EpollLoop& loop_;
+  ListenerFactory create_listener_;
+  sockaddr_un unix_address_{.sun_family = AF_UNIX};
+  // Owned by `listener_` if that exists.
+  int tcp_descriptor_;
+  std::unique_ptr<Listener> listener_;
+  // The group's Unix listener if `is_member_`, and otherwise a connection to it.
+  int unix_descriptor_ = -1;
+  bool is_member_ = false;
+  TimerId fallback_timer_id_ = 0;
+  TimerId retry_timer_id_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Listener> join_shared_socket(EpollLoop& loop, const std::string& address,
+                                             int bound_descriptor,
+                                             ListenerFactory create_listener) {
+  return std::make_unique<SharedSocket>(loop, address, bound_descriptor,
+                                        std::move(create_listener));
+}
+
+}  // namespace tessera
