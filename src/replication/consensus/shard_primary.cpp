@@ -115,14 +115,25 @@ std::optional<SentAppend> ShardPrimary::add_append(PeerLink& link,
       follower->is_waiting()) {
     return std::nullopt;
   }
-  if (follower->next_index <= log_.get_base_index()) {
-    follower->next_index = log_.get_base_index() + 1;
+  const CatchUpTracker& tracker = replica_.get_catch_up_tracker();
+  const LogIndex base_index = tracker.get_base_index();
+  if (follower->next_index <= base_index) {
+    follower->next_index = base_index + 1;
     follower->mode = Follower::Mode::kProbeDue;
   }
 
   const LogIndex previous_index = follower->next_index - 1;
   proto::ShardAppend& append = *request.add_appends();
-  if (follower->mode == Follower::Mode::kStreaming) {
+  if (follower->mode == Follower::Mode::kStreaming && previous_index < log_.get_base_index()) {
+    const std::optional<size_t> byte_count = tracker.find_spill()->lend_entries(
+        follower->next_index, kMaxMessageEntryBytes - entry_byte_count, *append.mutable_entries());
+    if (!byte_count) {
+      // The end of the read enqueues the follower again.
+      request.mutable_appends()->RemoveLast();
+      return std::nullopt;
+    }
+    entry_byte_count += *byte_count;
+  } else if (follower->mode == Follower::Mode::kStreaming) {
     entry_byte_count += log_.lend_entries(
         follower->next_index, kMaxMessageEntryBytes - entry_byte_count, *append.mutable_entries());
   } else {
@@ -132,10 +143,10 @@ std::optional<SentAppend> ShardPrimary::add_append(PeerLink& link,
   append.set_shard_id(replica_.get_shard_id());
   append.set_epoch(replica_.get_epoch());
   append.set_previous_index(previous_index);
-  append.set_previous_epoch(log_.get_epoch(previous_index));
+  append.set_previous_epoch(tracker.get_epoch(previous_index));
   append.set_commit_index(replica_.get_commit_index());
   append.set_replicated_index(replicated_index_);
-  append.set_is_log_start(previous_index == log_.get_base_index());
+  append.set_is_log_start(previous_index == base_index);
   append.set_completes_catch_up(last_index >= follower->catch_up_index);
 
   follower->next_index = last_index + 1;
@@ -206,12 +217,15 @@ void ShardPrimary::handle_rejection(const SentAppend& append,
   follower->is_attached = true;
   if (rejection.is_copying() && !follower->copy_start_time)
     follower->copy_start_time = context_.event_loop.get_time();
+  const CatchUpTracker& tracker = replica_.get_catch_up_tracker();
+  const bool has_last_entry = rejection.last_index() >= tracker.get_base_index() &&
+                              rejection.last_index() <= log_.get_last_index() &&
+                              tracker.get_epoch(rejection.last_index()) == rejection.last_epoch();
   const LogIndex matching_index =
-      log_.contains_entry(rejection.last_index(), rejection.last_epoch())
-          ? rejection.last_index()
-          : rejection.commit_index();
+      has_last_entry ? rejection.last_index() : rejection.commit_index();
   // A probe that would repeat the rejected one waits for a tick, as during a copy.
-  const bool is_repeated = std::max(matching_index, log_.get_base_index()) == append.previous_index;
+  const bool is_repeated =
+      std::max(matching_index, tracker.get_base_index()) == append.previous_index;
   rewind_follower(*follower, matching_index + 1,
                   rejection.is_copying() || is_repeated ? Follower::Mode::kAwaitingCopy
                                                         : Follower::Mode::kProbeDue);

@@ -99,7 +99,7 @@ std::optional<ShardProgress> ShardPrimary::create_progress_report() const {
   const CatchUpTracker& tracker = replica_.get_catch_up_tracker();
   for (const Follower& follower : followers_) {
     const LogIndex lag =
-        log_.get_last_index() - std::max(follower.match_index, log_.get_base_index());
+        log_.get_last_index() - std::max(follower.match_index, tracker.get_base_index());
     if (!is_move_target(follower.node_id) || lag < progress.lag_entry_count) continue;
     progress.lag_entry_count = lag;
     progress.copied_byte_count = tracker.get_copied_byte_count(follower.node_id);

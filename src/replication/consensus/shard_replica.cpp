@@ -174,6 +174,7 @@ void ShardReplica::handle_tick(TimePoint now, bool is_removal_check_due) {
           return primary_ != nullptr && primary_->is_move_target(node_id);
         });
     trim_log();
+    if (primary_ != nullptr) spill_log();
   }
   if (takeover_ != nullptr) takeover_->handle_tick();
   advance_takeover();
@@ -376,10 +377,34 @@ bool ShardReplica::is_over_retention_limit() {
   return is_above(now - *stall_start_time_ >= kReplicaStallTimeout ? limit / 8 * 7 : limit);
 }
 
+void ShardReplica::spill_log() {
+  const size_t pinned_byte_count = context_.memory_budget.get_usage().pinned_byte_count;
+  const size_t threshold = context_.memory_budget.get_catch_up_limit() / 2;
+  if (pinned_byte_count <= threshold || get_pinned_byte_count() == 0) return;
+  if (catch_up_tracker_.find_spill() == nullptr) {
+    catch_up_tracker_.set_spill(std::make_shared<LogSpill>(
+        context_.event_loop, context_.runtime.get_file_system(), shard_id_, log_, [this] {
+          if (primary_ != nullptr) primary_->replicate_entries();
+        }));
+  }
+  catch_up_tracker_.find_spill()->start_write(pinned_byte_count - threshold);
+}
+
 void ShardReplica::trim_log() {
   const LogMemoryUsage& usage = context_.memory_budget.get_usage();
   LogIndex max_index = log_.get_applied_index();
-  // Slowing the writers keeps the pinned entries near the limit. Far above it, the copy fails.
+  if (const std::optional<LogIndex> needed_index = catch_up_tracker_.find_needed_index()) {
+    const size_t byte_count = log_.get_applied_byte_count();
+    if (const LogSpill* spill = catch_up_tracker_.find_spill())
+      log_.trim_entries(spill->get_last_index());
+    // The entries that only a dead member lacks count as pinned too, and are dropped first.
+    if (usage.pinned_byte_count > context_.memory_budget.get_catch_up_limit())
+      log_.trim_entries(std::min(*needed_index, max_index));
+    context_.memory_budget.set_pinned_byte_count(
+        usage.pinned_byte_count -
+        std::min(usage.pinned_byte_count, byte_count - log_.get_applied_byte_count()));
+  }
+  // If the disk cannot take the pinned entries, they grow far above the limit and the copy fails.
   if (usage.pinned_byte_count / 2 <= context_.memory_budget.get_catch_up_limit()) {
     max_index = std::min(max_index, catch_up_tracker_.find_needed_index().value_or(max_index));
   }

@@ -125,6 +125,8 @@ class ShardReplica final : public Replica {
   void enqueue_apply();
   void apply_entries(TimePoint deadline);
   void trim_log();
+  // Moves entries that receivers need to a file, once they use half of their memory.
+  void spill_log();
   std::string encode_checkpoint();
   void store_checkpoint(std::string_view encoded);
   Task<> restore_checkpoint(proto::ReplicaCheckpoint checkpoint);

@@ -52,7 +52,7 @@ void CatchUpTracker::record_match(NodeId node_id, LogIndex match_index, bool is_
   if (!is_move_target && !receivers_.contains(node_id)) return;
   const bool is_close = is_lag_small(node_id, match_index);
   if (!is_move_target && is_close) return remove_receiver(node_id);
-  if (match_index < log_.get_base_index()) return;
+  if (match_index < get_base_index()) return;
   Receiver& receiver = receivers_[node_id];
   if (match_index < receiver.needed_index) return;
   // A slow replica acknowledges a megabyte at a time, so windows end only at an acknowledgement.
@@ -76,7 +76,23 @@ void CatchUpTracker::record_match(NodeId node_id, LogIndex match_index, bool is_
   receiver.was_close_in_window = false;
 }
 
-void CatchUpTracker::remove_receiver(NodeId node_id) { receivers_.erase(node_id); }
+void CatchUpTracker::remove_receiver(NodeId node_id) {
+  receivers_.erase(node_id);
+  if (receivers_.empty()) set_spill(nullptr);
+}
+
+void CatchUpTracker::set_spill(std::shared_ptr<LogSpill> spill) {
+  if (spill_) spill_->close_file();
+  spill_ = std::move(spill);
+}
+
+LogIndex CatchUpTracker::get_base_index() const {
+  return find_spill() != nullptr ? spill_->get_base_index() : log_.get_base_index();
+}
+
+Epoch CatchUpTracker::get_epoch(LogIndex index) const {
+  return index < log_.get_base_index() ? spill_->get_epoch(index) : log_.get_epoch(index);
+}
 
 double CatchUpTracker::compute_rate_limit(const Receiver& receiver, TimePoint now,
                                           size_t free_byte_count) const {
@@ -98,8 +114,9 @@ void CatchUpTracker::handle_tick(TimePoint now, size_t free_byte_count,
                                  absl::FunctionRef<bool(NodeId)> is_move_target) {
   std::erase_if(receivers_, [&](const auto& entry) {
     return entry.second.progress_time < now - kProgressTimeout ||
-           entry.second.needed_index < log_.get_base_index();
+           entry.second.needed_index < get_base_index();
   });
+  if (receivers_.empty() || find_spill() == nullptr) set_spill(nullptr);
   double rate_limit = kMaxRateLimit;
   for (const auto& [node_id, receiver] : receivers_) {
     if (!is_move_target(node_id)) continue;

@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 
+#include "replication/log/log_spill.h"
 #include "replication/log/shard_log.h"
 #include "runtime/event_loop.h"
 
@@ -14,7 +15,8 @@ namespace tessera {
 // The replicas that are copying a shard from this one or catching up from its log. It tells which
 // entries they still need, and how fast the log may grow so that they finish.
 //
-// - During a copy, the backlog may use the remaining memory in the estimated remaining time.
+// - During a copy, the backlog may use the remaining memory in the estimated remaining time. Delays
+//   cannot slow large transactions enough, so the replica moves any excess to a LogSpill.
 // - Afterwards, a replica that stays behind for a whole measurement window limits the log to 3/4 of
 //   its own speed, so that its lag shrinks. The limit rises again once the lag is small.
 class CatchUpTracker {
@@ -35,11 +37,22 @@ class CatchUpTracker {
   void remove_all_receivers() {
     receivers_.clear();
     copied_byte_counts_.clear();
+    set_spill(nullptr);
   }
   // Removes the replicas without progress, and recomputes the limit. The backlog may grow by
   // `free_byte_count` more.
   void handle_tick(TimePoint now, size_t free_byte_count,
                    absl::FunctionRef<bool(NodeId)> is_move_target);
+
+  // Returns the file with the entries before the log's base, or null.
+  [[nodiscard]] LogSpill* find_spill() const {
+    return spill_ && spill_->is_usable() ? spill_.get() : nullptr;
+  }
+  // Closes the previous file. `spill` can be null.
+  void set_spill(std::shared_ptr<LogSpill> spill);
+  // Like ShardLog::get_base_index and get_epoch, but these include the entries of the file.
+  [[nodiscard]] LogIndex get_base_index() const;
+  [[nodiscard]] Epoch get_epoch(LogIndex index) const;
 
   // Returns the index after which all entries must be kept, or nothing.
   [[nodiscard]] std::optional<LogIndex> find_needed_index() const;
@@ -80,6 +93,7 @@ class CatchUpTracker {
                                           size_t free_byte_count) const;
 
   const ShardLog& log_;
+  std::shared_ptr<LogSpill> spill_;
   std::map<NodeId, Receiver> receivers_;
   std::map<NodeId, uint64_t> copied_byte_counts_;
   // The average time between two entries that the limit allows, or 0.

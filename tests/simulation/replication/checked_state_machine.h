@@ -55,6 +55,7 @@ class CheckedStateMachine final : public ShardStateMachine {
   Task<bool> has_partial_data();
 
   [[nodiscard]] bool is_primary() const { return primary_epoch_ != 0; }
+  [[nodiscard]] bool is_draining() const { return is_draining_; }
   [[nodiscard]] Epoch get_primary_epoch() const { return primary_epoch_; }
   [[nodiscard]] NodeId get_node_id() const { return node_id_; }
   [[nodiscard]] size_t get_applied_count() const { return applied_count_; }

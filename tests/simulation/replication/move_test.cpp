@@ -99,6 +99,23 @@ TEST(Move, SlowsWritersWhoseBacklogWouldExceedTheMemoryLimit) {
   EXPECT_TRUE(run.cluster.wait_for_convergence());
 }
 
+// The backlog grows to several times `catch_up_entry_bytes`, because delays do not slow this load.
+TEST(Move, SpillsTheBacklogOfWritersThatCannotBeSlowed) {
+  for (const uint64_t seed : list_seeds(2)) {
+    MoveRun run(seed, 2000, {.catch_up_entry_bytes = 1 << 19, .copy_bytes_per_second = 1 << 20});
+    for (int count = 0; !run.run_load(50ms); ++count) {
+      ASSERT_LT(count, 300);
+      CheckedStateMachine* machine = run.cluster.find_machine(kSource, 0);
+      machine->get_loop().post_callback([machine, count] {
+        if (machine->is_primary() && !machine->is_draining())
+          machine->append_entry(fmt::format("batch {:<30000}", count));
+      });
+    }
+    EXPECT_EQ(run.get_copy_count(), 1);
+    EXPECT_TRUE(run.cluster.wait_for_convergence());
+  }
+}
+
 TEST(Move, ResumesACopyAfterBrokenConnections) {
   for (const uint64_t seed : list_seeds(3)) {
     MoveRun run(seed, 4000, {.copy_bytes_per_second = 2 << 20});

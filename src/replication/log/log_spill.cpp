@@ -1,0 +1,132 @@
+#include "replication/log/log_spill.h"
+
+#include <spdlog/spdlog.h>
+#include <xxhash.h>
+
+#include <stdexcept>
+#include <utility>
+
+namespace tessera {
+namespace {
+
+constexpr size_t kBlockSize = size_t{1} << 20;
+// Each receiver uses one block at a time.
+constexpr size_t kMaxCachedBlockCount = 4;
+// The worker empties this directory at its start.
+constexpr const char* kDirectory = "spill";
+// The file leaves this much free space in addition to its own size.
+constexpr uint64_t kMinFreeByteCount = uint64_t{1} << 30;
+
+}  // namespace
+
+LogSpill::LogSpill(EventLoop& loop, FileSystem& file_system, ShardId shard_id, ShardLog& log,
+                   Callback on_read)
+    : loop_(loop),
+      file_system_(file_system),
+      shard_id_(shard_id),
+      log_(log),
+      on_read_(std::move(on_read)),
+      last_index_(log.get_base_index()),
+      epochs_{{last_index_, log.get_epoch(last_index_)}} {}
+
+void LogSpill::start_write(size_t byte_count) {
+  if (!std::exchange(is_writing_, true))
+    loop_.spawn_task(write_blocks(shared_from_this(), byte_count));
+}
+
+Task<> LogSpill::write_blocks(std::shared_ptr<LogSpill> /*self*/, size_t byte_count) {
+  const uint64_t final_size = file_size_ + byte_count;
+  while (is_usable() && file_size_ < final_size && last_index_ < log_.get_applied_index()) {
+    proto::LogRecord record;
+    LogIndex index = last_index_;
+    for (size_t size = 0; size < kBlockSize && index < log_.get_applied_index();) {
+      const proto::LogEntry& entry = log_.get_entry(++index);
+      if (entry.epoch() != get_epoch(index)) epochs_.emplace(index, entry.epoch());
+      *record.add_entries() = entry;
+      size += get_entry_size(entry);
+    }
+    Block block{.offset = file_size_};
+    std::shared_ptr<File> file = file_;
+    const std::string path =
+        file ? "" : fmt::format("{}/log-{}", kDirectory, loop_.generate_random());
+    const bool is_written = co_await access_file([&] {
+      if (file_system_.get_free_byte_count() < kMinFreeByteCount + block.offset)
+        throw std::runtime_error("too little disk space is free");
+      if (!file) {
+        file_system_.create_directory(kDirectory);
+        file = file_system_.open_file(path);
+        file_system_.remove_file(path);
+      }
+      const std::string data = record.SerializeAsString();
+      block.byte_count = data.size();
+      block.checksum = XXH3_64bits(data.data(), data.size());
+      file->write_at(block.offset, data);
+    });
+    if (!is_written) co_return;
+    file_ = std::move(file);
+    blocks_.emplace(last_index_ + 1, block);
+    file_size_ += block.byte_count;
+    last_index_ = index;
+  }
+  is_writing_ = false;
+  if (is_closed_) close_file();
+}
+
+std::optional<size_t> LogSpill::lend_entries(LogIndex first_index, size_t max_byte_count,
+                                             EntryList& entries) {
+  const LogIndex block_index = std::prev(blocks_.upper_bound(first_index))->first;
+  const auto cached = cached_blocks_.find(block_index);
+  if (cached == cached_blocks_.end()) {
+    if (!std::exchange(is_reading_, true))
+      loop_.spawn_task(read_block(shared_from_this(), block_index));
+    return std::nullopt;
+  }
+  proto::LogRecord& record = cached->second.record;
+  size_t byte_count = 0;
+  auto offset = static_cast<int>(first_index - block_index);
+  for (; offset < record.entries_size() && byte_count < max_byte_count; ++offset) {
+    entries.UnsafeArenaAddAllocated(record.mutable_entries(offset));
+    byte_count += get_entry_size(record.entries(offset));
+  }
+  cached->second.is_fully_lent = offset == record.entries_size();
+  return byte_count;
+}
+
+Task<> LogSpill::read_block(std::shared_ptr<LogSpill> /*self*/, LogIndex first_index) {
+  const Block block = blocks_.at(first_index);
+  std::shared_ptr<File> file = file_;
+  proto::LogRecord record;
+  const bool is_read = co_await access_file([&] {
+    std::string data(block.byte_count, '\0');
+    std::exchange(file, nullptr)->read_at(block.offset, data);
+    if (XXH3_64bits(data.data(), data.size()) != block.checksum || !record.ParseFromString(data))
+      throw std::runtime_error(fmt::format("the block at offset {} is corrupt", block.offset));
+  });
+  is_reading_ = false;
+  if (is_read) {
+    std::erase_if(cached_blocks_, [](const auto& entry) { return entry.second.is_fully_lent; });
+    if (cached_blocks_.size() == kMaxCachedBlockCount) cached_blocks_.clear();
+    cached_blocks_[first_index].record = std::move(record);
+  } else {
+    close_file();
+  }
+  on_read_();
+}
+
+Task<bool> LogSpill::access_file(Callback work) {
+  try {
+    co_await loop_.run_blocking(BlockingPool::kRead, std::move(work));
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("could not use the temporary log file of shard {}: {}", shard_id_, error.what());
+    co_return false;
+  }
+  co_return true;
+}
+
+void LogSpill::close_file() {
+  is_closed_ = true;
+  loop_.submit_blocking(
+      BlockingPool::kRead, [file = std::move(file_)]() mutable { file.reset(); }, [] {});
+}
+
+}  // namespace tessera
