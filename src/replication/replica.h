@@ -75,12 +75,14 @@ class ShardStateMachine {
   // has applied its whole log.
   virtual void stop_primary() = 0;
 
-  // A planned transfer uses the next four, only between start_primary and stop_primary. The
+  // A planned transfer uses the next five, only between start_primary and stop_primary. The
   // defaults suit a state machine without transactions.
   // Returns the start time of the oldest transaction that a drain would have to wait for.
   virtual std::optional<TimePoint> find_oldest_transaction_start() { return std::nullopt; }
-  // While draining, the shard admits no new transactions.
+  // While draining, the shard admits only transactions that have started before the drain.
   virtual void set_draining(bool /*is_draining*/) {}
+  // The current drain stops admitting those too.
+  virtual void refuse_older_transactions() {}
   // True if stop_primary would fail no transaction.
   virtual bool is_drained() { return true; }
   virtual void abort_unprepared_transactions() {}
@@ -110,7 +112,7 @@ struct ReplicationOptions {
   // replica that lags further catches up by a shard copy.
   size_t retained_entry_bytes = size_t{512} << 20;
   // In addition, the worker keeps about this many bytes for the receivers of copies. A move slows
-  // the shard's writers to stay within it.
+  // the shard's writers to stay within it, and any excess goes to a temporary file.
   size_t catch_up_entry_bytes = size_t{1} << 30;
   // While its store is overloaded, a loop with this many unapplied bytes asks for no more entries.
   size_t unapplied_entry_bytes = size_t{64} << 20;

@@ -22,7 +22,9 @@ RequestTarget find_target(ShardSet& shards, const proto::ExecuteRequest& request
   if (prior_request_count != accepted_count || (transaction && !transaction->commit.is_active())) {
     throw make_unavailable_error(shard_id);
   }
-  if (primary->is_draining() && request.has_locking() && !transaction) {
+  if (primary->is_draining() && request.has_locking() && !transaction &&
+      !primary->admits_during_drain(request.transaction_id(),
+                                    Duration(request.locking().transaction_age_nanoseconds()))) {
     throw make_draining_error(shard_id);
   }
   return {std::move(primary), std::move(transaction)};

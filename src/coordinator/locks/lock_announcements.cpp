@@ -100,6 +100,19 @@ void record_announcement(LoopContext& loop, const LockAnnouncement& announcement
   if (is_new) loop.event_loop.spawn_task(expire(loop, announcement));
 }
 
+bool has_committing_reader(const LoopContext& loop, std::span<const uint32_t> sorted_table_oids) {
+  for (SessionActivity* activity : loop.sessions) {
+    AccessShareLocks& locks = activity->get_session().access_share_locks;
+    for (size_t index = 0; index < locks.get_lock_count(); ++index) {
+      if (std::ranges::binary_search(sorted_table_oids, locks.get_table_oid(index)) &&
+          locks.is_committing_reader()) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 Task<> transfer_locks(LoopContext& loop, LockAnnouncement announcement, RpcCaller caller) {
   std::vector<uint32_t>& table_oids = announcement.table_oids;
   std::ranges::sort(table_oids);
@@ -114,12 +127,13 @@ Task<> transfer_locks(LoopContext& loop, LockAnnouncement announcement, RpcCalle
     AccessShareLocks& locks = activity->get_session().access_share_locks;
     for (size_t index = 0; index < locks.get_lock_count(); ++index) {
       if (!std::ranges::binary_search(table_oids, locks.get_table_oid(index))) continue;
-      if (locks.is_committing_reader()) response.set_has_committing_reader(true);
       transfers.start_task(locks.transfer_lock(locks.get_table_oid(index), kAnnouncementTimeout));
     }
   }
   try {
     co_await transfers.wait_for_tasks();
+    // A commit that has started during the transfer of its lock does not include that lock either.
+    response.set_has_committing_reader(has_committing_reader(loop, table_oids));
     loop.rpc_node.send_response(caller, response);
   } catch (const SqlError& error) {
     loop.rpc_node.send_error(caller, error);

@@ -13,15 +13,17 @@ namespace {
 constexpr Duration kPollInterval = 1ms;
 // The drain timeout is the time since the first try divided by kDrainTimeoutDivisor, within bounds.
 constexpr Duration kMinDrainTimeout = 30ms;
-constexpr Duration kMaxDrainTimeout = 400ms;
-constexpr int kDrainTimeoutDivisor = 50;
+// With kMinAppointmentTimeout, it stays below the 2 s for which writes may pause.
+constexpr Duration kMaxDrainTimeout = 1400ms;
+constexpr int kDrainTimeoutDivisor = 5;
 // A stopping worker has only 10 s, after which its exit aborts the open transactions.
-constexpr Duration kMaxHandoverDrainTimeout = 1400ms;
 constexpr int kHandoverDrainTimeoutDivisor = 2;
-// Failed drains take at most 1 / (1 + kRetryDelayFactor) of the time.
-constexpr int kRetryDelayFactor = 5;
+constexpr Duration kRetryDelay = 5 * kMinDrainTimeout;
+// Failed drains with a longer timeout take at most 1 / (1 + kRetryDelayFactor) of the time.
+constexpr int kRetryDelayFactor = 2;
 constexpr Duration kAbortTimeout = 30s;
-// After that time, the delay between the attempts of a failback grows to this.
+constexpr Duration kAbortingDrainTimeout = 400ms;
+// After that time, the delay between the long attempts of a failback grows to this.
 constexpr Duration kMaxFailbackRetryDelay = 60s;
 // The longest attempt. An appointment after it still succeeds, but fails the open transactions.
 constexpr Duration kMaxPause = 1s;
@@ -38,18 +40,23 @@ void ShardCutover::try_start(TimePoint now) {
   if (phase_ != Phase::kOpen || (!first_try_time_ && now < next_attempt_time_)) return;
   if (!first_try_time_) first_try_time_ = now;
   const Duration elapsed = now - *first_try_time_;
-  drain_timeout_ =
-      replica_.get_placement().is_handover
-          ? std::clamp(elapsed / kHandoverDrainTimeoutDivisor, kMinDrainTimeout,
-                       kMaxHandoverDrainTimeout)
-          : std::clamp(elapsed / kDrainTimeoutDivisor, kMinDrainTimeout, kMaxDrainTimeout);
   must_abort_ = elapsed >= kAbortTimeout && !is_failback_;
+  drain_timeout_ = choose_drain_timeout(now, elapsed);
   const bool is_promising = check_open_transactions(now);
   if (now < next_attempt_time_ || (!is_promising && !must_abort_)) return;
   phase_ = Phase::kDraining;
   attempt_start_time_ = now;
   replica_.get_state_machine().set_draining(true);
   poll_attempt();
+}
+
+Duration ShardCutover::choose_drain_timeout(TimePoint now, Duration elapsed) const {
+  if (replica_.get_placement().is_handover)
+    return std::clamp(elapsed / kHandoverDrainTimeoutDivisor, kMinDrainTimeout, kMaxDrainTimeout);
+  if (must_abort_) return kAbortingDrainTimeout;
+  // Short attempts use the moments without an old transaction that occur between the long ones.
+  if (now < next_long_attempt_time_) return kMinDrainTimeout;
+  return std::clamp(elapsed / kDrainTimeoutDivisor, kMinDrainTimeout, kMaxDrainTimeout);
 }
 
 // A transaction that has been open for longer than the timeout is unlikely to end within it, unless
@@ -72,17 +79,16 @@ void ShardCutover::poll_attempt() {
     ShardStateMachine& state_machine = replica_.get_state_machine();
     if (state_machine.is_drained() && replica_.get_primary()->has_target_whole_log()) {
       spdlog::debug("drained shard {} in {} us", replica_.get_shard_id(), pause / 1us);
+      state_machine.refuse_older_transactions();
       phase_ = Phase::kDrained;
       first_try_time_.reset();
       request_report_();
     } else if (pause >= drain_timeout_) {
       if (!must_abort_ || pause >= drain_timeout_ + drain_timeout_ / 2) {
         spdlog::debug("could not drain shard {} in {} us", replica_.get_shard_id(), pause / 1us);
-        if (replica_.get_placement().is_handover) return end_attempt(drain_timeout_);
-        const Duration overdue_duration = now - *first_try_time_ - kAbortTimeout;
-        return end_attempt(std::clamp(must_abort_ ? 0s : overdue_duration,
-                                      kRetryDelayFactor * drain_timeout_, kMaxFailbackRetryDelay));
+        return handle_drain_timeout(now);
       }
+      state_machine.refuse_older_transactions();
       state_machine.abort_unprepared_transactions();
     }
   } else if (pause >= max_pause) {
@@ -96,6 +102,17 @@ void ShardCutover::poll_attempt() {
   timer_id_ =
       loop_.start_timer(is_drained() ? attempt_start_time_ + max_pause : now + kPollInterval,
                         [this] { poll_attempt(); });
+}
+
+void ShardCutover::handle_drain_timeout(TimePoint now) {
+  if (replica_.get_placement().is_handover) return end_attempt(drain_timeout_);
+  if (must_abort_) return end_attempt(kRetryDelayFactor * drain_timeout_);
+  if (drain_timeout_ > kMinDrainTimeout) {
+    const Duration overdue_duration = now - first_try_time_.value_or(now) - kAbortTimeout;
+    next_long_attempt_time_ = now + std::clamp(overdue_duration, kRetryDelayFactor * drain_timeout_,
+                                               kMaxFailbackRetryDelay);
+  }
+  end_attempt(kRetryDelay);
 }
 
 void ShardCutover::end_attempt(Duration retry_delay) {

@@ -42,7 +42,9 @@ class ShardCutover {
 
   // Updates `blocker_start_time_`. Returns false if an attempt would probably time out.
   bool check_open_transactions(TimePoint now);
+  [[nodiscard]] Duration choose_drain_timeout(TimePoint now, Duration elapsed) const;
   void poll_attempt();
+  void handle_drain_timeout(TimePoint now);
   void end_attempt(Duration retry_delay);
 
   EventLoop& loop_;
@@ -55,6 +57,8 @@ class ShardCutover {
   // Of the oldest open transaction, if it was older than the timeout at the last check.
   std::optional<TimePoint> blocker_start_time_;
   TimePoint next_attempt_time_ = TimePoint::min();
+  // Until then, attempts have the minimum timeout.
+  TimePoint next_long_attempt_time_ = TimePoint::min();
   TimePoint attempt_start_time_;
   Duration drain_timeout_{};
   bool must_abort_ = false;

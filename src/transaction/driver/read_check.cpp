@@ -7,17 +7,34 @@
 namespace tessera {
 namespace {
 
-Task<> send_check(RpcPeer& peer, proto::ExecuteRequest request, Duration timeout = kNoTimeout) {
-  const auto result = co_await peer.call_method<proto::ExecuteResponse>(request, timeout);
-  if (result.status == RpcStatus::kOk) co_return;
+void check_result(const proto::ExecuteRequest& request,
+                  const RpcResult<proto::ExecuteResponse>& result) {
+  if (result.status == RpcStatus::kOk) return;
   if (result.error->sqlstate == SqlState::kSerializationFailure) throw SqlError(*result.error);
   throw make_unreachable_error(request.shard_ids(0), *result.error);
 }
 
-}  // namespace
+Task<> send_participant_check(RpcPeer& peer, proto::ExecuteRequest request) {
+  check_result(request,
+               co_await peer.call_method<proto::ExecuteResponse>(request, kUnavailableTimeout));
+}
 
-// The requests name no transaction, because the shard of the failed statement has ended it.
-Task<> check_reads(DriverSession& session) {
+// Sets `needs_retry` if a shard of `request` has another primary.
+Task<> send_read_check(RpcPeer& peer, proto::ExecuteRequest request, RetryPacer& pacer,
+                       bool& needs_retry) {
+  const auto result = co_await peer.call_method<proto::ExecuteResponse>(request, kNoTimeout);
+  if (result.status == RpcStatus::kRemoteError && result.error->sqlstate == SqlState::kNotPrimary &&
+      co_await pacer.wait_for_shard(request.shard_ids(0))) {
+    needs_retry = true;
+  } else {
+    check_result(request, result);
+  }
+}
+
+// The requests name no transaction, because the shard of the failed statement has ended it. Returns
+// false if they must be sent again.
+Task<bool> try_check_reads(DriverSession& session, RetryPacer& pacer) {
+  bool needs_retry = false;
   ClusterView& view = session.context.cluster_view;
   PeerGroups<proto::ExecuteRequest> requests;
   for (const auto& [shard_id, reads] : session.transaction.read_sets) {
@@ -30,9 +47,17 @@ Task<> check_reads(DriverSession& session) {
     request.set_execution_id(++session.context.last_execution_id);
     request.set_snapshot(session.transaction.snapshot);
     request.mutable_check_reads();
-    calls.start_task(send_check(*peer, std::move(request)));
+    calls.start_task(send_read_check(*peer, std::move(request), pacer, needs_retry));
   }
   co_await calls.wait_for_tasks();
+  co_return !needs_retry;
+}
+
+}  // namespace
+
+Task<> check_reads(DriverSession& session) {
+  RetryPacer pacer(session.context);
+  while (!co_await try_check_reads(session, pacer)) session.throw_if_canceled();
 }
 
 Task<> check_participants(DriverSession& session, std::vector<ShardId> shard_ids) {
@@ -47,7 +72,7 @@ Task<> check_participants(DriverSession& session, std::vector<ShardId> shard_ids
     request.set_execution_id(++session.context.last_execution_id);
     request.set_transaction_id(session.transaction.id);
     request.mutable_verify_advisory_locks();
-    calls.start_task(send_check(*peer, std::move(request), kUnavailableTimeout));
+    calls.start_task(send_participant_check(*peer, std::move(request)));
   }
   co_await calls.wait_for_tasks();
 }

@@ -44,6 +44,10 @@ void reject_missed_shards(std::span<const ShardInput> shards,
 
 }  // namespace
 
+bool is_lock_holder(const DriverSession& session, const DriverSession& member) {
+  return &member != &session && std::ranges::none_of(member.streams, &RequestStream::takes_locks);
+}
+
 RequestStream::RequestStream(DriverSession& session, ShardRequest request,
                              std::optional<uint64_t> new_relation_version,
                              uint32_t rollback_savepoint_id)
@@ -100,6 +104,19 @@ uint64_t RequestStream::get_victim_rank() const {
   const bool is_revalidation = request_.operation == ShardOperation::kWithdrawIncrements;
   return transaction.start_time | (is_ddl ? 0 : kOrdinaryVictimRank) |
          (is_retryable || is_revalidation ? kRetryableVictimRank : 0);
+}
+
+// A drain that waits for a lock of this session also waits for this transaction, however young.
+Duration RequestStream::get_transaction_age(const proto::ExecuteRequest& request) const {
+  const auto holds_lock = [&](const DriverSession* member) {
+    return is_lock_holder(session_, *member) &&
+           std::ranges::any_of(member->transaction.participants, [&](const auto& entry) {
+             return std::ranges::binary_search(request.shard_ids(), entry.first);
+           });
+  };
+  if (session_.lock_group && std::ranges::any_of(session_.lock_group->members, holds_lock))
+    return Duration::max();
+  return Duration(session_.context.loop.get_wall_time() - session_.transaction.start_time);
 }
 
 bool RequestStream::has_call_without_response() const {
@@ -226,6 +243,8 @@ void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_othe
   locking.set_lock_timeout_nanoseconds(options.lock_timeout.count());
   locking.set_victim_rank(get_victim_rank());
   locking.set_holds_other_locks(holds_other_locks);
+  if (retry_delay_count_ > 0)
+    locking.set_transaction_age_nanoseconds(get_transaction_age(request).count());
   locking.set_savepoint_id(savepoint_id_);
   locking.set_has_speculative_increments(!session_.transaction.speculative_shard_ids.empty());
   if (const LockMode mode = request_.relation_lock.mode; mode != LockMode::kRowExclusive) {

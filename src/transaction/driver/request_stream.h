@@ -55,6 +55,7 @@ class RequestStream final : public ShardStream {
 
   void choose_undo_mark();
   [[nodiscard]] uint64_t get_victim_rank() const;
+  [[nodiscard]] Duration get_transaction_age(const proto::ExecuteRequest& request) const;
   void send_calls(std::vector<ShardInput> shards);
   void fill_request(proto::ExecuteRequest& request, bool holds_other_locks);
   void fill_operation(proto::ExecuteRequest& request) const;
@@ -112,5 +113,9 @@ class RequestStream final : public ShardStream {
   RetryPacer retry_pacer_;
   uint32_t retry_delay_count_ = 0;
 };
+
+// True if `member` of the lock group of `session` holds a lock for it. A member whose request is
+// still running does not, and its shard can have refused that request.
+bool is_lock_holder(const DriverSession& session, const DriverSession& member);
 
 }  // namespace tessera

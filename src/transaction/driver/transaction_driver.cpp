@@ -267,8 +267,7 @@ class SessionTransaction final : public DistributedTransaction {
     absl::btree_map<ShardId, std::string> holder_ids;
     for (const ShardId shard_id : session_.transaction.advisory_shard_ids) holder_ids[shard_id];
     for (const DriverSession* member : session_.open_lock_group().members) {
-      if (member == &session_ || std::ranges::any_of(member->streams, &RequestStream::takes_locks))
-        continue;
+      if (!is_lock_holder(session_, *member)) continue;
       std::string& ids = holder_ids[get_home_shard(member->transaction.id)];
       if (ids.empty()) encode_holder_id(*member, ids);
     }
@@ -406,9 +405,10 @@ class SessionTransaction final : public DistributedTransaction {
   Task<> inherit_session_locks() {
     absl::btree_map<ShardId, std::string> holder_ids;
     for (const DriverSession* member : session_.lock_group->members) {
-      if (member == &session_) continue;
+      if (!is_lock_holder(session_, *member)) continue;
       encode_holder_id(*member, holder_ids[get_home_shard(member->transaction.id)]);
     }
+    if (holder_ids.empty()) co_return;
     ShardRequest request{.takes_locks = true, .operation = ShardOperation::kInheritAdvisoryLocks};
     for (auto& [shard_id, ids] : holder_ids) request.shards.push_back({shard_id, std::move(ids)});
     RequestStream stream(session_, std::move(request), std::nullopt);

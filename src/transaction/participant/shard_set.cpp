@@ -54,6 +54,7 @@ class ShardSet::StateMachine final : public ShardStateMachine {
     return primary_->find_oldest_transaction_start();
   }
   void set_draining(bool is_draining) override { primary_->set_draining(is_draining); }
+  void refuse_older_transactions() override { primary_->refuse_older_transactions(); }
   bool is_drained() override { return primary_->is_drained(); }
   void abort_unprepared_transactions() override { primary_->abort_unprepared_transactions(); }
 

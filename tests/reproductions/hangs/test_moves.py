@@ -1,14 +1,15 @@
 """Moves end, and leave their shard available."""
 
+import itertools
 import threading
 import time
 
 import pytest
 
 from reproductions.harness.placements import read_placements
-from reproductions.harness.promises import check_promise, intermittent_bug
+from reproductions.harness.promises import check_promise, known_bug
 from reproductions.harness.statements import load_random_rows, try_statement
-from sql_client import wait_until
+from sql_client import start_thread, wait_until
 
 RECOVERY_TIMEOUT_SECONDS = 40
 
@@ -73,7 +74,6 @@ def run_client(connection, client_index, is_stopping, commit_times):
             commit_times.append(time.monotonic())
 
 
-@intermittent_bug
 @pytest.mark.exclusive
 def test_move_never_converges_under_batches(start_cluster):
     """F2: a move ends while the shard takes 8,000 writes/s in statements of 500 rows."""
@@ -110,6 +110,42 @@ def test_move_never_converges_under_batches(start_cluster):
         f" {sqlstate or 'success'} after {duration_seconds:.0f} s and"
         f" {cluster.read_metric(target, 'shard_copies_total'):.0f} copies, at"
         f" {write_rate:.0f} writes/s",
+    )
+
+
+FAILBACK_TIMEOUT_SECONDS = 15
+
+
+@known_bug
+@pytest.mark.exclusive
+def test_overlapping_long_transactions_prevent_failback(start_cluster):
+    """REP-5: a primary returns beside transactions of 8 s that always overlap."""
+    cluster = start_cluster(shards=1, workers=3, memory_mib=256)
+    connection, *writers = (cluster.open_connection() for _ in range(3))
+    connection.execute("CREATE TABLE events (id int)")
+    primary = read_placements(connection)[0][0]
+    cluster.kill_nodes(primary)
+    assert wait_until(lambda: read_placements(connection)[0][0] != primary, 30)
+    assert wait_until(lambda: try_statement(connection, "DELETE FROM events") is None, 30)
+    is_stopping = threading.Event()
+
+    def renew_transactions():
+        for writer in itertools.cycle(writers):
+            if is_stopping.wait(4):
+                return
+            writer.execute("COMMIT; BEGIN; INSERT INTO events VALUES (1)")
+
+    for writer in writers:
+        writer.execute("BEGIN; INSERT INTO events VALUES (1)")
+    load = start_thread(renew_transactions)
+    cluster.start_node(primary)
+    has_returned = wait_until(
+        lambda: read_placements(connection)[0][0] == primary, FAILBACK_TIMEOUT_SECONDS
+    )
+    is_stopping.set()
+    load.result()
+    check_promise(
+        has_returned, f"expected {primary} to be the primary within {FAILBACK_TIMEOUT_SECONDS} s"
     )
 
 

@@ -43,6 +43,17 @@ class CutoverCluster : public ScenarioCluster {
     ASSERT_EQ(wait_for_reply(start_move(shard_id)), "");
     simulator.run_for(2s);
   }
+  // The drained shard then refuses writes for 1 s.
+  void pause_controllers_when_drained() {
+    const auto is_drained = std::make_shared<bool>();
+    tap.add_listener([is_drained](const TappedFrame& frame) {
+      const auto heartbeat = frame.parse_request<proto::NodeHeartbeatRequest>();
+      if (!heartbeat) return;
+      for (const auto& progress : heartbeat->shard_progress()) *is_drained |= progress.is_drained();
+    });
+    ASSERT_TRUE(simulator.run_until([&] { return *is_drained; }));
+    for (SimulatedProcess* controller : controllers) controller->pause_process();
+  }
 
  private:
   SqlClient& administrator_;
@@ -342,6 +353,138 @@ TEST_F(Failback, SucceedsBetweenConsecutiveLongTransactions) {
   EXPECT_EQ(count_primaries(), initial_primary_count);
 }
 
+TEST(Cutover, FailbackSucceedsBesideOverlappingTransactionsOfOneSecond) {
+  CutoverCluster cluster;
+  const Account& first = cluster.accounts[0];
+  first.primary->crash_process();
+  cluster.simulator.run_for(2s);
+  ClientGroup clients(cluster);
+  for (const Account& account : cluster.accounts) {
+    if (account.shard_id != first.shard_id) continue;
+    clients.start_client(
+        [&] { return "BEGIN;" + make_deposit(account) + "SELECT pg_sleep(1); COMMIT"; },
+        [](const TextRows&) {});
+    cluster.simulator.run_for(130ms);
+  }
+  first.primary->restart_process();
+  cluster.simulator.run_for(15s);
+  EXPECT_EQ(cluster.run_with_retries(fmt::format(
+                "SELECT primary_worker FROM tessera_shards WHERE shard_id = {}", first.shard_id)),
+            first.primary->get_name());
+  clients.stop_clients();
+  EXPECT_THAT(clients.errors, IsEmpty());
+  EXPECT_LT(clients.longest_latency, 1s + 2s);
+}
+
+// Starts moves of all shards, and runs `start_transactions` just before their drains of 1.4 s
+// start. Expects those drains to succeed if `end_transactions` runs during them.
+void verify_long_drains(CutoverCluster& cluster, const std::function<void()>& start_transactions,
+                        const std::function<void()>& end_transactions) {
+  SqlClient& blocker = open_client(cluster);
+  ASSERT_EQ(cluster.run_query(blocker, "BEGIN; UPDATE accounts SET note = '' WHERE id > 8"), "");
+  cluster.simulator.run_for(2s);
+  std::map<ShardId, ScenarioCluster::Reply> moves;
+  for (const Account& account : cluster.accounts) {
+    if (moves.contains(account.shard_id)) continue;
+    moves[account.shard_id] = ScenarioCluster::start_query(
+        open_client(cluster), fmt::format("SELECT tessera_move_shard({}, '{}')", account.shard_id,
+                                          account.followers[0]->get_name()));
+  }
+  cluster.simulator.run_for(10s);
+  for (const auto& [shard_id, move] : moves) ASSERT_EQ(*move, std::nullopt);
+  start_transactions();
+  ASSERT_EQ(cluster.run_query(blocker, "ROLLBACK"), "");
+  cluster.simulator.run_for(300ms);
+  const Duration start_time = cluster.simulator.get_elapsed_time();
+  end_transactions();
+  for (const auto& [shard_id, move] : moves) EXPECT_EQ(cluster.wait_for_reply(move), "");
+  EXPECT_LT(cluster.simulator.get_elapsed_time() - start_time, 500ms);
+}
+
+// The commit needs the lock's shard, whose drain waits for the release after that commit.
+TEST(Cutover, DrainAdmitsTheCommitOfASessionThatHoldsALock) {
+  CutoverCluster cluster;
+  SqlClient& client = open_client(cluster);
+  verify_long_drains(
+      cluster, [&] { EXPECT_EQ(cluster.run_query(client, "SELECT pg_advisory_lock(72)"), ""); },
+      [&] {
+        EXPECT_EQ(cluster.run_query(client, make_deposit(cluster.accounts[0])), "");
+        EXPECT_EQ(cluster.run_query(client, "SELECT pg_advisory_unlock(72)"), "t");
+      });
+}
+
+// Each drain waits for a transaction that needs the other shard next.
+TEST(Cutover, DrainsOfTwoShardsDoNotWaitForEachOther) {
+  CutoverCluster cluster;
+  const std::array accounts{cluster.accounts[0], cluster.find_remote_account(cluster.accounts[0])};
+  const std::array clients{&open_client(cluster), &open_client(cluster)};
+  const auto make_lock_query = [](const Account& account) {
+    return fmt::format("SELECT balance FROM accounts WHERE id = {} FOR SHARE;", account.id);
+  };
+  verify_long_drains(
+      cluster,
+      [&] {
+        for (const int index : {0, 1})
+          EXPECT_EQ(cluster.run_query(*clients[index], "BEGIN;" + make_lock_query(accounts[index])),
+                    "0");
+      },
+      [&] {
+        for (const int index : {0, 1})
+          EXPECT_EQ(
+              cluster.run_query(*clients[index], make_lock_query(accounts[1 - index]) + "COMMIT"),
+              "0");
+      });
+}
+
+// The coordinator still has the old map when it checks the reads before reporting 23505.
+TEST(Cutover, SerializableUniqueViolationSurvivesTheMoveOfAReadShard) {
+  CutoverCluster cluster;
+  const Account& account = cluster.accounts[0];
+  SqlClient& client = open_client(cluster);
+  ASSERT_EQ(cluster.run_query(client,
+                              "BEGIN ISOLATION LEVEL SERIALIZABLE;" + make_balance_query(account)),
+            "0");
+  for (SimulatedProcess* process : cluster.list_processes())
+    cluster.simulator.block_link(*process, cluster.coordinators[0].process);
+  ASSERT_EQ(cluster.wait_for_reply(cluster.start_move(account.shard_id, *account.followers[0])),
+            "");
+  cluster.simulator.heal_partitions();
+  for (SimulatedProcess* controller : cluster.controllers)
+    cluster.simulator.block_link(*controller, cluster.coordinators[0].process);
+  cluster.simulator.schedule_event(100ms, [&] { cluster.simulator.heal_partitions(); });
+  EXPECT_EQ(cluster.run_query(client, fmt::format("INSERT INTO accounts VALUES ({}, 0, '')",
+                                                  cluster.find_remote_account(account).id)),
+            "error 23505");
+}
+
+// DROP TABLE makes the reader transfer its ACCESS SHARE lock to a shard, which refuses that because
+// it is drained. The reader's commit does not need that shard.
+TEST(Cutover, CommitIgnoresALockTransferThatADrainHasRefused) {
+  for (ShardId shard_id = 0; shard_id < 8; ++shard_id) {
+    CutoverCluster cluster;
+    const Account& account = *std::ranges::find_if(
+        cluster.accounts, [&](const Account& other) { return other.shard_id != shard_id; });
+    SqlClient& reader = open_client(cluster);
+    SqlClient& locker = open_client(cluster);
+    ASSERT_EQ(cluster.run_query(reader, "CREATE TABLE notes (id int); CREATE TABLE tags (id int)"),
+              "");
+    ASSERT_EQ(cluster.run_query(
+                  reader, "BEGIN;" + make_deposit(account) + "SELECT count(*) FROM notes, tags"),
+              "0");
+    const auto move = cluster.start_move(shard_id);
+    cluster.pause_controllers_when_drained();
+    const auto lock = ScenarioCluster::start_query(locker, "BEGIN; DROP TABLE notes, tags; COMMIT");
+    cluster.simulator.run_for(300ms);
+    const auto commit = ScenarioCluster::start_query(reader, "COMMIT");
+    cluster.simulator.run_for(50ms);
+    EXPECT_EQ(*commit, "");
+    cluster.heal_cluster();
+    EXPECT_EQ(cluster.wait_for_reply(commit), "");
+    EXPECT_EQ(cluster.wait_for_reply(lock), "");
+    EXPECT_EQ(cluster.wait_for_reply(move), "");
+  }
+}
+
 TEST(Cutover, KeepsOldSnapshotsAndVerdicts) {
   CutoverCluster cluster;
   const Account& account = cluster.accounts[0];
@@ -491,15 +634,8 @@ TEST(Cutover, PipelinedInsertStartsDuringADrain) {
     const Account& account = cluster.accounts[0];
     SqlClient& client = open_client(cluster);
     ASSERT_EQ(cluster.run_query(client, make_balance_query(account)), "0");
-    bool is_drained = false;
-    cluster.tap.add_listener([&](const TappedFrame& frame) {
-      const auto heartbeat = frame.parse_request<proto::NodeHeartbeatRequest>();
-      if (!heartbeat) return;
-      for (const auto& progress : heartbeat->shard_progress()) is_drained |= progress.is_drained();
-    });
     const auto move = cluster.start_move(account.shard_id);
-    ASSERT_TRUE(cluster.simulator.run_until([&] { return is_drained; }));
-    for (SimulatedProcess* controller : cluster.controllers) controller->pause_process();
+    cluster.pause_controllers_when_drained();
     const auto insert = ScenarioCluster::start_query(client, kInsertLargeRows);
     cluster.simulator.run_for(100ms);
     ASSERT_FALSE(insert->has_value());

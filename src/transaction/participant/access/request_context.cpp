@@ -69,6 +69,7 @@ void RequestContext::check_target(const RequestTarget& target) const {
 void RequestContext::check_draining(const RequestTarget& target) const {
   if (target.primary->is_draining() && !has_sent_batch_ && targets_.size() == 1 &&
       target.transaction->can_restart()) {
+    target.primary->record_redirection(target.transaction->id);
     throw make_draining_error(target.primary->get_shard_id());
   }
 }

@@ -58,12 +58,16 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   void stop_primary();
   void report_applied(LogIndex index);
 
-  // These four implement the methods of ShardStateMachine for a planned transfer.
+  // These five implement the methods of ShardStateMachine for a planned transfer.
   [[nodiscard]] std::optional<TimePoint> find_oldest_transaction_start() const;
   void set_draining(bool is_draining);
+  void refuse_older_transactions() { drain_start_time_.reset(); }
   [[nodiscard]] bool is_drained() const;
   void abort_unprepared_transactions();
   [[nodiscard]] bool is_draining() const { return is_draining_; }
+  [[nodiscard]] bool admits_during_drain(TransactionId id, Duration transaction_age) const;
+  // The drain has sent back the waiting request of `id`, and does not admit it again.
+  void record_redirection(TransactionId id) { redirected_ids_.insert(id); }
   // Notified when a drain starts.
   WaitQueue& get_drain_queue() { return drain_started_; }
   bool has_disk_space() { return replica_.has_disk_space(); }
@@ -196,6 +200,9 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   RetentionClock retention_clock_;
   bool is_stopped_ = false;
   bool is_draining_ = false;
+  // Empty once the drain admits no transaction.
+  std::optional<TimePoint> drain_start_time_;
+  absl::flat_hash_set<TransactionId> redirected_ids_;
   WaitQueue drain_started_;
   std::shared_ptr<ShardSnapshot> detached_rows_;
   ShardState::Relations detached_relations_;

@@ -30,11 +30,20 @@ std::optional<TimePoint> ShardParticipant::find_oldest_transaction_start() const
 
 void ShardParticipant::set_draining(bool is_draining) {
   is_draining_ = is_draining;
+  redirected_ids_.clear();
   if (!is_draining) return;
+  drain_start_time_ = environment_.loop.get_time();
   drain_started_.notify_all();
   for (const auto& [id, transaction] : locks_.get_transactions()) {
     for (LockWaiter* waiter : transaction->requests.waiters) waiter->wakeup.notify_all();
   }
+}
+
+// The drain of another shard can be waiting for an older transaction. Admitting those also keeps
+// the drains of several shards from pausing one transaction in turn.
+bool ShardParticipant::admits_during_drain(TransactionId id, Duration transaction_age) const {
+  return drain_start_time_ && transaction_age > environment_.loop.get_time() - *drain_start_time_ &&
+         !redirected_ids_.contains(id);
 }
 
 bool ShardParticipant::is_drained() const {

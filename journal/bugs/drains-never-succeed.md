@@ -1,0 +1,23 @@
+# Failbacks and moves found no moment to drain (K34, K35)
+
+**Found by:** an independent model run of the [fault suite](../fault-suite.md).
+
+**Symptom:** Beside the side workload, primaries did not return within 32.5 s, and moves did not restore the placement within 120 s.
+
+**Cause:**
+
+- A drain lasted at most 400 ms, and only after 20 s. Five times as long followed without any attempt.
+- A drain refused the commit of a session whose advisory lock it was waiting for, because that commit is a new transaction on the lock's shard.
+- Two drains each refused a transaction that the other one was waiting for.
+
+**Fix:** The timeout grows to 1.4 s in 7 s, and attempts of 30 ms continue between the long ones. A drain admits the transactions
+that are older than itself, and those of sessions with a lock on its shard. Staggered drains of several shards therefore no longer
+pause one transaction in turn.
+
+**Cost:** Beside long transactions, a shard that is due to move pauses its writers for up to 1.4 s instead of 400 ms, and for about a third of the time instead of a sixth.
+
+**Still open:** If some open transaction always has over 1.4 s left, a failback waits. It may neither abort that transaction (REP-5)
+nor pause the next ones for longer (P4). Only moving open transactions with their locks, undo logs and running requests would end that, which was not attempted.
+
+**Tests:** `Cutover.FailbackSucceedsBesideOverlappingTransactionsOfOneSecond`, `Cutover.DrainAdmitsTheCommitOfASessionThatHoldsALock` and
+`Cutover.DrainsOfTwoShardsDoNotWaitForEachOther`. `test_overlapping_long_transactions_prevent_failback` is an expected failure.
