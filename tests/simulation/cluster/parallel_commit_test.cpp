@@ -342,6 +342,24 @@ TEST_F(ParallelCommit, ReadOfAllShardsSeesAChainOfSuccessorsAfterAFailover) {
   EXPECT_EQ(read_balance(home), std::to_string(commits.size()));
 }
 
+// The successor's commit timestamp follows from the predecessor's, and is in no entry of `home`.
+TEST_F(ParallelCommit, SuccessorIsAcknowledgedOnlyBelowADurableCeiling) {
+  start_commit();
+  const Reply successor_commit = start_and_settle(
+      successor, "BEGIN;" + make_deposit(find_third_account()) + make_deposit(home) + "COMMIT");
+  for (SimulatedProcess* follower : home.followers) {
+    cluster.intercept_request<proto::FinishRequest>(
+        [follower] { follower->set_delays({.log = 5 * kSettleDuration}); });
+  }
+  participant.primary->shift_wall_clock(60s);
+  cluster.simulator.unblock_link(coordinator, *participant.primary);
+  ASSERT_EQ(cluster.wait_for_reply(commit), "");
+  cluster.simulator.run_for(kSettleDuration);
+  EXPECT_EQ(*successor_commit, std::nullopt);
+  cluster.heal_cluster();
+  EXPECT_EQ(cluster.wait_for_reply(successor_commit), "");
+}
+
 TEST_F(ParallelCommit, RecoveryCommitsAtTheHighestVoteTimestamp) {
   start_commit();
   const auto timestamps = std::make_shared<std::map<proto::TransactionStatus::Code, Timestamp>>();
