@@ -55,6 +55,18 @@ TEST_F(FullDisk, OnOneReplicaStopsNothing) {
   EXPECT_EQ(run_query(make_balance_query(account_)), "2");
 }
 
+TEST_F(FullDisk, FailoverEndsTheWaitForAnOverloadedStore) {
+  for (auto& worker : cluster_.workers) {
+    worker.key_value_store.set_overloaded(&worker.process == account_.primary);
+  }
+  const auto reply = ScenarioCluster::start_query(open_client(cluster_), make_deposit(account_));
+  cluster_.simulator.run_for(1s);
+  ASSERT_EQ(*reply, std::nullopt);
+  set_full({account_.primary}, true);
+  ASSERT_NE(*reply, std::nullopt);
+  EXPECT_EQ(run_query(make_balance_query(account_)), *reply == "" ? "1" : "0");
+}
+
 TEST_F(FullDisk, OnBothFollowersLetsOneReplaceAPartitionedPrimary) {
   set_full(account_.followers, true);
   for (SimulatedProcess* follower : account_.followers)

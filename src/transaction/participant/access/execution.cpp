@@ -20,6 +20,7 @@ Task<> Execution::open_relation() {
   while (context_.request.has_locking() && context_.environment.store.is_overloaded() &&
          !context_.is_canceled()) {
     co_await context_.environment.loop.sleep_for(kOverloadPollInterval);
+    context_.check_target(context_.get_targets().front());
     context_.check_draining(context_.get_targets().front());
   }
   // A given snapshot can be too old to wait for them, and would still see the transaction's writes.
