@@ -41,4 +41,4 @@ A full primary is replaced by a failover, not a handover, because it may be unab
 2 s, since workers that share a disk report it at different times.
 
 A reserve of a tenth of the disk was rejected: it would refuse writes on a laptop with 20 GB free. A ballast file
-that the worker deletes when it is stuck was not built.
+came [later](bugs/disk-without-space-frees-nothing.md).

@@ -23,6 +23,7 @@
 #include "controller/controller.h"
 #include "coordinator/coordinator.h"
 #include "metadata/etcd_store.h"
+#include "runtime/disk_ballast.h"
 #include "runtime/disk_space_wait.h"
 #include "runtime/process_runtime.h"
 #include "runtime/socket_address.h"
@@ -229,6 +230,7 @@ void serve_shards(const NodeArguments& arguments) {
        .corruption_handler = std::bind_front(mark_data_corrupt, arguments.data_directory),
        .tls_context = arguments.tls_context});
   set_disk_space_wait_enabled(true);
+  open_disk_ballast(arguments.data_directory);
   RocksDbOptions store_options{
       .writer_count = static_cast<int>(arguments.thread_count),
       .background_thread_count = std::max(static_cast<int>(arguments.thread_count),

@@ -7,6 +7,8 @@
 #include <chrono>
 #include <thread>
 
+#include "runtime/disk_ballast.h"
+
 namespace tessera {
 namespace {
 
@@ -24,10 +26,11 @@ void set_disk_space_wait_enabled(bool is_enabled) { is_wait_enabled = is_enabled
 
 bool wait_for_disk_space(int error_number) {
   if ((error_number != ENOSPC && error_number != EDQUOT) || !is_wait_enabled) return false;
+  last_wait_time = std::chrono::steady_clock::now();
+  if (try_release_disk_ballast()) return true;
   if (retry_count++ % kRetriesPerMessage == 0) {
     spdlog::error("no space is left on the disk; a write waits until some is freed");
   }
-  last_wait_time = std::chrono::steady_clock::now();
   std::this_thread::sleep_for(kRetryInterval);
   return true;
 }

@@ -2,9 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <limits>
 
 #include "common/metrics.h"
+#include "runtime/disk_ballast.h"
 #include "runtime/disk_space_wait.h"
 #include "storage/write_pipeline.h"
 
@@ -22,6 +24,7 @@ constexpr uint64_t kLowSpaceSize = uint64_t{2} << 30;
 constexpr uint64_t kFixedReserveSize = uint64_t{32} << 20;
 // A full disk accepts writes again with this much above the reserve.
 constexpr uint64_t kHysteresisSize = uint64_t{16} << 20;
+constexpr uint64_t kMaxBallastSize = uint64_t{256} << 20;
 
 // The write buffers need not be flushed for this: the horizon is the maximum of all engine records.
 Task<> persist_horizon(EngineContext& context, EventLoop& loop) {
@@ -48,15 +51,22 @@ Task<> measure_free_space(EngineContext& context, EventLoop& loop,
   prometheus::Gauge& full_gauge =
       get_gauge("disk_full", "1 while the worker refuses writes for lack of disk space.");
   co_await loop.yield_thread();
+  uint64_t ballast_size = 0;
   while (true) {
     const auto free_size = std::make_shared<uint64_t>();
-    co_await loop.run_blocking(BlockingPool::kRead, [&context, free_size] {
-      *free_size = context.runtime.get_file_system().get_free_byte_count();
+    co_await loop.run_blocking(BlockingPool::kRead, [&context, free_size, ballast_size] {
+      if (!context.is_disk_full && !has_recent_disk_space_wait()) resize_disk_ballast(ballast_size);
+      const uint64_t byte_count = context.runtime.get_file_system().get_free_byte_count();
+      // The sum wraps around if `byte_count` is unknown.
+      *free_size = std::max(byte_count, byte_count + get_disk_ballast_size());
     });
     const bool was_full = context.is_disk_full;
     const uint64_t reserve_size = kFixedReserveSize + count_pending_bytes() +
                                   context.key_value_store.get_compaction_space() +
                                   (was_full ? kHysteresisSize : 0);
+    // Only table files can be freed, so a worker without any needs no ballast.
+    ballast_size = std::min(
+        {reserve_size / 4, context.key_value_store.get_compaction_space(), kMaxBallastSize});
     const bool is_full = *free_size < reserve_size || has_recent_disk_space_wait();
     if (is_full != was_full) {
       context.is_disk_full = is_full;

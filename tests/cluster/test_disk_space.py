@@ -151,3 +151,19 @@ def test_one_disk_without_any_space_stops_nothing(request, create_small_cluster)
         cluster.kill_nodes("worker-2")
         wait_until(lambda: try_insert(connection, 12))
         assert count_rows(connection) == 1300
+
+
+def test_dropped_table_frees_disks_without_any_space(request, create_small_cluster):
+    if rerun_in_mount_namespace(request):
+        return
+    cluster = create_small_cluster()
+    with create_table(cluster) as connection:
+        for index in range(20):
+            wait_until(lambda: try_insert(connection, index))
+        connection.execute("VACUUM documents")
+        loaded_size = get_table_file_size(cluster)
+        for name in WORKERS:
+            fill_disk(cluster.directory / name / "filler")
+            wait_until(lambda: "the disk is full" in cluster.read_log(name))
+        connection.execute("DROP TABLE documents")
+        wait_until(lambda: get_table_file_size(cluster) < loaded_size / 10, timeout_seconds=60)
