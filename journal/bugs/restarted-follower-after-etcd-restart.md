@@ -9,7 +9,13 @@ serves after 0.5 s.
 **Cause:** A failed write to etcd starts a term, in which the new process does not count toward a confirming majority.
 This is the cost in [restored-etcd-repeats-epoch.md](restored-etcd-repeats-epoch.md), without a change of the leader.
 
-**Fix:** Open. The leader cannot tell this from a restored etcd, an old disk and a deposed primary. By reasoning, trusting
-the follower would lose commits in `RestoredMetadata.EmptyReplicaDoesNotFollowADeposedPrimary`.
+**Fix:** The leader alone cannot tell this from a restored etcd, an old disk and a deposed primary, but all controllers together
+can: nodes get maps only from them. While a shard is unconfirmed, the leader asks each controller that the workers list. An
+earlier confirmation holds if all have run since then, and none has published a map that the leader lacks. Trusting an etcd that
+has the leader's own last write was rejected, because a backup from a pause of that leader has it too.
 
-**Test:** `test_restarted_follower_waits_after_etcd_restart` in tests/reproductions/lost_data/test_lost_majorities.py.
+**Cost:** One more message, between controllers. If a controller has restarted or is down as well, the shard still waits for its
+third replica: that controller can have published a failover which no running node remembers.
+
+**Tests:** `test_restarted_follower_waits_after_etcd_restart` in tests/reproductions/lost_data/test_lost_majorities.py,
+`LostMember.RestartedFollowerRestoresTheMajorityAfterAMetadataOutage` and `LostMember.PausedLeaderInheritsNoConfirmationAfterARestore`.

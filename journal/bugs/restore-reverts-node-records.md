@@ -11,8 +11,8 @@ temporary tables also took node ids, which are hashes, to be ordered.
 
 **Fix:** It also takes readmissions, missing nodes, and any process whose map succeeds the recorded
 registration. Comparing incarnations alone would oust a process that had registered after the restore. A
-recovery starts a new term, so that a replaced process confirms nothing. Still open: a replaced process and a
-lagging replica that has never heard of the successor look like a current majority.
+recovery starts a new term, so that a replaced process confirms nothing. A successor that no running node
+knows of is [another bug](replaced-worker-and-uninformed-replica.md).
 
 **Cost:** An old disk can bring back the record of a removed node, as a dead one.
 

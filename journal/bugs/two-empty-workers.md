@@ -13,7 +13,8 @@ them from the members of a new shard.
 has not caught up since its log was empty. A majority of such replicas makes the shard refuse until a disk
 returns or a worker is abandoned. A directory id in etcd was rejected: it does not say which shards have
 caught up since. An independent model run then found the
-flag missing after an upgrade, and from saved maps; older shards now get it, and workers save it. Two older disk images remain undetectable.
+flag missing after an upgrade, and from saved maps; older shards now get it, and workers save it. Two older disk images are
+[another bug](original-directories-lose-later-commits.md).
 
 **Cost:** A shard whose only replica is empty now refuses instead of starting again without rows. A new
 cluster writes each shard record once more.

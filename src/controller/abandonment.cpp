@@ -12,10 +12,6 @@ namespace {
 // Outlasts every lease that the worker has granted or held, counted from its last heartbeat.
 constexpr Duration kLeaseExpiryDelay = 3s;
 
-bool has_replica(const proto::ClusterShardRecord& shard, NodeId node_id) {
-  return std::ranges::count(shard.replicas(), node_id) > 0;
-}
-
 }  // namespace
 
 bool abandon_worker(StateChange& change, proto::ClusterNodeRecord& worker) {
@@ -45,6 +41,11 @@ bool abandon_worker(StateChange& change, proto::ClusterNodeRecord& worker) {
   abandonment.set_max_id_block(state.max_id_block);
   abandonment.set_max_timestamp(change.monitor.get_reported_maxima().timestamp);
   change.mark_changed(worker);
+  for (proto::ClusterShardRecord& shard : state.shards) {
+    if (!has_replica(shard, worker.id()) || shard.missing_logs().empty()) continue;
+    shard.clear_missing_logs();
+    change.mark_changed(shard);
+  }
   spdlog::warn("abandoning the data of {}", worker.name());
   return true;
 }

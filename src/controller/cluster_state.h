@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <map>
 #include <span>
@@ -30,6 +31,8 @@ struct ClusterState {
   uint64_t cluster_id = 0;
   // No node or primary has changed since this version, except by planned transfers. Not stored.
   uint64_t failover_version = 0;
+  // The wall time of the last periodic update of the log positions. Not stored.
+  uint64_t log_position_time = 0;
 
   std::map<ShardId, proto::ShardMove> active_moves;
   // The most recent ones, in the order in which they finished.
@@ -47,6 +50,14 @@ inline std::span<const NodeId> get_replicas(const proto::ClusterShardRecord& sha
 // Returns the replicas without those that an unfinished move has added.
 inline std::span<const NodeId> get_old_replicas(const proto::ClusterShardRecord& shard) {
   return get_replicas(shard).first(shard.replicas_size() - shard.added_replica_count());
+}
+
+inline bool has_replica(const proto::ClusterShardRecord& shard, NodeId node_id) {
+  return std::ranges::count(shard.replicas(), node_id) > 0;
+}
+
+inline bool has_missing_log(const proto::ClusterShardRecord& shard, NodeId node_id) {
+  return std::ranges::count(shard.missing_logs(), node_id, &proto::MissingLog::node_id) > 0;
 }
 
 enum class RegistrationStatus : uint8_t {

@@ -9,6 +9,7 @@
 #include "controller/abandonment.h"
 #include "controller/admin_service.h"
 #include "controller/cluster_state.h"
+#include "controller/confirmation_history.h"
 #include "controller/failure_detector.h"
 #include "controller/handover.h"
 #include "controller/heartbeat_pacer.h"
@@ -76,7 +77,7 @@ std::string find_rejection_reason(const ClusterState& state, const NodeMonitor& 
     return kRemovalReason;
   }
   if (has_abandoned_data(node, heartbeat)) {
-    return "its data has been abandoned; start it with an empty data directory";
+    return kAbandonmentReason;
   }
   if (node.name() != process.name()) {
     return fmt::format(R"(the names "{}" and "{}" have the same node id; choose another name)",
@@ -121,6 +122,7 @@ class Controller::Service {
                   options.name),
         rpc_server_(create_rpc_server(runtime, options.listen_address, options.cluster_name)),
         rpc_node_(rpc_server_->get_node(0)),
+        confirmation_history_(rpc_node_, state_, monitor_),
         admin_service_(
             rpc_node_, state_, monitor_,
             [this] { return is_leader() && monitor_.has_initial_reports(state_); },
@@ -169,6 +171,7 @@ class Controller::Service {
       const std::optional<MetadataRecords> records = co_await store_.read_records(state_prefix_);
       if (!records.has_value()) continue;
       const uint64_t previous_version = state_.version;
+      const uint64_t previous_term_token = state_.term_token;
       try {
         state_ = decode_state(stored_state_.load_records(*records), state_prefix_);
       } catch (const std::runtime_error& error) {
@@ -179,6 +182,9 @@ class Controller::Service {
       if (state_.version < previous_version) {
         record_activity();
         monitor_ = {};
+      }
+      if (!contains_map(state_.history, previous_term_token, previous_version)) {
+        confirmation_history_.record_lost_writes();
       }
       heartbeat_pacer_.set_node_count(state_.nodes.size());
       election_.take_lease_lapse();
@@ -215,15 +221,24 @@ class Controller::Service {
     plan_state_change(change, options_, pending_operations);
     if (!change.is_changed) {
       if (!election_.needs_renewal()) co_return true;
-      co_return co_await election_.write_as_leader({});
+      co_return co_await write_records({});
     }
     for (MetadataRecords& values :
          stored_state_.plan_writes(encode_state(change.next, state_prefix_))) {
-      if (!co_await election_.write_as_leader(std::move(values))) co_return false;
+      if (!co_await write_records(std::move(values))) co_return false;
     }
     publish_state(std::move(change.next));
     // The reports so far can be from processes that the recovery has found to be replaced.
     if (change.is_recovery) start_term();
+    if (change.is_recovery) confirmation_history_.record_lost_writes();
+    co_return true;
+  }
+
+  // Returns false if the write fails.
+  Task<bool> write_records(MetadataRecords values) {
+    const TimePoint start_time = loop_.get_time();
+    if (!co_await election_.write_as_leader(std::move(values))) co_return false;
+    confirmation_history_.record_write(start_time);
     co_return true;
   }
 
@@ -419,6 +434,7 @@ class Controller::Service {
   WaitQueue change_requested_;
   std::unique_ptr<RpcServer> rpc_server_;
   RpcNode& rpc_node_;
+  ConfirmationHistory confirmation_history_;
   AdminService admin_service_;
 };
 

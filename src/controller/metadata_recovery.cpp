@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "controller/move_planner.h"
+#include "controller/worker_succession.h"
 
 namespace tessera {
 namespace {
@@ -34,6 +35,10 @@ size_t adopt_placements(StateChange& change, const proto::ClusterMapDelta& map) 
     const bool is_initialized =
         recorded.is_initialized() || shard.is_initialized() || map.history().empty();
     if (is_newer) recorded = shard;
+    if (shard.version() > recorded.version()) {
+      *recorded.mutable_missing_logs() = shard.missing_logs();
+      recorded.set_version(shard.version());
+    }
     recorded.set_is_initialized(is_initialized);
     if (!is_newer) continue;
     ++adopted_count;
@@ -70,10 +75,17 @@ void adopt_node(const proto::ClusterNodeRecord& node, const MapHistory& history,
   if (latest.has_abandonment()) *recorded.mutable_abandonment() = latest.abandonment();
 }
 
-void adopt_nodes(ClusterState& state, const proto::ClusterMapDelta& map) {
+void adopt_nodes(StateChange& change, const proto::ClusterMapDelta& map) {
+  ClusterState& state = change.next;
   if (state.cluster_id != map.cluster_id()) return;
   for (const proto::ClusterNodeRecord& node : map.nodes()) {
     adopt_node(node, map.history(), state.nodes[node.id()]);
+    // A process can have registered before any node has reported its predecessor.
+    const proto::NodeHeartbeatRequest* heartbeat = change.monitor.find_heartbeat(node.id());
+    if (heartbeat != nullptr &&
+        heartbeat->node().process_token() == state.nodes.at(node.id()).process_token()) {
+      record_missing_logs(change, node, *heartbeat);
+    }
   }
 }
 
@@ -94,7 +106,7 @@ bool recover_outdated_metadata(StateChange& change) {
     if (heartbeat->has_newest_map() && !contains_map(previous.history, heartbeat->map_term_token(),
                                                      heartbeat->max_map_version())) {
       record_map(change.next.history, heartbeat->map_term_token(), heartbeat->max_map_version());
-      adopt_nodes(change.next, heartbeat->newest_map());
+      adopt_nodes(change, heartbeat->newest_map());
       has_lost_writes = true;
     }
     // A replica can have learned a lost epoch from its primary alone.

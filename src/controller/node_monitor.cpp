@@ -37,6 +37,9 @@ void NodeMonitor::record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat,
   maxima_.timestamp = std::max(maxima_.timestamp, heartbeat.max_timestamp());
 
   if (heartbeat.final_log_id() != 0) stopped_ids_.insert(heartbeat.node().id());
+  if (heartbeat.node().incarnation() != 0 && heartbeat.node().has_log_position()) {
+    log_positions_[heartbeat.node().id()] = heartbeat.node().log_position();
+  }
 
   NodeStatus& status = statuses_[heartbeat.node().id()];
   if (heartbeat.node().incarnation() == 0 ||
@@ -166,6 +169,16 @@ const proto::NodeHeartbeatRequest* NodeMonitor::find_heartbeat(NodeId node_id) c
   return entry == statuses_.end() ? nullptr : &entry->second.heartbeat;
 }
 
+uint64_t NodeMonitor::get_frame_count(const proto::ClusterNodeRecord& node) const {
+  const proto::LogPosition& recorded = node.log_position();
+  const auto reported = log_positions_.find(node.id());
+  if (reported == log_positions_.end() ||
+      reported->second.first_segment_id() != recorded.first_segment_id()) {
+    return recorded.frame_count();
+  }
+  return std::max(recorded.frame_count(), reported->second.frame_count());
+}
+
 const NodeMonitor::NodeStatus* NodeMonitor::find_status(
     const proto::ClusterNodeRecord& node) const {
   const auto entry = statuses_.find(node.id());
@@ -211,6 +224,11 @@ bool NodeMonitor::is_caught_up(const proto::ClusterNodeRecord& node, ShardId sha
   const Duration start_time = status.heartbeat_time - duration;
   if (duration > 0s && start_time < status.suspicion_end_time + status.suspicion_backoff)
     return false;
+  return has_no_lag_since(status, shard_id, start_time);
+}
+
+bool NodeMonitor::has_no_lag_since(const NodeStatus& status, ShardId shard_id,
+                                   Duration start_time) {
   const auto lagging = status.lagging_times.find(shard_id);
   return status.reporting_start_time <= start_time &&
          (lagging == status.lagging_times.end() || lagging->second < start_time);
@@ -222,10 +240,24 @@ bool NodeMonitor::has_reported_on(const proto::ClusterNodeRecord& node,
   return status != nullptr && status->heartbeat.map_version() >= map_version;
 }
 
+bool NodeMonitor::has_reported_on_replica(const proto::ClusterNodeRecord& node,
+                                          const proto::ClusterShardRecord& shard) const {
+  return has_reported_on(node, std::max(shard.replicas_version(), node.incarnation())) &&
+         !find_status(node)->heartbeat.is_starting();
+}
+
+bool NodeMonitor::has_current_replica(const proto::ClusterNodeRecord& node,
+                                      const proto::ClusterShardRecord& shard) const {
+  if (!has_reported_on_replica(node, shard)) return false;
+  const proto::NodeHeartbeatRequest& heartbeat = find_status(node)->heartbeat;
+  return std::ranges::count(heartbeat.lagging_shards(), shard.id()) == 0 ||
+         std::ranges::count(heartbeat.current_lagging_shards(), shard.id()) > 0;
+}
+
 bool NodeMonitor::has_complete_replica(const proto::ClusterNodeRecord& node,
                                        const proto::ClusterShardRecord& shard) const {
-  if (!has_reported_on(node, std::max(shard.replicas_version(), node.incarnation()))) return false;
-  return !find_status(node)->heartbeat.is_starting() && !has_incomplete_replica(node, shard.id());
+  return has_reported_on_replica(node, shard) && !has_incomplete_replica(node, shard.id()) &&
+         !has_missing_log(shard, node.id());
 }
 
 bool NodeMonitor::has_incomplete_replica(const proto::ClusterNodeRecord& node,
@@ -315,6 +347,7 @@ proto::ClusterStatusResponse NodeMonitor::build_status(const ClusterState& state
   std::set<NodeId> lagging_ids;
   for (const auto& [id, node] : state.nodes) {
     if (is_redundant_worker(state, node)) response.add_redundant_workers(node.name());
+    if (node.has_abandonment()) *response.add_abandoned_workers() = node;
     if (is_ready(node)) {
       response.add_ready_nodes(node.name());
     } else if (node.is_alive()) {
@@ -326,7 +359,12 @@ proto::ClusterStatusResponse NodeMonitor::build_status(const ClusterState& state
     if (is_initialization_due(state, shard)) lagging_ids.insert(shard.primary());
     for (const NodeId id : get_old_replicas(shard)) {
       const proto::ClusterNodeRecord& node = state.nodes.at(id);
-      if (!is_ready(node) || !is_caught_up(node, shard.id(), 0s)) lagging_ids.insert(id);
+      // A worker that only one coordinator cannot reach still replicates.
+      if (!is_ready(node) || has_confirmed_suspicion(node) || is_stopping(node) ||
+          !has_no_lag_since(*find_status(node), shard.id(), find_status(node)->heartbeat_time) ||
+          has_missing_log(shard, id) || std::ranges::count(shard.unannounced_replicas(), id) > 0) {
+        lagging_ids.insert(id);
+      }
     }
   }
   for (const NodeId id : lagging_ids) response.add_lagging_nodes(state.nodes.at(id).name());

@@ -51,6 +51,8 @@ class NodeMonitor {
   // Returns the last heartbeat of any process of the node, or null.
   [[nodiscard]] const proto::NodeHeartbeatRequest* find_heartbeat(NodeId node_id) const;
   [[nodiscard]] const ReportedMaxima& get_reported_maxima() const { return maxima_; }
+  // Returns the highest frame count that the process of `node` has reported to any leader.
+  [[nodiscard]] uint64_t get_frame_count(const proto::ClusterNodeRecord& node) const;
   [[nodiscard]] const TermReports& get_term_reports() const { return term_reports_; }
   // Returns the open connection of the process that `node` describes, or 0.
   [[nodiscard]] ConnectionId get_connection(const proto::ClusterNodeRecord& node) const;
@@ -85,7 +87,11 @@ class NodeMonitor {
   // True if the last heartbeat of `node` was built from a map of at least `map_version`.
   [[nodiscard]] bool has_reported_on(const proto::ClusterNodeRecord& node,
                                      uint64_t map_version) const;
-  // True if `node` has reported on its replica of `shard`, and has not listed it as incomplete.
+  // True if the replica of `shard` on `node` has caught up since its process started.
+  [[nodiscard]] bool has_current_replica(const proto::ClusterNodeRecord& node,
+                                         const proto::ClusterShardRecord& shard) const;
+  // True if `node` has reported on its replica of `shard`, which is neither incomplete nor
+  // outdated.
   [[nodiscard]] bool has_complete_replica(const proto::ClusterNodeRecord& node,
                                           const proto::ClusterShardRecord& shard) const;
   // True if the last heartbeat of `node` has listed the replica as incomplete.
@@ -135,6 +141,11 @@ class NodeMonitor {
     std::map<ShardId, Duration> unserved_start_times;
   };
 
+  // True if `status` has reported since `start_time`, and `shard_id` has not lagged since.
+  [[nodiscard]] static bool has_no_lag_since(const NodeStatus& status, ShardId shard_id,
+                                             Duration start_time);
+  [[nodiscard]] bool has_reported_on_replica(const proto::ClusterNodeRecord& node,
+                                             const proto::ClusterShardRecord& shard) const;
   // See ClusterStatusResponse.redundant_workers.
   [[nodiscard]] bool is_redundant_worker(const ClusterState& state,
                                          const proto::ClusterNodeRecord& node) const;
@@ -143,6 +154,8 @@ class NodeMonitor {
 
   Duration time_{};
   std::map<NodeId, NodeStatus> statuses_;
+  // Of each worker's last registered process. It outlasts the first heartbeats of a successor.
+  std::map<NodeId, proto::LogPosition> log_positions_;
   std::set<NodeId> absent_ids_;
   std::set<NodeId> stopped_ids_;
   ReportedMaxima maxima_;

@@ -13,6 +13,7 @@
 #include "controller/move_creation.h"
 #include "controller/move_planner.h"
 #include "controller/placement.h"
+#include "controller/worker_succession.h"
 
 namespace tessera {
 namespace {
@@ -33,6 +34,8 @@ class StatePlanner {
     register_nodes();
     record_clean_stops();
     update_liveness();
+    record_log_positions(change_);
+    readmit_replicas(change_);
     readmit_abandoned_workers(change_);
     if (next_.shards.empty()) {
       place_initial_shards(options.bootstrap);
@@ -73,6 +76,7 @@ class StatePlanner {
         continue;
       }
       has_registered_worker_ |= get_node_role(process) == NodeRole::kWorker;
+      if (get_node_role(process) == NodeRole::kWorker) record_succession(change_, node, *heartbeat);
       const proto::ClusterNodeRecord previous = std::exchange(node, process);
       node.set_is_draining(previous.is_draining());
       node.set_is_abandoned(previous.is_abandoned());

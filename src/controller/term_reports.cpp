@@ -19,6 +19,7 @@ void TermReports::record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat)
 
 bool TermReports::is_confirmed(const ClusterState& state,
                                const proto::ClusterShardRecord& shard) const {
+  if (inherited_shard_ids_.contains(shard.id())) return true;
   const auto is_verified = [&](NodeId id) {
     const auto entry = unverified_shards_.find(id);
     return entry != unverified_shards_.end() &&
@@ -30,16 +31,19 @@ bool TermReports::is_confirmed(const ClusterState& state,
   const std::span<const NodeId> replicas = get_old_replicas(shard);
   if (has_majority(replicas) || has_majority(get_replicas(shard))) return true;
   size_t report_count = 0;
+  bool has_unverified_report = false;
   bool has_witnessed_abandonment = false;
   for (const NodeId id : replicas) {
     const proto::ClusterNodeRecord& node = state.nodes.at(id);
     if (unverified_shards_.contains(id)) {
       ++report_count;
+      has_unverified_report |= !is_verified(id);
     } else if (!node.is_abandoned()) {
       return false;
     }
     has_witnessed_abandonment |= node.abandonment().map_version() > start_version_;
   }
+  if (report_count > 0 && !has_unverified_report) return true;
   return report_count * 2 > replicas.size() || has_witnessed_abandonment;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "controller/cluster_state.h"
@@ -12,8 +13,8 @@ namespace tessera {
 // record is trusted only once a quorum of its replicas has done so. As in a takeover, a quorum is:
 // - A majority, of processes that have had a confirmed record of the shard. Another process can
 //   have lost a later epoch with its disk.
-// - All replicas that are not abandoned. If those are no majority, an abandonment must be of this
-//   term: an earlier one can have ended in writes that a restore has lost.
+// - All replicas that are not abandoned. If those are no majority, and one has not had a confirmed
+//   record, an abandonment must be of this term: a restore can have lost the end of an earlier one.
 class TermReports {
  public:
   TermReports(uint64_t term_token, uint64_t start_version)
@@ -21,6 +22,8 @@ class TermReports {
 
   // `heartbeat` is from a registered process whose map is in the leader's history.
   void record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat);
+  // The shard was confirmed in an earlier term, and no published write has been lost since.
+  void inherit_confirmation(ShardId shard_id) { inherited_shard_ids_.insert(shard_id); }
 
   [[nodiscard]] uint64_t get_term_token() const { return term_token_; }
   [[nodiscard]] bool is_confirmed(const ClusterState& state,
@@ -32,6 +35,7 @@ class TermReports {
   uint64_t start_version_;
   // For each worker that has reported, the sorted shards that all its reports list as unverified.
   std::map<NodeId, std::vector<ShardId>> unverified_shards_;
+  std::set<ShardId> inherited_shard_ids_;
 };
 
 }  // namespace tessera

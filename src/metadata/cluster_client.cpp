@@ -33,6 +33,8 @@ void merge_report(const LoopReport& report, proto::NodeHeartbeatRequest& request
                                          report.unserved_shards.end());
   request.mutable_incomplete_shards()->Add(report.incomplete_shards.begin(),
                                            report.incomplete_shards.end());
+  request.mutable_current_lagging_shards()->Add(report.current_lagging_shards.begin(),
+                                                report.current_lagging_shards.end());
   for (const LaggingFollower& follower : report.lagging_followers) {
     proto::LaggingFollowerReport& entry = *request.add_lagging_followers();
     entry.set_shard_id(follower.shard_id);
@@ -58,6 +60,12 @@ void merge_report(const LoopReport& report, proto::NodeHeartbeatRequest& request
     entry.set_is_drained(progress.is_drained);
     entry.set_is_blocked(progress.is_blocked);
   }
+}
+
+// Returns the record of the last process of `node_id` that has saved `map`, or an empty one.
+proto::ClusterNodeRecord find_saved_record(const proto::ClusterMapDelta& map, NodeId node_id) {
+  const auto node = std::ranges::find(map.nodes(), node_id, &proto::ClusterNodeRecord::id);
+  return node == map.nodes().end() ? proto::ClusterNodeRecord() : *node;
 }
 
 std::vector<ShardId> list_unverified_shards(const ClusterMap& map) {
@@ -108,6 +116,7 @@ class HeartbeatClient final : public ClusterClient {
                                                 : proto::ClusterMapDelta::default_instance());
           });
       newest_map_ = map_file_.emplace(runtime.get_file_system()).load_map();
+      predecessor_ = find_saved_record(newest_map_.map(), node_.id());
       free_byte_count_ = runtime.get_file_system().get_free_byte_count();
       loop_.spawn_task(measure_free_space());
     }
@@ -203,6 +212,10 @@ class HeartbeatClient final : public ClusterClient {
     request_.set_leader_term_token(leader_term_token_);
     request_.mutable_unverified_shards()->Add(unverified_shards_.begin(), unverified_shards_.end());
     request_.set_cluster_id(newest_map_.map().cluster_id());
+    if (has_unconfirmed_shard_) {
+      request_.mutable_controller_addresses()->Add(controller_addresses_.begin(),
+                                                   controller_addresses_.end());
+    }
     if (std::exchange(is_newest_map_needed_, false))
       *request_.mutable_newest_map() = newest_map_.map();
     request_.set_worker_count(worker_count_);
@@ -231,8 +244,24 @@ class HeartbeatClient final : public ClusterClient {
       merge_report(report, request_);
       is_active_ |= report.is_active;
       has_reported_statement_ |= report.has_running_statement;
-      if (--missing_report_count_ == 0) progress_.notify_all();
+      if (--missing_report_count_ > 0) return;
+      if (report.first_segment_id != 0) add_log_report(report);
+      progress_.notify_all();
     });
+  }
+
+  // All loops share one log. Requires the merged reports in `request_`.
+  void add_log_report(const LoopReport& report) {
+    proto::LogPosition& position = *request_.mutable_node()->mutable_log_position();
+    position.set_first_segment_id(report.first_segment_id);
+    position.set_frame_count(report.frame_count);
+    if (request_.node().incarnation() != 0 && request_.lagging_shards().empty()) return;
+    proto::RecoveredDirectory& directory = *request_.mutable_recovered_directory();
+    directory.set_incarnation(predecessor_.incarnation());
+    directory.add_segment_ids(predecessor_.log_position().first_segment_id());
+    directory.mutable_segment_ids()->Add(report.recovered_segment_ids.begin(),
+                                         report.recovered_segment_ids.end());
+    directory.set_frame_count(report.recovered_frame_count);
   }
 
   void send_request() {
@@ -378,6 +407,8 @@ class HeartbeatClient final : public ClusterClient {
     apply_map_delta(delta, *map);
     map_ = std::move(map);
     if (!is_coordinator()) unverified_shards_ = list_unverified_shards(*map_);
+    has_unconfirmed_shard_ =
+        !is_coordinator() && std::ranges::any_of(map_->shards, &ShardPlacement::is_unconfirmed);
     worker_count_ = std::ranges::count_if(
         map_->nodes, [](const auto& entry) { return entry.second.role == NodeRole::kWorker; });
     must_save_map_ |= map_file_ && must_save_delta(delta, newest_map_.map(), node_.id());
@@ -467,6 +498,9 @@ class HeartbeatClient final : public ClusterClient {
   // Workers only.
   std::optional<MapFile> map_file_;
   std::vector<ShardId> unverified_shards_;
+  bool has_unconfirmed_shard_ = false;
+  // The last process that has saved a map in the data directory before this one.
+  proto::ClusterNodeRecord predecessor_;
   bool must_save_map_ = false;
   bool has_progress_ = false;
   bool is_stopping_ = false;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -53,6 +54,8 @@ struct LoopReport {
   std::vector<ShardId> lagging_shards;
   // Workers: those of them that have no data, or have not caught up since their log was empty.
   std::vector<ShardId> incomplete_shards;
+  // Workers: the lagging replicas that have caught up once since the process started.
+  std::vector<ShardId> current_lagging_shards;
   std::vector<LaggingFollower> lagging_followers;
   // Workers: a replica has a higher epoch than its shard has in the map.
   bool has_unmapped_epoch = false;
@@ -77,6 +80,11 @@ struct LoopReport {
   bool has_running_statement = false;
   // Workers: identifies the state of the log at the start of the process. 0 for an empty log.
   uint64_t recovered_log_id = 0;
+  // Workers: see LogPosition and RecoveredDirectory in heartbeat.proto.
+  uint64_t first_segment_id = 0;
+  uint64_t frame_count = 0;
+  std::span<const uint64_t> recovered_segment_ids;
+  uint64_t recovered_frame_count = 0;
 };
 
 // Hands out ids that are unique in the cluster's lifetime and below 2^50. Thread-safe.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <string>
@@ -35,12 +36,19 @@ struct NodeInfo {
   bool is_abandoned = false;
   // Transactions with ids up to this block can have been lost in the worker's last abandonment.
   uint64_t lost_id_block = 0;
-  // No snapshot from before that abandonment is above this.
+  // No snapshot that was reported to the controller before that abandonment is above this.
   Timestamp lost_timestamp_ceiling = 0;
+  // The map version of that abandonment, or 0.
+  uint64_t abandonment_version = 0;
 };
 
 struct ShardPlacement {
   bool operator==(const ShardPlacement&) const = default;
+  // False if the acknowledgements and leases of `node_id` count toward no majority.
+  [[nodiscard]] bool counts_toward_majority(NodeId node_id) const {
+    return std::ranges::count(outdated_replicas, node_id) == 0 &&
+           std::ranges::count(unannounced_replicas, node_id) == 0;
+  }
 
   // Raised whenever `primary` changes or its process restarts. The first epoch is 1.
   Epoch epoch = 0;
@@ -68,6 +76,11 @@ struct ShardPlacement {
   bool is_epoch_unverified = false;
   // The shard has served with all of its replicas caught up, so an empty replica has lost data.
   bool is_initialized = false;
+  // The replicas whose workers have started with an empty or an older directory, and that have not
+  // reported a catch-up since.
+  std::vector<NodeId> outdated_replicas{};
+  // The replicas whose replaced process can still exist, unknown to another replica.
+  std::vector<NodeId> unannounced_replicas{};
 };
 
 // An immutable version of the cluster's metadata.
@@ -76,6 +89,8 @@ struct ClusterMap {
   // Indexed by ShardId. The size is fixed when the cluster is created.
   std::vector<ShardPlacement> shards;
   std::map<NodeId, NodeInfo> nodes;
+  // The highest NodeInfo::abandonment_version that this process has received.
+  uint64_t abandonment_version = 0;
 };
 
 // False if the controller has lost so many replicas of the shard that no failover can restore it.

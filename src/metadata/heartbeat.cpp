@@ -32,6 +32,7 @@ bool is_idle_heartbeat(const proto::NodeHeartbeatRequest& heartbeat) {
 void apply_map_delta(const proto::ClusterMapDelta& delta, ClusterMap& map) {
   map.version = delta.version();
   for (const proto::ClusterNodeRecord& node : delta.nodes()) {
+    map.abandonment_version = std::max(map.abandonment_version, node.abandonment().map_version());
     if (node.is_removed()) {
       map.nodes.erase(node.id());
       continue;
@@ -49,7 +50,8 @@ void apply_map_delta(const proto::ClusterMapDelta& delta, ClusterMap& map) {
                             .has_verified_log = node.has_verified_log(),
                             .is_abandoned = node.is_abandoned(),
                             .lost_id_block = node.abandonment().max_id_block(),
-                            .lost_timestamp_ceiling = node.abandonment().max_timestamp()};
+                            .lost_timestamp_ceiling = node.abandonment().max_timestamp(),
+                            .abandonment_version = node.abandonment().map_version()};
   }
   if (map.shards.empty()) map.shards.resize(delta.shard_count());
   for (const proto::ClusterShardRecord& shard : delta.shards()) {
@@ -66,7 +68,12 @@ void apply_map_delta(const proto::ClusterMapDelta& delta, ClusterMap& map) {
                  .replicas_version = shard.replicas_version(),
                  .is_unconfirmed = shard.is_unconfirmed(),
                  .is_epoch_unverified = shard.is_unconfirmed() && !was_verified,
-                 .is_initialized = shard.is_initialized()};
+                 .is_initialized = shard.is_initialized(),
+                 .unannounced_replicas = {shard.unannounced_replicas().begin(),
+                                          shard.unannounced_replicas().end()}};
+    for (const proto::MissingLog& log : shard.missing_logs()) {
+      placement.outdated_replicas.push_back(log.node_id());
+    }
   }
 }
 

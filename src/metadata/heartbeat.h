@@ -11,9 +11,11 @@
 
 namespace tessera {
 
-inline constexpr uint32_t kHeartbeatProtocolVersion = 2;
+inline constexpr uint32_t kHeartbeatProtocolVersion = 3;
 inline constexpr Duration kHeartbeatInterval = 200ms;
 inline constexpr const char* kRemovalReason = "it has been removed from the cluster";
+inline constexpr const char* kAbandonmentReason =
+    "its data has been abandoned; start it with an empty data directory";
 
 // Returns a hash of `name`. Shard logs store node ids, so an id must not change even if the
 // metadata store loses its contents. The controller rejects a name whose id is in use.

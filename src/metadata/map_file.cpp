@@ -10,6 +10,8 @@
 #include <optional>
 #include <stdexcept>
 
+#include "common/corruption_error.h"
+
 namespace tessera {
 namespace {
 
@@ -65,6 +67,17 @@ proto::SavedClusterMap MapFile::load_map() {
   return newest;
 }
 
+void MapFile::remove_unreadable_files() {
+  for (const char* file_name : kFileNames) {
+    try {
+      read_contents(*file_system_.open_file(file_name));
+    } catch (const CorruptionError& error) {
+      spdlog::warn("removing the file {}: {}", file_name, error.what());
+      file_system_.remove_file(file_name);
+    }
+  }
+}
+
 void MapFile::save_map(const proto::SavedClusterMap& saved_map) {
   // After a kill or a failed sync, the loaded file can exist only in the page cache, and the other
   // one has the only durable map. A failed sync leaves the pages clean, so they are written again.
@@ -95,6 +108,7 @@ bool must_save_delta(const proto::ClusterMapDelta& delta, const proto::ClusterMa
     const proto::ClusterShardRecord& previous = whole_map.shards(static_cast<int>(shard.id()));
     return (shard.epoch() != previous.epoch() ||
             shard.is_initialized() != previous.is_initialized() ||
+            shard.missing_logs_size() != previous.missing_logs_size() ||
             shard.replicas_version() != previous.replicas_version()) &&
            (std::ranges::count(previous.replicas(), worker_id) > 0 ||
             std::ranges::count(shard.replicas(), worker_id) > 0);

@@ -12,7 +12,7 @@ namespace tessera {
 // uses it, so the controller can detect and repair outdated metadata even if every process has
 // restarted.
 //
-// Two files are overwritten alternately, so a torn write leaves the previous map intact. Both
+// Two files are overwritten alternately, so a torn write leaves the previous map intact. All
 // methods block, and throw std::runtime_error on an I/O error.
 class MapFile {
  public:
@@ -21,6 +21,8 @@ class MapFile {
   // Returns an empty record if no file is valid. Refuses an unknown format. Call it first.
   proto::SavedClusterMap load_map();
   void save_map(const proto::SavedClusterMap& saved_map);
+  // Removes the files for which the device reports an error. It can precede load_map.
+  void remove_unreadable_files();
 
  private:
   FileSystem& file_system_;

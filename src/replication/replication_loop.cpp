@@ -286,6 +286,7 @@ void ReplicationLoop::handle_request(proto::ReplicationRequest& request, RpcCall
 
 void ReplicationLoop::fill_report(LoopReport& report) {
   report.recovered_log_id = shared_log_.get_recovered_log_id();
+  shared_log_.fill_report(report);
   report.is_starting |= !is_recovered_;
   if (!view_.has_map()) return;
   report.max_timestamp = std::max(report.max_timestamp, ceiling_.get_requested_ceiling());
@@ -324,6 +325,9 @@ bool ReplicationLoop::add_shard_report(ShardId shard_id, LoopReport& report) {
   if (is_lagging && is_recovered_ && replica != nullptr &&
       (replica->is_incomplete() || replica->is_data_missing())) {
     report.incomplete_shards.push_back(shard_id);
+  }
+  if (is_lagging && replica != nullptr && replica->has_current_log()) {
+    report.current_lagging_shards.push_back(shard_id);
   }
   const bool has_lagging_follower =
       is_serving && replica->get_primary()->report_lagging_followers(report);

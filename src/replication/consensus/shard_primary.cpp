@@ -40,11 +40,24 @@ void ShardPrimary::append_membership(const std::vector<NodeId>& members, uint64_
   replicate_entries();
 }
 
+void ShardPrimary::handle_map_change() {
+  const bool had_nonvoting_member =
+      !is_local_voter_ || std::ranges::any_of(followers_, [](const Follower& follower) {
+        return follower.is_member && !follower.is_voter;
+      });
+  update_followers();
+  if (had_nonvoting_member) advance_commit_index();
+}
+
 void ShardPrimary::update_followers() {
   context_.shared_lease.invalidate_bound();
   const MemberList members = log_.get_latest_members();
   majority_size_ = members.size() / 2 + 1;
-  is_local_member_ = contains_node(members, context_.view.get_local_node_id());
+  const auto is_voter = [&](NodeId node_id) {
+    return contains_node(members, node_id) &&
+           replica_.get_placement().counts_toward_majority(node_id);
+  };
+  is_local_voter_ = is_voter(context_.view.get_local_node_id());
 
   const auto previous_followers = std::exchange(followers_, {});
   for (const MemberList nodes : {members, MemberList(replica_.get_placement().replicas)}) {
@@ -67,6 +80,7 @@ void ShardPrimary::update_followers() {
         enqueue_follower(followers_.back());
       }
       followers_.back().is_member = contains_node(members, node_id);
+      followers_.back().is_voter = is_voter(node_id);
     }
   }
   for (const Follower& previous : previous_followers) {
@@ -201,10 +215,10 @@ void ShardPrimary::try_start_streaming(Follower& follower) {
 bool ShardPrimary::has_streaming_majority() const {
   const TimePoint min_contact_time = context_.event_loop.get_time() - kMinLeaseDuration;
   const size_t follower_count = std::ranges::count_if(followers_, [&](const Follower& follower) {
-    return follower.is_member && follower.is_streaming() &&
+    return follower.is_voter && follower.is_streaming() &&
            follower.link->get_contact_time() > min_contact_time;
   });
-  return follower_count + (is_local_member_ ? 1 : 0) >= majority_size_;
+  return follower_count + (is_local_voter_ ? 1 : 0) >= majority_size_;
 }
 
 void ShardPrimary::handle_rejection(const SentAppend& append,
@@ -241,15 +255,16 @@ void ShardPrimary::advance_commit_index() {
   // Each unsynced record of a primary holds one entry.
   const LogIndex local_index = log_.get_last_index() - replica_.get_unsynced_record_count();
   absl::InlinedVector<LogIndex, 6> member_indexes;
-  if (is_local_member_) member_indexes.push_back(local_index);
+  if (is_local_voter_) member_indexes.push_back(local_index);
   replicated_index_ = local_index;
   LogIndex learner_index = local_index;
   for (const Follower& follower : followers_) {
-    if (follower.is_member) member_indexes.push_back(follower.match_index);
+    if (follower.is_voter) member_indexes.push_back(follower.match_index);
     LogIndex& minimum = follower.is_member ? replicated_index_ : learner_index;
     minimum = std::min(minimum, follower.match_index);
   }
   std::ranges::sort(member_indexes, std::greater());
+  member_indexes.resize(std::max(member_indexes.size(), majority_size_));
   const LogIndex majority_index = member_indexes[majority_size_ - 1];
   if (majority_index >= start_index_ && is_addition_known(local_index)) {
     replica_.raise_commit_index(majority_index);
@@ -289,9 +304,9 @@ bool ShardPrimary::limit_to_lease(TimePoint time, Timestamp timestamp, LeaseBoun
     bound.ceiling = std::min(bound.ceiling, ceiling);
   };
   // The local vote lasts until this primary is deposed.
-  if (is_local_member_) add_grant(TimePoint::max(), context_.log_writer.get_durable_ceiling());
+  if (is_local_voter_) add_grant(TimePoint::max(), context_.log_writer.get_durable_ceiling());
   for (const Follower& follower : followers_) {
-    if (follower.is_member && follower.is_attached) {
+    if (follower.is_voter && follower.is_attached) {
       add_grant(follower.link->get_lease_expiry(), follower.link->get_granted_ceiling());
     }
   }
@@ -310,11 +325,11 @@ bool ShardPrimary::check_or_renew_lease(TimePoint now, Timestamp timestamp) {
 
 bool ShardPrimary::has_majority(TimePoint now) const {
   const size_t follower_count = std::ranges::count_if(followers_, [now](const Follower& follower) {
-    return follower.is_member && follower.is_attached && !follower.link->is_peer_down() &&
+    return follower.is_voter && follower.is_attached && !follower.link->is_peer_down() &&
            follower.link->has_contact(now) &&
            follower.copy_start_time.value_or(now) > now - kMajorityLossTimeout;
   });
-  return follower_count + (is_local_member_ ? 1 : 0) >= majority_size_;
+  return follower_count + (is_local_voter_ ? 1 : 0) >= majority_size_;
 }
 
 bool ShardPrimary::has_disk_space() const {
@@ -327,7 +342,7 @@ bool ShardPrimary::has_disk_space() const {
     return follower.is_member && follower.link != nullptr && !follower.link->is_peer_down() &&
            !is_full(follower);
   });
-  return follower_count + (is_local_member_ ? 1 : 0) >= majority_size_;
+  return follower_count + (is_local_voter_ ? 1 : 0) >= majority_size_;
 }
 
 bool ShardPrimary::has_lease(Timestamp timestamp) {
@@ -433,6 +448,7 @@ void ShardPrimary::change_membership() {
     const auto* follower = std::ranges::find(followers_, node_id, &Follower::node_id);
     if (follower != followers_.end() && follower->link == nullptr) continue;
     has_learner = true;
+    if (!replica_.get_placement().counts_toward_majority(node_id)) continue;
     if (follower == followers_.end() ||
         (follower->match_index >= follower->catch_up_index &&
          follower->match_index + kMaxPromotionLag >= log_.get_last_index() &&

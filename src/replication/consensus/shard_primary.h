@@ -34,8 +34,7 @@ class ShardPrimary final : public SharedLease::Member {
   // See Replica::defer_entry.
   void defer_entry(std::string payload);
   void append_deferred_entries();
-  // Makes the followers equal to the members and the replicas of the placement.
-  void update_followers();
+  void handle_map_change();
   void advance_commit_index();
   void start_serving_if_ready();
   void stop_serving();
@@ -94,6 +93,8 @@ class ShardPrimary final : public SharedLease::Member {
     // Since when it has rejected every append because it is copying.
     std::optional<TimePoint> copy_start_time{};
     bool is_member = false;
+    // It is a member, and ShardPlacement::counts_toward_majority is true.
+    bool is_voter = false;
     // The follower has answered an append of this epoch, so the lease of `link` covers this shard.
     bool is_attached = false;
     bool is_queued = false;
@@ -116,6 +117,8 @@ class ShardPrimary final : public SharedLease::Member {
     [[nodiscard]] bool is_streaming() const { return mode == Mode::kStreaming && match_index > 0; }
   };
 
+  // Makes the followers equal to the members and the replicas of the placement.
+  void update_followers();
   Follower* find_follower(const SentAppend& append);
   void enqueue_follower(Follower& follower);
   void rewind_follower(Follower& follower, LogIndex next_index, Follower::Mode mode);
@@ -155,7 +158,8 @@ class ShardPrimary final : public SharedLease::Member {
   // Empty unless serving. A move waits for the whole log, so its first step empties it too.
   absl::InlinedVector<std::string, 1> deferred_payloads_;
   size_t majority_size_ = 0;
-  bool is_local_member_ = false;
+  // See Follower::is_voter.
+  bool is_local_voter_ = false;
   // The last membership entry removes a member. Once it has committed it is repeated, which logs
   // the commit index on every replica: a takeover after a restart then ignores the removed member.
   bool must_repeat_membership_ = false;

@@ -160,7 +160,7 @@ void ShardReplica::handle_map_change() {
     takeover_ = std::make_unique<ShardTakeover>(context_, *this);
     try_cast_vote(takeover_->get_id());
   }
-  if (primary_ != nullptr) primary_->update_followers();
+  if (primary_ != nullptr) primary_->handle_map_change();
   advance_takeover();
 }
 

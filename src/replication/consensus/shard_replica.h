@@ -98,6 +98,7 @@ class ShardReplica final : public Replica {
   [[nodiscard]] bool is_appointed() const { return takeover_ != nullptr || primary_ != nullptr; }
   [[nodiscard]] bool is_serving() const { return primary_ != nullptr && primary_->is_serving(); }
   [[nodiscard]] bool is_lagging() const;
+  [[nodiscard]] bool has_current_log() const { return is_current(log_status_); }
   // True if the replica has not caught up since its log was empty.
   [[nodiscard]] bool is_incomplete() const { return is_incomplete_ || log_.get_last_index() == 0; }
   [[nodiscard]] bool is_data_missing() const { return data_status_.is_missing(); }

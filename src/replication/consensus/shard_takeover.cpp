@@ -103,7 +103,9 @@ std::optional<ShardTakeover::Result> ShardTakeover::count_votes(
     const std::optional<proto::ShardVote>& vote = voters_.at(node_id).vote;
     return vote ? &*vote : nullptr;
   };
+  const ShardPlacement& placement = replica_.get_placement();
   const size_t current_count = std::ranges::count_if(members, [&](NodeId node_id) {
+    if (contains_node(placement.unannounced_replicas, node_id)) return false;
     const proto::ShardVote* vote = find_vote(node_id);
     return vote != nullptr && (vote->is_current() || (vote->is_current_at_stop() &&
                                                       find_node(node_id)->has_verified_log));
@@ -125,14 +127,17 @@ std::optional<ShardTakeover::Result> ShardTakeover::count_votes(
   // An old log can name a worker that has been removed from the cluster, and so cannot be
   // abandoned.
   if (has_removed_member && result.lost_id_block == 0) return std::nullopt;
-  const size_t incomplete_count = std::ranges::count_if(
-      result.members, [&](NodeId node_id) { return find_vote(node_id)->is_incomplete(); });
-  if (replica_.get_placement().is_initialized && result.lost_id_block == 0 &&
-      incomplete_count > result.members.size() / 2) {
+  // An abandonment empties `outdated_replicas`, so a forced takeover accepts no later loss.
+  const size_t incomplete_count = std::ranges::count_if(result.members, [&](NodeId node_id) {
+    const proto::ShardVote& vote = *find_vote(node_id);
+    return (vote.is_incomplete() && result.lost_id_block == 0) ||
+           (contains_node(placement.outdated_replicas, node_id) && !vote.is_current());
+  });
+  if (placement.is_initialized && incomplete_count > result.members.size() / 2) {
     if (!std::exchange(has_logged_data_loss_, true)) {
       spdlog::error(
           "shard {} is unavailable because {} of its {} replicas have lost their data: restore "
-          "their data directories, or run `tessera admin abandon`",
+          "their latest data directories, or run `tessera admin abandon`",
           replica_.get_shard_id(), incomplete_count, result.members.size());
     }
     return std::nullopt;

@@ -19,7 +19,7 @@ namespace tessera {
 // - All members. A committed entry was on a majority of disks, one of which is assumed to have
 //   survived. This includes the replicas of the placement, since an old disk can name an old
 //   membership, and the last committed membership, under which later epochs can have committed.
-//   The assumption is known to be false if a majority of the members have lost their logs.
+//   The assumption is known to be false if a majority of the members have empty or outdated logs.
 //
 // A forced takeover has the votes of all of those that are not abandoned. It can lose entries.
 class ShardTakeover {

@@ -44,6 +44,8 @@ SegmentFiles::SegmentFiles(FileSystem& file_system, const ReplicationOptions& op
   // A new segment keeps new frames apart from the remains of a torn one.
   create_spare_file();
   start_segment_if_spare_exists();
+  recovered.frame_count = last_frame_sequence_;
+  for (const Segment& segment : segments_) recovered.segment_ids.push_back(segment.salt);
 }
 
 void SegmentFiles::recover_segments(RecoveredLog& recovered) {

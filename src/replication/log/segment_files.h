@@ -21,6 +21,10 @@ struct RecoveredLog {
   size_t file_byte_count = 0;
   // Of the last frame, or 0.
   uint64_t frame_id = 0;
+  // Includes the frames of released segments.
+  uint64_t frame_count = 0;
+  // The salts of the segments. The last one is that of the new segment.
+  std::vector<uint64_t> segment_ids;
 };
 
 // The files of the shared log. Frames overwrite prewritten or recycled files, so that a sync does

@@ -41,6 +41,13 @@ std::string SharedLog::take_recovered_records(ShardId shard_id) {
   return std::move(recovered_.shard_records[shard_id]);
 }
 
+void SharedLog::fill_report(LoopReport& report) const {
+  report.first_segment_id = recovered_.segment_ids.back();
+  report.frame_count = frame_count_;
+  report.recovered_segment_ids = recovered_.segment_ids;
+  report.recovered_frame_count = recovered_.frame_count;
+}
+
 void SharedLog::submit_batch(size_t loop_index, std::string records, Timestamp timestamp_ceiling) {
   {
     const std::lock_guard lock(mutex_);
@@ -69,6 +76,7 @@ void SharedLog::write_batches() {
     const auto start_time = std::chrono::steady_clock::now();
     const SegmentFiles::WriteResult result = files_.write_frame(body_parts, timestamp_ceiling);
     frame_id_ = result.frame_id;
+    ++frame_count_;
     record_frame(result.byte_count, std::chrono::steady_clock::now() - start_time);
     for (size_t loop_index = 0; loop_index < listeners_.size(); ++loop_index) {
       const size_t batch_count = std::exchange(batch_counts[loop_index], 0);

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "metadata/cluster_client.h"
 #include "replication/log/segment_files.h"
 #include "runtime/runtime.h"
 
@@ -39,6 +40,8 @@ class SharedLog {
   // These return the id of the last durable frame, at startup and now, or 0 without one.
   [[nodiscard]] uint64_t get_recovered_log_id() const { return recovered_.frame_id; }
   [[nodiscard]] uint64_t get_log_id() const { return frame_id_; }
+  // Sets the segment ids and the frame counts.
+  void fill_report(LoopReport& report) const;
 
   // Makes `records` and `timestamp_ceiling` durable, atomically. Call it on loop `loop_index`.
   void submit_batch(size_t loop_index, std::string records, Timestamp timestamp_ceiling);
@@ -66,6 +69,7 @@ class SharedLog {
   SegmentFiles files_;
   std::vector<SharedLogListener*> listeners_;
   std::atomic<uint64_t> frame_id_ = recovered_.frame_id;
+  std::atomic<uint64_t> frame_count_ = recovered_.frame_count;
 
   std::mutex mutex_;
   std::deque<Batch> waiting_batches_;

@@ -66,3 +66,19 @@ def test_one_coordinator_loses_worker(start_partitioned_cluster):
         result.sqlstate is None,
         f"expected a successful UPDATE within {timeout_seconds} s; got {result}",
     )
+
+
+@pytest.mark.namespaces
+def test_admin_wait_fails_beside_broken_link(start_partitioned_cluster):
+    """CLI-10: `admin wait` succeeds although one of two coordinators cannot reach a worker."""
+    cluster = start_partitioned_cluster(workers=3, shards=1)
+    session = cluster.open_session()
+    session.run_query("CREATE TABLE items (id int)")
+    primary, _ = read_replica_roles(session.connection, 0)
+    cluster.block_links(["coordinator-1"], [primary])
+    assert retry_query(session, "TABLE items", 60).sqlstate is None, "no failover"
+    waiter = start_thread(cluster.wait_for_catch_up, 20)
+    # An idle coordinator stops reporting the worker.
+    while not waiter.done():
+        session.try_query("TABLE items; SELECT pg_sleep(0.05)")
+    check_promise(waiter.result(), "`admin wait` failed")

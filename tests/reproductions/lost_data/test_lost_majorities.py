@@ -63,7 +63,6 @@ def test_empty_workers_serve_after_etcd_loss(start_partitioned_cluster):
         check_row_or_refusal(cluster.open_session())
 
 
-@known_bug
 def test_original_directories_lose_later_commits(start_partitioned_cluster):
     """P1: the runbook for two failed mounts discards no commit from the time of the failure."""
     cluster = start_partitioned_cluster(workers=3, shards=1)
@@ -115,7 +114,6 @@ def test_snapshot_sees_commit_after_abandonment(start_partitioned_cluster, tmp_p
     check_promise(result.rows != [(100,)], "the snapshot includes a later commit")
 
 
-@known_bug
 def test_restarted_follower_waits_after_etcd_restart(start_partitioned_cluster):
     """REP-1: a running primary and a restarted follower serve after etcd restarts with its data."""
     cluster = start_partitioned_cluster(workers=3, shards=1)

@@ -106,6 +106,30 @@ def test_replaced_worker_votes_after_etcd_restore(start_partitioned_cluster):
     check_equal(count_rows(cluster), ROW_COUNT)
 
 
+def test_replaced_worker_and_uninformed_replica_lose_commits(start_partitioned_cluster):
+    """P1, REP-7: a restore loses no commit, although no running node knows of a successor."""
+    cluster = start_partitioned_cluster(workers=4, shards=1)
+    remove_node(cluster, "worker-4")
+    session = cluster.open_session()
+    session.run_query("CREATE TABLE items (id int)")
+    session.run_query("SELECT tessera_move_shard(0, 'worker-2')")
+    assert cluster.wait_for_catch_up()
+    cluster.save_etcd_snapshot()
+    cluster.pause_nodes("worker-1", "worker-3")
+    controllers = cluster.list_nodes("controller")
+    # After 3 s, no map or entry is sent to the socket buffers of the paused workers.
+    time.sleep(4)
+    start_successor(cluster, "worker-4", "worker-3")
+    is_acknowledged = retry_query(session, INSERTION, 3).sqlstate is None
+
+    restarted_nodes = ["etcd-1", *controllers, *cluster.list_nodes("coordinator")]
+    cluster.kill_nodes("worker-2", "worker-4", *restarted_nodes)
+    cluster.restore_etcd_snapshot()
+    cluster.signal_nodes(signal.SIGCONT, "worker-1", "worker-3")
+    cluster.restart_nodes(*restarted_nodes)
+    check_equal(count_rows(cluster), ROW_COUNT if is_acknowledged else 0)
+
+
 def test_etcd_loss_drops_live_temporary_tables(start_partitioned_cluster):
     """P1, REP-7, DDL-10: a session keeps its temporary table, or fails."""
     cluster = start_partitioned_cluster(workers=3, shards=1)

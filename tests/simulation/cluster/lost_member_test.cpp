@@ -116,11 +116,15 @@ TEST_F(LostMember, PausedLeaderForgetsACleanStop) {
   simulator.heal_partitions();
   controllers[0]->resume_process();
   simulator.run_for(5s);
+  const DiskImage latest_image = save_disk(second);
   restart_with_disk(second, image);
   restart_with_disk(survivor, survivor_image);
   for (CoordinatorNode& coordinator : coordinators) coordinator.process.restart_process();
   EXPECT_EQ(read_balance_once(), "error 40001");
+  // Its map shows that both disks are outdated, and they can have committed without it.
   first.process.restart_process();
+  EXPECT_EQ(read_balance_once(), "error 40001");
+  restart_with_disk(second, latest_image);
   EXPECT_EQ(read_balance_once(), "1");
 }
 
@@ -202,6 +206,20 @@ TEST_F(LostMember, AbandonmentRevivesARunningPrimary) {
   first.process.crash_process();
   simulator.run_for(2s);
   EXPECT_THAT(abandon_worker(first), HasSubstr("last replica"));
+}
+
+TEST_F(LostMember, NewWorkersGetReplicasAfterAnAbandonmentUnderAnEarlierLeader) {
+  lose_deposit();
+  ASSERT_EQ(abandon_worker(first), "");
+  ASSERT_EQ(abandon_worker(second), "");
+  ASSERT_EQ(read_balance_once(), "0");
+  for (SimulatedProcess* controller : controllers) controller->restart_process();
+  add_worker();
+  add_worker();
+  simulator.run_for(30s);
+  run_deposit();
+  survivor.process.crash_process();
+  EXPECT_EQ(read_balance_once(), "1");
 }
 
 TEST_F(LostMember, AbandonedDataCannotReturn) {

@@ -118,6 +118,87 @@ TEST_F(RestoredMetadata, KeepsACoordinatorThatHasNotReported) {
   EXPECT_EQ(run_with_retries("SELECT count(*) FROM tessera_nodes WHERE role = 'coordinator'"), "2");
 }
 
+// No process that remains after the restore knows of the successor of `survivor`.
+TEST_F(LostMember, ReplacedProcessAndUninformedReplicaMissNoCommit) {
+  const MetadataRecords records = metadata.get_records();
+  for (WorkerNode* worker : {&second, &survivor}) simulator.isolate_process(worker->process);
+  simulator.run_for(5s);
+  add_worker(survivor.process.get_name());
+  for (WorkerNode* worker : {&second, &survivor}) simulator.isolate_process(worker->process);
+  simulator.run_for(5s);
+  const bool is_acknowledged = run_query(open_client(*this), make_deposit(account)).empty();
+  for (SimulatedProcess* process : list_processes()) {
+    if (process != &second.process && process != &survivor.process) process->crash_process();
+    simulator.reset_connections(*process);
+  }
+  metadata.restore_records(records);
+  simulator.heal_partitions();
+  for (SimulatedProcess* controller : controllers) controller->restart_process();
+  for (CoordinatorNode& coordinator : coordinators) coordinator.process.restart_process();
+  simulator.run_for(5s);
+  EXPECT_EQ(read_balance_once(), is_acknowledged ? "1" : "0");
+}
+
+TEST_F(LostMember, SuccessorAtAnotherAddressCountsOnceAllReplicasKnowIt) {
+  survivor.process.crash_process();
+  add_worker(survivor.process.get_name());
+  simulator.run_for(5s);
+  run_deposit();
+  first.process.crash_process();
+  EXPECT_EQ(read_balance_once(), "1");
+}
+
+TEST_F(LostMember, RestartedFollowerRestoresTheMajorityAfterAMetadataOutage) {
+  survivor.process.crash_process();
+  simulator.run_for(5s);
+  // Each controller misses one election.
+  for (SimulatedProcess* controller : controllers) {
+    metadata.set_available(false);
+    second.process.crash_process();
+    controller->pause_process();
+    simulator.run_for(3s);
+    metadata.set_available(true);
+    second.process.restart_process();
+    simulator.run_for(3s);
+    controller->resume_process();
+    EXPECT_EQ(read_balance_once(), "0");
+  }
+}
+
+// The restored metadata ends with the last write of the paused leader, which had confirmed the
+// shard. Only the other controller has published the failover.
+TEST_F(LostMember, PausedLeaderInheritsNoConfirmationAfterARestore) {
+  controllers[1]->crash_process();
+  simulator.run_for(5s);
+  controllers[1]->restart_process();
+  simulator.run_for(20s);
+  const MetadataRecords earlier_records = metadata.get_records();
+  ASSERT_TRUE(simulator.run_until([&] { return metadata.get_records() != earlier_records; }));
+  simulator.run_for(50ms);
+  controllers[0]->pause_process();
+  const MetadataRecords records = metadata.get_records();
+  simulator.isolate_process(*controllers[0]);
+  simulator.isolate_process(first.process);
+  simulator.run_for(10s);
+  run_deposit();
+  controllers[1]->pause_process();
+  survivor.process.crash_process();
+  restart_with_disk(second, {});
+  for (CoordinatorNode& coordinator : coordinators) coordinator.process.restart_process();
+  metadata.restore_records(records);
+  for (SimulatedProcess* process : list_processes()) simulator.reset_connections(*process);
+  simulator.heal_partitions();
+  controllers[0]->resume_process();
+  EXPECT_EQ(read_balance_once(), "error 40001");
+  controllers[1]->resume_process();
+  EXPECT_EQ(read_balance_once(), "error 40001");
+  controllers[1]->restart_process();
+  EXPECT_EQ(read_balance_once(), "error 40001");
+  survivor.process.restart_process();
+  simulator.run_for(5s);
+  EXPECT_EQ(read_balance_once(), "1");
+}
+
 TEST_F(LostMember, RestoredMetadataDoesNotRepeatAnAbandonment) {
   lose_deposit();
   ASSERT_EQ(abandon_worker(first), "");

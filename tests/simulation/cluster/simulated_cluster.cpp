@@ -77,7 +77,7 @@ void SimulatedCluster::add_controller() {
   });
 }
 
-void SimulatedCluster::add_worker() {
+void SimulatedCluster::add_worker(const std::optional<std::string>& node_name) {
   const std::string name = fmt::format("worker{}", workers.size());
   // Small logs make checkpoints and shard copies frequent.
   WorkerOptions options{.node = make_node_options(name),
@@ -87,6 +87,7 @@ void SimulatedCluster::add_worker() {
                                         .retained_entry_bytes = shape.retained_entry_bytes},
                         .decision_retention = shape.decision_retention,
                         .spill = shape.spill};
+  options.node.name = node_name.value_or(name);
   options.node.zone = std::to_string(workers.size() % shape.zone_count);
   WorkerNode& node = workers.emplace_back(add_process(name, shape.loop_count),
                                           SimulatedKeyValueStore(simulator.generate_random()));

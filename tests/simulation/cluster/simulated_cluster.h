@@ -59,6 +59,8 @@ class SimulatedCluster {
   [[nodiscard]] std::vector<SimulatedProcess*> list_processes();
   // Ends all faults and starts the processes that are down.
   void heal_cluster();
+  // A `node_name` replaces the name of the process, which still determines the address.
+  void add_worker(const std::optional<std::string>& node_name = std::nullopt);
   // Starts `process` if it is down. It stays down if an injected disk failure prevents its start.
   void start_process(SimulatedProcess& process);
 
@@ -76,7 +78,6 @@ class SimulatedCluster {
 
  private:
   void add_controller();
-  void add_worker();
   void add_coordinator();
   SimulatedProcess& add_process(const std::string& name, size_t loop_count);
   void record_termination(const SimulatedProcess& process, std::string_view reason);

@@ -1,0 +1,138 @@
+#include "controller/worker_succession.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+namespace tessera {
+namespace {
+
+constexpr Duration kLogPositionInterval = 2s;
+
+// True if the process with `incarnation` and `position` was the last one to write `directory`.
+bool has_log(const proto::RecoveredDirectory& directory, uint64_t incarnation,
+             const proto::LogPosition& position) {
+  // Recovery drops a corrupt last frame like a torn one.
+  if (directory.frame_count() + 1 < position.frame_count()) return false;
+  // A directory that has lost its maps cannot name a first segment that has been released.
+  if (directory.incarnation() == 0 && directory.frame_count() > 0) return true;
+  return directory.incarnation() <= incarnation &&
+         std::ranges::count(directory.segment_ids(), position.first_segment_id()) > 0;
+}
+
+// Returns true if it has erased an element.
+template <typename Field, typename Predicate>
+bool erase_elements(Field& field, Predicate predicate) {
+  const auto new_end = std::remove_if(field.begin(), field.end(), predicate);
+  if (new_end == field.end()) return false;
+  field.erase(new_end, field.end());
+  return true;
+}
+
+bool is_announced(const StateChange& change, const proto::ClusterShardRecord& shard,
+                  NodeId node_id) {
+  return std::ranges::all_of(get_old_replicas(shard), [&](NodeId peer_id) {
+    const proto::ClusterNodeRecord& peer = change.get_node(peer_id);
+    return peer_id == node_id || peer.is_abandoned() ||
+           change.monitor.has_reported_on(peer, change.get_node(node_id).incarnation());
+  });
+}
+
+// Returns the replicas of the shards that commit without one of them.
+std::set<NodeId> list_degraded_workers(const ClusterState& state) {
+  std::set<NodeId> failed_ids;
+  for (const auto& [id, node] : state.nodes) {
+    if (!node.is_alive() || node.is_suspected()) failed_ids.insert(id);
+  }
+  std::set<NodeId> worker_ids;
+  for (const proto::ClusterShardRecord& shard : state.shards) {
+    if (std::ranges::any_of(shard.replicas(), [&](NodeId id) { return failed_ids.contains(id); })) {
+      worker_ids.insert(shard.replicas().begin(), shard.replicas().end());
+    }
+  }
+  return worker_ids;
+}
+
+}  // namespace
+
+void record_succession(StateChange& change, const proto::ClusterNodeRecord& predecessor,
+                       const proto::NodeHeartbeatRequest& heartbeat) {
+  record_missing_logs(change, predecessor, heartbeat);
+  const NodeId node_id = heartbeat.node().id();
+  const bool can_predecessor_resume = predecessor.rpc_address() != heartbeat.node().rpc_address() &&
+                                      predecessor.final_log_id() == 0 &&
+                                      !predecessor.is_abandoned();
+  const auto has_returned = [&](const proto::MissingLog& log) {
+    return log.node_id() == node_id &&
+           has_log(heartbeat.recovered_directory(), log.incarnation(), log.position());
+  };
+  for (proto::ClusterShardRecord& shard : change.next.shards) {
+    if (!has_replica(shard, node_id)) continue;
+    if (erase_elements(*shard.mutable_missing_logs(), has_returned)) change.mark_changed(shard);
+    if (can_predecessor_resume && std::ranges::count(shard.unannounced_replicas(), node_id) == 0) {
+      shard.add_unannounced_replicas(node_id);
+      change.mark_changed(shard);
+    }
+  }
+}
+
+void record_missing_logs(StateChange& change, const proto::ClusterNodeRecord& predecessor,
+                         const proto::NodeHeartbeatRequest& heartbeat) {
+  const proto::RecoveredDirectory& directory = heartbeat.recovered_directory();
+  // A directory is newer than the record of `predecessor` only if the metadata is outdated.
+  if (!predecessor.has_log_position() || !heartbeat.has_recovered_directory() ||
+      predecessor.process_token() == heartbeat.node().process_token() ||
+      directory.incarnation() > predecessor.incarnation()) {
+    return;
+  }
+  proto::MissingLog log;
+  log.set_node_id(predecessor.id());
+  log.set_incarnation(predecessor.incarnation());
+  log.mutable_position()->set_first_segment_id(predecessor.log_position().first_segment_id());
+  log.mutable_position()->set_frame_count(change.monitor.get_frame_count(predecessor));
+  if (has_log(directory, log.incarnation(), log.position())) return;
+  spdlog::warn("{} has started with an empty or outdated data directory", predecessor.name());
+  for (proto::ClusterShardRecord& shard : change.next.shards) {
+    if (!shard.is_initialized() || !has_replica(shard, log.node_id()) ||
+        has_missing_log(shard, log.node_id())) {
+      continue;
+    }
+    *shard.add_missing_logs() = log;
+    change.mark_changed(shard);
+  }
+}
+
+void readmit_replicas(StateChange& change) {
+  for (proto::ClusterShardRecord& shard : change.next.shards) {
+    const auto is_superseded = [&](const proto::MissingLog& log) {
+      return !has_replica(shard, log.node_id()) ||
+             change.monitor.has_current_replica(change.get_node(log.node_id()), shard);
+    };
+    const auto needs_no_announcement = [&](NodeId node_id) {
+      return !has_replica(shard, node_id) || is_announced(change, shard, node_id);
+    };
+    if (erase_elements(*shard.mutable_missing_logs(), is_superseded)) change.mark_changed(shard);
+    if (erase_elements(*shard.mutable_unannounced_replicas(), needs_no_announcement)) {
+      change.mark_changed(shard);
+    }
+  }
+}
+
+void record_log_positions(StateChange& change) {
+  ClusterState& state = change.next;
+  // The difference wraps around if the wall clock has moved back.
+  const bool is_due = change.wall_time - state.log_position_time >=
+                      static_cast<uint64_t>(kLogPositionInterval.count());
+  const std::set<NodeId> due_ids = is_due ? list_degraded_workers(state) : std::set<NodeId>();
+  for (auto& [id, node] : state.nodes) {
+    if (node.version() != state.version && !due_ids.contains(id)) continue;
+    const uint64_t frame_count = change.monitor.get_frame_count(node);
+    if (frame_count == node.log_position().frame_count()) continue;
+    node.mutable_log_position()->set_frame_count(frame_count);
+    change.is_changed = true;
+    if (due_ids.contains(id)) state.log_position_time = change.wall_time;
+  }
+}
+
+}  // namespace tessera
