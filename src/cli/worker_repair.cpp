@@ -10,6 +10,9 @@
 #include <thread>
 
 #include "cli/local_files.h"
+#include "metadata/heartbeat.h"
+#include "metadata/map_file.h"
+#include "runtime/posix_file_system.h"
 
 namespace tessera {
 namespace {
@@ -20,11 +23,23 @@ constexpr auto kPollInterval = std::chrono::milliseconds(250);
 constexpr int kRequiredPollCount = 16;
 constexpr int kPollsPerWarning = 40;
 
-void wait_until_served_elsewhere(const std::string& worker_name,
+// An abandoned directory can have the only copy of commits.
+void reject_abandoned_data(const proto::ClusterStatusResponse& status,
+                           const std::string& worker_name, uint64_t saved_map_version) {
+  for (const proto::ClusterNodeRecord& worker : status.abandoned_workers()) {
+    if (worker.name() == worker_name && saved_map_version < worker.abandonment().map_version()) {
+      throw std::runtime_error(
+          fmt::format("cannot repair {}: {}", worker_name, kAbandonmentReason));
+    }
+  }
+}
+
+void wait_until_served_elsewhere(const std::string& worker_name, uint64_t saved_map_version,
                                  const ControllerEndpoints& controllers) {
   for (int poll_count = 1, success_count = 0; success_count < kRequiredPollCount; ++poll_count) {
     std::this_thread::sleep_for(kPollInterval);
     const auto status = fetch_controller_status(controllers);
+    if (status) reject_abandoned_data(*status, worker_name, saved_map_version);
     const bool is_served = status && status->shard_count() > 0 &&
                            (status->serving_shard_count() == status->shard_count() ||
                             std::ranges::count(status->redundant_workers(), worker_name) > 0);
@@ -52,7 +67,10 @@ void discard_corrupt_data(const std::filesystem::path& data_directory,
   const std::filesystem::path marker_path = data_directory / kMarkerName;
   if (!std::filesystem::exists(marker_path)) return;
   spdlog::error("the data is corrupt: {}", read_file(marker_path));
-  wait_until_served_elsewhere(worker_name, controllers);
+  const std::unique_ptr<FileSystem> file_system = create_posix_file_system(data_directory);
+  MapFile map_file(*file_system);
+  map_file.remove_unreadable_files();
+  wait_until_served_elsewhere(worker_name, map_file.load_map().map().version(), controllers);
   for (const char* name : {"log", "rocksdb"}) std::filesystem::remove_all(data_directory / name);
   // The marker must outlast every remainder of the data.
   if (syncfs(OpenFile(data_directory, O_RDONLY).get_descriptor()) != 0) {

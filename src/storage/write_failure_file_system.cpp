@@ -1,11 +1,13 @@
 #include "storage/write_failure_file_system.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <optional>
+#include <system_error>
 #include <utility>
 
 #include "runtime/disk_space_wait.h"
@@ -18,6 +20,12 @@ using FailureHandler = std::function<void(std::string_view)>;
 using rocksdb::IODebugContext;
 using rocksdb::IOOptions;
 using rocksdb::IOStatus;
+
+// RocksDB has no status code for EDQUOT.
+bool is_out_of_space(const IOStatus& status) {
+  return status.IsNoSpace() || (status.IsIOError() && status.ToString().ends_with(
+                                                          std::generic_category().message(EDQUOT)));
+}
 
 class ReportingFile final : public rocksdb::FSWritableFileOwnerWrapper {
  public:
@@ -32,15 +40,14 @@ class ReportingFile final : public rocksdb::FSWritableFileOwnerWrapper {
 
   IOStatus Append(const rocksdb::Slice& data, const IOOptions& options,
                   IODebugContext* context) override {
-    // A failed Append cannot be repeated, because it can have written a part. It reports any other
-    // error, so a file system without fallocate works until it is full.
+    // With delayed allocation, only the sync might fail, which cannot be repeated.
     const auto size = static_cast<off_t>(data.size());
     while (has_little_space() && fallocate(descriptor_, FALLOC_FL_KEEP_SIZE, offset_, size) != 0 &&
            (errno == EINTR || wait_for_disk_space(errno))) {
     }
     offset_ += size;
     if (digest_writer_) digest_writer_->append_data(data.ToStringView());
-    return check_status(target()->Append(data, options, context));
+    return check_status(append_when_space_is_free(data, options, context));
   }
   IOStatus Append(const rocksdb::Slice& data, const IOOptions& options,
                   const rocksdb::DataVerificationInfo& /*verification*/,
@@ -59,6 +66,22 @@ class ReportingFile final : public rocksdb::FSWritableFileOwnerWrapper {
   }
 
  private:
+  // `data` ends at `offset_`. A failed Append can have written a prefix of it.
+  IOStatus append_when_space_is_free(rocksdb::Slice data, const IOOptions& options,
+                                     IODebugContext* context) {
+    IOStatus status = target()->Append(data, options, context);
+    while (is_out_of_space(status) && wait_for_disk_space(ENOSPC)) {
+      struct stat file_status{};
+      if (fstat(descriptor_, &file_status) != 0) break;
+      const auto missing_size = static_cast<size_t>(offset_ - file_status.st_size);
+      if (missing_size > data.size()) break;
+      data.remove_prefix(data.size() - missing_size);
+      // Adds that prefix to RocksDB's own count of the file's bytes.
+      if (!target()->Truncate(file_status.st_size, options, context).ok()) break;
+      status = target()->Append(data, options, context);
+    }
+    return status;
+  }
   // Allocating every append would fragment the files.
   [[nodiscard]] bool has_little_space() const {
     constexpr uint64_t kMinFreeSize = uint64_t{4} << 30;
@@ -88,7 +111,7 @@ class ReportingFile final : public rocksdb::FSWritableFileOwnerWrapper {
 template <typename Operation>
 IOStatus repeat_until_space(const Operation& operation) {
   IOStatus status = operation();
-  while (status.IsNoSpace() && wait_for_disk_space(ENOSPC)) status = operation();
+  while (is_out_of_space(status) && wait_for_disk_space(ENOSPC)) status = operation();
   return status;
 }
 
