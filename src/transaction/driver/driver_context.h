@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include "metadata/cluster_client.h"
+#include "transaction/driver/snapshot_validity.h"
 
 namespace tessera {
 
@@ -20,6 +21,7 @@ struct DriverContext {
   absl::btree_multiset<Timestamp> snapshots;
   // A moving average of the time for which snapshots needed acknowledgements to be delayed.
   Duration snapshot_duration = 1ms;
+  SnapshotValidity snapshot_validity{};
 };
 
 // Paces the attempts to reach a shard's primary.

@@ -164,6 +164,8 @@ Task<Timestamp> agree_on_snapshot(DriverSession& session, std::span<const Relati
     }
     proto::SnapshotRequest announcement;
     announcement.set_is_announcement(true);
+    session.observe_timestamp(context.snapshot_validity.choose_snapshot(
+        context.cluster_view.get_map(), session.latest_timestamp));
     announcement.set_min_timestamp(session.latest_timestamp);
     co_await run_round(session, announcement, shard_ids, requires_all_shards);
     if (shard_count <= 1) co_return announcement.min_timestamp();
@@ -227,6 +229,8 @@ Task<Timestamp> acquire_transaction_snapshot(DriverSession& session) {
                                 std::back_inserter(transaction.missed_shard_ids));
     session.retain_snapshot(transaction.snapshot);
   }
+  session.context.snapshot_validity.check_snapshot(session.context.cluster_view.get_map(),
+                                                   transaction.snapshot);
   session.statement.snapshot = transaction.snapshot;
   co_return transaction.snapshot;
 }
