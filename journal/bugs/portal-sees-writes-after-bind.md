@@ -10,6 +10,4 @@ Found by an independent model run that tested clients.
 
 **Cost.** One snapshot round of all shards for such a portal, and none for a Bind that its Execute follows.
 
-**Remains.** After Bind and Flush alone, a portal still sees what other sessions commit before its Execute.
-
 **Tests.** `test_asyncpg_cursor_sees_later_writes` and `test_portal_ignores_*` in tests/reproductions/concurrency.

@@ -70,6 +70,10 @@ class PortalTable {
   [[nodiscard]] bool has_named_portal(std::string_view name) const {
     return named_portals_.contains(name);
   }
+  [[nodiscard]] bool has_name(const Portal& portal, std::string_view name) const {
+    return name.empty() ? unnamed_portal_.get() == &portal
+                        : has_named_portal(name) && get_portal(name).get() == &portal;
+  }
   void remove_portal(std::string_view name) {
     if (name.empty()) {
       unnamed_portal_.reset();

@@ -14,6 +14,7 @@
 #include "coordinator/query_runner.h"
 #include "coordinator/utility_runner.h"
 #include "sql/executor/dml/row_errors.h"
+#include "sql/parser/ast_schema_change.h"
 #include "types/utf8.h"
 
 namespace tessera {
@@ -124,6 +125,14 @@ bool needs_bind_snapshot(const CompiledStatement& compiled) {
          std::ranges::none_of(compiled.plan->ctes, &CtePlan::is_modifying);
 }
 
+// Whether Parse or Bind of the statement fixes the snapshot of a REPEATABLE READ transaction.
+bool fixes_transaction_snapshot(const CompiledStatement& compiled) {
+  if (const auto* statement = compiled.find_node<ast::SchemaChangeStatement>())
+    return std::holds_alternative<ast::CreateTableAsStatement>(statement->change->node);
+  return (compiled.syntax != nullptr && compiled.syntax->is_plannable()) ||
+         is_any_statement_of<ast::DeclareCursorStatement, ast::ExplainStatement>(compiled);
+}
+
 // Such a statement must not fail because of another portal's snapshot.
 bool is_commit_or_rollback(const CompiledStatement& compiled) {
   using enum ast::TransactionStatement::Kind;
@@ -172,6 +181,8 @@ class SqlSession final : public Session {
     portals_.remove_portal(name);
     context_.cursors.remove_cursor(name);
   }
+  Task<> acquire_deferred_snapshots() override;
+  bool can_execute_before_flush(std::string_view name) override;
   Task<> synchronize_pipeline() override;
   void report_overload(const SqlError& error) override {
     overload_error_ = std::make_unique<SqlError>(error);
@@ -209,6 +220,15 @@ class SqlSession final : public Session {
   // remain, and can get their views now.
   bool prune_bound_queries(const Portal* starting_portal);
   Task<> acquire_bound_views();
+  void defer_transaction_snapshot(const CompiledStatement& compiled) {
+    if (context_.transaction.is_repeatable_read() && fixes_transaction_snapshot(compiled))
+      deferring_transaction_number_ = context_.access_share_locks.get_transaction_number();
+  }
+  bool has_deferred_transaction_snapshot() {
+    return deferring_transaction_number_ == context_.access_share_locks.get_transaction_number() &&
+           block_.get_status() != BlockStatus::kFailed &&
+           context_.transaction.get_distributed_transaction().get_shareable_snapshot() == 0;
+  }
   void send_command_tag(const CommandTag& tag);
   void send_description(const CompiledStatement& compiled, std::span<const WireFormat> formats);
   void terminate_session();
@@ -255,8 +275,10 @@ class SqlSession final : public Session {
   TransactionBlock block_;
   UtilityRunner utilities_;
   // The portals with needs_bind_snapshot that have no snapshot yet. They get one before the next
-  // other statement or ReadyForQuery, so Bind followed by its Execute needs no snapshot round.
+  // other statement, Flush or Sync, so Bind followed by its Execute needs no snapshot round.
   std::vector<std::weak_ptr<Portal>> bound_queries_;
+  // The last transaction whose snapshot a Parse or Bind has deferred in the same way.
+  uint64_t deferring_transaction_number_ = 0;
   // Those of the next Execute messages.
   GroupExecutions group_executions_;
   // This many further statements of a pipeline run alone, because their group has not succeeded.
@@ -368,6 +390,7 @@ Task<> SqlSession::parse_statement(std::string_view name, std::string_view text,
   statement->parse_transaction_number = locks.get_transaction_number();
   statement->parse_scope_id = context_.catalog.get_scope_id();
   statement->has_unverified_types = can_have_missed_invalidation(context_.loop);
+  defer_transaction_snapshot(*statement->compiled);
   compiler_.add_statement(name, std::move(statement));
 }
 
@@ -390,6 +413,7 @@ void SqlSession::bind_portal(const BindRequest& request) {
   bind_parameters(request, *portal);
   portal->result_formats.assign(request.result_formats.begin(), request.result_formats.end());
   context_.cursors.check_name_is_unused(request.portal_name);
+  defer_transaction_snapshot(compiled);
   if (needs_bind_snapshot(compiled)) bound_queries_.push_back(portal);
   portals_.add_portal(request.portal_name, std::move(portal));
 }
@@ -474,7 +498,7 @@ bool SqlSession::can_start_group(bool has_row_limit) {
     return false;
   }
   const Portal& portal = *portals_.get_portal("");
-  if (prune_bound_queries(&portal)) return false;
+  if (portal.view || prune_bound_queries(&portal)) return false;
   return !(has_row_limit && portal.statement->compiled->returns_rows) &&
          block_.get_status() != BlockStatus::kFailed &&
          find_group_kind(context_, compiler_, portal) && check_membership_lease(context_.loop);
@@ -558,6 +582,10 @@ Task<> SqlSession::run_portal(Portal& portal, size_t max_row_count,
   if (group_executions_.empty() && can_use_relations(*compiled) &&
       !check_membership_lease(context_.loop))
     co_await acquire_membership_lease(context_);
+  // A plannable statement takes the snapshot itself.
+  if (has_deferred_transaction_snapshot() && compiled->syntax != nullptr &&
+      !compiled->syntax->is_plannable() && !is_commit_or_rollback(*compiled))
+    co_await context_.transaction.fix_snapshot();
   if (prune_bound_queries(&portal) && !is_commit_or_rollback(*compiled))
     co_await acquire_bound_views();
   const auto* discard = compiled->find_node<ast::DiscardStatement>();
@@ -645,18 +673,37 @@ void SqlSession::send_command_tag(const CommandTag& tag) {
   context_.client.send_command_complete({text.data(), text.size()});
 }
 
-Task<> SqlSession::synchronize_pipeline() {
+Task<> SqlSession::acquire_deferred_snapshots() {
+  // The members of a group have their snapshot.
+  if (!group_executions_.empty()) co_return;
   const bool has_bound_queries = prune_bound_queries(nullptr);
-  if (!block_.has_implicit_transaction() && !has_bound_queries) co_return;
+  if (!has_bound_queries && !has_deferred_transaction_snapshot()) co_return;
   if (termination_error_) throw SqlError(*termination_error_);
+  const absl::Cleanup restore_interruption = [this] { interrupt_if_terminating(); };
+  const SessionTransaction::StatementScope scope(context_.transaction);
+  try {
+    co_await (has_bound_queries ? acquire_bound_views() : context_.transaction.fix_snapshot());
+  } catch (SqlError& error) {
+    translate_error(error, "");
+    throw;
+  }
+}
+
+bool SqlSession::can_execute_before_flush(std::string_view name) {
+  if (!prune_bound_queries(nullptr) || bound_queries_.size() > 1) return false;
+  const std::shared_ptr<Portal> portal = bound_queries_.front().lock();
+  const StatementPlan& plan = *portal->statement->compiled->plan;
+  return portals_.has_name(*portal, name) && !plan.takes_locks && !plan.has_session_calls;
+}
+
+Task<> SqlSession::synchronize_pipeline() {
+  if (!block_.has_implicit_transaction()) co_return co_await acquire_deferred_snapshots();
+  if (termination_error_) throw SqlError(*termination_error_);
+  bound_queries_.clear();
   // Deferred checks can wait for locks.
   const SessionTransaction::StatementScope scope(context_.transaction);
   try {
-    if (block_.has_implicit_transaction()) {
-      co_await block_.commit_transaction();
-    } else {
-      co_await acquire_bound_views();
-    }
+    co_await block_.commit_transaction();
   } catch (SqlError& error) {
     translate_error(error, "");
     throw;

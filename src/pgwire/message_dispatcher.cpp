@@ -143,6 +143,7 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
         co_await wait_for_admission();
       }
       co_await handle_message(*message);
+      if (channel_.is_output_full()) co_await session_.acquire_deferred_snapshots();
     } catch (const SqlError& error) {
       get_counter("errors_total", "Errors sent to clients.",
                   {{"sqlstate", format_sqlstate(error.sqlstate)}})
@@ -226,7 +227,7 @@ Task<> MessageDispatcher::handle_message(FrontendMessage message) {
       break;
     case kFlush:
       reader.require_end();
-      channel_.request_flush();
+      co_await handle_flush();
       break;
     case kSync:
       reader.require_end();
@@ -282,6 +283,19 @@ Task<> MessageDispatcher::handle_execute(MessageReader reader) {
     co_await group;
     co_await execute();
   }(start_group(), execute_portal);
+}
+
+// Some drivers send Flush after every message. If Execute has arrived too, running it first saves
+// a snapshot of all shards.
+Task<> MessageDispatcher::handle_flush() {
+  std::string_view input = channel_.peek_input();
+  if (const std::optional<std::string_view> payload = take_buffered_message(input, kExecute);
+      payload && session_.can_execute_before_flush(payload->substr(0, payload->find('\0')))) {
+    if (const std::optional<FrontendMessage> execute = take_message())
+      co_await handle_execute(MessageReader(execute->payload));
+  }
+  co_await session_.acquire_deferred_snapshots();
+  channel_.request_flush();
 }
 
 Task<> MessageDispatcher::start_group() {

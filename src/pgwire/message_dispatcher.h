@@ -32,6 +32,7 @@ class MessageDispatcher {
   void handle_bind(MessageReader reader);
   void handle_describe(MessageReader reader);
   Task<> handle_execute(MessageReader reader);
+  Task<> handle_flush();
   // Shows the session the statements that follow an Execute in the input buffer.
   Task<> start_group();
   void handle_close(MessageReader reader);

@@ -142,6 +142,12 @@ class Session {
   virtual Task<> start_group(std::span<const PipelinedStatement> /*next_statements*/) { co_return; }
   virtual void close_statement(std::string_view name) = 0;
   virtual void close_portal(std::string_view name) = 0;
+  // Parse and Bind defer their snapshots. Call this before the client can get their responses,
+  // other than at Sync.
+  virtual Task<> acquire_deferred_snapshots() { co_return; }
+  // Whether only the portal `name` has a deferred snapshot, and its Execute waits for nothing that
+  // Bind does not wait for in PostgreSQL. That Execute can then precede an earlier Flush.
+  virtual bool can_execute_before_flush(std::string_view /*name*/) { return false; }
   // Sync: commits an implicit transaction. If it throws, no messages are discarded.
   virtual Task<> synchronize_pipeline() = 0;
 

@@ -153,3 +153,54 @@ def test_portal_ignores_commits_after_its_sync(database):
         session.run_query("TRUNCATE holds")
         extract_rows(session.exchange_messages(encode_execute("second"), SYNC))
     check_equal(error.value.sqlstate, "55006")
+
+
+@pytest.mark.parametrize("start", ["BEGIN", "RESET ALL"])
+@pytest.mark.parametrize("later_count", [0, 4])
+def test_portal_ignores_commits_after_its_flush(database, start, later_count):
+    """PRO-4: a portal sees no commit after its BindComplete, and later portals do."""
+    session, writer = database.open_wire_connection(0), database.open_wire_connection(1)
+    session.run_query("CREATE TABLE holds (id int PRIMARY KEY); INSERT INTO holds VALUES (1)")
+    session.run_query(start)
+    session.send_messages(encode_parse("SELECT id FROM holds"), encode_bind(), FLUSH)
+    session.read_until("2")
+    writer.run_query("UPDATE holds SET id = 2")
+    later_statements = [encode_bind() + encode_execute()] * later_count
+    messages = session.exchange_messages(encode_execute(), *later_statements, SYNC)
+    check_equal([row[0] for row in extract_rows(messages)], ["1"] + ["2"] * later_count)
+
+
+def test_flush_before_execute_delivers_bind_complete(database):
+    """PRO-4: BindComplete arrives without a later Flush or Sync, also if Execute waits."""
+    session, holder = database.open_wire_connection(0), database.open_wire_connection(1)
+    holder.run_query("CREATE TABLE holds (id int PRIMARY KEY); INSERT INTO holds VALUES (1)")
+    for query in ("SELECT id FROM holds", "SELECT id FROM holds FOR UPDATE"):
+        holder.run_query("BEGIN; SELECT FROM holds FOR UPDATE")
+        session.send_messages(encode_parse(query), encode_bind(), FLUSH, encode_execute())
+        session.read_until("2")
+        holder.run_query("COMMIT")
+        check_equal([row[0] for row in extract_rows(session.exchange_messages(SYNC))], ["1"])
+
+
+@pytest.mark.parametrize("ending, response", [(FLUSH, "1"), (SYNC, "Z")], ids=["flush", "sync"])
+def test_parse_fixes_repeatable_read_snapshot(database, ending, response):
+    """ISO-2: Parse of a query or write takes the snapshot, and Parse of a utility does not."""
+    session, writer = database.open_wire_connection(0), database.open_wire_connection(1)
+    session.run_query("CREATE TABLE holds (id int PRIMARY KEY)")
+    expected_counts = {
+        "SELECT 1": "0",
+        "DELETE FROM holds": "0",
+        "EXPLAIN TABLE holds": "0",
+        "DECLARE reader CURSOR FOR TABLE holds": "0",
+        "SHOW TimeZone": "1",
+        "LOCK holds": "1",
+    }
+    counts = {}
+    for text in expected_counts:
+        session.run_query("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        session.send_messages(encode_parse(text), ending)
+        session.read_until(response)
+        writer.run_query("INSERT INTO holds VALUES (1)")
+        counts[text] = session.fetch_value("SELECT count(*) FROM holds")
+        session.run_query("ROLLBACK; DELETE FROM holds")
+    check_equal(counts, expected_counts)
