@@ -8,7 +8,12 @@ while one coordinator was cut off from those. Its REPEATABLE READ transaction re
 **Cause:** `ReportedMaxima::timestamp` is only in the leader's memory, and nothing invalidates the snapshots of a
 coordinator that has not reported to it.
 
-**Fix:** Open, and not yet attempted. Waiting for every coordinator would block an abandonment on a dead one. A snapshot
-would have to carry the abandonments that it follows.
+**Fix:** A coordinator reaches the new primary only with a map that has the abandonment. Each of its loops then invalidates
+the snapshots that it has used above the abandonment's timestamp, and takes new ones above those. An exported snapshot's id names
+the last abandonment, and cannot be imported after a later one. Waiting for every coordinator was rejected, because a
+dead one would block the abandonment.
 
-**Test:** `test_snapshot_sees_commit_after_abandonment` in tests/reproductions/lost_data/test_lost_majorities.py.
+**Cost:** Such a snapshot gets 40001 on every shard.
+
+**Tests:** `test_snapshot_sees_commit_after_abandonment` in tests/reproductions/lost_data/test_lost_majorities.py, and
+`LostMember.UnreportedSnapshotFromBeforeAnAbandonmentFails`.

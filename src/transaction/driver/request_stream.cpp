@@ -73,6 +73,8 @@ RequestStream::RequestStream(DriverSession& session, ShardRequest request,
                     (snapshot_ == 0 || !session.transaction.missed_shard_ids.empty());
   // Otherwise read_batch sends the request, after the snapshot or the earlier requests.
   if (!needs_snapshot_ && !follows_refused_call() &&
+      session.context.snapshot_validity.try_use_snapshot(session.context.cluster_view.get_map(),
+                                                         snapshot_) &&
       find_missed_shards(session.transaction, view_command_id_) == nullptr)
     send_calls(std::exchange(request_.shards, {}));
 }
@@ -170,6 +172,7 @@ void RequestStream::forward_probe(const proto::DeadlockProbe& probe) const {
 void RequestStream::send_calls(std::vector<ShardInput> shards) {
   ClusterView& view = session_.context.cluster_view;
   TransactionRecord& transaction = session_.transaction;
+  if (!is_rollback_) session_.context.snapshot_validity.check_snapshot(view.get_map(), snapshot_);
   // A lock group outlives its other members.
   const bool holds_other_locks = !transaction.participants.empty() || shard_count_ > 1 ||
                                  (session_.lock_group && session_.lock_group->members.size() > 1);

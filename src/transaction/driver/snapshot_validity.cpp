@@ -15,15 +15,18 @@ Timestamp SnapshotValidity::choose_snapshot(const ClusterMap& map, Timestamp min
   return snapshot;
 }
 
-void SnapshotValidity::check_snapshot(const ClusterMap& map, Timestamp snapshot) {
+bool SnapshotValidity::try_use_snapshot(const ClusterMap& map, Timestamp snapshot) {
   record_abandonments(map);
-  for (const InvalidRange& range : invalid_ranges_) {
-    if (snapshot <= range.ceiling || snapshot > range.max_snapshot) continue;
-    throw SqlError(
-        SqlState::kSerializationFailure,
-        "could not serialize access: a worker was abandoned after the snapshot was taken");
-  }
   max_snapshot_ = std::max(max_snapshot_, snapshot);
+  return std::ranges::none_of(invalid_ranges_, [snapshot](const InvalidRange& range) {
+    return snapshot > range.ceiling && snapshot <= range.max_snapshot;
+  });
+}
+
+void SnapshotValidity::check_snapshot(const ClusterMap& map, Timestamp snapshot) {
+  if (try_use_snapshot(map, snapshot)) return;
+  throw SqlError(SqlState::kSerializationFailure,
+                 "could not serialize access: a worker was abandoned after the snapshot was taken");
 }
 
 void SnapshotValidity::record_abandonments(const ClusterMap& map) {

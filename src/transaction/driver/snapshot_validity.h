@@ -13,7 +13,9 @@ class SnapshotValidity {
  public:
   // Returns `min_timestamp`, or a higher timestamp if that is not above all invalid snapshots.
   Timestamp choose_snapshot(const ClusterMap& map, Timestamp min_timestamp);
-  // Call it before each use of `snapshot`, which can be 0. Throws 40001 if it is invalid.
+  // Call it before each use of `snapshot`, which can be 0. Returns false if it is invalid.
+  bool try_use_snapshot(const ClusterMap& map, Timestamp snapshot);
+  // The same, but throws 40001.
   void check_snapshot(const ClusterMap& map, Timestamp snapshot);
 
  private:

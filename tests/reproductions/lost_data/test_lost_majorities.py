@@ -11,7 +11,7 @@ import pytest
 
 from local_cluster import REPOSITORY_ROOT
 from reproductions.harness.node_control import build_clock_environment
-from reproductions.harness.promises import check_promise, known_bug
+from reproductions.harness.promises import check_promise
 from sql_client import retry_query, wait_until
 
 ARCHIVED_PORT = 9700
@@ -87,7 +87,6 @@ def test_original_directories_lose_later_commits(start_partitioned_cluster):
     check_row_or_refusal(session)
 
 
-@known_bug
 def test_snapshot_sees_commit_after_abandonment(start_partitioned_cluster, tmp_path):
     """ISO-2: a snapshot that was never reported to the abandoning leader sees no later commit."""
     cluster = start_partitioned_cluster(workers=3, shards=1)

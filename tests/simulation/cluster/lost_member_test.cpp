@@ -381,6 +381,46 @@ TEST_F(LostMember, SnapshotFromBeforeAnAbandonmentSeesNoLaterCommit) {
   EXPECT_EQ(run_query(reader, make_balance_query(account)), "0");
 }
 
+TEST_F(LostMember, UnreportedSnapshotFromBeforeAnAbandonmentFails) {
+  const std::string begin = "BEGIN ISOLATION LEVEL REPEATABLE READ;";
+  const auto read_exported_snapshot = [&](const std::string& id) {
+    return run_query(open_client(*this, 1), fmt::format("{} SET TRANSACTION SNAPSHOT '{}'; {}",
+                                                        begin, id, make_balance_query(account)));
+  };
+  SqlClient& reader = open_client(*this);
+  SqlClient& exporter = open_client(*this);
+  SqlClient& read_committed_reader = open_client(*this);
+  survivor.process.crash_process();
+  simulator.run_for(1s);
+  for (SimulatedProcess* controller : controllers) controller->crash_process();
+  first.process.shift_wall_clock(1h);
+  second.process.shift_wall_clock(1h);
+  ASSERT_EQ(run_query(reader, begin + make_balance_query(account)), "0");
+  ASSERT_EQ(run_query(read_committed_reader, "BEGIN; SELECT sum(balance) FROM accounts"), "0");
+  const std::string old_id = run_query(exporter, begin + "SELECT pg_export_snapshot()");
+  first.process.crash_process();
+  second.process.crash_process();
+  survivor.process.restart_process();
+  for (SimulatedProcess* controller : controllers) {
+    simulator.partition_processes(*controller, coordinators[0].process);
+    controller->restart_process();
+  }
+  coordinators[1].process.restart_process();
+  simulator.run_for(3s);
+  ASSERT_EQ(abandon_worker(first), "");
+  ASSERT_EQ(abandon_worker(second), "");
+  ASSERT_EQ(run_with_retries(make_deposit(account)), "");
+  simulator.heal_partitions();
+  simulator.run_for(5s);
+
+  EXPECT_EQ(run_query(reader, make_balance_query(account)), "error 40001");
+  EXPECT_EQ(read_exported_snapshot(old_id), "error 40001");
+  EXPECT_EQ(run_query(read_committed_reader, "SELECT sum(balance) FROM accounts"), "1");
+  ASSERT_EQ(run_query(exporter, "ROLLBACK"), "");
+  EXPECT_EQ(read_exported_snapshot(run_query(exporter, begin + "SELECT pg_export_snapshot()")),
+            "1");
+}
+
 TEST_F(LostMember, EmptyReplacementsDoNotHideTheLoss) {
   const std::string lost_id = lose_deposit();
   survivor.process.crash_process();
