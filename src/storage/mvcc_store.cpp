@@ -13,6 +13,7 @@
 #include "storage/shard_copy.h"
 #include "storage/shard_snapshot.h"
 #include "storage/space_manager.h"
+#include "storage/spill_registry.h"
 #include "storage/storage.pb.h"
 #include "storage/write_pipeline.h"
 
@@ -35,10 +36,13 @@ class BufferedMvccStore final : public MvccStore {
         version_reader_(context, loop_index, pipeline_),
         row_reader_(context, loop_index, version_reader_) {}
 
+  SpillRegistry& get_spill_registry() { return spill_registry_; }
+
   void write_version(TableShard table, std::string_view key, Timestamp commit_timestamp,
                      std::optional<std::string_view> value) override {
     assign_version_key(scratch_key_, table, key, commit_timestamp);
     row_reader_.record_write(table, key, commit_timestamp, value);
+    spill_registry_.record_write(table);
     pipeline_.get_active_buffer().write_entry(scratch_key_, value);
     pipeline_.record_version(/*is_tombstone=*/!value);
     pipeline_.seal_if_full();
@@ -46,6 +50,7 @@ class BufferedMvccStore final : public MvccStore {
 
   void drop_table(TableShard table) override {
     row_reader_.invalidate_table(table);
+    spill_registry_.remove_spill(table);
     // Finding the size would block.
     pipeline_.record_deletion(/*byte_count=*/0);
     delete_prefix(make_table_prefix(table));
@@ -227,6 +232,7 @@ class BufferedMvccStore final : public MvccStore {
   }
 
   Task<> clear_shard(ShardId shard_id) override {
+    spill_registry_.remove_shard(shard_id);
     importers_.erase(shard_id);
     const std::string prefix = make_shard_prefix(shard_id);
     const std::string end_key = get_prefix_end(prefix);
@@ -302,6 +308,7 @@ class BufferedMvccStore final : public MvccStore {
   std::map<ShardId, ShardImporter> importers_;
   // Avoids an allocation per operation. Its contents do not survive a suspension.
   std::string scratch_key_;
+  SpillRegistry spill_registry_;
 };
 
 // Checks the format version and returns the durable horizon.
@@ -338,10 +345,15 @@ class BufferedStorageEngine final : public StorageEngine {
 
   MvccStore& get_store(size_t loop_index) override { return *stores_.at(loop_index); }
   void start_space_management(uint64_t log_reserve_size) override {
-    start_space_manager(context_, [this, log_reserve_size] {
+    const auto count_pending_bytes = [this, log_reserve_size] {
       uint64_t byte_count = log_reserve_size;
       for (const auto& store : stores_) byte_count += store->get_active_buffer_size();
       return byte_count;
+    };
+    start_space_manager(context_, count_pending_bytes, [this] {
+      std::vector<TableShard> spills;
+      for (const auto& store : stores_) store->get_spill_registry().append_spills(spills);
+      return spills;
     });
   }
 

@@ -8,6 +8,7 @@
 #include "common/metrics.h"
 #include "runtime/disk_ballast.h"
 #include "runtime/disk_space_wait.h"
+#include "storage/key_format.h"
 #include "storage/write_pipeline.h"
 
 namespace tessera {
@@ -24,6 +25,7 @@ constexpr uint64_t kLowSpaceSize = uint64_t{2} << 30;
 constexpr uint64_t kFixedReserveSize = uint64_t{32} << 20;
 // A full disk accepts writes again with this much above the reserve.
 constexpr uint64_t kHysteresisSize = uint64_t{16} << 20;
+constexpr Duration kMeasurementIntervalPerSpill = 1ms;
 constexpr uint64_t kMaxBallastSize = uint64_t{256} << 20;
 
 // The write buffers need not be flushed for this: the horizon is the maximum of all engine records.
@@ -46,13 +48,36 @@ Task<> reclaim_periodically(EngineContext& context, EventLoop& loop) {
   }
 }
 
+Task<> measure_spills(EngineContext& context, EventLoop& loop, std::vector<TableShard> spills) {
+  if (spills.empty()) {
+    context.spill_size = 0;
+    co_return;
+  }
+  co_await loop.run_blocking(BlockingPool::kRead, [&context, spills = std::move(spills)] {
+    uint64_t size = 0;
+    for (const TableShard spill : spills) {
+      const std::string prefix = make_table_prefix(spill);
+      size += context.access_store(
+          [&] { return context.key_value_store.estimate_size(prefix, get_prefix_end(prefix)); });
+    }
+    context.spill_size = size;
+  });
+}
+
 Task<> measure_free_space(EngineContext& context, EventLoop& loop,
-                          std::function<uint64_t()> count_pending_bytes) {
+                          std::function<uint64_t()> count_pending_bytes,
+                          std::function<std::vector<TableShard>()> list_spills) {
   prometheus::Gauge& full_gauge =
       get_gauge("disk_full", "1 while the worker refuses writes for lack of disk space.");
   co_await loop.yield_thread();
   uint64_t ballast_size = 0;
+  TimePoint next_spill_time = loop.get_time();
   while (true) {
+    if (loop.get_time() >= next_spill_time) {
+      std::vector<TableShard> spills = list_spills();
+      next_spill_time = loop.get_time() + std::ssize(spills) * kMeasurementIntervalPerSpill;
+      co_await measure_spills(context, loop, std::move(spills));
+    }
     const auto free_size = std::make_shared<uint64_t>();
     co_await loop.run_blocking(BlockingPool::kRead, [&context, free_size, ballast_size] {
       if (!context.is_disk_full && !has_recent_disk_space_wait()) resize_disk_ballast(ballast_size);
@@ -61,7 +86,7 @@ Task<> measure_free_space(EngineContext& context, EventLoop& loop,
       *free_size = std::max(byte_count, byte_count + get_disk_ballast_size());
     });
     const bool was_full = context.is_disk_full;
-    const uint64_t reserve_size = kFixedReserveSize + count_pending_bytes() +
+    const uint64_t reserve_size = kFixedReserveSize + count_pending_bytes() + context.spill_size +
                                   context.key_value_store.get_compaction_space() +
                                   (was_full ? kHysteresisSize : 0);
     // Only table files can be freed, so a worker without any needs no ballast.
@@ -97,10 +122,12 @@ Task<Timestamp> reclaim_space(EngineContext& context, EventLoop& loop, ReclaimOp
   }
 }
 
-void start_space_manager(EngineContext& context, std::function<uint64_t()> count_pending_bytes) {
+void start_space_manager(EngineContext& context, std::function<uint64_t()> count_pending_bytes,
+                         std::function<std::vector<TableShard>()> list_spills) {
   EventLoop& loop = context.runtime.get_loop(0);
   loop.spawn_task(reclaim_periodically(context, loop));
-  loop.spawn_task(measure_free_space(context, loop, std::move(count_pending_bytes)));
+  loop.spawn_task(
+      measure_free_space(context, loop, std::move(count_pending_bytes), std::move(list_spills)));
 }
 
 }  // namespace tessera

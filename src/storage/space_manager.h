@@ -2,8 +2,10 @@
 
 #include <cstdint>
 #include <functional>
+#include <vector>
 
 #include "storage/engine_context.h"
+#include "storage/mvcc_store.h"
 
 namespace tessera {
 
@@ -13,7 +15,8 @@ Task<Timestamp> reclaim_space(EngineContext& context, EventLoop& loop, ReclaimOp
 
 // Starts the tasks of loop 0 that call reclaim_space periodically and keep
 // EngineContext::is_disk_full current. `count_pending_bytes` returns the space that the log and the
-// write buffers are about to take.
-void start_space_manager(EngineContext& context, std::function<uint64_t()> count_pending_bytes);
+// write buffers are about to take, and `list_spills` the contents of each SpillRegistry.
+void start_space_manager(EngineContext& context, std::function<uint64_t()> count_pending_bytes,
+                         std::function<std::vector<TableShard>()> list_spills);
 
 }  // namespace tessera

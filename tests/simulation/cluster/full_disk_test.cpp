@@ -75,6 +75,32 @@ TEST_F(FullDisk, OnBothFollowersLetsOneReplaceAPartitionedPrimary) {
   expect_only_deletions();
 }
 
+TEST(DiskReserve, IncludesTheSecondCopyOfSpilledRows) {
+  ScenarioCluster cluster({.shard_count = 1, .spill = {.shard_memory_size = 64 << 10}});
+  SqlClient& client = open_client(cluster);
+  ASSERT_EQ(cluster.run_query(client, "CREATE TABLE notes (body text)"), "");
+  for (auto& worker : cluster.workers) {
+    worker.key_value_store.set_write_buffer_budget(64 << 10);
+    // About 2 MiB above the fixed reserve.
+    worker.process.get_disk().set_free_byte_count(34 << 20);
+    worker.process.restart_process();
+  }
+  cluster.simulator.run_for(10s);
+  // Inserts 4 MB, and returns the first error.
+  const auto insert_rows = [&] {
+    std::string reply;
+    for (int count = 0; count < 20 && reply.empty(); ++count) {
+      reply = cluster.run_query(
+          client, "INSERT INTO notes SELECT repeat('x', 1000) FROM generate_series(1, 200)");
+      cluster.simulator.run_for(200ms);
+    }
+    return reply;
+  };
+  EXPECT_EQ(insert_rows(), "");
+  ASSERT_EQ(cluster.run_query(client, "BEGIN"), "");
+  EXPECT_EQ(insert_rows(), "error 53100");
+}
+
 TEST_F(FullDisk, OnEveryReplicaLetsShardsMoveToANewWorker) {
   set_full({account_.primary, account_.followers[0], account_.followers[1]}, true);
   const std::string target_name = cluster_.workers.back().process.get_name();
