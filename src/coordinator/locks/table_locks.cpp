@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <set>
+
 #include "coordinator/ddl/table_storage.h"
 #include "coordinator/locks/lock_announcements.h"
 #include "coordinator/locks/target_locks.h"
@@ -83,8 +85,11 @@ Task<bool> try_lock_table(SessionContext& session, const RelationDescriptor& tab
   co_return is_locked;
 }
 
-// Returns false if a concurrent change has replaced the descriptor.
-Task<bool> try_lock_view(SessionContext& session, DescriptorPtr view, LockPolicy policy) {
+// Returns false if a concurrent change has replaced the descriptor. Skips the views in
+// `visited_oids`, because definitions can be circular.
+Task<bool> try_lock_view(SessionContext& session, DescriptorPtr view, LockPolicy policy,
+                         std::set<uint32_t>& visited_oids) {
+  if (!visited_oids.insert(view->oid).second) co_return true;
   SessionCatalog& catalog = session.catalog;
   co_await session.access_share_locks.lock_table(*view, policy.wait_policy);
   if (!is_same_version(view, co_await catalog.find_entry(get_catalog_key(*view), Source::kCatalog)))
@@ -93,7 +98,7 @@ Task<bool> try_lock_view(SessionContext& session, DescriptorPtr view, LockPolicy
     const ast::TableName name = make_table_name(view_source.relation);
     const DescriptorPtr source = co_await catalog.find_relation(name, Source::kCatalog);
     if (source && source->kind == RelationKind::kView) {
-      if (!co_await try_lock_view(session, source, policy)) co_return false;
+      if (!co_await try_lock_view(session, source, policy, visited_oids)) co_return false;
     } else if (source && source->kind == RelationKind::kTable) {
       if (!co_await try_lock_table(session, *source, policy)) co_return false;
     }
@@ -119,7 +124,8 @@ Task<> lock_table(SessionContext& session, const ast::TableName& name, LockPolic
     if (!is_view && relation->kind != RelationKind::kTable) {
       throw SqlError(SqlState::kWrongObjectType, R"(cannot lock relation "{}")", name.name);
     }
-    if (co_await (is_view ? try_lock_view(session, relation, policy)
+    std::set<uint32_t> visited_oids;
+    if (co_await (is_view ? try_lock_view(session, relation, policy, visited_oids)
                           : try_lock_table(session, *relation, policy))) {
       locked_relation = relation;
     }

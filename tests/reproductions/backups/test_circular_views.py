@@ -28,3 +28,15 @@ def test_backup_fails_on_circular_views(start_cluster, tmp_path):
     backup = cluster.run_tool("backup", tmp_path / "backup", check=False)
     print(*backup.stdout.splitlines()[-3:], sep="\n")
     check_equal(backup.returncode, 0)
+
+
+def test_lock_of_circular_views_hangs(database):
+    """SQL-1: LOCK TABLE of views that read each other locks their table and returns."""
+    session = database.open_connection()
+    session.execute(
+        """
+        CREATE TABLE t (id int); CREATE VIEW a AS TABLE t; CREATE VIEW b AS TABLE a UNION TABLE t;
+        CREATE OR REPLACE VIEW a AS TABLE b; SET statement_timeout = '20s'"""
+    )
+    check_equal(run_statement(session, "BEGIN; LOCK TABLE a IN EXCLUSIVE MODE"), "ok")
+    check_equal(run_statement(database.open_connection(), "BEGIN; LOCK TABLE t NOWAIT"), "55P03")
