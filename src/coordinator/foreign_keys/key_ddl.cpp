@@ -122,16 +122,11 @@ Task<DescriptorPtr> rename_in_foreign_keys(SessionContext& session, DescriptorPt
   for (const ReferencingKey& key : table->referencing_keys) related_tables.insert(key.table);
   related_tables.erase(old_name);
   const auto replace_names = [&](RelationDescriptor& changed) {
-    reject_pending_checks(session, changed, "ALTER TABLE");
-    const auto replace_name = [&](QualifiedName& name) {
-      if (name == old_name) name = new_name;
-    };
-    for (ForeignKey& key : changed.foreign_keys) replace_name(key.referenced_table);
-    for (auto& [owner, key] : changed.referencing_keys) {
-      replace_name(owner);
-      replace_name(key.referenced_table);
-    }
+    // SET CONSTRAINTS identifies a key by its schema.
+    if (new_name.schema != old_name.schema) reject_pending_checks(session, changed, "ALTER TABLE");
+    replace_key_table_name(changed, old_name, new_name);
   };
+  session.foreign_keys.get_deferred_checks().follow_rename(old_name, new_name);
   for (const QualifiedName& name : related_tables)
     co_await change_table(session, name, replace_names);
   co_return co_await change_table(session, new_name, replace_names);

@@ -1,0 +1,35 @@
+-- Checks that pending foreign key checks follow the renames of their tables, and their rollbacks.
+CREATE TABLE rename_parents (id int PRIMARY KEY);
+SELECT create_distributed_table('rename_parents', 'id') \g /dev/null
+CREATE TABLE rename_children (id int PRIMARY KEY REFERENCES rename_parents INITIALLY DEFERRED);
+BEGIN;
+INSERT INTO rename_children VALUES (1);
+ALTER TABLE rename_children RENAME TO renamed_children;
+CREATE TABLE rename_children (id int PRIMARY KEY);
+COMMIT;
+BEGIN;
+INSERT INTO rename_children VALUES (1);
+ALTER TABLE rename_parents RENAME TO renamed_parents;
+CREATE TABLE rename_parents AS SELECT 1 id;
+COMMIT;
+BEGIN;
+INSERT INTO rename_children VALUES (1);
+SAVEPOINT before_rename;
+ALTER TABLE rename_parents RENAME TO renamed_parents;
+ROLLBACK TO before_rename;
+INSERT INTO rename_parents VALUES (1);
+COMMIT;
+BEGIN;
+DELETE FROM rename_parents;
+ALTER TABLE rename_children RENAME TO renamed_children;
+ALTER TABLE rename_parents RENAME TO rename_children;
+COMMIT;
+BEGIN;
+INSERT INTO rename_children VALUES (2);
+ALTER TABLE rename_children RENAME TO renamed_children;
+INSERT INTO renamed_children VALUES (3);
+ALTER TABLE rename_parents RENAME TO renamed_parents;
+INSERT INTO renamed_parents VALUES (2), (3);
+COMMIT;
+SELECT * FROM renamed_children ORDER BY id;
+DROP TABLE renamed_children, renamed_parents;
