@@ -10,10 +10,11 @@ extensions. A dump runs with an empty search path, so PostgreSQL chose the opera
 
 **Fix:** `pg_get_viewdef` binds the query to learn each operand's type, and prints the extension's schema where the
 search path lacks it. `IN` becomes `ANY`, and the forms that cannot name an operator compare `lower()` of their
-operands.
+operands, also within rows. `NULLIF` of a column, and forms that compare a column with both `citext` and `text`, become
+separate comparisons.
 
-**Cost:** `NULLIF`, `JOIN ... USING` and row comparisons keep their form, as in PostgreSQL's dumps. PostgreSQL still
-refuses the options `global` and `speculative_increments`, with an error: pg_dump saves no labels of indexes.
+**Cost:** The forms that docs/reference/types-and-functions.md lists, such as `JOIN ... USING`, still respect case after a
+restore into PostgreSQL. Rewriting them would repeat a computed operand or change a join's columns.
 
 **Test:** `test_extension_objects_keep_their_meaning_in_postgres` in `tests/clients/test_pg_dump.py`, and
 `tests/reproductions/backups/test_dumps_into_postgres.py`.

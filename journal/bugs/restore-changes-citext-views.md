@@ -10,7 +10,7 @@ restores both.
 operands are then rewritten as citext.
 
 **Fix:** An expression is rewritten only if each of its comparisons uses an operator of citext. An array stands for its
-elements only on the right of `ANY` or `ALL`. An expression that mixes citext and text keeps its form, so in PostgreSQL,
-unlike in Tessera, all its comparisons respect case after a restore.
+elements only on the right of `ANY` or `ALL`. An expression that mixes citext and text is
+[split into its comparisons](dump-changes-meaning-in-postgresql.md) or keeps its form.
 
 **Test:** `test_restore_changes_citext_views` in `tests/reproductions/backups/test_restored_citext_views.py`.

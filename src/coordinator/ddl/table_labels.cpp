@@ -3,6 +3,7 @@
 #include "coordinator/ddl/alter_table.h"
 #include "coordinator/ddl/distribution.h"
 #include "coordinator/ddl/table_storage.h"
+#include "sql/plan/speculative_update.h"
 
 namespace tessera {
 
@@ -14,6 +15,14 @@ Task<> apply_label(SessionContext& session, const ast::LabelStatement& statement
                                          {{.kind = ast::AlterAction::Kind::kSetColumnOptions,
                                            .name = statement.column_name,
                                            .options = {{.name = "escrow"}}}}};
+    co_await alter_object(session, alteration);
+    co_return;
+  }
+  if (statement.property == kSpeculativeTable) {
+    const ast::AlterStatement alteration{
+        statement.object,
+        {{.kind = ast::AlterAction::Kind::kSetOptions,
+          .options = {{.name = std::string(kSpeculationOptionName)}}}}};
     co_await alter_object(session, alteration);
     co_return;
   }

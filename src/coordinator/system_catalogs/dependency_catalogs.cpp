@@ -4,6 +4,7 @@
 #include "sql/binder/view_binder.h"
 #include "sql/parser/ast_schema_change.h"
 #include "sql/parser/parser.h"
+#include "sql/plan/speculative_update.h"
 #include "sql/plan/stored_text.h"
 
 namespace tessera {
@@ -176,6 +177,7 @@ void write_labels(const CatalogReader& catalog, SystemRows& rows) {
                        {"objname", name}});
     };
     if (entry->placement.is_reference) add_label(0, kReferenceTable);
+    if (has_speculation_option(*entry)) add_label(0, kSpeculativeTable);
     if (entry->is_hash_distributed())
       add_label(entry->placement.distribution_column + 1, kDistributionColumn);
     for (size_t index = 0; index < entry->columns.size(); ++index) {

@@ -10,6 +10,7 @@
 #include "sql/binder/deparser.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/functions/quoting.h"
+#include "sql/parser/comments.h"
 #include "sql/parser/parser.h"
 #include "sql/plan/stored_text.h"
 
@@ -228,7 +229,11 @@ std::string format_index(const CatalogReader& catalog, const RelationObject& ind
       is_pretty ? catalog.format_relation(table) : format_with_schema(*table.schema, table.name),
       definition.is_hash ? "hash" : "btree", fmt::join(keys, ", "), format_included_columns(index));
   if (definition.has_equal_nulls) text += " NULLS NOT DISTINCT";
-  if (definition.has_global_option) text += " WITH (global='true')";
+  if (definition.has_global_option) {
+    // pg_dump sets an empty search path.
+    const bool is_dump = catalog.list_schemas(/*includes_implicit=*/false).empty();
+    text.append(" ").append(is_dump ? kGlobalOptionComment : "WITH (global='true')");
+  }
   if (definition.predicate.empty()) return text;
   return text + " WHERE " +
          deparse_text(catalog, *index.descriptor, definition.predicate, is_pretty).text;

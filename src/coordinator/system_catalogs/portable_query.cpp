@@ -47,6 +47,12 @@ class PortableFormatter {
     return types;
   }
 
+  static bool selects_citext_operator(TypeId left_type, TypeId right_type) {
+    std::set<TypeId> types{left_type, right_type};
+    types.erase(TypeId::kUnknown);
+    return types == std::set{TypeId::kCitext};
+  }
+
   // Whether every comparison of `node` uses an operator of citext. With an operand of another
   // string type, PostgreSQL chooses the operator of text. Arrays have built-in operators.
   [[nodiscard]] bool is_citext_operation(const ast::Expression& node) const {
@@ -56,9 +62,7 @@ class PortableFormatter {
     if (node.kind == Syntax::kSimpleCase && left_type == TypeId::kUnknown) return false;
     const std::vector<TypeId> right_types = list_right_types(node);
     return !right_types.empty() && std::ranges::all_of(right_types, [&](TypeId right_type) {
-      std::set<TypeId> types{left_type, right_type};
-      types.erase(TypeId::kUnknown);
-      return types == std::set{TypeId::kCitext};
+      return selects_citext_operator(left_type, right_type);
     });
   }
 
@@ -79,7 +83,69 @@ class PortableFormatter {
   std::string replace_node(const ast::Expression& node) {
     if (std::exchange(unchanged_node_, nullptr) == &node) return {};
     if (node.kind == Syntax::kFunction) return format_call(node);
-    return is_citext_operation(node) ? replace_citext_operation(node) : "";
+    if (citext_qualifier_.empty() || node.arguments.empty()) return {};
+    if (node.arguments[0].kind == Syntax::kRow) return replace_row_comparison(node);
+    return is_citext_operation(node) ? replace_citext_operation(node) : split_comparisons(node);
+  }
+
+  [[nodiscard]] bool is_citext_pair(const ast::Expression& left,
+                                    const ast::Expression& right) const {
+    return selects_citext_operator(get_type(left), get_type(right));
+  }
+
+  // Folds the case of the fields that `node` compares as citext in all of its rows.
+  std::string replace_row_comparison(const ast::Expression& node) {
+    constexpr Syntax kKinds[] = {Syntax::kOperator, Syntax::kInList, Syntax::kBetween,
+                                 Syntax::kIsDistinctFrom};
+    const std::vector<ast::Expression>& fields = node.arguments[0].arguments;
+    if (std::ranges::count(kKinds, node.kind) == 0) return {};
+    ast::Expression result = node;
+    for (size_t index = 0; index < fields.size(); ++index) {
+      const auto has_citext_field = [&](const ast::Expression& row) {
+        return row.kind == Syntax::kRow && row.arguments.size() == fields.size() &&
+               is_citext_pair(fields[index], row.arguments[index]);
+      };
+      if (!std::ranges::all_of(std::span(node.arguments).subspan(1), has_citext_field)) continue;
+      for (ast::Expression& row : result.arguments) fold_case(row.arguments[index]);
+    }
+    return format_unchanged_node(result);
+  }
+
+  // Writes `node` with separate comparisons if only some of them use an operator of citext. That
+  // repeats its first argument, which must therefore be a column.
+  std::string split_comparisons(const ast::Expression& node) {
+    const ast::Expression& left = node.arguments[0];
+    const std::span operands = std::span(node.arguments).subspan(1);
+    if (left.kind != Syntax::kColumn || std::ranges::none_of(operands, [&](const auto& right) {
+          return is_citext_pair(left, right);
+        })) {
+      return {};
+    }
+    const auto make_comparison = [&](const char* symbol, const ast::Expression& right) {
+      return ast::Expression{.kind = Syntax::kOperator, .text = symbol, .arguments = {left, right}};
+    };
+    const auto is_column_or_literal = [](const ast::Expression& operand) {
+      return operand.kind == Syntax::kColumn || operand.kind == Syntax::kString;
+    };
+    ast::Expression result{.kind = Syntax::kOr};
+    if (node.kind == Syntax::kSimpleCase) {
+      result = {.kind = Syntax::kSearchedCase, .arguments = {operands.begin(), operands.end()}};
+      for (size_t index = 0; index + 1 < operands.size(); index += 2)
+        result.arguments[index] = make_comparison("=", operands[index]);
+    } else if (node.kind == Syntax::kBetween && node.integer == 0) {
+      result = {
+          .kind = Syntax::kAnd,
+          .arguments = {make_comparison(">=", operands[0]), make_comparison("<=", operands[1])}};
+    } else if (node.kind == Syntax::kInList &&
+               std::ranges::all_of(operands, is_column_or_literal)) {
+      // A typed constant would take part in choosing the type of the literals.
+      for (const ast::Expression& operand : operands)
+        result.arguments.push_back(make_comparison("=", operand));
+    } else {
+      return {};
+    }
+    return format_node(
+        node.is_negated ? ast::Expression{.kind = Syntax::kNot, .arguments = {result}} : result);
   }
 
   std::string format_call(const ast::Expression& call) {
@@ -94,8 +160,8 @@ class PortableFormatter {
     return has_citext_overload ? citext_qualifier_ + text : text;
   }
 
-  // Only an explicit operator can have a schema. NULLIF and JOIN USING keep their form, as in
-  // PostgreSQL's own dumps.
+  // Only an explicit operator can have a schema. JOIN USING, and NULLIF of a computed value, keep
+  // their form, as in PostgreSQL's own dumps.
   std::string replace_citext_operation(ast::Expression node) {
     std::vector<ast::Expression>& arguments = node.arguments;
     switch (node.kind) {
@@ -121,6 +187,17 @@ class PortableFormatter {
         for (size_t index = 1; index + 1 < arguments.size(); index += 2)
           fold_case(arguments[index]);
         return format_unchanged_node(node);
+      case Syntax::kNullIf:
+        if (arguments[0].kind != Syntax::kColumn) return {};
+        // The outer call gives an output column its name.
+        return fmt::format(
+            "CAST(NULLIF({}, NULL) AS {}citext)",
+            format_node(
+                {.kind = Syntax::kSearchedCase,
+                 .arguments = {{.kind = Syntax::kOperator, .text = "=", .arguments = arguments},
+                               {},
+                               arguments[0]}}),
+            citext_qualifier_);
       case Syntax::kBetween:
       case Syntax::kIsDistinctFrom:
         std::ranges::for_each(arguments, fold_case);

@@ -3,6 +3,7 @@
 #include "coordinator/ddl/table_options.h"
 #include "coordinator/system_catalogs/object_definitions.h"
 #include "coordinator/system_catalogs/type_properties.h"
+#include "sql/plan/speculative_update.h"
 #include "sql/planner/table_statistics.h"
 #include "types/array.h"
 
@@ -35,6 +36,8 @@ void write_access_methods(const CatalogReader& /*catalog*/, SystemRows& rows) {
 Value format_options(const RelationDescriptor& descriptor) {
   Row options;
   for (const auto& [name, value] : descriptor.options) {
+    // PostgreSQL would refuse it in a dump, so it is shown as a security label.
+    if (name == kSpeculationOptionName) continue;
     if (!is_valid_relation_option(name, value, descriptor.kind)) continue;
     options.push_back(Value::from_string(fmt::format("{}={}", name, value)));
   }

@@ -107,14 +107,20 @@ struct CommentStatement {
 
 // SECURITY LABEL, with which pg_dump saves the properties that PostgreSQL does not have.
 struct LabelStatement {
-  enum class Property : uint8_t { kReferenceTable, kDistributionColumn, kEscrowColumn };
+  enum class Property : uint8_t {
+    kReferenceTable,
+    kDistributionColumn,
+    kEscrowColumn,
+    kSpeculativeTable
+  };
   ObjectName object;
   std::string column_name;
   Property property = Property::kReferenceTable;
 };
 inline constexpr std::string_view kLabelProvider = "tessera";
 // Indexed by Property.
-inline constexpr std::string_view kLabels[] = {"reference", "distribution", "escrow"};
+inline constexpr std::string_view kLabels[] = {"reference", "distribution", "escrow",
+                                               "speculative_increments"};
 
 struct AccessChange;
 

@@ -6,6 +6,13 @@
 
 namespace tessera {
 
+bool contains_comment(std::string_view text, std::string_view comment) {
+  if (text.find(comment) == std::string_view::npos) return false;
+  return std::ranges::any_of(scan_text(std::string(text)).tokens, [&](const SqlToken& token) {
+    return token.is_comment() && text.substr(token.start, token.end - token.start) == comment;
+  });
+}
+
 bool erase_comments(std::string& text) {
   if (text.find("/*") == std::string::npos && text.find("--") == std::string::npos) return false;
   bool has_comment = false;

@@ -100,13 +100,16 @@ Change convert_label(const SecLabelStmt& node) {
   const bool is_column = node.objtype == OBJECT_COLUMN;
   if (node.label == nullptr || (!is_column && node.objtype != OBJECT_TABLE)) return std::nullopt;
   const auto* label = std::ranges::find(ast::kLabels, node.label);
-  if (label == std::end(ast::kLabels) || is_column == (label == std::begin(ast::kLabels))) {
+  using Property = ast::LabelStatement::Property;
+  const auto property = static_cast<Property>(label - std::begin(ast::kLabels));
+  if (label == std::end(ast::kLabels) || is_column != (property == Property::kDistributionColumn ||
+                                                       property == Property::kEscrowColumn)) {
     throw SqlError(SqlState::kInvalidName, R"(invalid security label "{}")", node.label)
         .with_hint(
-            "A table can have the label 'reference', and a column 'distribution' or 'escrow'.");
+            "A table can have the label 'reference' or 'speculative_increments', and a column "
+            "'distribution' or 'escrow'.");
   }
-  ast::LabelStatement statement{
-      .property = static_cast<ast::LabelStatement::Property>(label - std::begin(ast::kLabels))};
+  ast::LabelStatement statement{.property = property};
   if (is_column) {
     statement.column_name = convert_member_name(node.object, statement.object.name);
   } else {

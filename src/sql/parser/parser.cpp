@@ -60,9 +60,7 @@ ast::Statement convert_raw_statement(const RawStmt& raw_statement, std::string_v
   return statement;
 }
 
-}  // namespace
-
-std::vector<ast::Statement> parse_statements(std::string_view text) {
+std::vector<ast::Statement> parse_ignoring_comments(std::string_view text) {
   if (text.find('\0') != std::string_view::npos) {
     throw SqlError(SqlState::kCharacterNotInRepertoire,
                    "invalid byte sequence for encoding \"UTF8\": 0x00");
@@ -107,6 +105,20 @@ std::vector<ast::Statement> parse_statements(std::string_view text) {
   statements.reserve(list_length(result.tree));
   for (const ListCell& cell : raw_tree::get_cells(result.tree)) {
     statements.push_back(convert_raw_statement(raw_tree::cast_node<RawStmt>(cell.ptr_value), text));
+  }
+  return statements;
+}
+
+}  // namespace
+
+std::vector<ast::Statement> parse_statements(std::string_view text) {
+  // A scan must not run within the grammar's memory context.
+  std::vector<ast::Statement> statements = parse_ignoring_comments(text);
+  for (ast::Statement& statement : statements) {
+    if (auto* creation = std::get_if<ast::CreateIndexStatement>(&statement.node)) {
+      creation->index.has_global_option |= contains_comment(
+          text.substr(statement.source_offset, statement.source_length), kGlobalOptionComment);
+    }
   }
   return statements;
 }

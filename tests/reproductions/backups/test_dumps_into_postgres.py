@@ -4,7 +4,7 @@ import pytest
 
 from postgres_server import run_postgres_server
 from reproductions.harness.client_cluster import run_program, run_psql
-from reproductions.harness.promises import check_equal, known_bug
+from reproductions.harness.promises import check_equal
 
 
 @pytest.fixture
@@ -66,7 +66,6 @@ def test_pg_dump_quotes_grouping(start_cluster, postgres_environment):
     )
 
 
-@known_bug
 def test_pg_dump_has_private_index_option(start_cluster, postgres_environment):
     """BAK-6: an index that was created WITH (global = true) is restored."""
     cluster = start_cluster(workers=3, threads=1)
@@ -76,3 +75,53 @@ def test_pg_dump_has_private_index_option(start_cluster, postgres_environment):
     )
     output = run_psql(dump.stdout, postgres_environment, check=False)
     check_equal([line for line in output.splitlines() if "ERROR" in line], [])
+
+
+def test_dump_keeps_private_options_for_tessera(start_cluster, postgres_environment, tmp_path):
+    """BAK-2, BAK-6: PostgreSQL ignores Tessera's options, and Tessera restores them."""
+    source, target = (start_cluster(workers=3, threads=1) for _ in range(2))
+    source.run_script(
+        """
+        CREATE TABLE t (id int, note text) WITH (speculative_increments, fillfactor = 50);
+        CREATE INDEX ON t (id) WITH (global = true);
+        CREATE INDEX ON t (id) WITH (global = true) WHERE id > 0;
+        CREATE INDEX ON t (id) WHERE note = '/* tessera: global */';"""
+    )
+    query = "SELECT indexdef FROM pg_indexes UNION SELECT label FROM pg_seclabels ORDER BY 1"
+    expected = source.run_script(query)
+    assert expected.count("global='true'") == 2 and "speculative_increments" in expected
+    environment = source.get_tool_environment()
+    dump = run_program("pg_dump", "--no-security-labels", environment=environment)
+    run_psql(dump.stdout, postgres_environment)
+
+    source.run_tool("backup", tmp_path / "backup")
+    target.run_tool("restore", tmp_path / "backup")
+    check_equal(target.run_script(query), expected)
+    database = target.create_database()
+    database.run_script(run_program("pg_dump", environment=environment).stdout)
+    check_equal(database.run_script(query), expected)
+
+
+def test_pg_dump_keeps_compound_citext_comparisons(start_cluster, postgres_environment):
+    """BAK-6: a view keeps the meaning of citext in rows, in NULLIF and beside text operands."""
+    cluster = start_cluster(workers=3, threads=1)
+    cluster.run_script(
+        """
+        CREATE EXTENSION citext;
+        CREATE TABLE people (id int, name citext, alias text);
+        INSERT INTO people VALUES (1, 'alice', 'x'), (2, 'bob', 'BOB'), (3, 'Eve', NULL);
+        CREATE VIEW comparisons AS SELECT id, name IN ('ALICE', alias) a,
+            name NOT IN ('ALICE', 'y', alias) b, name BETWEEN 'B' AND alias c,
+            name NOT BETWEEN 'B' AND alias d, CASE name WHEN 'ALICE' THEN 1 WHEN alias THEN 2 END e,
+            NULLIF(name, 'ALICE'), NULLIF(name, 'x') = 'BOB' f, (id, name) = (1, 'ALICE') g,
+            (name, alias) < ('B', 'a') h, (id, name) IN ((1, 'ALICE'), (3, 'eve')) i,
+            (name, alias) IS DISTINCT FROM ('EVE', NULL) j,
+            (SELECT "nullif" FROM (SELECT NULLIF(name, 'BOB')) nested) k FROM people;"""
+    )
+    query = "TABLE comparisons ORDER BY id"
+    dump = run_program("pg_dump", environment=cluster.get_tool_environment())
+    run_psql(dump.stdout, postgres_environment)
+    check_equal(run_psql(query, postgres_environment), cluster.run_script(query))
+    database = cluster.create_database()
+    database.run_script(dump.stdout)
+    check_equal(database.run_script(query), cluster.run_script(query))
