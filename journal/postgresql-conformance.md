@@ -73,6 +73,34 @@ output of the test itself, which Tessera matches. Two more differences are kept 
 the exact one: PostgreSQL rounds an ISO interval field of more than 15 digits to a `double`, and its
 `trim_array` overflows at the lowest subscript and trims nothing.
 
+## Classification of the differing rows
+
+A third run, against Debian's 15.20 and without `VACUUM`, had 38,747 statements: 17,750 equal results, 10,337 equal errors,
+10,165 times 0A000, 246 other rows, 120 failures only in Tessera, 55 only in PostgreSQL, and 74 other SQLSTATEs. A model
+classified the 246 by their text and read those outside the first row of this table. None is a wrong value of a user's data.
+
+| Statements | Difference | Verdict |
+|---|---|---|
+| 82 | Printed definitions of views, rules and indexes | Other spelling and layout; system views have none |
+| 53 | Catalog rows of built-in types, functions, operators, settings and foreign key triggers | They describe another implementation |
+| 34 | Window peers, `DISTINCT ON` and JSON aggregates without a complete `ORDER BY` | SQL leaves the result open |
+| 25 | TOAST tables, relation sizes, `pg_stats` and `log_cnt` | Storage and sampling differ |
+| 21 | `pg_locks` lacks views and indexes, and shows other modes for some DDL | Locking differs |
+| 10 | Transaction ids, OIDs and the name of a temporary schema | Arbitrary |
+| 7 | `reloptions` is sorted by name, and omits an index's `fillfactor` | The order is arbitrary, and that option has no effect |
+| 6 | Transaction modes after an error and `AND CHAIN` | As above, Debian's server differs from the expected output |
+| 3 | `FULL JOIN` with a filter on `COALESCE` | Debian's server omits rows that satisfy the filter |
+| 2 | `enumsortorder` has integers instead of fractions | The order is the same |
+| 2 | `COPY FREEZE` is accepted in a later subtransaction, so its rows are committed | Tessera does not need that restriction |
+| 1 | `trim_array` at the lowest subscript | PostgreSQL overflows |
+
+With distributed tables, 39 more statements differ, all by the order of rows without `ORDER BY`.
+One of the 120 failures was a [hang](bugs/lock-of-circular-views-hangs.md).
+
+Four constructs that PostgreSQL refuses stay accepted (K17): a new enum label before its commit, mixed `"C"` and `"POSIX"`,
+`trunc('1.5')`, and `1 / 0` in an untaken `CASE` branch. The manual has described each as working, so a refusal would break
+programs that follow it, and restores of stored definitions that contain one of the last three.
+
 ## Collations
 
 A column with `COLLATE "C"` folded letters beyond ASCII. Refusing such columns would have broken schemas

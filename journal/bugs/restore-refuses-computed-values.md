@@ -8,10 +8,12 @@ but its row is not restored.
 **Cause:** The input functions accept less than `AT TIME ZONE` and `json_build_array` produce. PostgreSQL refuses that
 offset too.
 
-**Fix:** Open. Accepting the literals would differ from PostgreSQL or need an unbounded stack. The restore now names
-such a row and loads all others.
+**Fix:** The restore's `COPY` accepts offsets of up to a day; literals keep PostgreSQL's limit. `json` input is checked by
+a validator without recursion, so it has no limit on nesting. As in PostgreSQL, it also accepts an unpaired surrogate
+(K45). About 100,000 calls of functions, operators and casts with extreme arguments then produced no other value whose
+text was refused or changed.
 
-**Cost:** None.
+**Cost:** As in PostgreSQL, `pg_dump`'s output with such an offset does not load.
 
-**Test:** `test_restore_refuses_computed_values` in `tests/reproductions/backups/test_restored_definitions.py`, an
-expected failure.
+**Tests:** `test_restore_refuses_computed_values` in `tests/reproductions/backups/test_restored_definitions.py`, and
+`test_unpaired_surrogate_in_json`.

@@ -7,12 +7,10 @@ last value. Release 0.2 gave them the value from before the statement.
 
 **Cause:** The call in `RETURNING` uses no column, so the planner hoisted it to one value for each batch.
 
-**Fix:** If `SET`, `WHERE` or the inserted rows change a setting that `RETURNING` reads, the coordinator evaluates
-`RETURNING` row by row. A `set_config` within a join, a `WITH` query or a subquery of an expression or of `UPDATE ...
-FROM` is not yet detected.
+**Fix:** If any call of the statement changes a setting that `RETURNING` reads, the coordinator evaluates `RETURNING`,
+row by row where the plan shows a dependency. A first version searched only some clauses, and missed joins and subqueries.
 
 **Cost:** Such a statement needs a request for each row.
 
-**Test:** `test_returning_reads_setting_of_other_row` in tests/reproductions/sql_results/test_session_call_order.py.
-
-**Still open:** a `set_config` within a subquery, as `test_returning_reads_setting_of_other_joined_row` shows.
+**Tests:** `test_returning_reads_setting_of_other_row` and `test_returning_reads_setting_of_other_joined_row` in
+tests/reproductions/sql_results/test_session_call_order.py.

@@ -11,10 +11,12 @@ support.
 **Fix:** Custom settings are distinguished by name, and a subquery is not deferred if `is_session_independent` shows
 that no setting or sequence affects it or its `WITH` queries.
 
-**Cost:** The check is conservative. For example, a subquery with date or float operators is still deferred beside a
-`set_config` of `TimeZone`, and gives 0A000 in these clauses.
+A dependent subquery in `ON CONFLICT` runs after each input row, and the workers receive its result. The identity of a
+deferred comparison includes its untyped operand, so that it matches its copy in `GROUP BY`.
 
-**Test:** `test_session_call_breaks_independent_subquery` in tests/reproductions/sql_results/test_session_call_order.py.
+**Cost:** The check is conservative: a subquery with date or float operators in a nested `LIMIT` still gives 0A000 beside a
+`set_config` of `TimeZone`. `ON CONFLICT` gives 0A000 where the result could differ between input rows, because PostgreSQL
+uses that of the first conflicting row, which only a worker knows.
 
-**Still open:** a subquery that the setting can affect gives 0A000 in `ON CONFLICT`, and 42803 in `GROUP BY` after an untyped
-literal, as `test_set_config_refuses_deferred_subqueries` shows.
+**Tests:** `test_session_call_breaks_independent_subquery` and `test_set_config_refuses_deferred_subqueries` in
+tests/reproductions/sql_results/test_session_call_order.py, and tests/sql/cases/setting_dependent_clauses.sql.

@@ -11,7 +11,7 @@ the whole plan.
 **Fix:** `enforce_evaluation_order` compares the sequences and settings that each subtree and its ancestors access. If
 they conflict, the subtree returns single rows, and a modification sends one request for each. A subquery with side
 effects now counts as volatile, so it runs even if its result is unused. An `UPDATE` of the distribution column must
-delete all rows before it inserts any, so it gives 0A000 instead. A window still reads its input first.
+delete all rows before it inserts any, so it gives 0A000 instead.
 
 **Cost:** Such statements lose batching. Two modifications in one statement that only call `nextval` of one sequence
 keep it, so their values can interleave unlike in PostgreSQL.

@@ -14,7 +14,6 @@ FROM` had a fixed limit. `pg_restore --use-list` skipped comments that were sepa
 identity options. The line limit grows with the coordinator's memory, up to 1 GiB. The restore orders the statements
 itself. Definitions that do not bind are printed from their stored text.
 
-**Cost:** A row with more text than that limit, or one that `ADD COLUMN` has taken above 32 MiB, is still refused; the
-restore names it and loads all others.
+**Cost:** A row with more text than that limit is still refused; the restore names it and loads all others.
 
 **Test:** `test_restore_keeps_unusual_objects` in `tests/cluster/test_restore.py`.

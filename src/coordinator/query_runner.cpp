@@ -8,6 +8,7 @@
 #include "coordinator/copy/single_shard_dispatcher.h"
 #include "coordinator/locks/target_locks.h"
 #include "coordinator/system_catalogs/dump_consistency.h"
+#include "sql/parser/copy_statement.h"
 #include "transaction/available_shards.h"
 
 namespace tessera {
@@ -58,7 +59,9 @@ class ResultWriter {
       row_count_ += batch.get_row_count();
       return batch.get_row_count();
     }
-    const FormatContext context = session_.transaction.get_format_context();
+    FormatContext context = session_.transaction.get_format_context();
+    const auto* copy = compiled_.find_node<ast::CopyStatement>();
+    context.is_restore = copy != nullptr && includes_generated_columns(*copy);
     while (index < batch.get_row_count()) {
       if (row_count_++ == 0) start_result();
       const std::span<const WireValue> values = session_.loop.row_encoder.encode_values(

@@ -1,7 +1,5 @@
 #include "coordinator/statement_compiler.h"
 
-#include <re2/re2.h>
-
 #include <algorithm>
 
 #include "coordinator/ddl/enums.h"
@@ -52,22 +50,6 @@ void reject_copied_view(const CompiledStatement& compiled) {
   }
   throw SqlError(SqlState::kWrongObjectType, R"(cannot copy from view "{}")", copy->table.name)
       .with_hint("Try the COPY (SELECT ...) TO variant.");
-}
-
-// PostgreSQL treats the call of an undefined function that has an enum's name as a cast. Such a
-// name is looked up only after `failure`, so that other calls cost no catalog request.
-Task<> reject_enum_call(SessionCatalog& catalog, const SqlError& failure) {
-  static const RE2 kUnaryCallMessage(R"(function ([^(]+)\([^,]+\) does not exist)");
-  ast::TableName name;
-  if (failure.sqlstate != SqlState::kUndefinedFunction ||
-      !RE2::FullMatch(failure.message, kUnaryCallMessage, &name.name)) {
-    co_return;
-  }
-  if (!co_await catalog.find_type(name)) co_return;
-  SqlError error(SqlState::kFeatureNotSupported,
-                 R"(a function-style cast to enum "{}" is not supported)", name.name);
-  error.position = failure.position;
-  throw std::move(error).with_hint("Use CAST or the :: operator.");
 }
 
 bool is_user_type_oid(uint32_t oid) { return oid >= kFirstUserTypeOid; }

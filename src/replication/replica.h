@@ -15,7 +15,7 @@
 namespace tessera {
 
 // The largest payload of one log entry.
-inline constexpr size_t kMaxEntryPayloadSize = size_t{64} << 20;
+inline constexpr size_t kMaxEntryPayloadSize = size_t{128} << 20;
 
 // What a shard's state machine may do with its replica. Calls never reenter the state machine.
 class Replica {

@@ -238,7 +238,9 @@ class DatetimeParser {
       minute = hour % 100;
       hour /= 100;
     }
-    if (hour > 15 || minute > 59 || second > 59) {
+    // AT TIME ZONE can give a timetz an offset of up to a day.
+    const int max_hour = context_.is_restore ? 24 : 15;
+    if (hour > max_hour || minute > 59 || second > 59) {
       throw SqlError(SqlState::kInvalidTimeZoneDisplacementValue,
                      "time zone displacement out of range: \"{}\"", text_);
     }

@@ -109,7 +109,9 @@ void parse_json(std::string_view text, JsonbBuilder* builder) {
 
 void JsonbBuilder::add_json(std::string_view text) { parse_json(text, this); }
 
-void validate_json_text(std::string_view text) { parse_json(text, nullptr); }
+void validate_json_text(std::string_view text) {
+  if (!is_valid_json_text(text)) parse_json(text, nullptr);
+}
 
 Value parse_jsonb_text(std::string_view text) {
   JsonbBuilder builder;

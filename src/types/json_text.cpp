@@ -2,6 +2,7 @@
 
 #include "types/data_type.h"
 #include "types/numeric.h"
+#include "types/short_numeric_text.h"
 #include "types/text_scanning.h"
 
 namespace tessera {
@@ -10,6 +11,7 @@ namespace {
 constexpr size_t kIndentationWidth = 4;
 
 // `level` is negative for output on one line.
+template <auto kAppendNumber>
 void append_nested_text(JsonbView document, int level, size_t start, std::string& output) {
   switch (document.get_type()) {
     case JsonType::kNull:
@@ -21,7 +23,7 @@ void append_nested_text(JsonbView document, int level, size_t start, std::string
     case JsonType::kString:
       return append_json_string(document.get_string(), output);
     case JsonType::kNumber:
-      return append_numeric_text(document.get_number(), output);
+      return kAppendNumber(document.get_number(), output);
     default:
       break;
   }
@@ -35,7 +37,7 @@ void append_nested_text(JsonbView document, int level, size_t start, std::string
       append_json_string(key, output);
       output += ": ";
     }
-    append_nested_text(item, level < 0 ? level : level + 1, start, output);
+    append_nested_text<kAppendNumber>(item, level < 0 ? level : level + 1, start, output);
     check_value_size(output.size() - start);
   });
   if (level >= 0) output.append("\n").append(level * kIndentationWidth, ' ');
@@ -85,7 +87,11 @@ void append_json_string(std::string_view text, std::string& output) {
 }
 
 void append_jsonb_text(JsonbView document, std::string& output, bool is_pretty) {
-  append_nested_text(document, is_pretty ? 0 : -1, output.size(), output);
+  append_nested_text<append_numeric_text>(document, is_pretty ? 0 : -1, output.size(), output);
+}
+
+void append_short_jsonb_text(JsonbView document, std::string& output) {
+  append_nested_text<append_short_numeric_text>(document, -1, output.size(), output);
 }
 
 JsonTextView::JsonTextView(std::string_view text) : text_(trim_whitespace(text)) {}

@@ -17,6 +17,7 @@
 #include "types/network_address.h"
 #include "types/numeric.h"
 #include "types/oid_alias.h"
+#include "types/short_numeric_text.h"
 #include "types/text_scanning.h"
 #include "types/time_of_day.h"
 #include "types/typmod.h"
@@ -336,6 +337,7 @@ void append_text_value(const Value& value, TypeId type_id, const FormatContext& 
     case kFloat8:
       return append_float_text(value.get_float(), type_id, context.extra_float_digits, output);
     case kNumeric:
+      if (context.is_restore) return append_short_numeric_text(value, output);
       return append_numeric_text(value, output);
     case kBytea:
       return append_hex(value.get_string(), output += "\\x");
@@ -362,6 +364,7 @@ void append_text_value(const Value& value, TypeId type_id, const FormatContext& 
       output += value.get_string();
       return;
     case kJsonb:
+      if (context.is_restore) return append_short_jsonb_text(JsonbView(value), output);
       return append_jsonb_text(JsonbView(value), output);
     case kChar:
       return append_character(value.get_string(), output);

@@ -34,6 +34,8 @@ struct FormatContext {
   TextStyles styles{};
   // As in TimeZoneSetting.
   std::optional<std::string> zone_abbreviation = std::nullopt;
+  // The text is for a restore: input accepts every computed value, and output avoids padding.
+  bool is_restore = false;
 };
 
 // Parses client input, validates its UTF-8, and applies `type.typmod` as an assignment does.

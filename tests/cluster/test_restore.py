@@ -1,5 +1,7 @@
 """`tessera restore` of unusual objects, and of those that a cluster refuses."""
 
+import ctypes
+import json
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
@@ -69,11 +71,31 @@ def describe_cluster(cluster):
             if not line.startswith(("\\restrict", "\\unrestrict"))]
 
 
-def restore_script(create_cluster, tmp_path, script):
+def replace_saved_rows(directory, table_name, rows):
+    """Replaces the only file of a table in the backup `directory`, with a valid checksum."""
+    checksum_function = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+    checksum_function.restype = ctypes.c_uint64
+    checksum_function.argtypes = [ctypes.c_char_p, ctypes.c_size_t]
+    manifest = json.loads((directory / "manifest.json").read_text())
+    (file,) = (file for database in manifest["contents"]["databases"]
+               for table in database["tables"] if table["copy_target"].startswith(table_name)
+               for part in table["parts"] for file in part)
+    # A Zstandard frame with a one-byte content size and one uncompressed block.
+    frame = (b"\x28\xb5\x2f\xfd\x20" + bytes([len(rows)])
+             + (len(rows) << 3 | 1).to_bytes(3, "little") + rows)
+    (directory / file["name"]).write_bytes(frame)
+    file.update(size=len(rows), checksum=checksum_function(frame, len(frame)))
+    contents = json.dumps(manifest["contents"], separators=(",", ":")).encode()
+    manifest["checksum"] = checksum_function(contents, len(contents))
+    (directory / "manifest.json").write_text(json.dumps(manifest))
+
+
+def restore_script(create_cluster, tmp_path, script, edit_backup=lambda: None):
     """Returns a cluster that has run `script`, its restored copy, and the restore's result."""
     source, target = (create_cluster(workers=3, shards=4) for _ in range(2))
     assert not [line for line in run_script(script, source.get_environment()) if "ERROR" in line]
     run_tessera("backup", tmp_path, env=source.get_environment())
+    edit_backup()
     result = run_tessera("restore", tmp_path, env=target.get_environment(), check=False)
     return source, target, result
 
@@ -92,19 +114,29 @@ def test_restore_keeps_unusual_objects(create_cluster, tmp_path):
     assert describe_cluster(second_target) == description
 
 
+def test_restore_keeps_row_that_add_column_has_enlarged(create_cluster, tmp_path):
+    source, target, result = restore_script(create_cluster, tmp_path, """
+        CREATE TABLE notes (id int PRIMARY KEY, body text);
+        INSERT INTO notes VALUES (1, 'x'), (2, repeat('x', 33500000));
+        ALTER TABLE notes ADD footer text DEFAULT repeat('y', 100000);""")
+    assert result.returncode == 0, result.stderr
+    query = "SELECT id, md5(body), md5(footer) FROM notes ORDER BY id;"
+    assert run_script(query, target.get_environment()) == run_script(
+        query, source.get_environment())
+
+
 def test_restore_loads_all_else_and_names_each_failure(create_cluster, tmp_path):
+    rows = "".join("invalid\n" if key == 20 else f"{key}\n" for key in range(1, 51)).encode()
     _, target, result = restore_script(create_cluster, tmp_path, """
         SET TimeZone = 'Asia/Tokyo';
         CREATE TABLE events (id int UNIQUE CHECK (id > 0),
             starts_at timestamptz CONSTRAINT at_noon CHECK (extract(hour FROM starts_at) = 12));
         COMMENT ON CONSTRAINT at_noon ON events IS 'Local time';
         INSERT INTO events SELECT generate_series(1, 50), '2025-01-01 12:00';
-        CREATE TABLE notes (id int PRIMARY KEY, body text);
-        INSERT INTO notes SELECT id, repeat('x', CASE id WHEN 20 THEN 33500000 ELSE 1 END)
-        FROM generate_series(1, 50) id;
-        -- This takes one row above the size limit.
-        ALTER TABLE notes ADD footer text DEFAULT repeat('y', 100000);
-        CREATE TABLE orders AS SELECT generate_series(1, 100) id;""")
+        CREATE TABLE notes (id int PRIMARY KEY);
+        INSERT INTO notes SELECT generate_series(1, 50);
+        CREATE TABLE orders AS SELECT generate_series(1, 100) id;
+        """, lambda: replace_saved_rows(tmp_path, "public.notes", rows))
     failures = [line for line in result.stderr.splitlines() if line.startswith("FAILED")]
     assert result.returncode == 1 and len(failures) == 2, result.stderr
     assert "rows of public.notes, line 20 of" in failures[0]

@@ -152,9 +152,11 @@ Task<uint64_t> copy_from_client(SessionContext& session, const ast::CopyStatemen
   for (const uint32_t index : copy.column_indexes) {
     column_names.push_back(copy.relation->columns[index].name);
   }
+  FormatContext format_context = session.transaction.get_format_context();
+  format_context.is_restore = includes_generated_columns(statement);
   const auto format = std::make_shared<const CopyInputFormat>(
       CopyInputFormat{resolve_copy_options(statement.options, true, column_names), copy.relation,
-                      copy.column_indexes, session.transaction.get_format_context()});
+                      copy.column_indexes, std::move(format_context)});
   if (format->options.requests_freeze && !session.catalog.has_created_relation(copy.relation->id)) {
     throw SqlError(SqlState::kObjectNotInPrerequisiteState,
                    "cannot perform COPY FREEZE because the table was not created or truncated in "

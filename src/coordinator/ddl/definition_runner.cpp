@@ -4,6 +4,7 @@
 
 #include "coordinator/catalog/stale_names.h"
 #include "coordinator/ddl/create_table.h"
+#include "coordinator/ddl/enums.h"
 #include "coordinator/ddl/schema_change_runner.h"
 #include "coordinator/ddl/truncate.h"
 #include "coordinator/indexes/index_ddl.h"
@@ -62,9 +63,17 @@ Task<std::optional<std::string_view>> run_definition(SessionContext& session,
                                                      const TransactionBlock& block,
                                                      const CompiledStatement& compiled,
                                                      const Row& parameters) {
-  const auto command_tag = co_await dispatch_definition(session, block, compiled, parameters);
-  if (command_tag) co_await reject_stale_names(session);
-  co_return command_tag;
+  std::unique_ptr<SqlError> failure;
+  try {
+    const auto command_tag = co_await dispatch_definition(session, block, compiled, parameters);
+    if (command_tag) co_await reject_stale_names(session);
+    co_return command_tag;
+  } catch (SqlError& error) {
+    if (error.sqlstate != SqlState::kUndefinedFunction) throw;
+    failure = std::make_unique<SqlError>(std::move(error));
+  }
+  co_await reject_enum_call(session.catalog, *failure);
+  throw SqlError(std::move(*failure));
 }
 
 }  // namespace tessera

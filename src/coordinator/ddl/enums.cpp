@@ -1,5 +1,7 @@
 #include "coordinator/ddl/enums.h"
 
+#include <re2/re2.h>
+
 #include <numeric>
 
 #include "coordinator/ddl/alter_table.h"
@@ -146,6 +148,20 @@ Task<> drop_enum_expressions(SessionContext& session, DescriptorPtr table,
 }
 
 }  // namespace
+
+Task<> reject_enum_call(SessionCatalog& catalog, const SqlError& failure) {
+  static const RE2 kUnaryCallMessage(R"(function ([^(]+)\([^,]+\) does not exist)");
+  ast::TableName name;
+  if (failure.sqlstate != SqlState::kUndefinedFunction ||
+      !RE2::FullMatch(failure.message, kUnaryCallMessage, &name.name)) {
+    co_return;
+  }
+  if (!co_await catalog.find_type(name)) co_return;
+  SqlError error(SqlState::kFeatureNotSupported,
+                 R"(a function-style cast to enum "{}" is not supported)", name.name);
+  error.position = failure.position;
+  throw std::move(error).with_hint("Use CAST or the :: operator.");
+}
 
 Task<> create_enum(SessionContext& session, const ast::CreateEnumStatement& statement) {
   RelationDescriptor entry =

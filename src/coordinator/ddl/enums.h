@@ -17,6 +17,10 @@ Task<std::vector<DataType>> refresh_enum_types(SessionCatalog& catalog,
 Task<> resolve_enum_oids(SessionCatalog& catalog, std::span<const uint32_t> type_oids,
                          std::span<DataType> types);
 
+// PostgreSQL treats the call of an undefined function that has an enum's name as a cast. Such a
+// name is looked up only after `failure`, so that other calls cost no catalog request.
+Task<> reject_enum_call(SessionCatalog& catalog, const SqlError& failure);
+
 // Completes a change of the name or the schema of the locked `entry`.
 Task<> follow_enum_rename(SessionContext& session, DescriptorPtr entry);
 // Locks and returns the views that use the locked `entry`.

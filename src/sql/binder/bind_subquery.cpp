@@ -27,6 +27,7 @@ class SubqueryBuilder {
         session_call_count_(state.session_calls.size()),
         earlier_accesses_(state.session_accesses),
         locking_clause_count_(state.locking_clause_count),
+        subquery_count_(state.subqueries.size()),
         correlation_{.variable_count = state.variable_count, .is_expression = true},
         scope_(&outer_scope, &correlation_) {}
 
@@ -39,8 +40,10 @@ class SubqueryBuilder {
   }
   // A WITH query that it reads can contain any earlier call.
   [[nodiscard]] bool can_have_side_effects() const {
-    return state_.side_effects.size() >
-           (state_.cte_references.size() == cte_reference_count_ ? side_effect_count_ : 0);
+    const bool includes_earlier_calls =
+        state_.cte_references.size() != cte_reference_count_ &&
+        (state_.conflict_clause == nullptr || state_.conflict_clause->has_cte_side_effects);
+    return state_.side_effects.size() > (includes_earlier_calls ? 0 : side_effect_count_);
   }
 
   // Returns whether a session call that can run before the subquery's first use affects its result.
@@ -66,7 +69,25 @@ class SubqueryBuilder {
     if (state_.volatile_call_count == volatile_call_count_ && !takes_locks())
       identity_ = Value::from_string(fmt::format("{} {}", usage, format_identity()));
   }
-  BoundSelect bind_query() { return bind_select(state_, syntax_, &scope_); }
+  // Workers evaluate ON CONFLICT, and cannot run a subquery at its first use. Returns whether the
+  // subquery is in that clause and will run after each input row instead.
+  bool try_follow_input_rows() {
+    if (state_.conflict_clause == nullptr || correlation_.is_correlated || takes_locks())
+      return false;
+    // A repeated run would reuse the results of WITH queries and deferred subqueries.
+    const bool is_repeatable =
+        state_.cte_references.size() == cte_reference_count_ &&
+        std::ranges::none_of(std::span(state_.subqueries).subspan(subquery_count_),
+                             &BoundSubquery::is_correlated);
+    follows_input_rows_ = is_repeatable || state_.conflict_clause->has_single_input_row;
+    return follows_input_rows_;
+  }
+  BoundSelect bind_query() {
+    auto* const conflict_clause = std::exchange(state_.conflict_clause, nullptr);
+    BoundSelect select = bind_select(state_, syntax_, &scope_);
+    state_.conflict_clause = conflict_clause;
+    return select;
+  }
 
   // Returns a reference of `type` to the result.
   ExpressionPtr add_reference(Subquery::Kind kind, BoundSelect select, DataType type) {
@@ -89,7 +110,9 @@ class SubqueryBuilder {
   // Returns its index. The planner can turn a correlated test into a join, so those are not shared.
   uint32_t add_subquery(Subquery::Kind kind, BoundSelect select) {
     const uint32_t new_index = state_.subqueries.size();
-    if (!is_volatile() && (!correlation_.is_correlated || kind == Subquery::Kind::kScalar)) {
+    if (follows_input_rows_ && !correlation_.is_correlated) {
+      state_.conflict_clause->dependent_subqueries.push_back(new_index);
+    } else if (!is_volatile() && (!correlation_.is_correlated || kind == Subquery::Kind::kScalar)) {
       const TypeId type = select.columns.empty() ? TypeId::kVoid : select.columns[0].type.id;
       const auto [entry, is_new] = state_.subquery_indexes.try_emplace(
           {kind, type, format_identity() + (is_array_ ? "[]" : "")}, new_index);
@@ -100,7 +123,8 @@ class SubqueryBuilder {
     variables.reserve(correlation_.bindings.size());
     for (const auto& binding : correlation_.bindings) variables.push_back(binding.variable_index);
     state_.subqueries.push_back({kind, std::move(select), correlation_.is_correlated,
-                                 std::move(variables), is_volatile(), is_deferred_});
+                                 std::move(variables), is_volatile(), is_deferred_,
+                                 /*is_joinable=*/false, follows_input_rows_});
     return new_index;
   }
 
@@ -130,7 +154,9 @@ class SubqueryBuilder {
   size_t session_call_count_;
   SessionAccesses earlier_accesses_;
   size_t locking_clause_count_;
+  size_t subquery_count_;
   bool is_deferred_ = false;
+  bool follows_input_rows_ = false;
   Value identity_;
   Correlation correlation_;
   Scope scope_;
@@ -257,7 +283,8 @@ ExpressionPtr ExpressionBinder::bind_subquery(const ast::Expression& expression)
                            (subquery.can_have_side_effects() && is_lazy) ||
                            ((is_in_lazy_subquery || !is_initial_clause(rules_.name)) &&
                             subquery.check_session_dependency(is_lazy || is_in_lazy_subquery) &&
-                            !is_independent_subquery(select, is_comparison, state_));
+                            !is_independent_subquery(select, is_comparison, state_) &&
+                            !subquery.try_follow_input_rows());
   if (is_deferred && !is_comparison) {
     if (!subquery.get_correlation().is_correlated && expression.arguments.empty())
       subquery.allow_matching(std::to_string(static_cast<int>(expression.kind)));
@@ -332,8 +359,12 @@ ExpressionPtr ExpressionBinder::bind_subquery(const ast::Expression& expression)
            .function = test->function});
     }
     // An untyped operand has no binding, and is part of `test` instead.
-    if (is_deferred && !is_correlated && correlation.bindings.size() == select.columns.size())
-      subquery.allow_matching(fmt::format("{} {}", expression.text, is_all));
+    if (is_deferred && !is_correlated) {
+      const bool has_untyped_operand = correlation.bindings.size() != select.columns.size();
+      subquery.allow_matching(
+          fmt::format("{} {} {}", expression.text, is_all,
+                      has_untyped_operand ? format_expression(expression.arguments[0]) : ""));
+    }
     test = negate_if(is_all, std::move(test));
     BoundSource source = is_correlated ? std::make_unique<BoundSelect>(std::move(select))
                                        : materialize_select(state_, std::move(select));

@@ -31,6 +31,7 @@ BoundStatement finish_statement(StatementState& state, BoundStatement statement)
   statement.parameter_types = state.builder.finish_statement();
   statement.subqueries = std::move(state.subqueries);
   statement.ctes = std::move(state.ctes);
+  statement.session_accesses = std::move(state.session_accesses);
   statement.variable_count = state.variable_count;
   statement.work_table_count = state.work_table_count;
   statement.literal_types = std::move(state.builder.get_literal_types());

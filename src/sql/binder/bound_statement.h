@@ -7,6 +7,7 @@
 
 #include "sql/binder/literal_types.h"
 #include "sql/plan/plan.h"
+#include "sql/plan/session_accesses.h"
 
 // Statements with resolved names and types. They say what to compute, not where or how.
 namespace tessera {
@@ -158,6 +159,8 @@ struct BoundSubquery {
   bool is_deferred = false;
   // It is an uncorrelated IN that is a conjunct of WHERE.
   bool is_joinable = false;
+  // As in Subquery.
+  bool follows_input_rows = false;
 };
 
 struct BoundCte {
@@ -183,6 +186,7 @@ struct BoundStatement {
   LiteralTypes literal_types;
   // A literal was interpreted with the session's time zone or transaction time.
   bool depends_on_session = false;
+  SessionAccesses session_accesses{};
 };
 
 }  // namespace tessera

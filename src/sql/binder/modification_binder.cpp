@@ -307,11 +307,15 @@ std::vector<Assignment> bind_assignments(StatementState& state, const Scope& sco
 std::optional<ConflictAction> bind_conflict_action(StatementState& state, const Scope& table_scope,
                                                    const ModificationTarget& target,
                                                    const StoredExpressions& stored,
-                                                   const ast::OnConflictClause& clause) {
+                                                   const ast::OnConflictClause& clause,
+                                                   StatementState::ConflictClause clause_state) {
   Scope scope = table_scope;
   target.add_to_scope(scope, "excluded");
+  state.conflict_clause = &clause_state;
   ConflictAction action{bind_assignments(state, scope, target, stored, clause.assignments),
                         bind_where(state, scope, clause.where)};
+  state.conflict_clause = nullptr;
+  action.dependent_subqueries = std::move(clause_state.dependent_subqueries);
   if (!action.assignments.empty())
     action.condition = target.guard_condition(state.builder, action.condition);
   infer_arbiters(state, table_scope, *target.get_table(), stored.indexes, clause, action);
@@ -334,13 +338,15 @@ BoundStatement bind_insert(StatementState& state, const ast::InsertStatement& in
   const ModificationTarget target(state, insert.table, get_insert_privileges(insert));
   const auto& relation = target.get_table();
   const auto stored = StoredExpressionCache::load_expressions(state.context, relation);
+  const bool has_cte_side_effects = !state.side_effects.empty();
   BoundSelect rows = compute_generated_columns(bind_inserted_rows(state, insert, target, *stored),
                                                *relation, *stored);
   Scope scope(state.command_scope);
   target.add_to_scope(scope, insert.alias);
   std::optional<ConflictAction> on_conflict;
   if (insert.on_conflict) {
-    on_conflict = bind_conflict_action(state, scope, target, *stored, *insert.on_conflict);
+    on_conflict = bind_conflict_action(state, scope, target, *stored, *insert.on_conflict,
+                                       {is_single_row(rows), has_cte_side_effects});
   }
   if (!target.is_view()) scope.add_system_column("xmax", make_xmax_column(*relation));
   SelectList returning = bind_returning(state, scope, insert.returning);

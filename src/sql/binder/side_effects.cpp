@@ -130,11 +130,17 @@ bool depends_on_calls(const SessionAccesses& subquery, const SessionAccesses& ca
   return calls.changes_format() || subquery.reads_from(calls);
 }
 
+bool is_single_row(const BoundSelect& select) {
+  if (!select.set_returning_calls.empty() || select.grouping) return false;
+  if (const auto* subquery = std::get_if<std::unique_ptr<BoundSelect>>(&select.source))
+    return is_single_row(**subquery);
+  const auto* values = std::get_if<ValuesNode>(&select.source);
+  return values != nullptr && values->rows.size() == 1;
+}
+
 void resolve_returned_sequence_values(StatementState& state, BoundInsert& insert) {
   if (!contains_call(insert.returning, is_sequence_read)) return;
-  const auto* values = std::get_if<ValuesNode>(&insert.rows.source);
-  if (values != nullptr && values->rows.size() == 1 && insert.rows.set_returning_calls.empty())
-    return;
+  if (is_single_row(insert.rows)) return;
   ColumnValues columns;
   for (uint32_t index = 0; index < insert.rows.columns.size(); ++index)
     columns[index] = trace_output(insert.rows, index);

@@ -13,6 +13,9 @@ void record_session_calls(StatementState& state, const ExpressionPtr& expression
 // Whether `calls` can change the result of a subquery that has the accesses `subquery`.
 bool depends_on_calls(const SessionAccesses& subquery, const SessionAccesses& calls);
 
+// Whether `select` only computes one row of VALUES.
+bool is_single_row(const BoundSelect& select);
+
 // RETURNING runs after all rows are written, when currval and lastval have the last row's value.
 // These functions replace such calls with the column that stores the row's result of nextval, or
 // throw 0A000 if there is none.

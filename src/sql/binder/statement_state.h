@@ -47,6 +47,14 @@ struct StatementState {
   SessionAccesses statement_accesses;
   // The subqueries being bound that are conditional or in an output clause.
   int lazy_subquery_depth = 0;
+  struct ConflictClause {
+    bool has_single_input_row = false;
+    bool has_cte_side_effects = false;
+    // As in ConflictAction.
+    std::vector<uint32_t> dependent_subqueries{};
+  };
+  // Not null while the expressions of ON CONFLICT are bound, except within their subqueries.
+  ConflictClause* conflict_clause = nullptr;
   // The column name of each scalar subquery, which the select item around it inherits.
   absl::flat_hash_map<const ast::SelectStatement*, std::string> subquery_column_names;
   std::vector<BoundCte> ctes;

@@ -131,9 +131,12 @@ class OperatorFactory {
     return create_global_entries_operator(entries, context_);
   }
   OperatorPtr operator()(const RoutedInsertNode& insert) {
+    OperatorPtr input = create_input();
+    if (insert.on_conflict && !insert.on_conflict->dependent_subqueries.empty())
+      input = create_conflict_input_operator(*insert.on_conflict, std::move(input), context_);
     OperatorPtr result = spans_shards(insert.on_conflict, *insert.relation, insert.indexes)
-                             ? create_global_upsert_operator(node_, create_input(), context_)
-                             : create_routed_insert_operator(node_, create_input(), context_);
+                             ? create_global_upsert_operator(node_, std::move(input), context_)
+                             : create_routed_insert_operator(node_, std::move(input), context_);
     if (!insert.on_conflict || !insert.on_conflict->has_deferrable_arbiter) return result;
     return std::make_unique<DeferrableArbiterOperator>(std::move(result), context_);
   }

@@ -111,6 +111,11 @@ OperatorPtr create_global_lookup_operator(const PlanNode& node, ExecutionContext
 OperatorPtr create_global_upsert_operator(const PlanNode& node, OperatorPtr input,
                                           ExecutionContext& context);
 
+// conflict_input_operator.cpp. Outputs the rows of `input`, and runs the `dependent_subqueries` of
+// `action` after each.
+OperatorPtr create_conflict_input_operator(const ConflictAction& action, OperatorPtr input,
+                                           ExecutionContext& context);
+
 // relocate_operator.cpp. `node` is a RelocateNode, and `input` is its first input.
 OperatorPtr create_relocate_operator(const PlanNode& node, OperatorPtr input,
                                      ExecutionContext& context);

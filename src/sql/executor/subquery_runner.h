@@ -21,10 +21,9 @@ class SubqueryRunner final : public SubplanRunner {
   Task<Value> run_subplan(uint32_t index, std::span<const Value> arguments) override;
   Task<> prefetch_results(const ExpressionList& expressions, const RowBatch& rows) override;
   Task<> rerun_hoisted_calls() override;
+  Task<> run_uncorrelated_subquery(uint32_t index) override;
 
  private:
-  // Sets element `index` of EvaluationContext::subqueries.
-  Task<> run_uncorrelated_subquery(uint32_t index);
   // `subplan` is a kSubplan over `rows`.
   Task<> prefetch_subplan(const Expression& subplan, const RowBatch& rows);
   // Sets the variables of `subquery` to `arguments`.

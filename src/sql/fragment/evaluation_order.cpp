@@ -96,6 +96,10 @@ class EvaluationOrder {
       if (std::holds_alternative<LateralJoinNode>(node->operation))
         readers.add_accesses(collect_tree_accesses(*node->inputs[index]));
     }
+    if (auto* window = std::get_if<WindowNode>(&node->operation))
+      window->reads_on_demand |= node->inputs[0]->is_row_by_row;
+    if (auto* project = std::get_if<ProjectSetNode>(&node->operation))
+      project->reads_on_demand |= node->inputs[0]->is_row_by_row;
   }
 
   StatementPlan& plan_;

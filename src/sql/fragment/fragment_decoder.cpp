@@ -328,6 +328,7 @@ class FragmentDecoder {
   [[nodiscard]] InsertNode decode_insert(const Message::Write& write) const {
     InsertNode node{relation_, decode_check_constraints(write), get_expressions(write.returning())};
     node.indexes = decode_indexes(write);
+    node.is_restore = write.is_restore();
     if (write.has_conflict_condition()) {
       node.on_conflict = {decode_assignments(write),
                           find_expression(write.conflict_condition()),

@@ -292,6 +292,7 @@ class FragmentEncoder {
     Message::Write& write = *operation.mutable_insert_rows();
     encode_write(node.check_constraints, node.returning, write);
     encode_indexes(node.indexes, write);
+    write.set_is_restore(node.is_restore);
     if (!node.on_conflict) return;
     write.mutable_arbiters()->Assign(node.on_conflict->arbiters.begin(),
                                      node.on_conflict->arbiters.end());

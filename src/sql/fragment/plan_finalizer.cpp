@@ -61,7 +61,7 @@ class PlanFinalizer {
         repeats_scans_ = true;
       } else if (plan_.subqueries[index].kind == Subquery::Kind::kBroadcast) {
         plan_.subquery_order.insert(plan_.subquery_order.begin(), index);
-      } else {
+      } else if (!plan_.subqueries[index].follows_input_rows) {
         plan_.subquery_order.push_back(index);
       }
     }
@@ -125,8 +125,8 @@ class PlanFinalizer {
       keyed_gather->fragment = create_fragment(*node.inputs[1], scan->relation);
       plan_.has_several_cursors = true;
     } else if (auto* insert = std::get_if<RoutedInsertNode>(&operation)) {
-      InsertNode worker_node{insert->relation, insert->check_constraints, insert->returning,
-                             insert->on_conflict, insert->indexes};
+      InsertNode worker_node{insert->relation,    insert->check_constraints, insert->returning,
+                             insert->on_conflict, insert->indexes,           insert->is_restore};
       if (!worker_node.returning.empty()) {
         worker_node.returning.push_back(
             make_column(insert->relation->columns.size(), TypeId::kInt8));

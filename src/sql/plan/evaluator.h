@@ -49,6 +49,8 @@ class SubplanRunner {
   virtual Task<> prefetch_results(const ExpressionList& expressions, const RowBatch& rows) = 0;
   // Updates the results of the subqueries with Subquery::is_hoisted_call that have run.
   virtual Task<> rerun_hoisted_calls() = 0;
+  // Sets element `index` of EvaluationContext::subqueries.
+  virtual Task<> run_uncorrelated_subquery(uint32_t index) = 0;
 };
 
 struct LongCall {};

@@ -77,6 +77,8 @@ struct FunctionScanNode {
 // with one more column for each, until all have ended; those that end earlier give NULL.
 struct ProjectSetNode {
   std::vector<FunctionScanNode> calls;
+  // It requests one input row at a time, because computing a row has side effects.
+  bool reads_on_demand = false;
 };
 
 // The rows of SessionServices::open_virtual_table. Coordinator only.
@@ -261,6 +263,8 @@ struct ConflictAction {
   // A deferrable index follows `arbiters`. As in PostgreSQL, a row that reaches it gives 55000.
   // Coordinator only.
   bool has_deferrable_arbiter = false;
+  // The subqueries with Subquery::follows_input_rows. Coordinator only.
+  std::vector<uint32_t> dependent_subqueries{};
 };
 
 struct EscrowUpdate;
@@ -329,6 +333,8 @@ struct InsertNode {
   ExpressionList returning;
   std::optional<ConflictAction> on_conflict = std::nullopt;
   IndexList indexes{};
+  // Its rows can have up to kMaxRestoredRowSize bytes.
+  bool is_restore = false;
 };
 
 // Runs its input as a fragment on the shards that the fragment's first Scan selects, and outputs
@@ -350,6 +356,8 @@ struct RoutedInsertNode {
   std::optional<ConflictAction> on_conflict = std::nullopt;
   IndexList indexes{};
   Fragment fragment;
+  // As in InsertNode.
+  bool is_restore = false;
 };
 
 // Completes an UPDATE of the distribution column. The first input has, for each updated row, the
@@ -436,6 +444,8 @@ struct Subquery {
   bool is_cacheable = false;
   // It replaces a row-independent session call, and runs again after each set_config.
   bool is_hoisted_call = false;
+  // It is in ON CONFLICT and depends on session calls, so it runs after each input row.
+  bool follows_input_rows = false;
 };
 
 // A WITH query that runs at most once.

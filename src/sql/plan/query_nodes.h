@@ -180,6 +180,9 @@ struct WindowNode {
   std::vector<SortKey> order_keys;
   WindowFrame frame;
   std::vector<WindowCall> calls;
+  // Without keys, it reads only the input rows that its next result needs, because computing a row
+  // has side effects.
+  bool reads_on_demand = false;
 };
 
 }  // namespace tessera

@@ -15,6 +15,7 @@
 #include "common/lock_mode.h"
 #include "common/row_buffer.h"
 #include "common/shard_search.h"
+#include "common/sql_error.h"
 #include "runtime/event_loop.h"
 #include "types/increment.h"
 
@@ -22,6 +23,23 @@ namespace tessera {
 
 // The largest encoded row, key included.
 inline constexpr size_t kMaxRowSize = size_t{32} << 20;
+// A backup's row also has the values that ADD COLUMN stored only in the table's catalog row.
+inline constexpr size_t kMaxRestoredRowSize = 2 * kMaxRowSize;
+
+// Throws 54000 if an encoded key and row of `byte_count` bytes exceed kMaxRowSize, or with
+// `is_restore` kMaxRestoredRowSize.
+inline void check_row_size(size_t byte_count, bool is_restore = false) {
+  const size_t max_size = is_restore ? kMaxRestoredRowSize : kMaxRowSize;
+  if (byte_count <= max_size) return;
+  throw SqlError(SqlState::kProgramLimitExceeded, "row is too big: size {}, maximum size {}",
+                 byte_count, max_size);
+}
+
+// Throws 54000 if no statement may write a row or an index entry of these sizes.
+inline void check_write_size(size_t key_size, size_t total_size) {
+  check_row_size(key_size);
+  check_row_size(total_size, /*is_restore=*/true);
+}
 
 class RowCursor {
  public:

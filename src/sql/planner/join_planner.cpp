@@ -159,11 +159,15 @@ class JoinPlanner {
     ColumnSet used_columns;
     for (const ExpressionPtr* use : uses) collect_columns(*use, used_columns);
     JoinGraph graph(root, std::move(conditions), next_column_, context_);
-    if (demand_ != RowDemand::kAllRows) goal.first_item = graph.find_effectful_item(context_);
+    const bool is_on_demand = demand_ != RowDemand::kAllRows;
+    // The conditions of the other items must see the result of a set_config.
+    if (is_on_demand || context_.session_accesses.changes_settings())
+      goal.first_item = graph.find_effectful_item(context_);
     const JoinOrder order = choose_join_order(graph, goal, context_);
-    JoinedRows rows = order.ordered_row_count > 0  ? plan_in_order(graph, order, goal, used_columns)
-                      : goal.first_item != nullptr ? plan_on_demand(graph, order, used_columns)
-                                                   : plan_graph(graph, order, used_columns);
+    JoinedRows rows = order.ordered_row_count > 0 ? plan_in_order(graph, order, goal, used_columns)
+                      : goal.first_item != nullptr && is_on_demand
+                          ? plan_on_demand(graph, order, used_columns)
+                          : plan_graph(graph, order, used_columns);
     if (order.ordered_row_count > 0) goal.order = {};
     for (ExpressionPtr* use : uses) *use = map_columns(*use, rows.columns);
     return std::move(rows.pipeline);

@@ -5,6 +5,7 @@
 #include "sql/binder/binder.h"
 #include "sql/binder/table_definition.h"
 #include "sql/fragment/plan_finalizer.h"
+#include "sql/parser/copy_statement.h"
 #include "sql/plan/plan_traversal.h"
 #include "sql/plan/session_accesses.h"
 #include "sql/planner/access_paths.h"
@@ -105,32 +106,8 @@ StatementDefinition plan_node(BoundDelete&& deletion, PlanningContext& context) 
   return {.command = CommandKind::kDelete, .root = plan_modification(deletion, node, {}, context)};
 }
 
-// Adds the calls that compute the outputs of `select`.
-void add_output_calls(const BoundSelect& select, SessionAccesses& accesses) {
-  for (const ExpressionPtr& output : select.outputs) accesses.add_calls(*output);
-  if (select.where) accesses.add_calls(*select.where);
-  if (const auto* subquery = std::get_if<std::unique_ptr<BoundSelect>>(&select.source))
-    add_output_calls(**subquery, accesses);
-  if (const auto* values = std::get_if<ValuesNode>(&select.source)) {
-    for (const ExpressionList& row : values->rows) {
-      for (const ExpressionPtr& value : row) accesses.add_calls(*value);
-    }
-  }
-}
-
-// Whether `output` can read a setting that `command` changes for each row.
-template <typename Command>
-bool reads_row_setting(const Expression& output, const Command& command) {
-  if (!output.contains_kind(ExpressionKind::kSessionCall)) return false;
-  SessionAccesses writer;
-  if constexpr (std::is_same_v<Command, BoundInsert>) {
-    add_output_calls(command.rows, writer);
-  } else if (command.where) {
-    writer.add_calls(*command.where);
-  }
-  if constexpr (std::is_same_v<Command, BoundUpdate>) {
-    for (const Assignment& target : command.assignments) writer.add_calls(*target.value);
-  }
+// Whether `output` can read what a call of `writer` has set.
+bool reads_session_change(const Expression& output, const SessionAccesses& writer) {
   SessionAccesses reader;
   reader.add_calls(output);
   return reader.reads_from(writer);
@@ -142,7 +119,7 @@ template <typename Command>
 StatementDefinition plan_with_returning(Command& command, PlanningContext& context) {
   if (absl::c_any_of(command.returning, [&](const ExpressionPtr& output) {
         return (needs_coordinator(*output) && !output->is_row_independent()) ||
-               reads_row_setting(*output, command);
+               reads_session_change(*output, context.session_accesses);
       })) {
     ExpressionList outputs = std::move(command.returning);
     command.returning = Pipeline::renumber_columns(list_uses(outputs));
@@ -175,10 +152,14 @@ Subquery plan_subquery(uint32_t index, PlanningContext& context) {
     simplify_existence_test(select);
     if (!select.limit) select.limit = make_constant(Value::from_integer(1), TypeId::kInt8);
   }
-  return {subquery.kind, plan_select(std::move(select), context), subquery.is_correlated,
+  return {subquery.kind,
+          plan_select(std::move(select), context),
+          subquery.is_correlated,
           subquery.variables,
           /*is_cacheable=*/subquery.is_deferred ||
-              (!subquery.is_volatile && !context.has_correlated_cte)};
+              (!subquery.is_volatile && !context.has_correlated_cte),
+          /*is_hoisted_call=*/false,
+          subquery.follows_input_rows};
 }
 
 CtePlan plan_cte(size_t index, PlanningContext& context) {
@@ -233,7 +214,9 @@ std::shared_ptr<const StatementPlan> plan_bound_statement(
                           .ctes = std::move(statement.ctes),
                           .variable_count = statement.variable_count,
                           .work_table_count = statement.work_table_count};
-  context.allows_broadcasts = allows_broadcasts;
+  context.session_accesses = std::move(statement.session_accesses);
+  // A broadcast is computed before the statement's first set_config.
+  context.allows_broadcasts = allows_broadcasts && !context.session_accesses.changes_format();
   context.cte_uses.resize(context.ctes.size());
   for (size_t index = 0; index < context.ctes.size(); ++index) {
     const auto* select = std::get_if<BoundSelect>(&context.ctes[index].command);
@@ -305,6 +288,8 @@ PlannedCopy plan_copy_from(const ast::CopyStatement& statement, const BindingCon
   PlanningContext planning_context{.estimator = Estimator(context)};
   StatementDefinition definition = plan_node(std::move(copy.insert), planning_context);
   definition.command = CommandKind::kCopy;
+  std::get<RoutedInsertNode>(definition.root->operation).is_restore =
+      includes_generated_columns(statement);
   apply_indexes(definition, planning_context.estimator);
   return {create_statement_plan(std::move(definition)), std::move(relation),
           std::move(copy.column_indexes)};

@@ -44,6 +44,8 @@ struct PlanningContext {
   std::vector<CteUse> cte_uses;
   // Each takes the number of a key set.
   std::vector<std::pair<uint32_t, PlanNodePtr>> broadcasts;
+  // Those of the whole statement.
+  SessionAccesses session_accesses{};
 
   uint32_t add_key_set() { return subqueries.size() + key_set_count++; }
 };

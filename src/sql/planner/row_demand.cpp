@@ -55,6 +55,11 @@ bool has_side_effects(const BoundSource& source, const PlanningContext& context)
           [&](const std::unique_ptr<BoundSetOperation>& operation) {
             return absl::c_any_of(operation->operands, test_select);
           },
+          [](const ValuesNode& values) {
+            return absl::c_any_of(values.rows, [](const ExpressionList& row) {
+              return absl::c_any_of(row, has_effectful_call);
+            });
+          },
           [&](const CteScanNode& scan) {
             return context.cte_uses[scan.cte_index].has_side_effects;
           },

@@ -11,6 +11,7 @@
 #include "sql/planner/output_pullup.h"
 #include "sql/planner/paging.h"
 #include "sql/planner/restrictions.h"
+#include "sql/planner/rewrite_safety.h"
 #include "sql/planner/rewrites.h"
 #include "sql/planner/row_demand.h"
 
@@ -108,7 +109,7 @@ class SelectPlanner {
         pipeline_(plan_source(select, context, demand)) {}
 
   // The result can still be on the workers, unless the query has an order that they cannot keep.
-  Pipeline plan_clauses() {
+  Pipeline plan_clauses(bool is_root) {
     if (select_.where) pipeline_.filter_rows(select_.where, list_source_uses(select_));
     if (select_.grouping) plan_grouping(*select_.grouping);
     if (select_.having) pipeline_.filter_rows(select_.having, list_output_uses(select_));
@@ -127,6 +128,9 @@ class SelectPlanner {
     if (select_.offset) compute_skipped_outputs();
     if (has_limit()) pipeline_.add_operator(make_limit(/*is_partial=*/false));
     select_.outputs.resize(select_.columns.size());
+    // Workers compute rows ahead of the reader, and one that is never fetched must raise no error.
+    if (is_root && demand_ == RowDemand::kSomeRows && !absl::c_all_of(select_.outputs, cannot_fail))
+      pipeline_.gather_columns(list_uses(select_.outputs));
     pipeline_.project_rows(std::move(select_.outputs));
     // An enclosing query must not run above the locks: its LIMIT would apply to each worker.
     if (select_.lock_policy) pipeline_.gather_rows();
@@ -214,6 +218,9 @@ class SelectPlanner {
     return pipeline_.get_location() == Location::kSeveralShards;
   }
   [[nodiscard]] bool has_limit() const { return select_.limit || select_.offset; }
+  [[nodiscard]] bool must_read_on_demand() const {
+    return has_side_effects_ && derive_source_demand(select_, demand_) != RowDemand::kAllRows;
+  }
 
   void plan_grouping(AggregateNode& grouping) {
     const ExpressionUses uses = list_uses(grouping);
@@ -274,6 +281,7 @@ class SelectPlanner {
                  ? std::optional(first_column + index % kWindowIndexFactor)
                  : std::nullopt;
     });
+    window.reads_on_demand = must_read_on_demand();
     pipeline_.add_operator(std::move(window));
   }
 
@@ -290,6 +298,7 @@ class SelectPlanner {
     const uint32_t first_column = count_output_columns(pipeline_.get_root());
     replace_calls(outputs, ExpressionKind::kSetReturningCall,
                   [&](uint32_t index) { return first_column + index; });
+    project.reads_on_demand = must_read_on_demand();
     pipeline_.add_operator(std::move(project));
   }
 
@@ -463,16 +472,25 @@ class SelectPlanner {
   Pipeline pipeline_;
 };
 
-}  // namespace
-
-Pipeline plan_query(BoundSelect select, PlanningContext& context, RowDemand demand) {
+void rewrite_select(BoundSelect& select, PlanningContext& context) {
   merge_simple_subqueries(select, context);
   pull_up_outputs(select, context);
   limit_grouped_table(select);
   split_extreme_values(select);
   join_lookup_subqueries(select, context);
   split_disjunction(select);
-  return SelectPlanner(select, context, demand).plan_clauses();
+}
+
+}  // namespace
+
+Pipeline plan_query(BoundSelect select, PlanningContext& context, RowDemand demand) {
+  rewrite_select(select, context);
+  return SelectPlanner(select, context, demand).plan_clauses(/*is_root=*/false);
+}
+
+PlanNodePtr plan_select(BoundSelect select, PlanningContext& context, RowDemand demand) {
+  rewrite_select(select, context);
+  return SelectPlanner(select, context, demand).plan_clauses(/*is_root=*/true).take_root();
 }
 
 }  // namespace tessera

@@ -11,9 +11,7 @@ Pipeline plan_query(BoundSelect select, PlanningContext& context,
                     RowDemand demand = RowDemand::kAllRows);
 
 // The same, as a tree whose root is on the coordinator.
-inline PlanNodePtr plan_select(BoundSelect select, PlanningContext& context,
-                               RowDemand demand = RowDemand::kAllRows) {
-  return plan_query(std::move(select), context, demand).take_root();
-}
+PlanNodePtr plan_select(BoundSelect select, PlanningContext& context,
+                        RowDemand demand = RowDemand::kAllRows);
 
 }  // namespace tessera

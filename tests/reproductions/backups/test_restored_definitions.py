@@ -1,6 +1,6 @@
 """A restore accepts and keeps every definition that the source has stored."""
 
-from reproductions.harness.promises import check_equal, check_promise, known_bug
+from reproductions.harness.promises import check_equal, check_promise
 from reproductions.harness.statements import run_statement
 
 
@@ -92,7 +92,6 @@ def test_restore_loses_index_comments(start_cluster, tmp_path):
     check_equal(target.run_script(query), source.run_script(query))
 
 
-@known_bug
 def test_restore_refuses_computed_values(start_cluster, tmp_path):
     """BAK-3: values that a function has computed are restored, although no literal can be."""
     source = start_cluster(workers=3, threads=1)
@@ -105,3 +104,23 @@ def test_restore_refuses_computed_values(start_cluster, tmp_path):
     source.run_tool("backup", tmp_path / "backup")
     target = start_cluster(workers=3, threads=1)
     check_equal(target.run_tool("restore", tmp_path / "backup", check=False).returncode, 0)
+    query = "TABLE times; TABLE arrays"
+    check_equal(target.run_script(query), source.run_script(query))
+
+
+def test_backup_fails_for_padded_numbers(start_cluster, tmp_path):
+    """BAK-1, BAK-3: a small jsonb value whose ordinary text exceeds 256 MiB is restored."""
+    source = start_cluster(workers=3, threads=1)
+    source.run_script(
+        """
+        CREATE TABLE documents AS SELECT jsonb_agg(1e-16383) body FROM generate_series(1, 17000);
+        CREATE TABLE numbers AS SELECT n, ARRAY[n], to_jsonb(n)
+            FROM unnest('{0e-8, 0e-30, -1.2300e-20, 1e-9, 10.000000000, NaN}'::numeric[]) n;"""
+    )
+    check_equal(source.run_tool("backup", tmp_path / "backup", check=False).returncode, 0)
+    target = start_cluster(workers=3, threads=1)
+    target.run_tool("restore", tmp_path / "backup")
+    query = """
+        SELECT jsonb_array_length(body), md5(body ->> -1) FROM documents;
+        SELECT numbers::text FROM numbers ORDER BY 1"""
+    check_equal(target.run_script(query), source.run_script(query))

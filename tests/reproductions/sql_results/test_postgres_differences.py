@@ -72,7 +72,6 @@ def check_last_result(database, open_postgres_connection):
     return check_result
 
 
-@known_bug
 def test_window_above_nextval_subquery(check_last_result):
     check_last_result(
         "SELECT row_number() OVER (), value"
@@ -82,7 +81,6 @@ def test_window_above_nextval_subquery(check_last_result):
     )
 
 
-@known_bug
 def test_set_returning_function_above_locking_subquery(check_last_result):
     check_last_result(
         InOtherSession(
@@ -168,15 +166,15 @@ def test_check_violation_ignores_row_lock(check_last_result):
     )
 
 
-@known_bug
-def test_function_style_enum_cast_in_definition(check_last_result):
-    check_last_result(
-        "CREATE TABLE orders (id int PRIMARY KEY, state order_state DEFAULT order_state('open'))",
-        expected=[],
-    )
+def test_function_style_enum_cast_in_definition(database, open_postgres_connection):
+    """SQL-2: as in a query, the unsupported cast is not reported as an undefined function."""
+    statements = [
+        "CREATE TABLE orders (id int PRIMARY KEY, state order_state DEFAULT order_state('open'))"
+    ]
+    assert run_statements(open_postgres_connection, statements) == []
+    check_equal(run_statements(database.open_connection, statements), "0A000")
 
 
-@known_bug
 def test_error_in_row_that_cursor_never_fetches(check_last_result):
     check_last_result(
         "BEGIN; DECLARE quotients CURSOR FOR SELECT 1 / (2 - id) FROM items;"
@@ -185,7 +183,6 @@ def test_error_in_row_that_cursor_never_fetches(check_last_result):
     )
 
 
-@known_bug
 def test_rename_with_deferred_checks(check_last_result):
     check_last_result(
         "CREATE TABLE orders (id int PRIMARY KEY REFERENCES items INITIALLY DEFERRED)",
@@ -195,7 +192,6 @@ def test_rename_with_deferred_checks(check_last_result):
     )
 
 
-@known_bug
 def test_unpaired_surrogate_in_json(check_last_result):
     check_last_result(
         r"""SELECT json_typeof('"\ud800"'::json)""",

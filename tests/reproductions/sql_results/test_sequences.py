@@ -1,7 +1,5 @@
 """Sequence functions are evaluated in PostgreSQL's order."""
 
-from reproductions.harness.promises import known_bug
-
 
 def test_currval_after_batched_nextval(check_sql_case):
     """SQL-1: currval and lastval return the value of the current row's nextval."""
@@ -23,7 +21,6 @@ def test_lastval_after_sequence_rename(check_sql_case):
     check_sql_case()
 
 
-@known_bug
 def test_lastval_beside_window(check_sql_case):
     """SQL-1: lastval beside a window without a sort returns the current row's nextval."""
     check_sql_case()

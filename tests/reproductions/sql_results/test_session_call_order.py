@@ -1,7 +1,5 @@
 """Statements that combine session calls with subqueries or RETURNING."""
 
-from reproductions.harness.promises import known_bug
-
 
 def test_returned_lastval_ignores_values_order(check_sql_case):
     """SQL-1: lastval and currval in RETURNING return the row's last result of nextval."""
@@ -23,13 +21,11 @@ def test_session_call_breaks_independent_subquery(check_sql_case):
     check_sql_case()
 
 
-@known_bug
 def test_returning_reads_setting_of_other_joined_row(check_sql_case):
     """SQL-1: RETURNING reads its own row's setting, also one from a join or a subquery."""
     check_sql_case()
 
 
-@known_bug
 def test_set_config_refuses_deferred_subqueries(check_sql_case):
     """SQL-1: beside set_config of TimeZone, ON CONFLICT and GROUP BY accept any subquery."""
     check_sql_case()

@@ -73,13 +73,6 @@ void check_row_constraints(const RelationDescriptor& relation,
   }
 }
 
-void check_row_size(size_t byte_count) {
-  if (byte_count > kMaxRowSize) {
-    throw SqlError(SqlState::kProgramLimitExceeded, "row is too big: size {}, maximum size {}",
-                   byte_count, kMaxRowSize);
-  }
-}
-
 void encode_primary_key(const RelationDescriptor& relation, std::span<const Value> row,
                         std::string& key) {
   key.clear();

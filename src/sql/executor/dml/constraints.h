@@ -15,9 +15,6 @@ void check_row_constraints(const RelationDescriptor& relation,
                            const ExpressionList& check_constraints, std::span<const Value> row,
                            EvaluationContext& context);
 
-// Throws 54000 if an encoded key and row of `byte_count` bytes exceed kMaxRowSize.
-void check_row_size(size_t byte_count);
-
 // Replaces `key` with the encoded primary key of `row`.
 void encode_primary_key(const RelationDescriptor& relation, std::span<const Value> row,
                         std::string& key);

@@ -32,8 +32,11 @@ constexpr int64_t kMaxOrderedRowCount = 4096;
 // Encodes rows into one input per shard.
 class ChunkBuilder {
  public:
-  ChunkBuilder(const RelationDescriptor& relation, uint32_t shard_count, bool is_relocation)
-      : relation_(relation), shard_count_(shard_count), is_relocation_(is_relocation) {}
+  ChunkBuilder(const RoutedInsertNode& insert, uint32_t shard_count, bool is_relocation)
+      : relation_(*insert.relation),
+        is_restore_(insert.is_restore),
+        shard_count_(shard_count),
+        is_relocation_(is_relocation) {}
 
   [[nodiscard]] int64_t get_row_count() const { return row_count_; }
   void add_row(std::span<const Value> row, int64_t ordinal) {
@@ -50,9 +53,10 @@ class ChunkBuilder {
     const size_t row_offset = data.size();
     encode_row(row, data);
     // The worker's own check comes too late to bound the size of the request.
-    if (const size_t row_size = data.size() - row_offset; row_size > kMaxRowSize) {
+    if (const size_t row_size = data.size() - row_offset;
+        row_size > (is_restore_ ? kMaxRestoredRowSize : kMaxRowSize)) {
       data.resize(old_size);
-      check_row_size(row_size);
+      check_row_size(row_size, is_restore_);
     }
     byte_count_ += data.size() - old_size;
     entry_count_ += 1 + relation_.indexes.size();
@@ -91,6 +95,7 @@ class ChunkBuilder {
   }
 
   const RelationDescriptor& relation_;
+  bool is_restore_;
   uint32_t shard_count_;
   // The rows come from a RelocateNode, and have no ordinal.
   bool is_relocation_;
@@ -112,7 +117,7 @@ class RoutedInsertOperator final : public Operator {
         input_(std::move(input)),
         context_(context),
         is_ordered_(context.dispatcher->requires_lock_order()),
-        chunk_(*insert_.relation, context.shard_count, /*is_relocation=*/node.inputs.empty()) {
+        chunk_(insert_, context.shard_count, /*is_relocation=*/node.inputs.empty()) {
     if (context.plan->command == CommandKind::kCopy) context.first_row_error = &first_error_;
   }
   RoutedInsertOperator(const RoutedInsertOperator&) = delete;

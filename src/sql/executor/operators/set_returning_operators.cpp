@@ -142,7 +142,8 @@ class ProjectSetOperator final : public Operator {
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     co_await context_.yield_if_needed();
-    if (!input_.has_next_row()) co_await input_.replace_rows(max_row_count);
+    if (!input_.has_next_row())
+      co_await input_.replace_rows(node_.reads_on_demand ? 1 : max_row_count);
     batch.reset_rows(input_.get_rows().get_column_count() + node_.calls.size());
     co_await ComputationStep(context_, [&] { expand_rows(batch, max_row_count); });
     co_return !input_.is_exhausted();

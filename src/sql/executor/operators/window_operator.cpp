@@ -120,7 +120,12 @@ class WindowOperator final : public Operator {
     co_await context_.yield_if_needed();
     if (!std::exchange(has_offsets_, true))
       co_await ComputationStep(context_, [&] { partition_.evaluate_offsets(); });
-    if (next_index_ == partition_.get_row_count()) co_await read_partition();
+    if (reads_on_demand()) {
+      max_row_count = 1;
+      co_await read_required_rows();
+    } else if (next_index_ == partition_.get_row_count()) {
+      co_await read_partition();
+    }
     const size_t input_column_count = input_.get_rows().get_column_count();
     batch.reset_rows(input_column_count + node_.calls.size());
     step_count_ = 0;
@@ -139,14 +144,71 @@ class WindowOperator final : public Operator {
           byte_count += get_row_memory_size(row);
         }
       });
-      if (next_index_ == partition_.get_row_count()) co_await read_partition();
+      if (next_index_ == partition_.get_row_count() && !reads_on_demand())
+        co_await read_partition();
     }
-    co_return next_index_ < partition_.get_row_count();
+    co_return next_index_ < partition_.get_row_count() || !input_.is_exhausted();
   }
 
  private:
   [[nodiscard]] bool has_exclusion() const {
     return node_.frame.exclusion != WindowFrame::Exclusion::kNone;
+  }
+
+  // With keys, a sort has already read the whole input.
+  [[nodiscard]] bool reads_on_demand() const {
+    return node_.reads_on_demand && node_.partition_keys.empty() && node_.order_keys.empty();
+  }
+
+  // Extends the only partition as far as PostgreSQL does for the row `next_index_`.
+  Task<> read_required_rows() {
+    const auto is_incomplete = [&](const WindowCall& call) { return needs_more_rows(call); };
+    while (!input_.is_exhausted() && (next_index_ == partition_.get_row_count() ||
+                                      std::ranges::any_of(node_.calls, is_incomplete))) {
+      co_await context_.yield_if_needed();
+      co_await input_.replace_rows(1);
+      if (!input_.has_next_row()) continue;
+      partition_.append_row(input_.get_next_row());
+      input_.skip_row();
+    }
+  }
+
+  // The partition has the row `next_index_`.
+  [[nodiscard]] bool needs_more_rows(const WindowCall& call) const {
+    const auto is_unread = [&](size_t index, int64_t offset) {
+      return std::cmp_greater_equal(static_cast<int64_t>(index) + offset,
+                                    partition_.get_row_count());
+    };
+    const auto get_offset = [&] {
+      const Value& offset = get_argument(call, 1, next_index_);
+      return offset.is_null() ? 0 : offset.get_integer();
+    };
+    const Range frame = partition_.find_frame(next_index_);
+    const auto lacks_frame_row = [&](int64_t offset) {
+      return !partition_.is_frame_complete(next_index_) &&
+             (has_exclusion() || is_unread(frame.start, offset));
+    };
+    switch (call.function) {
+      case WindowFunction::kRowNumber:
+      case WindowFunction::kRank:
+      case WindowFunction::kDenseRank:
+        return false;
+      case WindowFunction::kAggregate:
+        // PostgreSQL also reads the first row after the frame.
+        return is_unread(frame.end, 0);
+      case WindowFunction::kLag:
+        return is_unread(next_index_, -get_offset());
+      case WindowFunction::kLead:
+        return is_unread(next_index_, get_offset());
+      case WindowFunction::kFirstValue:
+        return lacks_frame_row(0);
+      case WindowFunction::kNthValue:
+        return lacks_frame_row(get_offset() - 1);
+      case WindowFunction::kLastValue:
+        return !partition_.is_frame_complete(next_index_);
+      default:
+        return true;
+    }
   }
 
   Task<> read_partition() {

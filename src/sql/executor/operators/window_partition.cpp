@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace tessera {
 
@@ -92,6 +93,13 @@ WindowPartition::Range WindowPartition::get_peers(size_t row_index) const {
 WindowPartition::Range WindowPartition::find_frame(size_t row_index) const {
   const size_t start = find_bound(row_index, /*is_end=*/false);
   return {start, std::max(start, find_bound(row_index, /*is_end=*/true))};
+}
+
+bool WindowPartition::is_frame_complete(size_t row_index) const {
+  if (node_.frame.end.kind == FrameBound::Kind::kUnbounded) return false;
+  if (node_.frame.mode != WindowFrame::Mode::kRows)
+    return find_frame(row_index).end < get_row_count();
+  return std::cmp_less(static_cast<int64_t>(row_index) + end_offset_, get_row_count());
 }
 
 size_t WindowPartition::find_bound(size_t row_index, bool is_end) const {

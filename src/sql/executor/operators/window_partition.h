@@ -37,6 +37,8 @@ class WindowPartition {
 
   // Returns the frame of a row, before exclusion.
   [[nodiscard]] Range find_frame(size_t row_index) const;
+  // Whether appending more rows cannot extend the frame of a row.
+  [[nodiscard]] bool is_frame_complete(size_t row_index) const;
   // Whether EXCLUDE removes row `index` from the frame of row `current_index`.
   [[nodiscard]] bool is_excluded(size_t index, size_t current_index) const;
 

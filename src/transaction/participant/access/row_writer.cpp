@@ -188,10 +188,7 @@ void RowWriter::buffer_write(const RequestTarget& target, RowEntry& row, RowIdVi
                              std::optional<std::string> value) {
   const auto& [relation_id, key] = row_id;
   const size_t row_size = key.size() + (value ? value->size() : 0);
-  if (row_size > kMaxRowSize) {
-    throw SqlError(SqlState::kProgramLimitExceeded, "row is too big: size {}, maximum size {}",
-                   row_size, kMaxRowSize);
-  }
+  check_write_size(key.size(), row_size);
   if (value) RequestContext::check_disk_space(target, relation_id);
   context_.count_written_bytes(target, row_size);
   // Nobody follows index entries.

@@ -65,10 +65,7 @@ Task<> LoadAccess::yield_if_needed() {
 void LoadAccess::write_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                            std::optional<std::string> value) {
   const size_t row_size = key.size() + (value ? value->size() : 0);
-  if (row_size > kMaxRowSize) {
-    throw SqlError(SqlState::kProgramLimitExceeded, "row is too big: size {}, maximum size {}",
-                   row_size, kMaxRowSize);
-  }
+  check_write_size(key.size(), row_size);
   if (value) RequestContext::check_disk_space(context_.get_target(shard_id), relation_id);
   RelationLoader& loader = select_loader(shard_id, relation_id);
   loader.write_row(relation_id, key, value);
