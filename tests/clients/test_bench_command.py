@@ -79,6 +79,24 @@ def test_mix_passes_its_checks(server: BenchServer, protocol: str) -> None:
     )
 
 
+def test_load_repeats_a_statement_after_40001(server: BenchServer) -> None:
+    server.execute_sql(
+        "CREATE SEQUENCE attempts; CREATE FUNCTION fail_once() RETURNS event_trigger"
+        " LANGUAGE plpgsql AS"
+        " $$ BEGIN IF nextval('attempts') = 2 THEN RAISE serialization_failure; END IF; END $$;"
+        " CREATE EVENT TRIGGER fault ON ddl_command_end EXECUTE FUNCTION fail_once()"
+    )
+    try:
+        run_tessera(
+            "bench", "load", "-d", server.uri, "--no-distribute", "--drop",
+            "--buyers", 5, "--listings", 7, "--sellers", 2,
+        )
+    finally:
+        server.execute_sql("DROP EVENT TRIGGER fault")
+    assert server.execute_sql("SELECT last_value FROM attempts") > 2
+    assert server.execute_sql("SELECT count(*) FROM inventory") == 7
+
+
 def test_concurrent_runs_check_their_own_orders(server: BenchServer) -> None:
     with ThreadPoolExecutor() as executor:
         reports = list(executor.map(

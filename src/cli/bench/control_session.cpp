@@ -9,6 +9,7 @@ namespace tessera::bench {
 namespace {
 
 constexpr std::chrono::milliseconds kRetryDelay{200};
+constexpr int kMaxTryCount = 15;
 
 [[noreturn]] void throw_statement_error(const StatementError& error, std::string_view text) {
   throw StatementFailure(
@@ -35,11 +36,14 @@ bool ControlSession::connect_to_any_endpoint() {
 }
 
 ResultHandle ControlSession::execute_statement(const std::string& text) {
-  ResultHandle result(PQexec(connection_.get(), text.c_str()));
-  if (!is_successful(result.get())) {
-    throw_statement_error(get_statement_error(connection_.get(), result.get()), text);
+  for (int try_count = 1;; ++try_count) {
+    ResultHandle result(PQexec(connection_.get(), text.c_str()));
+    if (is_successful(result.get())) return result;
+    const StatementError error = get_statement_error(connection_.get(), result.get());
+    if (error.get_kind() != ErrorKind::kRetryable || try_count == kMaxTryCount)
+      throw_statement_error(error, text);
+    std::this_thread::sleep_for(try_count * kRetryDelay);
   }
-  return result;
 }
 
 ResultHandle ControlSession::query_with_retries(const std::string& text,

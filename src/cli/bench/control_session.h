@@ -22,6 +22,7 @@ class ControlSession {
   // Connects to the first endpoint, starting at `endpoint_index`, that accepts the connection.
   explicit ControlSession(std::vector<std::string> endpoints, size_t endpoint_index = 0);
 
+  // `text` must be one whole transaction, because it runs again after 40001 or 40P01.
   ResultHandle execute_statement(const std::string& text);
   // Like execute_statement, but reconnects and retries transient errors until `retry_timeout`.
   ResultHandle query_with_retries(const std::string& text,
