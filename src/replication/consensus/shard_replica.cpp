@@ -171,7 +171,9 @@ void ShardReplica::handle_tick(TimePoint now, bool is_removal_check_due) {
     catch_up_tracker_.handle_tick(
         now, limit - std::min(limit, context_.memory_budget.get_usage().pinned_byte_count),
         [this](NodeId node_id) {
-          return primary_ != nullptr && primary_->is_move_target(node_id);
+          // A failback waits for open transactions, which delays would only prolong.
+          return primary_ != nullptr && primary_->is_move_target(node_id) &&
+                 !get_placement().is_failback;
         });
     trim_log();
     if (primary_ != nullptr) spill_log();
@@ -380,7 +382,12 @@ bool ShardReplica::is_over_retention_limit() {
 void ShardReplica::spill_log() {
   const size_t pinned_byte_count = context_.memory_budget.get_usage().pinned_byte_count;
   const size_t threshold = context_.memory_budget.get_catch_up_limit() / 2;
-  if (pinned_byte_count <= threshold || get_pinned_byte_count() == 0) return;
+  const std::optional<LogIndex> needed_index = catch_up_tracker_.find_needed_index();
+  // If receivers need less than half of the entries, the others are retained for a dead member.
+  if (pinned_byte_count <= threshold || !needed_index ||
+      2 * *needed_index >= log_.get_base_index() + log_.get_applied_index()) {
+    return;
+  }
   if (catch_up_tracker_.find_spill() == nullptr) {
     catch_up_tracker_.set_spill(std::make_shared<LogSpill>(
         context_.event_loop, context_.runtime.get_file_system(), shard_id_, log_, [this] {
@@ -398,7 +405,7 @@ void ShardReplica::trim_log() {
     if (const LogSpill* spill = catch_up_tracker_.find_spill())
       log_.trim_entries(spill->get_last_index());
     // The entries that only a dead member lacks count as pinned too, and are dropped first.
-    if (usage.pinned_byte_count > context_.memory_budget.get_catch_up_limit())
+    if (usage.pinned_byte_count / 2 > context_.memory_budget.get_catch_up_limit())
       log_.trim_entries(std::min(*needed_index, max_index));
     context_.memory_budget.set_pinned_byte_count(
         usage.pinned_byte_count -

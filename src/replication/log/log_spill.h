@@ -26,6 +26,10 @@ class LogSpill : public std::enable_shared_from_this<LogSpill> {
   [[nodiscard]] Epoch get_epoch(LogIndex index) const {
     return std::prev(epochs_.upper_bound(index))->second;
   }
+  // True if the file has no entry from `index` on, and none is being written.
+  [[nodiscard]] bool ends_before(LogIndex index) const {
+    return !is_writing_ && last_index_ < index;
+  }
   // False after a failed read, and once the log has trimmed an entry that is not in the file.
   [[nodiscard]] bool is_usable() const {
     return !is_closed_ && last_index_ >= log_.get_base_index();

@@ -96,18 +96,16 @@ Epoch CatchUpTracker::get_epoch(LogIndex index) const {
 
 double CatchUpTracker::compute_rate_limit(const Receiver& receiver, TimePoint now,
                                           size_t free_byte_count) const {
-  Seconds remaining_time = kMinRemainingCopyTime;
-  if (!receiver.window_start) {
-    const double progress = std::max(receiver.copy_progress, kMinCopyProgress);
-    remaining_time += Seconds(now - receiver.copy_start_time) * (1 - progress) / progress;
-  }
+  // A receiver that takes entries also frees their memory, so only its speed limits the writers.
+  if (receiver.window_start) return receiver.rate_limit > 0 ? receiver.rate_limit : kMaxRateLimit;
+  const double progress = std::max(receiver.copy_progress, kMinCopyProgress);
+  const Seconds remaining_time =
+      kMinRemainingCopyTime + Seconds(now - receiver.copy_start_time) * (1 - progress) / progress;
   const double average_growth = static_cast<double>(log_.get_last_index() - receiver.needed_index) /
                                 Seconds(now - receiver.copy_start_time + kWindowDuration).count();
-  const double memory_limit =
-      std::max(static_cast<double>(free_byte_count) /
-                   static_cast<double>(log_.get_average_entry_size()) / remaining_time.count(),
-               average_growth * kMinGrowthFraction);
-  return receiver.rate_limit > 0 ? std::min(receiver.rate_limit, memory_limit) : memory_limit;
+  return std::max(static_cast<double>(free_byte_count) /
+                      static_cast<double>(log_.get_average_entry_size()) / remaining_time.count(),
+                  average_growth * kMinGrowthFraction);
 }
 
 void CatchUpTracker::handle_tick(TimePoint now, size_t free_byte_count,
@@ -116,7 +114,9 @@ void CatchUpTracker::handle_tick(TimePoint now, size_t free_byte_count,
     return entry.second.progress_time < now - kProgressTimeout ||
            entry.second.needed_index < get_base_index();
   });
-  if (receivers_.empty() || find_spill() == nullptr) set_spill(nullptr);
+  const std::optional<LogIndex> needed_index = find_needed_index();
+  if (!needed_index || find_spill() == nullptr || spill_->ends_before(*needed_index))
+    set_spill(nullptr);
   double rate_limit = kMaxRateLimit;
   for (const auto& [node_id, receiver] : receivers_) {
     if (!is_move_target(node_id)) continue;

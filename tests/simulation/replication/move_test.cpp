@@ -19,7 +19,8 @@ constexpr Duration kStep = 2ms;
 class MoveRun {
  public:
   // The shard starts with `entry_count` entries, which no log retains.
-  MoveRun(uint64_t seed, size_t entry_count, ReplicationOptions options)
+  MoveRun(uint64_t seed, size_t entry_count, ReplicationOptions options,
+          bool has_dead_member = false)
       : cluster({.seed = seed,
                  .worker_count = 4,
                  .shard_count = 1,
@@ -32,6 +33,10 @@ class MoveRun {
     }
     EXPECT_TRUE(cluster.commit_entries(entry_count, kPayloadSize));
     EXPECT_TRUE(cluster.wait_for_convergence());
+    if (has_dead_member) {
+      cluster.get_process(3).crash_process();
+      EXPECT_TRUE(cluster.commit_entries(80, kPayloadSize));
+    }
     cluster.set_replicas(0, {1, 2, 3, kTarget});
     cluster.set_transfer_target(0, kTarget);
     cluster.publish_map();
@@ -114,6 +119,14 @@ TEST(Move, SpillsTheBacklogOfWritersThatCannotBeSlowed) {
     EXPECT_EQ(run.get_copy_count(), 1);
     EXPECT_TRUE(run.cluster.wait_for_convergence());
   }
+}
+
+// Those entries alone exceed twice `catch_up_entry_bytes`.
+TEST(Move, DropsTheEntriesForADeadMemberBeforeThoseForItsTarget) {
+  MoveRun run(1, 1000, {.catch_up_entry_bytes = 64 << 10, .copy_bytes_per_second = 1 << 20},
+              /*has_dead_member=*/true);
+  ASSERT_TRUE(run.run_load(15s));
+  EXPECT_EQ(run.get_copy_count(), 1);
 }
 
 TEST(Move, ResumesACopyAfterBrokenConnections) {

@@ -78,6 +78,16 @@ TEST(CatchUpTracker, SpacesOutTheWritersThatWait) {
   for (int index = 0; index < 100; ++index) EXPECT_EQ(tracker.reserve_write_slot(now), index * 1ms);
 }
 
+TEST(CatchUpTracker, DoesNotLimitWritersByMemoryForACaughtUpTarget) {
+  LogMemoryUsage usage;
+  const ShardLog log(usage);
+  CatchUpTracker tracker(log);
+  const TimePoint now(1h);
+  tracker.record_match(kReceiver, 0, /*is_move_target=*/true, /*is_backlogged=*/false, now);
+  tracker.handle_tick(now, /*free_byte_count=*/5000, [](NodeId) { return true; });
+  EXPECT_FALSE(tracker.is_limiting());
+}
+
 TEST(CatchUpTracker, DoesNotLimitWritersForAFastTargetOrAnOrdinaryMember) {
   EXPECT_NEAR(run_catch_up(12000, /*is_move_target=*/true).write_rate, kOfferedRate, 1);
   EXPECT_NEAR(run_catch_up(7000, /*is_move_target=*/false).write_rate, kOfferedRate, 1);
