@@ -284,6 +284,9 @@ bool ShardPrimary::is_addition_known(LogIndex local_index) const {
     return true;
   const size_t informed_count = std::ranges::count_if(old_members, [&](NodeId node_id) {
     if (node_id == context_.view.get_local_node_id()) return local_index >= membership_index;
+    // An abandoned member never votes again.
+    const auto& nodes = context_.view.get_map().nodes;
+    if (nodes.contains(node_id) && nodes.at(node_id).is_abandoned) return true;
     const auto* follower = std::ranges::find(followers_, node_id, &Follower::node_id);
     return follower != followers_.end() && follower->match_index >= membership_index;
   });

@@ -360,6 +360,27 @@ TEST_F(LostMemberWithSpares, MoveEndsAfterItsFollowersAreAbandoned) {
   EXPECT_EQ(run_with_retries("SELECT count(*) FROM tessera_moves WHERE finished_at IS NULL"), "0");
 }
 
+TEST_F(LostMember, AdditionToTwoMembersCommitsAfterOneIsAbandoned) {
+  survivor.process.crash_process();
+  first.process.restart_process();
+  second.process.restart_process();
+  simulator.run_for(2s);
+  ASSERT_EQ(abandon_worker(survivor), "");
+  ASSERT_EQ(read_balance_once(), "0");
+  run_deposit();
+  add_worker();
+  for (WorkerNode* worker : {&first, &second})
+    simulator.partition_processes(worker->process, workers.back().process);
+  simulator.run_for(1s);
+  ASSERT_NE(run_with_retries("SELECT count(*) FROM tessera_moves WHERE phase = 'copying'"), "0");
+  second.process.crash_process();
+  simulator.heal_partitions();
+  simulator.run_for(5s);
+  ASSERT_EQ(abandon_worker(second), "");
+  simulator.run_for(10s);
+  EXPECT_EQ(run_query(open_client(*this), "SELECT sum(balance) FROM accounts"), "1");
+}
+
 TEST_F(LostMember, SnapshotFromBeforeAnAbandonmentSeesNoLaterCommit) {
   survivor.process.crash_process();
   simulator.run_for(1s);
