@@ -15,6 +15,7 @@ from psycopg.conninfo import make_conninfo
 from faults.injector import is_process_paused
 from faults.relay import Relay
 from local_cluster import REPOSITORY_ROOT, LocalCluster, wait_until
+from pgbouncer import run_pgbouncer
 
 ROW_COUNT = 8
 TIMEOUT_SECONDS = 3
@@ -160,6 +161,31 @@ def test_commits_once_if_the_connection_becomes_half_open_within_a_request(
         run_exactly_once([relay_endpoint] + 4 * [endpoints[1]], run_statements, TIMEOUT_SECONDS)
         assert not relay.replies.is_open.is_set()
         assert read_counters(endpoints[1]) == [1] * ROW_COUNT
+
+
+def test_commits_once_behind_pgbouncer(shared_cluster: LocalCluster, endpoints: list[str]) -> None:
+    """The pool loses its server connection in place of the reply to COMMIT."""
+    relay = Relay(("127.0.0.1", shared_cluster.port))
+
+    def drop_reply(data: bytes) -> bytes:
+        relay.replies.is_open.clear()
+        relay.close()
+        is_triggered.set()
+        return data
+
+    def watch_requests(data: bytes) -> bytes:
+        if b"COMMIT" in data:
+            relay.replies.filter_data = drop_reply
+        return data
+
+    is_triggered = threading.Event()
+    relay.requests.filter_data = watch_requests
+    parameters = {**shared_cluster.get_connection_parameters(0), "port": relay.port}
+    with closing(relay), run_pgbouncer(parameters, pool_mode="transaction") as port:
+        pool_endpoint = make_conninfo(endpoints[0], port=port, sslmode="disable")
+        assert run_exactly_once([pool_endpoint, endpoints[1]], increment_counters) == 1
+        wait_until(is_triggered.is_set)
+    assert read_counters(endpoints[1]) == [1] * ROW_COUNT
 
 
 def test_delayed_commit_fails_after_the_verdict(
