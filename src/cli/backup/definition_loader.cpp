@@ -106,8 +106,18 @@ void DefinitionLoader::finish_statements() {
       }
     }
   }
-  for (const PendingStatement& pending : std::exchange(pending_, {}))
+  for (const PendingStatement& pending : std::exchange(pending_, {})) {
     log_failure(pending.statement, pending.error_message);
+    if (pending.statement.text.starts_with("CREATE OR REPLACE VIEW "))
+      drop_placeholder_view(pending.statement);
+  }
+}
+
+void DefinitionLoader::drop_placeholder_view(const ScriptStatement& statement) {
+  const TokenList tokens(statement.text);
+  const size_t name_end = tokens.find_token(4, tokens.get_count(), {"WITH", "AS"});
+  const ScriptStatement removal{fmt::format("DROP VIEW {} CASCADE", tokens.get_text(4, name_end))};
+  if (!try_statement(removal)) log_failure(removal, "the views that use it are omitted too");
 }
 
 void DefinitionLoader::log_failure(const ScriptStatement& statement, std::string_view cause) {

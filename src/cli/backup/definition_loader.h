@@ -30,6 +30,8 @@ class DefinitionLoader {
   // Returns false unless `statement`, which has failed with `error`, is a CREATE TABLE whose
   // columns now exist.
   bool create_table_in_parts(const ScriptStatement& statement, const QueryError& error);
+  // Drops the view with one row of NULLs that `statement`, which was refused, should replace.
+  void drop_placeholder_view(const ScriptStatement& statement);
   void log_failure(const ScriptStatement& statement, std::string_view cause);
 
   std::string database_name_;
