@@ -12,7 +12,9 @@
 namespace tessera {
 namespace {
 
-constexpr uint32_t kFormatVersion = 2;
+// Releases 0.1 and 0.2 have version 2, and would drop the fields that were added since.
+constexpr uint32_t kMinFormatVersion = 2;
+constexpr uint32_t kFormatVersion = 3;
 // Records share a fixed number of keys, so that any change is one atomic write.
 constexpr size_t kNodeBucketCount = 64;
 constexpr size_t kShardsPerBucket = 256;
@@ -123,7 +125,7 @@ ClusterState decode_state(const MetadataRecords& records, const std::string& key
     throw std::runtime_error(fmt::format("metadata record \"{}\" is missing", header_key));
   }
   const auto header = parse_record<proto::ClusterHeaderRecord>(header_key, records.at(header_key));
-  if (header.format_version() != kFormatVersion) {
+  if (header.format_version() < kMinFormatVersion || header.format_version() > kFormatVersion) {
     throw std::runtime_error(fmt::format("metadata format version is {}; expected {}",
                                          header.format_version(), kFormatVersion));
   }

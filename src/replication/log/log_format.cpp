@@ -16,7 +16,9 @@ namespace {
 static_assert(std::endian::native == std::endian::little, "headers are stored little-endian");
 
 constexpr uint32_t kFrameMagic = 0x474F4C54;  // "TLOG"
-constexpr uint32_t kLogFormatVersion = 1;
+// Releases 0.1 and 0.2 have version 1, with the same layout. They must not write upgraded data.
+constexpr uint32_t kMinLogFormatVersion = 1;
+constexpr uint32_t kLogFormatVersion = 2;
 
 struct FrameHeader {
   uint32_t magic = kFrameMagic;
@@ -52,7 +54,7 @@ std::optional<FrameHeader> parse_frame_header(uint64_t salt, std::string_view by
   std::memcpy(&header, bytes.data(), sizeof(header));
   if (header.magic != kFrameMagic) return std::nullopt;
   if (header.header_checksum != compute_header_checksum(salt, header)) return std::nullopt;
-  if (header.version != kLogFormatVersion) {
+  if (header.version < kMinLogFormatVersion || header.version > kLogFormatVersion) {
     throw std::runtime_error(
         fmt::format("log format version is {}; expected {}", header.version, kLogFormatVersion));
   }

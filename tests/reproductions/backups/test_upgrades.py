@@ -1,6 +1,7 @@
 """Data and backups of release 0.1."""
 
 import os
+import shutil
 import subprocess
 from pathlib import Path
 from unittest.mock import patch
@@ -99,3 +100,30 @@ def test_backup_before_upgrade_loses_distribution(start_cluster, tmp_path):
     restore = target.run_tool("restore", tmp_path / "backup", check=False)
     print(restore.stdout)
     check_equal((restore.returncode, target.run_script(QUERY)), (0, expected_properties))
+
+
+def test_old_release_refuses_current_data(start_cluster):
+    """UPG-1: after an upgrade, each worker's log has a version that earlier releases refuse."""
+    cluster = upgrade_archived_cluster(start_cluster, "jsonpath_index")
+    cluster.run_command("stop")
+    for node in cluster.get_nodes("worker"):
+        command = ["grep", "-rqaP", r"TLOG\x02\x00", cluster.directory / node["name"]]
+        check_equal(subprocess.run(command).returncode, 0)
+
+
+def test_refused_view_leaves_no_placeholder(start_cluster, tmp_path, monkeypatch):
+    """BAK-2: a view that only an earlier release accepts is omitted, with the views on it."""
+    wrapper_path = tmp_path / "pg_dump"
+    wrapper_path.write_text(
+        f'#!/bin/sh\n{shutil.which("pg_dump")} "$@" | sed "s/upper(/removed_function(/"\n')
+    wrapper_path.chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
+    source, target = (start_cluster(workers=3, threads=1) for _ in range(2))
+    source.run_script("""
+        CREATE TABLE tickets (id int PRIMARY KEY, seat text);
+        CREATE VIEW seats AS SELECT id, upper(seat) FROM tickets GROUP BY id;
+        CREATE VIEW seat_ids AS SELECT id FROM seats;""")
+    source.run_tool("backup", tmp_path / "backup")
+    assert target.run_tool("restore", tmp_path / "backup", check=False).returncode == 1
+    query = "SELECT count(*) FROM pg_views WHERE schemaname = 'public'"
+    check_equal(target.open_connection().execute(query).fetchone(), (0,))
