@@ -15,10 +15,8 @@ fast clock is read until the slow worker hears of it, a commit above the snapsho
 until the second one has ended. A coordinator verifies on its monotonic clock that both rounds fitted into the delay,
 and otherwise repeats them with a longer one. Rejected on paper: blocking new timestamps or votes between the rounds,
 which deadlocks with the rounds' waits for prepared transactions and lets a paused reader stop all writers; and telling
-all coordinators of each commit before its acknowledgement, which makes every commit depend on every coordinator. By
-reading, two narrower races remain. A shard can move to a worker outside the rounds between two workers' announcements.
-And a statement on one shard, while it waits for one prepared transaction, can miss another one that prepares and is
-acknowledged meanwhile, and see a still later commit that overtakes that one's outcome.
+all coordinators of each commit before its acknowledgement, which makes every commit depend on every coordinator.
+[Narrower races](snapshot-races-outside-the-delay.md) were fixed later.
 
 **Cost:** A READ COMMITTED statement on several shards, and a pipeline's group of reads, take one more round trip. While
 such snapshots or those of REPEATABLE READ are being taken, the commits on their workers are acknowledged later, by up

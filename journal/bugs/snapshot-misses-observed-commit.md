@@ -12,8 +12,7 @@ Reads and status lookups reveal the commit at once, so a slower clock can put a 
 
 **Fix:** A worker remembers its clock at the start of each delay. It waits out the delay before it reports a later commit
 as `committed`, also to a coordinator that has lost the commit's response, and before it sends rows or an error from a shard
-that has such a commit. By reading, a READ COMMITTED snapshot keeps one gap: a client can read the commit on another of its
-shards, whose worker is not in that snapshot's rounds.
+that has such a commit.
 
 **Cost:** While snapshots of several shards are being taken, a statement on a shard that has just been written waits as long
 as a commit does, and keeps its row locks meanwhile.

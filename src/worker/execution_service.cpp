@@ -25,13 +25,16 @@ constexpr size_t kMaxDirectShardCount = 16;
 // Precedes a response that depends on the rows of the request's shards.
 Task<> wait_until_answerable(RequestContext& context) {
   if (context.request.has_run_program()) {
-    Timestamp timestamp = 0;
+    const Timestamp max_timestamp =
+        context.request.has_locking() ? kMaxTimestamp : context.get_snapshot();
+    Duration delay{};
     for (const RequestTarget& target : context.get_targets()) {
-      if (!target.primary->is_stopped())
-        timestamp = std::max(timestamp, target.primary->get_state().get_max_timestamp());
+      const ShardParticipant& primary = *target.primary;
+      const Timestamp timestamp =
+          primary.is_stopped() ? kMaxTimestamp : primary.get_state().get_max_timestamp();
+      delay = std::max(delay, primary.get_response_delay(std::min(timestamp, max_timestamp)));
     }
-    if (!context.request.has_locking()) timestamp = std::min(timestamp, context.get_snapshot());
-    co_await context.environment.wait_before_revealing(timestamp);
+    if (delay > Duration::zero()) co_await context.environment.loop.sleep_for(delay);
   }
   co_await context.confirm_leases();
 }
@@ -136,10 +139,11 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
     if (!failure && request.run_program().commits() &&
         stream.caller.request_id == caller.request_id &&
         response.batch().size() <= kMaxCommittingBatchSize) {
-      co_await execution.get_context().get_targets().front().primary->commit_transaction(
+      ShardParticipant& primary = *execution.get_context().get_targets().front().primary;
+      co_await primary.commit_transaction(
           request.transaction_id(), request.run_program().must_log_commit(), request.lock_tokens());
       response.set_is_committed(true);
-      shards_.get_environment().report_acknowledgement_delay(response);
+      response.set_acknowledgement_delay_nanoseconds(primary.get_response_delay().count());
       response.set_timestamp(shards_.get_environment().clock.generate_timestamp());
       rpc_node_.send_response(stream.caller, response);
     } else if (failure) {

@@ -159,9 +159,7 @@ Task<proto::SnapshotResponse> ParticipantService::take_snapshot(proto::SnapshotR
   const std::vector<RelationId> relation_ids(request.relation_ids().begin(),
                                              request.relation_ids().end());
   if (!request.predecessor_ids().empty()) co_await wait_for_preparations(request);
-  environment.acknowledgement_delay.extend_delay(
-      environment.loop.get_time(), Duration(request.acknowledgement_delay_nanoseconds()),
-      environment.clock.generate_timestamp());
+  environment.delay_acknowledgements(Duration(request.acknowledgement_delay_nanoseconds()));
   const std::shared_ptr<const PrimaryTable> table = shards_.get_primary_table();
   std::vector<std::pair<ShardId, ShardTransactionPointer>> undecided;
   proto::SnapshotResponse response;
@@ -171,9 +169,15 @@ Task<proto::SnapshotResponse> ParticipantService::take_snapshot(proto::SnapshotR
       response.add_moved_shard_ids(shard_id);
       continue;
     }
+    if (request.reports_primary_age()) {
+      const uint64_t age = entry->primary->get_age().count();
+      if (!response.has_primary_age_nanoseconds() || age < response.primary_age_nanoseconds())
+        response.set_primary_age_nanoseconds(age);
+    }
     if (request.is_announcement() || environment.undecided_counts[shard_id] == 0) continue;
     for (auto& transaction :
          entry->primary->get_locks().find_undecided_in_relations(relation_ids)) {
+      if (request.waits_only_for_voters() && !transaction->commit.is_undecided_voter()) continue;
       undecided.emplace_back(shard_id, std::move(transaction));
     }
   }
@@ -250,6 +254,7 @@ Task<proto::CommitResponse> ParticipantService::commit_on_home(proto::CommitRequ
   const TransactionId id = request.transaction_id();
   shards_.get_environment().clock.observe_timestamp(request.min_timestamp());
   const auto primary = get_primary(get_home_shard(id));
+  primary->inherit_delay(Duration(request.acknowledgement_delay_nanoseconds()));
   proto::CommitResponse response;
   response.set_commit_timestamp(
       co_await primary->commit_transaction(id, request.must_log_commit(), request.lock_tokens()));
@@ -277,6 +282,7 @@ Task<> ParticipantService::finish_shards(proto::FinishRequest request, RpcCaller
     // A coordinator also sends an abort after a statement whose commit has an unknown outcome. Its
     // chunks can be prepared on the home shard and decided there, so only recovery may end them.
     if (transaction->commit.is_restored() && shard_id == get_home_shard(transaction->id)) continue;
+    primary->inherit_delay(Duration(request.acknowledgement_delay_nanoseconds()));
     primary->finish_transaction(*transaction,
                                 request.has_commit_timestamp()
                                     ? TransactionOutcome::make_commit(request.commit_timestamp())

@@ -81,6 +81,7 @@ void send_commit(DriverSession& session, Timestamp commit_timestamp, bool includ
   auto requests = group_participants<proto::FinishRequest>(session.transaction, includes_home);
   for (auto& [peer, request] : requests.get_groups()) {
     request.set_commit_timestamp(commit_timestamp);
+    request.set_acknowledgement_delay_nanoseconds(session.get_acknowledgement_delay().count());
     peer->send_message(request);
   }
 }
@@ -129,6 +130,7 @@ Task<> commit_sequentially(DriverSession& session) {
   request.set_transaction_id(transaction.id);
   request.set_min_timestamp(std::max(session.latest_timestamp, max_prepare_timestamp));
   session.add_lock_tokens(request);
+  request.set_acknowledgement_delay_nanoseconds(session.get_acknowledgement_delay().count());
   request.set_must_log_commit(max_prepare_timestamp != 0 || transaction.is_id_disclosed);
   const auto result = co_await transaction.participants.at(home_shard)
                           .peer->call_method<proto::CommitResponse>(request);

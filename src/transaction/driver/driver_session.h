@@ -9,6 +9,7 @@
 #include "transaction/driver/driver_context.h"
 #include "transaction/driver/retry_policy.h"
 #include "transaction/read_set.h"
+#include "transaction/snapshot_timing.h"
 
 namespace tessera {
 
@@ -139,6 +140,9 @@ struct DriverSession {
     transaction.min_acknowledgement_time =
         std::max(transaction.min_acknowledgement_time,
                  context.loop.get_time() + Duration(response.acknowledgement_delay_nanoseconds()));
+  }
+  [[nodiscard]] Duration get_acknowledgement_delay() const {
+    return get_remaining_time(context.loop, transaction.min_acknowledgement_time);
   }
   void observe_timestamp(Timestamp timestamp) {
     latest_timestamp = std::max(latest_timestamp, timestamp);

@@ -2,13 +2,14 @@
 
 #include "transaction/messages.pb.h"
 #include "transaction/peer_groups.h"
+#include "transaction/snapshot_timing.h"
 
 namespace tessera {
 namespace {
 
 constexpr Duration kMinAcknowledgementDelay = 500us;
 constexpr Duration kMaxAcknowledgementDelay = 1s;
-// Limits the attempts with kMaxAcknowledgementDelay.
+// Limits the attempts that have kMaxAcknowledgementDelay or find a new primary.
 constexpr Duration kSnapshotTimeout = 30s;
 // An attempt that takes longer has probably waited for slow commits.
 constexpr Duration kSlowAttemptDuration = 50ms;
@@ -32,6 +33,7 @@ struct Round {
   WaitQueue* wakeup = nullptr;
   size_t pending_count = 0;
   Timestamp max_timestamp = 0;
+  Duration min_primary_age = Duration::max();
   // Shards to ask again, and shards that `max_timestamp` will not cover.
   std::vector<ShardId> failed_shard_ids;
   std::vector<ShardId> missed_shard_ids;
@@ -50,6 +52,10 @@ void send_round(DriverSession& session, const proto::SnapshotRequest& prototype,
         request, kNoTimeout,
         [round, shard_ids = std::move(group)](RpcResult<proto::SnapshotResponse> result) {
           round->max_timestamp = std::max(round->max_timestamp, result.response.timestamp());
+          if (result.response.has_primary_age_nanoseconds()) {
+            round->min_primary_age = std::min(round->min_primary_age,
+                                              Duration(result.response.primary_age_nanoseconds()));
+          }
           std::ranges::copy(result.response.missed_shard_ids(),
                             std::back_inserter(round->missed_shard_ids));
           std::ranges::copy(result.response.moved_shard_ids(),
@@ -86,30 +92,26 @@ bool should_collect_all_clocks(const DriverSession& session, size_t shard_count)
   return shard_count >= kMinShardCountPerLoop * loop_count;
 }
 
-// Asks once for the clocks of `shard_ids`. Removes the shards that do not answer, and returns
-// whether all did. Each commit timestamp comes from the clock of some shard, so the clocks of all
-// shards cover the acknowledged commits without a wait for prepared transactions.
-Task<bool> try_collect_clocks(DriverSession& session, proto::SnapshotRequest request,
-                              std::vector<ShardId>& shard_ids) {
+// Asks once for the clocks of all shards, and returns whether all have answered. Each commit
+// timestamp comes from the clock of some shard, so those clocks cover the acknowledged commits
+// without a wait for prepared transactions.
+Task<bool> try_collect_all_clocks(DriverSession& session, proto::SnapshotRequest request) {
+  const ClusterView& view = session.context.cluster_view;
   const auto round = std::make_shared<Round>();
-  round->failed_shard_ids = shard_ids;
+  round->failed_shard_ids = list_shards_with_primary(view);
+  if (round->failed_shard_ids.size() < view.get_shard_count()) co_return false;
   request.set_is_announcement(true);
   send_round(session, request, round);
   co_await wait_for_round(session, *round);
   session.observe_timestamp(round->max_timestamp);
-  remove_shards(shard_ids, round->failed_shard_ids);
   co_return round->failed_shard_ids.empty();
 }
 
-Task<bool> try_collect_all_clocks(DriverSession& session, const proto::SnapshotRequest& request) {
-  std::vector<ShardId> shard_ids = list_all_shards(session.context.cluster_view);
-  co_return co_await try_collect_clocks(session, request, shard_ids);
-}
-
 // Raises the session's latest timestamp to the answers. Removes the missed shards from
-// `shard_ids`, or throws 40001 for one if `requires_all_shards`.
-Task<> run_round(DriverSession& session, const proto::SnapshotRequest& prototype,
-                 std::vector<ShardId>& shard_ids, bool requires_all_shards) {
+// `shard_ids`, or throws 40001 for one if `requires_all_shards`. Returns the lowest reported age of
+// a primary.
+Task<Duration> run_round(DriverSession& session, const proto::SnapshotRequest& prototype,
+                         std::vector<ShardId>& shard_ids, bool requires_all_shards) {
   const auto round = std::make_shared<Round>();
   round->failed_shard_ids.assign(shard_ids.begin(), shard_ids.end());
   RetryPacer retry_pacer(session.context);
@@ -131,6 +133,18 @@ Task<> run_round(DriverSession& session, const proto::SnapshotRequest& prototype
                    round->missed_shard_ids.front());
   }
   remove_shards(shard_ids, round->missed_shard_ids);
+  co_return round->min_primary_age;
+}
+
+// Returns whether a primary of `shard_ids` can have started after `start_time`. Removes shards like
+// run_round.
+Task<bool> has_new_primary(DriverSession& session, std::vector<ShardId>& shard_ids,
+                           bool requires_all_shards, TimePoint start_time) {
+  proto::SnapshotRequest request;
+  request.set_is_announcement(true);
+  request.set_reports_primary_age(true);
+  const Duration age = co_await run_round(session, request, shard_ids, requires_all_shards);
+  co_return age < add_drift_margin(session.context.loop.get_time() - start_time);
 }
 
 // Collects the clocks of `shard_ids` and announces the highest. No commit above it is acknowledged
@@ -139,52 +153,51 @@ Task<> run_round(DriverSession& session, const proto::SnapshotRequest& prototype
 Task<Timestamp> agree_on_snapshot(DriverSession& session, std::span<const RelationId> relation_ids,
                                   std::vector<ShardId>& shard_ids, bool requires_all_shards) {
   DriverContext& context = session.context;
-  const size_t shard_count = shard_ids.size();
+  if (shard_ids.empty()) co_return session.latest_timestamp;
   proto::SnapshotRequest request;
   request.mutable_relation_ids()->Assign(relation_ids.begin(), relation_ids.end());
-  // The commits of one shard need no delay, because they share a clock.
-  Duration delay =
-      shard_count > 1 ? std::max(2 * context.snapshot_duration, kMinAcknowledgementDelay) : 0s;
+  Duration delay = std::max(2 * context.snapshot_duration, kMinAcknowledgementDelay);
   TimePoint deadline = TimePoint::max();
   Duration previous_duration = 0s;
-  // Set once only clocks are read.
-  std::optional<std::vector<ShardId>> clock_shard_ids;
+  bool prefers_all_clocks =
+      requires_all_shards && should_collect_all_clocks(session, shard_ids.size());
+  bool has_missing_clock = false;
   while (true) {
     delay = std::min(delay, kMaxAcknowledgementDelay);
     const TimePoint start_time = context.loop.get_time();
     request.set_acknowledgement_delay_nanoseconds(delay.count());
-    if (clock_shard_ids) {
-      // The first attempt has waited for the commits that the snapshot must have. Those that were
-      // acknowledged since have their timestamps from these clocks.
-      request.set_is_announcement(true);
-      co_await try_collect_clocks(session, request, *clock_shard_ids);
-    } else if (!requires_all_shards || !should_collect_all_clocks(session, shard_count) ||
-               !co_await try_collect_all_clocks(session, request)) {
+    if (prefers_all_clocks && !has_missing_clock)
+      has_missing_clock = !co_await try_collect_all_clocks(session, request);
+    if (!prefers_all_clocks || has_missing_clock)
       co_await run_round(session, request, shard_ids, requires_all_shards);
-    }
     proto::SnapshotRequest announcement;
     announcement.set_is_announcement(true);
     session.observe_timestamp(context.snapshot_validity.choose_snapshot(
         context.cluster_view.get_map(), session.latest_timestamp));
     announcement.set_min_timestamp(session.latest_timestamp);
     co_await run_round(session, announcement, shard_ids, requires_all_shards);
-    if (shard_count <= 1) co_return announcement.min_timestamp();
     const TimePoint now = context.loop.get_time();
-    if (now <= start_time + delay) {
+    const bool is_within_delay = now <= start_time + delay;
+    if (is_within_delay) {
       context.snapshot_duration += (now - start_time - context.snapshot_duration) / 8;
-      co_return announcement.min_timestamp();
+      if (now <= start_time + kNewPrimaryDelay) co_return announcement.min_timestamp();
+      if (!co_await has_new_primary(session, shard_ids, requires_all_shards, start_time))
+        co_return announcement.min_timestamp();
     }
-    if (delay == kMaxAcknowledgementDelay) deadline = std::min(deadline, now + kSnapshotTimeout);
+    if (is_within_delay || delay == kMaxAcknowledgementDelay)
+      deadline = std::min(deadline, now + kSnapshotTimeout);
     if (now >= deadline) {
       throw SqlError(SqlState::kSerializationFailure,
                      "could not take a snapshot: the workers need over {} ms to answer",
                      delay / 1ms);
     }
+    if (is_within_delay) continue;
     // One slow attempt, as during a failover, must not delay later commits as long.
     delay = 2 * std::max(delay, std::min(previous_duration, now - start_time));
     previous_duration = now - start_time;
-    if (!clock_shard_ids && previous_duration > kSlowAttemptDuration) {
-      clock_shard_ids = list_shards_with_primary(context.cluster_view);
+    if (previous_duration > kSlowAttemptDuration) {
+      prefers_all_clocks |= shard_ids.size() > 1;
+      request.set_waits_only_for_voters(true);
     }
   }
 }

@@ -221,10 +221,8 @@ class SessionTransaction final : public DistributedTransaction {
       }
       co_await run_commit_protocol(session_);
     }
-    EventLoop& loop = session_.context.loop;
-    if (const TimePoint now = loop.get_time(); now < transaction.min_acknowledgement_time) {
-      co_await loop.sleep_for(transaction.min_acknowledgement_time - now);
-    }
+    if (const Duration delay = session_.get_acknowledgement_delay(); delay > Duration::zero())
+      co_await session_.context.loop.sleep_for(delay);
   }
 
   void abort_transaction() override {

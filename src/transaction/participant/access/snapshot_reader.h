@@ -34,6 +34,11 @@ class SnapshotReader {
  private:
   friend class SnapshotCursor;
 
+  // Returns the undecided writers of what the request reads.
+  using WriterFinder = absl::FunctionRef<std::vector<ShardTransactionPointer>()>;
+
+  // Takes a snapshot that has no commit without those that a client knew of before its start.
+  Task<> take_ordered_snapshot(const RequestTarget& target, WriterFinder find_writers);
   // Fixes the snapshot if necessary, and waits until `ranges` cannot change at or below it.
   Task<> stabilize_ranges(RequestTarget& target, RelationId relation_id,
                           std::span<const KeyRange> ranges);

@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "common/ids.h"
-#include "runtime/event_loop.h"
+#include "transaction/snapshot_timing.h"
 
 namespace tessera {
 
@@ -34,10 +34,6 @@ class AcknowledgementDelay {
     Timestamp min_snapshot = 0;
     TimePoint end_time;
   };
-
-  // Returns how long one node must wait so that `duration` passes on any other. The rates of
-  // monotonic clocks differ by at most 10%.
-  static Duration add_drift_margin(Duration duration) { return duration + duration / 8; }
 
   // Both fields increase.
   std::deque<Period> periods_;

@@ -56,6 +56,15 @@ TransactionOutcome get_outcome(const proto::TransactionStatus& status) {
              : TransactionOutcome::make_abort();
 }
 
+// Precedes a response with `status`. The commit timestamp of a vote can be any higher one.
+Task<> wait_before_revealing(ShardParticipant& primary, const proto::TransactionStatus& status) {
+  const bool is_vote = status.code() == proto::TransactionStatus::VOTED;
+  if (!is_vote && status.code() != proto::TransactionStatus::COMMITTED) co_return;
+  const Duration delay =
+      primary.get_response_delay(is_vote ? kMaxTimestamp : status.commit_timestamp());
+  if (delay > Duration::zero()) co_await primary.get_environment().loop.sleep_for(delay);
+}
+
 }  // namespace
 
 TransactionRecovery::TransactionRecovery(RpcNode& rpc_node, ClusterView& cluster_view,
@@ -172,6 +181,7 @@ Task<proto::TransactionStatus> TransactionRecovery::resolve_and_notify(
     notice.set_transaction_id(id);
     rpc_node_.send_to_connection(transaction->connection_id, notice);
   }
+  co_await wait_before_revealing(*home, status);
   co_return status;
 }
 
@@ -207,6 +217,7 @@ Task<> TransactionRecovery::serve_vote_request(proto::CommitVoteRequest request,
   proto::TransactionStatus vote;
   if (const auto primary = shards_.find_primary(request.shard_id())) {
     vote = co_await primary->resolve_transaction(request.transaction_id(), request.force_abort());
+    co_await wait_before_revealing(*primary, vote);
   }
   rpc_node_.send_response(caller, vote);
 }
@@ -221,12 +232,6 @@ Task<> TransactionRecovery::serve_request(proto::ResolveRequest request, RpcCall
     }
   }
   co_await lookups.wait_for_tasks();
-  Timestamp max_timestamp = 0;
-  for (const proto::TransactionStatus& status : response.statuses()) {
-    if (status.code() != proto::TransactionStatus::COMMITTED) continue;
-    max_timestamp = std::max(max_timestamp, status.commit_timestamp());
-  }
-  co_await shards_.get_environment().wait_before_revealing(max_timestamp);
   rpc_node_.send_response(caller, response);
 }
 

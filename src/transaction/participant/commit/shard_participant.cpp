@@ -87,6 +87,8 @@ ShardParticipant::ShardParticipant(ShardEnvironment& environment, ShardState& st
   if (shard_id_ >= environment.undecided_counts.size())
     environment.undecided_counts.resize(shard_id_ + 1);
   environment.undecided_counts[shard_id_] = 0;
+  environment.delay_acknowledgements(kNewPrimaryDelay);
+  inherit_delay(std::max(kNewPrimaryDelay, state.get_logged_delay()));
   key_changes_.mark_incomplete(state.get_key_change_timestamp());
   for (const auto& [relation_id, timestamp] : state.get_relation_key_changes())
     key_changes_.mark_relation_incomplete(relation_id, timestamp);
@@ -180,6 +182,8 @@ LogIndex ShardParticipant::append_entry(proto::ShardEntry::Kind kind, Transactio
   entry.set_timestamp(timestamp);
   entry.set_write_set(std::move(write_set));
   entry.set_has_increments(has_increments);
+  if (kind == proto::ShardEntry::COMMIT || kind == proto::ShardEntry::COMMIT_PREPARED)
+    add_inherited_delay(entry);
   if (vote != nullptr) *entry.mutable_vote() = *vote;
   return append_entry(entry);
 }
@@ -409,6 +413,7 @@ void ShardParticipant::finish_transaction(ShardTransaction& transaction,
   entry.set_kind(proto::ShardEntry::COMMIT_PREPARED);
   entry.set_transaction_id(transaction.id);
   entry.set_timestamp(outcome.get_commit_timestamp());
+  add_inherited_delay(entry);
   replica_.defer_entry(entry.SerializeAsString());
   environment_.loop.record_indirect_work();
   state_.apply_commit_early(transaction.id, outcome.get_commit_timestamp());

@@ -118,6 +118,12 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   // Waits for has_lease. Throws 40001 if the primary stops first.
   Task<> wait_for_lease(Timestamp timestamp);
 
+  [[nodiscard]] Duration get_age() const { return environment_.loop.get_time() - start_time_; }
+  // Precedes a commit that another shard's loop keeps from clients for `delay`.
+  void inherit_delay(Duration delay);
+  // Returns the wait before a response that can reveal this shard's commits up to `timestamp`.
+  [[nodiscard]] Duration get_response_delay(Timestamp timestamp = kMaxTimestamp) const;
+
   // Requires that the primary has not stopped.
   LogIndex append_entry(const proto::ShardEntry& entry) {
     environment_.loop.record_indirect_work();
@@ -176,6 +182,8 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   LogIndex append_entry(proto::ShardEntry::Kind kind, TransactionId id, Timestamp timestamp,
                         std::string write_set = {}, bool has_increments = false,
                         const proto::CommitVote* vote = nullptr);
+  // For an entry that commits.
+  void add_inherited_delay(proto::ShardEntry& entry) const;
   // Throws 40001 if it aborts the transaction.
   void check_commit_barrier(ShardTransaction& transaction);
   // Returns the timestamp of the last entry, which carries `vote`.
@@ -198,6 +206,9 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   ShardId shard_id_;
   Epoch epoch_;
   RetentionClock retention_clock_;
+  const TimePoint start_time_ = environment_.loop.get_time();
+  // Votes do not report this delay, or commits could prolong it for each other without end.
+  TimePoint inherited_delay_end_time_ = TimePoint::min();
   bool is_stopped_ = false;
   bool is_draining_ = false;
   // Empty once the drain admits no transaction.

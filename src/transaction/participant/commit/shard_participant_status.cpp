@@ -1,4 +1,4 @@
-// The parts of ShardParticipant that report transaction statuses, and expire decisions.
+// The parts of ShardParticipant that report or withhold outcomes, and expire decisions.
 
 #include <algorithm>
 
@@ -64,6 +64,22 @@ Task<proto::TransactionStatus> ShardParticipant::resolve_transaction(Transaction
     pending_barrier_ids_.erase(id);
   }
   co_return make_status(proto::TransactionStatus::UNAVAILABLE);
+}
+
+void ShardParticipant::inherit_delay(Duration delay) {
+  inherited_delay_end_time_ =
+      std::max(inherited_delay_end_time_, environment_.loop.get_time() + add_drift_margin(delay));
+}
+
+void ShardParticipant::add_inherited_delay(proto::ShardEntry& entry) const {
+  entry.set_acknowledgement_delay_nanoseconds(
+      get_remaining_time(environment_.loop, inherited_delay_end_time_).count());
+}
+
+Duration ShardParticipant::get_response_delay(Timestamp timestamp) const {
+  return std::max(get_remaining_time(environment_.loop, inherited_delay_end_time_),
+                  environment_.acknowledgement_delay.get_remaining_delay(
+                      environment_.loop.get_time(), timestamp));
 }
 
 Task<Timestamp> ShardParticipant::find_prepare_watermark() {

@@ -27,10 +27,9 @@ struct ShardEnvironment {
     clock.observe_timestamp(store.get_garbage_collection_horizon());
     return clock.generate_timestamp();
   }
-  // Precedes a response that can reveal the commits up to `timestamp`.
-  Task<> wait_before_revealing(Timestamp timestamp) const {
-    const Duration delay = acknowledgement_delay.get_remaining_delay(loop.get_time(), timestamp);
-    if (delay > Duration::zero()) co_await loop.sleep_for(delay);
+  // No client learns of a later commit on this loop for `duration`.
+  void delay_acknowledgements(Duration duration) {
+    acknowledgement_delay.extend_delay(loop.get_time(), duration, clock.generate_timestamp());
   }
   // `response` reports a vote or a commit.
   template <typename Response>
@@ -124,9 +123,12 @@ class ShardState {
   [[nodiscard]] Timestamp get_key_change_timestamp() const { return key_change_timestamp_; }
   [[nodiscard]] const auto& get_relation_key_changes() const { return relation_key_changes_; }
   [[nodiscard]] uint64_t get_max_id_block() const { return max_id_block_; }
+  // Returns the remainder of the delays in the applied entries.
+  [[nodiscard]] Duration get_logged_delay() const;
 
  private:
   void observe_timestamp(Timestamp timestamp);
+  void extend_logged_delay(Duration delay);
   // The result is valid until the next call.
   const proto::WriteSet& parse_write_set(const std::string& bytes);
   void apply_write_set(const std::string& bytes, TransactionId id, Timestamp commit_timestamp);
@@ -138,6 +140,7 @@ class ShardState {
   ShardEnvironment& environment_;
   ShardId shard_id_;
   Timestamp max_timestamp_ = 0;
+  TimePoint logged_delay_end_time_ = TimePoint::min();
   Timestamp key_change_timestamp_ = 0;
   absl::btree_map<RelationId, Timestamp> relation_key_changes_;
   uint64_t max_id_block_ = 0;

@@ -46,6 +46,11 @@ class CommitState {
   [[nodiscard]] bool has_ended() const { return phase_ == CommitPhase::kEnded; }
   // True if it has a timestamp and its writes are not yet known to be in the store or discarded.
   [[nodiscard]] bool is_undecided() const { return !is_active() && !has_ended(); }
+  // True if it is undecided after its vote. A client can then know of its commit, whose timestamp
+  // can be above this primary's clock.
+  [[nodiscard]] bool is_undecided_voter() const {
+    return phase_ == CommitPhase::kPrepared || phase_ == CommitPhase::kApplying;
+  }
   // True until this primary has started to log or apply an outcome.
   [[nodiscard]] bool accepts_abort() const { return phase_ <= CommitPhase::kPrepared; }
   // True if this shard may abort it without asking the home shard.
