@@ -7,6 +7,8 @@ row.
 
 **Cause:** `can_use_relations` is true for every `FETCH`.
 
-**Fix:** Open.
+**Fix:** A `FETCH` needs the lease only if it continues a query of tables.
+
+**Cost:** None.
 
 **Tests:** `test_held_cursor_needs_membership_lease` in tests/reproductions.

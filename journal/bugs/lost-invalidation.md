@@ -16,7 +16,6 @@ pause.
 
 **Cost:** Three catalog reads a second for each busy coordinator. The first statement after 0.7 s without one
 waits for such a read, for at most 50 ms. `ALTER TABLE`, `TRUNCATE` and `DROP TABLE` take 1 s while a
-coordinator is unreachable. If the sender also dies right after that commit, the other coordinator learns of
-the change only from a shard.
+coordinator is unreachable.
 
 **Tests:** `TableLock.CacheFollowsDdl*`, and the reproduction `paused_coordinator_keeps_old_table_definition`.

@@ -8,6 +8,12 @@ Release 0.2 has this bug too.
 
 **Cause:** Any one worker confirms the membership, however long ago it heard from the leading controller.
 
-**Fix:** Open.
+**Fix:** One worker's confirmation counts from its last answered heartbeat. Without controllers, the lease needs a majority
+of one shard's workers, and a worker without a map confirms nothing. The other coordinators start the grace period only
+once they have seen that no shard has a majority of workers with an older map. A coordinator that starts after the removal
+does not know of it, and does not wait.
 
-**Tests:** `test_stale_worker_renews_membership_lease` in tests/reproductions.
+**Cost:** A coordinator gets 40001 if it reaches no shard's majority while the controllers are down too. A removed
+coordinator counts as unreachable for as long as a majority of some shard's workers has been unreachable since the removal.
+
+**Tests:** `test_stale_worker_renews_membership_lease` in tests/reproductions, and `MembershipLease.*`.

@@ -8,6 +8,7 @@
 #include "coordinator/ddl/temporary_tables.h"
 #include "coordinator/id_block_client.h"
 #include "coordinator/locks/lock_announcements.h"
+#include "coordinator/membership_lease.h"
 #include "coordinator/monitoring/statistics_views.h"
 #include "coordinator/progress/progress_views.h"
 #include "coordinator/session_activity.h"
@@ -78,6 +79,7 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
     loop.spill_storage = create_spill_storage(runtime, index, components_->memory_pool);
     register_catalog_handlers(loop);
     serve_lock_announcements(loop);
+    loop.event_loop.spawn_task(confirm_departures(loop));
     if (index == 0) watch_for_abandoned_schemas(loop);
     if (index == 0) loop.event_loop.spawn_task(prefetch_descriptors(loop));
     if (index == 0) loop.event_loop.spawn_task(poll_lost_invalidations(loop));

@@ -1,6 +1,6 @@
 #include "coordinator/membership_lease.h"
 
-#include "metadata/heartbeat.pb.h"
+#include "metadata/membership.pb.h"
 
 namespace tessera {
 namespace {
@@ -11,35 +11,89 @@ constexpr Duration kFirstPollInterval = 250us;
 // On a data connection, large results can delay a response beyond the lease duration. A waiting
 // statement then uses dedicated connections, which cost a socket per loop and worker.
 constexpr Duration kDedicatedRequestInterval = 400ms;
+constexpr Duration kDeparturePollInterval = 100ms;
 
-// A worker responds with an empty map if it has no newer one than the caller.
-bool confirms_membership(const proto::ClusterMapDelta& map, const ClusterView& view) {
-  if (map.version() == 0) return view.get_map().nodes.contains(view.get_local_node_id());
-  return std::ranges::any_of(map.nodes(), [&](const auto& node) {
-    return node.id() == view.get_local_node_id() &&
-           node.incarnation() == view.get_local_incarnation();
-  });
+// `handle_response` is not called if the request fails.
+template <typename Handler>
+void ask_worker(LoopContext& loop, NodeId worker_id, uint32_t peer_loop_index,
+                Handler handle_response) {
+  const ClusterView& view = loop.cluster_view;
+  proto::MembershipRequest request;
+  request.set_node_id(view.get_local_node_id());
+  request.set_incarnation(view.get_local_incarnation());
+  loop.rpc_node.get_peer(view.get_map().nodes.at(worker_id).rpc_address, peer_loop_index)
+      .start_call<proto::MembershipResponse>(
+          request, kMembershipLeaseDuration,
+          [handle_response](const RpcResult<proto::MembershipResponse>& result) {
+            if (result.status == RpcStatus::kOk) handle_response(result.response);
+          });
+}
+
+// An older map than the caller's can precede the registration of its process.
+bool confirms_membership(const proto::MembershipResponse& response, const ClusterView& view) {
+  return response.is_member() ||
+         (response.map_version() != 0 && response.map_version() < view.get_map().version &&
+          view.get_map().nodes.contains(view.get_local_node_id()));
+}
+
+// Returns a random shard, with a live majority if there is one.
+const ShardPlacement& choose_shard(LoopContext& loop) {
+  const ClusterMap& map = loop.cluster_view.get_map();
+  ShardId shard_id = loop.event_loop.generate_random() % map.shards.size();
+  for (size_t count = 1; count < map.shards.size() && !has_live_majority(map, shard_id); ++count)
+    shard_id = (shard_id + 1) % map.shards.size();
+  return map.shards[shard_id];
 }
 
 void request_confirmations(LoopContext& loop, uint32_t peer_loop_index) {
-  ClusterView& view = loop.cluster_view;
   const TimePoint now = loop.event_loop.get_time();
-  const ClusterMap& map = view.get_map();
-  proto::ClusterMapRequest request;
-  request.set_map_version(map.version);
-  for (const NodeId id :
-       map.shards[loop.event_loop.generate_random() % map.shards.size()].replicas) {
-    loop.rpc_node.get_peer(map.nodes.at(id).rpc_address, peer_loop_index)
-        .start_call<proto::ClusterMapDelta>(
-            request, kMembershipLeaseDuration,
-            [&view, now](const RpcResult<proto::ClusterMapDelta>& result) {
-              if (result.status == RpcStatus::kOk && confirms_membership(result.response, view))
-                view.renew_lease(now);
-            });
+  const std::vector<NodeId>& replicas = choose_shard(loop).replicas;
+  const auto missing_count = std::make_shared<ptrdiff_t>(std::ssize(replicas) / 2 + 1);
+  for (const NodeId id : replicas) {
+    ask_worker(
+        loop, id, peer_loop_index,
+        [&view = loop.cluster_view, now, missing_count](const proto::MembershipResponse& response) {
+          if (!confirms_membership(response, view)) return;
+          if (--*missing_count == 0) view.renew_lease(now);
+          if (response.has_map_age_nanoseconds())
+            view.renew_lease(now - Duration(response.map_age_nanoseconds()));
+        });
   }
 }
 
+// Returns the workers whose map can be older than `min_version`, if they are a majority of a shard.
+std::set<NodeId> list_outdated_majorities(const ClusterMap& map, uint64_t min_version,
+                                          std::map<NodeId, uint64_t>& map_versions) {
+  std::set<NodeId> worker_ids;
+  const auto is_outdated = [&](NodeId id) {
+    return map_versions[id] < min_version && !map.nodes.at(id).is_abandoned;
+  };
+  for (const ShardPlacement& shard : map.shards) {
+    if (2 * std::ranges::count_if(shard.replicas, is_outdated) > std::ssize(shard.replicas))
+      std::ranges::copy_if(shard.replicas, std::inserter(worker_ids, worker_ids.end()),
+                           is_outdated);
+  }
+  return worker_ids;
+}
+
 }  // namespace
+
+Task<> confirm_departures(LoopContext& loop) {
+  ClusterView& view = loop.cluster_view;
+  const auto map_versions = std::make_shared<std::map<NodeId, uint64_t>>();
+  while (true) {
+    while (view.get_departure_map_version() == 0) co_await view.wait_for_change();
+    const std::set<NodeId> worker_ids =
+        list_outdated_majorities(view.get_map(), view.get_departure_map_version(), *map_versions);
+    if (worker_ids.empty()) view.start_grace_period();
+    for (const NodeId id : worker_ids) {
+      ask_worker(loop, id, 0, [map_versions, id](const proto::MembershipResponse& response) {
+        (*map_versions)[id] = response.map_version();
+      });
+    }
+    co_await loop.event_loop.sleep_for(kDeparturePollInterval);
+  }
+}
 
 bool check_membership_lease(LoopContext& loop) {
   const TimePoint now = loop.event_loop.get_time();

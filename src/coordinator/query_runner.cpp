@@ -7,6 +7,7 @@
 #include "coordinator/copy/copy_formatter.h"
 #include "coordinator/copy/single_shard_dispatcher.h"
 #include "coordinator/locks/target_locks.h"
+#include "coordinator/membership_lease.h"
 #include "coordinator/system_catalogs/dump_consistency.h"
 #include "sql/parser/copy_statement.h"
 #include "transaction/available_shards.h"
@@ -328,6 +329,9 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
             batch,
             max_row_count == kNoRowLimit ? kNoRowLimit : max_row_count - writer.get_row_count());
         prefetch_object(session);
+        if (session.statement_uses_tables && transaction.get_committed_id() == 0 &&
+            !check_membership_lease(session.loop))
+          co_await acquire_membership_lease(session);
         // The commit verifies the locks of a write that returns nothing, except for `target_locks`.
         if (transaction.has_advisory_locks() &&
             (session.statement_uses_tables ||

@@ -109,12 +109,13 @@ bool is_any_statement_of(const CompiledStatement& compiled) {
   return ((compiled.find_node<Nodes>() != nullptr) || ...);
 }
 
+// run_query checks the lease for a FETCH that continues the query of its cursor.
 bool can_use_relations(const CompiledStatement& compiled) {
   if (compiled.syntax == nullptr) return false;
   if (compiled.syntax->is_plannable()) return !compiled.relations.empty();
   return !is_any_statement_of<ast::TransactionStatement, ast::SetTransactionStatement,
                               ast::SetStatement, ast::ShowStatement, ast::DiscardStatement,
-                              ast::CloseStatement, ast::UnlistenStatement,
+                              ast::CloseStatement, ast::FetchStatement, ast::UnlistenStatement,
                               ast::DeallocateStatement>(compiled);
 }
 

@@ -1,5 +1,8 @@
 #include "coordinator/transaction_block.h"
 
+#include "coordinator/catalog/lost_invalidations.h"
+#include "coordinator/membership_lease.h"
+
 namespace tessera {
 namespace {
 
@@ -119,7 +122,7 @@ bool TransactionBlock::can_commit_in_statement() const {
 
 bool TransactionBlock::has_precommit_work() const {
   return session_.foreign_keys.get_deferred_checks().has_checks() ||
-         session_.deferrable_keys.has_pending_keys() ||
+         session_.deferrable_keys.has_pending_keys() || session_.catalog.has_revoked_locks() ||
          !session_.catalog.get_temporary_schema().commit_actions.empty();
 }
 
@@ -127,7 +130,9 @@ Task<CommitActionKeys> TransactionBlock::run_precommit_work() {
   co_await session_.transaction.get_speculation().require_exclusive_locks();
   co_await session_.foreign_keys.run_deferred_checks();
   co_await session_.deferrable_keys.verify_pending_keys(/*includes_deferred=*/true);
-  co_return co_await run_commit_actions(session_);
+  CommitActionKeys obsolete_actions = co_await run_commit_actions(session_);
+  if (session_.catalog.has_revoked_locks()) co_await record_lost_invalidation(session_);
+  co_return obsolete_actions;
 }
 
 Task<> TransactionBlock::commit_transaction(bool is_chained) {
@@ -139,10 +144,15 @@ Task<> TransactionBlock::commit_transaction(bool is_chained) {
   const bool verifies_locks = status_ == BlockStatus::kInBlock &&
                               !transaction.has_transaction_id() &&
                               session_.access_share_locks.has_transferred_lock();
-  if (verifies_locks || has_precommit_work()) {
+  const auto lacks_lease = [&] {
+    return transaction.has_transaction_id() && transaction.get_committed_id() == 0 &&
+           !check_membership_lease(session_.loop);
+  };
+  if (verifies_locks || has_precommit_work() || lacks_lease()) {
     try {
       if (verifies_locks) co_await transaction.verify_advisory_locks();
-      obsolete_actions = co_await run_precommit_work();
+      if (has_precommit_work()) obsolete_actions = co_await run_precommit_work();
+      if (lacks_lease()) co_await acquire_membership_lease(session_);
     } catch (const SqlError&) {
       abort_transaction(/*keeps_modes=*/false);
       throw;

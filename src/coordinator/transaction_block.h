@@ -51,7 +51,7 @@ class TransactionBlock {
  private:
   Task<std::string_view> run_savepoint_statement(const ast::TransactionStatement& statement);
   [[nodiscard]] bool has_precommit_work() const;
-  // Runs the deferred checks and then the ON COMMIT actions.
+  // Runs the deferred checks and the ON COMMIT actions, and records a lost invalidation.
   Task<CommitActionKeys> run_precommit_work();
   void abort_transaction(bool keeps_modes);
   void reset_state(BlockStatus status);

@@ -12,6 +12,7 @@
 #include "metadata/heartbeat.h"
 #include "metadata/map_file.h"
 #include "metadata/map_history.h"
+#include "metadata/membership.pb.h"
 
 namespace tessera {
 namespace {
@@ -114,6 +115,10 @@ class HeartbeatClient final : public ClusterClient {
             rpc_node_.send_response(caller, map_->version > request.map_version()
                                                 ? newest_map_.map()
                                                 : proto::ClusterMapDelta::default_instance());
+          });
+      rpc_node_.register_handler<proto::MembershipRequest>(
+          [this](const proto::MembershipRequest& request, RpcCaller caller) {
+            rpc_node_.send_response(caller, report_membership(request));
           });
       newest_map_ = map_file_.emplace(runtime.get_file_system()).load_map();
       predecessor_ = find_saved_record(newest_map_.map(), node_.id());
@@ -282,9 +287,12 @@ class HeartbeatClient final : public ClusterClient {
       rpc_node_.get_peer(controller_addresses_[index], kHeartbeatLoopIndex)
           .start_call<proto::NodeHeartbeatResponse>(
               request_, kHeartbeatTimeout,
-              [this, index](const RpcResult<proto::NodeHeartbeatResponse>& result) {
+              [this, index, now](const RpcResult<proto::NodeHeartbeatResponse>& result) {
                 if (result.status == RpcStatus::kOk && result.response.is_leader()) {
                   receive_response(index, result.response);
+                  if (!result.response.needs_newest_map() &&
+                      result.response.delta().version() <= map_->version)
+                    map_confirmation_time_ = std::max(map_confirmation_time_, now);
                 } else if (last_leader_index_ == index) {
                   record_leader_failure(result.status);
                 }
@@ -300,6 +308,19 @@ class HeartbeatClient final : public ClusterClient {
   }
 
   [[nodiscard]] bool is_coordinator() const { return !map_file_.has_value(); }
+
+  proto::MembershipResponse report_membership(const proto::MembershipRequest& request) {
+    proto::MembershipResponse response;
+    response.set_map_version(map_->version);
+    const auto node = map_->nodes.find(request.node_id());
+    response.set_is_member(node != map_->nodes.end() &&
+                           node->second.incarnation == request.incarnation());
+    if (map_confirmation_time_ == TimePoint::min()) return response;
+    const Duration age = loop_.get_time() - map_confirmation_time_;
+    response.set_map_age_nanoseconds(age.count());
+    if (age > kHeartbeatInterval && loop_.get_time() < idle_deadline_) wake_sender();
+    return response;
+  }
 
   void request_map_from_worker() {
     const ShardPlacement& shard = map_->shards[loop_.generate_random() % map_->shards.size()];
@@ -519,6 +540,8 @@ class HeartbeatClient final : public ClusterClient {
   std::optional<size_t> last_leader_index_;
   bool is_leader_unreachable_ = false;
   TimePoint leader_response_time_;
+  // When the last heartbeat was sent whose response showed `map_` to be current.
+  TimePoint map_confirmation_time_ = TimePoint::min();
   bool has_idle_interval_ = false;
   // Idle heartbeats are omitted until then.
   TimePoint idle_deadline_ = TimePoint::min();

@@ -44,8 +44,7 @@ RpcPeer& ClusterView::get_primary_peer(ShardId shard_id) {
 
 void ClusterView::install_map(std::shared_ptr<const ClusterMap> map, NodeId local_node_id,
                               uint64_t local_incarnation) {
-  if (map_ && has_lost_coordinator(*map_, *map))
-    departure_deadline_ = get_time() + kDepartureGracePeriod;
+  if (map_ && has_lost_coordinator(*map_, *map)) departure_map_version_ = map->version;
   map_ = std::move(map);
   local_node_id_ = local_node_id;
   local_incarnation_ = local_incarnation;

@@ -11,7 +11,7 @@
 
 namespace tessera {
 
-// See coordinator/membership_lease.h. The difference is the time for a map to reach the workers.
+// See coordinator/membership_lease.h. The difference covers the drift of monotonic clocks.
 inline constexpr Duration kMembershipLeaseDuration = 2s;
 inline constexpr Duration kDepartureGracePeriod = 3s;
 
@@ -36,10 +36,10 @@ class ClusterView {
   // Returns whether get_primary_peer has been called since the last call of this method.
   bool take_usage_flag() { return std::exchange(is_used_, false); }
 
-  // A request that has found this process in a worker's map renews the lease.
   [[nodiscard]] TimePoint get_lease_expiry_time() const { return lease_expiry_time_; }
-  void renew_lease(TimePoint request_time) {
-    lease_expiry_time_ = std::max(lease_expiry_time_, request_time + kMembershipLeaseDuration);
+  // No coordinator had started a grace period for this process at `confirmation_time`.
+  void renew_lease(TimePoint confirmation_time) {
+    lease_expiry_time_ = std::max(lease_expiry_time_, confirmation_time + kMembershipLeaseDuration);
   }
   // Returns true at most once per `interval`.
   bool try_start_lease_request(Duration interval) {
@@ -48,7 +48,15 @@ class ClusterView {
     return true;
   }
   // Whether a coordinator's process that has left the map can still have its lease.
-  [[nodiscard]] bool has_departing_coordinator() const { return get_time() < departure_deadline_; }
+  [[nodiscard]] bool has_departing_coordinator() const {
+    return departure_map_version_ != 0 || get_time() < departure_deadline_;
+  }
+  // Returns the version of the last map that lost a coordinator, or 0 after start_grace_period.
+  [[nodiscard]] uint64_t get_departure_map_version() const { return departure_map_version_; }
+  void start_grace_period() {
+    departure_map_version_ = 0;
+    departure_deadline_ = get_time() + kDepartureGracePeriod;
+  }
 
   // Returns after the next map has been installed, or at `deadline`.
   WaitQueue::Awaiter wait_for_change(TimePoint deadline = TimePoint::max()) {
@@ -71,6 +79,7 @@ class ClusterView {
   bool is_used_ = false;
   TimePoint lease_expiry_time_ = TimePoint::min();
   TimePoint next_lease_request_time_ = TimePoint::min();
+  uint64_t departure_map_version_ = 0;
   TimePoint departure_deadline_ = TimePoint::min();
   std::vector<Callback> listeners_;
   WaitQueue changed_;

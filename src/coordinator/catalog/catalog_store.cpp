@@ -464,7 +464,6 @@ Task<> CatalogStore::publish_changes() {
   if (keys.empty()) co_return;
   EventLoop& event_loop = loop_.event_loop;
   const TimePoint poll_end_time = event_loop.get_time() + kUncheckedEntryLifetime;
-  if (waits_for_poll) report_lost_invalidation(loop_);
   const bool is_acknowledged = co_await broadcast_invalidation(loop_.rpc_node, loop_.cluster_view,
                                                                std::move(keys), waits_for_expiry);
   if (is_acknowledged) co_return;

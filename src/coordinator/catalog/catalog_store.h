@@ -86,6 +86,8 @@ class CatalogStore {
   TemporarySchema& get_temporary_schema() { return temporary_schema_; }
 
   [[nodiscard]] bool has_changes() const { return !changes_.empty(); }
+  // Whether DDL of this transaction could not reach a coordinator.
+  [[nodiscard]] bool has_revoked_locks() const { return has_revoked_locks_ && has_changes(); }
   [[nodiscard]] bool has_changed_entry(const RelationDescriptor& entry) const {
     return changes_.contains(get_catalog_key(entry));
   }

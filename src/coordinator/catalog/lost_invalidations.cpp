@@ -12,11 +12,13 @@ namespace {
 constexpr Duration kPollInterval = kUncheckedEntryLifetime / 3;
 constexpr Duration kPollTimeout = 50ms;
 
+Row allocate_id_row(LoopContext& loop) {
+  return {Value::from_string(std::to_string(loop.id_allocator.allocate_unique_id()))};
+}
+
 Task<> store_new_id(SessionContext& session) {
-  Row parameters{
-      Value::from_string(std::to_string(session.loop.id_allocator.allocate_unique_id()))};
   co_await session.transaction.run_plan_separately(
-      session.loop.catalog_plans.record_lost_invalidation, std::move(parameters));
+      session.loop.catalog_plans.record_lost_invalidation, allocate_id_row(session.loop));
 }
 
 Task<uint64_t> fetch_id(LoopContext& loop) {
@@ -42,6 +44,12 @@ Task<> poll_id(LoopContext& loop) {
 void report_lost_invalidation(LoopContext& loop) {
   loop.event_loop.spawn_task(
       run_in_background(loop, /*database_oid=*/0, "record a lost invalidation", store_new_id));
+}
+
+Task<> record_lost_invalidation(SessionContext& session) {
+  co_await session.transaction.run_plan(session.loop.catalog_plans.record_lost_invalidation,
+                                        allocate_id_row(session.loop),
+                                        IsolationLevel::kReadCommitted);
 }
 
 Task<> poll_lost_invalidations(LoopContext& loop) {

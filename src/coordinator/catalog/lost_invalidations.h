@@ -7,6 +7,10 @@
 // when the id has changed.
 namespace tessera {
 
+struct SessionContext;
+
+// Stores a new id in the session's transaction, so that no crash can separate it from the commit.
+Task<> record_lost_invalidation(SessionContext& session);
 // Stores a new id in the background.
 void report_lost_invalidation(LoopContext& loop);
 // Run it on one loop of the coordinator. It never returns.

@@ -198,10 +198,13 @@ void RequestStream::send_calls(std::vector<ShardInput> shards) {
     }
   }
 
-  can_commit_ = request_.takes_locks && request_.is_whole_statement && shard_count_ == 1 &&
-                session_.statement.options.is_last_statement && !transaction.is_serializable &&
-                !session_.has_session_locks() && transaction.participants.size() == 1 &&
-                transaction.has_home_participant();
+  // Locks that exist only on this coordinator require its membership lease.
+  const bool has_valid_locks = session_.lock_tokens.empty() ||
+                               session_.context.loop.get_time() < view.get_lease_expiry_time();
+  can_commit_ = has_valid_locks && request_.takes_locks && request_.is_whole_statement &&
+                shard_count_ == 1 && session_.statement.options.is_last_statement &&
+                !transaction.is_serializable && !session_.has_session_locks() &&
+                transaction.participants.size() == 1 && transaction.has_home_participant();
   for (auto& [peer, call] : groups.get_groups()) {
     fill_request(call->request, holds_other_locks);
     call->retry_delay_count = retry_delay_count_;

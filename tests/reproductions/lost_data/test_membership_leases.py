@@ -6,14 +6,13 @@ import time
 import pytest
 
 from reproductions.harness.placements import find_key
-from reproductions.harness.promises import check_equal, intermittent_bug, known_bug
+from reproductions.harness.promises import check_equal
 from reproductions.lost_data.test_outdated_node_records import run_admin_until_accepted
 from sql_client import start_thread
 
 pytestmark = pytest.mark.namespaces
 
 
-@intermittent_bug
 @pytest.mark.exclusive
 def test_stale_worker_renews_membership_lease(start_partitioned_cluster):
     """LOCK-12: a transaction that has lost its table lock does not read a moved row twice."""
@@ -37,7 +36,6 @@ def test_stale_worker_renews_membership_lease(start_partitioned_cluster):
     check_equal(read.result().rows or [], [])
 
 
-@known_bug
 def test_held_cursor_needs_membership_lease(start_partitioned_cluster):
     """P5: a statement that needs no shard succeeds while the workers are down."""
     cluster = start_partitioned_cluster(workers=3, shards=1, coordinators=1)

@@ -81,6 +81,26 @@ TEST(TableLock, CacheFollowsDdlOfAnUnreachableCoordinator) {
   EXPECT_EQ(cluster.run_query(writer, insert), "2");
 }
 
+TEST(TableLock, CacheFollowsDdlOfAnUnreachableCoordinatorThatCrashesAtItsCommit) {
+  ScenarioCluster cluster;
+  SqlClient& writer = open_client(cluster, 1);
+  const std::string insert = "INSERT INTO events DEFAULT VALUES RETURNING id";
+  ASSERT_EQ(cluster.run_query(writer, "CREATE TABLE events (id serial)"), "");
+  ASSERT_EQ(cluster.run_query(writer, insert), "1");
+  SimulatedProcess& coordinator = cluster.coordinators[0].process;
+  cluster.simulator.partition_processes(coordinator, cluster.coordinators[1].process);
+  SqlClient& migration = open_client(cluster, 0);
+  ASSERT_EQ(cluster.run_query(migration, "BEGIN; ALTER SEQUENCE events_id_seq RENAME TO ids"), "");
+  cluster.intercept_request<proto::CommitRequest>(
+      [&] { cluster.simulator.schedule_event(1us, [&] { coordinator.pause_process(); }); });
+  ScenarioCluster::start_query(migration, "COMMIT");
+  cluster.simulator.run_for(100ms);
+  coordinator.crash_process();
+  cluster.simulator.run_for(5s);
+  EXPECT_EQ(cluster.run_query(writer, insert), "2");
+  EXPECT_EQ(cluster.run_query(writer, "SELECT currval('ids')"), "2");
+}
+
 TEST(TableLock, ShareWaitsForAWriteThatHasOnlyItsSnapshot) {
   ScenarioCluster cluster;
   SqlClient& locker = open_client(cluster, 0);
@@ -332,6 +352,7 @@ TEST(TableLock, LocksOfAnAcknowledgedCommitRollbackOrErrorAreFree) {
       {"BEGIN;", "COMMIT"},
       {"BEGIN;", "ROLLBACK"},
       {"BEGIN;", "SELECT 1 / 0"},
+      {"BEGIN; SAVEPOINT s;", "ROLLBACK TO s"},
       {"BEGIN; SAVEPOINT s;", "SELECT 1 / 0"}};
   for (const auto& [start, ending] : kTransactions) {
     for (const auto& [request, expected] : kRequests) {
