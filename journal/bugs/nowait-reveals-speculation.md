@@ -10,6 +10,4 @@ Found by an independent model run that reproduced the known bugs.
 
 **Cost.** None without speculation.
 
-**Remains.** After a failover, `NOWAIT` and `SKIP LOCKED` still find such rows locked, because the log does not mark window locks (`test_skip_locked_reveals_speculation`).
-
 **Test.** `test_nowait_reveals_speculation` in tests/reproductions/concurrency/test_speculation_in_doubt.py.

@@ -5,7 +5,7 @@ import time
 import pytest
 
 from reproductions.harness.placements import find_keys, read_replica_roles
-from reproductions.harness.promises import check_promise, intermittent_bug
+from reproductions.harness.promises import check_promise
 from sql_client import start_thread, wait_until
 
 CONTENDER_COUNT = 8
@@ -99,7 +99,6 @@ def test_nowait_reveals_speculation(start_partitioned_cluster):
     )
 
 
-@intermittent_bug
 @pytest.mark.exclusive
 @pytest.mark.namespaces
 def test_skip_locked_reveals_speculation(start_partitioned_cluster):

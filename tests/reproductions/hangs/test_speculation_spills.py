@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from reproductions.harness.promises import check_promise, intermittent_bug
+from reproductions.harness.promises import check_promise
 from reproductions.harness.statements import get_sqlstate
 
 CLIENT_COUNT = 12
@@ -28,7 +28,6 @@ def run_increments(cluster, stop_event):
                 connection.execute(statement)
 
 
-@intermittent_bug
 @pytest.mark.exclusive
 def test_speculating_transaction_cannot_spill(start_cluster):
     """MEM-2, HOT-1: a transaction of 200 MB commits after a speculative increment."""

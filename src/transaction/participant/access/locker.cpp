@@ -252,6 +252,7 @@ Task<> Locker::wait_for_transaction_lock(const RequestTarget& target, ShardTrans
 
 Task<bool> Locker::wait_for_spilled_locks(const RequestTarget& target, RowIdView row_id,
                                           LockPolicy policy) {
+  const TimePoint window_deadline = context_.environment.loop.get_time() + kMaxWindowWait;
   TransactionId blocker_id = 0;
   uint64_t wait_id = 0;
   while (true) {
@@ -264,6 +265,11 @@ Task<bool> Locker::wait_for_spilled_locks(const RequestTarget& target, RowIdView
     if (policy.wait_policy != LockWaitPolicy::kWait &&
         is_finishing(*conflict->owner, context_.environment.loop.get_time())) {
       co_await wait_for_release(context_, target, conflict->owner);
+      continue;
+    }
+    if (policy.wait_policy != LockWaitPolicy::kWait && conflict->is_window_lock) {
+      if (context_.environment.loop.get_time() >= window_deadline) throw make_window_lock_error();
+      co_await context_.wait_for_transaction(target, *conflict->owner, window_deadline);
       continue;
     }
     if (policy.wait_policy == LockWaitPolicy::kSkipLocked) co_return false;
@@ -318,7 +324,7 @@ Task<RowEntry*> Locker::acquire_row_lock(const RequestTarget& target, RelationId
   // Stronger modes have higher bits.
   if (context_.request.locking().has_speculative_increments() &&
       row->second.lock.get_modes(*target.transaction) < get_mode_bit(policy.mode)) {
-    target.transaction->requests.window_locks.push_back(&row->second.lock);
+    target.transaction->requests.add_window_lock(row->second.lock);
   }
   // The writer of a provisional version counts as a holder.
   if (policy.wait_policy != LockWaitPolicy::kWait && policy.mode != kKeyShareLock &&

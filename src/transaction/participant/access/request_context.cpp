@@ -123,7 +123,7 @@ Task<> RequestContext::wait_until_ended(const RequestTarget& target,
         continue;
       }
       // 55P03 would reveal the speculation, as in Locker::acquire_row_lock.
-      if (is_nowait_ && !transaction->requests.window_locks.empty()) {
+      if (is_nowait_ && transaction->requests.has_window_locks) {
         if (environment.loop.get_time() >= window_deadline) throw make_window_lock_error();
         co_await wait_for_transaction(target, *transaction, window_deadline);
         continue;

@@ -17,6 +17,7 @@ std::string encode_chunk(const ShardTransaction& transaction, size_t& row_index,
                          proto::WriteSet& write_set) {
   write_set.Clear();
   write_set.set_has_read_ranges(!transaction.reads.ranges.empty());
+  write_set.set_has_window_locks(transaction.requests.has_window_locks);
   write_set.set_has_key_changes(!transaction.writes.get_key_changes().is_empty());
   for (const RelationId id : transaction.writes.get_key_changes().list_relations())
     write_set.add_key_change_relation_ids(id);
@@ -112,6 +113,7 @@ void ShardParticipant::restore_prepared(TransactionId id,
   for (const std::string& bytes : prepared.write_sets) {
     TESSERA_CHECK(write_set.ParseFromString(bytes), "malformed write set on shard {}", shard_id_);
     transaction.reads.is_validated |= write_set.has_read_ranges();
+    transaction.requests.has_window_locks |= write_set.has_window_locks();
     if (const auto& ids = write_set.key_change_relation_ids(); write_set.has_key_changes())
       transaction.writes.get_key_changes().mark_unknown(
           {ids.data(), static_cast<size_t>(ids.size())});
@@ -127,6 +129,7 @@ void ShardParticipant::restore_prepared(TransactionId id,
       TESSERA_CHECK(row->second.lock.restore_holder(transaction, write.lock_modes()),
                     "prepared transaction {} has a row lock conflict on shard {}", id, shard_id_);
       transaction.locks.rows.push_back(row);
+      if (write_set.has_window_locks()) transaction.requests.add_window_lock(row->second.lock);
       if (write.has_increment()) {
         restore_increment(state_.get_increments(), write, transaction, row->second);
       } else if (!write.is_lock_only()) {

@@ -76,8 +76,8 @@ bool RowEviction::can_evict(const RowTable::value_type& row) const {
       (!entry.is_writer(transaction_) ||
        (entry.escrow && entry.escrow->has_increment(transaction_.id)));
   return row_id.first != kAdvisoryLockRelationId && !has_increment && !entry.lock.has_waiters() &&
-         entry.provisional_versions.empty() && !window_locks_.contains(&entry.lock) &&
-         row_id.second.size() <= kMaxSpilledKeySize && entry.writes.size() <= kMaxWriteCount &&
+         entry.provisional_versions.empty() && row_id.second.size() <= kMaxSpilledKeySize &&
+         entry.writes.size() <= kMaxWriteCount &&
          count_written_bytes(transaction_, row) <= kMaxRowSize;
 }
 
@@ -86,6 +86,7 @@ void RowEviction::encode_row(size_t row_index, proto::SpilledRow& spilled_row) c
   const TransactionSpill& spill = *transaction_.spill;
   spilled_row.Clear();
   spilled_row.set_key(row_id.second);
+  spilled_row.set_is_window_lock(window_locks_.contains(&entry.lock));
   const auto add_grant = [&](uint32_t level, LockModes modes) {
     if (spill.undone_levels.contains_level(level) || (modes & ~get_lock_modes(spilled_row)) == 0)
       return;
@@ -171,6 +172,9 @@ void RowEviction::detach_rows() {
   }
 
   const auto is_kept = [this](const Lock* lock) { return !logged_locks_.contains(lock); };
+  auto& window_locks = transaction_.requests.window_locks;
+  window_locks.erase(std::partition(window_locks.begin(), window_locks.end(), is_kept),
+                     window_locks.end());
   std::span<UndoLog::Mark> marks;
   if (UndoLog* log = transaction_.undo_log.get()) {
     marks = log->marks;
