@@ -7,9 +7,9 @@
 **Cause.** Another transaction committed the same increment during the statement, so a move or a reset connection must have
 taken its row lock. The index's shard then reported the duplicate before any commit could notice that loss.
 
-**Fix.** Before it reports 23505, the driver asks the other participants whether they still have the transaction. Other
-errors, such as 23503, can still precede that discovery.
+**Fix.** Before it reports a constraint violation, the session asks the participants whether they still have the
+transaction. The first fix covered only a shard's 23505, so 23503 and 23514 still preceded that discovery.
 
-**Cost.** One more round trip for 23505 in a transaction with several shards.
+**Cost.** One more round trip for a violation in a transaction that has other locks.
 
-**Test.** `LostRowLock.GivesARetryableErrorInsteadOfAUniqueViolation`.
+**Tests.** `LostRowLock.*`.

@@ -92,6 +92,21 @@ class SessionTransaction {
   Task<std::vector<Row>> read_rows_at_snapshot(std::shared_ptr<const StatementPlan> plan,
                                                Row parameters);
 
+  // Runs `task`. Its constraint violation can come from a transaction that has taken over a lost
+  // lock of this one, and is then replaced by 40001.
+  template <typename Result>
+  Task<Result> verify_violations(Task<Result> task) {
+    std::exception_ptr violation;
+    try {
+      co_return co_await std::move(task);
+    } catch (const SqlError& error) {
+      if (!format_sqlstate(error.sqlstate).starts_with("23")) throw;
+      violation = std::current_exception();
+    }
+    co_await transaction_->verify_participants();
+    std::rethrow_exception(violation);
+  }
+
   // Both end the transaction, also when they throw. Its executions must have been destroyed.
   Task<> commit_transaction();
   void abort_transaction();

@@ -625,7 +625,8 @@ Task<> SqlSession::run_portal(Portal& portal, size_t max_row_count,
                                    block_.can_commit_in_statement();
     QueryProgress progress;
     try {
-      progress = co_await run_query(context_, compiler_, portal, max_row_count, is_last_statement);
+      progress = co_await context_.transaction.verify_violations(
+          run_query(context_, compiler_, portal, max_row_count, is_last_statement));
     } catch (const SqlError& error) {
       const TransactionId id =
           context_.transaction.get_distributed_transaction().get_committed_id();
@@ -642,9 +643,11 @@ Task<> SqlSession::run_portal(Portal& portal, size_t max_row_count,
     }
     tag = make_query_tag(*portal.statement->compiled, progress.row_count);
   } else if (copy != nullptr) {
-    tag = {"COPY", co_await copy_from_client(context_, *copy)};
+    tag = {"COPY",
+           co_await context_.transaction.verify_violations(copy_from_client(context_, *copy))};
   } else if (compiled->syntax != nullptr) {
-    tag.command = co_await utilities_.run_command(*compiled, portal.parameters);
+    tag.command = co_await context_.transaction.verify_violations(
+        utilities_.run_command(*compiled, portal.parameters));
   }
   portal.has_started = compiled->syntax != nullptr;
   // The client takes the last CommandComplete of an implicit transaction as its acknowledgement.

@@ -151,7 +151,8 @@ Task<> TransactionBlock::commit_transaction(bool is_chained) {
   if (verifies_locks || has_precommit_work() || lacks_lease()) {
     try {
       if (verifies_locks) co_await transaction.verify_advisory_locks();
-      if (has_precommit_work()) obsolete_actions = co_await run_precommit_work();
+      if (has_precommit_work())
+        obsolete_actions = co_await session_.transaction.verify_violations(run_precommit_work());
       if (lacks_lease()) co_await acquire_membership_lease(session_);
     } catch (const SqlError&) {
       abort_transaction(/*keeps_modes=*/false);

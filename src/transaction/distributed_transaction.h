@@ -124,6 +124,9 @@ class DistributedTransaction : public ShardDispatcher {
   // Throws 40001 unless their shards still have all of those. What the transaction has read before
   // the call was then read under these locks.
   virtual Task<> verify_advisory_locks() = 0;
+  // Follows a failed statement. Throws 40001 if a shard has lost the transaction for another reason
+  // than that failure.
+  virtual Task<> verify_participants() = 0;
   // Later requests and commits fail if one of `tokens` has been revoked. They must stay valid
   // until the next call.
   virtual void set_lock_tokens(std::span<const LockToken> tokens) = 0;

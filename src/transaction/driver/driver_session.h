@@ -38,6 +38,9 @@ struct ParticipantShard {
   uint32_t request_count = 0;
   // At least the id of the last command whose locks and writes the shard can have.
   uint32_t last_command_id = 0;
+  // The shard has completed a locking request, and has no later one whose failure would abort the
+  // transaction there.
+  bool is_confirmed = false;
 };
 
 // The locking calls of one transaction whose streams were destroyed before their responses.

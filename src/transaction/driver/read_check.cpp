@@ -60,10 +60,10 @@ Task<> check_reads(DriverSession& session) {
   while (!co_await try_check_reads(session, pacer)) session.throw_if_canceled();
 }
 
-Task<> check_participants(DriverSession& session, std::vector<ShardId> shard_ids) {
+Task<> check_participants(DriverSession& session) {
   PeerGroups<proto::ExecuteRequest> requests;
-  for (const ShardId shard_id : shard_ids) {
-    const ParticipantShard& participant = session.transaction.participants.at(shard_id);
+  for (const auto& [shard_id, participant] : session.transaction.participants) {
+    if (!participant.is_confirmed) continue;
     add_request_shard(requests.open_group(*participant.peer), shard_id, participant.epoch,
                       participant.request_count, "");
   }

@@ -9,7 +9,7 @@ namespace tessera {
 // violation, which could otherwise contradict those reads.
 Task<> check_reads(DriverSession& session);
 
-// Throws 40001 unless the participants `shard_ids` still have the session's transaction.
-Task<> check_participants(DriverSession& session, std::vector<ShardId> shard_ids);
+// Throws 40001 unless the confirmed participants still have the session's transaction.
+Task<> check_participants(DriverSession& session);
 
 }  // namespace tessera

@@ -193,6 +193,7 @@ void RequestStream::send_calls(std::vector<ShardInput> shards) {
                       std::move(input.data));
     if (request_.takes_locks) {
       ++participant.request_count;
+      participant.is_confirmed &= savepoint_id_ != 0;
       participant.last_command_id = std::max(participant.last_command_id, command_id_);
       transaction.participants[input.shard_id] = participant;
     }
@@ -331,6 +332,10 @@ void RequestStream::record_result(Call& call, RpcResult<proto::ExecuteResponse> 
   const bool is_counted =
       request_.takes_locks && transaction_number_ == session_.transaction_number;
   record_refusal(call, result, is_counted ? &session_.transaction : nullptr);
+  if (is_counted && result.status == RpcStatus::kOk && !result.response.has_more()) {
+    for (const ShardId shard_id : call.request.shard_ids())
+      session_.transaction.participants.at(shard_id).is_confirmed = true;
+  }
   // A rollback that fails leaves the shard to the rollback of an enclosing savepoint.
   if (is_rollback_ && result.status == RpcStatus::kOk &&
       transaction_number_ == session_.transaction_number) {
@@ -415,24 +420,6 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
   co_return true;
 }
 
-std::vector<ShardId> RequestStream::list_other_participants(const Call& call) const {
-  absl::btree_map<ShardId, uint32_t> outstanding_counts;
-  for (const RequestStream* stream : session_.streams) {
-    for (const CallPointer& other : stream->calls_) {
-      if (!stream->takes_locks() || other->result || other->has_received_batch) continue;
-      for (const ShardId shard_id : other->request.shard_ids()) ++outstanding_counts[shard_id];
-    }
-  }
-  std::vector<ShardId> shard_ids;
-  for (const auto& [shard_id, participant] : session_.transaction.participants) {
-    if (participant.request_count > outstanding_counts[shard_id] &&
-        !std::ranges::binary_search(call.request.shard_ids(), shard_id)) {
-      shard_ids.push_back(shard_id);
-    }
-  }
-  return shard_ids;
-}
-
 void RequestStream::record_failed_reads(const Call& call) {
   for (const ShardId shard_id : call.request.shard_ids()) {
     ReadSet& reads = session_.transaction.read_sets[shard_id];
@@ -492,8 +479,6 @@ Task<> RequestStream::handle_failure(Call& call, RpcStatus status, const SqlErro
       if (is_duplicate) co_await check_reads(session_);
       record_failed_reads(call);
     }
-    // The conflicting write can come from a transaction that has taken over a lost lock.
-    if (is_duplicate) co_await check_participants(session_, list_other_participants(call));
     throw SqlError(error);
   }
   if (error.sqlstate == SqlState::kShardDraining) retry_pacer_.restart_timeout();

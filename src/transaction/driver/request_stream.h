@@ -70,8 +70,6 @@ class RequestStream final : public ShardStream {
   // These two are true if another locking request has such a call.
   [[nodiscard]] bool follows_call_without_response() const;
   [[nodiscard]] bool follows_refused_call() const;
-  // Returns the participants, other than those of `call`, that have accepted a locking request.
-  [[nodiscard]] std::vector<ShardId> list_other_participants(const Call& call) const;
   // An error can reveal any row that the call could read.
   void record_failed_reads(const Call& call);
   static void cancel_call(const Call& call);

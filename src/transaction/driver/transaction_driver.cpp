@@ -8,6 +8,7 @@
 #include "transaction/driver/commit_protocol.h"
 #include "transaction/driver/id_assignment.h"
 #include "transaction/driver/probe_forwarding.h"
+#include "transaction/driver/read_check.h"
 #include "transaction/driver/request_stream.h"
 #include "transaction/driver/snapshot_round.h"
 #include "transaction/peer_groups.h"
@@ -275,6 +276,10 @@ class SessionTransaction final : public DistributedTransaction {
     RequestStream stream(session_, std::move(request), std::nullopt);
     std::string batch;
     co_await stream.read_batch(batch);
+  }
+
+  Task<> verify_participants() override {
+    if (!session_.transaction.is_committed) co_await check_participants(session_);
   }
 
   void set_lock_tokens(std::span<const LockToken> tokens) override {

@@ -260,6 +260,29 @@ TEST(LostRowLock, GivesARetryableErrorInsteadOfAUniqueViolation) {
   EXPECT_EQ(cluster.run_with_retries(make_deposit(mutex) + insert), "error 23505");
 }
 
+TEST(LostRowLock, GivesARetryableErrorInsteadOfOtherConstraintViolations) {
+  for (const char* statement :
+       {"INSERT INTO items (id, parent_id) VALUES (2, 3)", "UPDATE items SET id = id - 1",
+        "INSERT INTO items (id, next_id) VALUES (2, 3); COMMIT"}) {
+    ScenarioCluster cluster;
+    const Account& mutex =
+        cluster.find_remote_account(*std::ranges::find(cluster.accounts, 0, &Account::shard_id));
+    SqlClient& client = open_client(cluster);
+    ASSERT_EQ(cluster.run_query(client,
+                                "CREATE TABLE items (id int PRIMARY KEY CHECK (id > 0),"
+                                " parent_id int REFERENCES items,"
+                                " next_id int REFERENCES items INITIALLY DEFERRED);"
+                                "INSERT INTO items VALUES (1)"),
+              "");
+    ASSERT_EQ(cluster.run_query(client, "BEGIN;" + make_deposit(mutex)), "");
+    EXPECT_TRUE(cluster.run_query(client, statement).starts_with("error 23")) << statement;
+    ASSERT_EQ(cluster.run_query(client, "ROLLBACK; BEGIN;" + make_deposit(mutex)), "");
+    mutex.primary->crash_process();
+    ASSERT_EQ(cluster.run_with_retries(make_deposit(mutex)), "");
+    EXPECT_EQ(cluster.run_query(client, statement), "error 40001") << statement;
+  }
+}
+
 TEST(FailedRollbackToSavepoint, MakesTheCommitFail) {
   for (const std::string end : {"COMMIT", "COMMIT AND CHAIN", "ROLLBACK"}) {
     ScenarioCluster cluster;
