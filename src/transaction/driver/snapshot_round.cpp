@@ -196,7 +196,7 @@ Task<Timestamp> agree_on_snapshot(DriverSession& session, std::span<const Relati
     delay = 2 * std::max(delay, std::min(previous_duration, now - start_time));
     previous_duration = now - start_time;
     if (previous_duration > kSlowAttemptDuration) {
-      prefers_all_clocks |= shard_ids.size() > 1;
+      prefers_all_clocks |= shard_ids.size() > 1 || delay >= kMaxAcknowledgementDelay;
       request.set_waits_only_for_voters(true);
     }
   }
