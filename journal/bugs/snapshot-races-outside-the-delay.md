@@ -17,6 +17,6 @@ then ask for a longer one.
 
 **Cost:** One more round trip for a snapshot that takes over 5 ms. After a delayed commit, statements on each of its shards
 wait out the delay. Snapshot rounds of one shard now delay acknowledgements too. Log entries and saved states have a new
-optional field.
+optional field. `PipelineGroup.EightStatementsShareTheirRoundTrips` now allows reads that round trip.
 
 **Tests:** `SnapshotRace.*`.

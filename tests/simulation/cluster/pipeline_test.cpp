@@ -77,13 +77,13 @@ TEST_F(PipelineGroup, EightStatementsShareTheirRoundTrips) {
       return client_.get_loop().get_time() - start_time;
     };
     const Duration round_trip = measure_duration({text == kInsert ? 100 : 0});
-    // Reads need two rounds for their snapshot, and three attempts until its delay has adapted.
+    // A snapshot this slow needs three rounds, and three attempts until its delay has adapted.
     for (int count = 0; text == kSelect && count < 16; ++count) {
-      EXPECT_LT(measure_duration(spread_ids_), 8 * round_trip);
+      EXPECT_LT(measure_duration(spread_ids_), 9 * round_trip);
     }
     EXPECT_LT(measure_duration(text == kInsert ? std::vector{101, 102, 103, 104, 105, 106, 107, 108}
                                                : spread_ids_),
-              (text == kSelect ? 4 : 3) * round_trip)
+              (text == kSelect ? 5 : 3) * round_trip)
         << text;
     cluster_.coordinators[0].process.set_delays({});
   }
