@@ -61,8 +61,9 @@ ExpressionPtr encode_sort_keys(const ast::AggregateClauses& clauses, const Expre
       // An argument can have been cast to the parameter's type.
       const bool is_relabeled =
           field->kind == ExpressionKind::kCast &&
-          (field->cast.is_identity() ||
-           (field->cast.source.id == TypeId::kCitext && field->type.id == TypeId::kText)) &&
+          (field->cast.is_identity() || ((field->cast.source.id == TypeId::kCitext ||
+                                          field->cast.source.id == TypeId::kBpchar) &&
+                                         field->type.id == TypeId::kText)) &&
           field->cast.context != CastContext::kExplicit;
       return are_expressions_equal(*field, *keys[index]) ||
              (is_relabeled && are_expressions_equal(*field->children[0], *keys[index]));

@@ -63,7 +63,7 @@ class SubqueryBuilder {
 
   // Makes an uncorrelated subquery run at its first use instead of before the statement.
   void defer_execution() { is_deferred_ = !std::exchange(correlation_.is_correlated, true); }
-  // Makes the reference to a deferred subquery equal to those of its copies, as GROUP BY requires.
+  // Makes the reference to an unshared subquery equal to those of its copies, as GROUP BY requires.
   // The copies still run separately. `usage` identifies the construct around the subquery.
   void allow_matching(std::string_view usage) {
     if (state_.volatile_call_count == volatile_call_count_ && !takes_locks())
@@ -285,6 +285,8 @@ ExpressionPtr ExpressionBinder::bind_subquery(const ast::Expression& expression)
                             subquery.check_session_dependency(is_lazy || is_in_lazy_subquery) &&
                             !is_independent_subquery(select, is_comparison, state_) &&
                             !subquery.try_follow_input_rows());
+  if (expression.kind == Syntax::kExistsSubquery && subquery.get_correlation().is_correlated)
+    subquery.allow_matching("EXISTS");
   if (is_deferred && !is_comparison) {
     if (!subquery.get_correlation().is_correlated && expression.arguments.empty())
       subquery.allow_matching(std::to_string(static_cast<int>(expression.kind)));
@@ -340,6 +342,7 @@ ExpressionPtr ExpressionBinder::bind_subquery(const ast::Expression& expression)
       expression.arguments[0].kind == Syntax::kRow) {
     // x > ALL (...) is NOT (NOT x > ANY (...)).
     const bool is_all = expression.integer != 0;
+    const size_t outer_binding_count = correlation.bindings.size();
     ExpressionPtr test = compare_with_subquery(expression, select, correlation);
     if (!is_correlated && !is_deferred && expression.kind == Syntax::kQuantifiedSubquery &&
         depends_only_on_extremes(*test)) {
@@ -359,8 +362,9 @@ ExpressionPtr ExpressionBinder::bind_subquery(const ast::Expression& expression)
            .function = test->function});
     }
     // An untyped operand has no binding, and is part of `test` instead.
-    if (is_deferred && !is_correlated) {
-      const bool has_untyped_operand = correlation.bindings.size() != select.columns.size();
+    if (is_deferred || is_correlated) {
+      const bool has_untyped_operand =
+          correlation.bindings.size() - outer_binding_count != select.columns.size();
       subquery.allow_matching(
           fmt::format("{} {} {}", expression.text, is_all,
                       has_untyped_operand ? format_expression(expression.arguments[0]) : ""));

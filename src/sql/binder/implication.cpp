@@ -83,6 +83,18 @@ bool rejects_null(const Expression& node, const Expression& operand) {
          absl::c_any_of(node.children, is_operand);
 }
 
+// Returns x and the value that `node` requires of it, for the forms x, NOT x, x = c and x <> c.
+std::pair<const Expression*, bool> split_boolean_test(const Expression& node) {
+  if (node.kind == ExpressionKind::kNot) return {node.children[0].get(), false};
+  const auto test = node.kind == ExpressionKind::kCall ? find_constant_test(node) : std::nullopt;
+  if (!test || test->operand->type.id != TypeId::kBool ||
+      (test->kind != ComparisonKind::kEqual && test->kind != ComparisonKind::kNotEqual)) {
+    return {&node, true};
+  }
+  return {test->operand,
+          test->constants[0]->value.get_bool() == (test->kind == ComparisonKind::kEqual)};
+}
+
 bool implies_node(const Expression& condition, const Expression& predicate) {
   const auto is_implied = [&](const ExpressionPtr& part) { return implies_node(condition, *part); };
   const auto implies = [&](const ExpressionPtr& part) { return implies_node(*part, predicate); };
@@ -95,6 +107,10 @@ bool implies_node(const Expression& condition, const Expression& predicate) {
       predicate.children[0]->kind == ExpressionKind::kIsNull) {
     return rejects_null(condition, *predicate.children[0]->children[0]);
   }
+  const auto [known_operand, known_value] = split_boolean_test(condition);
+  const auto [required_operand, required_value] = split_boolean_test(predicate);
+  if (known_value == required_value && are_expressions_equal(*known_operand, *required_operand))
+    return true;
   const auto known = find_constant_test(condition);
   const auto required = find_constant_test(predicate);
   return known && required && implies_test(*known, *required);

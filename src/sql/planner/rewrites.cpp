@@ -177,6 +177,16 @@ class VariableSearch {
   std::span<const uint32_t> variables_;
 };
 
+// Whether `condition` can differ for equal values, such as 1.0 and 1.00.
+bool can_distinguish_equal_values(const ExpressionPtr& condition) {
+  ColumnSet columns;
+  collect_columns(condition, columns);
+  return absl::c_any_of(columns, [](const auto& entry) {
+    const ValueKind kind = get_value_kind(entry.second->type.id);
+    return kind != ValueKind::kBool && kind != ValueKind::kInteger && kind != ValueKind::kString;
+  });
+}
+
 const Expression& remove_negation(const Expression& condition) {
   return condition.kind == ExpressionKind::kNot ? *condition.children[0] : condition;
 }
@@ -225,9 +235,12 @@ void restrict_source(BoundSelect& select) {
       subquery != nullptr ? std::span(subquery->get(), 1) : std::span((*operation)->operands);
   ExpressionList conjuncts;
   append_conjuncts(select.where, conjuncts);
+  const bool is_except =
+      operation != nullptr && (*operation)->operation.kind == SetOperationKind::kExcept;
   ExpressionList remaining_conjuncts;
   for (const ExpressionPtr& conjunct : conjuncts) {
-    bool is_pushed = is_movable(*conjunct);
+    bool is_pushed =
+        is_movable(*conjunct) && !(is_except && can_distinguish_equal_values(conjunct));
     for (BoundSelect& input : inputs) is_pushed = is_pushed && push_condition(conjunct, input);
     if (!is_pushed) remaining_conjuncts.push_back(conjunct);
   }

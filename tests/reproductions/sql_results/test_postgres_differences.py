@@ -175,6 +175,23 @@ def test_function_style_enum_cast_in_definition(database, open_postgres_connecti
     check_equal(run_statements(database.open_connection, statements), "0A000")
 
 
+def test_row_comparison_with_subquery(database, open_postgres_connection):
+    """SQL-2: the unsupported comparison is not reported as a syntax error."""
+    statements = ["SELECT (1, 2) < (SELECT 1, 3)"]
+    assert run_statements(open_postgres_connection, statements) == [(True,)]
+    check_equal(run_statements(database.open_connection, statements), "0A000")
+
+
+@known_bug
+def test_arbiter_predicate_with_parameter(check_last_result):
+    check_last_result(
+        "CREATE UNIQUE INDEX ON items (quantity) WHERE id = 1",
+        "PREPARE upsert (int) AS INSERT INTO items VALUES (11, 1)"
+        " ON CONFLICT (quantity) WHERE id = $1 DO NOTHING; EXECUTE upsert (1)",
+        expected=[],
+    )
+
+
 def test_error_in_row_that_cursor_never_fetches(check_last_result):
     check_last_result(
         "BEGIN; DECLARE quotients CURSOR FOR SELECT 1 / (2 - id) FROM items;"
