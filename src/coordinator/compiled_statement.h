@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "common/pool_charge.h"
 #include "coordinator/statistics/statistics_use.h"
 #include "sql/binder/relation_uses.h"
 #include "sql/parser/ast.h"
@@ -15,6 +16,7 @@ namespace tessera {
 struct ParsedText {
   std::string text;
   std::vector<ast::Statement> statements;
+  RetainedMemory memory{};
 };
 
 // A statement that is ready to be described and run. Immutable, and shared between sessions.
@@ -49,6 +51,7 @@ struct CompiledStatement {
   bool locks_on_demand = false;
   // Those from which `parameter_types` were inferred.
   std::vector<DataType> declared_types{};
+  RetainedMemory plan_memory{};
   // The last successful check of `relation_uses`, which holds while the DescriptorCache is
   // unchanged.
   struct Authorization {

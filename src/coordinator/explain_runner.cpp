@@ -4,7 +4,9 @@
 
 #include <map>
 
+#include "common/allocation_tracking.h"
 #include "coordinator/query_runner.h"
+#include "coordinator/session_computation.h"
 #include "coordinator/statistics/planning_statistics.h"
 #include "sql/executor/explain.h"
 #include "sql/executor/plan_statistics.h"
@@ -81,12 +83,16 @@ Task<std::vector<Row>> run_explain(SessionContext& session, StatementCompiler& c
     options.estimates = estimate_plan_rows(plan, context);
   }
   const uint32_t shard_count = session.loop.cluster_view.get_shard_count();
-  const std::vector<std::string> lines =
-      is_json_format(statement) ? std::vector{explain_plan_as_json(plan, shard_count, options)}
-                                : explain_plan(plan, shard_count, options);
   std::vector<Row> rows;
-  rows.reserve(lines.size());
-  for (const std::string& line : lines) rows.push_back({Value::from_string(line)});
+  co_await run_session_computation(session, [&] {
+    const std::vector<std::string> lines =
+        is_json_format(statement) ? std::vector{explain_plan_as_json(plan, shard_count, options)}
+                                  : explain_plan(plan, shard_count, options);
+    for (const std::string& line : lines) {
+      check_allocations(line.size());
+      rows.push_back({Value::from_string(line)});
+    }
+  });
   co_return rows;
 }
 

@@ -78,6 +78,13 @@ struct LoopContext {
   StatementRecorder statement_recorder{};
   TransactionHistory transaction_history{};
   std::unique_ptr<SpillStorage> spill_storage{};
+  // For the long lines of COPY FROM, which wait for it. Shared by the loops of the process.
+  SharedMemoryPool* copy_line_pool = nullptr;
+
+  // Null if the node has no memory budget.
+  [[nodiscard]] SharedMemoryPool* get_memory_pool() const {
+    return spill_storage ? spill_storage->get_memory_pool() : nullptr;
+  }
 };
 
 }  // namespace tessera

@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kMissedHashCount = 4096;
 // One entry can have at most this fraction of the capacity.
 constexpr size_t kMinEntryCount = 16;
+constexpr size_t kPlanBytesPerTextByte = 64;
 
 uint64_t hash_key(const PlanCache::Key& key) {
   return XXH3_64bits_withSeed(key.text.data(), key.text.size(),
@@ -18,7 +19,9 @@ uint64_t hash_key(const PlanCache::Key& key) {
 }
 
 size_t get_weight(const CompiledStatement& statement) {
-  return PlanCache::kEntryWeight + statement.source->text.size() +
+  const size_t memory_size = statement.source->memory.byte_count + statement.plan_memory.byte_count;
+  return PlanCache::kEntryWeight +
+         std::max(statement.source->text.size(), memory_size / kPlanBytesPerTextByte) +
          statement.parameter_types.size() * sizeof(DataType);
 }
 

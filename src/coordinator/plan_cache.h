@@ -29,7 +29,7 @@ class PlanCache {
     uint64_t scope_id = 0;
   };
 
-  // An entry weighs the size of its text, which the size of its plan is proportional to, plus
+  // An entry weighs the size of its text, or more if its plan is unusually large, plus
   // kEntryWeight.
   static constexpr size_t kEntryWeight = 256;
   static constexpr size_t kDefaultCapacity = size_t{1} << 20;

@@ -43,6 +43,7 @@ struct Portal {
   PlanStatistics* statistics = nullptr;
   // Set during MOVE.
   bool discards_rows = false;
+  RetainedMemory parameter_memory{};
 };
 
 // The open portals of one session. A running portal is also owned by its caller, so it survives

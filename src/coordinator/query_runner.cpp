@@ -8,9 +8,12 @@
 #include "coordinator/copy/single_shard_dispatcher.h"
 #include "coordinator/locks/target_locks.h"
 #include "coordinator/membership_lease.h"
+#include "coordinator/session_computation.h"
 #include "coordinator/system_catalogs/dump_consistency.h"
+#include "runtime/computation.h"
 #include "sql/parser/copy_statement.h"
 #include "transaction/available_shards.h"
+#include "types/large_value_scope.h"
 
 namespace tessera {
 namespace {
@@ -53,30 +56,44 @@ class ResultWriter {
 
   [[nodiscard]] uint64_t get_row_count() const { return row_count_; }
 
-  // Sends the rows from `index` on until the output is full, at least one. Returns the next index.
+  // Sends the rows from `index` on until the output is full or a row needs send_large_row. Returns
+  // the next index.
   size_t send_rows(const RowBatch& batch, size_t index) {
     if (cursor_ != nullptr) cursor_->append_rows(batch);
     if (cursor_ != nullptr || discards_rows_) {
       row_count_ += batch.get_row_count();
       return batch.get_row_count();
     }
-    FormatContext context = session_.transaction.get_format_context();
-    const auto* copy = compiled_.find_node<ast::CopyStatement>();
-    context.is_restore = copy != nullptr && includes_generated_columns(*copy);
+    const FormatContext context = create_format_context();
+    const auto reject_large_row = [](size_t) { throw LongCall(); };
+    const LargeValueScope scope(reject_large_row);
     while (index < batch.get_row_count()) {
-      if (row_count_++ == 0) start_result();
-      const std::span<const WireValue> values = session_.loop.row_encoder.encode_values(
-          batch.get_row(index++), columns_, formats_, context);
-      if (copy_options_) {
-        append_copy_row(*copy_options_, values, copy_data_);
-        session_.progress.add_copied_data(1, copy_data_.size());
-        send_copy_data();
-      } else {
-        session_.client.send_data_row(values);
+      try {
+        send_values(session_.loop.row_encoder.encode_values(batch.get_row(index), columns_,
+                                                            formats_, context));
+      } catch (const LongCall&) {
+        break;
       }
+      ++index;
       if (session_.client.is_output_full()) break;
     }
     return index;
+  }
+
+  Task<> send_large_row(std::span<const Value> row, bool is_cancelable) {
+    const FormatContext context = create_format_context();
+    RowEncoder encoder;
+    std::span<const WireValue> values;
+    const auto encode_row = [&] {
+      values = encoder.encode_values(row, columns_, formats_, context);
+    };
+    if (context.is_restore && session_.settings.get_current_role().is_superuser) {
+      // No stored row may fail a backup.
+      co_await run_computation(session_.loop.event_loop, encode_row);
+    } else {
+      co_await run_session_computation(session_, encode_row, {.is_cancelable = is_cancelable});
+    }
+    send_values(values);
   }
 
   void finish_result() {
@@ -117,6 +134,21 @@ class ResultWriter {
       session_.client.send_row_description(
           session_.loop.row_encoder.describe_columns(columns_, formats_));
     }
+  }
+
+  [[nodiscard]] FormatContext create_format_context() const {
+    FormatContext context = session_.transaction.get_format_context();
+    const auto* copy = compiled_.find_node<ast::CopyStatement>();
+    context.is_restore = copy != nullptr && includes_generated_columns(*copy);
+    return context;
+  }
+
+  void send_values(std::span<const WireValue> values) {
+    if (row_count_++ == 0) start_result();
+    if (!copy_options_) return session_.client.send_data_row(values);
+    append_copy_row(*copy_options_, values, copy_data_);
+    session_.progress.add_copied_data(1, copy_data_.size());
+    send_copy_data();
   }
 
   void send_copy_data() {
@@ -344,7 +376,10 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
         }
         for (size_t index = 0; index < batch.get_row_count();) {
           if (index > 0 && should_flush()) co_await session.client.flush_output();
-          index = writer.send_rows(batch, index);
+          const size_t first_index = std::exchange(index, writer.send_rows(batch, index));
+          if (index > first_index) continue;
+          co_await writer.send_large_row(batch.get_row(index++),
+                                         transaction.get_committed_id() == 0);
         }
         if (portal.cursor != nullptr) {
           co_await session.cursors.enforce_budget(*portal.cursor,

@@ -1,5 +1,7 @@
 #include "coordinator/row_encoder.h"
 
+#include "types/large_value_scope.h"
+
 namespace tessera {
 
 std::span<const FieldDescription> RowEncoder::describe_columns(
@@ -25,6 +27,9 @@ std::span<const WireValue> RowEncoder::encode_values(std::span<const Value> row,
   offsets_.assign(1, 0);
   for (size_t index = 0; index < row.size(); ++index) {
     if (!row[index].is_null()) {
+      if (const size_t size = bytes_.size() + row[index].get_memory_size();
+          size > kMinLargeValueSize)
+        report_large_value(size);
       if (get_wire_format(formats, index) == WireFormat::kBinary) {
         append_binary_value(row[index], columns[index].type.id, bytes_);
       } else {

@@ -4,6 +4,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/pool_charge.h"
 #include "coordinator/portal.h"
 #include "coordinator/session_context.h"
 
@@ -34,9 +35,11 @@ class SavepointStack {
     uint32_t id = 0;
     uint64_t portal_number = 0;
     SessionSettings::Snapshot settings;
-    SessionCatalog::Changes catalog_changes;
+    std::shared_ptr<const SessionCatalog::Changes> catalog_changes;
     DeferredChecks::Mark deferred_checks;
     size_t access_share_lock_count = 0;
+    // The memory of this savepoint and all outer ones.
+    size_t total_byte_count = 0;
   };
 
   [[nodiscard]] size_t find_savepoint(std::string_view name) const;
@@ -46,6 +49,7 @@ class SavepointStack {
   PortalTable& portals_;
   // Outermost first.
   std::vector<Savepoint> savepoints_;
+  PoolCharge charge_{session_.loop.get_memory_pool()};
 };
 
 }  // namespace tessera

@@ -34,7 +34,14 @@ BindingContext SessionContext::create_binding_context(
 Task<Value> SessionContext::call_function(const SessionFunction& function,
                                           std::span<const Value> arguments) {
   if (!is_repeatable_function(function)) ++irreversible_call_count_;
-  return call_session_function(*this, function, arguments);
+  if (!client.is_output_full()) return call_session_function(*this, function, arguments);
+  // Each call can add a notice.
+  return [](Task<> flush, auto call) -> Task<Value> {
+    co_await flush;
+    co_return co_await call();
+  }(client.flush_output(), [this, &function, arguments] {
+           return call_session_function(*this, function, arguments);
+         });
 }
 
 void SessionContext::update_format_context(FormatContext& context) const {

@@ -14,6 +14,7 @@
 #include "coordinator/replica_check.h"
 #include "coordinator/sequences/sequence_ddl.h"
 #include "coordinator/sequences/sequence_functions.h"
+#include "coordinator/session_computation.h"
 #include "coordinator/system_catalogs/catalog_functions.h"
 #include "metadata/admin_client.h"
 #include "sql/functions/casts.h"
@@ -373,8 +374,13 @@ Task<Value> call_catalog_function(Call call) {
   const CatalogFunction& function = get_catalog_functions()[call.function.id];
   const auto catalog = co_await call.session.system_catalog.load_reader();
   const CatalogCall catalog_call{*catalog, call.function, call.arguments};
-  if (function.compute_result != nullptr) co_return function.compute_result(catalog_call);
-  co_return co_await function.fetch_result(call.session, catalog_call);
+  if (function.compute_result == nullptr)
+    co_return co_await function.fetch_result(call.session, catalog_call);
+  if (!function.can_be_long()) co_return function.compute_result(catalog_call);
+  Value result;
+  co_await run_session_computation(call.session,
+                                   [&] { result = function.compute_result(catalog_call); });
+  co_return result;
 }
 
 // SessionFunction::id is an index in both vectors.
@@ -546,7 +552,7 @@ std::optional<Value> try_call_session_function(SessionContext& session,
   const CatalogReader* catalog = session.system_catalog.find_reader();
   if (catalog == nullptr || function.id >= functions.size()) return std::nullopt;
   const auto compute_result = functions[function.id].compute_result;
-  if (compute_result == nullptr) return std::nullopt;
+  if (compute_result == nullptr || functions[function.id].can_be_long()) return std::nullopt;
   return compute_result({*catalog, function, arguments});
 }
 

@@ -121,6 +121,8 @@ class SessionTransaction {
   Task<> yield_thread();
 
   void throw_if_canceled() const;
+  [[nodiscard]] bool is_canceled() const { return cancellation_ != nullptr; }
+  [[nodiscard]] const SessionSettings& get_settings() const { return settings_; }
 
  private:
   void begin_statement(bool is_last_statement, IsolationLevel level, Duration lock_timeout);

@@ -443,7 +443,7 @@ constexpr SettingDefinition kDefinitions[] = {
     {"synchronous_commit", "on", parse_commit_level,
      "No effect: a commit always waits for durability."},
     {"temp_file_limit", "-1", parse_temp_file_limit,
-     "The size of the temporary files of one statement."},
+     "The size of the temporary files of one statement.", SettingDefinition::kRoleLimit},
     {"tessera.parallel_commit", "on", parse_parallel_commit,
      "Whether the shards of a small transaction log their votes in one round."},
     {"TimeZone", "UTC", parse_time_zone, "The time zone for timestamptz text.", kReported},

@@ -72,6 +72,8 @@ struct SettingDefinition {
     kTransactionMode = 8,
     // Only a superuser can change it.
     kSuperuser = 16,
+    // Only a superuser can change its default for a role, or raise it above that.
+    kRoleLimit = 32,
   };
 
   std::string_view name;

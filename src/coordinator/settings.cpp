@@ -13,7 +13,9 @@
 namespace tessera {
 namespace {
 
-// Every change copies the settings, so their number is bounded.
+// Every change copies the settings, so their number and size are bounded.
+constexpr size_t kMaxSettingsSize = size_t{16} << 20;
+constexpr size_t kMaxParsedSettingSize = size_t{1} << 20;
 constexpr size_t kMaxCustomSettingCount = 1000;
 
 SqlError make_unknown_setting_error(std::string_view name) {
@@ -84,6 +86,17 @@ std::shared_ptr<const SettingValues> keep_custom_names(std::shared_ptr<const Set
 }
 
 }  // namespace
+
+size_t compute_settings_size(const SettingValues& values) {
+  constexpr size_t kMapNodeSize = 96;
+  size_t byte_count = sizeof(values);
+  for (const std::string& text : values.texts) byte_count += sizeof(std::string) + text.size();
+  for (const std::string& name : values.search_path)
+    byte_count += sizeof(std::string) + name.size();
+  for (const auto& [name, text] : values.custom_texts)
+    byte_count += kMapNodeSize + name.size() + text.size();
+  return byte_count;
+}
 
 SessionSettings::SessionSettings(
     std::shared_ptr<const SettingValues> defaults,
@@ -169,6 +182,10 @@ void SessionSettings::change_setting(std::string_view name, std::optional<std::s
     return;
   }
 
+  if (definition != nullptr && value && value->size() > kMaxParsedSettingSize) {
+    throw SqlError(SqlState::kProgramLimitExceeded, R"(parameter "{}" can have at most {} bytes)",
+                   definition->name, kMaxParsedSettingSize);
+  }
   const auto copy_with_change = [&](const SettingValues& original) {
     auto values = std::make_shared<SettingValues>(original);
     if (definition != nullptr) {
@@ -189,7 +206,22 @@ void SessionSettings::change_setting(std::string_view name, std::optional<std::s
     return values;
   };
   const bool has_local_changes = pending_ != current_;
-  current_ = copy_with_change(*current_);
+  std::shared_ptr<const SettingValues> changed = copy_with_change(*current_);
+  if (value && compute_settings_size(*changed) > kMaxSettingsSize) {
+    throw SqlError(SqlState::kProgramLimitExceeded,
+                   "the configuration parameters of a session can have at most {} bytes",
+                   kMaxSettingsSize);
+  }
+  // As an unsigned number, a negative limit is above all others.
+  if (definition != nullptr && (definition->flags & SettingDefinition::kRoleLimit) != 0 &&
+      !get_current_role().is_superuser &&
+      static_cast<uint64_t>(changed->temp_file_limit) >
+          static_cast<uint64_t>(startup_->temp_file_limit) &&
+      startup_->temp_file_limit >= 0) {
+    throw SqlError(SqlState::kInsufficientPrivilege,
+                   R"(permission denied to raise parameter "temp_file_limit")");
+  }
+  current_ = std::move(changed);
   if (!is_local) pending_ = has_local_changes ? copy_with_change(*pending_) : current_;
 }
 

@@ -16,6 +16,9 @@
 
 namespace tessera {
 
+// Returns the approximate memory of `values` in bytes.
+size_t compute_settings_size(const SettingValues& values);
+
 // The run-time parameters of one session. Changes are transactional: end_transaction keeps or
 // discards them. Names are case-insensitive, and invalid names and values throw SqlError.
 class SessionSettings {

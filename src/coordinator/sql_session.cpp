@@ -12,6 +12,7 @@
 #include "coordinator/membership_lease.h"
 #include "coordinator/pipelines/statement_group.h"
 #include "coordinator/query_runner.h"
+#include "coordinator/session_computation.h"
 #include "coordinator/utility_runner.h"
 #include "sql/executor/dml/row_errors.h"
 #include "sql/parser/ast_schema_change.h"
@@ -171,6 +172,8 @@ class SqlSession final : public Session {
   Task<> parse_statement(std::string_view name, std::string_view text,
                          std::span<const uint32_t> parameter_type_oids) override;
   void bind_portal(const BindRequest& request) override;
+  Task<> bind_large_portal(BindRequest request) override;
+  void set_message_size(size_t byte_count) override { message_charge_.set_size(byte_count); }
   void describe_statement(std::string_view name) override;
   void describe_portal(std::string_view name) override;
   Task<> execute_portal(std::string_view name, uint32_t max_row_count,
@@ -212,6 +215,9 @@ class SqlSession final : public Session {
     if (block_.get_status() == BlockStatus::kIdle)
       context_.transaction.get_id_reservation().record_stale_statement(text);
   }
+  // The steps of Bind before and after bind_parameters.
+  std::shared_ptr<Portal> create_portal(const BindRequest& request);
+  void add_portal(const BindRequest& request, std::shared_ptr<Portal> portal);
   // Decodes the parameters into `portal`, which has the request's statement.
   void bind_parameters(const BindRequest& request, Portal& portal);
   // Returns null if the statement cannot join a group of `kind`.
@@ -292,6 +298,7 @@ class SqlSession final : public Session {
   // DISCARD ALL has started and has not committed.
   bool has_unfinished_discard_ = false;
   std::unique_ptr<SqlError> overload_error_;
+  PoolCharge message_charge_{context_.loop.get_memory_pool()};
 };
 
 Task<> SqlSession::execute_query(std::string_view text) {
@@ -405,13 +412,31 @@ const PreparedStatementPtr& SqlSession::get_prepared_statement(std::string_view 
 }
 
 void SqlSession::bind_portal(const BindRequest& request) {
+  std::shared_ptr<Portal> portal = create_portal(request);
+  bind_parameters(request, *portal);
+  add_portal(request, std::move(portal));
+}
+
+Task<> SqlSession::bind_large_portal(BindRequest request) {
+  const absl::Cleanup restore_interruption = [this] { interrupt_if_terminating(); };
+  std::shared_ptr<Portal> portal = create_portal(request);
+  portal->parameter_memory =
+      co_await run_session_computation(context_, [&] { bind_parameters(request, *portal); });
+  add_portal(request, std::move(portal));
+}
+
+std::shared_ptr<Portal> SqlSession::create_portal(const BindRequest& request) {
   prefetch_state();
   auto portal = std::make_shared<Portal>();
   portal->statement = get_prepared_statement(request.statement_name);
   const CompiledStatement& compiled = *portal->statement->compiled;
   check_bind_counts(request, compiled);
   admit_statement(compiled.syntax);
-  bind_parameters(request, *portal);
+  return portal;
+}
+
+void SqlSession::add_portal(const BindRequest& request, std::shared_ptr<Portal> portal) {
+  const CompiledStatement& compiled = *portal->statement->compiled;
   portal->result_formats.assign(request.result_formats.begin(), request.result_formats.end());
   context_.cursors.check_name_is_unused(request.portal_name);
   defer_transaction_snapshot(compiled);

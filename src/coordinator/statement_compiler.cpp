@@ -2,10 +2,11 @@
 
 #include <algorithm>
 
+#include "common/allocation_tracking.h"
 #include "coordinator/ddl/enums.h"
 #include "coordinator/explain_runner.h"
+#include "coordinator/session_computation.h"
 #include "coordinator/statistics/planning_statistics.h"
-#include "runtime/computation.h"
 #include "sql/parser/ast_schema_change.h"
 #include "sql/parser/parser.h"
 #include "types/utf8.h"
@@ -18,9 +19,9 @@ constexpr size_t kMaxInlineTextSize = size_t{16} << 10;
 
 // Runs `work` without stalling the loop's other sessions. A short text can take long too, because
 // its constant expressions are evaluated.
-Task<> run_compilation(EventLoop& loop, size_t text_size, absl::FunctionRef<void()> work) {
-  return text_size <= kMaxInlineTextSize ? run_computation(loop, work)
-                                         : loop.run_blocking(BlockingPool::kBackground, work);
+Task<RetainedMemory> run_compilation(SessionContext& session, size_t text_size,
+                                     absl::FunctionRef<void()> work) {
+  return run_session_computation(session, work, {.starts_on_pool = text_size > kMaxInlineTextSize});
 }
 
 // Returns the part of `statement` that the planner handles, or null.
@@ -98,8 +99,10 @@ void check_result_unchanged(const CompiledStatement& described, const CompiledSt
 }
 
 Task<std::shared_ptr<const ParsedText>> StatementCompiler::parse_text(std::string_view text) {
-  const auto parsed = std::make_shared<ParsedText>(std::string(text));
-  co_await run_compilation(session_.loop.event_loop, text.size(), [&] {
+  const auto parsed = std::make_shared<ParsedText>();
+  parsed->memory = co_await run_compilation(session_, text.size(), [&] {
+    check_allocations(text.size());
+    parsed->text = text;
     validate_utf8(parsed->text);
     parsed->statements = parse_statements(parsed->text);
   });
@@ -260,9 +263,12 @@ Task<PlannedStatement> StatementCompiler::plan_resolved_query(
     compiled.relation_uses.clear();
     planned = plan_statement(query, context, declared_types, policy, compiled.locks_on_demand);
   };
-  co_await run_compilation(session_.loop.event_loop, query.source_length, make_plan);
-  if (statistics.has_expired_statistics() && co_await statistics.refresh_statistics())
-    co_await run_compilation(session_.loop.event_loop, query.source_length, make_plan);
+  compiled.plan_memory = co_await run_compilation(session_, query.source_length, make_plan);
+  if (statistics.has_expired_statistics() && co_await statistics.refresh_statistics()) {
+    planned = {};
+    compiled.plan_memory = {};
+    compiled.plan_memory = co_await run_compilation(session_, query.source_length, make_plan);
+  }
   // Planning it again would interpret its date and time literals anew.
   if (planned.is_cacheable) compiled.statistics_uses = statistics.list_uses();
   compiled.has_parameter_dependent_plan = statistics.has_parameter_dependence();

@@ -16,6 +16,7 @@
 #include "coordinator/locks/definition_locks.h"
 #include "coordinator/locks/table_locks.h"
 #include "coordinator/query_runner.h"
+#include "coordinator/session_computation.h"
 #include "coordinator/shared_snapshots.h"
 #include "coordinator/vacuum_runner.h"
 #include "sql/binder/type_binder.h"
@@ -202,8 +203,11 @@ Task<> UtilityRunner::bind_execute_statement(Portal& portal,
   if (!compiler_.is_current(*target)) co_await compiler_.refresh_statement(*target);
   // The arguments can call functions, but not functions that run statements of their own.
   session_.statement_uses_tables = true;
-  std::optional<Row> arguments = co_await session_.transaction.run_plan(plan_execute_arguments(
-      statement, target->compiled->parameter_types, session_.create_binding_context({})));
+  std::shared_ptr<const StatementPlan> plan;
+  co_await run_binding(session_, [&](const BindingContext& context) {
+    plan = plan_execute_arguments(statement, target->compiled->parameter_types, context);
+  });
+  std::optional<Row> arguments = co_await session_.transaction.run_plan(plan);
   portal.parameters = std::move(arguments).value_or(Row());
   portal.statement = std::move(target);
 }

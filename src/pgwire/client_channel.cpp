@@ -8,6 +8,7 @@
 #include "pgwire/message_writer.h"
 #include "pgwire/session.h"
 #include "runtime/tls_stream.h"
+#include "types/byte_order.h"
 
 namespace tessera {
 namespace {
@@ -17,6 +18,8 @@ constexpr size_t kOutputFullSize = size_t{64} << 10;
 // A connection that waits for its client keeps no larger buffer.
 constexpr size_t kMaxIdleBufferCapacity = size_t{4} << 10;
 constexpr size_t kPrefetchedBufferSize = 192;
+constexpr char kCopyDataType = 'd';
+constexpr size_t kMaxBufferedCopyDataSize = size_t{1} << 20;
 // PostgreSQL regards a greater length as malformed.
 constexpr size_t kMaxProtocolLength = size_t{1} << 30;
 
@@ -52,8 +55,16 @@ std::optional<FrontendMessage> ClientChannel::take_message(size_t max_size) {
   if (input_.is_empty()) return std::nullopt;
   const char type = input_.get_bytes().front();
   const std::optional<std::string_view> payload = take_payload(1, max_size);
-  if (!payload) return std::nullopt;
-  return FrontendMessage{type, *payload};
+  if (payload) return FrontendMessage{type, *payload};
+  if (type == kCopyDataType && input_.get_size() > kMaxBufferedCopyDataSize) return split_message();
+  return std::nullopt;
+}
+
+FrontendMessage ClientChannel::split_message() {
+  const std::string_view bytes = input_.get_bytes();
+  remainder_size_ = MessageReader(bytes.substr(1)).read_integer<uint32_t>() + 1 - bytes.size();
+  input_.consume_bytes(bytes.size());
+  return {bytes.front(), bytes.substr(1 + sizeof(uint32_t))};
 }
 
 std::optional<std::string_view> ClientChannel::take_payload(size_t length_offset, size_t max_size) {
@@ -82,6 +93,13 @@ Task<bool> ClientChannel::wait_for_input() {
       write_error_message(output_, 'E', "FATAL", make_idle_timeout_error());
       stop_input();
     }
+  }
+  if (remainder_size_ > 0) {
+    std::string header(1, kCopyDataType);
+    append_big_endian(std::exchange(remainder_size_, 0) + sizeof(uint32_t), sizeof(uint32_t),
+                      header);
+    input_.release_memory(kMaxIdleBufferCapacity);
+    input_.append_bytes(header);
   }
   if (input_.is_empty()) {
     std::swap(input_, read_ahead_);

@@ -46,6 +46,9 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   // input, if its length is invalid. A startup packet has no type byte.
   std::optional<std::string_view> take_startup_packet();
   std::optional<FrontendMessage> take_message(size_t max_size);
+  // Takes the received part of an incomplete message. The remainder arrives as CopyData.
+  // take_message does this for a large CopyData message.
+  FrontendMessage split_message();
   // Returns the received bytes that follow the last message taken.
   [[nodiscard]] std::string_view peek_input() const { return input_.get_bytes(); }
   // Waits for more bytes. Returns false if none will come.
@@ -91,6 +94,8 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   Callback disconnect_handler_;
   const SqlError* interruption_ = nullptr;
   Duration stall_timeout_{};
+  // The payload size of the remainder of split_message, until `input_` has its header.
+  uint32_t remainder_size_ = 0;
   // Reading has stopped because `read_ahead_` is full, so no further event will come.
   bool is_read_paused_ = false;
   bool has_input_ended_ = false;

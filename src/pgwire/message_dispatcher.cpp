@@ -1,5 +1,6 @@
 #include "pgwire/message_dispatcher.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
@@ -37,6 +38,8 @@ constexpr std::string_view kSyncMessage("S\0\0\0\4", 5);
 constexpr std::string_view kDescribeUnnamedPortalMessage("D\0\0\0\6P\0", 7);
 // Each response wakes all statements of a group.
 constexpr size_t kMaxGroupSize = 64;
+// Such a message is charged to the budget, and its parameters are not decoded on the event loop.
+constexpr size_t kMinLargeMessageSize = size_t{64} << 10;
 
 using FormatList = absl::InlinedVector<WireFormat, 16>;
 
@@ -125,12 +128,24 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
       throw SqlError(SqlState::kAdminShutdown,
                      "terminating connection due to administrator command");
     }
-    const std::optional<FrontendMessage> message = take_message();
+    std::optional<FrontendMessage> message = take_message();
+    std::exception_ptr refusal;
+    if (!message && channel_.peek_input().size() >= kMinLargeMessageSize) {
+      try {
+        session_.set_message_size(channel_.peek_input().size());
+      } catch (const SqlError&) {
+        refusal = std::current_exception();
+        message = channel_.split_message();
+      }
+    }
     if (!message) {
       if (!co_await channel_.wait_for_input() && !(is_stopping_ && is_idle_)) co_return;
       continue;
     }
     is_idle_ = false;
+    const absl::Cleanup release_charge = [&] {
+      if (message->payload.size() >= kMinLargeMessageSize) session_.set_message_size(0);
+    };
     if (message->type == kTerminate) co_return;
     if (is_skipping_until_sync && message->type != kSync) continue;
     const bool ends_cycle =
@@ -138,6 +153,7 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
     is_skipping_until_sync = false;
     bool has_failed = false;
     try {
+      if (refusal) std::rethrow_exception(refusal);
       if (can_start_transaction(message->type) && std::exchange(needs_admission, false) &&
           !channel_.get_admission_queue().try_admit()) {
         co_await wait_for_admission();
@@ -214,7 +230,11 @@ Task<> MessageDispatcher::handle_message(FrontendMessage message) {
       co_await handle_parse(reader);
       break;
     case kBind:
-      handle_bind(reader);
+      if (message.payload.size() < kMinLargeMessageSize) {
+        handle_bind(reader);
+      } else {
+        co_await handle_large_bind(reader);
+      }
       break;
     case kDescribe:
       handle_describe(reader);
@@ -255,6 +275,12 @@ Task<> MessageDispatcher::handle_parse(MessageReader reader) {
 
 void MessageDispatcher::handle_bind(MessageReader reader) {
   session_.bind_portal(BindMessage(reader).get_request());
+  write_empty_message(output_, '2');
+}
+
+Task<> MessageDispatcher::handle_large_bind(MessageReader reader) {
+  const BindMessage message(reader);
+  co_await session_.bind_large_portal(message.get_request());
   write_empty_message(output_, '2');
 }
 

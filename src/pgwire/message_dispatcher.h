@@ -30,6 +30,7 @@ class MessageDispatcher {
   Task<> handle_message(FrontendMessage message);
   Task<> handle_parse(MessageReader reader);
   void handle_bind(MessageReader reader);
+  Task<> handle_large_bind(MessageReader reader);
   void handle_describe(MessageReader reader);
   Task<> handle_execute(MessageReader reader);
   Task<> handle_flush();

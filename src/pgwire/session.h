@@ -126,6 +126,10 @@ class Session {
   virtual Task<> parse_statement(std::string_view name, std::string_view text,
                                  std::span<const uint32_t> parameter_type_oids) = 0;
   virtual void bind_portal(const BindRequest& request) = 0;
+  // The same for a large message, without stalling the event loop.
+  virtual Task<> bind_large_portal(BindRequest request) { co_return bind_portal(request); }
+  // Charges the `byte_count` bytes of the current message to the node's budget, or throws 53200.
+  virtual void set_message_size(size_t /*byte_count*/) {}
   // Sends ParameterDescription, then RowDescription or NoData.
   virtual void describe_statement(std::string_view name) = 0;
   // Sends RowDescription or NoData.

@@ -1,5 +1,6 @@
 #include "runtime/computation.h"
 
+#include "common/allocation_tracking.h"
 #include "common/sql_error.h"
 #include "runtime/background_throttle.h"
 
@@ -35,6 +36,7 @@ Task<bool> Computation::wait_for_end(EventLoop& loop, TimePoint deadline) {
 
 void Computation::throw_if_interrupted() {
   if (current_computation == nullptr) return;
+  check_allocations();
   const std::atomic<bool>& is_interrupted = current_computation->is_interrupted_;
   const bool is_concurrent = is_detached();
   if (is_concurrent) computation_throttle.pause_if_due(/*min_share=*/0, &is_interrupted);

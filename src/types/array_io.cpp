@@ -3,6 +3,7 @@
 #include "types/array.h"
 #include "types/byte_order.h"
 #include "types/defined_types.h"
+#include "types/large_value_scope.h"
 #include "types/text_scanning.h"
 
 namespace tessera {
@@ -186,6 +187,7 @@ void append_element_text(const Value& element, TypeId type_id, const FormatConte
   }
   const size_t start = output.size();
   append_text_value(element, type_id, context, output);
+  if (output.size() > kMinLargeValueSize) report_large_value(output.size());
   if (is_integer_type(type_id)) return;
   const std::string_view text = std::string_view(output).substr(start);
   if (text.empty() || text.find_first_of(kArraySpecialCharacters) != std::string_view::npos ||

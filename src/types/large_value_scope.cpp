@@ -1,5 +1,6 @@
 #include "types/large_value_scope.h"
 
+#include "common/allocation_tracking.h"
 #include "types/data_type.h"
 
 namespace tessera {
@@ -18,6 +19,7 @@ LargeValueScope::~LargeValueScope() { current_callback = nullptr; }
 
 void report_large_value(size_t byte_count) {
   if (current_callback != nullptr) (*current_callback)(byte_count);
+  check_allocations();
 }
 
 }  // namespace tessera

@@ -6,6 +6,8 @@
 
 namespace tessera {
 
+inline constexpr size_t kMinLargeValueSize = size_t{1} << 20;
+
 // While it exists, check_value_size on this thread passes each large size to `reserve_memory`,
 // which can throw SqlError. Scopes cannot be nested, and must not span a suspension.
 class LargeValueScope {

@@ -193,12 +193,17 @@ Task<> change_role_default(SessionContext& session, const ast::RoleSettingStatem
   const std::string name(definition == nullptr ? change.name : definition->name);
   const bool is_superuser = editor.get_actor().is_superuser();
   if (definition != nullptr) authorize_setting_change(*definition, is_superuser);
+  if (definition != nullptr && (definition->flags & SettingDefinition::kRoleLimit) != 0 &&
+      !is_superuser) {
+    throw SqlError(SqlState::kInsufficientPrivilege,
+                   R"(permission denied to change a role's parameter "{}")", name);
+  }
   auto& settings = *role.mutable_settings();
   const auto is_replaced = [&](const Role::Setting& setting) {
     if (change.kind != kResetAll) return setting.name() == name;
     const SettingDefinition* stored = find_setting_definition(setting.name());
     return is_superuser || stored == nullptr ||
-           (stored->flags & SettingDefinition::kSuperuser) == 0;
+           (stored->flags & (SettingDefinition::kSuperuser | SettingDefinition::kRoleLimit)) == 0;
   };
   settings.erase(std::remove_if(settings.begin(), settings.end(), is_replaced), settings.end());
   if (change.kind == kSetValue) {

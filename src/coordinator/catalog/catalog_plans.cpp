@@ -43,6 +43,9 @@ CatalogPlans::CatalogPlans() {
   select_rows = plan_text(query + " WHERE database_oid = $1");
   select_digest = plan_text(
       "SELECT sum(tessera_hash(descriptor)) FROM tessera_catalog WHERE database_oid = $1");
+  select_large_entry_size = plan_text(
+      "SELECT coalesce(sum(length(descriptor)), 0) FROM tessera_catalog "
+      "WHERE database_oid >= 0 AND length(descriptor) > $1");
   select_temporary_schemas =
       plan_text(query + " WHERE database_oid > 0 AND schema = '' AND name LIKE 'pg\\_temp%'");
   insert_initial_rows = plan_text(

@@ -27,6 +27,8 @@ struct CatalogPlans {
   std::shared_ptr<const StatementPlan> select_rows;
   // Returns a value that changes whenever the result of `select_rows` does.
   std::shared_ptr<const StatementPlan> select_digest;
+  // Returns the total size of the entries that have more than $1 bytes, in all databases.
+  std::shared_ptr<const StatementPlan> select_large_entry_size;
   // Returns the temporary schemas of all databases.
   std::shared_ptr<const StatementPlan> select_temporary_schemas;
   // Inserts four rows, of four parameters each, unless this plan has ever committed.

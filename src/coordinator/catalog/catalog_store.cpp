@@ -1,5 +1,6 @@
 #include "coordinator/catalog/catalog_store.h"
 
+#include "common/shared_memory_pool.h"
 #include "coordinator/catalog/invalidation.h"
 #include "coordinator/catalog/lost_invalidations.h"
 #include "coordinator/locks/access_share_locks.h"
@@ -17,6 +18,10 @@ constexpr uint32_t kPostgresDatabaseOid = 5;
 constexpr int64_t kOidCounterId = 1;
 // The system catalogs derive higher OIDs for objects that have none.
 constexpr int64_t kMaxOid = int64_t{1} << 30;
+// Each event loop can hold several copies of an entry. Those above this size can together have
+// 1 / kLargeEntryShareDivisor of the statements' memory.
+constexpr int64_t kLargeEntrySize = int64_t{64} << 10;
+constexpr size_t kLargeEntryShareDivisor = 16;
 constexpr int64_t kOidReservationSize = int64_t{32} * kOidStride;
 // The low bits of a version count the online changes since it was allocated: see
 // kAcceptsPreviousVersion. No statement is planned for one of those before it has committed.
@@ -337,7 +342,36 @@ Task<> CatalogStore::delete_entry(const RelationDescriptor& entry) {
   return write_rows(&entry, nullptr);
 }
 
+Task<> CatalogStore::check_entry_growth(const RelationDescriptor* old_entry,
+                                        const RelationDescriptor& new_entry) {
+  const SharedMemoryPool* pool = loop_.get_memory_pool();
+  // A restore must accept whatever has been stored.
+  if (pool == nullptr || transaction_.get_settings().get_login_role().is_superuser) co_return;
+  const auto compute_size = [](const RelationDescriptor& entry) {
+    return std::ssize(make_row_parameters(entry).back().get_string());
+  };
+  const int64_t new_size = compute_size(new_entry);
+  if (new_size < kLargeEntrySize) co_return;
+  const int64_t old_size = old_entry == nullptr ? 0 : compute_size(*old_entry);
+  if (new_size / kLargeEntrySize <= old_size / kLargeEntrySize) co_return;
+  Row parameters{Value::from_integer(kLargeEntrySize)};
+  const std::optional<Row> row =
+      co_await transaction_.run_plan(loop_.catalog_plans.select_large_entry_size,
+                                     std::move(parameters), IsolationLevel::kReadCommitted);
+  const size_t max_size = pool->capacity / kLargeEntryShareDivisor;
+  if (row && std::cmp_greater(row->front().get_integer() + new_size - old_size, max_size)) {
+    throw SqlError(SqlState::kProgramLimitExceeded, R"(the definition of "{}" is too large)",
+                   new_entry.name)
+        .with_detail(fmt::format(
+            "Definitions of more than {} bytes, with their comments, can have {} bytes in all.",
+            kLargeEntrySize, max_size))
+        .with_hint("Drop large definitions or comments, or raise the coordinator's --memory-mib.");
+  }
+}
+
 Task<> CatalogStore::write_rows(const RelationDescriptor* old_entry, DescriptorPtr new_entry) {
+  if (new_entry && new_entry->kind != RelationKind::kRoleList)
+    co_await check_entry_growth(old_entry, *new_entry);
   ++change_count_;
   record_name_changes(old_entry, new_entry.get());
   Changes old_rows;

@@ -139,6 +139,9 @@ class CatalogStore {
   void record_name_changes(const RelationDescriptor* old_entry,
                            const RelationDescriptor* new_entry);
   void record_temporary_name(const RelationDescriptor& entry);
+  // Throws 54000 if the change would take the large entries beyond their share of the budget.
+  Task<> check_entry_growth(const RelationDescriptor* old_entry,
+                            const RelationDescriptor& new_entry);
   // Changes the rows from those of `old_entry` to those of `new_entry`. Either can be null.
   Task<> write_rows(const RelationDescriptor* old_entry, DescriptorPtr new_entry);
 

@@ -11,6 +11,7 @@
 #include "coordinator/copy/record_block.h"
 #include "coordinator/copy/staged_copy.h"
 #include "coordinator/locks/target_locks.h"
+#include "coordinator/session_computation.h"
 #include "sql/executor/dml/row_errors.h"
 #include "sql/parser/copy_statement.h"
 #include "sql/planner/planner.h"
@@ -21,6 +22,10 @@ namespace {
 // The blocks that are converted ahead of the executor.
 constexpr size_t kMaxQueuedBlockCount = 8;
 constexpr size_t kMaxQueuedByteCount = kMaxQueuedBlockCount * kBatchByteCount;
+// A line exists as input, as a record, unescaped and as values.
+constexpr size_t kCopyCountPerLine = 4;
+constexpr Duration kMaxLineMemoryDelay = 30s;
+constexpr Duration kLineMemoryPollInterval = 5ms;
 
 // PostgreSQL makes an exception for nextval, which is a session call.
 bool has_volatile_default(const StatementPlan& plan) {
@@ -38,8 +43,7 @@ bool has_volatile_default(const StatementPlan& plan) {
 
 // The text of a stored row can be many times its size, so the limit follows the memory budget.
 size_t compute_max_line_size(const LoopContext& loop) {
-  const SharedMemoryPool* pool =
-      loop.spill_storage ? loop.spill_storage->get_memory_pool() : nullptr;
+  const SharedMemoryPool* pool = loop.get_memory_pool();
   return std::clamp(pool == nullptr ? 0 : pool->capacity / 4, kMaxCopyLineSize, size_t{1} << 30);
 }
 
@@ -67,8 +71,10 @@ class ClientRowSource final : public RowSource {
       if (byte_count >= kBatchByteCount) co_return true;
       if (const std::optional<std::string_view> data = co_await session_.client.read_copy_data()) {
         reader_.append_input(*data);
+        line_byte_count_ += data->size();
         session_.progress.add_copied_data(0, data->size());
         byte_count += data->size();
+        if (!try_charge_lines()) co_await wait_for_line_memory();
       } else {
         reader_.finish_input();
         is_input_finished_ = true;
@@ -78,6 +84,7 @@ class ClientRowSource final : public RowSource {
     blocks_.pop_front();
     queued_byte_count_ -= block->get_byte_count();
     failure_ = co_await block->take_rows(session_.loop.event_loop, batch);
+    line_charge_.shrink_to(compute_line_charge());
     co_return failure_ || open_block_ || !blocks_.empty();
   }
 
@@ -92,6 +99,27 @@ class ClientRowSource final : public RowSource {
     return blocks_.size() >= kMaxQueuedBlockCount || queued_byte_count_ >= kMaxQueuedByteCount;
   }
 
+  // One COPY can always get its charge, so that any stored row can be restored.
+  [[nodiscard]] size_t compute_line_charge() const {
+    const size_t byte_count = queued_byte_count_ + line_byte_count_;
+    const SharedMemoryPool* pool = session_.loop.copy_line_pool;
+    if (pool == nullptr || byte_count <= kMaxSmallChargeSize) return 0;
+    return std::min(kCopyCountPerLine * byte_count, pool->capacity);
+  }
+
+  bool try_charge_lines() { return line_charge_.try_grow_to(compute_line_charge(), 0); }
+
+  Task<> wait_for_line_memory() {
+    // Incomplete lines would otherwise wait for each other.
+    line_charge_.shrink_to(0);
+    if (!line_deadline_) line_deadline_ = session_.get_time() + kMaxLineMemoryDelay;
+    // The holder's client can be stalled, or wait for this one, so the line then proceeds
+    // uncharged.
+    while (!try_charge_lines() && session_.get_time() < *line_deadline_) {
+      co_await session_.transaction.sleep_for(kLineMemoryPollInterval);
+    }
+  }
+
   // Returns false if it needs more input.
   bool read_record() {
     std::optional<std::string_view> record;
@@ -103,8 +131,11 @@ class ClientRowSource final : public RowSource {
       open_block_->add_failure({error, ordinals_.add_row(reader_.get_line_number(), 0)});
     }
     if (record) {
+      line_byte_count_ = 0;
+      line_deadline_.reset();
       const size_t line_size = format_->options.format == CopyFormat::kBinary ? 0 : record->size();
-      open_block_->add_record(*record, ordinals_.add_row(reader_.get_line_number(), line_size));
+      open_block_->add_record(*record, ordinals_.add_row(reader_.get_line_number(), line_size,
+                                                         record->size() + padding_size_));
       session_.progress.add_copied_data(1, 0);
       if (!open_block_->is_full()) return true;
       open_block_->start_conversion(session_.loop.event_loop);
@@ -117,6 +148,7 @@ class ClientRowSource final : public RowSource {
 
   SessionContext& session_;
   const std::shared_ptr<const CopyInputFormat> format_;
+  const size_t padding_size_ = format_->compute_padding_size();
   CopyOrdinals& ordinals_;
   CopyRecordReader reader_;
   bool is_input_finished_ = false;
@@ -124,6 +156,10 @@ class ClientRowSource final : public RowSource {
   std::shared_ptr<RecordBlock> open_block_;
   std::deque<std::shared_ptr<RecordBlock>> blocks_;
   size_t queued_byte_count_ = 0;
+  // The input since the message that ended the last record.
+  size_t line_byte_count_ = 0;
+  std::optional<TimePoint> line_deadline_;
+  PoolCharge line_charge_{session_.loop.copy_line_pool};
   std::optional<RecordBlock::Failure> failure_;
 };
 
@@ -138,7 +174,9 @@ Task<uint64_t> copy_from_client(SessionContext& session, const ast::CopyStatemen
     const SessionCatalog::Stamp stamp = session.catalog.get_stamp();
     tables[0] = co_await session.catalog.open_table(statement.table);
     std::vector<RelationUse> uses;
-    copy = plan_copy_from(statement, session.create_binding_context(tables, &uses));
+    co_await run_binding(
+        session, [&](const BindingContext& context) { copy = plan_copy_from(statement, context); },
+        tables, &uses);
     co_await authorize_relation_uses(session, uses);
     if (tables[0]->persistence != RelationPersistence::kTemporary ||
         tables[0]->kind != RelationKind::kTable)
@@ -154,9 +192,9 @@ Task<uint64_t> copy_from_client(SessionContext& session, const ast::CopyStatemen
   }
   FormatContext format_context = session.transaction.get_format_context();
   format_context.is_restore = includes_generated_columns(statement);
-  const auto format = std::make_shared<const CopyInputFormat>(
-      CopyInputFormat{resolve_copy_options(statement.options, true, column_names), copy.relation,
-                      copy.column_indexes, std::move(format_context)});
+  const auto format = std::make_shared<const CopyInputFormat>(CopyInputFormat{
+      resolve_copy_options(statement.options, true, column_names), copy.relation,
+      copy.column_indexes, std::move(format_context), session.loop.get_memory_pool()});
   if (format->options.requests_freeze && !session.catalog.has_created_relation(copy.relation->id)) {
     throw SqlError(SqlState::kObjectNotInPrerequisiteState,
                    "cannot perform COPY FREEZE because the table was not created or truncated in "

@@ -14,7 +14,8 @@ class CopyOrdinals {
   explicit CopyOrdinals(bool has_groups) : has_groups_(has_groups) {}
 
   // Returns the row's ordinal, and queues it for take_ordinal. `line_size` is 0 for a binary row.
-  int64_t add_row(uint64_t line_number, size_t line_size);
+  // `row_size` estimates the memory of its values.
+  int64_t add_row(uint64_t line_number, size_t line_size, size_t row_size = 0);
   // Returns the oldest queued ordinal.
   int64_t take_ordinal();
 
@@ -23,6 +24,7 @@ class CopyOrdinals {
   uint64_t group_line_number_ = 0;
   size_t group_row_count_ = 0;
   size_t group_byte_count_ = 0;
+  size_t group_memory_size_ = 0;
   std::deque<int64_t> ordinals_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "common/allocation_tracking.h"
 #include "coordinator/copy/copy_parser.h"
 #include "runtime/computation.h"
 #include "sql/executor/dml/row_errors.h"
@@ -11,6 +12,7 @@ namespace tessera {
 namespace {
 
 constexpr size_t kMaxContextCharacterCount = 100;
+constexpr size_t kMaxUnchargedExpansionFactor = 4;
 
 void convert_record(const CopyInputFormat& format, std::string_view record, uint64_t line_number,
                     CopyFieldSplitter& splitter, std::span<Value> row) {
@@ -20,6 +22,7 @@ void convert_record(const CopyInputFormat& format, std::string_view record, uint
     size_t index = 0;
     try {
       for (; index < fields.size(); ++index) {
+        if (index > 0 && row[index - 1].get_memory_size() > kBatchByteCount) check_allocations();
         row[index] = decode_wire_value(fields[index], field_format,
                                        format.relation->columns[format.column_indexes[index]].type,
                                        format.format_context);
@@ -42,6 +45,15 @@ void convert_record(const CopyInputFormat& format, std::string_view record, uint
 }
 
 }  // namespace
+
+size_t CopyInputFormat::compute_padding_size() const {
+  size_t byte_count = 0;
+  for (const uint32_t index : column_indexes) {
+    const DataType type = relation->columns[index].type;
+    if (type.id == TypeId::kBpchar) byte_count += std::max(type.typmod, 0);
+  }
+  return byte_count;
+}
 
 std::string CopyInputFormat::describe_position(uint64_t line_number, WireValue excerpt,
                                                std::optional<size_t> field_index) const {
@@ -89,11 +101,18 @@ void RecordBlock::convert_records() noexcept {
     CopyFieldSplitter splitter(format_->options);
     rows_.reset_rows(format_->column_indexes.size());
     rows_.reserve_rows(records_.size());
-    for (size_t offset = 0; index < records_.size(); offset = records_[index++].end_offset) {
-      const auto& [end_offset, ordinal] = records_[index];
-      convert_record(*format_, std::string_view(data_).substr(offset, end_offset - offset),
-                     get_row_position(ordinal), splitter, rows_.append_row());
-    }
+    const auto convert_all_records = [&] {
+      for (size_t offset = 0; index < records_.size(); offset = records_[index++].end_offset) {
+        const auto& [end_offset, ordinal] = records_[index];
+        convert_record(*format_, std::string_view(data_).substr(offset, end_offset - offset),
+                       get_row_position(ordinal), splitter, rows_.append_row());
+        check_allocations();
+      }
+    };
+    const size_t uncharged_size = kMaxSmallChargeSize + kMaxUnchargedExpansionFactor * data_.size();
+    track_allocations(convert_all_records, [&](size_t byte_count) {
+      expansion_charge_.set_size(byte_count - std::min(byte_count, uncharged_size));
+    });
   } catch (SqlError& error) {
     rows_.truncate_rows(index);
     failure_ = {std::move(error), records_[index].ordinal};

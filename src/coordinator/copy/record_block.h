@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "catalog/relation_descriptor.h"
+#include "common/pool_charge.h"
 #include "coordinator/copy/copy_options.h"
 #include "coordinator/row_encoder.h"
 #include "runtime/wait_queue.h"
@@ -24,10 +25,14 @@ struct CopyInputFormat {
   // The relation's column for each field.
   std::vector<uint32_t> column_indexes;
   FormatContext format_context;
+  // Charged for rows that are much larger than their records. Can be null.
+  SharedMemoryPool* memory_pool = nullptr;
 
   [[nodiscard]] WireFormat get_field_format() const {
     return options.format == CopyFormat::kBinary ? WireFormat::kBinary : WireFormat::kText;
   }
+  // Returns the most bytes that the padding of char(n) columns adds to a record.
+  [[nodiscard]] size_t compute_padding_size() const;
   // Returns an error's context. `excerpt` is the line, or the field `field_index`.
   [[nodiscard]] std::string describe_position(uint64_t line_number, WireValue excerpt,
                                               std::optional<size_t> field_index = {}) const;
@@ -49,9 +54,11 @@ class RecordBlock : public std::enable_shared_from_this<RecordBlock> {
   void add_record(std::string_view record, int64_t ordinal);
   // Adds an error that follows all records.
   void add_failure(Failure failure) { failure_ = std::move(failure); }
-  [[nodiscard]] size_t get_byte_count() const { return data_.size(); }
+  [[nodiscard]] size_t get_byte_count() const {
+    return data_.size() + records_.size() * padding_size_;
+  }
   [[nodiscard]] bool is_full() const {
-    return records_.size() >= kBatchRowCount || data_.size() >= kBatchByteCount;
+    return records_.size() >= kBatchRowCount || get_byte_count() >= kBatchByteCount;
   }
 
   // Nothing can be added afterwards.
@@ -69,10 +76,12 @@ class RecordBlock : public std::enable_shared_from_this<RecordBlock> {
   void convert_records() noexcept;
 
   const std::shared_ptr<const CopyInputFormat> format_;
+  const size_t padding_size_ = format_->compute_padding_size();
   std::string data_;
   std::vector<Record> records_;
   std::atomic<bool> is_claimed_ = false;
   RowBatch rows_;
+  PoolCharge expansion_charge_{format_->memory_pool};
   std::optional<Failure> failure_;
   // An exception other than SqlError.
   std::exception_ptr exception_;

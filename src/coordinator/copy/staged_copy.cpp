@@ -5,6 +5,7 @@
 #include "coordinator/copy/prefetched_rows.h"
 #include "coordinator/ddl/table_loader.h"
 #include "coordinator/ddl/table_storage.h"
+#include "coordinator/session_computation.h"
 
 namespace tessera {
 namespace {
@@ -61,7 +62,11 @@ class CopyInsertion {
     RelationDescriptor loaded = *table_;
     assign_relation_id(session_, loaded);
     const std::vector<DescriptorPtr> tables{std::make_shared<RelationDescriptor>(loaded)};
-    const auto plan = plan_copy_from(statement_, session_.create_binding_context(tables)).plan;
+    std::shared_ptr<const StatementPlan> plan;
+    co_await run_binding(
+        session_,
+        [&](const BindingContext& context) { plan = plan_copy_from(statement_, context).plan; },
+        tables);
     session_.copy_source = rows_.open_reader();
     const uint64_t row_count = co_await load_new_table(session_, loaded, plan);
     co_await drop_from_shards(session_, *table_);

@@ -5,6 +5,7 @@
 #include "coordinator/ddl/table_alteration.h"
 #include "coordinator/foreign_keys/key_ddl.h"
 #include "coordinator/sequences/sequence_ddl.h"
+#include "coordinator/session_computation.h"
 #include "sql/binder/binder.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/binder/table_definition.h"
@@ -93,8 +94,10 @@ void convert_default(const RelationDescriptor& table, ColumnDescriptor& column, 
 // Binds and stores the default of a column of `table`, and records what it depends on.
 Task<Volatility> store_default(SessionContext& session, const ast::Expression& value,
                                uint32_t column_index, RelationDescriptor& table) {
-  const Volatility volatility =
-      bind_column_default(value, session.create_binding_context({}), column_index, table);
+  Volatility volatility{};
+  co_await run_binding(session, [&](const BindingContext& context) {
+    volatility = bind_column_default(value, context, column_index, table);
+  });
   remove_unused_references(table);
   co_await resolve_relation_placeholders(session, table);
   co_await add_dependencies(session, table);
@@ -125,8 +128,10 @@ Task<> TableAlteration::add_column(const ast::AlterAction& action) {
       co_return;
     }
     const ast::ExecuteStatement evaluation{.arguments = {*definition.default_value}};
-    const std::optional<Row> row = co_await session_.transaction.run_plan(
-        plan_execute_arguments(evaluation, {&type, 1}, context));
+    std::shared_ptr<const StatementPlan> plan;
+    co_await run_session_computation(
+        session_, [&] { plan = plan_execute_arguments(evaluation, {&type, 1}, context); });
+    const std::optional<Row> row = co_await session_.transaction.run_plan(plan);
     if (row) missing_value = row->front();
   }
   if (!missing_value.is_null()) {
@@ -229,7 +234,8 @@ Task<> TableAlteration::change_column_type(const ast::AlterAction& action) {
                    "cannot specify USING when altering type of generated column");
   }
   if (conversion) {
-    validate_conversion(*conversion, type, context, *stored_);
+    co_await run_session_computation(
+        session_, [&] { validate_conversion(*conversion, type, context, *stored_); });
   } else if (!find_cast(column.type.id, type, CastContext::kAssignment)) {
     throw SqlError(SqlState::kDatatypeMismatch,
                    R"(column "{}" cannot be cast automatically to type {})", column.name,

@@ -6,6 +6,7 @@
 #include "coordinator/ddl/table_constraints.h"
 #include "coordinator/foreign_keys/key_ddl.h"
 #include "coordinator/indexes/index_ddl.h"
+#include "coordinator/session_computation.h"
 #include "sql/binder/table_definition.h"
 #include "sql/binder/view_binder.h"
 #include "sql/plan/stored_text.h"
@@ -62,7 +63,9 @@ Task<> TableAlteration::add_constraints(const ast::TableConstraints& constraints
   if (constraints.index_constraint)
     co_return co_await add_index_constraint(*constraints.index_constraint);
   const std::vector<CheckConstraint> old_checks = table_.check_constraints;
-  bind_constraints(constraints, session_.create_binding_context({}), table_);
+  co_await run_binding(session_, [&](const BindingContext& context) {
+    bind_constraints(constraints, context, table_);
+  });
   for (const CheckConstraint& check : table_.check_constraints) {
     if (check.is_validated && std::ranges::count(old_checks, check) == 0)
       add_check_test(check, /*is_enforced=*/false);

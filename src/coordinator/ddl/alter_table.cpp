@@ -6,6 +6,7 @@
 #include "coordinator/ddl/table_options.h"
 #include "coordinator/foreign_keys/key_ddl.h"
 #include "coordinator/sequences/sequence_ddl.h"
+#include "coordinator/session_computation.h"
 #include "sql/binder/scope.h"
 #include "sql/binder/table_definition.h"
 #include "sql/parser/parser.h"
@@ -78,8 +79,11 @@ Task<> TableAlteration::run_actions(std::span<const ast::AlterAction> actions) {
     co_await run_action(actions[index]);
     if (index + 1 < actions.size() && actions[index + 1].kind == kind) continue;
     // An expression over several columns can be valid only once all have their new types.
-    if (kind == Kind::kAlterType)
-      validate_stored_expressions(session_.create_binding_context({}), table_);
+    if (kind == Kind::kAlterType) {
+      co_await run_binding(session_, [&](const BindingContext& context) {
+        validate_stored_expressions(context, table_);
+      });
+    }
     // The values of new and converted columns must not depend on later actions.
     if (kind == Kind::kAlterType || kind == Kind::kAddColumn) co_await store_changes();
     for (const ast::TableConstraints* constraints : std::exchange(column_constraints_, {})) {

@@ -11,6 +11,7 @@
 #include "coordinator/ddl/table_storage.h"
 #include "coordinator/locks/target_locks.h"
 #include "coordinator/sequences/sequence_ddl.h"
+#include "coordinator/session_computation.h"
 #include "coordinator/undo_scope.h"
 #include "sql/binder/table_definition.h"
 #include "sql/binder/view_binder.h"
@@ -60,11 +61,9 @@ Task<DescriptorPtr> insert_table_entry(SessionContext& session, RelationDescript
 }
 
 // `tables` are those that `query` uses.
-std::shared_ptr<const StatementPlan> plan_query_insertion(const SessionContext& session,
-                                                          const ast::Statement& query,
-                                                          std::span<const DataType> parameter_types,
-                                                          std::vector<DescriptorPtr> tables,
-                                                          const RelationDescriptor& table) {
+Task<std::shared_ptr<const StatementPlan>> plan_query_insertion(
+    SessionContext& session, const ast::Statement& query, std::span<const DataType> parameter_types,
+    std::vector<DescriptorPtr> tables, const RelationDescriptor& table) {
   // No identifier is this long, so the new table cannot hide one that the query names.
   const auto target = std::make_shared<RelationDescriptor>(table);
   target->schema.assign(64, ' ');
@@ -75,7 +74,14 @@ std::shared_ptr<const StatementPlan> plan_query_insertion(const SessionContext& 
       .node = ast::InsertStatement{.with = std::exchange(select->with, {}),
                                    .table = make_table_name(target->get_qualified_name()),
                                    .source = select}};
-  return plan_statement(insert, session.create_binding_context(tables), parameter_types).plan;
+  std::shared_ptr<const StatementPlan> plan;
+  co_await run_binding(
+      session,
+      [&](const BindingContext& context) {
+        plan = plan_statement(insert, context, parameter_types).plan;
+      },
+      tables);
+  co_return plan;
 }
 
 Task<std::optional<uint64_t>> create_table_from_query(SessionContext& session,
@@ -94,8 +100,12 @@ Task<std::optional<uint64_t>> create_table_from_query(SessionContext& session,
     std::erase_if(shared_relations, std::not_fn(is_shared_relation));
     if (!co_await session.catalog.lock_resolved_relations(shared_relations, stamp)) continue;
     std::vector<RelationUse> uses;
-    source = plan_statement(query, session.create_binding_context(tables, &uses), parameter_types,
-                            ParameterPolicy::kDeclaredOnly);
+    co_await run_binding(
+        session,
+        [&](const BindingContext& context) {
+          source = plan_statement(query, context, parameter_types, ParameterPolicy::kDeclaredOnly);
+        },
+        tables, &uses);
     if (!statement.has_data) break;
     co_await authorize_relation_uses(session, uses);
     is_locked = co_await target_locks.lock_relations(source.plan->relations, uses, stamp);
@@ -114,7 +124,8 @@ Task<std::optional<uint64_t>> create_table_from_query(SessionContext& session,
       co_await is_creation_skipped(session, *table, /*if_not_exists=*/false);
     session.statement_uses_tables = true;
     const SessionProgress::Scope progress(session.progress, "CREATE TABLE AS", &*table);
-    const auto plan = plan_query_insertion(session, query, parameter_types, tables, *table);
+    const auto plan =
+        co_await plan_query_insertion(session, query, parameter_types, tables, *table);
     row_count = co_await load_new_table(session, *table, plan, parameters);
   }
   const DescriptorPtr stored =
@@ -160,7 +171,9 @@ Task<> create_table(SessionContext& session, ast::CreateTableStatement statement
   for (ast::ColumnDefinition& column : statement.columns) {
     co_await prepare_column_default(session, *table, column);
   }
-  bind_table_elements(statement, session.create_binding_context({}), *table);
+  co_await run_binding(session, [&](const BindingContext& context) {
+    bind_table_elements(statement, context, *table);
+  });
   co_await name_primary_key(session, statement.constraints, *table);
   for (const LikeSource& source : like_sources) co_await copy_like_details(session, source, *table);
   assign_storage(session, *table);

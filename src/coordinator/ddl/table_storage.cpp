@@ -5,6 +5,7 @@
 #include "catalog/table_indexes.h"
 #include "coordinator/catalog/stored_sql.h"
 #include "coordinator/ddl/table_loader.h"
+#include "coordinator/session_computation.h"
 #include "sql/parser/parser.h"
 #include "sql/plan/speculative_update.h"
 #include "sql/planner/planner.h"
@@ -108,9 +109,16 @@ Task<std::shared_ptr<const StatementPlan>> plan_definition_query(
       std::ranges::copy(list_enum_entries(*tables[index]), std::back_inserter(tables));
   }
   try {
-    co_return plan_statement(parse_statements(text).front(), session.create_binding_context(tables),
-                             {}, ParameterPolicy::kDeclaredOnly)
-        .plan;
+    std::shared_ptr<const StatementPlan> plan;
+    co_await run_binding(
+        session,
+        [&](const BindingContext& context) {
+          plan = plan_statement(parse_statements(text).front(), context, {},
+                                ParameterPolicy::kDeclaredOnly)
+                     .plan;
+        },
+        tables);
+    co_return plan;
   } catch (SqlError& error) {
     // The client does not have this text.
     error.position = 0;

@@ -4,6 +4,7 @@
 #include "coordinator/ddl/dependencies.h"
 #include "coordinator/ddl/table_options.h"
 #include "coordinator/locks/definition_locks.h"
+#include "coordinator/session_computation.h"
 #include "sql/binder/view_binder.h"
 
 namespace tessera {
@@ -70,8 +71,12 @@ Task<> create_view(SessionContext& session, const ast::CreateViewStatement& stat
       statement.query->referenced_tables, SessionCatalog::Source::kCatalog);
   RelationDescriptor view = co_await prepare_relation(session, statement.view, RelationKind::kView,
                                                       is_temporary ? 't' : 'p');
-  bind_view_definition(*statement.query, statement.column_names,
-                       session.create_binding_context(tables), view);
+  co_await run_binding(
+      session,
+      [&](const BindingContext& context) {
+        bind_view_definition(*statement.query, statement.column_names, context, view);
+      },
+      tables);
   co_await resolve_relation_placeholders(session, view);
   apply_relation_options(statement.options, /*is_reset=*/false, view);
   if (is_temporary && !statement.is_temporary) {

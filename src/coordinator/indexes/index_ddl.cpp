@@ -10,6 +10,7 @@
 #include "coordinator/indexes/concurrent_index_ddl.h"
 #include "coordinator/indexes/index_storage.h"
 #include "coordinator/locks/definition_locks.h"
+#include "coordinator/session_computation.h"
 #include "sql/binder/index_definition.h"
 
 namespace tessera {
@@ -192,8 +193,10 @@ Task<> create_index(SessionContext& session, const TransactionBlock& block,
                     const ast::CreateIndexStatement& statement) {
   begin_index_statement(session, block, "CREATE INDEX", statement.is_concurrent);
   const DescriptorPtr table = co_await lock_existing_table(session, statement.table);
-  IndexDescriptor index =
-      bind_index_definition(statement.index, *table, session.create_binding_context({}));
+  IndexDescriptor index;
+  co_await run_binding(session, [&](const BindingContext& context) {
+    index = bind_index_definition(statement.index, *table, context);
+  });
   co_await name_index(session, *table, statement.index, index);
   RelationDescriptor entry = *table;
   entry.name = index.name;

@@ -6,6 +6,7 @@
 
 #include "coordinator/ddl/table_loader.h"
 #include "coordinator/indexes/online_changes.h"
+#include "coordinator/session_computation.h"
 #include "sql/binder/index_definition.h"
 #include "sql/executor/index/index_entries.h"
 
@@ -46,12 +47,19 @@ PlanNodePtr plan_whole_table_task(IndexTaskNode task, DescriptorPtr table) {
       make_plan_node(std::move(task), make_plan_node(ScanNode{.relation = std::move(table)})));
 }
 
+Task<BoundIndex> bind_built_index(SessionContext& session, const RelationDescriptor& table,
+                                  uint32_t position) {
+  std::optional<BoundIndex> index;
+  co_await run_binding(session, [&](const BindingContext& context) {
+    index = bind_table_index(table, position, context);
+  });
+  co_return std::move(index).value();
+}
+
 class Backfill {
  public:
-  Backfill(SessionContext& session, DescriptorPtr table, uint32_t position)
-      : session_(session),
-        table_(std::move(table)),
-        index_(bind_table_index(*table_, position, session.create_binding_context({}))) {
+  Backfill(SessionContext& session, DescriptorPtr table, BoundIndex index)
+      : session_(session), table_(std::move(table)), index_(std::move(index)) {
     for (const ShardId shard_id :
          list_relation_shards(*table_, session.loop.cluster_view.get_shard_count())) {
       pending_shards_[shard_id] = {};
@@ -139,7 +147,7 @@ Task<> build_index(SessionContext& session, DescriptorPtr table, uint32_t positi
     copy->indexes[position].timing = ConstraintTiming::kImmediate;
     table = copy;
   }
-  const BoundIndex index = bind_table_index(*table, position, session.create_binding_context({}));
+  const BoundIndex index = co_await bind_built_index(session, *table, position);
   const auto plan = create_internal_plan(plan_whole_table_task({TaskKind::kBuild, {index}}, table));
   const SessionProgress::Scope progress(session.progress, "CREATE INDEX", table.get());
   session.progress.set_index_oid(index.is_primary_key() ? table->primary_key_oid
@@ -157,13 +165,17 @@ Task<> build_index(SessionContext& session, DescriptorPtr table, uint32_t positi
 Task<> backfill_index(SessionContext& session, DescriptorPtr table, uint32_t position) {
   session.progress.set_index_oid(table->indexes[position].oid);
   session.progress.start_phase("building index: scanning table");
-  Backfill backfill(session, std::move(table), position);
+  BoundIndex index = co_await bind_built_index(session, *table, position);
+  Backfill backfill(session, std::move(table), std::move(index));
   co_await backfill.run_batches();
 }
 
 Task<int64_t> check_indexes(SessionContext& session, DescriptorPtr table) {
   for (const IndexDescriptor& index : table->indexes) require_current_entries(index);
-  IndexList indexes = bind_table_indexes(table, session.create_binding_context({}));
+  IndexList indexes;
+  co_await run_binding(session, [&](const BindingContext& context) {
+    indexes = bind_table_indexes(table, context);
+  });
   std::erase_if(indexes, [](const BoundIndex& index) {
     return index.descriptor.state != IndexState::kValid ||
            (index.is_primary_key() && !index.is_global);

@@ -24,6 +24,12 @@ struct CatalogFunction {
   // Exactly one is set.
   SystemValue (*compute_result)(const CatalogCall& call) = nullptr;
   Task<Value> (*fetch_result)(SessionContext& session, CatalogCall call) = nullptr;
+
+  // These functions bind stored SQL text, and use nothing that only the event loop may use.
+  [[nodiscard]] bool can_be_long() const {
+    return definition.name == "pg_get_expr" ||
+           (definition.name.starts_with("pg_get_") && definition.name.ends_with("def"));
+  }
 };
 
 class CatalogFunctionList {

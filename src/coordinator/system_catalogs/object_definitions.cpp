@@ -5,6 +5,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
+#include "common/allocation_tracking.h"
 #include "coordinator/catalog/session_catalog.h"
 #include "coordinator/system_catalogs/oid_aliases.h"
 #include "sql/binder/deparser.h"
@@ -144,6 +145,8 @@ Value encode_expression_tree(const ExpressionTree& tree) {
 }
 
 ExpressionTree decode_expression_tree(const Value& value) {
+  check_allocations(2 * sizeof(std::string) *
+                    std::ranges::count(value.get_string(), kTreeSeparator));
   const std::vector<std::string> fields =
       absl::StrSplit(std::string(value.get_string()), kTreeSeparator);
   ExpressionTree tree;

@@ -2,6 +2,7 @@
 
 #include "coordinator/access_control/role_directory.h"
 #include "coordinator/session_context.h"
+#include "runtime/computation.h"
 
 namespace tessera {
 namespace {
@@ -17,7 +18,7 @@ constexpr int kMaxPartialWriteCount = 32;
 // Runs `work` on another thread if it would stall the loop's other sessions.
 Task<> run_catalog_work(EventLoop& loop, size_t entry_count, absl::FunctionRef<void()> work) {
   if (entry_count <= kMaxInlineEntryCount) {
-    work();
+    co_await run_computation(loop, work);
   } else {
     co_await loop.run_blocking(BlockingPool::kBackground, work);
   }

@@ -1,5 +1,7 @@
 #include "sql/executor/computation_step.h"
 
+#include "common/allocation_tracking.h"
+#include "common/pool_charge.h"
 #include "runtime/background_throttle.h"
 #include "sql/executor/spill/spill_storage.h"
 #include "types/large_value_scope.h"
@@ -20,6 +22,9 @@ constexpr uint32_t kStepCountPerYield = 16;
 // stall and a new thread. So this long after one, new requests for many shards start on the pool.
 constexpr Duration kPooledStartDuration = 2s;
 constexpr size_t kMaxUnpooledShardCount = 4;
+// A step can allocate this much besides its largest value without a charge. Its operator charges
+// what it keeps.
+constexpr size_t kUnchargedStepSize = size_t{8} << 20;
 
 // Of any loop of this process.
 std::atomic<TimePoint> last_detachment_time = TimePoint::min();
@@ -45,9 +50,19 @@ void record_long_step(Duration duration, ExecutionContext& context) {
 
 void ComputationStep::ChargedWork::operator()() const {
   StatementCharge charge(context);
-  const auto reserve_memory = [&](size_t byte_count) { charge.grow_to(byte_count); };
+  size_t max_value_size = 0;
+  const auto reserve_memory = [&](size_t byte_count) {
+    charge.grow_to(byte_count);
+    max_value_size = std::max(max_value_size, byte_count);
+  };
   const LargeValueScope scope(reserve_memory);
-  function();
+  PoolCharge remaining_charge(
+      context.spill_storage == nullptr ? nullptr : context.spill_storage->get_memory_pool(),
+      context.access != nullptr ? "worker" : "coordinator");
+  track_allocations(function, [&](size_t byte_count) {
+    remaining_charge.set_size(byte_count -
+                              std::min(byte_count, max_value_size + kUnchargedStepSize));
+  });
 }
 
 bool ComputationStep::await_ready() {

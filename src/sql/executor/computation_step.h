@@ -32,7 +32,7 @@ class [[nodiscard]] ComputationStep {
   }
 
  private:
-  // Charges the largest value that `function` builds to the node's budget, until it returns.
+  // Charges what `function` allocates to the node's budget, until it returns.
   struct ChargedWork {
     void operator()() const;
 

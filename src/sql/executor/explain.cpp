@@ -6,6 +6,7 @@
 
 #include <utility>
 
+#include "common/allocation_tracking.h"
 #include "sql/executor/plan_statistics.h"
 #include "sql/executor/restrictions.h"
 #include "sql/plan/plan_traversal.h"
@@ -121,6 +122,7 @@ std::string format_case(const Texts& operands) {
 }
 
 std::string format_expression(const Expression& node, const Texts& columns) {
+  check_allocations();
   return format_node(node, format_expressions(node.children, columns), columns);
 }
 

@@ -17,6 +17,16 @@ constexpr size_t kMaxCombinedRangeCount = 65536;
 // The key sets of a join on several columns come from the same rows, so most of their combinations
 // match nothing. Beyond this many for each value, reading the key prefixes is assumed to be faster.
 constexpr size_t kMaxKeySetExpansion = 16;
+// A column is left to the filter if its ranges would have more bytes in copies of the same values.
+constexpr size_t kMaxCopiedByteCount = size_t{8} << 20;
+
+size_t count_copied_bytes(std::span<const KeyRange> prefixes, std::span<const Value> values) {
+  if (prefixes.empty() || values.empty()) return 0;
+  size_t prefix_size = 0;
+  for (const KeyRange& prefix : prefixes) prefix_size += prefix.start.size();
+  const size_t value_size = get_row_memory_size(values) - values.size_bytes();
+  return (values.size() - 1) * prefix_size + (prefixes.size() - 1) * value_size;
+}
 
 void append_value(const Value& value, const IndexKey* index_key, std::string& key) {
   index_key == nullptr ? append_key_value(value, key) : append_index_value(value, *index_key, key);
@@ -139,6 +149,7 @@ void KeyRangeSelection::append_key_columns(const KeyColumns& columns, bool is_un
         ranges_.size() * values.size() > max_range_count) {
       return apply_bounds({});
     }
+    if (count_copied_bytes(ranges_, values) > kMaxCopiedByteCount) return apply_bounds({});
     if (column.index_key != nullptr && column.index_key->is_descending)
       std::ranges::reverse(values);
     append_key_column(values, column);
@@ -173,6 +184,10 @@ void KeyRangeSelection::apply_bounds(const KeyColumn& column) {
       column.restriction == nullptr
           ? EncodedBounds{}
           : encode_bounds(*column.restriction, column.type, column.index_key, context_);
+  if (ranges_.size() > 1 &&
+      ranges_.size() * (bounds.lower.size() + bounds.upper.size()) > kMaxCopiedByteCount) {
+    return apply_bounds({});
+  }
   for (KeyRange& range : ranges_) {
     range.end = range.start + bounds.upper;
     if (bounds.is_upper_inclusive) range.end = get_prefix_successor(range.end);

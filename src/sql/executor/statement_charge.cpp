@@ -1,16 +1,11 @@
 #include "sql/executor/statement_charge.h"
 
+#include "common/pool_charge.h"
 #include "common/shared_memory_pool.h"
 #include "sql/executor/execution_context.h"
 #include "sql/executor/spill/spill_storage.h"
 
 namespace tessera {
-namespace {
-
-// Enough for a statement whose operators all spill.
-constexpr size_t kMaxSmallChargeSize = size_t{4} << 20;
-
-}  // namespace
 
 bool StatementCharge::is_memory_low() const {
   return pool_ != nullptr && (reserved_byte_count_ > pool_->capacity / 4 ||
@@ -24,13 +19,8 @@ void StatementCharge::reserve_bytes(size_t total_byte_count) {
                               ? pool_->capacity / 32
                               : std::max(total_byte_count, pool_->capacity / 4);
   if (!pool_->try_reserve(total_byte_count - reserved_byte_count_, headroom)) {
-    throw SqlError(SqlState::kOutOfMemory, "out of memory")
-        .with_detail(fmt::format("The statement needs {} MiB on a {}, where all sessions share {} "
-                                 "MiB and {} MiB are free.",
-                                 (total_byte_count >> 20) + 1,
-                                 context_.access != nullptr ? "worker" : "coordinator",
-                                 pool_->capacity >> 20, pool_->get_unreserved_size() >> 20))
-        .with_hint("Run fewer or smaller statements, or raise the node's --memory-mib.");
+    throw make_out_of_memory_error(*pool_, total_byte_count,
+                                   context_.access != nullptr ? "worker" : "coordinator");
   }
   reserved_byte_count_ = total_byte_count;
 }

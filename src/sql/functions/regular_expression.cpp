@@ -1,5 +1,6 @@
 #include "sql/functions/regular_expression.h"
 
+#include "common/allocation_tracking.h"
 #include "common/sql_error.h"
 #include "sql/functions/internal_functions.h"
 #include "sql/functions/pattern_alternatives.h"
@@ -209,6 +210,9 @@ const FunctionContext::CompiledPattern& compile_pattern(const Value& pattern, ui
   options.set_never_capture(!locates_match);
   options.set_longest_match(locates_match && prefers_longest_match(source));
   options.set_case_sensitive((flags & kIgnoresCase) == 0);
+  // RE2 limits the memory of a program, but not that of its syntax tree.
+  constexpr size_t kMaxTreeBytesPerPatternByte = 128;
+  check_allocations(kMaxTreeBytesPerPatternByte * source.size());
   auto expression = std::make_shared<const RE2>(
       is_literal ? std::string(source) : translate_pattern(source, flags), options);
   if (expression->error_code() == RE2::ErrorRepeatSize)

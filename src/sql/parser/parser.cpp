@@ -5,7 +5,9 @@
 
 #include <cstdlib>
 
+#include "common/allocation_tracking.h"
 #include "sql/parser/comments.h"
+#include "sql/parser/grammar_limits.h"
 #include "sql/parser/identity_options.h"
 #include "sql/parser/new_stack.h"
 #include "sql/parser/raw_tree.h"
@@ -19,6 +21,8 @@ namespace {
 // long text is therefore parsed on a stack that is proportional to it.
 constexpr size_t kGrammarStackBytesPerTextByte = 32;
 constexpr size_t kMaxGrammarStackSize = size_t{2} << 20;
+// The memory of scan_text, which cannot be interrupted.
+constexpr size_t kScanBytesPerTextByte = 64;
 
 // libpg_query does not report SQLSTATEs. These are the grammar's errors that are not 42601.
 SqlState classify_grammar_error(std::string_view message) {
@@ -65,6 +69,8 @@ std::vector<ast::Statement> parse_ignoring_comments(std::string_view text) {
     throw SqlError(SqlState::kCharacterNotInRepertoire,
                    "invalid byte sequence for encoding \"UTF8\": 0x00");
   }
+  // The scanner makes a second copy, and a third one of each literal.
+  check_allocations(3 * text.size());
   std::string terminated_text(text);
   MemoryContext memory_context = pg_query_enter_memory_context();
   PgQueryInternalParsetreeAndError result{};
@@ -79,6 +85,9 @@ std::vector<ast::Statement> parse_ignoring_comments(std::string_view text) {
   const auto run_grammar = [&] {
     result = pg_query_raw_parse(terminated_text.c_str());
     if (result.error == nullptr) return;
+    const bool needs_scan =
+        text.find("/*") != std::string_view::npos || text.find("--") != std::string_view::npos;
+    if (!try_check_allocations(needs_scan ? text.size() * kScanBytesPerTextByte : 0)) return;
     // libpg_query's lookahead takes a comment for the token after NOT, NULLS or WITH.
     const bool has_comment = erase_comments(terminated_text);
     const bool has_masked_option = absl::EndsWithIgnoreCase(result.error->message, "logged\"") &&
@@ -96,6 +105,7 @@ std::vector<ast::Statement> parse_ignoring_comments(std::string_view text) {
   } else {
     run_on_new_stack(kMaxGrammarStackSize + stack_size, run_grammar);
   }
+  check_allocations(list_length(result.tree) * sizeof(ast::Statement));
   if (result.error != nullptr) {
     SqlError error(classify_grammar_error(result.error->message), "{}", result.error->message);
     error.position = get_byte_position(terminated_text, result.error->cursorpos);
@@ -104,6 +114,7 @@ std::vector<ast::Statement> parse_ignoring_comments(std::string_view text) {
   std::vector<ast::Statement> statements;
   statements.reserve(list_length(result.tree));
   for (const ListCell& cell : raw_tree::get_cells(result.tree)) {
+    check_allocations();
     statements.push_back(convert_raw_statement(raw_tree::cast_node<RawStmt>(cell.ptr_value), text));
   }
   return statements;

@@ -2,6 +2,7 @@
 // Last, because of PostgreSQL's macros.
 #include "sql/parser/raw_tree.h"
 
+#include "common/allocation_tracking.h"
 #include "sql/parser/extension_list.h"
 
 namespace tessera::raw_tree {
@@ -68,6 +69,7 @@ Converter::DepthGuard::DepthGuard(Converter& converter, int level_count)
         .with_detail(fmt::format("Expressions and subqueries can be nested {} levels deep.",
                                  kMaxExpressionDepth));
   }
+  check_allocations();
   depth_ += level_count;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/allocation_tracking.h"
 #include "common/sql_error.h"
 #include "sql/plan/evaluator.h"
 
@@ -56,6 +57,7 @@ Row sort_list_constants(const Expression& node) {
 }  // namespace
 
 ExpressionPtr make_expression(Expression node) {
+  check_allocations();
   node.kind_mask = 1U << static_cast<int>(node.kind);
   node.height = 1;
   node.volatility = get_node_volatility(node);

@@ -6,11 +6,10 @@ import time
 import pytest
 
 from reproductions.harness.monitors import LatencyProbe, MemoryMonitor
-from reproductions.harness.promises import check_promise, known_bug
+from reproductions.harness.promises import check_promise
 from reproductions.harness.statements import run_statement
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_bind_parameter_blocks_coordinator(start_cluster):
     """MEM-1, MEM-6: a jsonb parameter of 60 MB delays and aborts no other transaction."""
@@ -51,7 +50,6 @@ def start_statement(session, text, results):
     return thread
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_pg_get_expr_blocks_coordinator(start_cluster):
     """MEM-6, PRO-3, SQL-1: pg_get_expr of a large tree obeys statement_timeout."""
@@ -77,7 +75,6 @@ def test_pg_get_expr_blocks_coordinator(start_cluster):
     )
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_result_encoding_blocks_coordinator(start_cluster):
     """MEM-1, MEM-6: a result row with gigabytes of text stays within the budget."""

@@ -3,7 +3,7 @@
 import pytest
 
 from reproductions.harness.monitors import MemoryMonitor
-from reproductions.harness.promises import check_promise, known_bug
+from reproductions.harness.promises import check_promise
 from reproductions.harness.statements import run_statement
 
 
@@ -43,17 +43,7 @@ CASES = {
 
 
 @pytest.mark.exclusive
-@pytest.mark.parametrize(
-    "case_name",
-    [
-        pytest.param("star_expansion", marks=known_bug),
-        pytest.param("view_expansion", marks=known_bug),
-        pytest.param("explain_output", marks=known_bug),
-        pytest.param("savepoint_settings", marks=known_bug),
-        pytest.param("savepoint_ddl", marks=known_bug),
-        pytest.param("array_arguments", marks=known_bug),
-    ],
-)
+@pytest.mark.parametrize("case_name", CASES)
 def test_small_statements_exhaust_node_memory(start_cluster, case_name):
     """MEM-1: statements of at most 1 MB stay within the memory budget."""
     cluster = start_cluster(memory_mib=512)

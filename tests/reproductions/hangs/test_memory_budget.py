@@ -6,11 +6,10 @@ import psycopg
 import pytest
 
 from reproductions.harness.monitors import MemoryMonitor
-from reproductions.harness.promises import check_promise, known_bug
+from reproductions.harness.promises import check_promise
 from reproductions.harness.statements import run_statement
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_comments_exhaust_coordinator_memory(start_cluster):
     """MEM-1: 30 comments of 10 MB stay within the budget."""
@@ -37,7 +36,6 @@ def test_comments_exhaust_coordinator_memory(start_cluster):
     )
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_copy_padding_exhausts_coordinator_memory(start_cluster):
     """MEM-1, MEM-2: a COPY of short lines into char(1000000) stays within the budget."""
@@ -59,7 +57,6 @@ def test_copy_padding_exhausts_coordinator_memory(start_cluster):
     )
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_key_ranges_exhaust_worker_memory(start_cluster):
     """MEM-1: 4,000 key ranges with a prefix of 1 MB stay within the budget."""
@@ -85,7 +82,6 @@ def test_key_ranges_exhaust_worker_memory(start_cluster):
 ROW_COUNT = 1_000_000
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_statement_text_exhausts_coordinator_memory(start_cluster):
     """MEM-1, LIM-3: an INSERT of 22 MB succeeds or gets a limit error within the budget."""
@@ -106,7 +102,6 @@ def test_statement_text_exhausts_coordinator_memory(start_cluster):
     )
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_unread_notices_exhaust_coordinator_memory(start_cluster):
     """MEM-1: warnings that the client does not read stay within the budget."""
