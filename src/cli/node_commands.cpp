@@ -15,6 +15,7 @@
 #include "cli/huge_pages.h"
 #include "cli/local_files.h"
 #include "cli/machine_resources.h"
+#include "cli/memory_purger.h"
 #include "cli/tls_options.h"
 #include "cli/worker_repair.h"
 #include "common/corruption_error.h"
@@ -209,6 +210,7 @@ void run_coordinator(const NodeArguments& arguments) {
   // A small budget has no space for the loops' reserves.
   if (arguments.memory_size_mib >= kMinHugePageMemorySizeMib)
     start_using_huge_pages(*runtime, /*min_resident_size=*/0);
+  start_memory_purger(*runtime, arguments.memory_size_mib << 20);
   Coordinator coordinator(*runtime, options);
   runtime->set_shutdown_handler(std::bind_front(&Coordinator::prepare_exit, &coordinator));
   Console console(*runtime, coordinator, options);
@@ -247,6 +249,7 @@ void serve_shards(const NodeArguments& arguments) {
   divide_memory_budget(arguments.memory_size_mib << 20, arguments.cache_size_mib << 20,
                        arguments.thread_count, store_options, options);
   const auto store = open_rocksdb_store(arguments.data_directory + "/rocksdb", store_options);
+  start_memory_purger(*runtime, arguments.memory_size_mib << 20);
   Worker worker(*runtime, *store, options);
   runtime->set_shutdown_handler(std::bind_front(&Worker::prepare_exit, &worker));
   if (std::min(arguments.memory_size_mib, arguments.cache_size_mib) >= kMinHugePageMemorySizeMib) {

@@ -1,5 +1,6 @@
 """One ordinary session cannot take a node far past its --memory-mib."""
 
+import signal
 import time
 
 import psycopg
@@ -121,3 +122,24 @@ def test_unread_notices_exhaust_coordinator_memory(start_cluster):
         peak_mib <= 320,
         f"expected every node near its budget of 256 MiB; got {name} at {peak_mib} MiB",
     )
+
+
+@pytest.mark.exclusive
+def test_bulk_changes_exceed_worker_memory(start_cluster):
+    """MEM-1: updating and rewriting a table of 1 GB stays within the smallest budget."""
+    signal.alarm(900)
+    cluster = start_cluster(memory_mib=256)
+    memory = MemoryMonitor(cluster)
+    session = cluster.open_connection()
+    for text in [
+        "CREATE TABLE t (id int PRIMARY KEY, n int, note text)",
+        "SELECT create_distributed_table('t', 'id')",
+        "INSERT INTO t SELECT n, n, repeat(md5(n::text), 6) FROM generate_series(1, 4500000) n",
+        "UPDATE t SET n = n + 1",
+        "SELECT count(*) FROM t",
+        "ALTER TABLE t ALTER n TYPE bigint USING n + 1",
+        "CREATE INDEX ON t (n)",
+    ]:
+        session.execute(text)
+    name, peak_mib = memory.get_peak_node()
+    check_promise(peak_mib <= 256, f"expected at most 256 MiB; got {name} at {peak_mib} MiB")
