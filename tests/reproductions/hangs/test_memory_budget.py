@@ -7,7 +7,7 @@ import psycopg
 import pytest
 
 from reproductions.harness.monitors import MemoryMonitor
-from reproductions.harness.promises import check_promise
+from reproductions.harness.promises import check_promise, known_bug
 from reproductions.harness.statements import run_statement
 
 
@@ -143,3 +143,18 @@ def test_bulk_changes_exceed_worker_memory(start_cluster):
         session.execute(text)
     name, peak_mib = memory.get_peak_node()
     check_promise(peak_mib <= 256, f"expected at most 256 MiB; got {name} at {peak_mib} MiB")
+
+
+@known_bug
+@pytest.mark.exclusive
+def test_record_types_exhaust_coordinator_memory(start_cluster):
+    """MEM-1: the record types of finished statements stay within the budget."""
+    cluster = start_cluster(memory_mib=256)
+    memory = MemoryMonitor(cluster)
+    cluster.create_role("client")
+    session = cluster.open_role_connection("client")
+    for type_index in range(1200):
+        columns = ",".join(f"1 AS c{type_index:050}_{index}" for index in range(1500))
+        session.execute(f"SELECT r FROM (SELECT {columns}) r")
+    name, peak_mib = memory.get_peak_node()
+    check_promise(peak_mib <= 320, f"expected about 256 MiB; got {name} at {peak_mib} MiB")
