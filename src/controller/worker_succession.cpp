@@ -32,11 +32,21 @@ bool erase_elements(Field& field, Predicate predicate) {
 
 bool is_announced(const StateChange& change, const proto::ClusterShardRecord& shard,
                   NodeId node_id) {
-  return std::ranges::all_of(get_old_replicas(shard), [&](NodeId peer_id) {
+  const auto is_uninformed = [&](NodeId peer_id) {
     const proto::ClusterNodeRecord& peer = change.get_node(peer_id);
-    return peer_id == node_id || peer.is_abandoned() ||
-           change.monitor.has_reported_on(peer, change.get_node(node_id).incarnation());
-  });
+    return peer_id != node_id && !peer.is_abandoned() &&
+           !change.monitor.has_reported_on(peer, change.get_node(node_id).incarnation());
+  };
+  // The predecessor of an unannounced replica is uninformed too.
+  const auto has_uninformed_majority = [&](std::span<const NodeId> ids) {
+    const auto uninformed_count = std::ranges::count_if(ids, [&](NodeId id) {
+      return is_uninformed(id) || std::ranges::count(shard.unannounced_replicas(), id) > 0;
+    });
+    return std::ranges::count(ids, node_id) > 0 && uninformed_count * 2 > std::ssize(ids);
+  };
+  return std::ranges::none_of(get_old_replicas(shard), is_uninformed) ||
+         (!has_uninformed_majority(get_old_replicas(shard)) &&
+          !has_uninformed_majority(get_replicas(shard)));
 }
 
 // Returns the replicas of the shards that commit without one of them.

@@ -7,7 +7,7 @@
 // - With another log than its predecessor's, each replica is outdated until it has caught up, or
 //   the missing log returns. It has committed nothing meanwhile, so that log is still complete.
 // - At another address, it does not prove the exit of its predecessor, which restored metadata
-//   would accept again. Each replica is unannounced until all others have saved the new process.
+//   would accept again. Each replica is unannounced while a majority is unaware of it.
 namespace tessera {
 
 // Call it before the sender of `heartbeat` replaces `predecessor` in the state.

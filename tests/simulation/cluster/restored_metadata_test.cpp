@@ -148,6 +148,23 @@ TEST_F(LostMember, SuccessorAtAnotherAddressCountsOnceAllReplicasKnowIt) {
   EXPECT_EQ(read_balance_once(), "1");
 }
 
+TEST_F(LostMember, ReplacementEndsAfterItsTargetHasChangedItsAddress) {
+  survivor.process.crash_process();
+  add_worker();
+  SimulatedProcess& target = workers.back().process;
+  for (WorkerNode* worker : {&first, &second})
+    simulator.partition_processes(worker->process, target);
+  simulator.run_for(2s);
+  const Reply reply =
+      start_query(open_client(*this),
+                  fmt::format("SELECT tessera_drain_worker('{}')", survivor.process.get_name()));
+  simulator.run_for(1s);
+  ASSERT_NE(run_with_retries("SELECT count(*) FROM tessera_moves WHERE phase = 'copying'"), "0");
+  target.crash_process();
+  add_worker(target.get_name());
+  EXPECT_EQ(wait_for_reply(reply), "");
+}
+
 TEST_F(LostMember, RestartedFollowerRestoresTheMajorityAfterAMetadataOutage) {
   survivor.process.crash_process();
   simulator.run_for(5s);
