@@ -308,7 +308,7 @@ TEST_F(ControllerTest, ExitsOnAnUnknownMetadataFormat) {
   SimulatedProcess& leader = *cluster_.controllers[cluster_.find_leader()];
   leader.restart_process();
   simulator_.run_for(1s);
-  EXPECT_THAT(leader.get_termination_reason(), HasSubstr("format version is 99; expected 2"));
+  EXPECT_THAT(leader.get_termination_reason(), HasSubstr("format version is 99; expected 3"));
 }
 
 TEST_F(ControllerTest, AddsALateWorkerWithoutShards) {
