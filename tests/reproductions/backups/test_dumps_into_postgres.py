@@ -4,7 +4,7 @@ import pytest
 
 from postgres_server import run_postgres_server
 from reproductions.harness.client_cluster import run_program, run_psql
-from reproductions.harness.promises import check_equal
+from reproductions.harness.promises import check_equal, known_bug
 
 
 @pytest.fixture
@@ -125,3 +125,14 @@ def test_pg_dump_keeps_compound_citext_comparisons(start_cluster, postgres_envir
     database = cluster.create_database()
     database.run_script(dump.stdout)
     check_equal(database.run_script(query), cluster.run_script(query))
+
+
+@known_bug
+def test_pg_dump_makes_citext_join_case_sensitive(database, postgres_environment):
+    """BAK-6: a restored view compares citext without case in JOIN USING."""
+    database.run_script(
+        f"{SCHEMA} CREATE VIEW matches AS SELECT count(*) FROM buyers JOIN bans USING (email)")
+    dump = run_program("pg_dump", environment=database.get_tool_environment())
+    run_psql(dump.stdout, postgres_environment)
+    query = "TABLE matches"
+    check_equal(run_psql(query, postgres_environment), database.run_script(query))

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from reproductions.harness.promises import check_equal, check_promise
+from reproductions.harness.promises import check_equal, check_promise, intermittent_bug
 from sql_client import retry_query, wait_until
 
 ROW_COUNT = 20
@@ -201,3 +201,27 @@ def test_abandonment_waits_for_removed_worker(start_partitioned_cluster):
         run_admin_until_accepted(cluster, "abandon", name, "--accept-data-loss")
     result = retry_query(session, "TABLE items", 15)
     check_promise(result.sqlstate != "40001", f"the shard is still unavailable: {result}")
+
+
+@intermittent_bug
+@pytest.mark.exclusive
+def test_replaced_majority_loses_commits(start_partitioned_cluster):
+    """P1, REP-7: a restore of etcd loses no commit if two abandoned processes resume."""
+    cluster = start_partitioned_cluster(workers=3, shards=1)
+    session = cluster.open_session()
+    session.run_query("CREATE TABLE items (id int)")
+    assert cluster.wait_for_catch_up()
+    cluster.save_etcd_snapshot()
+    paused_workers = ["worker-1", "worker-2"]
+    cluster.pause_nodes(*paused_workers)
+    time.sleep(4)
+    for name in paused_workers:
+        run_admin_until_accepted(cluster, "abandon", name, "--accept-data-loss")
+    assert retry_query(session, INSERTION, 30).sqlstate is None
+
+    restarted_nodes = [name for name in cluster.list_nodes() if not name.startswith("worker")]
+    cluster.kill_nodes("worker-3", *restarted_nodes)
+    cluster.restore_etcd_snapshot()
+    cluster.signal_nodes(signal.SIGCONT, *paused_workers)
+    cluster.restart_nodes(*restarted_nodes)
+    check_equal(count_rows(cluster), ROW_COUNT)
