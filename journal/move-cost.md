@@ -76,4 +76,4 @@ under 8,000 offered writes/s. No client got an error, and the counts, sums and d
 | 2 | 60 | 7,064 | 33 | 89 |
 | 3 | 49 | 8,537 | 23 | 57 |
 
-Two single writes took 6.4 and 3.8 s and ended together. The first began after the load and 2 s before the first move. I did not find the cause.
+Two single writes took 6.4 and 3.8 s and ended together. The first began after the load and 2 s before the first move. A later reproduction [waited for the last commit of the load](bugs/writes-wait-for-throttled-commit.md).

@@ -99,6 +99,8 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
   // Notified when the phase becomes kPreparing or kEnded and, with `undo_log`, when a locking
   // request ends.
   WaitQueue progress;
+  // A request has waited for `progress`.
+  bool is_awaited = false;
 };
 
 }  // namespace tessera

@@ -36,10 +36,17 @@ class SimulatedLoop : public EventLoop, public Network {
   // Ensures that an iteration is scheduled for the earliest pending work.
   void schedule_iteration();
   void drop_queued_work();
+  // Delays each slice of a long task, like a real loop under load. It is 0 by default.
+  void set_long_task_delay(Duration delay) { long_task_delay_ = delay; }
   using EventLoop::destroy_spawned_tasks;
   using EventLoop::enable_spawning;
 
  private:
+  void post_background(Duration used_time, Callback resume) override {
+    if (long_task_delay_ == Duration::zero() || used_time <= kShortTaskDuration)
+      return post_callback(std::move(resume));
+    start_timer(get_time() + long_task_delay_, std::move(resume));
+  }
   void run_iteration();
   void start_job(BlockingPool pool, TimePoint submit_time, Callback work, Callback completion);
 
@@ -48,6 +55,7 @@ class SimulatedLoop : public EventLoop, public Network {
   ReadyQueue ready_queue_;
   TimerQueue timers_;
   TimePoint last_post_time_;
+  Duration long_task_delay_{};
   // The scheduled iteration, with the loop time of the work that it was scheduled for.
   TimerId iteration_event_id_ = 0;
   TimePoint iteration_time_ = TimePoint::max();

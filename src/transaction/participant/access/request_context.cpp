@@ -98,6 +98,7 @@ Task<> RequestContext::wait_for_transaction(const RequestTarget& target, ShardTr
                                             TimePoint deadline) {
   // An abort can arrive without a CancelRequest, which is lost with the request's connection.
   if (target.transaction) target.transaction->requests.awaited_queues.push_back(&other.progress);
+  other.is_awaited = true;
   co_await wait_on_queue(other.progress, deadline);
   if (target.transaction) {
     auto& queues = target.transaction->requests.awaited_queues;

@@ -12,6 +12,20 @@ constexpr size_t kChunkSize = size_t{256} << 10;
 constexpr size_t kChunkRowCount = 1024;
 constexpr size_t kMaxChunksInFlight = 8;
 
+// Suspends the second phase or the lock release of a large transaction. Throttling those steps
+// would also throttle the requests that wait for them.
+Task<> yield_between_steps(ShardParticipant& primary, const ShardTransaction& transaction) {
+  const auto is_blocked = [&](const auto& entry) {
+    return std::ranges::any_of(entry.second->requests.waiters, [&](const LockWaiter* waiter) {
+      return waiter->is_linked() && waiter->lock.is_held_by(transaction);
+    });
+  };
+  const bool has_waiter = transaction.is_awaited ||
+                          std::ranges::any_of(primary.get_locks().get_transactions(), is_blocked);
+  return primary.get_environment().loop.yield_to_foreground(
+      /*used_time=*/has_waiter ? Duration::zero() : Duration::max());
+}
+
 // Serializes the rows from `row_index` on until the chunk is full, and advances `row_index`.
 std::string encode_chunk(const ShardTransaction& transaction, size_t& row_index,
                          proto::WriteSet& write_set) {
@@ -458,7 +472,7 @@ Task<> ShardParticipant::apply_chunks(ShardTransactionPointer transaction,
   const auto self = shared_from_this();
   record_commit(*transaction, commit_timestamp);
   for (uint32_t index = 0; index < transaction->commit.get_chunk_count(); ++index) {
-    co_await environment_.loop.yield_to_foreground();
+    co_await yield_between_steps(*this, *transaction);
     while (environment_.chunk_count >= kMaxChunksInFlight || environment_.store.is_overloaded()) {
       co_await environment_.chunk_finished.wait_for_notification(
           environment_.loop, environment_.loop.get_time() + kOverloadPollInterval);
@@ -506,7 +520,7 @@ void ShardParticipant::end_transaction(ShardTransaction& transaction,
 Task<> ShardParticipant::release_remaining_locks(ShardTransactionPointer transaction) {
   const auto self = shared_from_this();
   do {
-    co_await environment_.loop.yield_to_foreground();
+    co_await yield_between_steps(*this, *transaction);
   } while (!locks_.release_locks(*transaction, kChunkRowCount));
   transaction->progress.notify_all();
 }
