@@ -397,7 +397,7 @@ Both recorders, the mix at 600 tps and TPC-C ran throughout.
 
 ### Findings
 
-None is fixed. No limit of the suite was changed, so runs with `--side` can fail.
+No limit of the suite was changed. The last section has the runs after the fixes.
 
 1. **A failback still exceeds the suite's 32.5 s.** Beside nothing but consecutive updates of 32 MB it took 1.5 to 5.3 s, so the previous
    fixes work. The side workload also has DDL that waits for readers, and locks that are almost always held. There, a restarted worker had
@@ -419,3 +419,23 @@ None is fixed. No limit of the suite was changed, so runs with `--side` can fail
 Not covered: the duration of P4's pauses, full disks and I/O errors, `tessera admin abandon`, reference tables under writes, revoked privileges,
 incremental backups, concurrent distribution, backups during a power loss, and the latency that paced checkpoints and throttling are meant to keep low.
 The checks do not observe whether a given pipeline was grouped.
+
+## The failed runs, after the fixes of the drains
+
+Each run had 150 or 200 s of faults, and shared six cores with up to three others at load averages of 100 to 260, where a bulk update took 2 to 20 s.
+The starred lists were rebuilt as `terminate` of a worker, a coordinator and all workers, `interrupt:worker`, `kill` of one, two and all
+workers, `wipe`, `back_up` and `restore` of a worker, and then `restart_without_one:all_workers` with partitions or `hang_disk:worker` without.
+No run that finished had any other violation than those below; the 40001 under READ COMMITTED did not recur.
+
+| Seed | Before [the fixes](bugs/drains-never-succeed.md) | With the longer drains | Also without the throttling |
+|---|---|---|---|
+| 92101 | Interrupted | Passed | No failback, twice |
+| 92105 | A wiped worker did not catch up in 30 s | No failback, twice | Passed |
+| 92107 | Placement not restored | Passed | Passed |
+| 92109 | Interrupted | Passed | Passed |
+| 94103 | No failback | Passed | Passed |
+| 94106 | No failback, twice | Passed | No failback |
+| 94107 | No failback | No failback | Passed |
+
+During each of the last column's three failures, one DDL statement was open for 40 to 60 s, beside a backup of 33 to 160 s. A failback aborts
+no transaction, so it waits for those. None of these runs was repeated on a quiet machine.
