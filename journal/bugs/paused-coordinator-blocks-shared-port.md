@@ -14,3 +14,4 @@ only its share of the connections.
 **Cost:** Up to 1 ms for each new connection to that port.
 
 **Tests:** `test_paused_coordinator_blocks_shared_port` in tests/reproductions, and `test_paused_coordinator_gets_no_new_connection`.
+`test_restart_beside_paused_coordinator_blocks_shared_port` is an expected failure.

@@ -4,20 +4,15 @@ import time
 
 import pytest
 
-from reproductions.harness.promises import check_promise
+from reproductions.harness.promises import check_promise, known_bug
 from sql_client import start_thread, wait_until
 
 CONNECTION_COUNT = 20
 
 
-@pytest.mark.exclusive
-def test_paused_coordinator_blocks_shared_port(start_cluster):
-    """CLI-4: the port of `cluster env` serves every connection while one coordinator is paused."""
-    cluster = start_cluster(shards=4, workers=3, threads=1, memory_mib=256)
+def check_shared_port(cluster):
     shared_port = cluster.get_shared_environment()["PGPORT"]
     options = {"port": shared_port, "connect_timeout": 5, "sslmode": "prefer"}
-    cluster.pause_nodes("coordinator-1")
-    time.sleep(10)
     attempts = [
         start_thread(lambda: cluster.open_connection(**options).execute("SELECT 1"))
         for _ in range(CONNECTION_COUNT)
@@ -28,6 +23,27 @@ def test_paused_coordinator_blocks_shared_port(start_cluster):
         f"expected {CONNECTION_COUNT} connections; "
         f"got {CONNECTION_COUNT - len(errors)}, and the errors {set(errors)}",
     )
+
+
+@pytest.mark.exclusive
+def test_paused_coordinator_blocks_shared_port(start_cluster):
+    """CLI-4: the port of `cluster env` serves every connection while one coordinator is paused."""
+    cluster = start_cluster(shards=4, workers=3, threads=1, memory_mib=256)
+    cluster.pause_nodes("coordinator-1")
+    time.sleep(10)
+    check_shared_port(cluster)
+
+
+@known_bug
+@pytest.mark.exclusive
+def test_restart_beside_paused_coordinator_blocks_shared_port(start_cluster):
+    """CLI-4: the port also serves every connection after the other coordinator has restarted."""
+    cluster = start_cluster(shards=4, workers=3, threads=1, memory_mib=256)
+    cluster.pause_nodes("coordinator-1")
+    cluster.kill_nodes("coordinator-2")
+    cluster.start_node("coordinator-2")
+    time.sleep(3)
+    check_shared_port(cluster)
 
 
 def test_cluster_start_crashes_without_coordinator(start_cluster):
