@@ -162,14 +162,19 @@ Task<Timestamp> agree_on_snapshot(DriverSession& session, std::span<const Relati
   bool prefers_all_clocks =
       requires_all_shards && should_collect_all_clocks(session, shard_ids.size());
   bool has_missing_clock = false;
+  const size_t requested_shard_count = shard_ids.size();
   while (true) {
     delay = std::min(delay, kMaxAcknowledgementDelay);
     const TimePoint start_time = context.loop.get_time();
     request.set_acknowledgement_delay_nanoseconds(delay.count());
-    if (prefers_all_clocks && !has_missing_clock)
-      has_missing_clock = !co_await try_collect_all_clocks(session, request);
-    if (!prefers_all_clocks || has_missing_clock)
+    has_missing_clock |= shard_ids.size() < requested_shard_count;
+    if (!prefers_all_clocks || has_missing_clock) {
       co_await run_round(session, request, shard_ids, requires_all_shards);
+    } else if (!co_await try_collect_all_clocks(session, request)) {
+      // No later attempt repeats this wait, so it must not raise `delay`.
+      has_missing_clock = true;
+      continue;
+    }
     proto::SnapshotRequest announcement;
     announcement.set_is_announcement(true);
     session.observe_timestamp(context.snapshot_validity.choose_snapshot(

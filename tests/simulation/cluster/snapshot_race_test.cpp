@@ -177,5 +177,23 @@ TEST_F(SnapshotRace, CommitOvertakesAnOutcomeOnOneShard) {
   }
 }
 
+TEST_F(SnapshotRace, UnreachableWorkerCausesNoLongAcknowledgementDelay) {
+  for (SimulatedProcess* controller : cluster_.controllers)
+    cluster_.simulator.isolate_process(*controller);
+  cluster_.simulator.isolate_process(*second_.primary);
+  Duration max_delay{};
+  cluster_.tap.add_listener([&](const TappedFrame& frame) {
+    if (const auto request = frame.parse_request<proto::SnapshotRequest>())
+      max_delay = std::max(max_delay, Duration(request->acknowledgement_delay_nanoseconds()));
+  });
+  const std::string text = "BEGIN ISOLATION LEVEL REPEATABLE READ;" + make_balance_query(first_);
+  for (int count = 0; count < 5; ++count) {
+    ASSERT_EQ(cluster_.run_query(reader_, text), "0");
+    ASSERT_EQ(cluster_.run_query(reader_, "COMMIT"), "");
+  }
+  EXPECT_GT(max_delay, 0ms);
+  EXPECT_LT(max_delay, 100ms);
+}
+
 }  // namespace
 }  // namespace tessera
