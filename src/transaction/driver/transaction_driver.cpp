@@ -12,6 +12,7 @@
 #include "transaction/driver/request_stream.h"
 #include "transaction/driver/snapshot_round.h"
 #include "transaction/peer_groups.h"
+#include "transaction/status_relay.h"
 #include "transaction/time_slice.h"
 #include "types/row_codec.h"
 
@@ -495,6 +496,7 @@ class LoopTransactionDriver final : public TransactionDriver {
                  .cluster_view = cluster_view,
                  .id_allocator = id_allocator} {
     register_id_assignment_handler(rpc_node, id_allocator);
+    register_status_relay(rpc_node, cluster_view);
     rpc_node.register_handler<proto::DeadlockProbe>(
         [this](const proto::DeadlockProbe& probe, RpcCaller /*caller*/) {
           const auto target = session_index_.find(probe.target_transaction_id());

@@ -4,6 +4,7 @@
 
 #include "runtime/task_group.h"
 #include "transaction/peer_groups.h"
+#include "transaction/status_relay.h"
 
 namespace tessera {
 namespace {
@@ -78,29 +79,46 @@ TransactionRecovery::TransactionRecovery(RpcNode& rpc_node, ClusterView& cluster
       [this](proto::CommitVoteRequest request, RpcCaller caller) {
         rpc_node_.get_loop().spawn_task(serve_vote_request(std::move(request), caller));
       });
+  register_status_relay(rpc_node, cluster_view);
   cluster_view.add_listener(
       [this] { has_unavailable_shard_ = has_unavailable_shard(cluster_view_); });
   rpc_node.get_loop().spawn_task(run_passes());
 }
 
 template <typename Response, typename Request>
-Task<Response> TransactionRecovery::call_primary(ShardId shard_id, Request request) {
+Task<std::optional<RpcResult<Response>>> TransactionRecovery::call_until_failover(
+    RpcPeer& peer, ShardId shard_id, const Request& request) {
   struct Call {
-    std::optional<Response> response;
+    std::optional<RpcResult<Response>> result;
     WaitQueue finished;
   };
   const auto call = std::make_shared<Call>();
   const Epoch epoch = cluster_view_.get_map().shards[shard_id].epoch;
-  cluster_view_.get_primary_peer(shard_id).start_call<Response>(
-      request, kNoTimeout, [call](RpcResult<Response> result) {
-        call->response = std::move(result.response);
-        call->finished.notify_all();
-      });
+  peer.start_call<Response>(request, kNoTimeout, [call](RpcResult<Response> result) {
+    call->result = std::move(result);
+    call->finished.notify_all();
+  });
   EventLoop& loop = rpc_node_.get_loop();
-  while (!call->response && cluster_view_.get_map().shards[shard_id].epoch == epoch) {
+  while (!call->result && cluster_view_.get_map().shards[shard_id].epoch == epoch) {
     co_await call->finished.wait_for_notification(loop, loop.get_time() + kEpochPollInterval);
   }
-  co_return std::move(call->response).value_or(Response());
+  co_return std::move(call->result);
+}
+
+template <typename Response, typename Request>
+Task<Response> TransactionRecovery::call_primary(ShardId shard_id, Request request) {
+  auto result = co_await call_until_failover<Response>(cluster_view_.get_primary_peer(shard_id),
+                                                       shard_id, request);
+  if (result && result->status != RpcStatus::kOk) {
+    const size_t relay_index = relay_index_;
+    if (RpcPeer* relay = find_relay_peer(rpc_node_, cluster_view_, shard_id, relay_index)) {
+      const proto::StatusRelayRequest relay_request = make_relay_request(shard_id, request);
+      result = co_await call_until_failover<Response>(*relay, shard_id, relay_request);
+      if (result && result->status != RpcStatus::kOk) relay_index_ = relay_index + 1;
+    }
+  }
+  if (!result) co_return Response();
+  co_return std::move(result->response);
 }
 
 Task<> TransactionRecovery::run_passes() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "metadata/cluster_view.h"
@@ -27,7 +28,12 @@ class TransactionRecovery {
   void start_pass();
   // The transactions of `batch` have home shards with the same primary loop.
   Task<> ask_home_shards(std::vector<InDoubt> batch);
-  // Returns an empty response if the call fails, or if the shard gets another primary meanwhile.
+  // Returns nothing if `shard_id` gets another primary before the call ends.
+  template <typename Response, typename Request>
+  Task<std::optional<RpcResult<Response>>> call_until_failover(RpcPeer& peer, ShardId shard_id,
+                                                               const Request& request);
+  // Repeats a failed call through a relay. Returns an empty response if that fails too, or if the
+  // shard gets another primary meanwhile.
   template <typename Response, typename Request>
   Task<Response> call_primary(ShardId shard_id, Request request);
   Task<> serve_request(proto::ResolveRequest request, RpcCaller caller);
@@ -44,6 +50,8 @@ class TransactionRecovery {
   // Some shard has no live majority, so no failover will end its transactions.
   bool has_unavailable_shard_ = false;
   bool is_retry_scheduled_ = false;
+  // The argument of find_relay_peer. It advances when a relayed call fails.
+  size_t relay_index_ = 0;
 };
 
 }  // namespace tessera
