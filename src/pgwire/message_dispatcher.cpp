@@ -123,7 +123,11 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
   bool is_skipping_until_sync = false;
   bool needs_admission = true;
   while (true) {
-    if (channel_.is_output_full() && !co_await channel_.flush_output()) co_return;
+    // A termination interrupts a flush. An Execute that precedes a Sync can have committed, and
+    // drivers report an error before ReadyForQuery as that statement's.
+    if (channel_.is_output_full() && !channel_.peek_input().starts_with(kSyncMessage) &&
+        !co_await channel_.flush_output())
+      co_return;
     if (is_stopping_ && is_idle_) {
       throw SqlError(SqlState::kAdminShutdown,
                      "terminating connection due to administrator command");

@@ -5,6 +5,7 @@ from contextlib import suppress
 
 import pytest
 
+from local_cluster import wait_until
 from reproductions.harness.promises import check_equal
 from reproductions.harness.wire_client import (
     FLUSH,
@@ -121,6 +122,18 @@ def test_terminated_session_keeps_locks_and_commits(database):
         session.exchange_messages(SYNC)
     total = operator.fetch_value("SELECT sum(cents) FROM accounts")
     check_equal((lock_sqlstate, total), (None, "200"))
+
+
+def test_termination_hides_commit(database):
+    """TX-1: no error precedes the ReadyForQuery of a committed write whose result is unread."""
+    session, operator = database.open_wire_connection(0), database.open_wire_connection(1)
+    operator.run_query("CREATE TABLE accounts (id int PRIMARY KEY, cents int)")
+    operator.run_query("INSERT INTO accounts VALUES (1, 0)")
+    update = "UPDATE accounts SET cents = 1 WHERE id = 1 RETURNING repeat('x', cents * 12000000)"
+    session.send_messages(encode_statement(update), SYNC)
+    wait_until(lambda: operator.fetch_value("SELECT cents FROM accounts") == "1")
+    assert operator.fetch_value(f"SELECT pg_terminate_backend({session.process_id})") == "t"
+    check_equal([message[0] for message in session.read_until("E")][-3:], ["C", "Z", "E"])
 
 
 @pytest.mark.parametrize("lock_clause", ["", "FOR SHARE"])
