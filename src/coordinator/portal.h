@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <string>
@@ -39,6 +40,8 @@ struct Portal {
   Cursor* cursor = nullptr;
   // For a query that locks rows after other statements have run: what it saw at its start.
   std::optional<StatementView> view = std::nullopt;
+  // Set if `view` was acquired before the start: the session's settings at that time.
+  std::unique_ptr<BindingSettings> view_settings{};
   // For EXPLAIN ANALYZE, whose rows are discarded.
   PlanStatistics* statistics = nullptr;
   // Set during MOVE.
@@ -75,6 +78,15 @@ class PortalTable {
     return name.empty() ? unnamed_portal_.get() == &portal
                         : has_named_portal(name) && get_portal(name).get() == &portal;
   }
+  // Whether a portal has a snapshot, and can still read rows.
+  [[nodiscard]] bool has_open_query() const {
+    const auto is_open = [](const std::shared_ptr<Portal>& portal) {
+      return portal && (portal->execution || (portal->view && !portal->has_started));
+    };
+    return is_open(unnamed_portal_) || std::ranges::any_of(named_portals_, [&](const auto& entry) {
+             return is_open(entry.second);
+           });
+  }
   void remove_portal(std::string_view name) {
     if (name.empty()) {
       unnamed_portal_.reset();
@@ -90,6 +102,14 @@ class PortalTable {
   uint64_t allocate_savepoint_number() { return ++savepoint_number_; }
   // Makes a rollback to any existing savepoint close `portal`.
   void attach_to_savepoint(Portal& portal) const { portal.savepoint_number = savepoint_number_; }
+  // Follows the first run of `portal`. Calls attach_to_savepoint if a rollback would undo the locks
+  // or writes of rows that the portal has not returned yet.
+  void record_first_run(Portal& portal) const {
+    const CompiledStatement& compiled = *portal.statement->compiled;
+    if (compiled.find_node<ast::SelectStatement>() == nullptr ||
+        (portal.execution && compiled.plan->takes_locks && !can_suspend_plan(*compiled.plan)))
+      attach_to_savepoint(portal);
+  }
   void remove_portals_since(uint64_t savepoint_number) {
     if (unnamed_portal_ && unnamed_portal_->savepoint_number >= savepoint_number)
       unnamed_portal_.reset();

@@ -8,6 +8,7 @@
 #include "coordinator/copy/single_shard_dispatcher.h"
 #include "coordinator/locks/target_locks.h"
 #include "coordinator/membership_lease.h"
+#include "coordinator/portal_plan.h"
 #include "coordinator/session_computation.h"
 #include "coordinator/system_catalogs/dump_consistency.h"
 #include "runtime/computation.h"
@@ -220,28 +221,12 @@ void start_execution(SessionContext& session, Portal& portal, bool is_last_state
   if (portal.statistics != nullptr) portal.execution->collect_statistics(*portal.statistics);
 }
 
-// A portal with a view starts after other statements, possibly with a new plan. Throws unless that
-// plan, `current`, reads what `declared` would have read.
-void check_cursor_relations(const SessionCatalog& catalog, const CompiledStatement& declared,
-                            const CompiledStatement& current) {
+// Throws unless `current`, the new plan of a portal with a view, has the relations of `declared`.
+void check_cursor_relations(const CompiledStatement& declared, const CompiledStatement& current) {
   if (!std::ranges::equal(declared.relations, current.relations, {}, &RelationDescriptor::oid,
                           &RelationDescriptor::oid)) {
     throw SqlError(SqlState::kObjectNotInPrerequisiteState,
                    "a name in the cursor's query refers to another relation than at DECLARE");
-  }
-  const auto count_dropped_columns = [](const RelationDescriptor& relation) {
-    return std::ranges::count_if(relation.columns, &ColumnDescriptor::is_dropped);
-  };
-  for (size_t index = 0; index < current.relations.size(); ++index) {
-    const RelationDescriptor& old_relation = *declared.relations[index];
-    const RelationDescriptor& relation = *current.relations[index];
-    if (!catalog.has_changed_entry(relation)) continue;
-    if (relation.id != old_relation.id || relation.view_query != old_relation.view_query ||
-        count_dropped_columns(relation) != count_dropped_columns(old_relation)) {
-      throw SqlError(SqlState::kObjectInUse,
-                     R"(relation "{}" was truncated or altered while a cursor was using it)",
-                     relation.name);
-    }
   }
 }
 
@@ -284,7 +269,12 @@ Task<> lock_query_tables(SessionContext& session, StatementCompiler& compiler,
 }
 
 Task<> acquire_portal_view(SessionContext& session, StatementCompiler& compiler, Portal& portal) {
+  if (!check_membership_lease(session.loop)) co_await acquire_membership_lease(session);
   co_await lock_query_tables(session, compiler, *portal.statement, /*locks_all=*/true);
+  const std::span<const std::string> search_path = session.catalog.get_search_path();
+  portal.view_settings =
+      std::make_unique<BindingSettings>(std::vector(search_path.begin(), search_path.end()),
+                                        session.transaction.get_format_context());
   DistributedTransaction& transaction = session.transaction.get_distributed_transaction();
   session.transaction.begin_statement(/*is_last_statement=*/false);
   // The plan can be stale, so the snapshot is not limited to its relations and shards.
@@ -302,9 +292,16 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
   const bool starts_plan = !std::exchange(portal.has_started, true);
   const std::shared_ptr<const CompiledStatement> declared =
       starts_plan && portal.view ? portal.statement->compiled : nullptr;
+  bool keeps_names = declared != nullptr;
   if (max_row_count != kNoRowLimit && starts_plan &&
-      locks_unread_rows(*portal.statement->compiled, max_row_count))
-    portal.statement = co_await compiler.compile_on_demand_variant(*portal.statement);
+      locks_unread_rows(*portal.statement->compiled, max_row_count)) {
+    if (keeps_names) {
+      keeps_names =
+          co_await try_refresh_portal_plan(session, compiler, portal, /*locks_on_demand=*/true);
+    }
+    if (!keeps_names)
+      portal.statement = co_await compiler.compile_on_demand_variant(*portal.statement);
+  }
   PreparedStatement& statement = *portal.statement;
   if (!starts_plan && !portal.execution) co_return QueryProgress{};
   const bool can_precede_savepoint =
@@ -322,13 +319,18 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
   };
   TargetLocks target_locks(session);
   for (int stale_plan_count = 0;;) {
-    if (starts_plan && !try_lock_statement(session, compiler, statement, target_locks))
+    if (keeps_names) {
+      keeps_names =
+          co_await try_refresh_portal_plan(session, compiler, portal, /*locks_on_demand=*/false);
+    }
+    if (starts_plan && !keeps_names &&
+        !try_lock_statement(session, compiler, statement, target_locks))
       co_await lock_statement(session, compiler, statement, target_locks);
     const StatementPlan* plan = statement.compiled->plan.get();
     const bool is_select = statement.compiled->find_node<ast::SelectStatement>() != nullptr;
     session.statement_uses_tables = plan != nullptr && !plan->relations.empty();
     ResultWriter writer(session, portal);
-    if (declared) check_cursor_relations(session.catalog, *declared, *statement.compiled);
+    if (declared) check_cursor_relations(*declared, *statement.compiled);
     if (starts_plan && session.system_catalog.is_dump_transaction())
       co_await writer.use_dumped_columns();
     const bool is_locked_write = starts_plan && portal.statistics == nullptr &&

@@ -20,6 +20,7 @@
 
 namespace tessera {
 
+class PortalTable;
 class TargetLocks;
 
 // The state of one session that statements work with.
@@ -49,6 +50,8 @@ struct SessionContext final : SessionServices {
   SessionActivity activity{*this};
   SessionProgress progress;
   CursorTable cursors;
+  // Null in a session that has no client.
+  const PortalTable* portals = nullptr;
   ForeignKeyEnforcer foreign_keys{*this};
   AdvisoryLocks advisory_locks{transaction, settings};
   AccessShareLocks access_share_locks{loop, transaction, settings};

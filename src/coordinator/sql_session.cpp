@@ -153,6 +153,7 @@ class SqlSession final : public Session {
         compiler_(context_),
         block_(context_, portals_),
         utilities_(context_, compiler_, block_, portals_) {
+    context_.portals = &portals_;
     context_.activity.terminate_session = [this] { terminate_session(); };
   }
   ~SqlSession() override {
@@ -585,9 +586,10 @@ Task<> SqlSession::execute_portal(std::string_view name, uint32_t max_row_count,
   const bool ends_transaction = is_followed_by_sync && (copy == nullptr || !copy->is_from);
   const size_t row_limit = max_row_count > 0 && compiled.returns_rows ? max_row_count : kNoRowLimit;
   const SessionTransaction::StatementScope scope(context_.transaction);
-  if (!portal->has_started) portals_.attach_to_savepoint(*portal);
+  const bool is_first_run = !portal->has_started;
   try {
     co_await run_portal(*portal, row_limit, ends_transaction);
+    if (is_first_run) portals_.record_first_run(*portal);
   } catch (SqlError& error) {
     portals_.attach_to_savepoint(*portal);
     const std::string_view text = portal->statement->compiled->source->text;

@@ -192,6 +192,36 @@ Task<PreparedStatementPtr> StatementCompiler::compile_on_demand_variant(
   co_return variant;
 }
 
+Task<std::shared_ptr<const CompiledStatement>> StatementCompiler::compile_with_relations(
+    const CompiledStatement& original, std::vector<DescriptorPtr> relations,
+    const BindingSettings& settings, bool locks_on_demand) {
+  const auto compiled = std::make_shared<CompiledStatement>(original.source, original.syntax);
+  compiled->relations = std::move(relations);
+  compiled->declared_types = original.declared_types;
+  compiled->parameter_types = original.parameter_types;
+  compiled->locks_on_demand = locks_on_demand;
+  BindingContext context =
+      session_.create_binding_context(compiled->relations, &compiled->relation_uses);
+  context.search_path = settings.search_path;
+  context.format_context = settings.format_context;
+  context.stored_expression_cache = nullptr;
+  PlanningStatistics statistics(session_.loop);
+  context.statistics = &statistics;
+  const ast::Statement& query = *find_query(*original.syntax);
+  PlannedStatement planned;
+  const auto make_plan = [&] {
+    compiled->relation_uses.clear();
+    planned = plan_statement(query, context, original.parameter_types,
+                             ParameterPolicy::kDeclaredOnly, locks_on_demand);
+  };
+  compiled->plan_memory = co_await run_compilation(session_, query.source_length, make_plan);
+  compiled->max_row_count = planned.max_row_count;
+  compiled->plan = std::move(planned.plan);
+  compiled->locked_relations = list_locked_relations(compiled->relations, *compiled->plan);
+  describe_result(*compiled);
+  co_return compiled;
+}
+
 Task<PlannedStatement> StatementCompiler::plan_query(const ast::Statement& query,
                                                      std::span<const DataType> declared_types,
                                                      ParameterPolicy policy,

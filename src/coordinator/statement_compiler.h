@@ -36,6 +36,12 @@ struct PreparedStatement {
 };
 using PreparedStatementPtr = std::shared_ptr<PreparedStatement>;
 
+// The settings that the meaning of a statement's text depends on.
+struct BindingSettings {
+  std::vector<std::string> search_path;
+  FormatContext format_context;
+};
+
 SqlError make_undefined_statement_error(std::string_view name);
 // Whether `error` is about the text, as opposed to the session or the cluster.
 bool is_compilation_error(const SqlError& error);
@@ -71,6 +77,11 @@ class StatementCompiler {
                                                bool locks_on_demand = false);
   // Returns the query of `statement` with a plan that locks only the rows that have been read.
   Task<PreparedStatementPtr> compile_on_demand_variant(PreparedStatement& statement);
+  // Plans the query of `original` over `relations`, without a lookup or a lock. They need not be
+  // stored versions, so the result must not be shared.
+  Task<std::shared_ptr<const CompiledStatement>> compile_with_relations(
+      const CompiledStatement& original, std::vector<DescriptorPtr> relations,
+      const BindingSettings& settings, bool locks_on_demand);
 
   // Whether the plan of `statement` can be used without refresh_statement.
   [[nodiscard]] bool is_current(const PreparedStatement& statement) const {

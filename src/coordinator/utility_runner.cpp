@@ -150,12 +150,13 @@ Task<uint64_t> UtilityRunner::move_portal(const ast::FetchStatement& fetch) {
         R"(MOVE in protocol-level portal "{}" is supported only forward and for a query)",
         fetch.name);
   }
-  if (!portal->has_started) portals_.attach_to_savepoint(*portal);
+  const bool is_first_run = !portal->has_started;
   portal->discards_rows = true;
   try {
     const QueryProgress progress =
         co_await run_query(session_, compiler_, *portal, fetch.count, /*is_last_statement=*/false);
     portal->discards_rows = false;
+    if (is_first_run) portals_.record_first_run(*portal);
     co_return progress.row_count;
   } catch (const SqlError&) {
     portals_.remove_portal(fetch.name);

@@ -22,7 +22,7 @@ def test_cursor_reads_no_other_table_after_search_path_changes(cluster):
     session.run_query(CREATE_JOBS)
     session.run_query("CREATE SCHEMA other; CREATE TABLE other.jobs AS SELECT 99 AS id")
     session.run_query(f"{DECLARE}; SET LOCAL search_path = other")
-    assert session.try_query("FETCH all_jobs").sqlstate == "55000"
+    assert session.run_query("FETCH ALL all_jobs") == [(1,), (2,)]
 
 
 def test_cursor_fails_after_its_transaction_changes_the_relation(cluster):
@@ -30,6 +30,7 @@ def test_cursor_fails_after_its_transaction_changes_the_relation(cluster):
     session.run_query(CREATE_JOBS)
     for change in (
         "TRUNCATE jobs",
+        "DROP TABLE jobs",
         "ALTER TABLE jobs ALTER id TYPE int USING id + 1",
         "ALTER TABLE jobs DROP id, ADD id int",
     ):
@@ -38,11 +39,16 @@ def test_cursor_fails_after_its_transaction_changes_the_relation(cluster):
         session.run_query(f"ROLLBACK; {DECLARE}; SAVEPOINT first; {change}; ROLLBACK TO first")
         assert session.run_query("FETCH ALL all_jobs") == [(1,), (2,)], change
         session.run_query("ROLLBACK")
+
+
+def test_cursor_keeps_the_definition_of_a_replaced_view(cluster):
+    session = cluster.open_session()
+    session.run_query(CREATE_JOBS)
     session.run_query("""
         BEGIN; CREATE VIEW first_jobs AS SELECT id FROM jobs WHERE id = 1;
         DECLARE first_job CURSOR FOR SELECT id FROM first_jobs FOR UPDATE;
         CREATE OR REPLACE VIEW first_jobs AS SELECT id FROM jobs WHERE id = 2""")
-    assert session.try_query("FETCH first_job").sqlstate == "55006"
+    assert session.run_query("FETCH ALL first_job") == [(1,)]
 
 
 def test_cursor_locks_fetched_rows_of_reference_table(server):

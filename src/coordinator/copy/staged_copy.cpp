@@ -5,6 +5,7 @@
 #include "coordinator/copy/prefetched_rows.h"
 #include "coordinator/ddl/table_loader.h"
 #include "coordinator/ddl/table_storage.h"
+#include "coordinator/portal.h"
 #include "coordinator/session_computation.h"
 
 namespace tessera {
@@ -30,10 +31,11 @@ class CopyInsertion {
   }
 
  private:
-  // Cursors and deferred checks can refer to the old relation.
+  // Cursors, portals and deferred checks can refer to the old relation.
   [[nodiscard]] bool can_replace_table() const {
     return session_.catalog.has_created_relation(table_->id) && can_load_indexes(table_->indexes) &&
            table_->foreign_keys.empty() && session_.cursors.is_empty() &&
+           (session_.portals == nullptr || !session_.portals->has_open_query()) &&
            !session_.foreign_keys.get_deferred_checks().has_checks();
   }
 
