@@ -40,6 +40,17 @@ struct LockedJoin {
     add_source(item.source, item.first_column, is_nullable);
   }
 
+  [[nodiscard]] bool uses_several_tables(const ExpressionPtr& expression) const {
+    ColumnSet columns;
+    collect_columns(expression, columns);
+    const auto is_used = [&](const Table& table) {
+      const auto column = columns.lower_bound(table.first_column);
+      return column != columns.end() &&
+             column->first < table.first_column + table.relation->columns.size();
+    };
+    return absl::c_count_if(tables, is_used) > 1;
+  }
+
   std::vector<uint32_t> locked_tables;
   std::vector<Table> tables;
   // Those that every result row satisfies.
@@ -92,9 +103,26 @@ Pipeline plan_locked_join(BoundSelect& select, LockPolicy policy, PlanningContex
   }
   if (!sort.keys.empty()) pipeline.add_operator(std::move(sort));
 
+  // One transaction can have changed several of the locked rows, so a conjunct over several locked
+  // tables is evaluated after the last lock, when all of its columns have their newest values.
+  ExpressionList conjuncts;
+  append_conjuncts(where, conjuncts);
+  ExpressionPtr scan_condition;
+  ExpressionPtr final_condition;
+  ExpressionList guarded_uses = join.outer_uses;
+  for (const ExpressionPtr& conjunct : conjuncts) {
+    if (!join.uses_several_tables(conjunct)) {
+      add_conjunct(conjunct, scan_condition);
+    } else if (is_movable(*conjunct)) {
+      add_conjunct(map_columns(conjunct), final_condition);
+    } else {
+      guarded_uses.push_back(conjunct);
+    }
+  }
+
   for (const auto& [relation, first_column] : join.tables) {
-    KeyedScanBuilder scan(relation, first_column, where, context);
-    for (const ExpressionPtr& use : join.outer_uses) scan.guard_columns(use);
+    KeyedScanBuilder scan(relation, first_column, scan_condition, context);
+    for (const ExpressionPtr& use : guarded_uses) scan.guard_columns(use);
     ProjectNode projection;
     for (const auto& [index, column] : columns) {
       projection.expressions.push_back(scan.localize_columns(column));
@@ -106,6 +134,7 @@ Pipeline plan_locked_join(BoundSelect& select, LockPolicy policy, PlanningContex
         {.is_ordered = is_ordered},
         make_plan_node(std::move(projection), make_plan_node(LockNode{policy}, scan.take_scan())));
   }
+  if (final_condition) pipeline.add_operator(FilterNode{std::move(final_condition)});
   return pipeline;
 }
 
