@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include "coordinator/access_control/privilege_commands.h"
 #include "coordinator/access_control/query_authorization.h"
+#include "coordinator/access_control/revocation_blockers.h"
 #include "coordinator/access_control/role_commands.h"
 #include "coordinator/ddl/alter_table.h"
 #include "coordinator/ddl/catalog_upgrade.h"
@@ -68,15 +69,15 @@ class ChangeRunner {
   }
   Task<std::string> operator()(const ast::GrantStatement& statement) {
     return run_command(statement.is_revoke ? "REVOKE" : "GRANT",
-                       change_privileges(session_, statement));
+                       change_privileges(session_, statement), statement.is_revoke);
   }
   Task<std::string> operator()(const ast::GrantRoleStatement& statement) {
     return run_command(statement.is_revoke ? "REVOKE ROLE" : "GRANT ROLE",
-                       change_memberships(session_, statement));
+                       change_memberships(session_, statement), statement.is_revoke);
   }
   Task<std::string> operator()(const ast::DefineRoleStatement& statement) {
     return run_command(statement.is_new ? "CREATE ROLE" : "ALTER ROLE",
-                       define_role(session_, statement));
+                       define_role(session_, statement), !statement.is_new);
   }
   Task<std::string> operator()(const ast::RenameRoleStatement& statement) {
     return run_command("ALTER ROLE", rename_role(session_, statement));
@@ -85,13 +86,13 @@ class ChangeRunner {
     return run_command("ALTER ROLE", change_role_default(session_, statement));
   }
   Task<std::string> operator()(const ast::DropRoleStatement& statement) {
-    return run_command("DROP ROLE", drop_roles(session_, statement));
+    return run_command("DROP ROLE", drop_roles(session_, statement), /*can_revoke=*/true);
   }
   Task<std::string> operator()(const ast::ReassignOwnedStatement& statement) {
     return run_command("REASSIGN OWNED", reassign_owned_objects(session_, statement));
   }
   Task<std::string> operator()(const ast::DropOwnedStatement& statement) {
-    return run_command("DROP OWNED", drop_owned_objects(session_, statement));
+    return run_command("DROP OWNED", drop_owned_objects(session_, statement), /*can_revoke=*/true);
   }
   Task<std::string> operator()(const ast::CreateSchemaStatement& statement) {
     return run_command("CREATE SCHEMA", create_schema(session_, statement));
@@ -127,9 +128,10 @@ class ChangeRunner {
         absl::AsciiStrToUpper(std::string(get_kind_name(convert_object_kind(kind)))));
   }
 
-  Task<std::string> run_command(std::string tag, Task<> command) {
+  Task<std::string> run_command(std::string tag, Task<> command, bool can_revoke = false) {
     session_.transaction.check_writable(tag);
     co_await upgrade_catalog(session_);
+    if (can_revoke) command = run_revocation(session_, std::move(command));
     co_await command;
     co_return tag;
   }

@@ -1,0 +1,125 @@
+#include "coordinator/access_control/revocation_blockers.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <set>
+
+#include "coordinator/access_control/role_directory.h"
+#include "coordinator/monitoring/worker_query.h"
+#include "coordinator/session_activity.pb.h"
+#include "coordinator/session_context.h"
+#include "runtime/wait_queue.h"
+#include "transaction/monitoring.pb.h"
+
+namespace tessera {
+namespace {
+
+// A transaction is terminated once two consecutive checks have found it.
+constexpr Duration kCheckInterval = 1s;
+
+// Returns the transactions for whose catalog rows those of `session` wait, also indirectly.
+Task<std::set<TransactionId>> fetch_catalog_blockers(SessionContext& session) {
+  const auto workers = co_await query_workers<proto::LockListResponse>(
+      session.loop, proto::LockListRequest(), kCheckInterval);
+  std::vector<TransactionId> waiter_ids =
+      session.transaction.get_distributed_transaction().list_transaction_ids();
+  std::set<TransactionId> blocker_ids;
+  for (size_t index = 0; index < waiter_ids.size(); ++index) {
+    for (const auto& lock : workers.response.locks()) {
+      if (lock.transaction_id() != waiter_ids[index] || lock.relation_id() != kCatalogRelationId)
+        continue;
+      for (const TransactionId id : lock.blocking_transaction_ids()) {
+        if (blocker_ids.insert(id).second) waiter_ids.push_back(id);
+      }
+    }
+  }
+  co_return blocker_ids;
+}
+
+// Returns the roles that can change other roles, or the privileges of a permanent object.
+Task<std::set<uint32_t>> list_administrators(SessionContext& session, const RoleDirectory& roles,
+                                             uint32_t database_oid) {
+  std::set<uint32_t> oids;
+  for (const proto::Role& role : roles.get_list().roles()) {
+    if (role.is_superuser() || role.can_create_roles() ||
+        std::ranges::any_of(role.memberships(), &proto::Role::Membership::has_admin_option))
+      oids.insert(role.oid());
+  }
+  for (const uint32_t listed_oid : {0U, database_oid}) {
+    const std::vector<DescriptorPtr> entries = co_await session.catalog.list_entries(listed_oid);
+    for (const DescriptorPtr& entry : entries) {
+      if (entry->persistence == RelationPersistence::kTemporary ||
+          is_temporary_schema(entry->kind == RelationKind::kSchema ? entry->name : entry->schema))
+        continue;
+      oids.insert(get_owner_oid(*entry));
+      if (!entry->acl) continue;
+      // With CREATE, a role can own an object that it has not committed yet.
+      for (const AclItem& item : *entry->acl) {
+        if (item.grant_options != 0 || (item.privileges & kCreatePrivilege) != 0)
+          oids.insert(item.grantee_oid);
+      }
+    }
+  }
+  co_return oids;
+}
+
+Task<> terminate_blockers(SessionContext& session, const RoleDirectory& roles,
+                          const std::set<TransactionId>& blocker_ids) {
+  const proto::SessionActivityResponse activity = co_await fetch_locking_sessions(session.loop);
+  for (const auto& other : activity.sessions()) {
+    if (std::ranges::none_of(other.transaction_ids(),
+                             [&](TransactionId id) { return blocker_ids.contains(id); }))
+      continue;
+    const std::set<uint32_t> administrators =
+        co_await list_administrators(session, roles, other.database_oid());
+    if (administrators.contains(kPublicRoleOid) ||
+        std::ranges::any_of(roles.list_memberships(other.role_oid(), /*requires_inherit=*/false),
+                            [&](uint32_t oid) { return administrators.contains(oid); }))
+      continue;
+    if (other.process_id() == 0 ||
+        !co_await signal_session(session, other.process_id(), /*is_termination=*/true))
+      continue;
+    session.send_notice(
+        NoticeSeverity::kWarning,
+        {SqlState::kWarning, R"(terminated session {} of role "{}", which held a catalog lock)",
+         other.process_id(), other.role_name()});
+  }
+}
+
+}  // namespace
+
+Task<> run_revocation(SessionContext& session, Task<> command) {
+  const auto roles = co_await session.access.load_roles();
+  if (!(co_await session.access.load_rights()).has_rights_of(kSignalBackendRoleOid))
+    co_return co_await command;
+  bool has_ended = false;
+  WaitQueue command_ended;
+  const auto run_command = [&]() -> Task<> {
+    const absl::Cleanup report_end = [&] {
+      has_ended = true;
+      command_ended.notify_all();
+    };
+    co_await command;
+  };
+  const auto watch_blockers = [&]() -> Task<> {
+    std::set<TransactionId> previous_ids;
+    while (!has_ended && !co_await command_ended.wait_for_notification(
+                             session.loop.event_loop, session.get_time() + kCheckInterval)) {
+      std::set<TransactionId> blocker_ids = co_await fetch_catalog_blockers(session);
+      std::erase_if(previous_ids, [&](TransactionId id) { return !blocker_ids.contains(id); });
+      try {
+        if (!previous_ids.empty()) co_await terminate_blockers(session, *roles, previous_ids);
+      } catch (const SqlError& error) {
+        // The next check repeats a read of the catalog that a failover has interrupted.
+        if (error.sqlstate != SqlState::kSerializationFailure) throw;
+      }
+      previous_ids = std::move(blocker_ids);
+    }
+  };
+  TaskGroup tasks(session.loop.event_loop);
+  tasks.start_task(run_command());
+  tasks.start_task(watch_blockers());
+  co_await tasks.wait_for_tasks();
+}
+
+}  // namespace tessera

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "runtime/task.h"
+
+namespace tessera {
+
+struct SessionContext;
+
+// Runs `command`, which takes rights away from a role. Any role can hold a catalog lock that it
+// needs, for example with a temporary view. While it waits for such a lock, the sessions in its way
+// are terminated if their roles administer nothing and `session` may signal them.
+Task<> run_revocation(SessionContext& session, Task<> command);
+
+}  // namespace tessera
