@@ -1,14 +1,16 @@
-# A writer's stronger lock deadlocks with a waiting index build
+# A writer's stronger lock deadlocked with a waiting index build
 
 **Found by:** an independent model run that tested the changes to table locks.
 
-**How it showed:** While `CREATE INDEX` waits for a writer, that writer gets 40P01 from `LOCK TABLE`, `ALTER TABLE` or
+**Symptom:** While `CREATE INDEX` waited for a writer, that writer got 40P01 from `LOCK TABLE`, `ALTER TABLE` or
 `TRUNCATE`, also in release 0.2. PostgreSQL completes both transactions.
 
-**Cause:** By reading: the build holds `ACCESS SHARE` and tentative locks on the other shards, and `Lock::can_overtake`
-lets only `ROW EXCLUSIVE` and `ROW SHARE` overtake a tentative lock.
+**Cause:** The build holds `ACCESS SHARE` and tentative locks on the other shards, and only `ROW EXCLUSIVE` and
+`ROW SHARE` could overtake a tentative lock.
 
-**Fix:** Open.
+**Fix:** Stronger modes overtake one too. The build's wait is a deadlock's preferred victim, and then releases
+`ACCESS SHARE` and starts again.
 
-**Test:** `test_lock_upgrade_deadlocks_with_waiting_index_build` in
-tests/reproductions/concurrency/test_lock_queues.py.
+**Cost:** `CREATE INDEX` and a new foreign key take two more round trips for each table.
+
+**Tests:** `test_lock_upgrade_deadlocks_with_waiting_index_build`.

@@ -133,6 +133,42 @@ Task<> lock_table(SessionContext& session, const ast::TableName& name, LockPolic
   throw make_changing_table_error(name.name);
 }
 
+enum class LockAttemptResult : uint8_t {
+  kLocked,
+  // The request was a deadlock's victim, and has been undone.
+  kUndone,
+  // The descriptor is stale, or its ACCESS SHARE lock has been released.
+  kNeedsLookup,
+};
+
+Task<LockAttemptResult> try_lock_as_victim(SessionContext& session, const RelationDescriptor& table,
+                                           LockMode mode, size_t kept_lock_count,
+                                           bool locks_all_shards) {
+  DistributedTransaction& transaction = session.transaction.get_distributed_transaction();
+  const uint32_t savepoint_id = transaction.begin_attempt();
+  ShardRequest request = make_lock_request(session, table, {mode});
+  if (!locks_all_shards) request.shards.resize(1);
+  request.is_tentative = mode >= LockMode::kShareUpdateExclusive;
+  // This makes the request a deadlock's preferred victim, once.
+  request.is_concurrent = true;
+  std::unique_ptr<SqlError> failure;
+  try {
+    co_await run_lock_request(session, std::move(request));
+    co_return LockAttemptResult::kLocked;
+  } catch (SqlError& error) {
+    if (error.sqlstate != SqlState::kDeadlockDetected && error.sqlstate != SqlState::kStalePlan)
+      throw;
+    failure = std::make_unique<SqlError>(std::move(error));
+  }
+  if (!co_await transaction.try_undo_statement(savepoint_id, failure->sqlstate))
+    throw SqlError(std::move(*failure));
+  if (failure->sqlstate == SqlState::kStalePlan) co_return LockAttemptResult::kNeedsLookup;
+  if (!session.access_share_locks.has_transferred_lock(kept_lock_count))
+    co_return LockAttemptResult::kUndone;
+  session.access_share_locks.release_locks(kept_lock_count);
+  co_return LockAttemptResult::kNeedsLookup;
+}
+
 }  // namespace
 
 Task<bool> try_lock_on_shards(SessionContext& session, const RelationDescriptor& table,
@@ -156,30 +192,23 @@ Task<bool> try_lock_on_shards(SessionContext& session, const RelationDescriptor&
 
 Task<bool> try_lock_first_shard(SessionContext& session, const RelationDescriptor& table,
                                 LockMode mode, size_t kept_lock_count) {
-  DistributedTransaction& transaction = session.transaction.get_distributed_transaction();
-  const uint32_t savepoint_id = transaction.begin_attempt();
-  ShardRequest request = make_lock_request(session, table, {mode});
-  request.shards.resize(1);
-  request.is_tentative = mode >= LockMode::kShareUpdateExclusive;
-  // This makes the request a deadlock's preferred victim, once.
-  request.is_concurrent = true;
-  std::unique_ptr<SqlError> failure;
-  try {
-    co_await run_lock_request(session, std::move(request));
-    co_return true;
-  } catch (SqlError& error) {
-    if (error.sqlstate != SqlState::kDeadlockDetected && error.sqlstate != SqlState::kStalePlan)
-      throw;
-    failure = std::make_unique<SqlError>(std::move(error));
-  }
-  if (!co_await transaction.try_undo_statement(savepoint_id, failure->sqlstate))
-    throw SqlError(std::move(*failure));
-  if (failure->sqlstate == SqlState::kStalePlan) co_return false;
+  auto result = LockAttemptResult::kUndone;
   // The repeated request is an ordinary member of the cycle, and its deadlock is final.
-  if (!session.access_share_locks.has_transferred_lock(kept_lock_count))
-    co_return co_await try_lock_first_shard(session, table, mode, kept_lock_count);
-  session.access_share_locks.release_locks(kept_lock_count);
-  co_return false;
+  while (result == LockAttemptResult::kUndone) {
+    result = co_await try_lock_as_victim(session, table, mode, kept_lock_count,
+                                         /*locks_all_shards=*/false);
+  }
+  co_return result == LockAttemptResult::kLocked;
+}
+
+Task<bool> wait_for_shard_locks(SessionContext& session, const RelationDescriptor& table,
+                                LockMode mode, size_t kept_lock_count) {
+  for (const bool locks_all_shards : {false, true}) {
+    const LockAttemptResult result =
+        co_await try_lock_as_victim(session, table, mode, kept_lock_count, locks_all_shards);
+    if (result != LockAttemptResult::kLocked) co_return result == LockAttemptResult::kUndone;
+  }
+  co_return true;
 }
 
 Task<bool> wait_for_announced_lock(SessionContext& session, const RelationDescriptor& table,

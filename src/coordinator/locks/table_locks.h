@@ -18,6 +18,10 @@ Task<bool> try_lock_first_shard(SessionContext& session, const RelationDescripto
 // Calls that function if another transaction has announced a lock that blocks writers.
 Task<bool> wait_for_announced_lock(SessionContext& session, const RelationDescriptor& table,
                                    LockMode mode, size_t kept_lock_count);
+// Like try_lock_first_shard for all shards, but leaves the repetition after a deadlock to
+// try_lock_on_shards, which must follow.
+Task<bool> wait_for_shard_locks(SessionContext& session, const RelationDescriptor& table,
+                                LockMode mode, size_t kept_lock_count);
 SqlError make_changing_table_error(std::string_view table_name);
 
 }  // namespace tessera

@@ -84,6 +84,12 @@ Task<bool> try_lock_table(SessionContext& session, const TableRequest& request) 
   co_await session.access_share_locks.lock_table(*table);
   UndoScope scope(session.transaction);
   if (!co_await wait_for_announced_lock(session, *table, request.mode, lock_count)) co_return false;
+  // A writer that this transaction waits for can go on to take ACCESS EXCLUSIVE.
+  if (request.mode == kWriteBlockingChangeLock &&
+      !co_await wait_for_shard_locks(session, *table, request.mode, lock_count)) {
+    co_await scope.undo_requests();
+    co_return false;
+  }
   // This ranks the transaction as DDL in a deadlock. Without the entry's lock it must not set a
   // version.
   co_await session.transaction.get_distributed_transaction().change_relation({}, {});

@@ -2,7 +2,7 @@
 
 import pytest
 
-from reproductions.harness.promises import check_equal, known_bug
+from reproductions.harness.promises import check_equal
 
 CREATE_TABLES = """
     CREATE TABLE orders (id int PRIMARY KEY, amount int);
@@ -55,10 +55,20 @@ def test_two_share_requests_deadlock_with_writer(database, writer, begin, second
     check_equal([future.result() for future in futures], ["COMMIT"] * len(futures))
 
 
-@known_bug
-def test_lock_upgrade_deadlocks_with_waiting_index_build(database, writer):
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "LOCK orders IN SHARE MODE",
+        "LOCK orders IN SHARE ROW EXCLUSIVE MODE",
+        "LOCK orders IN EXCLUSIVE MODE",
+        "LOCK orders",
+        "ALTER TABLE orders ADD note text",
+        "TRUNCATE orders",
+    ],
+)
+def test_lock_upgrade_deadlocks_with_waiting_index_build(database, writer, statement):
     """DDL-3, LOCK-4: a writer for which CREATE INDEX waits can take a stronger table lock."""
     writer.run_query(f"BEGIN; {UPDATE_ROW}")
     future = database.open_session().start_blocked_query(CREATE_INDEX)
-    result = writer.try_query("LOCK orders IN EXCLUSIVE MODE; COMMIT")
+    result = writer.try_query(f"{statement}; COMMIT")
     check_equal([result, future.result()], ["COMMIT", "CREATE INDEX"])

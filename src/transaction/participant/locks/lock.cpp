@@ -153,10 +153,17 @@ bool Lock::has_contenders(size_t count) const {
 
 bool Lock::can_overtake(const LockWaiter& waiter) const {
   if (!has_conflicting_holder(waiter.transaction, waiter.mode)) return is_relation_ || is_advisory_;
-  if (waiter.mode != LockMode::kRowExclusive && waiter.mode != LockMode::kRowShare) return false;
+  if (waiter.mode == LockMode::kAccessShare) return false;
+  // A tentative ACCESS EXCLUSIVE holder already has the catalog entry, so only writers overtake it.
+  const LockModes overtakable_modes = waiter.mode <= LockMode::kRowExclusive
+                                          ? get_conflicting_modes(waiter.mode)
+                                          : get_mode_bit(LockMode::kShare) |
+                                                get_mode_bit(LockMode::kShareRowExclusive) |
+                                                get_mode_bit(LockMode::kExclusive);
   return std::ranges::all_of(holders_, [&](const Holder& holder) {
     const LockSet::TentativeLock& tentative = holder.transaction->locks.tentative_lock;
-    const LockModes final_modes = holder.modes & ~(tentative.lock == this ? tentative.modes : 0);
+    const LockModes final_modes =
+        holder.modes & ~(tentative.lock == this ? tentative.modes & overtakable_modes : 0);
     return holder.transaction == &waiter.transaction ||
            (final_modes & get_conflicting_modes(waiter.mode)) == 0;
   });

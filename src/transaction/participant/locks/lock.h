@@ -84,7 +84,7 @@ class Lock {
   void suspend_holder(const ShardTransaction& transaction);
 
   // Whether `waiter` can resolve a cycle without a victim. It requests a relation or advisory lock,
-  // and is blocked only by the queue, or locks rows and is blocked by a tentative holder. DDL
+  // and is blocked only by the queue, or is blocked only by tentative holders. DDL
   // locks a table's shards one by one, so a writer that it waits for on one shard can wait for it
   // on another.
   [[nodiscard]] bool can_overtake(const LockWaiter& waiter) const;

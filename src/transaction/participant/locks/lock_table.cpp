@@ -151,8 +151,12 @@ ShardTransactionPointer LockTable::find_undecided_change(RelationId relation_id,
                                                          LockMode mode) const {
   const auto lock = relation_locks_.find(relation_id);
   if (lock == relation_locks_.end()) return nullptr;
-  ShardTransaction* holder = lock->second.find_holder(get_mode_bit(mode));
-  return holder != nullptr && holder->commit.is_undecided() ? holder->shared_from_this() : nullptr;
+  // An overtaken tentative holder can have `mode` too.
+  for (const Lock::Holder& holder : lock->second.get_holders()) {
+    if ((holder.modes & get_mode_bit(mode)) != 0 && holder.transaction->commit.is_undecided())
+      return holder.transaction->shared_from_this();
+  }
+  return nullptr;
 }
 
 }  // namespace tessera
