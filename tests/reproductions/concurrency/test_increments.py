@@ -4,14 +4,13 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from reproductions.harness.promises import check_promise, known_bug
+from reproductions.harness.promises import check_promise
 from reproductions.harness.statements import get_sqlstate, receive_sqlstate, send_statement
 
 
 ESCROW_INCREMENT = "UPDATE balances SET balance_cents = balance_cents + 1"
 
 
-@known_bug
 def test_bulk_escrow_increment_fails_under_repeatable_read(start_cluster):
     """ESC-4, ESC-1: an escrow increment of 100,000 rows commits beside another increment."""
     cluster = start_cluster(memory_mib=256)

@@ -20,6 +20,26 @@ size_t sum_value_sizes(const Row& row) {
   return byte_count;
 }
 
+// Under REPEATABLE READ, an update under an exclusive lock fails for a row that has been
+// incremented since the snapshot. Returns false, without that lock, if the row is or can become
+// such a row.
+Task<bool> try_lock_unchanged_row(RequestContext& context, Locker& locker,
+                                  const RequestTarget& target, RowIdView row_id) {
+  const auto [relation_id, key] = row_id;
+  LockTable& locks = target.primary->get_locks();
+  if (!target.primary->get_spills().is_empty())
+    co_await locker.wait_for_spilled_locks(target, row_id, {kEscrowLock});
+  // The transaction has loaded the row from its own spill.
+  if (locks.is_row_held_by(*target.transaction, row_id)) co_return false;
+  const RowEntry* entry = co_await locker.acquire_row_lock(
+      target, relation_id, key, {kNoKeyUpdateLock, LockWaitPolicy::kSkipLocked});
+  if (entry == nullptr) co_return false;
+  const RowVersion newest = co_await context.read_newest_version(target, relation_id, key);
+  if (newest.commit_timestamp <= context.get_snapshot()) co_return true;
+  locks.release_row_lock(*target.transaction, locks.open_row(relation_id, key));
+  co_return false;
+}
+
 }  // namespace
 
 Task<bool> IncrementWriter::increment_row(ShardId shard_id, RelationId relation_id,
@@ -32,7 +52,9 @@ Task<bool> IncrementWriter::increment_row(ShardId shard_id, RelationId relation_
     context_.check_target(target);
     // Increments cannot spill.
     if (is_memory_exhausted(context_.environment, transaction) &&
-        !locks.is_row_held_by(transaction, {relation_id, key})) {
+        !locks.is_row_held_by(transaction, {relation_id, key}) &&
+        (!context_.is_repeatable_read() ||
+         co_await try_lock_unchanged_row(context_, locker_, target, {relation_id, key}))) {
       co_return false;
     }
     if (!target.primary->get_spills().is_empty())
