@@ -1,13 +1,17 @@
-# A key change deadlocks with more than eight KEY SHARE holders
+# A key change deadlocked with more than eight KEY SHARE holders
 
 **Found by:** an independent model run that tested recent fixes.
 
-**How it showed:** Twelve transactions inserted a child row and then updated its parent, while an update of the parent's
-unique column was queued. That update got 40P01. PostgreSQL 15 and release 0.2 commit all of them.
+**Symptom:** Twelve transactions inserted a child row and then updated its parent, while an update of the parent's
+unique column was queued. That update got 40P01. PostgreSQL 15 and release 0.2 commit all of them. One holder was
+enough if the update already had its first lock (K37).
 
-**Cause:** `Lock::try_overtake_as_holder` lets eight holders overtake a waiter. The others queue behind the update, which
-then needs their KEY SHARE locks.
+**Cause:** An `UPDATE` took `NO KEY UPDATE`, and waited for the KEY SHARE holders with that lock once it found that
+a key changes.
 
-**Fix:** Open.
+**Fix:** As in PostgreSQL, it computes the key columns from the scanned row first, and requests `UPDATE` at once if
+one changes. An upsert still upgrades its lock.
 
-**Test:** `test_ninth_key_share_holder_deadlocks` in tests/reproductions/concurrency/test_many_key_share_holders.py.
+**Cost:** Assignments of key columns are evaluated twice.
+
+**Tests:** `test_ninth_key_share_holder_deadlocks`, `test_key_share_holder_updates_row_before_waiting_key_update`.

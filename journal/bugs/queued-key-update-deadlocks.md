@@ -8,8 +8,8 @@ update behind it. No release had this bug; it came with the fix of [starvation](
 **Cause:** An `UPDATE` first takes the weaker lock, and waits for KEY SHARE holders only when it finds that a key
 changes.
 
-**Fix:** A KEY SHARE holder overtakes a waiter up to 8 times, which bounds the starvation too. Beyond that, or if the
-holder arrives after the `UPDATE` has its first lock, the 40P01 remains (K37).
+**Fix:** A KEY SHARE holder overtakes a waiter up to 8 times, which bounds the starvation too.
+A [later fix](ninth-key-share-holder-deadlocks.md) chooses the stronger lock in advance.
 
 **Cost:** None.
 

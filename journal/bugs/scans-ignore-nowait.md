@@ -6,10 +6,8 @@ Found by an independent model run that reviewed the code.
 
 **Cause.** Only a locking request had the wait policy and the timeout. The shard probe is not one, nor is the scan before a sort or a join.
 
-**Fix.** A fragment can limit its waits for commits. Those that read a table for a `NOWAIT` lock do so. The probe always does, and then leaves the wait to a locking request for all shards.
+**Fix.** A fragment can limit its waits for commits. Those that read a table for a `NOWAIT` lock do so. The probe always does, and then leaves the wait to a locking request for all shards. Every read of a statement that takes locks carries its `lock_timeout`.
 
 **Cost.** A statement whose probe waits for 200 ms has all shards as participants.
-
-**Remains.** `lock_timeout` does not reach the scan before a sort or a join. That needs a field of `ExecuteRequest` outside `Locking`.
 
 **Test.** `test_shard_probe_ignores_nowait_and_lock_timeout` in tests/reproductions/concurrency/test_nowait.py.

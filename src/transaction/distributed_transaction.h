@@ -68,7 +68,8 @@ class DistributedTransaction : public ShardDispatcher {
   // For a statement that has failed with `cause`, and whose streams have been destroyed.
   // `savepoint_id` is the result of begin_attempt. Returns true once every shard has acknowledged
   // the undo of its writes and locks, so that it can run again. Returns false if it cannot be
-  // undone or would fail again. Throws like finish_rollback.
+  // undone or would fail again. Throws like finish_rollback. The `cause` 40001 stands for a recheck
+  // error, after which the locks stay, so that the same rows cannot change again.
   virtual Task<bool> try_undo_statement(uint32_t savepoint_id, SqlState cause) = 0;
   // Returns the transaction's id if a request of its last statement has committed it, otherwise 0.
   [[nodiscard]] virtual TransactionId get_committed_id() const = 0;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "common/recheck_error.h"
 #include "rpc/frame.h"
 #include "transaction/participant/access/advisory_locks.h"
 #include "transaction/participant/access/savepoints.h"
@@ -118,6 +119,9 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
     }
   }
   const bool is_redirected = failure && failure->sqlstate == SqlState::kShardDraining;
+  const bool has_partial_effect =
+      failure && stream.has_started_program &&
+      (!is_recheck_error(*failure) || execution.get_context().has_written());
   if (request.has_locking()) {
     for (const RequestTarget& target : execution.get_context().get_targets()) {
       const ShardTransactionPointer& transaction = target.transaction;
@@ -125,8 +129,7 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
       if (transaction->undo_log) transaction->progress.notify_all();
       // A statement that failed halfway must never commit. After a savepoint, the coordinator
       // rolls it back or aborts.
-      if (is_redirected ||
-          (failure && stream.has_started_program && request.locking().savepoint_id() == 0)) {
+      if (is_redirected || (has_partial_effect && request.locking().savepoint_id() == 0)) {
         if (!is_redirected) transaction->requests.failure = std::make_unique<SqlError>(*failure);
         target.primary->abort_transaction(*transaction);
       }

@@ -4,6 +4,7 @@
 
 #include "sql/executor/broadcast.h"
 #include "sql/executor/dml/conflict_finder.h"
+#include "sql/executor/operators/update_lock_operator.h"
 #include "sql/executor/plan_statistics.h"
 #include "sql/executor/spill/cte_store.h"
 #include "sql/plan/plan_traversal.h"
@@ -96,8 +97,9 @@ class OperatorFactory {
       return add_returning(update.returning,
                            create_increment_operator(update, get_scan(), create_input(), context_));
     }
-    OperatorPtr write = create_update_operator(update, *get_scan().relation,
-                                               create_locked_input({kNoKeyUpdateLock}), context_);
+    OperatorPtr write = create_update_operator(
+        update, *get_scan().relation,
+        create_update_lock_operator(get_scan(), update, create_input(), context_), context_);
     if (update.speculation && context_.access->can_speculate()) {
       write = create_speculative_update_operator(update, get_scan(), std::move(write), context_);
     }

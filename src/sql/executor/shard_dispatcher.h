@@ -68,6 +68,10 @@ struct ShardRequest {
   LockPolicy relation_lock{LockMode::kRowExclusive};
   // As in RelationChange.
   bool is_tentative = false;
+  // A read of a statement that takes locks, to which lock_timeout applies.
+  bool precedes_locks = false;
+  // A rollback undoes only the writes.
+  bool keeps_locks = false;
   ShardOperation operation = ShardOperation::kNone;
   // If not 0, the request has no program, and waits for the transactions that are writing this
   // table.

@@ -56,7 +56,8 @@ std::unique_ptr<ShardStream> send_fragment(const PlanNode& node, const Fragment&
                         &fragment == &std::get<RoutedInsertNode>(node.operation).fragment,
        .is_concurrent = is_concurrent,
        .is_load = is_load,
-       .relation_lock = {fragment.writes_rows ? LockMode::kRowExclusive : LockMode::kRowShare}});
+       .relation_lock = {fragment.writes_rows ? LockMode::kRowExclusive : LockMode::kRowShare},
+       .precedes_locks = context.plan->takes_locks && !fragment.takes_locks});
   if (context.first_row_error != nullptr)
     stream = collect_row_errors(std::move(stream), *context.first_row_error);
   if (context.plan->changes_references && fragment.writes_rows)

@@ -12,7 +12,7 @@ namespace tessera {
 // subqueries has selected. Whatever does not come from the locked row is computed on the
 // coordinator and sent with its key, so a worker can evaluate a concurrently updated row again, as
 // PostgreSQL does. If such a value was computed from a column that has since changed, the statement
-// gives 40001.
+// gets a recheck error.
 class KeyedScanBuilder {
  public:
   // The table's columns start at `first_column` of the FROM clause. `where` can be null.

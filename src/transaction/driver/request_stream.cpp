@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/prefetch.h"
+#include "common/recheck_error.h"
 #include "transaction/driver/commit_protocol.h"
 #include "transaction/driver/read_check.h"
 #include "transaction/driver/snapshot_round.h"
@@ -242,6 +243,7 @@ void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_othe
   fill_operation(request);
   request.set_is_long(request.has_run_program() &&
                       (session_.statement.is_long || request_.is_load));
+  if (request_.precedes_locks) request.set_read_timeout_nanoseconds(options.lock_timeout.count());
   if (!request_.takes_locks) return;
   auto& locking = *request.mutable_locking();
   if (request.has_acquire_advisory_lock() || request.has_inherit_advisory_locks()) {
@@ -273,7 +275,7 @@ void RequestStream::fill_operation(proto::ExecuteRequest& request) const {
     run.set_allows_speculation(session_.statement.allows_speculation);
     run.set_must_log_commit(session_.transaction.is_id_disclosed);
   } else if (is_rollback_) {
-    request.mutable_roll_back();
+    request.mutable_roll_back()->set_keeps_locks(request_.keeps_locks);
   } else if (request_.waits_for_writers_of != 0) {
     request.mutable_wait_for_writers()->set_table_id(request_.waits_for_writers_of);
   } else if (request_.operation == ShardOperation::kValidateReads) {
@@ -469,7 +471,8 @@ Task<> RequestStream::handle_failure(Call& call, RpcStatus status, const SqlErro
   }
   session_.throw_if_canceled();
   if (status == RpcStatus::kRemoteError && !is_refusal(error)) {
-    if (is_unmarked_ && !call.has_received_batch && error.sqlstate == SqlState::kStalePlan) {
+    if (is_unmarked_ && !call.has_received_batch &&
+        (error.sqlstate == SqlState::kStalePlan || is_recheck_error(error))) {
       session_.transaction.retry_policy.record_unmarked_failure();
     }
     // Deferrable keys are checked below the transaction's isolation level.

@@ -27,8 +27,8 @@ class RetryPolicy {
   void record_unmarked_request(uint32_t command_id) {
     previous_unmarked_command_id_ = std::exchange(unmarked_command_id_, command_id);
   }
-  // The shard has responded to that request with kStalePlan, so it either has not run the program
-  // or has aborted the transaction.
+  // The shard has responded to that request with kStalePlan or a recheck error, so it either has
+  // written nothing or has aborted the transaction.
   void record_unmarked_failure() { unmarked_command_id_ = previous_unmarked_command_id_; }
   // For a locking request to several shards, which acquires its locks in no defined order.
   void record_unordered_request(uint32_t command_id) { unordered_command_id_ = command_id; }
@@ -61,7 +61,8 @@ class RetryPolicy {
   }
   [[nodiscard]] bool allows_retry(uint32_t savepoint_id, SqlState cause) const {
     if (unmarked_command_id_ >= savepoint_id) return false;
-    if (cause != SqlState::kDeadlockDetected) return cause == SqlState::kStalePlan;
+    if (cause != SqlState::kDeadlockDetected)
+      return cause == SqlState::kStalePlan || cause == SqlState::kSerializationFailure;
     return !has_persistent_cycle_ &&
            (unordered_command_id_ >= savepoint_id || follows_deadlock(savepoint_id));
   }

@@ -73,7 +73,7 @@ class SessionTransaction final : public DistributedTransaction {
     if (transaction.is_committed || !transaction.retry_policy.allows_retry(savepoint_id, cause)) {
       co_return false;
     }
-    start_rollback(savepoint_id);
+    send_rollback(savepoint_id, /*keeps_locks=*/cause == SqlState::kSerializationFailure);
     co_await finish_rollback();
     if (cause == SqlState::kDeadlockDetected) {
       transaction.retry_policy.record_deadlock_retry(get_savepoint_id());
@@ -160,10 +160,14 @@ class SessionTransaction final : public DistributedTransaction {
 
   [[nodiscard]] uint32_t get_savepoint_id() const override { return session_.command_id + 1; }
 
-  // The rollback is a locking request, so its count reveals a lost request or primary.
   void start_rollback(uint32_t savepoint_id) override {
+    send_rollback(savepoint_id, /*keeps_locks=*/false);
+  }
+
+  // The rollback is a locking request, so its count reveals a lost request or primary.
+  void send_rollback(uint32_t savepoint_id, bool keeps_locks) {
     enter_rollback();
-    ShardRequest request{.takes_locks = true};
+    ShardRequest request{.takes_locks = true, .keeps_locks = keeps_locks};
     for (const auto& [shard_id, participant] : session_.transaction.participants) {
       if (participant.last_command_id >= savepoint_id)
         request.shards.push_back({.shard_id = shard_id});

@@ -4,7 +4,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
-from reproductions.harness.promises import check_equal, known_bug
+from reproductions.harness.promises import check_equal
 from reproductions.harness.statements import try_statement
 
 HOLDER_COUNT = 12
@@ -37,7 +37,6 @@ def collect_errors(server):
     return sqlstates
 
 
-@known_bug
 def test_ninth_key_share_holder_deadlocks(database, postgres):
     """LOCK-4: any number of holders update the row before the key change, without 40P01."""
     assert collect_errors(postgres) == []

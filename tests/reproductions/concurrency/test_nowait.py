@@ -97,6 +97,7 @@ STATEMENTS = (
     "SELECT * FROM seats WHERE code = 7 ORDER BY price LIMIT 1 FOR UPDATE NOWAIT",
     "SELECT * FROM seats JOIN seats AS other USING (code) WHERE code = 7 FOR UPDATE NOWAIT",
     "SET lock_timeout = 100; UPDATE seats SET price = 1 WHERE code = 7",
+    "SET lock_timeout = 100; SELECT * FROM seats WHERE code = 7 ORDER BY price LIMIT 1 FOR UPDATE",
 )
 
 

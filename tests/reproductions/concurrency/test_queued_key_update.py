@@ -32,3 +32,12 @@ def run_queued_updates(open_connection, assignment):
 def test_queued_key_update_deadlocks_with_key_share_holder(database):
     """LOCK-4: a KEY SHARE holder's UPDATE overtakes a queued UPDATE of a unique column."""
     check_equal(run_queued_updates(database.open_connection, "email = 'new'"), [None, None])
+
+
+def test_key_share_holder_updates_row_before_waiting_key_update(database):
+    """LOCK-4: an UPDATE of a unique column holds no lock while it waits for a KEY SHARE holder."""
+    buyer, editor = database.open_session(), database.open_session()
+    buyer.run_query(SCHEMA)
+    buyer.run_query("BEGIN; INSERT INTO orders VALUES (1, 1)")
+    edit = editor.start_blocked_query("UPDATE users SET email = 'new' WHERE id = 1")
+    check_equal([buyer.try_query(f"{INCREMENT}; COMMIT"), edit.result()], ["COMMIT", "UPDATE 1"])

@@ -146,7 +146,6 @@ def test_repeatable_read_locks_reinserted_key(check_last_result):
     )
 
 
-@known_bug
 def test_duplicate_insert_ignores_row_lock(check_last_result):
     check_last_result(
         InOtherSession(LOCK_ROW),

@@ -4,10 +4,12 @@
 #include <utility>
 
 #include <boost/optional/optional.hpp>
+#include "common/recheck_error.h"
 #include "sql/executor/computation_step.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/operators/batch_sizer.h"
 #include "sql/executor/operators/scan_cursors.h"
+#include "sql/executor/operators/update_lock_operator.h"
 #include "sql/plan/reference_changes.h"
 #include "types/row_codec.h"
 
@@ -168,18 +170,29 @@ void resolve_key_share(const RelationDescriptor& relation, LockedRow& row) {
 class LockOperator final : public Operator {
  public:
   LockOperator(const ScanNode& scan, LockPolicy policy, OperatorPtr input,
-               ExecutionContext& context)
-      : scan_(scan), policy_(policy), input_(std::move(input)), context_(context) {}
+               ExecutionContext& context, std::span<const Assignment> assignments = {})
+      : scan_(scan),
+        policy_(policy),
+        assignments_(assignments),
+        input_(std::move(input)),
+        context_(context) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     const bool has_more = co_await input_->read_batch(batch, max_row_count);
     size_t kept_count = 0;
     for (size_t index = 0; index < batch.get_row_count(); ++index) {
       const std::span<Value> row = batch.get_row(index);
+      LockPolicy policy = policy_;
+      if (!assignments_.empty()) {
+        const auto step = [&] {
+          if (changes_key(row)) policy.mode = kUpdateLock;
+        };
+        co_await ComputationStep(context_, step);
+      }
       LockedRow locked_row;
       try {
         locked_row = co_await context_.access->lock_row(get_scanned_shard(row), scan_.relation->id,
-                                                        get_scanned_key(row), policy_);
+                                                        get_scanned_key(row), policy);
       } catch (SqlError& error) {
         if (error.sqlstate == SqlState::kLockNotAvailable &&
             policy_.wait_policy == LockWaitPolicy::kNoWait) {
@@ -189,17 +202,12 @@ class LockOperator final : public Operator {
         throw;
       }
       if (policy_.mode == kKeyShareLock) resolve_key_share(*scan_.relation, locked_row);
-      if (scan_.recheck_guard && locked_row.state == LockedRow::State::kUpdated &&
-          !decode_matching_row(scan_, scan_.recheck_guard, locked_row.value, row, context_)) {
-        throw SqlError(SqlState::kSerializationFailure,
-                       "could not serialize access due to concurrent update")
-            .with_detail("A column that a correlated subquery uses has changed.")
-            .with_hint("The transaction did not commit and can be retried.");
-      }
       bool is_matching = locked_row.state == LockedRow::State::kUnchanged;
       if (locked_row.state == LockedRow::State::kUpdated) {
         const auto step = [&] {
           is_matching = decode_matching_row(scan_, scan_.filter, locked_row.value, row, context_);
+          if (is_matching && !evaluate_condition(scan_.recheck_guard, row, context_))
+            throw make_recheck_error("A column that a subquery or an outer join uses has changed.");
         };
         co_await ComputationStep(context_, step);
       }
@@ -215,8 +223,22 @@ class LockOperator final : public Operator {
   }
 
  private:
+  // `row` is the scanned version. An error counts only if the newest version has it too.
+  [[nodiscard]] bool changes_key(std::span<const Value> row) const {
+    try {
+      return std::ranges::any_of(assignments_, [&](const Assignment& target) {
+        return is_locked_key_column(*scan_.relation, target.column_index) &&
+               evaluate_expression(*target.value, row, context_) != row[target.column_index];
+      });
+    } catch (const SqlError&) {
+      return false;
+    }
+  }
+
   const ScanNode& scan_;
   LockPolicy policy_;
+  // Those of an update that assigns a key column, otherwise empty.
+  std::span<const Assignment> assignments_;
   OperatorPtr input_;
   ExecutionContext& context_;
 };
@@ -234,6 +256,17 @@ OperatorPtr create_single_row_operator(std::span<const Value> row) {
 OperatorPtr create_lock_operator(const ScanNode& scan, LockPolicy policy, OperatorPtr input,
                                  ExecutionContext& context) {
   return std::make_unique<LockOperator>(scan, policy, std::move(input), context);
+}
+
+OperatorPtr create_update_lock_operator(const ScanNode& scan, const UpdateNode& update,
+                                        OperatorPtr input, ExecutionContext& context) {
+  std::span<const Assignment> assignments = update.assignments;
+  if (std::ranges::none_of(assignments, [&](const Assignment& target) {
+        return is_locked_key_column(*scan.relation, target.column_index);
+      }))
+    assignments = {};
+  return std::make_unique<LockOperator>(scan, LockPolicy{kNoKeyUpdateLock}, std::move(input),
+                                        context, assignments);
 }
 
 }  // namespace tessera

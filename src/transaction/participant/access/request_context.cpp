@@ -24,7 +24,8 @@ RequestContext::RequestContext(ShardEnvironment& shard_environment,
       targets_(std::move(targets)),
       shard_generation_(environment.shard_generation),
       snapshot_(request.snapshot()),
-      commit_wait_timeout_(request.locking().lock_timeout_nanoseconds()),
+      commit_wait_timeout_(request.has_locking() ? request.locking().lock_timeout_nanoseconds()
+                                                 : request.read_timeout_nanoseconds()),
       time_slice_(environment.loop,
                   request.is_long() ? TimeSlice::Mode::kLong : TimeSlice::Mode::kNormal) {
   environment.clock.observe_timestamp(std::max(request.min_timestamp(), snapshot_));
@@ -159,6 +160,7 @@ void RequestContext::check_disk_space(const RequestTarget& target, RelationId re
 
 void RequestContext::count_written_bytes(const RequestTarget& target, size_t byte_count) {
   ShardTransaction& transaction = *target.transaction;
+  has_written_ = true;
   transaction.writes.record_write(byte_count);
   if (transaction.writes.get_byte_count() > kMaxShardWriteSize) {
     throw SqlError(SqlState::kProgramLimitExceeded,

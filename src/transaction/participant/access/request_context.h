@@ -86,6 +86,8 @@ class RequestContext {
   // Throws 55P03 after the lock timeout.
   Task<> wait_until_ended(const RequestTarget& target,
                           std::vector<ShardTransactionPointer> transactions);
+  // Whether count_written_bytes has been called.
+  [[nodiscard]] bool has_written() const { return has_written_; }
   // Replaces the lock timeout for wait_until_ended.
   void limit_commit_waits(Duration timeout) { commit_wait_timeout_ = timeout; }
   void apply_nowait_policy() {
@@ -103,6 +105,7 @@ class RequestContext {
   // 0 is no timeout.
   Duration commit_wait_timeout_;
   bool is_nowait_ = false;
+  bool has_written_ = false;
   TimeSlice time_slice_;
   WaitQueue* current_queue_ = nullptr;
   bool is_canceled_ = false;

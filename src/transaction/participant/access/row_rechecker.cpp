@@ -1,5 +1,7 @@
 #include "transaction/participant/access/row_rechecker.h"
 
+#include "common/recheck_error.h"
+
 namespace tessera {
 
 Task<LockedRow> RowRechecker::lock_row(ShardId shard_id, RelationId relation_id,
@@ -82,20 +84,15 @@ Task<LockedRow> RowRechecker::follow_key_changes(const RequestTarget& target,
   LockedRow result{.state = LockedRow::State::kUpdated};
   for (Timestamp timestamp = context_.get_snapshot(); row != nullptr;) {
     if (!history.is_complete_after(relation_id, timestamp)) {
-      throw SqlError(SqlState::kSerializationFailure,
-                     "could not serialize access due to concurrent update")
-          .with_detail(
-              "The row to be locked may have been replaced, or received another primary key.")
-          .with_hint("The transaction did not commit and can be retried.");
+      throw make_recheck_error(
+          "The row to be locked may have been replaced, or received another primary key.");
     }
     // A change is recorded before its locks are released, so none can be missing for a locked key.
     auto change = history.find_change(relation_id, key, timestamp);
     if (!change && (row->writes.empty() || !row->is_writer(*target.transaction))) co_return result;
     if (!change || !change->new_key) break;
     if (change->new_key == kRelocatedKey) {
-      throw SqlError(SqlState::kSerializationFailure,
-                     "row to be locked was already moved to another shard due to concurrent update")
-          .with_hint("The transaction did not commit and can be retried.");
+      throw make_recheck_error("The row to be locked has been moved to another shard.");
     }
     timestamp = change->commit_timestamp;
     key = result.new_key.emplace(std::move(*change->new_key));

@@ -8,6 +8,19 @@
 #include "transaction/participant/spill/spill_loader.h"
 
 namespace tessera {
+namespace {
+
+// Whether only other transactions hold the user's row, and none of them can have deleted it.
+bool is_locked_without_write(const RequestTarget& target, RowIdView row_id) {
+  if (row_id.first < kFirstUserRelationId || !target.primary->get_spills().is_empty()) return false;
+  const RowTable& rows = target.primary->get_locks().get_rows();
+  const auto row = rows.find(row_id);
+  return row != rows.end() && row->second.writes.empty() &&
+         row->second.provisional_versions.empty() &&
+         !row->second.lock.is_held_by(*target.transaction);
+}
+
+}  // namespace
 
 void RowWriter::write_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                           std::optional<std::string> value) {
@@ -22,6 +35,12 @@ void RowWriter::write_row(ShardId shard_id, RelationId relation_id, std::string_
 Task<bool> RowWriter::insert_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                                  std::string value) {
   const RequestTarget& target = context_.get_target(shard_id);
+  context_.check_target(target);
+  if (is_locked_without_write(target, {relation_id, key}) &&
+      (co_await context_.read_newest_version(target, relation_id, key)).value) {
+    validator_.record_read(target, relation_id, {.start = std::string(key), .is_single_key = true});
+    co_return false;
+  }
   RowEntry& row = *co_await locker_.acquire_row_lock(target, relation_id, key, {kNoKeyUpdateLock});
   if (row.writes.empty()) {
     const RowVersion newest = co_await context_.read_newest_version(target, relation_id, key);

@@ -32,7 +32,7 @@ void undo_spilled_changes(ReadValidator& validator, const RequestTarget& target,
 
 // Writes are removed before the locks that protect them are downgraded or released.
 Task<> undo_changes(RequestContext& context, ReadValidator& validator, const RequestTarget& target,
-                    const UndoLog::Mark& mark) {
+                    const UndoLog::Mark& mark, bool keeps_locks) {
   ShardTransaction& transaction = *target.transaction;
   UndoLog& log = *transaction.undo_log;
   LockTable& locks = target.primary->get_locks();
@@ -57,6 +57,7 @@ Task<> undo_changes(RequestContext& context, ReadValidator& validator, const Req
     co_await context.yield_if_needed();
     context.check_target(target);
   }
+  if (keeps_locks) co_return transaction.writes.restore_mark(mark.writes);
   for (; log.upgrades.size() > mark.upgrade_count; log.upgrades.pop_back()) {
     log.upgrades.back().first->downgrade_lock(transaction, log.upgrades.back().second);
     if (reports_reads) weakened_locks.insert(log.upgrades.back().first);
@@ -121,9 +122,12 @@ Task<> roll_back_to_savepoint(RequestContext& context, ReadValidator& validator)
     std::vector<UndoLog::Mark>& marks = transaction.undo_log->marks;
     const auto first = std::ranges::lower_bound(marks, context.request.locking().savepoint_id(), {},
                                                 &UndoLog::Mark::savepoint_id);
-    const UndoLog::Mark mark = std::move(*first);
-    marks.erase(first, marks.end());
-    co_await undo_changes(context, validator, target, mark);
+    const UndoLog::Mark mark = *first;
+    // A spill has one level for a row's locks and writes. The mark of kept locks serves a later
+    // rollback that releases them.
+    const bool keeps_locks = context.request.roll_back().keeps_locks() && !transaction.spill;
+    marks.erase(keeps_locks ? std::next(first) : first, marks.end());
+    co_await undo_changes(context, validator, target, mark, keeps_locks);
   }
 }
 
