@@ -86,6 +86,31 @@ Task<> terminate_blockers(SessionContext& session, const RoleDirectory& roles,
   }
 }
 
+Task<> run_command(Task<> command, bool& has_ended, WaitQueue& command_ended) {
+  const absl::Cleanup report_end = [&] {
+    has_ended = true;
+    command_ended.notify_all();
+  };
+  co_await command;
+}
+
+Task<> watch_blockers(SessionContext& session, const RoleDirectory& roles, const bool& has_ended,
+                      WaitQueue& command_ended) {
+  std::set<TransactionId> previous_ids;
+  while (!has_ended && !co_await command_ended.wait_for_notification(
+                           session.loop.event_loop, session.get_time() + kCheckInterval)) {
+    std::set<TransactionId> blocker_ids = co_await fetch_catalog_blockers(session);
+    std::erase_if(previous_ids, [&](TransactionId id) { return !blocker_ids.contains(id); });
+    try {
+      if (!previous_ids.empty()) co_await terminate_blockers(session, *roles, previous_ids);
+    } catch (const SqlError& error) {
+      // The next check repeats a read of the catalog that a failover has interrupted.
+      if (error.sqlstate != SqlState::kSerializationFailure) throw;
+    }
+    previous_ids = std::move(blocker_ids);
+  }
+}
+
 }  // namespace
 
 Task<> run_revocation(SessionContext& session, Task<> command) {
@@ -94,31 +119,9 @@ Task<> run_revocation(SessionContext& session, Task<> command) {
     co_return co_await command;
   bool has_ended = false;
   WaitQueue command_ended;
-  const auto run_command = [&]() -> Task<> {
-    const absl::Cleanup report_end = [&] {
-      has_ended = true;
-      command_ended.notify_all();
-    };
-    co_await command;
-  };
-  const auto watch_blockers = [&]() -> Task<> {
-    std::set<TransactionId> previous_ids;
-    while (!has_ended && !co_await command_ended.wait_for_notification(
-                             session.loop.event_loop, session.get_time() + kCheckInterval)) {
-      std::set<TransactionId> blocker_ids = co_await fetch_catalog_blockers(session);
-      std::erase_if(previous_ids, [&](TransactionId id) { return !blocker_ids.contains(id); });
-      try {
-        if (!previous_ids.empty()) co_await terminate_blockers(session, *roles, previous_ids);
-      } catch (const SqlError& error) {
-        // The next check repeats a read of the catalog that a failover has interrupted.
-        if (error.sqlstate != SqlState::kSerializationFailure) throw;
-      }
-      previous_ids = std::move(blocker_ids);
-    }
-  };
   TaskGroup tasks(session.loop.event_loop);
-  tasks.start_task(run_command());
-  tasks.start_task(watch_blockers());
+  tasks.start_task(run_command(std::move(command), has_ended, command_ended));
+  tasks.start_task(watch_blockers(session, *roles, has_ended, command_ended));
   co_await tasks.wait_for_tasks();
 }
 

@@ -122,11 +122,12 @@ Task<> roll_back_to_savepoint(RequestContext& context, ReadValidator& validator)
     std::vector<UndoLog::Mark>& marks = transaction.undo_log->marks;
     const auto first = std::ranges::lower_bound(marks, context.request.locking().savepoint_id(), {},
                                                 &UndoLog::Mark::savepoint_id);
-    const UndoLog::Mark mark = *first;
+    const UndoLog::Mark mark = std::move(*first);
+    marks.erase(first, marks.end());
     // A spill has one level for a row's locks and writes. The mark of kept locks serves a later
     // rollback that releases them.
     const bool keeps_locks = context.request.roll_back().keeps_locks() && !transaction.spill;
-    marks.erase(keeps_locks ? std::next(first) : first, marks.end());
+    if (keeps_locks) marks.push_back(mark);
     co_await undo_changes(context, validator, target, mark, keeps_locks);
   }
 }
