@@ -102,7 +102,7 @@ Task<> watch_blockers(SessionContext& session, const RoleDirectory& roles, const
     std::set<TransactionId> blocker_ids = co_await fetch_catalog_blockers(session);
     std::erase_if(previous_ids, [&](TransactionId id) { return !blocker_ids.contains(id); });
     try {
-      if (!previous_ids.empty()) co_await terminate_blockers(session, *roles, previous_ids);
+      if (!previous_ids.empty()) co_await terminate_blockers(session, roles, previous_ids);
     } catch (const SqlError& error) {
       // The next check repeats a read of the catalog that a failover has interrupted.
       if (error.sqlstate != SqlState::kSerializationFailure) throw;
