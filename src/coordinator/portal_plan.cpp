@@ -44,6 +44,8 @@ DescriptorPtr merge_definitions(const RelationDescriptor& declared,
   return merged;
 }
 
+}  // namespace
+
 void reject_changed_relations(const SessionCatalog& catalog, const CompiledStatement& declared) {
   for (const DescriptorPtr& relation : declared.relations) {
     if (!catalog.has_changed_entry(*relation)) continue;
@@ -52,8 +54,6 @@ void reject_changed_relations(const SessionCatalog& catalog, const CompiledState
                    relation->name);
   }
 }
-
-}  // namespace
 
 Task<bool> try_refresh_portal_plan(SessionContext& session, StatementCompiler& compiler,
                                    Portal& portal, bool locks_on_demand) {

@@ -4,6 +4,9 @@
 
 namespace tessera {
 
+// Throws 55006 if this transaction has changed a relation of `declared`.
+void reject_changed_relations(const SessionCatalog& catalog, const CompiledStatement& declared);
+
 // Prepares the start of a portal with a view. Its query keeps the meaning and the authorization
 // that it had when the view was acquired, and gets a plan that the shards accept now.
 //

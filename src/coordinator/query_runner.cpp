@@ -423,6 +423,8 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
     if (failure->sqlstate == SqlState::kStalePlan) {
       ++stale_plan_count;
       invalidate_plan(session, statement);
+      // A retry of the transaction would repeat its own DDL.
+      if (!starts_plan) reject_changed_relations(session.catalog, *statement.compiled);
     }
     const bool has_visible_effect =
         !starts_plan || writer.get_row_count() > 0 ||

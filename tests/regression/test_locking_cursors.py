@@ -41,6 +41,13 @@ def test_cursor_fails_after_its_transaction_changes_the_relation(cluster):
         session.run_query("ROLLBACK")
 
 
+def test_started_cursor_gives_no_retryable_error_after_own_ddl(cluster):
+    session = cluster.open_session()
+    session.run_query(CREATE_JOBS)
+    session.run_query(f"{DECLARE}; FETCH all_jobs; ALTER TABLE jobs ADD note text")
+    assert session.try_query("FETCH all_jobs").sqlstate == "55006"
+
+
 def test_cursor_keeps_the_definition_of_a_replaced_view(cluster):
     session = cluster.open_session()
     session.run_query(CREATE_JOBS)
