@@ -188,6 +188,16 @@ def test_commits_once_behind_pgbouncer(shared_cluster: LocalCluster, endpoints: 
     assert read_counters(endpoints[1]) == [1] * ROW_COUNT
 
 
+def test_retries_only_connection_errors_without_a_sqlstate(endpoints: list[str]) -> None:
+    errors = [psycopg.ProgrammingError("bad placeholder"), psycopg.DatabaseError("invalid socket")]
+
+    def raise_error(connection: Connection) -> None:
+        raise errors.pop()
+
+    with pytest.raises(psycopg.ProgrammingError):
+        run_exactly_once(endpoints, raise_error)
+
+
 def test_delayed_commit_fails_after_the_verdict(
     shared_cluster: LocalCluster, endpoints: list[str]
 ) -> None:
