@@ -38,7 +38,8 @@ constexpr std::pair<std::string_view, std::string_view> kQueries[] = {
               relation::regclass::text AS relation, extract(epoch FROM age)::float8 AS age,
               wait_count, count(*) OVER () AS total_count
             FROM (SELECT DISTINCT ON (xact_id) *, count(*) OVER (PARTITION BY xact_id) AS wait_count
-                  FROM tessera_lock_waits ORDER BY xact_id, age DESC) oldest_waits
+                  FROM (SELECT DISTINCT ON (xact_id, shard_id) * FROM tessera_lock_waits) shards
+                  ORDER BY xact_id, age DESC) oldest_waits
             ORDER BY 7 DESC LIMIT 8) waits
         LEFT JOIN pg_stat_activity waiter ON waiter.pid = waits.pid
           AND waiter.query_start < statement_timestamp()

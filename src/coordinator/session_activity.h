@@ -40,6 +40,7 @@ class SessionActivity {
   // Keeps the start of `text`.
   void record_statement(std::string_view text);
   void record_error() { has_failed_ = true; }
+  void record_recovery() { has_failed_ = false; }
   void record_idle_state(BlockStatus status);
   void describe_session(proto::SessionActivityResponse_Session& description) const;
   [[nodiscard]] SessionContext& get_session() const { return session_; }

@@ -111,6 +111,7 @@ Task<std::string_view> TransactionBlock::run_savepoint_statement(
     throw;
   }
   is_recoverable_ = false;
+  session_.activity.record_recovery();
   status_ = BlockStatus::kInBlock;
   co_return "ROLLBACK";
 }

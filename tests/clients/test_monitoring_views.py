@@ -222,3 +222,21 @@ def test_hot_keys_need_the_select_privilege(shared_cluster, admin, clerk):
     assert ("seats", "(venue, id)=(hall, 3)", True, True) in rows
     assert ("seats", "(venue, id)=(hall, -4)", False, False) in rows
     assert {row[:2] for row in clerk.execute(query)} == {("seats", None)}
+
+
+def test_throughput_counts_only_unrecovered_errors_as_failures(shared_cluster, admin):
+    def get_next_second():
+        query = "SELECT date_trunc('second', clock_timestamp()) + interval '1 s'"
+        (second,) = admin.execute(query).fetchone()
+        wait_until(lambda: admin.execute("SELECT clock_timestamp() > %s", [second]).fetchone()[0])
+        return second
+
+    start_time = get_next_second()
+    with shared_cluster.open_connection(1) as connection:
+        for ending in ("ROLLBACK TO a; COMMIT", "COMMIT"):
+            with pytest.raises(psycopg.errors.DivisionByZero):
+                connection.execute("BEGIN; SAVEPOINT a; SELECT 1 / 0")
+            connection.execute(ending)
+    get_next_second()
+    query = "SELECT sum(failed_count) FROM tessera_throughput WHERE started_at >= %s"
+    wait_until(lambda: admin.execute(query, [start_time]).fetchone() == (1,), 20)
