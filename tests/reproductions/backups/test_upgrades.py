@@ -8,7 +8,7 @@ from unittest.mock import patch
 
 import pytest
 
-from local_cluster import TESSERA_BINARY, wait_until
+from local_cluster import TESSERA_BINARY
 from reproductions.harness.client_cluster import run_program, run_psql
 from reproductions.harness.promises import check_equal
 
@@ -48,8 +48,6 @@ WRITES = r"""
 def test_upgrade_makes_regex_index_unwritable(start_cluster):
     """UPG-1, UPG-2: a table with an index on a regular expression stays writable."""
     cluster = upgrade_archived_cluster(start_cluster, "regex_index")
-    # Writes of its keys get 40001 until the unique index is rebuilt.
-    wait_until(lambda: "40001" not in cluster.run_script(WRITES, check=False))
     check_equal(
         cluster.run_script(WRITES, check=False).splitlines(), ["inserted", "updated", "deleted"]
     )
