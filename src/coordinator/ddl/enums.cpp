@@ -8,6 +8,7 @@
 #include "coordinator/ddl/object_lookup.h"
 #include "coordinator/ddl/table_storage.h"
 #include "coordinator/indexes/index_ddl.h"
+#include "coordinator/locks/definition_locks.h"
 #include "sql/binder/type_binder.h"
 #include "sql/functions/quoting.h"
 
@@ -259,6 +260,7 @@ Task<> drop_enum_uses(SessionContext& session, const RelationDescriptor& entry,
   for (const DescriptorPtr& listed : tables) {
     // Dropping the columns of an earlier table can have changed this one.
     DescriptorPtr table = co_await session.catalog.lock_entry(get_catalog_key(*listed));
+    if (cascade.is_cascading()) table = co_await exclude_table_readers(session, table);
     const std::vector<ast::AlterAction> actions = list_column_drops(*table, entry, cascade);
     co_await alter_table(session, table, actions);
     table = co_await session.catalog.lock_entry(get_catalog_key(*listed));

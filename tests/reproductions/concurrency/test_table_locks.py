@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 from reproductions.harness.promises import check_equal
 
 INSERTS = [
@@ -73,3 +75,20 @@ def test_write_by_global_key_takes_no_table_lock(database):
     )
     writer.run_query("BEGIN; UPDATE orders SET amount = 1 WHERE code = 99")
     check_equal(locker.try_query("BEGIN; LOCK TABLE orders IN SHARE MODE NOWAIT"), "ERROR 55P03")
+
+
+@pytest.mark.parametrize("statement", ["DROP TYPE shop.state CASCADE", "DROP SCHEMA shop CASCADE"])
+def test_dropped_enum_removes_column_of_reader(database, statement):
+    """DDL-3: a cascade that drops a column waits for the transactions that have read its table."""
+    reader, migration = database.open_session(0), database.open_session(1)
+    reader.run_query("""
+        CREATE SCHEMA shop; CREATE TYPE shop.state AS ENUM ('paid');
+        CREATE TABLE orders (id int PRIMARY KEY, state shop.state, amount int);
+        INSERT INTO orders VALUES (1, 'paid', 5)""")
+    reader.run_query("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE orders")
+    check_equal(migration.try_query(f"SET lock_timeout = 200; {statement}"), "ERROR 55P03")
+    future = migration.start_query(statement)
+    check_equal(reader.run_query("TABLE orders"), [(1, "paid", 5)])
+    reader.run_query("COMMIT")
+    assert future.result().startswith("DROP")
+    check_equal(reader.run_query("TABLE orders"), [(1, 5)])
