@@ -25,6 +25,8 @@ constexpr size_t kMaxDirectShardCount = 16;
 
 // Precedes a response that depends on the rows of the request's shards.
 Task<> wait_until_answerable(RequestContext& context) {
+  // A failed request does not block a cutover, which can release the lease during the delay.
+  co_await context.confirm_leases();
   if (context.request.has_run_program()) {
     const Timestamp max_timestamp =
         context.request.has_locking() ? kMaxTimestamp : context.get_snapshot();
@@ -37,7 +39,6 @@ Task<> wait_until_answerable(RequestContext& context) {
     }
     if (delay > Duration::zero()) co_await context.environment.loop.sleep_for(delay);
   }
-  co_await context.confirm_leases();
 }
 
 }  // namespace
