@@ -678,7 +678,8 @@ Task<> SqlSession::run_portal(Portal& portal, size_t max_row_count,
   }
   portal.has_started = compiled->syntax != nullptr;
   // The client takes the last CommandComplete of an implicit transaction as its acknowledgement.
-  if (ends_implicit_transaction && block_.has_implicit_transaction()) {
+  if ((ends_implicit_transaction || block_.needs_immediate_commit()) &&
+      block_.has_implicit_transaction()) {
     co_await block_.commit_transaction();
   }
   has_unfinished_discard_ = false;

@@ -43,11 +43,12 @@ void TransactionBlock::reject_outside_block(std::string_view command) const {
   if (status_ == BlockStatus::kIdle && !has_several_statements_) throw make_no_block_error(command);
 }
 
-void TransactionBlock::reject_inside_block(std::string_view command) const {
+void TransactionBlock::reject_inside_block(std::string_view command) {
   if (status_ != BlockStatus::kIdle || has_several_statements_) {
     throw SqlError(SqlState::kActiveSqlTransaction, "{} cannot run inside a transaction block",
                    command);
   }
+  needs_immediate_commit_ = true;
 }
 
 Task<std::string_view> TransactionBlock::run_statement(const ast::TransactionStatement& statement) {
@@ -229,6 +230,7 @@ void TransactionBlock::reset_state(BlockStatus status) {
   status_ = status;
   is_open_ = status != BlockStatus::kIdle;
   has_several_statements_ = false;
+  needs_immediate_commit_ = false;
 }
 
 }  // namespace tessera

@@ -33,8 +33,10 @@ class TransactionBlock {
   void warn_outside_block(std::string_view command);
   // Throws 25P01 if the statement is alone in its transaction.
   void reject_outside_block(std::string_view command) const;
-  // Throws 25001 unless the statement is alone in its transaction.
-  void reject_inside_block(std::string_view command) const;
+  // Throws 25001 unless the statement is alone in its transaction. That transaction must then
+  // commit before the next statement of a pipeline, as in PostgreSQL.
+  void reject_inside_block(std::string_view command);
+  [[nodiscard]] bool needs_immediate_commit() const { return needs_immediate_commit_; }
 
   // Runs a transaction control statement and returns the command tag.
   Task<std::string_view> run_statement(const ast::TransactionStatement& statement);
@@ -62,6 +64,7 @@ class TransactionBlock {
   BlockStatus status_ = BlockStatus::kIdle;
   bool is_open_ = false;
   bool has_several_statements_ = false;
+  bool needs_immediate_commit_ = false;
   // The block has failed, and its transaction is still open for a rollback to a savepoint.
   bool is_recoverable_ = false;
   // ROLLBACK TO has failed for an existing savepoint. Drivers only log that error, because in

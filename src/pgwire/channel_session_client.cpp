@@ -109,7 +109,7 @@ void ChannelSessionClient::send_copy_done() { write_empty_message(output_, 'c');
 
 void ChannelSessionClient::terminate_connection(const SqlError& error) {
   write_error_message(output_, 'E', "FATAL", error);
-  channel_.stop_input();
+  channel_.begin_close();
 }
 
 void ChannelSessionClient::send_copy_response(char type, WireFormat format, size_t column_count) {

@@ -149,6 +149,7 @@ Task<bool> ClientChannel::flush_output(TimePoint deadline) {
   if (!is_write_blocked_) co_await group_.loop.yield_thread();
   while (is_write_blocked_) {
     throw_if_interrupted();
+    if (is_closing_ && deadline == TimePoint::max()) co_return false;
     const TimePoint stall_deadline = compute_stall_deadline();
     if (co_await progress_.wait_for_notification(group_.loop, std::min(deadline, stall_deadline)))
       continue;
@@ -176,6 +177,11 @@ void ClientChannel::throw_if_interrupted() const {
 void ClientChannel::set_disconnect_handler(Callback handler) {
   disconnect_handler_ = std::move(handler);
   if (has_input_ended_) end_input();
+}
+
+void ClientChannel::begin_close() {
+  is_closing_ = true;
+  stop_input();
 }
 
 void ClientChannel::stop_input() {

@@ -74,6 +74,8 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   void set_disconnect_handler(Callback handler);
   // Ends all waits for input, and discards the input that has not been taken.
   void stop_input();
+  // Like stop_input, and a blocked flush_output without a deadline returns false from now on.
+  void begin_close();
 
  private:
   void handle_readable() override;
@@ -102,6 +104,7 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   bool is_write_blocked_ = false;
   // True after a failed write. Further output is discarded.
   bool is_broken_ = false;
+  bool is_closing_ = false;
   bool is_encrypted_ = false;
 };
 

@@ -14,7 +14,7 @@ namespace tessera {
 namespace {
 
 Task<std::optional<std::string_view>> dispatch_definition(SessionContext& session,
-                                                          const TransactionBlock& block,
+                                                          TransactionBlock& block,
                                                           const CompiledStatement& compiled,
                                                           const Row& parameters) {
   const ast::Statement& statement = *compiled.syntax;
@@ -60,7 +60,7 @@ Task<std::optional<std::string_view>> dispatch_definition(SessionContext& sessio
 }  // namespace
 
 Task<std::optional<std::string_view>> run_definition(SessionContext& session,
-                                                     const TransactionBlock& block,
+                                                     TransactionBlock& block,
                                                      const CompiledStatement& compiled,
                                                      const Row& parameters) {
   std::unique_ptr<SqlError> failure;

@@ -8,7 +8,7 @@ namespace tessera {
 // Runs data definition in the session's transaction and returns its command tag. Returns nothing
 // for another kind of statement.
 Task<std::optional<std::string_view>> run_definition(SessionContext& session,
-                                                     const TransactionBlock& block,
+                                                     TransactionBlock& block,
                                                      const CompiledStatement& compiled,
                                                      const Row& parameters);
 

@@ -25,7 +25,7 @@ namespace {
 // Runs each kind of statement, and returns its command tag.
 class ChangeRunner {
  public:
-  ChangeRunner(SessionContext& session, const TransactionBlock& block,
+  ChangeRunner(SessionContext& session, TransactionBlock& block,
                std::span<const DataType> parameter_types, const Row& parameters)
       : session_(session),
         block_(block),
@@ -137,14 +137,14 @@ class ChangeRunner {
   }
 
   SessionContext& session_;
-  const TransactionBlock& block_;
+  TransactionBlock& block_;
   std::span<const DataType> parameter_types_;
   const Row& parameters_;
 };
 
 }  // namespace
 
-Task<std::string> run_schema_change(SessionContext& session, const TransactionBlock& block,
+Task<std::string> run_schema_change(SessionContext& session, TransactionBlock& block,
                                     const ast::SchemaChange& change,
                                     std::span<const DataType> parameter_types,
                                     const Row& parameters) {

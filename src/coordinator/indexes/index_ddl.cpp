@@ -20,7 +20,7 @@ using Source = SessionCatalog::Source;
 
 // A build must read the latest rows. The isolation level of a statement that is alone in its
 // transaction has no other effect.
-void begin_index_statement(SessionContext& session, const TransactionBlock& block,
+void begin_index_statement(SessionContext& session, TransactionBlock& block,
                            std::string_view command, bool is_concurrent) {
   session.transaction.check_writable(command);
   if (is_concurrent) block.reject_inside_block(fmt::format("{} CONCURRENTLY", command));
@@ -189,7 +189,7 @@ Task<DescriptorPtr> add_unique_constraints(SessionContext& session, DescriptorPt
   co_return table;
 }
 
-Task<> create_index(SessionContext& session, const TransactionBlock& block,
+Task<> create_index(SessionContext& session, TransactionBlock& block,
                     const ast::CreateIndexStatement& statement) {
   begin_index_statement(session, block, "CREATE INDEX", statement.is_concurrent);
   const DescriptorPtr table = co_await lock_existing_table(session, statement.table);
@@ -211,7 +211,7 @@ Task<> create_index(SessionContext& session, const TransactionBlock& block,
   }
 }
 
-Task<> drop_indexes(SessionContext& session, const TransactionBlock& block,
+Task<> drop_indexes(SessionContext& session, TransactionBlock& block,
                     const ast::DropIndexStatement& statement) {
   begin_index_statement(session, block, "DROP INDEX", statement.is_concurrent);
   std::vector<ast::TableName> names;
@@ -235,7 +235,7 @@ Task<> drop_indexes(SessionContext& session, const TransactionBlock& block,
   }
 }
 
-Task<> rebuild_indexes(SessionContext& session, const TransactionBlock& block,
+Task<> rebuild_indexes(SessionContext& session, TransactionBlock& block,
                        const ast::ReindexStatement& statement) {
   begin_index_statement(session, block, "REINDEX", statement.is_concurrent);
   LockedIndex locked;

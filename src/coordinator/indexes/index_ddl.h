@@ -9,11 +9,11 @@
 // `position` is in RelationDescriptor::indexes.
 namespace tessera {
 
-Task<> create_index(SessionContext& session, const TransactionBlock& block,
+Task<> create_index(SessionContext& session, TransactionBlock& block,
                     const ast::CreateIndexStatement& statement);
-Task<> drop_indexes(SessionContext& session, const TransactionBlock& block,
+Task<> drop_indexes(SessionContext& session, TransactionBlock& block,
                     const ast::DropIndexStatement& statement);
-Task<> rebuild_indexes(SessionContext& session, const TransactionBlock& block,
+Task<> rebuild_indexes(SessionContext& session, TransactionBlock& block,
                        const ast::ReindexStatement& statement);
 
 // Adds and builds the UNIQUE constraints of one statement. As in PostgreSQL, it omits those that

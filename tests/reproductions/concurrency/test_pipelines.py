@@ -217,3 +217,28 @@ def test_parse_fixes_repeatable_read_snapshot(database, ending, response):
         counts[text] = session.fetch_value("SELECT count(*) FROM holds")
         session.run_query("ROLLBACK; DELETE FROM holds")
     check_equal(counts, expected_counts)
+
+
+def test_later_error_undoes_database_command(database):
+    """PRO-1: CREATE DATABASE and DROP DATABASE commit before the next statement of a pipeline."""
+    session = database.open_wire_connection()
+    name = f"{database.database_name}_copy"
+    for command, expected_count in [("CREATE", "1"), ("DROP", "0")]:
+        responses = session.exchange_messages(
+            encode_statement(f"{command} DATABASE {name}"), encode_statement("SELECT 1 / 0"), SYNC)
+        assert ("C", f"{command} DATABASE") in responses
+        query = f"SELECT count(*) FROM pg_database WHERE datname = '{name}'"
+        check_equal(session.fetch_value(query), expected_count)
+
+
+def test_termination_waits_for_unread_results(database):
+    """pg_terminate_backend ends a session whose client reads none of its pipelined results."""
+    session, administrator = database.open_wire_connection(), database.open_session()
+    session.run_query("SELECT pg_advisory_lock(5)")
+    session.send_messages(encode_query("SELECT repeat('x', 50000)") * 1000)
+    query = f"SELECT query_start FROM pg_stat_activity WHERE pid = {session.process_id}"
+    wait_until(
+        lambda: administrator.fetch_value(f"SELECT now() - ({query}) > '1 s'"), timeout_seconds=60)
+    assert administrator.fetch_value(f"SELECT pg_terminate_backend({session.process_id})")
+    administrator.run_query("SET lock_timeout = '20s'")
+    check_equal(administrator.try_query("SELECT pg_advisory_lock(5)"), [("",)])
