@@ -61,6 +61,12 @@ int64_t parse_integer(std::string_view text, TypeId type_id, int64_t minimum, in
   return number;
 }
 
+int64_t check_xid8_range(uint64_t number) {
+  if (number <= INT64_MAX) return static_cast<int64_t>(number);
+  throw SqlError(SqlState::kFeatureNotSupported,
+                 R"(xid8 value "{}" is not supported, because it is 2^63 or more)", number);
+}
+
 // The number is decimal, hexadecimal after 0x, or octal after 0.
 int64_t parse_transaction_id(std::string_view text, TypeId type_id) {
   const std::string digits(trim_whitespace(text));
@@ -68,10 +74,7 @@ int64_t parse_transaction_id(std::string_view text, TypeId type_id) {
   const uint64_t number = std::strtoull(digits.c_str(), &end, 0);
   if (digits.empty() || *end != '\0') throw_invalid_syntax(get_type_info(type_id).name, text);
   if (type_id == kXid) return static_cast<uint32_t>(number);
-  if (number > INT64_MAX)
-    throw SqlError(SqlState::kFeatureNotSupported,
-                   R"(xid8 value "{}" is not supported, because it is 2^63 or more)", text);
-  return static_cast<int64_t>(number);
+  return check_xid8_range(number);
 }
 
 Value make_name(std::string_view text) {
@@ -241,8 +244,9 @@ Value parse_binary_without_typmod(std::string_view bytes, TypeId type_id) {
     case kOid:
       return Value::from_integer(parse_binary_integer<uint32_t>(bytes));
     case kInt8:
-    case kXid8:
       return Value::from_integer(parse_binary_integer<int64_t>(bytes));
+    case kXid8:
+      return Value::from_integer(check_xid8_range(parse_binary_integer<uint64_t>(bytes)));
     case kFloat4:
       return Value::from_float(std::bit_cast<float>(parse_binary_integer<uint32_t>(bytes)));
     case kFloat8:

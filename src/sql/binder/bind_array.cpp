@@ -175,7 +175,7 @@ ExpressionPtr ExpressionBinder::bind_array_comparison(const ast::Expression& com
                    "op ANY/ALL (array) requires operator to yield boolean");
   }
   const TypeId types[] = {function.argument_types[0], get_array_type(function.argument_types[1])};
-  builder_.coerce_arguments(operands, types);
+  builder_.coerce_comparison_operands(operands, types);
   const bool is_all = comparison.integer != 0;
   // The planner knows more about an IN list, such as that it selects one shard.
   if (function.scalar->comparison ==

@@ -146,7 +146,8 @@ ExpressionPtr ExpressionBinder::bind_distinct_test(const ast::Expression& expres
   ExpressionList tests;
   for (size_t index = 0; index < left.fields.size(); ++index) {
     ExpressionList pair = {left.fields[index], right.fields[index]};
-    builder_.coerce_arguments(pair, resolve_equality(pair[0]->type, pair[1]->type).argument_types);
+    builder_.coerce_comparison_operands(
+        pair, resolve_equality(pair[0]->type, pair[1]->type).argument_types);
     tests.push_back(make_expression(ExpressionKind::kIsDistinct, TypeId::kBool, std::move(pair)));
   }
   return negate_if(expression.is_negated, make_connective(ExpressionKind::kOr, std::move(tests)));
@@ -211,7 +212,8 @@ ExpressionPtr ExpressionBinder::try_build_in_list(const ExpressionPtr& value,
   if (!common_type) return nullptr;
   const std::vector<TypeId> operand_types =
       resolve_equality(value->type, *common_type).argument_types;
-  ExpressionList children = {builder_.coerce(value, operand_types[0])};
+  ExpressionList children = {value};
+  builder_.coerce_comparison_operands(children, operand_types);
   for (const ExpressionPtr& element : elements) {
     children.push_back(
         builder_.coerce(builder_.coerce(element, common_type->id), operand_types[1]));

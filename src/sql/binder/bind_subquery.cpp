@@ -382,8 +382,8 @@ ExpressionPtr ExpressionBinder::bind_subquery(const ast::Expression& expression)
   ExpressionPtr value = bind_expression(expression.arguments[0]);
   validate_column_count(select.columns.size(), 1);
   ExpressionList operands = {std::move(value), make_column(0, select.columns[0].type)};
-  builder_.coerce_arguments(operands,
-                            resolve_equality(operands[0]->type, operands[1]->type).argument_types);
+  builder_.coerce_comparison_operands(
+      operands, resolve_equality(operands[0]->type, operands[1]->type).argument_types);
   const uint32_t index =
       subquery.add_subquery(Subquery::Kind::kIn, project_select(std::move(select), {operands[1]}));
   state_.subqueries[index].is_joinable |= is_joinable;

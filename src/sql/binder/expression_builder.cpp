@@ -183,22 +183,33 @@ void ExpressionBuilder::coerce_arguments(ExpressionList& arguments, std::span<co
   }
 }
 
+void ExpressionBuilder::coerce_comparison_operands(ExpressionList& operands,
+                                                   std::span<const TypeId> types) {
+  for (size_t index = 0; index < operands.size(); ++index) {
+    const TypeId type = types[index];
+    if (operands[index]->type.id != TypeId::kDate ||
+        (type != TypeId::kTimestamp && type != TypeId::kTimestamptz))
+      continue;
+    operands[index] =
+        build_internal_call(type == TypeId::kTimestamp ? kDateAsTimestamp : kDateAsTimestamptz,
+                            type, {operands[index]});
+  }
+  coerce_arguments(operands, types);
+}
+
 ExpressionPtr ExpressionBuilder::build_call(const ResolvedFunction& function,
                                             ExpressionList arguments) {
-  for (size_t index = 0; function.scalar->comparison && index < arguments.size(); ++index) {
-    const TypeId type = function.argument_types[index];
-    if (arguments[index]->type.id != TypeId::kDate || type == TypeId::kDate) continue;
-    arguments[index] =
-        build_internal_call(type == TypeId::kTimestamp ? kDateAsTimestamp : kDateAsTimestamptz,
-                            type, {arguments[index]});
-  }
   for (size_t index = 0; index < arguments.size(); ++index) {
     // The cast to text adds the prefix length, which the output function can omit.
     if (arguments[index]->type.id == TypeId::kInet &&
         function.argument_types[index] == TypeId::kAny && casts_arguments_to_text(*function.scalar))
       arguments[index] = coerce(arguments[index], TypeId::kText, CastContext::kExplicit);
   }
-  coerce_arguments(arguments, function.argument_types);
+  if (function.scalar->comparison) {
+    coerce_comparison_operands(arguments, function.argument_types);
+  } else {
+    coerce_arguments(arguments, function.argument_types);
+  }
   const ScalarFunction& scalar = select_collated_function(*this, *function.scalar, arguments);
   TypeId type = function.result_type;
   // There is no array of arrays, and only the executor sees the list of a set's results.

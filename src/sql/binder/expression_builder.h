@@ -66,6 +66,8 @@ class ExpressionBuilder {
   // Coerces `operands` to their common type, and returns it.
   DataType unify_types(std::span<ExpressionPtr> operands, std::string_view construct);
   void coerce_arguments(ExpressionList& arguments, std::span<const TypeId> types);
+  // Like coerce_arguments, but a date beyond the range of timestamps is no error.
+  void coerce_comparison_operands(ExpressionList& operands, std::span<const TypeId> types);
 
   ExpressionPtr build_call(const ResolvedFunction& function, ExpressionList arguments);
   ExpressionPtr build_operator(std::string_view symbol, ExpressionList operands);

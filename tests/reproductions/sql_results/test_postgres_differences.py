@@ -92,6 +92,15 @@ def test_set_returning_function_above_locking_subquery(check_last_result):
     )
 
 
+def test_date_beyond_timestamp_range(check_last_result):
+    check_last_result(
+        """SELECT due IN (SELECT now()), due IN (now(), now()), due > ALL (ARRAY[localtimestamp]),
+            due = ANY ('{infinity}'::timestamp[]), due IS DISTINCT FROM localtimestamp
+        FROM (SELECT date '300000-01-01' + id FROM items WHERE id = 1) dates (due)""",
+        expected=[(False, False, True, False, True)],
+    )
+
+
 @known_bug
 def test_enum_label_before_commit(check_last_result):
     check_last_result(

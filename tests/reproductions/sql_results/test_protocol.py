@@ -5,9 +5,11 @@ import enum
 
 import asyncpg
 import psycopg
+import pytest
 from psycopg.types.enum import EnumInfo, register_enum
 
-from reproductions.harness.promises import check_equal
+from reproductions.harness.promises import check_equal, known_bug
+from reproductions.harness.wire_client import SYNC, encode_statement
 
 
 async def skip_rows(**connection_options):
@@ -69,3 +71,32 @@ def test_declared_enum_parameter_accepts_new_label(database):
     database.open_connection().execute("ALTER TYPE priority ADD VALUE 'medium' BEFORE 'high'")
     row = connection.execute(query, [Priority.medium, Priority.high], prepare=True).fetchone()
     check_equal(row, (True,))
+
+
+def test_binary_xid8_becomes_negative(database):
+    """SQL-4: an xid8 from 2^63 on is unsupported in the binary format too."""
+    responses = database.open_wire_connection().exchange_messages(
+        encode_statement("SELECT $1::xid8", [(2**63).to_bytes(8, "big")]), SYNC)
+    check_equal([value[0] for kind, value in responses if kind in "DE"], ["0A000"])
+
+
+@known_bug
+def test_binary_timetz_accepts_large_offset(database):
+    """SQL-4: PostgreSQL 15 refuses an offset of 16 hours or more."""
+    responses = database.open_wire_connection().exchange_messages(
+        encode_statement("SELECT $1::timetz", [(18 * 3600).to_bytes(12, "big")]), SYNC)
+    check_equal([value[0] for kind, value in responses if kind in "DE"], ["22009"])
+
+
+@known_bug
+@pytest.mark.parametrize("query, expected_type", [
+    ("SELECT nextval($1)", "regclass"),
+    ("SELECT sum(n) OVER (ORDER BY n RANGE $1 PRECEDING) FROM generate_series(1, 3) n", "int4"),
+], ids=["nextval", "range"])
+def test_described_parameter_has_other_type(database, query, expected_type):
+    """PRO-1: Describe gives the parameter type that PostgreSQL 15 infers."""
+    connection = database.open_connection()
+    connection.pgconn.prepare(b"", query.encode())
+    description = connection.pgconn.describe_prepared(b"")
+    assert description.nparams == 1
+    check_equal(description.param_type(0), connection.adapters.types[expected_type].oid)
