@@ -120,6 +120,9 @@ std::string read_password_file(const fs::path& path) {
   const std::string contents = read_file(path);
   require_private_file(path, "password file");
   std::string password = contents.substr(0, contents.find_first_of("\r\n"));
+  // Some editors start a UTF-8 file with this invisible prefix.
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  if (password.starts_with(kByteOrderMark)) password.erase(0, kByteOrderMark.size());
   if (password.empty()) {
     throw std::runtime_error(
         fmt::format("the first line of password file \"{}\" is empty", path.string()));

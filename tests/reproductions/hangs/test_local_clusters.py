@@ -1,7 +1,8 @@
-"""Clusters of `tessera cluster start` with a paused or removed coordinator."""
+"""Clusters of `tessera cluster start` with a paused, restarted or removed coordinator."""
 
 import time
 
+import psycopg
 import pytest
 
 from reproductions.harness.promises import check_promise, known_bug
@@ -58,3 +59,15 @@ def test_cluster_start_crashes_without_coordinator(start_cluster):
     cluster.settings["coordinators"] = None
     status = cluster.start_nodes(check=False).returncode
     check_promise(status >= 0, f"`cluster start` ended with signal {-status}")
+
+
+def test_password_file_with_byte_order_mark(start_cluster):
+    """A UTF-8 byte order mark is not part of the password."""
+    cluster = start_cluster(workers=1, replicas=1, coordinators=1, shards=1)
+    conninfo = cluster.get_conninfo()
+    path = cluster.directory / "password"
+    path.write_text(path.read_text(), encoding="utf-8-sig")
+    cluster.kill_nodes("coordinator-1")
+    cluster.start_nodes()
+    with psycopg.connect(conninfo) as connection:
+        assert connection.execute("SELECT current_user").fetchone() == ("tessera",)
