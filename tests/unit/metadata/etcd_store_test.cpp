@@ -1,5 +1,6 @@
 #include "metadata/etcd_store.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -172,15 +173,28 @@ TEST_F(EtcdStoreTest, CompactsOldRevisions) {
             200);
 }
 
-Task<> write_beyond_quota(MetadataStore& store) {
-  const MetadataTransaction transaction{"absent", "", {{"a", std::string(size_t{1} << 20, 'x')}}};
-  int write_count = 0;
-  while (write_count < 60 && co_await store.write_records(transaction)) ++write_count;
-  EXPECT_LT(write_count, 60);
-  EXPECT_TRUE(co_await store.write_records(transaction));
+HttpResponse put_large_value(const std::string& address) {
+  const std::string value = absl::Base64Escape(std::string(size_t{1} << 20, 'x'));
+  return HttpClient(address, 10s)
+      .send_post("/v3/kv/put", fmt::format(R"({{"key": "YQ==", "value": "{}"}})", value));
 }
 
-TEST_F(EtcdStoreTest, RecoversFromTheNospaceAlarm) { run_scenario(write_beyond_quota(*store_)); }
+Task<> write_beyond_quota(MetadataStore& store, std::string address) {
+  // The result of write_records does not distinguish the alarm from a timeout.
+  HttpResponse response = put_large_value(address);
+  for (int write_count = 1; write_count < 60 && response.status_code == 200; ++write_count)
+    response = put_large_value(address);
+  EXPECT_THAT(response.body, testing::HasSubstr("database space exceeded"));
+
+  const MetadataTransaction transaction{"absent", "", {{"a", "x"}}};
+  EXPECT_FALSE(co_await store.write_records(transaction));
+  EXPECT_TRUE(co_await store.write_records(transaction));
+  EXPECT_EQ(put_large_value(address).status_code, 200);
+}
+
+TEST_F(EtcdStoreTest, RecoversFromTheNospaceAlarm) {
+  run_scenario(write_beyond_quota(*store_, address_));
+}
 
 }  // namespace
 }  // namespace tessera
