@@ -84,14 +84,21 @@ class TableSampler {
     std::vector<int> long_columns{};
   };
 
-  // A load that has just been acknowledged can still be prepared, or be in a spill.
+  // A load that has just been acknowledged can still be prepared, or be in a spill. ANALYZE waits
+  // beyond `commit_deadline_` only for transactions whose outcome is known.
   Task<> wait_for_earlier_commits(ShardParticipant& primary) {
     const KeyRange all_keys;
-    while (loop_.get_time() < commit_deadline_ && !primary.is_stopped() &&
-           !primary
-                .find_undecided_writers(request_.relation_id(), {&all_keys, 1}, start_timestamp_,
-                                        /*includes_increments=*/false)
-                .empty()) {
+    while (!primary.is_stopped()) {
+      bool should_wait = false;
+      for (const ShardTransactionPointer& writer :
+           primary.find_undecided_writers(request_.relation_id(), {&all_keys, 1}, start_timestamp_,
+                                          /*includes_increments=*/false)) {
+        writer->is_awaited |= request_.is_for_analyze();
+        should_wait |=
+            loop_.get_time() < commit_deadline_ ||
+            (request_.is_for_analyze() && writer->commit.get_phase() == CommitPhase::kApplying);
+      }
+      if (!should_wait) break;
       co_await loop_.sleep_for(kCommitPollInterval);
     }
     if (!primary.is_stopped())

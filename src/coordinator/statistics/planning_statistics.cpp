@@ -18,7 +18,7 @@ struct UrgentSamples {
 // `urgent_samples` is null for one that nothing waits for.
 Task<> run_sample(LoopContext& loop, DescriptorPtr table,
                   std::shared_ptr<UrgentSamples> urgent_samples) {
-  co_await update_statistics(loop, std::move(table), /*replans=*/false);
+  co_await update_statistics(loop, std::move(table), /*is_for_analyze=*/false);
   if (urgent_samples && --urgent_samples->running_count == 0) urgent_samples->waiters.notify_all();
 }
 

@@ -43,7 +43,9 @@ std::vector<SampleCall> list_sample_calls(ClusterView& view, const RelationDescr
 
 // Returns the calls that have been made.
 Task<std::span<SampleCall>> run_sample_calls(EventLoop& loop, std::span<SampleCall> calls,
-                                             size_t column_count) {
+                                             size_t column_count, bool is_for_analyze) {
+  // A busy worker throttles the sample, and RPC keepalives detect one that is unreachable.
+  const Duration timeout = is_for_analyze ? kNoTimeout : StatisticsCache::kSampleTimeout;
   const size_t sample_size = std::min(kSampleRowCount, kMaxSampleValueCount / (column_count + 1));
   size_t call_count = 0;
   for (double row_count = 0; call_count < calls.size() && row_count < kEnoughRowCount;) {
@@ -53,8 +55,8 @@ Task<std::span<SampleCall>> run_sample_calls(EventLoop& loop, std::span<SampleCa
     TaskGroup tasks(loop);
     for (SampleCall& call : round) {
       call.request.set_max_row_count(sample_size / std::min(calls.size(), kFirstRoundSize));
-      tasks.start_task(call.peer->call_method<proto::TableSampleResponse>(
-                           call.request, StatisticsCache::kSampleTimeout),
+      call.request.set_is_for_analyze(is_for_analyze);
+      tasks.start_task(call.peer->call_method<proto::TableSampleResponse>(call.request, timeout),
                        call.result);
     }
     co_await tasks.wait_for_tasks();
@@ -95,7 +97,7 @@ Task<> answer_analyze_request(LoopContext& loop, proto::AnalyzeRequest request, 
     const auto table =
         std::make_shared<RelationDescriptor>(decode_relation_descriptor(request.table()));
     response.set_has_succeeded(loop.cluster_view.has_map() &&
-                               co_await update_statistics(loop, table, /*replans=*/true));
+                               co_await update_statistics(loop, table, /*is_for_analyze=*/true));
     loop.rpc_node.send_response(caller, response);
   } catch (const SqlError& error) {
     loop.rpc_node.send_error(caller, error);
@@ -104,12 +106,12 @@ Task<> answer_analyze_request(LoopContext& loop, proto::AnalyzeRequest request, 
 
 }  // namespace
 
-Task<bool> update_statistics(LoopContext& loop, DescriptorPtr table, bool replans) {
+Task<bool> update_statistics(LoopContext& loop, DescriptorPtr table, bool is_for_analyze) {
   const TimePoint start_time = loop.event_loop.get_time();
   const double shard_count = table->is_hash_distributed() ? loop.cluster_view.get_shard_count() : 1;
   std::vector<SampleCall> calls = list_sample_calls(loop.cluster_view, *table);
   const std::span<SampleCall> made_calls =
-      co_await run_sample_calls(loop.event_loop, calls, table->columns.size());
+      co_await run_sample_calls(loop.event_loop, calls, table->columns.size(), is_for_analyze);
   TableStatisticsPtr statistics;
   try {
     co_await loop.event_loop.run_blocking(BlockingPool::kBackground, [&] {
@@ -120,7 +122,7 @@ Task<bool> update_statistics(LoopContext& loop, DescriptorPtr table, bool replan
     statistics = nullptr;
   }
   loop.statistics_cache.finish_sample(table->id, statistics, start_time, loop.event_loop.get_time(),
-                                      replans);
+                                      /*replans=*/is_for_analyze);
   co_return statistics != nullptr;
 }
 

@@ -7,8 +7,9 @@ namespace tessera {
 struct SessionContext;
 
 // Samples `table` and updates the StatisticsCache. It runs outside any transaction, takes no lock,
-// and never throws. Returns false if no worker has answered. `replans` is as in finish_sample.
-Task<bool> update_statistics(LoopContext& loop, DescriptorPtr table, bool replans);
+// and never throws. Returns false if no worker has answered. With `is_for_analyze`, the sample has
+// no timeout, and any result outdates the plans.
+Task<bool> update_statistics(LoopContext& loop, DescriptorPtr table, bool is_for_analyze);
 
 // ANALYZE: makes every live coordinator update its statistics.
 Task<> analyze_table(SessionContext& session, DescriptorPtr table);
