@@ -7,9 +7,12 @@
 **Cause:** Each number was printed with 16,383 digits, so the text exceeded 256 MiB.
 
 **Fix:** The backup's `COPY` writes an exponent instead of a long run of leading zeros, in `numeric`, arrays and
-`jsonb`.
+`jsonb`. So does `pg_dump`'s, in rows whose text exceeds 1 MiB.
 
-**Cost:** `SELECT` and `pg_dump` of such a value still fail. An array of millions of long enum labels can still exceed
-the limit of a `COPY` line.
+**Cost:** `SELECT` and `pg_dump --inserts` of such a value still fail.
 
-**Tests:** `test_backup_fails_for_padded_numbers`.
+**Tests:** `test_backup_fails_for_padded_numbers` and `test_pg_dump_loads_into_tessera`.
+
+**Still open:** An array of millions of long enum labels is backed up, but its line of 422 MB exceeds the `COPY`
+limit of a small coordinator, so the restore reports it as failed (`test_restore_omits_long_enum_array`). The
+limit, a quarter of the memory pool, was kept because the parser holds several copies of a line.

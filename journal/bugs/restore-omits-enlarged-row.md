@@ -7,9 +7,14 @@
 
 **Cause:** Such a default is stored once, in the table's catalog row. A restore writes it into each row.
 
-**Fix:** The restore's `COPY` accepts 64 MiB, the sum of the limits of both rows. A log entry can have 128 MiB.
+**Fix:** The restore's `COPY` accepts 64 MiB, the sum of the limits of both rows. A log entry can have 128 MiB. The
+same holds for a superuser who loads `pg_dump`'s output.
 
-**Cost:** As before the backup, an `UPDATE` must shrink such a row. Adding further defaults to a restored row can take
-it above 64 MiB, and `pg_dump`'s output has the ordinary limit.
+**Cost:** As before the backup, an `UPDATE` must shrink such a row.
 
-**Tests:** `test_restore_keeps_row_that_add_column_has_enlarged` in tests/cluster/test_restore.py.
+**Tests:** `test_restore_keeps_row_that_add_column_has_enlarged` in tests/cluster/test_restore.py. For dumps,
+`test_pg_dump_loads_into_tessera`.
+
+**Still open:** Further defaults can take a restored row above 64 MiB, and the next restore then reports it as
+failed (`test_restore_omits_row_enlarged_twice`). No fix was written: any higher limit is exceeded after further
+restores, and a check in `ADD COLUMN` would have to read the whole table.

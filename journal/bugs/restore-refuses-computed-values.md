@@ -13,7 +13,8 @@ a validator without recursion, so it has no limit on nesting. As in PostgreSQL, 
 (K45). About 100,000 calls of functions, operators and casts with extreme arguments then produced no other value whose
 text was refused or changed.
 
-**Cost:** As in PostgreSQL, `pg_dump`'s output with such an offset does not load.
+**Cost:** A superuser's `COPY` with `check_function_bodies` off, as in `pg_dump`'s output, also accepts such an
+offset. PostgreSQL does not load it.
 
-**Tests:** `test_restore_refuses_computed_values` in `tests/reproductions/backups/test_restored_definitions.py`, and
-`test_unpaired_surrogate_in_json`.
+**Tests:** `test_restore_refuses_computed_values` in `tests/reproductions/backups/test_restored_definitions.py`,
+and `test_unpaired_surrogate_in_json`. For dumps, `test_pg_dump_loads_into_tessera`.

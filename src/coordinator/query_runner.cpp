@@ -82,13 +82,16 @@ class ResultWriter {
   }
 
   Task<> send_large_row(std::span<const Value> row, bool is_cancelable) {
-    const FormatContext context = create_format_context();
+    FormatContext context = create_format_context();
+    const bool is_backup = context.is_restore;
+    // The ordinary text of a large row can exceed the limits that a dump must meet to be loaded.
+    context.is_restore |= copy_options_ && session_.system_catalog.is_dump_transaction();
     RowEncoder encoder;
     std::span<const WireValue> values;
     const auto encode_row = [&] {
       values = encoder.encode_values(row, columns_, formats_, context);
     };
-    if (context.is_restore && session_.settings.get_current_role().is_superuser) {
+    if (is_backup && session_.settings.get_current_role().is_superuser) {
       // No stored row may fail a backup.
       co_await run_computation(session_.loop.event_loop, encode_row);
     } else {

@@ -382,7 +382,8 @@ using enum SettingDefinition::Flag;
 constexpr SettingDefinition kDefinitions[] = {
     {"application_name", "", parse_application_name, "The client's name for itself.", kReported},
     {"bytea_output", "hex", parse_default_word, "The text format of bytea."},
-    {"check_function_bodies", "on", parse_any_boolean, "No effect: there are no stored functions."},
+    {"check_function_bodies", "on", parse_any_boolean,
+     "If off, as in a dump, a superuser's COPY has the limits of a restore."},
     {"client_encoding", "UTF8", parse_client_encoding, "The client's character set.", kReported},
     {"client_min_messages", "notice", parse_message_level, "The lowest severity that is sent."},
     {"DateStyle", "ISO, MDY", parse_date_style, "The text format of dates.", kReported | kList},

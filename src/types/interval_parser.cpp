@@ -46,16 +46,19 @@ class IntervalParser {
                    text_);
   }
 
-  int64_t consume_number() {
+  int64_t consume_number(int sign = 1) {
     if (!starts_with_digit(input_)) throw_syntax_error();
-    const std::optional<int64_t> number = parse_digits(consume_digits(input_));
+    const std::string_view digits = consume_digits(input_);
+    // The magnitude of INT64_MIN is no int64_t.
+    const std::optional<int64_t> number =
+        sign < 0 ? parse_digits(fmt::format("-{}", digits)) : parse_digits(digits);
     if (!number) throw_field_overflow();
     return *number;
   }
 
   Quantity consume_quantity(int sign) {
-    const int64_t whole = input_.starts_with('.') ? 0 : consume_number();
-    return {sign * whole, sign * consume_fraction(input_)};
+    const int64_t whole = input_.starts_with('.') ? 0 : consume_number(sign);
+    return {whole, sign * consume_fraction(input_)};
   }
 
   // As in PostgreSQL, the number has the syntax and the precision of a double.
@@ -176,6 +179,7 @@ class IntervalParser {
       consume_while(input_, absl::ascii_isspace);
       const Quantity quantity = consume_quantity(sign);
       if (quantity.fraction == 0 && consume_character(input_, ':')) {
+        if (quantity.whole == INT64_MIN) throw_field_overflow();
         parse_time(sign, std::abs(quantity.whole));
       } else if (quantity.fraction == 0 && consume_character(input_, '-')) {
         const int64_t months = consume_number();

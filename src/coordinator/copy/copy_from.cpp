@@ -9,6 +9,7 @@
 #include "coordinator/access_control/query_authorization.h"
 #include "coordinator/copy/copy_parser.h"
 #include "coordinator/copy/record_block.h"
+#include "coordinator/copy/restore_mode.h"
 #include "coordinator/copy/staged_copy.h"
 #include "coordinator/locks/target_locks.h"
 #include "coordinator/session_computation.h"
@@ -169,13 +170,17 @@ Task<uint64_t> copy_from_client(SessionContext& session, const ast::CopyStatemen
   // The input cannot be read again, so a stale descriptor could not be repaired by a retry.
   DescriptorPtr tables[1];
   PlannedCopy copy;
+  const bool is_restore = is_restore_copy(statement, session.settings);
   TargetLocks target_locks(session, /*locks_all=*/true);
   for (bool is_locked = false; !is_locked;) {
     const SessionCatalog::Stamp stamp = session.catalog.get_stamp();
     tables[0] = co_await session.catalog.open_table(statement.table);
     std::vector<RelationUse> uses;
     co_await run_binding(
-        session, [&](const BindingContext& context) { copy = plan_copy_from(statement, context); },
+        session,
+        [&](const BindingContext& context) {
+          copy = plan_copy_from(statement, context, is_restore);
+        },
         tables, &uses);
     co_await authorize_relation_uses(session, uses);
     if (tables[0]->persistence != RelationPersistence::kTemporary ||
@@ -191,7 +196,7 @@ Task<uint64_t> copy_from_client(SessionContext& session, const ast::CopyStatemen
     column_names.push_back(copy.relation->columns[index].name);
   }
   FormatContext format_context = session.transaction.get_format_context();
-  format_context.is_restore = includes_generated_columns(statement);
+  format_context.is_restore = is_restore;
   const auto format = std::make_shared<const CopyInputFormat>(CopyInputFormat{
       resolve_copy_options(statement.options, true, column_names), copy.relation,
       copy.column_indexes, std::move(format_context), session.loop.get_memory_pool()});

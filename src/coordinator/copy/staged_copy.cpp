@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "coordinator/copy/prefetched_rows.h"
+#include "coordinator/copy/restore_mode.h"
 #include "coordinator/ddl/table_loader.h"
 #include "coordinator/ddl/table_storage.h"
 #include "coordinator/portal.h"
@@ -65,9 +66,12 @@ class CopyInsertion {
     assign_relation_id(session_, loaded);
     const std::vector<DescriptorPtr> tables{std::make_shared<RelationDescriptor>(loaded)};
     std::shared_ptr<const StatementPlan> plan;
+    const bool is_restore = is_restore_copy(statement_, session_.settings);
     co_await run_binding(
         session_,
-        [&](const BindingContext& context) { plan = plan_copy_from(statement_, context).plan; },
+        [&](const BindingContext& context) {
+          plan = plan_copy_from(statement_, context, is_restore).plan;
+        },
         tables);
     session_.copy_source = rows_.open_reader();
     const uint64_t row_count = co_await load_new_table(session_, loaded, plan);

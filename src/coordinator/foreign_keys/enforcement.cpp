@@ -452,7 +452,7 @@ Task<> ForeignKeyEnforcer::set_constraints(const ast::SetConstraintsStatement& s
     for (const ast::TableName& name : statement.constraints) {
       std::string schema =
           co_await resolve_constraint(session_, entries, name, statement.is_deferred);
-      deferred_.get_modes().by_name[{std::move(schema), name.name}] = statement.is_deferred;
+      deferred_.get_modes().set_named_mode({std::move(schema), name.name}, statement.is_deferred);
     }
   }
   co_await session_.deferrable_keys.verify_pending_keys(/*includes_deferred=*/false);

@@ -122,8 +122,6 @@ Task<DescriptorPtr> rename_in_foreign_keys(SessionContext& session, DescriptorPt
   for (const ReferencingKey& key : table->referencing_keys) related_tables.insert(key.table);
   related_tables.erase(old_name);
   const auto replace_names = [&](RelationDescriptor& changed) {
-    // SET CONSTRAINTS identifies a key by its schema.
-    if (new_name.schema != old_name.schema) reject_pending_checks(session, changed, "ALTER TABLE");
     replace_key_table_name(changed, old_name, new_name);
   };
   session.foreign_keys.get_deferred_checks().follow_rename(old_name, new_name);

@@ -12,8 +12,8 @@ namespace tessera {
 
 bool DeferrableKeys::is_deferred(const RelationDescriptor& table,
                                  const IndexDescriptor& index) const {
-  return session_.foreign_keys.get_deferred_checks().is_deferred({table.schema, index.name},
-                                                                 index.timing);
+  return session_.foreign_keys.get_deferred_checks().is_deferred(table.get_qualified_name(),
+                                                                 index.name, index.timing);
 }
 
 Task<> DeferrableKeys::enforce_keys(std::span<const DescriptorPtr> tables,

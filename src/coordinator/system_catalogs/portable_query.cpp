@@ -11,17 +11,27 @@ namespace {
 
 using Syntax = ast::ExpressionKind;
 
+bool is_column_or_literal(const ast::Expression& operand) {
+  return operand.kind == Syntax::kColumn || operand.kind == Syntax::kString ||
+         operand.kind == Syntax::kNull;
+}
+
 class PortableFormatter {
  public:
   PortableFormatter(const CatalogReader& catalog, const ViewRecorder& recorder)
       : catalog_(catalog),
         recorder_(recorder),
+        joins_(*recorder.using_joins),
         citext_qualifier_(catalog.format_extension_qualifier("citext")),
         hooks_{.replace_expression = std::bind_front(&PortableFormatter::replace_node, this),
-               .replace_type = [this](const ast::TypeName& type) {
-                 return type.name == "citext" && type.schema.empty() ? citext_qualifier_ + "citext"
-                                                                     : "";
-               }} {}
+               .replace_type =
+                   [this](const ast::TypeName& type) {
+                     return type.name == "citext" && type.schema.empty()
+                                ? citext_qualifier_ + "citext"
+                                : "";
+                   },
+               .replace_using = std::bind_front(&PortableFormatter::replace_using, this)},
+        replaces_using_(!citext_qualifier_.empty() && joins_.is_complete && has_citext_join()) {}
 
   [[nodiscard]] const FormatHooks& get_hooks() const { return hooks_; }
 
@@ -80,8 +90,54 @@ class PortableFormatter {
     return fmt::format("OPERATOR({}{})", citext_qualifier_, symbol);
   }
 
+  [[nodiscard]] bool has_citext_join() const {
+    for (const auto& [join, comparisons] : joins_.comparisons) {
+      for (const auto& [name, columns] : comparisons) {
+        if (selects_citext_operator(columns.first.type.id, columns.second.type.id)) return true;
+      }
+    }
+    return false;
+  }
+
+  [[nodiscard]] std::string format_join_column(const UsingJoinRecorder::Column& column) const {
+    if (column.operands.empty()) return format_expression(column.reference);
+    std::string text = format_join_column(column.operands[0]);
+    if (column.operands.size() > 1)
+      text = fmt::format("COALESCE({}, {})", text, format_join_column(column.operands[1]));
+    return fmt::format("CAST({} AS {})", text, catalog_.format_type(column.type));
+  }
+
+  [[nodiscard]] std::string replace_using(const ast::Join& join) const {
+    if (!replaces_using_ || (!join.is_natural && join.using_columns.empty())) return {};
+    const auto comparisons = joins_.comparisons.find(&join);
+    // A NATURAL join can have no common column.
+    if (comparisons == joins_.comparisons.end()) return "TRUE";
+    std::string text;
+    for (const auto& [name, columns] : comparisons->second) {
+      const auto& [left, right] = columns;
+      text += fmt::format(
+          "{}({} {} {})", text.empty() ? "" : " AND ", format_join_column(left),
+          selects_citext_operator(left.type.id, right.type.id) ? format_operator("=") : "=",
+          format_join_column(right));
+    }
+    return comparisons->second.size() > 1 ? "(" + text + ")" : text;
+  }
+
+  // Without USING, a join column needs a qualified name, and its output needs an alias.
+  [[nodiscard]] std::string replace_join_column(const ast::Expression& node) const {
+    if (!replaces_using_) return {};
+    if (const auto name = joins_.output_names.find(&node); name != joins_.output_names.end()) {
+      // The copy is not in `output_names`.
+      return format_node(ast::Expression(node)) + " AS " + format_name(name->second);
+    }
+    if (node.kind != Syntax::kColumn) return {};
+    const auto column = joins_.references.find(node.position);
+    return column == joins_.references.end() ? "" : format_join_column(column->second);
+  }
+
   std::string replace_node(const ast::Expression& node) {
     if (std::exchange(unchanged_node_, nullptr) == &node) return {};
+    if (std::string text = replace_join_column(node); !text.empty()) return text;
     if (node.kind == Syntax::kFunction) return format_call(node);
     if (citext_qualifier_.empty() || node.arguments.empty()) return {};
     if (node.arguments[0].kind == Syntax::kRow) return replace_row_comparison(node);
@@ -124,9 +180,6 @@ class PortableFormatter {
     const auto make_comparison = [&](const char* symbol, const ast::Expression& right) {
       return ast::Expression{.kind = Syntax::kOperator, .text = symbol, .arguments = {left, right}};
     };
-    const auto is_column_or_literal = [](const ast::Expression& operand) {
-      return operand.kind == Syntax::kColumn || operand.kind == Syntax::kString;
-    };
     ast::Expression result{.kind = Syntax::kOr};
     if (node.kind == Syntax::kSimpleCase) {
       result = {.kind = Syntax::kSearchedCase, .arguments = {operands.begin(), operands.end()}};
@@ -160,8 +213,8 @@ class PortableFormatter {
     return has_citext_overload ? citext_qualifier_ + text : text;
   }
 
-  // Only an explicit operator can have a schema. JOIN USING, and NULLIF of a computed value, keep
-  // their form, as in PostgreSQL's own dumps.
+  // Only an explicit operator can have a schema. NULLIF of a computed value keeps its form,
+  // as in PostgreSQL's own dumps.
   std::string replace_citext_operation(ast::Expression node) {
     std::vector<ast::Expression>& arguments = node.arguments;
     switch (node.kind) {
@@ -188,7 +241,7 @@ class PortableFormatter {
           fold_case(arguments[index]);
         return format_unchanged_node(node);
       case Syntax::kNullIf:
-        if (arguments[0].kind != Syntax::kColumn) return {};
+        if (!is_column_or_literal(arguments[0])) return {};
         // The outer call gives an output column its name.
         return fmt::format(
             "CAST(NULLIF({}, NULL) AS {}citext)",
@@ -215,8 +268,11 @@ class PortableFormatter {
 
   const CatalogReader& catalog_;
   const ViewRecorder& recorder_;
+  const UsingJoinRecorder& joins_;
   const std::string citext_qualifier_;
   const FormatHooks hooks_;
+  // USING cannot name the schema of its operator.
+  const bool replaces_using_;
   const ast::Expression* unchanged_node_ = nullptr;
 };
 
@@ -225,6 +281,7 @@ class PortableFormatter {
 std::string format_portable_query(const CatalogReader& catalog, const BindingContext& context,
                                   const std::string& text) {
   ViewRecorder recorder;
+  recorder.using_joins.emplace();
   StatementState state(context);
   state.view_recorder = &recorder;
   state.adds_presence_markers = true;

@@ -32,6 +32,9 @@ ExpressionPtr ExpressionBinder::bind_expression(const ast::Expression& expressio
   ExpressionPtr bound = run_at_position(expression.position, [&] { return bind_node(expression); });
   if (state_.view_recorder != nullptr && state_.expanding_views.empty())
     state_.view_recorder->record_type(expression, bound->type.id);
+  if (auto* recorder = find_using_join_recorder(state_);
+      recorder != nullptr && expression.kind == ast::ExpressionKind::kColumn)
+    recorder->record_reference(scope_, expression);
   return bound;
 }
 

@@ -108,7 +108,9 @@ BoundFromItem FromClause::bind_item(const ast::FromItem& item) {
   }
   if (const auto* join = std::get_if<std::shared_ptr<const ast::Join>>(&item.source)) {
     BoundFromItem bound = bind_join(**join);
-    if (!item.alias.empty()) scope_.add_join_alias(start, item.alias, item.column_aliases);
+    if (item.alias.empty()) return bound;
+    scope_.add_join_alias(start, item.alias, item.column_aliases);
+    if (auto* recorder = find_using_join_recorder(state_)) recorder->is_complete = false;
     return bound;
   }
   BoundFromItem bound{.first_column = scope_.get_column_count()};
@@ -196,12 +198,15 @@ ExpressionPtr FromClause::merge_columns(const ast::Join& join, Scope::Mark start
     const bool uses_right = join.kind == Kind::kRight ||
                             (join.kind == Kind::kInner && left.type != type && right.type == type);
     Scope::Column& column = columns.emplace_back(uses_right ? right : left);
-    if (join.kind != Kind::kFull && column.type == type) continue;
-    column = {.name = name, .type = type};
-    column.merged_value =
-        join.kind == Kind::kFull
-            ? make_expression(ExpressionKind::kCoalesce, type, std::move(values))
-            : state_.builder.coerce(values[uses_right ? 1 : 0], type, CastContext::kExplicit);
+    if (join.kind == Kind::kFull || column.type != type) {
+      column = {.name = name, .type = type};
+      column.merged_value =
+          join.kind == Kind::kFull
+              ? make_expression(ExpressionKind::kCoalesce, type, std::move(values))
+              : state_.builder.coerce(values[uses_right ? 1 : 0], type, CastContext::kExplicit);
+    }
+    if (auto* recorder = find_using_join_recorder(state_))
+      recorder->record_merge(scope_, join, left, right, column);
   }
   absl::c_move(left_columns, std::back_inserter(columns));
   absl::c_move(right_columns, std::back_inserter(columns));

@@ -85,7 +85,10 @@ bool rejects_null(const Expression& node, const Expression& operand) {
 
 // Returns x and the value that `node` requires of it, for the forms x, NOT x, x = c and x <> c.
 std::pair<const Expression*, bool> split_boolean_test(const Expression& node) {
-  if (node.kind == ExpressionKind::kNot) return {node.children[0].get(), false};
+  if (node.kind == ExpressionKind::kNot) {
+    const auto [operand, value] = split_boolean_test(*node.children[0]);
+    return {operand, !value};
+  }
   const auto test = node.kind == ExpressionKind::kCall ? find_constant_test(node) : std::nullopt;
   if (!test || test->operand->type.id != TypeId::kBool ||
       (test->kind != ComparisonKind::kEqual && test->kind != ComparisonKind::kNotEqual)) {

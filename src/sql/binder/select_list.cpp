@@ -79,8 +79,12 @@ SelectList bind_select_list(StatementState& state, const Scope& scope, const Cla
   SelectList list;
   list.outputs.reserve(items.size());
   list.columns.reserve(items.size());
+  UsingJoinRecorder* join_recorder = find_using_join_recorder(state);
   for (const auto& [expression, alias] : items) {
     if (expression.kind == Syntax::kStar) {
+      if (join_recorder != nullptr && expression.qualifier.empty() &&
+          scope.get_relations().size() > 1)
+        join_recorder->is_complete = false;
       const std::vector<Scope::Column> columns =
           run_at_position(expression.position, [&] { return scope.expand_star(expression); });
       if (state.view_recorder != nullptr)
@@ -98,6 +102,7 @@ SelectList bind_select_list(StatementState& state, const Scope& scope, const Cla
     } else {
       const ExpressionPtr& output = list.outputs.emplace_back(binder.bind_expression(expression));
       const std::string name = alias.empty() ? derive_column_name(state, expression) : alias;
+      if (join_recorder != nullptr && alias.empty()) join_recorder->record_output(expression, name);
       const Scope::Column* column =
           expression.kind == Syntax::kColumn ? scope.find_column(expression) : nullptr;
       if (column != nullptr && is_generated_copy_column(scope, expression, *column)) {

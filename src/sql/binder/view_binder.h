@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 #include "sql/binder/statement_state.h"
+#include "sql/binder/using_join_recorder.h"
 
 // Views. All functions throw SqlError.
 namespace tessera {
@@ -27,11 +28,18 @@ struct ViewRecorder {
   absl::flat_hash_map<const ast::Expression*, std::string> star_texts;
   // The type of each expression, by its position and kind.
   std::map<std::pair<int, ast::ExpressionKind>, TypeId> expression_types;
+  std::optional<UsingJoinRecorder> using_joins;
 
   void record_type(const ast::Expression& expression, TypeId type);
   void record_star(const Scope& scope, const ast::Expression& star,
                    std::span<const Scope::Column> columns);
 };
+
+// Returns null unless the joins of the query that is being bound are recorded.
+inline UsingJoinRecorder* find_using_join_recorder(const StatementState& state) {
+  ViewRecorder* recorder = state.expanding_views.empty() ? state.view_recorder : nullptr;
+  return recorder != nullptr && recorder->using_joins ? &*recorder->using_joins : nullptr;
+}
 
 // Sets the columns, query and sources of `view`. The first columns get `column_names`. The sources
 // that `view` already has limit the columns that the query sees.

@@ -71,6 +71,21 @@ class EvaluationOrder {
     return accesses;
   }
 
+  // Whether the ON CONFLICT clause of `node` reads a setting that its input changes.
+  bool has_dependent_conflict_action(PlanNode& node) {
+    const auto* insert = std::get_if<RoutedInsertNode>(&node.operation);
+    if (insert == nullptr || !insert->on_conflict || insert->on_conflict->assignments.empty())
+      return false;
+    SessionAccesses readers;
+    for_each_expression(node.operation, [&](const ExpressionPtr& expression) {
+      visit_expression(*expression, [&](const Expression& part) {
+        if (part.kind == ExpressionKind::kSubquery && plan_.subqueries[part.index].is_hoisted_call)
+          readers.add_accesses(collect_tree_accesses(*plan_.subqueries[part.index].root));
+      });
+    });
+    return readers.reads_from(collect_tree_accesses(*node.inputs[0]));
+  }
+
   // `readers` are the calls that PostgreSQL runs between two rows of `node`.
   void mark_tree(PlanNodePtr& node, SessionAccesses readers) {
     const SessionAccesses& accesses = collect_tree_accesses(*node);
@@ -81,8 +96,8 @@ class EvaluationOrder {
     // not justify. `readers` lacks the calls that have become subqueries, which can read settings.
     const bool writes_rows =
         is_modification(*node) || std::holds_alternative<RelocateNode>(node->operation);
-    node->is_row_by_row =
-        has_dependency || (!writes_rows && (accesses.changes_settings() ||
+    node->is_row_by_row = has_dependency || has_dependent_conflict_action(*node) ||
+                          (!writes_rows && (accesses.changes_settings() ||
                                             accesses.shares_written_sequence(readers)));
     if (const auto* scan = std::get_if<CteScanNode>(&node->operation))
       cte_readers_[scan->cte_index].add_accesses(readers);

@@ -1,5 +1,6 @@
 #include "sql/functions/json_access.h"
 
+#include "runtime/computation.h"
 #include "sql/functions/array_functions.h"
 #include "sql/functions/registry_builder.h"
 #include "types/json_text.h"
@@ -66,6 +67,8 @@ Value follow_path(const Value& document, Path path) {
   std::optional<View> part(document);
   for (const Value& step : path) {
     if (!part || step.is_null()) return {};
+    // Each step scans the remaining text.
+    if constexpr (!kIsBinary<View>) Computation::throw_if_interrupted();
     part = part->get_type() == JsonType::kArray
                ? find_element(*part, parse_path_index(step.get_string()))
                : find_member(*part, step.get_string());
@@ -114,16 +117,18 @@ Value convert_to_sql(const std::optional<View>& part, DataType type, const Forma
 
 // Nested arrays become further dimensions if the first element is one.
 template <typename View>
-Value convert_to_sql_array(View array, DataType type, const FormatContext& context) {
+Value convert_to_sql_array(View array, DataType type, const FormatContext& context,
+                           size_t dimension_count = 1) {
+  check_dimension_count(dimension_count);
   const bool is_nested = array.get_size() > 0 && array.get_item(0).get_type() == JsonType::kArray;
+  const size_t item_size = is_nested ? array.get_item(0).get_size() : 0;
   Row elements;
   array.visit_items([&](std::string_view, View item) {
-    if (is_nested &&
-        (item.get_type() != JsonType::kArray || item.get_size() != array.get_item(0).get_size())) {
+    if (is_nested && (item.get_type() != JsonType::kArray || item.get_size() != item_size))
       throw SqlError(SqlState::kInvalidTextRepresentation, "malformed JSON array");
-    }
-    elements.push_back(convert_to_sql<View>(
-        item, {is_nested ? type.id : get_element_type(type.id), type.typmod}, context));
+    elements.push_back(
+        is_nested ? convert_to_sql_array(item, type, context, dimension_count + 1)
+                  : convert_to_sql<View>(item, {get_element_type(type.id), type.typmod}, context));
   });
   return is_nested ? stack_arrays(elements) : make_array(elements);
 }

@@ -1,5 +1,6 @@
 #include <cmath>
 
+#include "runtime/computation.h"
 #include "sql/functions/json_access.h"
 #include "sql/functions/registry_builder.h"
 #include "types/array.h"
@@ -260,6 +261,7 @@ void copy_without_nulls(View document, size_t depth, Writer& writer) {
   if (depth > kMaxJsonDepth) throw_json_too_deep();
   const JsonType type = document.get_type();
   if (type < JsonType::kArray) return add_scalar(document, writer);
+  Computation::throw_if_interrupted();
   writer.add_container(type, {}, [&] {
     document.visit_items([&](std::string_view key, View item) {
       if (type == JsonType::kObject && item.get_type() == JsonType::kNull) return;

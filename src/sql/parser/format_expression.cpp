@@ -192,6 +192,13 @@ class ExpressionFormatter {
     const bool is_cross = !join.condition && join.using_columns.empty();
     append("(");
     append_from(join.left);
+    const std::string condition =
+        hooks_ != nullptr && hooks_->replace_using ? hooks_->replace_using(join) : "";
+    if (!condition.empty()) {
+      append(kKinds[static_cast<size_t>(join.kind)]);
+      append_from(join.right);
+      return append(" ON ", condition, ")");
+    }
     append(join.is_natural ? " NATURAL"
            : is_cross      ? " CROSS"
                            : "",

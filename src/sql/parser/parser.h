@@ -31,6 +31,8 @@ struct FormatHooks {
   std::function<void(ast::FromItem&)> change_table;
   // Returns the text that replaces a type's name, without the brackets of an array.
   std::function<std::string(const ast::TypeName&)> replace_type{};
+  // Returns the ON condition that replaces USING or NATURAL, or an empty string to keep them.
+  std::function<std::string(const ast::Join&)> replace_using{};
 };
 
 // Returns `name` in double quotes.

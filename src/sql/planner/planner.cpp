@@ -5,7 +5,6 @@
 #include "sql/binder/binder.h"
 #include "sql/binder/table_definition.h"
 #include "sql/fragment/plan_finalizer.h"
-#include "sql/parser/copy_statement.h"
 #include "sql/plan/plan_traversal.h"
 #include "sql/plan/session_accesses.h"
 #include "sql/planner/access_paths.h"
@@ -293,14 +292,14 @@ PlannedStatement plan_statement(const ast::Statement& statement, const BindingCo
           is_cacheable, max_row_count};
 }
 
-PlannedCopy plan_copy_from(const ast::CopyStatement& statement, const BindingContext& context) {
+PlannedCopy plan_copy_from(const ast::CopyStatement& statement, const BindingContext& context,
+                           bool is_restore) {
   BoundCopy copy = bind_copy_from(statement, context);
   auto relation = copy.insert.relation;
   PlanningContext planning_context{.estimator = Estimator(context)};
   StatementDefinition definition = plan_node(std::move(copy.insert), planning_context);
   definition.command = CommandKind::kCopy;
-  std::get<RoutedInsertNode>(definition.root->operation).is_restore =
-      includes_generated_columns(statement);
+  std::get<RoutedInsertNode>(definition.root->operation).is_restore = is_restore;
   apply_indexes(definition, planning_context.estimator);
   return {create_statement_plan(std::move(definition)), std::move(relation),
           std::move(copy.column_indexes)};

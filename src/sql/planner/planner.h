@@ -48,7 +48,9 @@ struct PlannedCopy {
 };
 
 // Plans COPY FROM. Columns that are not listed get their defaults. Options are not examined.
-PlannedCopy plan_copy_from(const ast::CopyStatement& statement, const BindingContext& context);
+// With `is_restore`, rows can have kMaxRestoredRowSize bytes.
+PlannedCopy plan_copy_from(const ast::CopyStatement& statement, const BindingContext& context,
+                           bool is_restore = false);
 
 // Plans the arguments of EXECUTE as a query without parameters. Its only row has the values for
 // `parameter_types`.

@@ -116,6 +116,7 @@ def test_pg_dump_keeps_compound_citext_comparisons(start_cluster, postgres_envir
             NULLIF(name, 'ALICE'), NULLIF(name, 'x') = 'BOB' f, (id, name) = (1, 'ALICE') g,
             (name, alias) < ('B', 'a') h, (id, name) IN ((1, 'ALICE'), (3, 'eve')) i,
             (name, alias) IS DISTINCT FROM ('EVE', NULL) j,
+            name NOT IN (alias, NULL, 'ALICE') l, NULLIF('ALICE', name) m,
             (SELECT "nullif" FROM (SELECT NULLIF(name, 'BOB')) nested) k FROM people;"""
     )
     query = "TABLE comparisons ORDER BY id"
@@ -127,7 +128,6 @@ def test_pg_dump_keeps_compound_citext_comparisons(start_cluster, postgres_envir
     check_equal(database.run_script(query), cluster.run_script(query))
 
 
-@known_bug
 def test_pg_dump_makes_citext_join_case_sensitive(database, postgres_environment):
     """BAK-6: a restored view compares citext without case in JOIN USING."""
     database.run_script(
@@ -136,3 +136,53 @@ def test_pg_dump_makes_citext_join_case_sensitive(database, postgres_environment
     run_psql(dump.stdout, postgres_environment)
     query = "TABLE matches"
     check_equal(run_psql(query, postgres_environment), database.run_script(query))
+
+
+JOIN_SCHEMA = """
+    CREATE EXTENSION citext;
+    CREATE TABLE a (email citext, id int, x int);
+    CREATE TABLE b (email citext, id bigint, y int);
+    CREATE TABLE c (email text, z int);
+    INSERT INTO a VALUES ('Ann', 1, 1), ('bob', 2, 2), ('Eve', 3, 3), (NULL, 4, 4);
+    INSERT INTO b VALUES ('ANN', 1, 5), ('BOB', 2, 6), ('Joe', 3, 7);
+    INSERT INTO c VALUES ('Ann', 8), ('Bob', 9);"""
+JOIN_QUERIES = [
+    *(f"SELECT * FROM a NATURAL {kind} JOIN b" for kind in ("INNER", "LEFT", "RIGHT", "FULL")),
+    "SELECT email::text, count(*) FROM a FULL JOIN b USING (email) GROUP BY email",
+    "SELECT DISTINCT email FROM a FULL JOIN b USING (email) WHERE email <> 'JOE' ORDER BY email",
+    "SELECT * FROM a NATURAL FULL JOIN b NATURAL JOIN b other LEFT JOIN c USING (email)",
+    "SELECT * FROM a NATURAL FULL JOIN (b NATURAL FULL JOIN a other)",
+    "SELECT * FROM a NATURAL JOIN b NATURAL JOIN (SELECT 1 w) disjoint",
+    "SELECT -id AS id, email FROM a NATURAL JOIN b ORDER BY id LIMIT 1",
+    "SELECT (SELECT email), (SELECT id + 1) n FROM a NATURAL FULL JOIN b",
+    "SELECT l.email FROM a FULL JOIN b USING (email), LATERAL (SELECT email) l",
+    "WITH j AS (SELECT email FROM a JOIN b USING (email)) SELECT email FROM j UNION SELECT 'x'",
+    "SELECT rank() OVER (ORDER BY email) FROM a NATURAL JOIN b WHERE (email, id) <> ('ann', 1)",
+]
+
+
+def check_dumped_joins(queries, database, postgres_environment):
+    """Compares the rows of each query's view with those in both servers after loading a dump."""
+    views = "".join(f"CREATE VIEW v{index} AS {text};" for index, text in enumerate(queries))
+    database.run_script(JOIN_SCHEMA + views)
+    script = "".join(
+        f'SELECT {index}, to_json(v)::text COLLATE "C" FROM v{index} v ORDER BY 2;'
+        for index in range(len(queries)))
+    expected = database.run_script(script)
+    dump = run_program("pg_dump", environment=database.get_tool_environment()).stdout
+    target = database.create_database()
+    target.run_script(dump)
+    check_equal(target.run_script(script), expected)
+    run_psql(dump, postgres_environment)
+    check_equal(run_psql(script, postgres_environment), expected)
+
+
+def test_pg_dump_keeps_citext_join_columns(database, postgres_environment):
+    """BAK-6: a join that is dumped with ON keeps its rows and column names."""
+    check_dumped_joins(JOIN_QUERIES, database, postgres_environment)
+
+
+@known_bug
+def test_pg_dump_makes_aliased_citext_join_case_sensitive(database, postgres_environment):
+    """BAK-6: the same for a join that has an alias."""
+    check_dumped_joins(["SELECT * FROM (a NATURAL JOIN b) j"], database, postgres_environment)

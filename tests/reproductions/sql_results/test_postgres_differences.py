@@ -208,6 +208,15 @@ def test_error_in_row_that_cursor_never_fetches(check_last_result):
     )
 
 
+@known_bug
+def test_error_in_row_of_union_that_cursor_never_fetches(check_last_result):
+    check_last_result(
+        "BEGIN; DECLARE quotients CURSOR FOR SELECT 1 / (2 - id) FROM items UNION ALL SELECT 1;"
+        "FETCH 1 FROM quotients",
+        expected=[(1,)],
+    )
+
+
 def test_rename_with_deferred_checks(check_last_result):
     check_last_result(
         "CREATE TABLE orders (id int PRIMARY KEY REFERENCES items INITIALLY DEFERRED)",

@@ -22,3 +22,8 @@ SELECT id FROM form_users WHERE currency = 'USD' AND is_deleted <> false;
 SELECT * FROM (SELECT 1.0 n EXCEPT SELECT 1.00) d WHERE n::text = '1.0';
 SELECT * FROM (SELECT interval '1 day' n EXCEPT ALL SELECT '24 hours') d WHERE extract(day FROM n) = 1;
 DROP TABLE form_users, form_orders;
+CREATE TABLE negated_arbiters (id int, is_deleted bool);
+CREATE UNIQUE INDEX ON negated_arbiters (id) WHERE NOT is_deleted;
+INSERT INTO negated_arbiters VALUES (1, false), (1, false) ON CONFLICT (id) WHERE NOT (is_deleted = true) DO NOTHING;
+INSERT INTO negated_arbiters VALUES (1, false) ON CONFLICT (id) WHERE NOT (is_deleted = false) DO NOTHING;
+DROP TABLE negated_arbiters;

@@ -25,3 +25,21 @@ INSERT INTO zoned_sales VALUES (1, nextval('sale_numbers')) ON CONFLICT (id) DO 
 INSERT INTO zoned_sales VALUES (7, set_config('app.id', 'x', true)) ON CONFLICT (id) DO UPDATE SET code = (SELECT current_setting('app.id')::int) RETURNING code;
 DROP TABLE zoned_sales;
 DROP SEQUENCE sale_numbers;
+-- ON CONFLICT reads the setting that its own input row has set.
+CREATE TABLE setting_upserts (id int PRIMARY KEY, value text);
+SELECT create_distributed_table('setting_upserts', 'id') \g /dev/null
+INSERT INTO setting_upserts VALUES (1), (2), (3);
+SET test.upsert = '0';
+INSERT INTO setting_upserts VALUES (1, set_config('test.upsert', 'a', false)), (2, set_config('test.upsert', 'b', false))
+  ON CONFLICT (id) DO UPDATE SET value = current_setting('test.upsert') RETURNING value;
+INSERT INTO setting_upserts SELECT g, set_config('test.upsert', g::text, false) FROM generate_series(1, 4) g
+  ON CONFLICT (id) DO UPDATE SET value = 'c' || current_setting('test.upsert') WHERE current_setting('test.upsert') <> '2';
+INSERT INTO setting_upserts SELECT 1, set_config('test.upsert', g::text, false) FROM generate_series(1, 2) g
+  ON CONFLICT (id) DO UPDATE SET value = current_setting('test.upsert');
+SELECT * FROM setting_upserts ORDER BY id;
+ALTER TABLE setting_upserts ADD code int UNIQUE;
+UPDATE setting_upserts SET code = id;
+INSERT INTO setting_upserts SELECT g + 10, set_config('test.upsert', g::text, false), g FROM generate_series(1, 4) g
+  ON CONFLICT (code) DO UPDATE SET value = 'd' || current_setting('test.upsert');
+SELECT * FROM setting_upserts ORDER BY id;
+DROP TABLE setting_upserts;

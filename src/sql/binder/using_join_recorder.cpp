@@ -1,0 +1,76 @@
+#include "sql/binder/using_join_recorder.h"
+
+namespace tessera {
+namespace {
+
+// A join removes the qualifiers of its columns. Returns the one that `column` had, if any.
+std::optional<ast::Expression> find_qualified_reference(const Scope& scope,
+                                                        const Scope::Column& column) {
+  for (const Scope::Relation& relation : scope.get_relations()) {
+    ast::Expression reference{.kind = ast::ExpressionKind::kColumn,
+                              .text = std::string(column.name),
+                              .qualifier = std::string(relation.name)};
+    try {
+      const Scope::Column* match = scope.find_column(reference);
+      if (!relation.name.empty() && match != nullptr && match->index == column.index &&
+          match->merged_value == column.merged_value)
+        return reference;
+    } catch (const SqlError&) {
+      // The name is ambiguous in this relation.
+      continue;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void UsingJoinRecorder::record_merge(const Scope& scope, const ast::Join& join,
+                                     const Scope::Column& left, const Scope::Column& right,
+                                     const Scope::Column& merged) {
+  const std::string name(merged.name);
+  merged_names_.insert(name);
+  const auto& [left_column, right_column] = comparisons[&join][name] = {
+      describe_column(scope, scope, left), describe_column(scope, scope, right)};
+  if (!merged.merged_value || merged.merged_value == left.merged_value ||
+      merged.merged_value == right.merged_value)
+    return;
+  Column column{.type = merged.type};
+  if (join.kind != ast::Join::Kind::kRight) column.operands.push_back(left_column);
+  if (join.kind == ast::Join::Kind::kRight || join.kind == ast::Join::Kind::kFull)
+    column.operands.push_back(right_column);
+  computed_columns_[merged.merged_value] = std::move(column);
+}
+
+void UsingJoinRecorder::record_reference(const Scope& scope, const ast::Expression& reference) {
+  if (!reference.qualifier.empty() || !merged_names_.contains(reference.text)) return;
+  for (const Scope* owner = &scope; owner != nullptr; owner = owner->get_parent()) {
+    if (const Scope::Column* column = owner->find_column(reference)) {
+      references[reference.position] = describe_column(scope, *owner, *column);
+      return;
+    }
+  }
+}
+
+void UsingJoinRecorder::record_output(const ast::Expression& item, const std::string& name) {
+  if (merged_names_.contains(name)) output_names[&item] = name;
+}
+
+UsingJoinRecorder::Column UsingJoinRecorder::describe_column(const Scope& scope, const Scope& owner,
+                                                             const Scope::Column& column) {
+  const auto computed = computed_columns_.find(column.merged_value);
+  if (computed != computed_columns_.end()) return computed->second;
+  const std::optional<ast::Expression> reference = find_qualified_reference(owner, column);
+  is_complete &= reference.has_value();
+  if (!reference) return {.type = column.type};
+  // Another FROM item of the same name would hide the relation, or make its name ambiguous.
+  ptrdiff_t relation_count = 0;
+  for (const Scope* level = &scope; level != owner.get_parent(); level = level->get_parent()) {
+    relation_count +=
+        std::ranges::count(level->get_relations(), reference->qualifier, &Scope::Relation::name);
+  }
+  is_complete &= relation_count == 1;
+  return {.type = column.type, .reference = *reference};
+}
+
+}  // namespace tessera

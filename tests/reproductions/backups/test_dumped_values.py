@@ -1,0 +1,59 @@
+"""Dumps and backups load although their rows exceed the limits of ordinary statements."""
+
+import pytest
+
+from reproductions.harness.client_cluster import run_program
+from reproductions.harness.promises import check_equal, check_promise, known_bug
+
+SCRIPTS = {
+    "computed_offset": """
+        CREATE TABLE t AS SELECT timetz '12:00+00' AT TIME ZONE interval '20 hours' body""",
+    "enlarged_row": """
+        CREATE TABLE t AS SELECT repeat('x', 33500000) body;
+        ALTER TABLE t ADD footer text DEFAULT repeat('y', 100000)""",
+    "padded_numbers": """
+        CREATE TABLE t AS SELECT jsonb_agg(1e-16383) body FROM generate_series(1, 17000)""",
+}
+
+
+@pytest.mark.parametrize("name", SCRIPTS)
+def test_pg_dump_loads_into_tessera(database, name):
+    """BAK-6: the output of pg_dump has every stored row, and Tessera loads it."""
+    database.run_script(SCRIPTS[name])
+    dump = run_program("pg_dump", environment=database.get_tool_environment(), check=False)
+    check_equal(dump.returncode, 0)
+    target = database.create_database()
+    target.run_script(dump.stdout, check=False)
+    text = "jsonb_array_length(body) || (body ->> -1)" if name == "padded_numbers" else "t::text"
+    query = f"SELECT md5({text}) FROM t"
+    check_equal(target.run_script(query), database.run_script(query))
+
+
+@pytest.mark.exclusive
+@known_bug
+def test_restore_omits_row_enlarged_twice(start_cluster, tmp_path):
+    """BAK-3: a row is restored although ADD COLUMN enlarged it before and after another restore."""
+    source, target = (start_cluster(workers=3, threads=1, memory_mib=2048) for _ in range(2))
+    with source.open_connection() as connection:
+        connection.execute("CREATE TABLE t (body text, header text)")
+        with connection.cursor().copy("COPY t FROM STDIN (INCLUDE_GENERATED)") as copy:
+            copy.write_row(["x" * 33_530_000] * 2)
+        connection.execute("ALTER TABLE t ADD footer text DEFAULT repeat('y', 100000)")
+    source.run_tool("backup", tmp_path / "backup")
+    check_equal(target.run_tool("restore", tmp_path / "backup", check=False).returncode, 0)
+
+
+@pytest.mark.exclusive
+@known_bug
+def test_restore_omits_long_enum_array(start_cluster, tmp_path):
+    """BAK-3: an enum array whose text exceeds the limit of a COPY line is restored."""
+    source, target = (start_cluster(workers=3, threads=1) for _ in range(2))
+    label = '"' * 63
+    source.run_script(
+        f"""
+        CREATE TYPE mark AS ENUM ('{label}');
+        CREATE TABLE t AS SELECT array_fill('{label}'::mark, ARRAY[2200000])"""
+    )
+    source.run_tool("backup", tmp_path / "backup")
+    result = target.run_tool("restore", tmp_path / "backup", check=False)
+    check_promise(result.returncode == 0, result.stdout[-1000:])
