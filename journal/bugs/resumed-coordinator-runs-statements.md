@@ -10,7 +10,7 @@ resumed, its open transaction read the moved row a second time.
 **Fix:** A statement that uses relations needs a lease of 2 s, which a worker renews if its map has the process. The
 other coordinators treat announcements and invalidations as unacknowledged for 3 s after a process has left their maps.
 The lease is checked again before each batch of rows and before a commit, because a statement can have been running at
-the pause. A coordinator that starts within those 3 s does not wait for them.
+the pause.
 
 **Cost:** One round trip for the first statement of an event loop that was idle for 2 s, and a request per second and
 loop to the replicas of one shard under load. `LOCK TABLE` waits up to 3 s after a removal.

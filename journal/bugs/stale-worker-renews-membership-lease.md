@@ -10,8 +10,7 @@ Release 0.2 has this bug too.
 
 **Fix:** One worker's confirmation counts from its last answered heartbeat. Without controllers, the lease needs a majority
 of one shard's workers, and a worker without a map confirms nothing. The other coordinators start the grace period only
-once they have seen that no shard has a majority of workers with an older map. A coordinator that starts after the removal
-does not know of it, and does not wait.
+once they have seen that no shard has a majority of workers with an older map.
 
 **Cost:** A coordinator gets 40001 if it reaches no shard's majority while the controllers are down too. A removed
 coordinator counts as unreachable for as long as a majority of some shard's workers has been unreachable since the removal.

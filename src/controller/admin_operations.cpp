@@ -288,6 +288,7 @@ class OperationStarter {
 // A node that misses the deletion of the oldest removed record keeps a dead node in its map.
 void mark_removed(StateChange& change, ClusterNodeRecord& node) {
   spdlog::info("removing {}", node.name());
+  record_departure(change, node);
   node.set_is_removed(true);
   node.set_is_alive(false);
   node.set_is_draining(false);

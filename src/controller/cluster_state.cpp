@@ -55,7 +55,8 @@ RegistrationStatus get_registration_status(const ClusterState& state,
                ? RegistrationStatus::kRegistrable
                : RegistrationStatus::kIncarnationMismatch;
   }
-  // A coordinator has no state that its dead successor could have outdated.
+  if (has_departed(state, process)) return RegistrationStatus::kReplaced;
+  // The dead successor of any other coordinator is from restored metadata.
   if (get_node_role(node) == NodeRole::kCoordinator && !node.is_alive())
     return RegistrationStatus::kRegistrable;
   // An incarnation is the map version of its registration, and a replaced process gets no later
@@ -70,6 +71,7 @@ proto::ClusterMapDelta build_map_delta(const ClusterState& state, uint64_t base_
   proto::ClusterMapDelta delta;
   delta.set_base_version(base_version);
   delta.set_version(state.version);
+  delta.set_departure_version(state.departure_version);
   delta.set_shard_count(state.shards.size());
   delta.set_cluster_id(state.cluster_id);
   delta.set_term_token(state.term_token);
@@ -109,6 +111,9 @@ MetadataRecords encode_state(const ClusterState& state, const std::string& key_p
   header.set_max_id_block(state.max_id_block);
   header.set_shard_count(state.shards.size());
   header.set_cluster_id(state.cluster_id);
+  header.set_departure_version(state.departure_version);
+  header.mutable_departed_process_tokens()->Add(state.departed_process_tokens.begin(),
+                                                state.departed_process_tokens.end());
   header.set_max_move_id(state.max_move_id);
   header.set_max_operation_id(state.max_operation_id);
   MetadataRecords values = {{key_prefix + "header", header.SerializeAsString()}};
@@ -136,6 +141,9 @@ ClusterState decode_state(const MetadataRecords& records, const std::string& key
                      .max_epoch = header.max_epoch(),
                      .max_id_block = header.max_id_block(),
                      .cluster_id = header.cluster_id(),
+                     .departure_version = header.departure_version(),
+                     .departed_process_tokens = {header.departed_process_tokens().begin(),
+                                                 header.departed_process_tokens().end()},
                      .failover_version = header.map_version(),
                      .max_move_id = header.max_move_id(),
                      .max_operation_id = header.max_operation_id()};

@@ -29,6 +29,10 @@ struct ClusterState {
   // Indexed by ShardId. Empty until the shards have been placed.
   std::vector<proto::ClusterShardRecord> shards;
   uint64_t cluster_id = 0;
+  // See ClusterMap::departure_version.
+  uint64_t departure_version = 0;
+  // Of the coordinators that were most recently removed or replaced, oldest first.
+  std::vector<uint64_t> departed_process_tokens;
   // No node or primary has changed since this version, except by planned transfers. Not stored.
   uint64_t failover_version = 0;
   // The wall time of the last periodic update of the log positions. Not stored.
@@ -58,6 +62,11 @@ inline bool has_replica(const proto::ClusterShardRecord& shard, NodeId node_id) 
 
 inline bool has_missing_log(const proto::ClusterShardRecord& shard, NodeId node_id) {
   return std::ranges::count(shard.missing_logs(), node_id, &proto::MissingLog::node_id) > 0;
+}
+
+// The sessions of such a process have lost their table locks, so it cannot register again.
+inline bool has_departed(const ClusterState& state, const proto::ClusterNodeRecord& process) {
+  return std::ranges::count(state.departed_process_tokens, process.process_token()) > 0;
 }
 
 enum class RegistrationStatus : uint8_t {

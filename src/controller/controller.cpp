@@ -365,6 +365,7 @@ class Controller::Service {
     // The successor may exist only in restored metadata, and is then soon recorded as dead.
     if (registration == RegistrationStatus::kReplaced &&
         get_node_role(heartbeat.node()) == NodeRole::kCoordinator &&
+        !has_departed(state_, heartbeat.node()) &&
         !monitor_.is_responsive(state_.nodes.at(heartbeat.node().id()))) {
       return response;
     }

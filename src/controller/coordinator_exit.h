@@ -12,4 +12,9 @@ namespace tessera {
 bool request_coordinator_exit(StateChange& change, proto::ClusterNodeRecord& coordinator,
                               const std::string& reason);
 
+// Call it before the record of `node` is replaced or marked as removed. It ignores workers.
+void record_departure(StateChange& change, const proto::ClusterNodeRecord& node);
+// Resets ClusterState::departure_version once no departed process can have a membership lease.
+void expire_departure(StateChange& change);
+
 }  // namespace tessera

@@ -78,6 +78,7 @@ void adopt_node(const proto::ClusterNodeRecord& node, const MapHistory& history,
 void adopt_nodes(StateChange& change, const proto::ClusterMapDelta& map) {
   ClusterState& state = change.next;
   if (state.cluster_id != map.cluster_id()) return;
+  state.departure_version = std::max(state.departure_version, map.departure_version());
   for (const proto::ClusterNodeRecord& node : map.nodes()) {
     adopt_node(node, map.history(), state.nodes[node.id()]);
     // A process can have registered before any node has reported its predecessor.
@@ -125,6 +126,8 @@ bool recover_outdated_metadata(StateChange& change) {
   const uint64_t offset = XXH3_64bits(&change.wall_time, sizeof(change.wall_time));
   change.set_version(std::max(previous.version, maxima.map_version) + kCounterMargin +
                      offset % kMaxCounterOffset);
+  // The versions of different histories are not comparable.
+  if (next.departure_version != 0) next.departure_version = next.version;
   next.max_epoch =
       std::max(previous.max_epoch, maxima.epoch) + kCounterMargin + offset % kMaxCounterOffset;
   change.is_changed = true;

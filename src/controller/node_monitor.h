@@ -87,6 +87,9 @@ class NodeMonitor {
   // True if the last heartbeat of `node` was built from a map of at least `map_version`.
   [[nodiscard]] bool has_reported_on(const proto::ClusterNodeRecord& node,
                                      uint64_t map_version) const;
+  // True if the heartbeats of `node` have had `departure_version` for at least `duration`.
+  [[nodiscard]] bool has_reported_departure(const proto::ClusterNodeRecord& node,
+                                            uint64_t departure_version, Duration duration) const;
   // True if the replica of `shard` on `node` has caught up since its process started.
   [[nodiscard]] bool has_current_replica(const proto::ClusterNodeRecord& node,
                                          const proto::ClusterShardRecord& shard) const;
@@ -129,6 +132,8 @@ class NodeMonitor {
     bool has_exited = false;
     // The first heartbeat of the current series that reports a full disk.
     Duration disk_full_time{};
+    // The first heartbeat with the current departure_version.
+    Duration departure_report_time{};
     Duration confirmation_start_time{};
     Duration confirmation_end_time = Duration::min();
     Duration suspicion_end_time = Duration::min();

@@ -32,6 +32,7 @@ class StatePlanner {
   void plan_change(const ControllerOptions& options, std::span<PendingOperation> operations) {
     change_.is_recovery = recover_outdated_metadata(change_);
     register_nodes();
+    expire_departure(change_);
     record_clean_stops();
     update_liveness();
     record_log_positions(change_);
@@ -75,6 +76,7 @@ class StatePlanner {
           !request_coordinator_exit(change_, node, describe_replacement(process))) {
         continue;
       }
+      if (node.rpc_address() != process.rpc_address()) record_departure(change_, node);
       has_registered_worker_ |= get_node_role(process) == NodeRole::kWorker;
       if (get_node_role(process) == NodeRole::kWorker) record_succession(change_, node, *heartbeat);
       const proto::ClusterNodeRecord previous = std::exchange(node, process);

@@ -212,6 +212,7 @@ class HeartbeatClient final : public ClusterClient {
     *request_.mutable_node() = node_;
     request_.set_replaced_incarnation(replaced_incarnation_);
     request_.set_map_version(installed_version_);
+    request_.set_departure_version(map_->departure_version);
     request_.set_max_map_version(newest_map_.map().version());
     request_.set_map_term_token(newest_map_.map().term_token());
     request_.set_leader_term_token(leader_term_token_);

@@ -44,6 +44,9 @@ RpcPeer& ClusterView::get_primary_peer(ShardId shard_id) {
 
 void ClusterView::install_map(std::shared_ptr<const ClusterMap> map, NodeId local_node_id,
                               uint64_t local_incarnation) {
+  if (map->departure_version > (map_ ? map_->version : 0))
+    departure_map_version_ = map->departure_version;
+  // Restored metadata can lack a process without having recorded its departure.
   if (map_ && has_lost_coordinator(*map_, *map)) departure_map_version_ = map->version;
   map_ = std::move(map);
   local_node_id_ = local_node_id;

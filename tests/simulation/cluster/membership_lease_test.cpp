@@ -41,6 +41,15 @@ class MembershipLease : public testing::Test {
     for (SimulatedProcess* controller : cluster_.controllers) controller->crash_process();
   }
 
+  // Returns a session of the new process of coordinator 0.
+  SqlClient& restart_coordinator() {
+    SimulatedProcess& process = cluster_.coordinators[0].process;
+    process.crash_process();
+    cluster_.start_process(process);
+    cluster_.simulator.run_for(1s);
+    return open_client(cluster_, 0);
+  }
+
   ScenarioCluster cluster_;
   SimulatedProcess& removed_ = cluster_.coordinators[1].process;
   SqlClient& migration_ = open_client(cluster_, 0);
@@ -55,6 +64,27 @@ TEST_F(MembershipLease, LockerWaitsUntilWorkersKnowOfARemoval) {
   cluster_.simulator.heal_partitions();
   cluster_.simulator.run_for(15s);
   EXPECT_EQ(cluster_.run_query(migration_, "ROLLBACK; BEGIN; LOCK pending"), "");
+}
+
+TEST_F(MembershipLease, LockerThatStartsAfterARemovalWaitsForTheWorkers) {
+  ASSERT_EQ(cluster_.run_query(reader_, "BEGIN; TABLE pending"), "1");
+  remove_coordinator_without_workers();
+  cluster_.simulator.run_for(10s);
+  SqlClient& locker = restart_coordinator();
+  ASSERT_EQ(cluster_.run_query(locker, "TABLE pending"), "1");
+  EXPECT_EQ(cluster_.run_query(locker, "BEGIN; LOCK pending"), "error 40001");
+  cluster_.simulator.heal_partitions();
+  cluster_.simulator.run_for(15s);
+  EXPECT_EQ(cluster_.run_query(locker, "ROLLBACK; BEGIN; LOCK pending"), "");
+}
+
+TEST_F(MembershipLease, RestartedLockerDoesNotWaitWithoutARecentRemoval) {
+  remove_coordinator_without_workers();
+  cluster_.simulator.heal_partitions();
+  cluster_.simulator.run_for(15s);
+  const auto reply = ScenarioCluster::start_query(restart_coordinator(), "BEGIN; LOCK pending");
+  cluster_.simulator.run_for(500ms);
+  EXPECT_EQ(*reply, "");
 }
 
 TEST_F(MembershipLease, NeedsAMajorityOfWorkersWithoutAController) {
