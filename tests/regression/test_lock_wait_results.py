@@ -47,6 +47,16 @@ def create_database(shared_cluster):
         session.close_connection()
 
 
+def test_lock_of_catalog_view_requires_superuser_owner(database):
+    admin, role = database.open_session(), database.open_role_session()
+    admin.run_query("CREATE VIEW shared AS SELECT relname FROM pg_class")
+    admin.run_query("GRANT ALL ON shared TO PUBLIC")
+    role.run_query("CREATE TEMPORARY VIEW own AS SELECT relname FROM pg_class")
+    role.run_query("CREATE TEMPORARY VIEW homonym AS WITH pg_class AS (SELECT 1) TABLE pg_class")
+    role.run_query("BEGIN; LOCK shared, homonym; LOCK own IN ACCESS SHARE MODE")
+    assert role.try_query("LOCK own IN ROW SHARE MODE").sqlstate == "42501"
+
+
 def copy_row(session):
     with pytest.raises(psycopg.errors.InsufficientPrivilege):
         with session.connection.cursor().copy("COPY ledger FROM STDIN") as copy:

@@ -3,11 +3,24 @@
 #include "coordinator/access_control/query_authorization.h"
 #include "coordinator/access_control/role_directory.h"
 #include "coordinator/ddl/object_lookup.h"
+#include "coordinator/system_catalogs/system_table.h"
+#include "sql/parser/parser.h"
+#include "sql/plan/stored_text.h"
 
 namespace tessera {
 namespace {
 
 using Source = SessionCatalog::Source;
+
+// Throws 42501 if `view` reads a system catalog on which ordinary roles have only SELECT.
+void reject_system_sources(const RelationDescriptor& view) {
+  const auto statements = parse_statements(expand_stored_text(view, view.view_query));
+  for (const ast::TableName& name : statements.at(0).referenced_tables) {
+    if (name.is_type || name.schema.empty() || name.name == "pg_settings") continue;
+    if (is_system_table(name))
+      throw SqlError(SqlState::kInsufficientPrivilege, "permission denied for table {}", name.name);
+  }
+}
 
 bool creates_index_or_sequence(const ast::AlterAction& action) {
   using enum ast::AlterAction::Kind;
@@ -155,6 +168,9 @@ class CommandAuthorizer {
       const RoleRights owner = co_await session_.access.load_rights(
           has_view_option(*view, "security_invoker") ? rights_.get_role_oid()
                                                      : get_owner_oid(*view));
+      if (view->kind == RelationKind::kView && privileges != kSelectPrivilege &&
+          !owner.is_superuser())
+        reject_system_sources(*view);
       for (const DescriptorPtr& source : relations) {
         if (source->kind != RelationKind::kEnum &&
             std::ranges::count(view->view_sources, source->get_qualified_name(),
