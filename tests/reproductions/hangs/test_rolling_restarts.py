@@ -10,7 +10,7 @@ from collections import Counter
 import psycopg
 import pytest
 
-from reproductions.harness.promises import check_promise
+from reproductions.harness.promises import check_promise, intermittent_bug
 
 BATCH_SIZE = 12
 
@@ -116,3 +116,14 @@ def test_rolling_restart_aborts_short_transactions(start_cluster):
         thread.join(10)
     counts = Counter(outcomes)
     check_promise(set(counts) == {"commit"}, f"expected only commits; got {dict(counts)}")
+
+
+@intermittent_bug
+def test_admin_wait_trusts_last_heartbeat(start_cluster):
+    """`admin wait` does not succeed just after a worker has been paused."""
+    cluster = start_cluster(workers=3, shards=4, coordinators=1)
+    assert cluster.wait_for_catch_up()
+    cluster.pause_nodes("worker-1")
+    has_succeeded = cluster.wait_for_catch_up(timeout_seconds=1)
+    cluster.kill_nodes("worker-1")
+    check_promise(not has_succeeded, "`admin wait` exited with 0 while worker-1 was paused")
