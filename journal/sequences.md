@@ -29,7 +29,7 @@ in a second, and doubles from there. It stays below 1/65,536 of the sequence's v
 
 ## Known cost
 
-`DROP` leaves the state row, four integers. Deleting it in the dropping transaction would let a
+`DROP` leaves the state row, four integers, unless the sequence is temporary. Deleting it in the dropping transaction would let a
 `nextval`, whose separate transaction the deadlock detector does not connect with its caller, wait
 in an undetected cycle. Deleting it afterwards would let a late `nextval` start again from 1.
 

@@ -55,6 +55,7 @@ struct CatalogPlans {
   // Makes the number of setval calls negative for good, and returns the three columns. $2 is the
   // initial base.
   std::shared_ptr<const StatementPlan> retire_sequence;
+  std::shared_ptr<const StatementPlan> delete_sequence_state;
 };
 
 // Plans `text`, in which each of `tables` has its unqualified name.

@@ -7,6 +7,7 @@
 #include "coordinator/foreign_keys/key_ddl.h"
 #include "coordinator/locks/definition_locks.h"
 #include "coordinator/sequences/sequence_ddl.h"
+#include "coordinator/sequences/sequence_functions.h"
 #include "sql/functions/quoting.h"
 #include "sql/plan/stored_text.h"
 
@@ -63,6 +64,7 @@ class DropList {
       if (entry->kind == RelationKind::kView) co_await remove_dependencies(session_, *entry);
       if (entry->kind == RelationKind::kEnum) co_await drop_enum_uses(session_, *entry, cascade_);
       if (entry->sequence) co_await update_sequence_owner(session_, *entry, nullptr);
+      if (entry->sequence) co_await free_sequence_state(session_, *entry);
       if (entry->kind == RelationKind::kTable) co_await drop_from_shards(session_, *entry);
       co_await session_.catalog.delete_entry(*entry);
     }

@@ -181,7 +181,8 @@ Task<> verify_range(SessionContext& session, const ast::TableName& name, Relatio
   if (range.next_index < range.end_index) {
     const Row state =
         co_await run_state_plan(session, session.loop.catalog_plans.select_sequence_state, id, {});
-    if (state.at(0).get_integer() != range.reset_count) range.next_index = range.end_index;
+    if (state.empty() || state[0].get_integer() != range.reset_count)
+      range.next_index = range.end_index;
   }
   range.verified_generation = generation;
   range.verification_time = start_time;
@@ -331,6 +332,13 @@ Task<SequencePosition> retire_sequence_state(SessionContext& session,
       co_await session.transaction.run_plan(session.loop.catalog_plans.retire_sequence,
                                             std::move(parameters), IsolationLevel::kReadCommitted);
   co_return compute_position(sequence, state.value_or(Row()));
+}
+
+Task<> free_sequence_state(SessionContext& session, const RelationDescriptor& relation) {
+  if (relation.persistence != RelationPersistence::kTemporary) co_return;
+  Row parameters{Value::from_integer(static_cast<int64_t>(relation.id))};
+  co_await session.transaction.run_plan(session.loop.catalog_plans.delete_sequence_state,
+                                        std::move(parameters), IsolationLevel::kReadCommitted);
 }
 
 Task<> set_sequence_value(SessionContext& session, ast::TableName name, int64_t value,

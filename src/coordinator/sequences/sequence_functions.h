@@ -32,4 +32,8 @@ Task<bool> store_sequence_position(SessionContext& session, RelationId id,
 Task<SequencePosition> retire_sequence_state(SessionContext& session,
                                              const RelationDescriptor& relation);
 
+// Deletes the state of a temporary sequence that the transaction drops. A dump or an unreachable
+// coordinator can still use the state of any other sequence.
+Task<> free_sequence_state(SessionContext& session, const RelationDescriptor& relation);
+
 }  // namespace tessera

@@ -1,0 +1,31 @@
+"""A dropped sequence leaves no state."""
+
+from reproductions.harness.promises import check_promise, known_bug
+
+# With one shard, it counts the rows of the catalog and of all sequence states.
+ROW_COUNT_QUERY = "SELECT tessera_check_replicas()"
+
+
+def test_dropped_temporary_sequence_leaves_no_row(start_cluster):
+    repetition_count = 5
+    session = start_cluster(workers=3, shards=1, coordinators=1).open_session()
+    session.run_query("CREATE TEMPORARY SEQUENCE ids; DROP SEQUENCE ids")
+    row_count = session.fetch_value(ROW_COUNT_QUERY)
+    for level in ("READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE") * repetition_count:
+        session.run_query(f"BEGIN ISOLATION LEVEL {level}; CREATE TEMPORARY SEQUENCE ids")
+        session.run_query("SELECT nextval('ids'); SAVEPOINT before_drop; DROP SEQUENCE ids")
+        assert session.fetch_value("ROLLBACK TO before_drop; SELECT nextval('ids')") == 2
+        session.run_query("DROP SEQUENCE ids; COMMIT")
+    # Background work can add a few rows to the catalog.
+    assert session.fetch_value(ROW_COUNT_QUERY) - row_count < repetition_count
+
+
+@known_bug
+def test_dropped_sequence_leaves_no_row(start_cluster):
+    sequence_count = 10
+    session = start_cluster(workers=3, shards=1, coordinators=1).open_session()
+    row_count = session.fetch_value(ROW_COUNT_QUERY)
+    for _ in range(sequence_count):
+        session.run_query("CREATE SEQUENCE ids; SELECT nextval('ids'); DROP SEQUENCE ids")
+    added_row_count = session.fetch_value(ROW_COUNT_QUERY) - row_count
+    check_promise(added_row_count < sequence_count, f"{added_row_count} rows remain")
