@@ -10,10 +10,11 @@ from `string_agg(DISTINCT c ... ORDER BY c)` on `char(n)`, and from `ON CONFLICT
 implication knew no boolean forms.
 
 **Fix:** Each of these matches now. The row comparison gives 0A000 if its subquery lists several columns.
+Plans do not depend on parameter values, so for `x = $1` in an arbiter's predicate the binder assumes the constant of a
+partial index, and the statement gives 42P10 if the parameter has another value.
 
-**Cost:** None.
+**Cost:** Parameters match only by equality, and only the first such index on the same keys. Other forms give 42P10, as in
+PostgreSQL's generic plans.
 
-**Tests:** tests/sql/cases/equivalent_forms.sql and `test_row_comparison_with_subquery`.
-
-**Still open:** A parameter in an arbiter's predicate gives 42P10, because plans do not depend on parameter values
-(`test_arbiter_predicate_with_parameter`). No fix was tried.
+**Tests:** equivalent_forms.sql and arbiter_parameters.sql in tests/sql/cases, `test_row_comparison_with_subquery` and
+`test_arbiter_predicate_with_parameter`.

@@ -55,10 +55,11 @@ ExpressionBinder::Operand ExpressionBinder::convert_to_scalar(const Operand& ope
 ExpressionPtr ExpressionBinder::bind_operator(const ast::Expression& expression) {
   const auto& arguments = expression.arguments;
   if (arguments.size() == 2 && arguments[0].kind == Syntax::kRow &&
-      arguments[1].kind == Syntax::kScalarSubquery && arguments[1].subquery->items.size() > 1) {
-    throw SqlError(SqlState::kFeatureNotSupported,
-                   "comparing a row with a subquery of several columns is not supported")
-        .with_hint("Use ANY (SELECT ...).");
+      arguments[1].kind == Syntax::kScalarSubquery) {
+    ExpressionPtr row = bind_expression(arguments[0]);
+    compared_subquery_ = &arguments[1];
+    return builder_.build_operator(expression.text,
+                                   {std::move(row), bind_expression(arguments[1])});
   }
   if (arguments.size() == 1 || arguments[0].kind != Syntax::kRow ||
       arguments[1].kind != Syntax::kRow) {

@@ -315,6 +315,11 @@ ExpressionPtr ExpressionBinder::bind_subquery(const ast::Expression& expression)
         expression.arguments[0].integer);
   }
   if (expression.kind == Syntax::kScalarSubquery || expression.kind == Syntax::kArraySubquery) {
+    if (select.columns.size() > 1 && &expression == compared_subquery_) {
+      throw SqlError(SqlState::kFeatureNotSupported,
+                     "comparing a row with a subquery of several columns is not supported")
+          .with_hint("Use ANY (SELECT ...).");
+    }
     if (select.columns.size() != 1) {
       throw SqlError(SqlState::kSyntaxError, "subquery must return only one column");
     }

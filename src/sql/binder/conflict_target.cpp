@@ -5,6 +5,7 @@
 #include "sql/binder/errors.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/implication.h"
+#include "sql/functions/internal_functions.h"
 
 namespace tessera {
 namespace {
@@ -36,27 +37,58 @@ bool is_subset(const ExpressionList& subset, const ExpressionList& set) {
   });
 }
 
+bool has_unique_keys(const BoundIndex& index, const ExpressionList& keys) {
+  return index.descriptor.is_unique && is_subset(keys, index.keys) && is_subset(index.keys, keys);
+}
+
+// Plans do not depend on parameter values. If `condition` selects an index only for certain values,
+// this substitutes them, and returns their check. Otherwise it returns null.
+ExpressionPtr assume_parameter_values(ExpressionBuilder& builder, const IndexList& indexes,
+                                      const ExpressionList& keys, ExpressionPtr& condition) {
+  if (!condition || !condition->contains_kind(ExpressionKind::kParameter)) return nullptr;
+  ExpressionPtr assumed_condition;
+  ExpressionList tests;
+  for (const BoundIndex& index : indexes) {
+    if (index.descriptor.state != IndexState::kValid || !has_unique_keys(index, keys)) continue;
+    if (implies_predicate(condition, index.predicate)) return nullptr;
+    std::vector<ExpressionList> assumptions;
+    ExpressionPtr candidate = substitute_parameters(condition, *index.predicate, assumptions);
+    if (assumed_condition || !implies_predicate(candidate, index.predicate)) continue;
+    assumed_condition = std::move(candidate);
+    for (const ExpressionList& operands : assumptions)
+      tests.push_back(builder.build_operator("=", operands));
+  }
+  if (!assumed_condition) return nullptr;
+  condition = std::move(assumed_condition);
+  return builder.build_internal_call(
+      kCheckArbiter, TypeId::kBool,
+      {make_expression(ExpressionKind::kCoalesce, TypeId::kBool,
+                       {make_conjunction(std::move(tests)),
+                        make_constant(Value::from_bool(false), TypeId::kBool)})});
+}
+
 }  // namespace
 
-void infer_arbiters(StatementState& state, const Scope& scope, const RelationDescriptor& relation,
-                    const IndexList& indexes, const ast::OnConflictClause& clause,
-                    ConflictAction& action) {
+ExpressionPtr infer_arbiters(StatementState& state, const Scope& scope,
+                             const RelationDescriptor& relation, const IndexList& indexes,
+                             const ast::OnConflictClause& clause, ConflictAction& action) {
   if (!clause.constraint_name.empty()) {
     action.arbiters = {find_constraint_index(relation, indexes, clause.constraint_name)};
-    return;
+    return nullptr;
   }
   ExpressionList keys;
   ExpressionBinder binder(state, scope, {.name = "index expression", .allows_subqueries = false});
   for (const ast::Expression& key : clause.index_keys) {
     keys.push_back(state.builder.resolve_unknown(binder.bind_expression(key)));
   }
-  const ExpressionPtr condition = bind_where(state, scope, clause.index_predicate);
+  ExpressionPtr condition = bind_where(state, scope, clause.index_predicate);
+  ExpressionPtr parameter_check = assume_parameter_values(state.builder, indexes, keys, condition);
   std::vector<uint32_t> arbiters;
   bool has_valid_arbiter = false;
   for (const BoundIndex& index : indexes) {
     if (!index.descriptor.is_unique || index.descriptor.is_delete_only()) continue;
-    if (keys.empty() || (is_subset(keys, index.keys) && is_subset(index.keys, keys) &&
-                         implies_predicate(condition, index.predicate))) {
+    if (keys.empty() ||
+        (has_unique_keys(index, keys) && implies_predicate(condition, index.predicate))) {
       action.has_deferrable_arbiter =
           keys.empty() && !arbiters.empty() && index.descriptor.is_deferrable();
       if (action.has_deferrable_arbiter) break;
@@ -65,11 +97,10 @@ void infer_arbiters(StatementState& state, const Scope& scope, const RelationDes
     }
   }
   if (!keys.empty() && !has_valid_arbiter) {
-    throw SqlError(
-        SqlState::kInvalidColumnReference,
-        "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+    throw SqlError(SqlState::kInvalidColumnReference, "{}", kMissingArbiterMessage);
   }
   action.arbiters = std::move(arbiters);
+  return parameter_check;
 }
 
 }  // namespace tessera

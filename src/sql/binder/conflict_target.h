@@ -8,8 +8,9 @@ namespace tessera {
 
 // Sets `action.arbiters` to the BoundIndex::position of each of `indexes` that the conflict target
 // of `clause` selects. Throws if it has a target that selects none. `scope` has only `relation`.
-void infer_arbiters(StatementState& state, const Scope& scope, const RelationDescriptor& relation,
-                    const IndexList& indexes, const ast::OnConflictClause& clause,
-                    ConflictAction& action);
+// Returns null, or a condition that throws unless the parameters select these arbiters.
+ExpressionPtr infer_arbiters(StatementState& state, const Scope& scope,
+                             const RelationDescriptor& relation, const IndexList& indexes,
+                             const ast::OnConflictClause& clause, ConflictAction& action);
 
 }  // namespace tessera

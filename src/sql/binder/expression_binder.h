@@ -130,6 +130,8 @@ class ExpressionBinder {
   int clause_conditional_depth_;
   // The current expression is within an operand of OR.
   bool is_in_disjunction_ = false;
+  // The latest scalar subquery that is compared with a row constructor.
+  const ast::Expression* compared_subquery_ = nullptr;
 };
 
 // Whether `expression` is (record).*

@@ -119,6 +119,28 @@ bool implies_node(const Expression& condition, const Expression& predicate) {
   return known && required && implies_test(*known, *required);
 }
 
+// Returns the constant that a conjunct of `predicate` equates with `operand`, or null.
+ExpressionPtr find_required_constant(const Expression& predicate, const Expression& operand) {
+  if (predicate.kind == ExpressionKind::kAnd) {
+    for (const ExpressionPtr& conjunct : predicate.children) {
+      if (ExpressionPtr constant = find_required_constant(*conjunct, operand)) return constant;
+    }
+  }
+  if (const auto [tested, value] = split_boolean_test(predicate);
+      are_expressions_equal(*tested, operand))
+    return make_constant(Value::from_bool(value), TypeId::kBool);
+  const auto test = find_constant_test(predicate);
+  const bool is_match = test && test->kind == ComparisonKind::kEqual &&
+                        test->constants.size() == 1 &&
+                        are_expressions_equal(*test->operand, operand);
+  return is_match ? test->constants[0] : nullptr;
+}
+
+bool is_parameter(const Expression& node) {
+  return node.kind == ExpressionKind::kParameter ||
+         (node.kind == ExpressionKind::kCast && is_parameter(*node.children[0]));
+}
+
 }  // namespace
 
 ComparisonKind swap_operands(ComparisonKind comparison) {
@@ -141,6 +163,24 @@ bool implies_predicate(const ExpressionPtr& condition, const ExpressionPtr& pred
   return condition &&
          uint64_t{condition->node_count} * predicate->node_count <= kMaxNodeCountProduct &&
          implies_node(*condition, *predicate);
+}
+
+ExpressionPtr substitute_parameters(const ExpressionPtr& condition, const Expression& predicate,
+                                    std::vector<ExpressionList>& assumptions) {
+  ExpressionList children = condition->children;
+  if (condition->kind == ExpressionKind::kAnd) {
+    for (ExpressionPtr& child : children)
+      child = substitute_parameters(child, predicate, assumptions);
+    return make_expression(ExpressionKind::kAnd, TypeId::kBool, std::move(children));
+  }
+  if (condition->kind != ExpressionKind::kCall ||
+      condition->function->comparison != ComparisonKind::kEqual)
+    return condition;
+  const size_t index = is_parameter(*children[0]) ? 0 : 1;
+  const ExpressionPtr constant = find_required_constant(predicate, *children[1 - index]);
+  if (!constant || !is_parameter(*children[index])) return condition;
+  assumptions.push_back({std::exchange(children[index], constant), constant});
+  return make_call(*condition->function, std::move(children), TypeId::kBool);
 }
 
 }  // namespace tessera

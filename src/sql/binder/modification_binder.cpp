@@ -303,12 +303,13 @@ std::vector<Assignment> bind_assignments(StatementState& state, const Scope& sco
   return assignments;
 }
 
-// `table_scope` has only the target table.
+// `table_scope` has only the target table. `rows` gets the check of the arbiters' parameters.
 std::optional<ConflictAction> bind_conflict_action(StatementState& state, const Scope& table_scope,
                                                    const ModificationTarget& target,
                                                    const StoredExpressions& stored,
                                                    const ast::OnConflictClause& clause,
-                                                   StatementState::ConflictClause clause_state) {
+                                                   StatementState::ConflictClause clause_state,
+                                                   BoundSelect& rows) {
   Scope scope = table_scope;
   target.add_to_scope(scope, "excluded");
   state.conflict_clause = &clause_state;
@@ -318,7 +319,11 @@ std::optional<ConflictAction> bind_conflict_action(StatementState& state, const 
   action.dependent_subqueries = std::move(clause_state.dependent_subqueries);
   if (!action.assignments.empty())
     action.condition = target.guard_condition(state.builder, action.condition);
-  infer_arbiters(state, table_scope, *target.get_table(), stored.indexes, clause, action);
+  if (const ExpressionPtr check =
+          infer_arbiters(state, table_scope, *target.get_table(), stored.indexes, clause, action)) {
+    ExpressionPtr& filter = rows.grouping ? rows.having : rows.where;
+    filter = filter ? make_conjunction({check, filter}) : check;
+  }
   if (action.arbiters.empty()) return std::nullopt;
   return action;
 }
@@ -346,7 +351,7 @@ BoundStatement bind_insert(StatementState& state, const ast::InsertStatement& in
   std::optional<ConflictAction> on_conflict;
   if (insert.on_conflict) {
     on_conflict = bind_conflict_action(state, scope, target, *stored, *insert.on_conflict,
-                                       {is_single_row(rows), has_cte_side_effects});
+                                       {is_single_row(rows), has_cte_side_effects}, rows);
   }
   if (!target.is_view()) scope.add_system_column("xmax", make_xmax_column(*relation));
   SelectList returning = bind_returning(state, scope, insert.returning);

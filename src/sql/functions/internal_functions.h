@@ -28,6 +28,10 @@ inline constexpr std::string_view kSetJsonbElement = "set jsonb element";
 inline constexpr std::string_view kTestRecordFields = "test fields";
 // (whether a view has the row that ON CONFLICT would update, the view's name): true, or an error.
 inline constexpr std::string_view kCheckViewRow = "check view row";
+// (whether the parameters in a conflict target select its arbiters): true, or an error.
+inline constexpr std::string_view kCheckArbiter = "check arbiter";
+inline constexpr std::string_view kMissingArbiterMessage =
+    "there is no unique or exclusion constraint matching the ON CONFLICT specification";
 // (array_agg of records, signature of an aggregate, sort keys, direct arguments...): runs the
 // aggregate over the sorted records, whose first fields are its arguments. The sort keys are an
 // array of encode_aggregate_sort_key.

@@ -84,6 +84,10 @@ void register_introspection_functions(RegistryBuilder& builder) {
         throw SqlError(SqlState::kObjectNotInPrerequisiteState,
                        R"(conflicting row is not visible through view "{}")", name);
       });
+  builder.add_function(kCheckArbiter, {kBool}, kBool, [](bool is_selected) {
+    if (is_selected) return true;
+    throw SqlError(SqlState::kInvalidColumnReference, "{}", kMissingArbiterMessage);
+  });
   builder.add_function("tessera_hash", {kBytea}, kInt8, [](std::string_view bytes) {
     return XXH3_64bits(bytes.data(), bytes.size());
   });

@@ -183,14 +183,14 @@ def test_function_style_enum_cast_in_definition(database, open_postgres_connecti
     check_equal(run_statements(database.open_connection, statements), "0A000")
 
 
-def test_row_comparison_with_subquery(database, open_postgres_connection):
+@pytest.mark.parametrize("query", ["SELECT 1, 3", "SELECT * FROM (SELECT 1, 3) s", "VALUES (1, 3)"])
+def test_row_comparison_with_subquery(database, open_postgres_connection, query):
     """SQL-2: the unsupported comparison is not reported as a syntax error."""
-    statements = ["SELECT (1, 2) < (SELECT 1, 3)"]
+    statements = [f"SELECT (1, 2) < ({query})"]
     assert run_statements(open_postgres_connection, statements) == [(True,)]
     check_equal(run_statements(database.open_connection, statements), "0A000")
 
 
-@known_bug
 def test_arbiter_predicate_with_parameter(check_last_result):
     check_last_result(
         "CREATE UNIQUE INDEX ON items (quantity) WHERE id = 1",
