@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "common/prefetch.h"
+#include "common/recheck_error.h"
 #include "coordinator/access_control/query_authorization.h"
 #include "coordinator/copy/copy_formatter.h"
 #include "coordinator/copy/single_shard_dispatcher.h"
@@ -21,6 +22,8 @@ namespace {
 
 // Each further attempt needs another concurrent change of a table's definition.
 constexpr int kMaxPlanAttemptCount = 8;
+// Each further attempt needs a concurrent change of a row that no earlier attempt has locked.
+constexpr int kMaxRecheckErrorCount = 1000;
 
 // Sends the result of one call of run_query. Nothing is sent before the first row or the end, so
 // until then the statement can be planned again with other result columns.
@@ -321,6 +324,9 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
     return session.client.is_output_full() && transaction.get_committed_id() == 0;
   };
   TargetLocks target_locks(session);
+  int recheck_error_count = 0;
+  // That of the first attempt whose locks are still held, or 0.
+  uint32_t kept_savepoint_id = 0;
   for (int stale_plan_count = 0;;) {
     if (keeps_names) {
       keeps_names =
@@ -415,8 +421,11 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
       co_return progress;
     } catch (SqlError& error) {
       hide_row_values(session, *statement.compiled, error);
+      const bool needs_new_snapshot = is_recheck_error(error) && !portal.view &&
+                                      !speculation.has_increments() &&
+                                      ++recheck_error_count < kMaxRecheckErrorCount;
       if ((error.sqlstate != SqlState::kStalePlan &&
-           error.sqlstate != SqlState::kDeadlockDetected) ||
+           error.sqlstate != SqlState::kDeadlockDetected && !needs_new_snapshot) ||
           speculation.has_failed_revalidation()) {
         throw;
       }
@@ -432,8 +441,10 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
     const bool has_visible_effect =
         !starts_plan || writer.get_row_count() > 0 ||
         session.get_irreversible_call_count() != irreversible_call_count;
+    const uint32_t undone_savepoint_id = kept_savepoint_id != 0 ? kept_savepoint_id : savepoint_id;
+    kept_savepoint_id = is_recheck_error(*failure) ? undone_savepoint_id : 0;
     if (has_visible_effect || stale_plan_count >= kMaxPlanAttemptCount ||
-        !co_await transaction.try_undo_statement(savepoint_id, failure->sqlstate)) {
+        !co_await transaction.try_undo_statement(undone_savepoint_id, failure->sqlstate)) {
       if (failure->sqlstate == SqlState::kDeadlockDetected) speculation.record_deadlock();
       throw SqlError(std::move(*failure));
     }

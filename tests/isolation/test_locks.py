@@ -135,15 +135,15 @@ def test_plans_follow_distribution_on_the_other_coordinator(open_session: Sessio
     assert first.run_statement("SELECT count(*), sum(value % 10) FROM items").rows == [(16, 16)]
 
 
-def test_forgotten_key_change_is_a_serialization_failure(open_session: SessionFactory) -> None:
+def test_forgotten_key_change_repeats_the_statement(open_session: SessionFactory) -> None:
     monitor, holder, waiter = open_session(), open_session(), open_session()
     holder.run_statement("INSERT INTO items SELECT 1, n, 0 FROM generate_series(3, 5000) AS n")
     holder.run_statement("BEGIN; UPDATE items SET id = -id WHERE owner = 1")
     future = waiter.start_statement("DELETE FROM items WHERE owner = 1")
     wait_for_waiters(monitor, 1)
     holder.run_statement("COMMIT")
-    assert future.result(RESULT_TIMEOUT_SECONDS).status == "40001"
-    assert waiter.run_statement("DELETE FROM items WHERE owner = 1").status == "DELETE 5000"
+    assert future.result(RESULT_TIMEOUT_SECONDS).status == "DELETE 5000"
+    assert waiter.run_statement("DELETE FROM items WHERE owner = 1").status == "DELETE 0"
 
 
 @pytest.mark.parametrize("uses_timeout", [False, True], ids=["cancel", "statement_timeout"])

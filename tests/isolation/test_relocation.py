@@ -10,7 +10,7 @@ from client_session import (
 from local_cluster import LocalCluster, wait_until
 
 
-def test_only_a_waiter_for_the_moved_row_fails(shared_cluster: LocalCluster) -> None:
+def test_waiter_rechecks_the_moved_row(shared_cluster: LocalCluster) -> None:
     with ExitStack() as cleanup:
         mover, loser, bystander = sessions = [
             Session(psycopg.connect(autocommit=True, **shared_cluster.get_connection_parameters(0)))
@@ -35,6 +35,6 @@ def test_only_a_waiter_for_the_moved_row_fails(shared_cluster: LocalCluster) -> 
         mover.run_statement("COMMIT")
 
         statuses = [future.result(RESULT_TIMEOUT_SECONDS).status for future in waiting]
-        assert statuses == ["40001", "UPDATE 1"]
+        assert statuses == ["UPDATE 0", "UPDATE 1"]
         rows = loser.run_statement("SELECT * FROM items WHERE value < 10 ORDER BY 1").rows
         assert rows == [(1, 2, 1), (new_owner, 1, 0)]

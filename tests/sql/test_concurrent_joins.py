@@ -2,7 +2,6 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-import psycopg
 import pytest
 
 from local_cluster import LocalCluster, wait_until
@@ -31,12 +30,11 @@ def test_server_side_cursor_keeps_its_snapshot(shared_cluster: LocalCluster) -> 
     ("UPDATE accounts a SET amount = a.amount + c.amount FROM credits c WHERE c.id = a.id", 114),
     ("UPDATE accounts a SET amount = 0 FROM credits c WHERE c.amount = a.amount", 107),
     ("UPDATE accounts a SET amount = amount + (SELECT amount FROM credits WHERE id = a.id)", 114),
-    ("UPDATE accounts a SET amount = (SELECT a.amount + 1 FROM credits WHERE id = a.id)", None),
+    ("UPDATE accounts a SET amount = (SELECT a.amount + 1 FROM credits WHERE id = a.id)", 108),
 ])
 def test_update_uses_the_newest_row_version(
-    shared_cluster: LocalCluster, statement: str, expected_amount: int | None
+    shared_cluster: LocalCluster, statement: str, expected_amount: int
 ) -> None:
-    """An expected_amount of None stands for 40001."""
     create_tables(shared_cluster)
     with (
         ThreadPoolExecutor() as executor,
@@ -48,9 +46,6 @@ def test_update_uses_the_newest_row_version(
         update = executor.submit(waiter.execute, statement)
         wait_until(lambda: observer.execute("SELECT FROM tessera_lock_waits").rowcount)
         holder.commit()
-        if expected_amount is None:
-            assert isinstance(update.exception(), psycopg.errors.SerializationFailure)
-        else:
-            update.result()
-            row = holder.execute("SELECT amount FROM accounts WHERE id = 7").fetchone()
-            assert row == (expected_amount,)
+        update.result()
+        row = holder.execute("SELECT amount FROM accounts WHERE id = 7").fetchone()
+        assert row == (expected_amount,)

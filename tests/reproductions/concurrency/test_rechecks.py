@@ -19,11 +19,18 @@ DISTRIBUTE = """
     SELECT create_distributed_table('payments', 'id')"""
 CHANGE_ORDER = "UPDATE orders SET cents = 70 WHERE id = 6"
 CHANGE_BOTH = f"{CHANGE_ORDER}; UPDATE payments SET cents = 70 WHERE id = 6"
+CHANGE_KEY = "UPDATE orders SET id = 106 WHERE id = 6"
+CHANGE_MANY_KEYS = (
+    "INSERT INTO orders SELECT generate_series(1000, 1999), 0; COMMIT; BEGIN;"
+    f"UPDATE orders SET id = id + 1000 WHERE id >= 1000; {CHANGE_ORDER}"
+)
 JOIN = "SELECT * FROM orders o JOIN payments p USING (id) WHERE p.cents <= o.cents"
+FEE = "(SELECT fee FROM fees WHERE fees.cents = orders.cents)"
 CASES = {
     "join": (CHANGE_BOTH, f"{JOIN} FOR UPDATE"),
     "join_mismatch": (CHANGE_ORDER, f"{JOIN} ORDER BY id LIMIT 6 FOR UPDATE"),
     "join_of_one_table": (CHANGE_BOTH, f"{JOIN} FOR UPDATE OF o"),
+    "volatile_join": (CHANGE_BOTH, f"{JOIN} + random() FOR SHARE"),
     "subquery": (CHANGE_BOTH, f"SELECT id FROM ({JOIN} FOR UPDATE) locked"),
     "update_from": (
         CHANGE_BOTH,
@@ -33,6 +40,16 @@ CASES = {
         CHANGE_BOTH,
         "DELETE FROM orders o USING payments p WHERE p.id = o.id AND p.cents <= o.cents",
     ),
+    "assigned_subquery": (CHANGE_ORDER, f"UPDATE orders SET cents = cents + {FEE} RETURNING *"),
+    "deletion": (CHANGE_ORDER, f"DELETE FROM orders WHERE {FEE} = 10"),
+    "outer_join": (
+        CHANGE_ORDER,
+        "SELECT * FROM orders LEFT JOIN fees ON fee = 10 AND orders.cents = fees.cents"
+        " ORDER BY id FOR UPDATE OF orders",
+    ),
+    "moved_row": (CHANGE_KEY, "UPDATE orders SET cents = cents + 1"),
+    "moved_row_by_key": (CHANGE_KEY, "UPDATE orders SET cents = cents + 1 WHERE id = 6"),
+    "many_key_changes": (CHANGE_MANY_KEYS, "UPDATE orders SET cents = cents + 1 WHERE id = 6"),
 }
 
 
@@ -60,3 +77,35 @@ def test_result_after_lock_wait(database, postgres, case, distribution):
     """ISO-1, SQL-1: no row is lost or changed twice, and there is no 40001."""
     expected = run_after_wait(postgres, SCHEMA, *CASES[case])
     check_equal(run_after_wait(database, f"{SCHEMA}; {distribution}", *CASES[case]), expected)
+
+
+@pytest.mark.parametrize("condition", ["id = 1", "id <= 4"])
+def test_repeated_statements_do_not_starve(database, condition):
+    """ISO-1: concurrent increments through a correlated subquery all succeed, exactly once."""
+    session_count, update_count = 4, 20
+    statement = f"""
+        UPDATE orders SET cents = (SELECT orders.cents + count(*) FROM fees WHERE fee = 7)
+        WHERE {condition}"""
+
+    def run_updates(connection):
+        for _ in range(update_count):
+            connection.execute(statement)
+
+    connections = [database.open_connection() for _ in range(session_count)]
+    connections[0].execute(f"{SCHEMA}; {DISTRIBUTE}")
+    with ThreadPoolExecutor(session_count) as executor:
+        list(executor.map(run_updates, connections))
+    rows = connections[0].execute(f"SELECT DISTINCT cents FROM orders WHERE {condition}").fetchall()
+    check_equal(rows, [(100 + session_count * update_count,)])
+
+
+def test_rollback_releases_locks_of_all_attempts(database):
+    """ROLLBACK TO releases the locks that a repeated statement has kept from its first attempt."""
+    blocker, waiter = database.open_session(), database.open_session()
+    blocker.run_query(f"{SCHEMA}; {DISTRIBUTE}")
+    blocker.run_query(f"BEGIN; {CHANGE_ORDER}")
+    future = waiter.start_blocked_query(f"BEGIN; SAVEPOINT s; UPDATE orders SET cents = {FEE}")
+    blocker.run_query("COMMIT")
+    check_equal(future.result(), "UPDATE 8")
+    waiter.run_query("ROLLBACK TO s")
+    check_equal(len(blocker.run_query("SELECT id FROM orders FOR UPDATE SKIP LOCKED")), 8)

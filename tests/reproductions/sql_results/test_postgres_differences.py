@@ -233,7 +233,6 @@ def test_unpaired_surrogate_in_json(check_last_result):
     )
 
 
-@known_bug
 def test_read_committed_rechecks_correlated_subquery(database, open_postgres_connection):
     """After a lock wait, an UPDATE evaluates its condition on the row's new version."""
     assert update_after_lock_wait(open_postgres_connection) is None
