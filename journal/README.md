@@ -5,6 +5,7 @@ Entries describe the code as it was when they were written. The [manual](../docs
 
 [bugs/](bugs) has one entry for each bug found since release 0.2. [known-bugs](known-bugs.md) has the state of the
 earlier ones, and [promises](promises.md) what that release promised. [cost-of-fixes](cost-of-fixes.md) has the measurements.
+[leads-storage](leads-storage.md) and [leads-sql](leads-sql.md) say what became of each suspicion.
 
 ## Transactions
 

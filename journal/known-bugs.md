@@ -2,52 +2,60 @@
 
 K1 to K60 are the bugs and observations that the project's records had at release 0.2, and X1 to X39 the exceptions and
 contradictions in its [promises](promises.md). [bugs/](bugs) has one entry for each bug that was reproduced. "Open" without
-an attempt means that nobody has tried a fix yet. `test_postgres_differences.py` has expected failures for K12, K17, K32, K38,
-K39, K44 and K45.
+an attempt means that nobody has tried a fix yet. `test_postgres_differences.py` has expected failures for K17, K38, K39 and K45.
+The testers' leads on [storage](leads-storage.md) and on [SQL](leads-sql.md) have their own tables.
 
 ## Bugs of release 0.2
 
 | Id | Subject | State |
 |---|---|---|
-| K1 | Two empty workers | Fixed. Two old disks are a known issue |
+| K1 | Two empty workers | Fixed, also for old disks. Recent images of two running workers are a known issue |
 | K2 | Abandoning two of three workers loses commits | No bug: the operator passes `--accept-data-loss` |
-| K3, K4 | Restored or emptied etcd | Fixed |
+| K3, K4 | Restored or emptied etcd | Fixed. A resumed majority that had been abandoned is a known issue |
 | K5 | A clean stop within an old lease | Fixed; shown only in the simulation |
 | K6 | A write misses a `SHARE` holder's rows | Fixed |
-| K7 | `NOWAIT` and `SKIP LOCKED` reveal speculation | Fixed without a failover; a known issue after one |
+| K7 | `NOWAIT` and `SKIP LOCKED` reveal speculation | Fixed |
 | K8 | Increments are no mutex | Fixed |
 | K9 | Two holders of an advisory lock | Fixed for sequences. Effects outside the database need a fencing token, since a client can be paused |
-| K10 | A snapshot from before an abandonment | Fixed, except for a known issue |
+| K10 | A snapshot from before an abandonment | Fixed |
 | K11 | Suspended machines | Leases count a suspension, which was not reproduced. A hypervisor can still hide a pause |
-| K12 | Windows read ahead of `LIMIT` | Open |
+| K12 | Windows read ahead of `LIMIT` | Fixed |
 | K13, K14 | Key order decides about 23505 and 23503 | No bug: SQL leaves the order of rows open |
 | K15 | Casts to `name`, `trim_array` | Fixed or refuted |
 | K16 | citext order, regular expression classes, float sums | Fixed, but `[:punct:]` differs for about 400 characters, and two classes for 2. The order of float sums is no bug |
-| K17, K18 | Input that PostgreSQL refuses; its regression tests | Open; the 236 differences in rows are not classified |
+| K17 | Input that PostgreSQL refuses | Open, not attempted: the manual accepts it, and a refusal would break programs and stored definitions |
+| K18 | PostgreSQL's regression tests | [Classified](postgresql-conformance.md): no difference in rows is a wrong value of user data |
 | K19 | `tessera check` and a lagging replica | Fixed |
 | K20 | Certificates cannot be revoked | A missing feature |
 | K21 | A node without `--tls-dir` | Fixed |
-| K22 | Roles use up shared resources | Fixed for the role list; otherwise open |
-| K23, K30, K46 | Blocked event loops and exceeded budgets | Known issues |
+| K22 | Roles use up shared resources | Fixed for the role list and `temp_file_limit`. [Type definitions](bugs/type-definitions-are-never-freed.md) are a known issue |
+| K23, K30, K46 | Blocked event loops and exceeded budgets | The reproductions are fixed. Without a test: deferred checks and concurrent rewrites bind on the loop, one function call stops only where it checks, and values of 100 MB can exceed a budget briefly. The stall in a checkpoint was not tried |
 | K24, K25 | Cutover without controllers; undetected faults | Fixed |
-| K26 | A disk with no byte left | Open |
+| K26 | A disk with no byte left | Fixed with space that workers hold back. Another program that keeps writing can still use that up |
 | K27 | A restarted shard needs all replicas | The price of P7 |
 | K28 | Locks after `tessera_resolve_xact` | Fixed |
-| K29 | A paused coordinator on the shared port | Known issue |
-| K31 | 40001 from another table's key changes | Fixed; the seeds 92101 and 92107 were not run again |
-| K32, K33, K37 to K39 | Further 40001, 40P01 and waits | Open. K33 now needs `speculative_increments` |
-| K34, K35 | Slow failbacks and moves in the fault suite | Open; their seeds were not run again |
-| K36 | 40P01 from table locks | Both cases are fixed; another is a known issue |
+| K29 | A paused coordinator on the shared port | Fixed, except for a known issue |
+| K31 | 40001 from another table's key changes | Fixed |
+| K32 | 40001 after a lock wait | Fixed: the statement runs again. It remains in cursors, after returned rows, and for one shard's statement that meets a moved row after a write |
+| K33 | Errors from speculation | Only with `speculative_increments` |
+| K37 to K39 | Further 40P01, 40001 and waits | Fixed for `KEY SHARE` and `INSERT`. The others are known issues, not attempted |
+| K34, K35 | Slow failbacks and moves in the fault suite | K35 is fixed. K34 is a known issue, for which [two of the seven seeds](fault-suite.md) still failed on a loaded machine |
+| K36 | 40P01 from table locks | Fixed |
 | K40 | An error hides the commits of `CONCURRENTLY` | Fixed: the error is no longer a retryable one |
 | K41 | NULL verdicts | Fixed for outages and clocks. After an abandonment the verdict may be lost, so NULL is true |
 | K42 | Reserved ids | Fixed for unallocated blocks. Read-only transactions are skipped because drivers run them unasked, and an early lookup aborts so that its verdict is final |
-| K43 | An unreachable or paused coordinator | LOCK-12 promises the 40001; the 72000 is open |
-| K44, K45 | Errors that PostgreSQL lacks | Open. The 42501 of `LIKE` did not recur in six forms |
-| K47 | Dumps into PostgreSQL | Fixed for extension calls; the private options are a known issue |
-| K48 to K52, K54, K55 | Unfreed state, monitoring gaps, unexplained stalls | Open |
+| K43 | An unreachable or paused coordinator | LOCK-12 promises the 40001, and ISO-4 the 72000 |
+| K44, K45 | Errors that PostgreSQL lacks | K44 gives 0A000. K45 is fixed, except for 55006 at `FETCH` after own DDL, and an unfetched row of a `UNION`. The 42501 of `LIKE` did not recur in six forms |
+| K47 | Dumps into PostgreSQL | Fixed |
+| K48 | Unfreed state | Fixed for temporary sequences; [the rest](bugs/state-of-dropped-relations-remains.md) is a known issue |
+| K49 | Gaps in monitoring | The console counts failures and notices missing controllers. The rest are missing features |
+| K50 | A failed load on 40 new workers | The load retries. The late probes were not tried |
+| K51 | Slow writes around a move | Reproduced without a move, and [fixed](bugs/writes-wait-for-throttled-commit.md) |
+| K52 | Stalls on new tables | Not tried; the cause of K51 fits |
+| K54, K55 | Stalls in early builds | K54 did not recur in 450 seeds. See the [leads](leads-storage.md) |
 | K53 | 3 of 82 backups failed | One cause that fits is fixed; the original messages were not kept |
-| K56 | Locks after `ROLLBACK TO` | Not checked again |
-| K57 to K59 | Gaps in the tests | Open. The mutations `conditional_vote_exceeds_the_ceiling` and `read_above_ceiling` go undetected |
+| K56 | Locks after `ROLLBACK TO` | No longer occurs |
+| K57 to K59 | Gaps in the tests | Partly open. The two undetected mutations have tests, but CI runs only a sample of the mutations |
 | K60 | A restarted coordinator's first statement | Fixed |
 
 ## Exceptions and contradictions
@@ -65,12 +73,8 @@ None of these has an expected-failure test.
 
 | Could cause | Suspicion |
 |---|---|
-| Lost data | After a restore of etcd, a resumed process that had been replaced, and a replica that never heard of its successor, look like a current majority |
-| Lost data | A row that `ADD COLUMN` has taken above 32 MiB is named and omitted by a restore; a test asserts that behavior. Restores of `pg_dump` output and of backups of 0.2 recompute generated values |
-| A wrong answer | A snapshot can have a later commit without an earlier one in [three](bugs/snapshot-has-later-commit-without-earlier.md) narrow [races](bugs/snapshot-misses-observed-commit.md) |
-| A wrong answer | A removed coordinator's running statement or queued `COMMIT` needs no membership lease |
-| A wrong answer | An unreachable coordinator keeps an old definition if the DDL's coordinator dies right after its commit |
-| A wrong answer | After Bind and Flush alone, a portal sees other sessions' commits until its Execute. Parse does not fix a `REPEATABLE READ` snapshot (seen once) |
-| A wrong answer | A condition uses the old time zone beside `FROM (SELECT set_config('timezone', ...))` (seen once). Some citext comparisons in a dump are case-sensitive in PostgreSQL |
-| A security hole | A superuser's `LOCK` of a view skips its owner's privileges (seen once) |
-| An error or a wait | 23503 or 23514 instead of 40001 after a lost lock; a `SERIALIZABLE` commit waits for a reader in doubt; `lock_timeout` does not end a scan before a sort; two DDL statements on one table can deadlock |
+| A wrong answer | A removed coordinator could keep its lease if its successor has the same address on another machine, through a moved shard's former replicas, or after a restore of etcd |
+| A wrong answer | `currval` beside a sorted window. `tessera_check_replicas()` compares sequence states only on shard 0 |
+| An error or a wait | A `SERIALIZABLE` commit waits for a reader in doubt; two DDL statements on one table, or upserts through a global index, can deadlock |
+| An error or a wait | With one replica and one controller down, a follower that restarts across an outage of etcd restores no majority |
+| An error or a wait | A snapshot takes up to 4 s beside an unreachable worker that cannot fail over. A move's target that applies entries more slowly than they are written never catches up |
