@@ -170,7 +170,8 @@ def test_thread_counts_follow_the_affinity_mask(create_cluster):
         for argument in read_command_line(pid)
         if argument.startswith("--threads=")
     ]
-    assert sum(thread_counts) == max(len(cores), 2)
+    # The coordinator gets no more loops than the worker, so an odd core stays unassigned.
+    assert thread_counts == [max(len(cores) // 2, 1)] * 2
 
 
 def test_stop_ignores_a_reused_pid(cluster):
@@ -216,6 +217,22 @@ def test_start_reports_an_exited_node_and_stops_the_others(create_cluster):
     assert "worker-2 exited during startup with status 1" in result.stderr
     assert "belongs to another worker" in result.stderr
     assert cluster.get_pids() == {}
+
+
+def test_start_names_lost_replicas(create_cluster):
+    cluster = create_cluster(workers=3, shards=3)
+    create_table(cluster)
+    cluster.stop_nodes()
+    for name in ("worker-1", "worker-2"):
+        shutil.rmtree(cluster.directory / name)
+    # A loaded machine can need longer to reach the failed takeover.
+    for timeout_seconds in (6, 20, 60):
+        result = cluster.run_command("start", f"--timeout={timeout_seconds}", check=False)
+        assert result.returncode == 1
+        message = result.stderr.partition("the cluster is not ready")[2]
+        if "0 of 3 shards accept writes" in message and "have lost their data" in message:
+            return
+    pytest.fail(f"the error does not name the lost replicas: {result.stderr}")
 
 
 def test_start_refuses_more_replicas_than_workers(create_cluster):

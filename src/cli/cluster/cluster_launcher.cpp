@@ -45,14 +45,18 @@ void check_ports(std::string_view node_name, const std::vector<uint16_t>& ports)
   }
 }
 
-// Returns the last lines of the file at `path` that start at or after `start_offset`.
-std::string read_log_excerpt(const std::filesystem::path& path, uintmax_t start_offset) {
+// Returns the last `line_count` lines of the file at `path` that start at or after `start_offset`
+// and contain `substring`.
+std::string read_log_excerpt(const std::filesystem::path& path, uintmax_t start_offset,
+                             size_t line_count = kLogExcerptLineCount,
+                             std::string_view substring = "") {
   std::ifstream file(path);
   file.seekg(static_cast<std::streamoff>(start_offset));
   std::deque<std::string> lines;
   for (std::string line; std::getline(file, line);) {
+    if (line.find(substring) == std::string::npos) continue;
     lines.push_back(std::move(line));
-    if (lines.size() > kLogExcerptLineCount) lines.pop_front();
+    if (lines.size() > line_count) lines.pop_front();
   }
   std::string excerpt;
   for (const std::string& line : lines) excerpt += "\n  " + line;
@@ -75,9 +79,9 @@ class ClusterLauncher {
 
       const auto now = steady_clock::now();
       if (now - start_time > timeout) {
-        throw std::runtime_error(fmt::format("the cluster is not ready after {} s: {}; see {}",
-                                             timeout.count(), pending_condition,
-                                             (layout_.directory / "logs").string()));
+        throw std::runtime_error(fmt::format(
+            "the cluster is not ready after {} s: {}; see {}{}", timeout.count(), pending_condition,
+            (layout_.directory / "logs").string(), describe_worker_errors()));
       }
       if (now - progress_time > kProgressInterval) {
         progress_time = now;
@@ -144,6 +148,17 @@ class ClusterLauncher {
     }
   }
 
+  // Returns the last error that each worker has logged since this launcher started it.
+  [[nodiscard]] std::string describe_worker_errors() const {
+    std::string errors;
+    for (const LocalNode& node : get_started_nodes()) {
+      if (node.role != kWorkerRole) continue;
+      errors += read_log_excerpt(layout_.get_log_path(node), children_.at(node.name).log_offset,
+                                 /*line_count=*/1, R"("level":"error")");
+    }
+    return errors.empty() ? "" : ", where the last errors of the workers are:" + errors;
+  }
+
   // Returns what the cluster is waiting for, or an empty string if it is ready.
   [[nodiscard]] std::string find_pending_condition() const {
     for (const LocalNode& node : layout_.nodes) {
@@ -152,13 +167,19 @@ class ClusterLauncher {
     const std::optional<proto::ClusterStatusResponse> status =
         fetch_controller_status(load_controller_endpoints(layout_));
     if (!status || status->shard_count() == 0) return describe_unavailability(status);
-    for (const LocalNode& node : layout_.nodes) {
-      if ((node.role == kWorkerRole || node.role == kCoordinatorRole) &&
-          std::ranges::count(status->ready_nodes(), node.name) == 0) {
-        return node.name + " does not have the current shard map";
+    const auto describe_unready_node = [&](std::string_view role) -> std::string {
+      for (const LocalNode& node : layout_.find_nodes(role)) {
+        if (std::ranges::count(status->ready_nodes(), node.name) == 0) {
+          return node.name + " does not have the current shard map";
+        }
       }
-    }
-    return describe_unavailability(status);
+      return "";
+    };
+    // In the order of dependency: a coordinator is not ready until a shard has given it an id
+    // block.
+    std::string condition = describe_unready_node(kWorkerRole);
+    if (condition.empty()) condition = describe_unavailability(status);
+    return condition.empty() ? describe_unready_node(kCoordinatorRole) : condition;
   }
 
   const ClusterLayout& layout_;
