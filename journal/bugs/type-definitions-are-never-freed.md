@@ -17,5 +17,5 @@ the ids of a live coordinator. The ids need reference counts.
 
 **Cost:** None.
 
-**Tests:** `test_record_types_exhaust_coordinator_memory` in tests/reproductions is an expected
-failure. The fences have no test.
+**Tests:** `test_record_types_exhaust_coordinator_memory` and
+`test_fences_of_invented_ids_never_expire` in tests/reproductions are expected failures.
