@@ -14,6 +14,10 @@
 
 namespace tessera {
 
+// The writes that a lack of disk space stops. See MvccStore::is_disk_full for the first, and
+// MvccStore::is_spill_space_exhausted for the second.
+enum class DiskWriteKind : uint8_t { kValue, kSpilledDeletion };
+
 // The largest payload of one log entry.
 inline constexpr size_t kMaxEntryPayloadSize = size_t{128} << 20;
 
@@ -35,9 +39,9 @@ class Replica {
   // True only if has_lease is true for every replica of this event loop that is between
   // start_primary and stop_primary. It usually takes constant time, and requests no renewal.
   virtual bool has_shared_lease(Timestamp /*timestamp*/) { return false; }
-  // False if the disk of this primary is full, or if it has no majority without full disks. Entries
-  // are still accepted then, but only those that free space should be appended.
-  virtual bool has_disk_space() = 0;
+  // False if this primary has no disk space for writes of `kind`, or no majority that has. Entries
+  // are still accepted then, but such writes should not be appended.
+  virtual bool has_disk_space(DiskWriteKind kind) = 0;
   // Returns how long a new transaction must wait so that a move's target catches up; normally 0.
   virtual Duration get_write_delay() = 0;
   // The same for a transaction that will wait. Those resume one at a time, so commits never pause.

@@ -274,6 +274,7 @@ void ReplicationLoop::handle_request(proto::ReplicationRequest& request, RpcCall
     response.set_is_congested(memory_budget_.get_usage().unapplied_byte_count > unapplied_limit_ &&
                               context_.store.is_overloaded());
     response.set_is_disk_full(context_.store.is_disk_full());
+    response.set_is_spill_space_exhausted(context_.store.is_spill_space_exhausted());
     response.set_withheld_share(
         static_cast<float>(1 - get_background_share(event_loop_.get_time())));
     context_.rpc_node.send_response(caller, response);

@@ -40,6 +40,7 @@ struct EngineContext {
   std::atomic<Timestamp> horizon = 0;
   SharedMemoryPool memory_pool;
   std::atomic<bool> is_disk_full = false;
+  std::atomic<bool> is_spill_space_exhausted = false;
   // The space that the merges of the stored spills will take.
   std::atomic<uint64_t> spill_size = 0;
 };

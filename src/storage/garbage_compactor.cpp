@@ -4,10 +4,12 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <utility>
 
 #include "storage/key_format.h"
 #include "storage/table_file_sample.h"
 #include "storage/version_filter.h"
+#include "storage/write_failure_file_system.h"
 
 namespace tessera {
 namespace {
@@ -17,6 +19,9 @@ constexpr double kMinGarbageSize = 256 << 10;
 constexpr double kMinGarbageShare = 0.2;
 // The first rewrite removes old versions, and the second their tombstones.
 constexpr int kMaxRewriteCount = 2;
+
+// CompactFiles creates its filter on the calling thread.
+thread_local bool is_shadow_check_enabled = false;
 
 // RocksDB reports a file by its path, or by its name with a leading separator.
 std::string get_file_name(const std::string& path) {
@@ -43,6 +48,8 @@ Timestamp GarbageCompactor::reclaim_space(const ReclaimOptions& options) {
   rewrite_ranges(options.rewritten_ranges);
   list_files();
   const Clock::time_point max_discovery_time = Clock::now() - options.min_file_age;
+  has_canceled_compaction_ = false;
+  bool has_checked_shadowing = false;
   while (true) {
     Timestamp awaited_horizon = kMaxTimestamp;
     // The files of level 0 overlap, so they are compacted together.
@@ -52,6 +59,9 @@ Timestamp GarbageCompactor::reclaim_space(const ReclaimOptions& options) {
       for (const rocksdb::SstFileMetaData& file : layout_.levels[level].files) {
         has_compacted |= compact_files({&file, 1}, level, max_discovery_time, awaited_horizon);
       }
+    }
+    if (!has_compacted && has_canceled_compaction_ && !std::exchange(has_checked_shadowing, true)) {
+      has_compacted = remove_shadowed_versions();
     }
     if (!has_compacted) return awaited_horizon;
     list_files();
@@ -190,17 +200,51 @@ bool GarbageCompactor::compact_files(FileSpan inputs, size_t level,
     awaited_horizon = std::min(awaited_horizon, max_timestamp);
     return false;
   }
+  return try_compaction(input_names, output_level, output_level == level ? rewrite_count + 1 : 0);
+}
 
+bool GarbageCompactor::is_removing_shadowed_versions() { return is_shadow_check_enabled; }
+
+bool GarbageCompactor::remove_shadowed_versions() {
+  const auto has_shadowed_versions = [this](const FileState& file) {
+    const proto::TableFileSample sample = read_table_file_sample(*file.properties);
+    const auto& values = sample.row_values();
+    const std::unique_ptr<KeyValueCursor> cursor = store_.open_cursor({.is_point_lookup = true});
+    const double shadowed_count = extrapolate_sum(values, [&](int index) {
+      return is_version_shadowed(*cursor, values.keys(index), horizon_);
+    });
+    return shadowed_count > kMinGarbageShare * static_cast<double>(file.properties->num_entries);
+  };
+  bool has_compacted = false;
+  // From the last level up, because above other files a removed version leaves a deletion marker.
+  for (size_t level = layout_.levels.size() - 1; level > 0; --level) {
+    for (const rocksdb::SstFileMetaData& file : layout_.levels[level].files) {
+      const auto state = files_.find(get_file_name(file.name));
+      if (is_stopping_ || state == files_.end() || !has_shadowed_versions(state->second)) continue;
+      is_shadow_check_enabled = true;
+      has_compacted |= try_compaction({file.name}, level, /*rewrite_count=*/0);
+      is_shadow_check_enabled = false;
+    }
+  }
+  return has_compacted;
+}
+
+bool GarbageCompactor::try_compaction(const std::vector<std::string>& input_names,
+                                      size_t output_level, int rewrite_count) {
   rocksdb::CompactionOptions options;
   options.compression = rocksdb::kDisableCompressionOption;
   options.output_file_size_limit = database_.GetOptions().target_file_size_base;
   std::vector<std::string> output_paths;
   const rocksdb::Status status = database_.CompactFiles(
       options, input_names, static_cast<int>(output_level), /*output_path_id=*/-1, &output_paths);
+  if (is_compaction_cancellation(status)) {
+    spdlog::warn("could not reclaim space: {}", status.ToString());
+    has_canceled_compaction_ = true;
+  }
   // RocksDB refuses if one of its own compactions has taken a file since list_files.
   if (!status.ok()) return false;
   for (const std::string& path : output_paths) {
-    rewrite_counts_[get_file_name(path)] = output_level == level ? rewrite_count + 1 : 0;
+    rewrite_counts_[get_file_name(path)] = rewrite_count;
   }
   return true;
 }

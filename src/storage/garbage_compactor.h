@@ -29,6 +29,9 @@ class GarbageCompactor {
   void compact_range(const KeyRange& range, rocksdb::BottommostLevelCompaction last_level_policy);
   // Thread-safe.
   void request_stop() { is_stopping_ = true; }
+  // True if the filter of the calling thread's compaction must also remove the versions for which
+  // is_version_shadowed holds, which costs a lookup for each.
+  static bool is_removing_shadowed_versions();
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -51,11 +54,20 @@ class GarbageCompactor {
   // did. Otherwise it can lower `awaited_horizon`.
   bool compact_files(FileSpan inputs, size_t level, Clock::time_point max_discovery_time,
                      Timestamp& awaited_horizon);
+  // Returns false if the compaction was refused or canceled.
+  bool try_compaction(const std::vector<std::string>& input_names, size_t output_level,
+                      int rewrite_count);
+  // Rewrites single files that consist largely of shadowed versions. This needs the space of one
+  // file, whereas a compaction that merges them with the later versions can need much more. Returns
+  // true if it rewrote any.
+  bool remove_shadowed_versions();
 
   rocksdb::DB& database_;
   KeyValueStore& store_;
   const std::atomic<Timestamp>& horizon_;
   std::atomic<bool> is_stopping_ = false;
+  // A compaction of the running reclaim_space call was canceled for lack of space.
+  bool has_canceled_compaction_ = false;
   rocksdb::ColumnFamilyMetaData layout_;
   // By file name.
   std::map<std::string, FileState> files_;

@@ -98,6 +98,8 @@ class KeyValueStore {
   [[nodiscard]] virtual uint64_t get_compaction_space() const { return 0; }
   // True while compactions are behind.
   [[nodiscard]] virtual bool is_overloaded() const = 0;
+  // Returns the disk space that is freed when the running compactions and reads end. It blocks.
+  virtual uint64_t measure_transient_size() { return 0; }
   // True well before is_overloaded, while batches that can wait should.
   [[nodiscard]] virtual bool has_compaction_backlog() const = 0;
   // Returns the bytes of the memory budget that are reserved for the write buffers of all loops.

@@ -119,6 +119,9 @@ class BufferedMvccStore final : public MvccStore {
   }
 
   [[nodiscard]] bool is_disk_full() const override { return context_.is_disk_full; }
+  [[nodiscard]] bool is_spill_space_exhausted() const override {
+    return context_.is_spill_space_exhausted;
+  }
   // Thread-safe.
   [[nodiscard]] size_t get_active_buffer_size() const { return pipeline_.get_active_size(); }
 

@@ -121,6 +121,9 @@ class MvccStore {
   // True while the free disk space is below a reserve. Writes still succeed, but callers must
   // refuse new ones that free no space.
   [[nodiscard]] virtual bool is_disk_full() const = 0;
+  // True while the free disk space would not suffice to merge more spilled rows, so callers must
+  // also refuse the deletions of transactions that spill. It implies is_disk_full.
+  [[nodiscard]] virtual bool is_spill_space_exhausted() const = 0;
   // Does now what the engine does within minutes: compacts where much space is garbage. Returns the
   // horizon that would let a later call free more, or kMaxTimestamp.
   virtual Task<Timestamp> reclaim_space() = 0;

@@ -25,6 +25,7 @@
 
 #include "common/corruption_error.h"
 #include "runtime/blocking_thread_pool.h"
+#include "runtime/monotonic_clock.h"
 #include "runtime/posix_file_system.h"
 #include "storage/compaction_pacer.h"
 #include "storage/engine_context.h"
@@ -56,6 +57,11 @@ constexpr uint64_t kPacingEntryCount = 128;
 // 1 / kMaxReclaimAmplification of what lies between the first and the last one.
 constexpr uint64_t kMinReclaimedSize = uint64_t{32} << 20;
 constexpr uint64_t kMaxReclaimAmplification = 4;
+// After a canceled compaction, the automatic ones wait at most this long for a later horizon.
+constexpr Duration kMaxCompactionPause = 30s;
+// While compactions lack space, writers wait for them only at this many level 0 files. Otherwise
+// the deletions that would let a compaction succeed would wait for that compaction.
+constexpr int kMaxUncompactedFileCount = 512;
 
 void check_status(const rocksdb::Status& status, std::string_view operation) {
   if (status.ok()) return;
@@ -245,7 +251,8 @@ class RocksDbCursor final : public KeyValueCursor {
 // Removes garbage, and paces its compaction.
 class GarbageFilter final : public rocksdb::CompactionFilter {
  public:
-  GarbageFilter(Timestamp horizon, KeyValueStore& store, CompactionPacer& pacer) : pacer_(pacer) {
+  GarbageFilter(Timestamp horizon, KeyValueStore& store, CompactionPacer& pacer)
+      : horizon_(horizon), store_(store), pacer_(pacer) {
     // The horizon is 0 for compactions that start before the store can be read.
     if (horizon != 0) filter_.emplace(horizon, &store);
   }
@@ -255,7 +262,11 @@ class GarbageFilter final : public rocksdb::CompactionFilter {
               std::string* /*new_value*/, bool* /*is_value_changed*/) const override {
     if (++entry_count_ % kPacingEntryCount == 0) pacer_.pause_if_due();
     try {
-      return filter_ && filter_->is_garbage(key.ToStringView(), value.ToStringView());
+      if (!filter_) return false;
+      if (filter_->is_garbage(key.ToStringView(), value.ToStringView())) return true;
+      if (!is_removing_shadowed_versions_) return false;
+      if (!cursor_) cursor_ = store_.open_cursor({.is_point_lookup = true});
+      return is_version_shadowed(*cursor_, key.ToStringView(), horizon_);
     } catch (const std::runtime_error& error) {
       // RocksDB is not exception-safe, and keeping an entry is always correct.
       spdlog::error("garbage collection kept a tombstone: {}", error.what());
@@ -264,7 +275,11 @@ class GarbageFilter final : public rocksdb::CompactionFilter {
   }
 
  private:
+  const Timestamp horizon_;
+  KeyValueStore& store_;
   CompactionPacer& pacer_;
+  const bool is_removing_shadowed_versions_ = GarbageCompactor::is_removing_shadowed_versions();
+  mutable std::unique_ptr<KeyValueCursor> cursor_;
   mutable std::optional<VersionFilter> filter_;
   mutable uint64_t entry_count_ = 0;
 };
@@ -363,7 +378,9 @@ class RocksDbStore final : public KeyValueStore {
       const absl::Cleanup remove_waiter = [&] {
         if (is_urgent) pacer_.remove_waiter();
       };
-      return compactor_->reclaim_space(options);
+      const Timestamp awaited_horizon = compactor_->reclaim_space(options);
+      resume_compactions(awaited_horizon == kMaxTimestamp ? 0s : kMaxCompactionPause);
+      return awaited_horizon;
     });
     std::future<Timestamp> result = task.get_future();
     reclaim_thread_.submit_callback(std::move(task));
@@ -372,8 +389,19 @@ class RocksDbStore final : public KeyValueStore {
   [[nodiscard]] uint64_t get_compaction_space() const override {
     return std::min<uint64_t>(stored_size_, level0_size_ + options_.max_compaction_bytes);
   }
-  [[nodiscard]] bool is_overloaded() const override { return pacer_.is_overloaded(); }
-  [[nodiscard]] bool has_compaction_backlog() const override { return pacer_.has_backlog(); }
+  uint64_t measure_transient_size() override {
+    std::vector<rocksdb::Env::FileAttributes> files;
+    if (!environment_->GetChildrenFileAttributes(database_->GetName(), &files).ok()) return 0;
+    uint64_t size = 0;
+    for (const auto& file : files) size += file.name.ends_with(".sst") ? file.size_bytes : 0;
+    return size - std::min<uint64_t>(size, stored_size_);
+  }
+  [[nodiscard]] bool is_overloaded() const override {
+    return pacer_.is_overloaded() && !is_backpressure_disabled_;
+  }
+  [[nodiscard]] bool has_compaction_backlog() const override {
+    return pacer_.has_backlog() && !is_backpressure_disabled_;
+  }
   [[nodiscard]] size_t get_write_buffer_budget() const override { return write_buffer_budget_; }
   [[nodiscard]] size_t get_row_cache_budget() const override { return row_cache_budget_; }
   [[nodiscard]] size_t get_block_cache_budget() const override { return block_cache_budget_; }
@@ -466,6 +494,11 @@ class RocksDbStore final : public KeyValueStore {
     // RocksDB stops compacting after an error, so the store must not stay in use.
     void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/,
                            rocksdb::Status* status) override {
+      if (is_compaction_cancellation(*status)) {
+        *status = rocksdb::Status::OK();
+        store_.pause_compactions();
+        return;
+      }
       const auto& handler =
           status->IsCorruption() ? options_.corruption_handler : options_.io_failure_handler;
       handler("could not compact RocksDB: " + status->ToString());
@@ -482,6 +515,24 @@ class RocksDbStore final : public KeyValueStore {
     reclaim_thread_.submit_callback([this, start_key, end_key] {
       compactor_->compact_range({start_key, end_key}, rocksdb::BottommostLevelCompaction::kSkip);
     });
+  }
+
+  // Keeps RocksDB from repeating a canceled compaction at once, which would fill the disk again
+  // and keep its inputs from GarbageCompactor. Manual compactions ignore the limiter.
+  void pause_compactions() {
+    const std::lock_guard lock(overload_mutex_);
+    is_backpressure_disabled_ = level0_file_count_ < kMaxUncompactedFileCount;
+    if (!pause_time_) pause_time_ = read_monotonic_clock();
+    options_.compaction_thread_limiter->SetMaxOutstandingTask(0);
+  }
+
+  // Ends a pause that has lasted for `min_pause`.
+  void resume_compactions(Duration min_pause) {
+    {
+      const std::lock_guard lock(overload_mutex_);
+      if (pause_time_ && read_monotonic_clock() - *pause_time_ >= min_pause) pause_time_.reset();
+    }
+    update_overload(*database_);
   }
 
   // Properties take RocksDB's mutex, so event loops read only the cached result.
@@ -503,6 +554,11 @@ class RocksDbStore final : public KeyValueStore {
     get_gauge("store_pending_compaction_bytes", "Bytes that compactions have yet to rewrite.")
         .Set(static_cast<double>(compaction_byte_count));
     pacer_.update_debt(level0_file_count, compaction_byte_count);
+    if (level0_file_count < level0_file_count_ || level0_file_count >= kMaxUncompactedFileCount) {
+      is_backpressure_disabled_ = false;
+    }
+    level0_file_count_ = level0_file_count;
+    if (pause_time_) return;
     // Beside a compaction of level 0, RocksDB would rewrite every four new files of that level.
     options_.compaction_thread_limiter->SetMaxOutstandingTask(
         pacer_.needs_parallel_compactions() ? options_.max_background_compactions : 1);
@@ -520,6 +576,12 @@ class RocksDbStore final : public KeyValueStore {
   std::atomic<uint64_t> batch_count_ = 0;
   // Keeps an older measurement from overwriting a newer one.
   std::mutex overload_mutex_;
+  // Set while automatic compactions are paused. Requires `overload_mutex_`.
+  std::optional<TimePoint> pause_time_;
+  // Requires `overload_mutex_`.
+  int level0_file_count_ = 0;
+  // True from a canceled compaction until level 0 shrinks or reaches kMaxUncompactedFileCount.
+  std::atomic<bool> is_backpressure_disabled_ = false;
   std::atomic<uint64_t> level0_size_ = 0;
   std::atomic<uint64_t> stored_size_ = 0;
   std::unique_ptr<rocksdb::Env> environment_;

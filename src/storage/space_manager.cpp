@@ -79,14 +79,20 @@ Task<> measure_free_space(EngineContext& context, EventLoop& loop,
       co_await measure_spills(context, loop, std::move(spills));
     }
     const auto free_size = std::make_shared<uint64_t>();
-    co_await loop.run_blocking(BlockingPool::kRead, [&context, free_size, ballast_size] {
-      if (!context.is_disk_full && !has_recent_disk_space_wait()) resize_disk_ballast(ballast_size);
-      const uint64_t byte_count = context.runtime.get_file_system().get_free_byte_count();
-      // The sum wraps around if `byte_count` is unknown.
-      *free_size = std::max(byte_count, byte_count + get_disk_ballast_size());
-    });
+    const uint64_t pending_size = count_pending_bytes() + context.spill_size;
+    co_await loop.run_blocking(
+        BlockingPool::kRead, [&context, free_size, ballast_size, pending_size] {
+          if (!context.is_disk_full && !has_recent_disk_space_wait())
+            resize_disk_ballast(ballast_size);
+          const uint64_t byte_count = context.runtime.get_file_system().get_free_byte_count();
+          // The sum wraps around if `byte_count` is unknown.
+          *free_size = std::max(byte_count, byte_count + get_disk_ballast_size());
+          context.is_spill_space_exhausted =
+              context.spill_size > 0 && *free_size < pending_size &&
+              *free_size + context.key_value_store.measure_transient_size() < pending_size;
+        });
     const bool was_full = context.is_disk_full;
-    const uint64_t reserve_size = kFixedReserveSize + count_pending_bytes() + context.spill_size +
+    const uint64_t reserve_size = kFixedReserveSize + pending_size +
                                   context.key_value_store.get_compaction_space() +
                                   (was_full ? kHysteresisSize : 0);
     // Only table files can be freed, so a worker without any needs no ballast.

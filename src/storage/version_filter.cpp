@@ -13,6 +13,15 @@ bool seek_older_version(KeyValueCursor& cursor, std::string_view version_key) {
   return cursor.is_valid() && cursor.get_key().starts_with(remove_timestamp(version_key));
 }
 
+bool is_version_shadowed(KeyValueCursor& cursor, std::string_view version_key, Timestamp horizon) {
+  if (!is_version_key(version_key) || get_timestamp(version_key) >= horizon) return false;
+  std::string visible_key(remove_timestamp(version_key));
+  append_timestamp(visible_key, horizon);
+  cursor.seek_key(visible_key);
+  return cursor.is_valid() && cursor.get_key().size() == version_key.size() &&
+         cursor.get_key() < version_key;
+}
+
 bool VersionFilter::is_garbage(std::string_view key, std::string_view value) {
   if (!is_version_key(key) || get_timestamp(key) > horizon_) return false;
   if (remove_timestamp(key) == shadowed_row_) return true;

@@ -12,6 +12,10 @@ namespace tessera {
 // none.
 bool seek_older_version(KeyValueCursor& cursor, std::string_view version_key);
 
+// True if the row of `version_key` has a later version at or below `horizon`, so that no read sees
+// this one. `cursor` must be for point lookups.
+bool is_version_shadowed(KeyValueCursor& cursor, std::string_view version_key, Timestamp horizon);
+
 // Finds the row versions that no snapshot at or above a horizon can see. It is given any subset of
 // the store's entries in ascending key order, such as the input of one compaction.
 class VersionFilter {

@@ -8,8 +8,10 @@
 #include <cerrno>
 #include <optional>
 #include <system_error>
+#include <tuple>
 #include <utility>
 
+#include "runtime/disk_ballast.h"
 #include "runtime/disk_space_wait.h"
 #include "storage/manifest_digest.h"
 
@@ -20,6 +22,8 @@ using FailureHandler = std::function<void(std::string_view)>;
 using rocksdb::IODebugContext;
 using rocksdb::IOOptions;
 using rocksdb::IOStatus;
+
+constexpr std::string_view kCancellationMessage = "canceled a compaction for lack of disk space";
 
 // RocksDB has no status code for EDQUOT.
 bool is_out_of_space(const IOStatus& status) {
@@ -40,11 +44,13 @@ class ReportingFile final : public rocksdb::FSWritableFileOwnerWrapper {
 
   IOStatus Append(const rocksdb::Slice& data, const IOOptions& options,
                   IODebugContext* context) override {
+    if (is_discarded_) return IOStatus::OK();
     // With delayed allocation, only the sync might fail, which cannot be repeated.
     const auto size = static_cast<off_t>(data.size());
     while (has_little_space() && fallocate(descriptor_, FALLOC_FL_KEEP_SIZE, offset_, size) != 0 &&
-           (errno == EINTR || wait_for_disk_space(errno))) {
+           (errno == EINTR || try_acquire_space(errno))) {
     }
+    if (is_discarded_) return IOStatus::OK();
     offset_ += size;
     if (digest_writer_) digest_writer_->append_data(data.ToStringView());
     return check_status(append_when_space_is_free(data, options, context));
@@ -64,13 +70,33 @@ class ReportingFile final : public rocksdb::FSWritableFileOwnerWrapper {
   IOStatus Fsync(const IOOptions& options, IODebugContext* context) override {
     return check_status(finish_sync(target()->Fsync(options, context)));
   }
+  IOStatus Close(const IOOptions& options, IODebugContext* context) override {
+    IOStatus status = target()->Close(options, context);
+    if (!is_discarded_) return status;
+    status = IOStatus::IOError(kCancellationMessage);
+    // RocksDB then deletes the compaction's outputs and schedules it again.
+    status.SetRetryable(true);
+    return status;
+  }
 
  private:
+  // As wait_for_disk_space, except that a compaction is canceled instead of waiting: its outputs
+  // would hold the space, and its inputs the garbage. Only Close reports the cancellation, because
+  // RocksDB can fail an assertion after a failed Append.
+  bool try_acquire_space(int error_number) {
+    // Only compactions and memtable flushes set a priority, and the memtable stays empty.
+    if (GetIOPriority() == rocksdb::Env::IO_TOTAL) return wait_for_disk_space(error_number);
+    if (error_number != ENOSPC && error_number != EDQUOT) return false;
+    if (try_release_disk_ballast()) return true;
+    is_discarded_ = true;
+    std::ignore = ftruncate(descriptor_, 0);
+    return false;
+  }
   // `data` ends at `offset_`. A failed Append can have written a prefix of it.
   IOStatus append_when_space_is_free(rocksdb::Slice data, const IOOptions& options,
                                      IODebugContext* context) {
     IOStatus status = target()->Append(data, options, context);
-    while (is_out_of_space(status) && wait_for_disk_space(ENOSPC)) {
+    while (is_out_of_space(status) && try_acquire_space(ENOSPC)) {
       struct stat file_status{};
       if (fstat(descriptor_, &file_status) != 0) break;
       const auto missing_size = static_cast<size_t>(offset_ - file_status.st_size);
@@ -80,7 +106,7 @@ class ReportingFile final : public rocksdb::FSWritableFileOwnerWrapper {
       if (!target()->Truncate(file_status.st_size, options, context).ok()) break;
       status = target()->Append(data, options, context);
     }
-    return status;
+    return is_discarded_ ? IOStatus::OK() : status;
   }
   // Allocating every append would fragment the files.
   [[nodiscard]] bool has_little_space() const {
@@ -103,6 +129,7 @@ class ReportingFile final : public rocksdb::FSWritableFileOwnerWrapper {
 
   const int descriptor_;
   off_t offset_ = 0;
+  bool is_discarded_ = false;
   const FailureHandler& handler_;
   std::optional<ManifestDigestWriter> digest_writer_;
 };
@@ -153,6 +180,10 @@ class ReportingFileSystem final : public rocksdb::FileSystemWrapper {
 std::shared_ptr<rocksdb::FileSystem> report_write_failures(
     const std::shared_ptr<rocksdb::FileSystem>& base, FailureHandler handler) {
   return std::make_shared<ReportingFileSystem>(base, std::move(handler));
+}
+
+bool is_compaction_cancellation(const rocksdb::Status& status) {
+  return status.IsIOError() && status.ToString().ends_with(kCancellationMessage);
 }
 
 }  // namespace tessera

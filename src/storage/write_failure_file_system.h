@@ -15,4 +15,8 @@ std::shared_ptr<rocksdb::FileSystem> report_write_failures(
     const std::shared_ptr<rocksdb::FileSystem>& base,
     std::function<void(std::string_view)> handler);
 
+// True if `status` is that of a compaction which this file system has canceled because the disk has
+// no space for its outputs. The store is unchanged and remains usable.
+bool is_compaction_cancellation(const rocksdb::Status& status);
+
 }  // namespace tessera

@@ -80,18 +80,18 @@ def rerun_in_mount_namespace(request):
 
 @pytest.fixture
 def create_small_cluster(create_cluster):
-    """A function that returns a cluster in which each worker has a file system of 128 MiB."""
+    """A function that returns a cluster in which each worker has a file system of `size_mib`."""
     mount_points = []
 
-    def create_on_tmpfs():
+    def create_on_tmpfs(size_mib=128):
         cluster = create_cluster(**SETTINGS)
         cluster.stop_nodes()
         for name in WORKERS:
             directory = cluster.directory / name
             original = directory.rename(directory.with_suffix(".original"))
             directory.mkdir()
-            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=128m,mode=700", name, directory],
-                           check=True)
+            subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size_mib}m,mode=700", name,
+                            directory], check=True)
             mount_points.append(directory)
             subprocess.run(["cp", "-a", f"{original}/.", directory], check=True)
         cluster.start_nodes()
@@ -167,3 +167,82 @@ def test_dropped_table_frees_disks_without_any_space(request, create_small_clust
             wait_until(lambda: "the disk is full" in cluster.read_log(name))
         connection.execute("DROP TABLE documents")
         wait_until(lambda: get_table_file_size(cluster) < loaded_size / 10, timeout_seconds=60)
+
+
+def insert_indexed_rows(connection, row_count):
+    """Stops early on a full disk. A tombstone of a global index is as large as its entry."""
+    connection.execute("CREATE UNIQUE INDEX ON documents (body)")
+    with suppress(psycopg.errors.DiskFull):
+        for start_id in range(0, row_count, 10_000):
+            with suppress(psycopg.errors.SerializationFailure):
+                connection.execute("INSERT INTO documents SELECT id, sha512(id::text::bytea) "
+                                   f"FROM generate_series({start_id}, {start_id + 9999}) id")
+
+
+def limit_free_space(cluster, byte_count):
+    for name in WORKERS:
+        path = cluster.directory / name / "filler"
+        fill_disk(path)
+        os.truncate(path, path.stat().st_size - byte_count)
+        wait_until(lambda: "the disk is full" in cluster.read_log(name))
+
+
+@pytest.mark.exclusive
+def test_compaction_without_space_is_canceled(request, create_small_cluster):
+    if rerun_in_mount_namespace(request):
+        return
+    cluster = create_small_cluster(size_mib=300)
+    pids = cluster.get_pids()
+    with create_table(cluster) as connection:
+        for index in range(60):
+            wait_until(lambda: try_insert(connection, index))
+        connection.execute("VACUUM documents")
+        loaded_size = get_table_file_size(cluster)
+        query = "SELECT id, md5(body) FROM documents ORDER BY id"
+        expected_rows = [row for row in connection.execute(query) if row[0] % 5 >= 2]
+        connection.execute("SET statement_timeout = '60s'")
+
+        def try_canceling_compaction():
+            """False if a compaction that was already running has freed enough space."""
+            limit_free_space(cluster, 4 * MIB)
+            execute_with_retries(connection, "VACUUM FULL documents")
+            return any("canceled a compaction" in cluster.read_log(name) for name in WORKERS)
+
+        wait_until(try_canceling_compaction)
+        # The remaining rows exceed the free space, so only rewrites of single files succeed.
+        execute_with_retries(connection, "DELETE FROM documents WHERE id % 5 < 2")
+        wait_until(lambda: get_table_file_size(cluster) < 0.8 * loaded_size, timeout_seconds=150)
+        assert execute_with_retries(connection, query).fetchall() == expected_rows
+    assert cluster.get_pids() == pids
+
+
+@pytest.mark.exclusive
+def test_delete_that_exceeds_the_free_space_is_refused(request, create_small_cluster):
+    if rerun_in_mount_namespace(request):
+        return
+    cluster = create_small_cluster(size_mib=400)
+    with create_table(cluster) as connection:
+        insert_indexed_rows(connection, 250_000)
+        connection.execute("VACUUM documents")
+        row_count = count_rows(connection)
+        limit_free_space(cluster, 8 * MIB)
+        connection.execute("SET statement_timeout = '60s'")
+        with pytest.raises(psycopg.errors.DiskFull, match="Delete fewer rows"):
+            execute_with_retries(connection, "DELETE FROM documents")
+        assert execute_with_retries(connection, "SELECT FROM documents").rowcount == row_count
+        execute_with_retries(connection, "DELETE FROM documents WHERE id < 100")
+        execute_with_retries(connection, "DROP TABLE documents")
+    with create_table(cluster) as connection:
+        wait_until(lambda: try_insert(connection, 0), timeout_seconds=120)
+
+
+def execute_with_retries(connection, statement):
+    """Repeats `statement` while it fails because a primary is being replaced."""
+    cursor = connection.cursor()
+
+    def try_execute():
+        with suppress(psycopg.errors.SerializationFailure):
+            return cursor.execute(statement)
+
+    wait_until(try_execute)
+    return cursor

@@ -176,6 +176,7 @@ void PeerLink::handle_response(const SentRequest& sent, proto::ReplicationRespon
   granted_ceiling_ = std::max(granted_ceiling_, sent.ceiling);
   is_congested_ = response.is_congested();
   is_disk_full_ = response.is_disk_full();
+  is_spill_space_exhausted_ = response.is_spill_space_exhausted();
   if (response.withheld_share() > 0)
     publish_follower_share(context_.event_loop.get_time(), 1 - response.withheld_share());
 

@@ -74,6 +74,7 @@ class PeerLink {
   // True if the last request has failed, and the controller has lost the peer too.
   [[nodiscard]] bool is_peer_down() const;
   [[nodiscard]] bool is_disk_full() const { return is_disk_full_; }
+  [[nodiscard]] bool is_spill_space_exhausted() const { return is_spill_space_exhausted_; }
   [[nodiscard]] Timestamp get_granted_ceiling() const { return granted_ceiling_; }
   [[nodiscard]] NodeId get_node_id() const { return request_.receiver_id(); }
   [[nodiscard]] uint64_t get_incarnation() const { return request_.receiver_incarnation(); }
@@ -126,6 +127,7 @@ class PeerLink {
   bool is_reachable_ = true;
   bool is_congested_ = false;
   bool is_disk_full_ = false;
+  bool is_spill_space_exhausted_ = false;
   bool is_heartbeat_in_flight_ = false;
   int remaining_used_ticks_ = 0;
   TimePoint heartbeat_time_ = TimePoint::min();

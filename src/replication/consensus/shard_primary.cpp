@@ -335,10 +335,13 @@ bool ShardPrimary::has_majority(TimePoint now) const {
   return follower_count + (is_local_voter_ ? 1 : 0) >= majority_size_;
 }
 
-bool ShardPrimary::has_disk_space() const {
-  if (context_.store.is_disk_full()) return false;
-  const auto is_full = [](const Follower& follower) {
-    return follower.is_member && follower.link != nullptr && follower.link->is_disk_full();
+bool ShardPrimary::has_disk_space(DiskWriteKind kind) const {
+  const auto lacks_space = [kind](const auto& disk) {
+    return kind == DiskWriteKind::kValue ? disk.is_disk_full() : disk.is_spill_space_exhausted();
+  };
+  if (lacks_space(context_.store)) return false;
+  const auto is_full = [&](const Follower& follower) {
+    return follower.is_member && follower.link != nullptr && lacks_space(*follower.link);
   };
   if (std::ranges::none_of(followers_, is_full)) return true;
   const size_t follower_count = std::ranges::count_if(followers_, [&](const Follower& follower) {

@@ -54,7 +54,7 @@ class ShardPrimary final : public SharedLease::Member {
   bool has_lease(Timestamp timestamp);
   bool limit_to_lease(TimePoint time, Timestamp timestamp, LeaseBound& bound) const override;
   // See Replica::has_disk_space.
-  [[nodiscard]] bool has_disk_space() const;
+  [[nodiscard]] bool has_disk_space(DiskWriteKind kind) const;
   [[nodiscard]] bool is_serving() const { return is_serving_; }
   [[nodiscard]] bool has_served() const { return has_served_; }
   // Returns a bound on the timestamps served in this and all earlier epochs.

@@ -47,7 +47,9 @@ size_t ShardReplica::get_pinned_byte_count() const {
   return catch_up_tracker_.find_needed_index() ? log_.get_applied_byte_count() : 0;
 }
 
-bool ShardReplica::has_disk_space() { return !primary_ || primary_->has_disk_space(); }
+bool ShardReplica::has_disk_space(DiskWriteKind kind) {
+  return !primary_ || primary_->has_disk_space(kind);
+}
 
 Duration ShardReplica::get_write_delay() {
   return catch_up_tracker_.is_limiting()

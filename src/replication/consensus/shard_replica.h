@@ -37,7 +37,7 @@ class ShardReplica final : public Replica {
   void defer_entry(std::string payload) override;
   bool has_lease(Timestamp timestamp) override;
   bool has_shared_lease(Timestamp timestamp) override;
-  bool has_disk_space() override;
+  bool has_disk_space(DiskWriteKind kind) override;
   Duration get_write_delay() override;
   Duration reserve_write_slot() override;
 

@@ -149,13 +149,17 @@ Task<RowVersion> RequestContext::read_version(const RequestTarget& target, Relat
   co_return version;
 }
 
-void RequestContext::check_disk_space(const RequestTarget& target, RelationId relation_id) {
+void RequestContext::check_disk_space(const RequestTarget& target, RelationId relation_id,
+                                      DiskWriteKind kind) {
   // DROP and TRUNCATE write to the catalog.
-  if (relation_id < kFirstUserRelationId || target.primary->has_disk_space()) return;
+  if (relation_id < kFirstUserRelationId || target.primary->has_disk_space(kind)) return;
   throw SqlError(SqlState::kDiskFull, "could not write to shard {}: no space left on device",
                  target.primary->get_shard_id())
       .with_detail("The free disk space of its workers is below their reserve.")
-      .with_hint("Free space with DELETE, TRUNCATE or DROP TABLE, or add disk space or workers.");
+      .with_hint(
+          kind == DiskWriteKind::kValue
+              ? "Free space with DELETE, TRUNCATE or DROP TABLE, or add disk space or workers."
+              : "Delete fewer rows per transaction, or use TRUNCATE or DROP TABLE.");
 }
 
 void RequestContext::count_written_bytes(const RequestTarget& target, size_t byte_count) {

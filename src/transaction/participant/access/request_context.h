@@ -60,8 +60,9 @@ class RequestContext {
   }
   // Throws 54000 or 53200 if the transaction becomes too large.
   void count_written_bytes(const RequestTarget& target, size_t byte_count);
-  // Throws SqlError 53100 on a full disk. Call it before every write other than a deletion.
-  static void check_disk_space(const RequestTarget& target, RelationId relation_id);
+  // Throws SqlError 53100 on a full disk. Call it before every write of `kind`.
+  static void check_disk_space(const RequestTarget& target, RelationId relation_id,
+                               DiskWriteKind kind = DiskWriteKind::kValue);
 
   // Throws if the request cannot continue. Required after every suspension.
   void check_target(const RequestTarget& target) const;

@@ -208,7 +208,11 @@ void RowWriter::buffer_write(const RequestTarget& target, RowEntry& row, RowIdVi
   const auto& [relation_id, key] = row_id;
   const size_t row_size = key.size() + (value ? value->size() : 0);
   check_write_size(key.size(), row_size);
-  if (value) RequestContext::check_disk_space(target, relation_id);
+  if (value) {
+    RequestContext::check_disk_space(target, relation_id);
+  } else if (target.transaction->spill) {
+    RequestContext::check_disk_space(target, relation_id, DiskWriteKind::kSpilledDeletion);
+  }
   context_.count_written_bytes(target, row_size);
   // Nobody follows index entries.
   if (value && relation_id == context_.request.relation_id() &&

@@ -70,7 +70,7 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   void record_redirection(TransactionId id) { redirected_ids_.insert(id); }
   // Notified when a drain starts.
   WaitQueue& get_drain_queue() { return drain_started_; }
-  bool has_disk_space() { return replica_.has_disk_space(); }
+  bool has_disk_space(DiskWriteKind kind) { return replica_.has_disk_space(kind); }
   Duration get_write_delay() { return replica_.get_write_delay(); }
   Duration reserve_write_slot() { return replica_.reserve_write_slot(); }
 
