@@ -8,6 +8,6 @@
 **Cause.** By reading: the commit releases the lock before `publish_changes` invalidates the caches, so the waiter is
 authorized with the old privileges.
 
-**Fix.** Open.
+**Fix.** A statement that has waited for a table lock resolves and authorizes its tables again.
 
 **Test.** `test_revoked_role_reads_rows_of_revoking_transaction`.

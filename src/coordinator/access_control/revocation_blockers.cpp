@@ -41,7 +41,7 @@ Task<std::set<uint32_t>> list_administrators(SessionContext& session, const Role
                                              uint32_t database_oid) {
   std::set<uint32_t> oids;
   for (const proto::Role& role : roles.get_list().roles()) {
-    if (role.is_superuser() || role.can_create_roles() ||
+    if (role.is_superuser() || role.can_create_roles() || role.can_create_databases() ||
         std::ranges::any_of(role.memberships(), &proto::Role::Membership::has_admin_option))
       oids.insert(role.oid());
   }

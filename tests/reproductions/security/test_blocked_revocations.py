@@ -1,5 +1,6 @@
 """A role without privileges cannot delay a REVOKE."""
 
+import psycopg
 import pytest
 
 from reproductions.harness.promises import check_equal, known_bug
@@ -21,9 +22,11 @@ def test_open_transaction_blocks_revoke(start_cluster, statement):
     cluster.create_role("client")
     superuser, client = cluster.open_connection(), cluster.open_role_connection("client")
     superuser.execute("CREATE TABLE cards (id int); CREATE ROLE analyst")
-    superuser.execute("GRANT SELECT ON cards TO analyst; SET lock_timeout = '60s'")
+    superuser.execute("GRANT SELECT ON cards TO analyst; SET lock_timeout = '10s'")
     client.execute(f"BEGIN; {statement}")
     check_equal(run_statement(superuser, "REVOKE SELECT ON cards FROM analyst"), "ok")
+    with pytest.raises(psycopg.OperationalError):
+        client.execute("COMMIT")
 
 
 def test_revoke_waits_for_owner(start_cluster):
@@ -36,6 +39,15 @@ def test_revoke_waits_for_owner(start_cluster):
     client.execute("BEGIN; GRANT SELECT ON cards TO PUBLIC")
     check_equal(get_sqlstate(superuser, "REVOKE SELECT ON cards FROM PUBLIC"), "55P03")
     check_equal(run_statement(client, "COMMIT"), "ok")
+
+
+def test_role_change_waits_for_database_creator(start_cluster):
+    cluster = start_cluster()
+    cluster.create_role("client")
+    superuser, client = cluster.open_connection(), cluster.open_role_connection("client")
+    superuser.execute("CREATE ROLE analyst; ALTER ROLE client CREATEDB; SET lock_timeout = '4s'")
+    client.execute("BEGIN; ALTER ROLE CURRENT_USER SET work_mem = 100")
+    check_equal(get_sqlstate(superuser, "ALTER ROLE analyst NOLOGIN"), "55P03")
 
 
 @known_bug
