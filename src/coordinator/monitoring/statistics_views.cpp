@@ -131,7 +131,8 @@ size_t count_coordinator_loops(const ClusterMap& cluster_map) {
 }
 
 Task<> write_throughput(SessionContext& caller, SystemRows& rows) {
-  const int64_t current_second = read_current_second(caller.loop);
+  const TimePoint start_time = caller.loop.event_loop.get_time();
+  int64_t current_second = read_current_second(caller.loop);
   // By age in seconds.
   std::vector<DurationHistogram> histograms(TransactionHistory::kSecondCount + 1);
   // The seconds from this age on can lack the transactions of a coordinator.
@@ -149,6 +150,16 @@ Task<> write_throughput(SessionContext& caller, SystemRows& rows) {
   };
   co_await query_coordinators<TransactionHistoryResponse>(
       caller, proto::TransactionHistoryRequest(), merge_response);
+  // The ages in a response that was made in a later second are not relative to `current_second`.
+  if (const int64_t second = read_current_second(caller.loop);
+      second != current_second && caller.loop.event_loop.get_time() - start_time < 1s) {
+    current_second = second;
+    std::ranges::fill(histograms, DurationHistogram());
+    incomplete_age = INT64_MAX;
+    response_count = 0;
+    co_await query_coordinators<TransactionHistoryResponse>(
+        caller, proto::TransactionHistoryRequest(), merge_response);
+  }
   if (response_count < count_coordinator_loops(caller.loop.cluster_view.get_map()))
     incomplete_age = 0;
   for (int64_t age = TransactionHistory::kSecondCount; age > 0; --age) {

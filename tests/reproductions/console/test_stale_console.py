@@ -175,3 +175,22 @@ def test_long_table_name_leaves_hot_keys_readable(cluster, page):
     with repeat_statement(cluster.open_connection(), f"SELECT FROM {table_name} WHERE id = 100"):
         page.wait_for_text("#hot_keys td", table_name)
         check_within_timeout(lambda: page.driver.execute_script(script), "#hot_keys overflows")
+
+
+def test_throughput_history_shifts_at_second_boundary(cluster):
+    """A query that spans the end of a second gives each row the same time as other queries."""
+    monitors = [cluster.open_connection() for _ in range(8)]
+    query = "SELECT min(started_at) FROM tessera_throughput WHERE is_complete"
+    wait_until(lambda: monitors[0].execute(query).fetchone()[0])
+    first_seconds = set()
+    deadline = time.monotonic() + 4
+
+    def repeat_query(monitor):
+        while (start_time := time.monotonic()) < deadline or not first_seconds:
+            (first_second,) = monitor.execute(query).fetchone()
+            if first_second and time.monotonic() - start_time < 1:
+                first_seconds.add(first_second)
+
+    with ThreadPoolExecutor(len(monitors)) as executor:
+        list(executor.map(repeat_query, monitors))
+    check_promise(len(first_seconds) == 1, f"the first complete second varies: {first_seconds}")
