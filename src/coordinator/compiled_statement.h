@@ -9,6 +9,7 @@
 #include "sql/binder/relation_uses.h"
 #include "sql/parser/ast.h"
 #include "sql/plan/plan.h"
+#include "types/value_io.h"
 
 namespace tessera {
 
@@ -52,6 +53,8 @@ struct CompiledStatement {
   // Those from which `parameter_types` were inferred.
   std::vector<DataType> declared_types{};
   RetainedMemory plan_memory{};
+  // Set if `source` or `plan` is charged: the context in which the literals were interpreted.
+  std::shared_ptr<const FormatContext> literal_context{};
   // The last successful check of `relation_uses`, which holds while the DescriptorCache is
   // unchanged.
   struct Authorization {

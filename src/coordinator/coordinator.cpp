@@ -50,6 +50,7 @@ struct Coordinator::Components {
   CoordinatorOptions options;
   SharedMemoryPool memory_pool{options.statement_memory_size};
   SharedMemoryPool copy_line_pool{options.statement_memory_size / 2};
+  SharedMemoryPool idle_statement_pool{options.statement_memory_size / 8};
   std::unique_ptr<RpcServer> rpc_server;
   std::unique_ptr<ClusterClient> cluster_client;
   std::unique_ptr<IdBlockClient> id_allocator;
@@ -79,6 +80,7 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
     loop.descriptor_cache.set_shared_cache(components_->shared_descriptor_cache);
     loop.spill_storage = create_spill_storage(runtime, index, components_->memory_pool);
     loop.copy_line_pool = &components_->copy_line_pool;
+    loop.idle_statement_pool = &components_->idle_statement_pool;
     register_catalog_handlers(loop);
     serve_lock_announcements(loop);
     loop.event_loop.spawn_task(confirm_departures(loop));

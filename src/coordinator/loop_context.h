@@ -80,6 +80,8 @@ struct LoopContext {
   std::unique_ptr<SpillStorage> spill_storage{};
   // For the long lines of COPY FROM, which wait for it. Shared by the loops of the process.
   SharedMemoryPool* copy_line_pool = nullptr;
+  // Limits the part of get_memory_pool that the prepared statements of idle sessions hold.
+  SharedMemoryPool* idle_statement_pool = nullptr;
 
   // Null if the node has no memory budget.
   [[nodiscard]] SharedMemoryPool* get_memory_pool() const {

@@ -84,7 +84,7 @@ class ResultWriter {
     return index;
   }
 
-  Task<> send_large_row(std::span<const Value> row, bool is_cancelable) {
+  Task<> send_large_row(std::span<const Value> row, bool has_committed) {
     FormatContext context = create_format_context();
     const bool is_backup = context.is_restore;
     // The ordinary text of a large row can exceed the limits that a dump must meet to be loaded.
@@ -98,7 +98,13 @@ class ResultWriter {
       // No stored row may fail a backup.
       co_await run_computation(session_.loop.event_loop, encode_row);
     } else {
-      co_await run_session_computation(session_, encode_row, {.is_cancelable = is_cancelable});
+      // After a commit, 53200 would lose the result, so only an unusual expansion is charged.
+      constexpr size_t kMaxUnchargedExpansionFactor = 8;
+      const ComputationOptions options{
+          .is_cancelable = !has_committed,
+          .uncharged_size =
+              has_committed ? kMaxUnchargedExpansionFactor * get_row_memory_size(row) : 0};
+      co_await run_session_computation(session_, encode_row, options);
     }
     send_values(values);
   }
@@ -390,7 +396,7 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
           const size_t first_index = std::exchange(index, writer.send_rows(batch, index));
           if (index > first_index) continue;
           co_await writer.send_large_row(batch.get_row(index++),
-                                         transaction.get_committed_id() == 0);
+                                         transaction.get_committed_id() != 0);
         }
         if (portal.cursor != nullptr) {
           co_await session.cursors.enforce_budget(*portal.cursor,

@@ -11,6 +11,8 @@ struct ComputationOptions {
   // For work that is known to be long. It must then not use LoopAccess.
   bool starts_on_pool = false;
   bool is_cancelable = true;
+  // `work` can allocate this many bytes without a charge.
+  size_t uncharged_size = 0;
 };
 
 // Runs `work` as a Computation of the session's statement: it does not stall the event loop, its

@@ -23,6 +23,8 @@ namespace {
 
 // A Query can consist of any number of statements that never wait for a shard.
 constexpr size_t kStatementCountPerYield = 64;
+// The parsing of a shorter Query is too quick to need a cancellation or a timer.
+constexpr size_t kMinCancelableTextSize = size_t{16} << 10;
 
 // Replaces internal SQLSTATEs, and converts the position from bytes of `text` to characters.
 void translate_error(SqlError& error, std::string_view text) {
@@ -173,6 +175,9 @@ class SqlSession final : public Session {
   Task<> parse_statement(std::string_view name, std::string_view text,
                          std::span<const uint32_t> parameter_type_oids) override;
   void bind_portal(const BindRequest& request) override;
+  [[nodiscard]] bool is_statement_evicted(std::string_view name) const override {
+    return compiler_.is_statement_evicted(name);
+  }
   Task<> bind_large_portal(BindRequest request) override;
   void set_message_size(size_t byte_count) override { message_charge_.set_size(byte_count); }
   void describe_statement(std::string_view name) override;
@@ -216,6 +221,7 @@ class SqlSession final : public Session {
     if (block_.get_status() == BlockStatus::kIdle)
       context_.transaction.get_id_reservation().record_stale_statement(text);
   }
+  Task<> restore_statement(PreparedStatementPtr statement);
   // The steps of Bind before and after bind_parameters.
   std::shared_ptr<Portal> create_portal(const BindRequest& request);
   void add_portal(const BindRequest& request, std::shared_ptr<Portal> portal);
@@ -320,7 +326,10 @@ Task<> SqlSession::execute_query(std::string_view text) {
     if (cached) {
       source = cached->compiled->source;
     } else {
+      std::optional<SessionTransaction::StatementScope> scope;
+      if (text.size() >= kMinCancelableTextSize) scope.emplace(context_.transaction);
       source = co_await compiler_.parse_text(text);
+      context_.transaction.throw_if_canceled();
     }
     const std::vector<ast::Statement>& statements = source->statements;
     for (size_t index = 0; index < std::max<size_t>(statements.size(), 1); ++index) {
@@ -418,11 +427,30 @@ void SqlSession::bind_portal(const BindRequest& request) {
   add_portal(request, std::move(portal));
 }
 
+Task<> SqlSession::restore_statement(PreparedStatementPtr statement) {
+  const std::shared_ptr<const ParsedText> source = statement->compiled->source;
+  admit_statement(statement->compiled->syntax);
+  context_.activity.record_statement(source->text);
+  const SessionTransaction::StatementScope scope(context_.transaction);
+  try {
+    co_await compiler_.restore_statement(*statement);
+  } catch (SqlError& error) {
+    if (error.routine == kStaleStatementRoutine) record_stale_statement(source->text);
+    translate_error(error, source->text);
+    throw;
+  }
+  context_.access_share_locks.defer_statement_locks();
+}
+
 Task<> SqlSession::bind_large_portal(BindRequest request) {
   const absl::Cleanup restore_interruption = [this] { interrupt_if_terminating(); };
+  if (is_statement_evicted(request.statement_name))
+    co_await restore_statement(get_prepared_statement(request.statement_name));
   std::shared_ptr<Portal> portal = create_portal(request);
+  const SessionTransaction::StatementScope scope(context_.transaction);
   portal->parameter_memory =
       co_await run_session_computation(context_, [&] { bind_parameters(request, *portal); });
+  context_.transaction.throw_if_canceled();
   add_portal(request, std::move(portal));
 }
 
@@ -745,6 +773,7 @@ Task<> SqlSession::synchronize_pipeline() {
 BlockStatus SqlSession::enter_idle_state() {
   context_.settings.report_changes(context_.client);
   cancel_idle_timer();
+  compiler_.evict_statements();
   is_idle_ = true;
   ungrouped_count_ = 0;
   context_.activity.record_idle_state(block_.get_status());

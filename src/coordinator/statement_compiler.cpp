@@ -82,6 +82,37 @@ SqlError make_changed_result_error() {
   return error;
 }
 
+size_t get_charged_size(const CompiledStatement& compiled) {
+  const auto get_size = [](const RetainedMemory& memory) {
+    return memory.charge ? memory.byte_count : 0;
+  };
+  return get_size(compiled.source->memory) + get_size(compiled.plan_memory);
+}
+
+// Returns the form of `original` for PreparedStatement::is_evicted.
+std::shared_ptr<const CompiledStatement> discard_plan(
+    std::shared_ptr<const CompiledStatement> original, SharedMemoryPool* pool) {
+  const auto source = std::make_shared<ParsedText>();
+  source->text = original->source->statements.size() == 1
+                     ? original->source->text
+                     : original->source->text.substr(original->syntax->source_offset,
+                                                     original->syntax->source_length);
+  const auto evicted = std::make_shared<CompiledStatement>(
+      source, &source->statements.emplace_back(ast::SelectStatement{}));
+  evicted->relations = original->relations;
+  evicted->declared_types = original->declared_types;
+  evicted->parameter_types = original->parameter_types;
+  evicted->returns_rows = original->returns_rows;
+  evicted->result_columns = original->result_columns;
+  evicted->literal_context = original->literal_context;
+  original.reset();
+  if (const size_t size = source->text.size(); size > kMaxSmallChargeSize) {
+    const auto charge = std::make_shared<PoolCharge>(pool);
+    if (charge->try_grow_to(size, 0)) source->memory = {size, charge};
+  }
+  return evicted;
+}
+
 }  // namespace
 
 SqlError make_undefined_statement_error(std::string_view name) {
@@ -134,11 +165,12 @@ Task<PreparedStatementPtr> StatementCompiler::compile_text(std::string_view text
 Task<PreparedStatementPtr> StatementCompiler::compile_statement(
     std::shared_ptr<const ParsedText> source, const ast::Statement* syntax,
     std::vector<DataType> declared_types, ParameterPolicy policy, const PlanCache::Key* cache_key,
-    bool locks_on_demand) {
+    bool locks_on_demand, std::shared_ptr<const FormatContext> literal_context) {
   const uint64_t generation = session_.catalog.get_generation();
   auto compiled = std::make_shared<CompiledStatement>(std::move(source), syntax);
   compiled->locks_on_demand = locks_on_demand;
   compiled->declared_types = declared_types;
+  compiled->literal_context = std::move(literal_context);
   if (const auto* rejected = compiled->find_node<ast::RejectedStatement>()) {
     throw SqlError(rejected->error);
   }
@@ -284,6 +316,7 @@ Task<PlannedStatement> StatementCompiler::plan_resolved_query(
     CompiledStatement& compiled) {
   BindingContext context =
       session_.create_binding_context(compiled.relations, &compiled.relation_uses);
+  if (compiled.literal_context) context.format_context = *compiled.literal_context;
   // The cache belongs to the loop's thread.
   if (query.source_length > kMaxInlineTextSize) context.stored_expression_cache = nullptr;
   PlanningStatistics statistics(session_.loop);
@@ -298,6 +331,10 @@ Task<PlannedStatement> StatementCompiler::plan_resolved_query(
     planned = {};
     compiled.plan_memory = {};
     compiled.plan_memory = co_await run_compilation(session_, query.source_length, make_plan);
+  }
+  if (get_charged_size(compiled) > 0) {
+    compiled.literal_context = std::make_shared<FormatContext>(context.format_context);
+    needs_eviction_check_ = true;
   }
   // Planning it again would interpret its date and time literals anew.
   if (planned.is_cacheable) compiled.statistics_uses = statistics.list_uses();
@@ -374,14 +411,16 @@ Task<> StatementCompiler::refresh_statement(PreparedStatement& statement) {
   }
   const bool has_changed_table = !std::ranges::equal(tables, old->relations, is_same_version);
   if (has_changed_table) co_await verify_parsed_types(statement, tables);
-  if (has_changed_table || has_outdated_statistics(*old) ||
+  if (has_changed_table || statement.is_evicted || has_outdated_statistics(*old) ||
       parameter_types != old->parameter_types) {
-    const PreparedStatementPtr replanned =
-        co_await (statement.literal_text.empty()
-                      ? compile_statement(old->source, old->syntax, parameter_types,
-                                          ParameterPolicy::kDeclaredOnly, /*cache_key=*/nullptr,
-                                          old->locks_on_demand)
-                      : compile_text(statement.literal_text));
+    const auto literal_context = has_changed_table ? nullptr : old->literal_context;
+    Task<PreparedStatementPtr> compilation =
+        statement.literal_text.empty()
+            ? compile_statement(old->source, old->syntax, parameter_types,
+                                ParameterPolicy::kDeclaredOnly, /*cache_key=*/nullptr,
+                                old->locks_on_demand, literal_context)
+            : compile_text(statement.literal_text);
+    const PreparedStatementPtr replanned = co_await compilation;
     if (statement.has_fixed_result) check_result_unchanged(*old, *replanned->compiled);
     statement.compiled = replanned->compiled;
   } else if (unchecked_count != session_.catalog.get_unchecked_lookup_count() &&
@@ -390,6 +429,48 @@ Task<> StatementCompiler::refresh_statement(PreparedStatement& statement) {
     generation = 0;
   }
   statement.catalog_generation = generation;
+}
+
+void StatementCompiler::evict_statements() {
+  if (!std::exchange(needs_eviction_check_, false)) return;
+  const auto charge_or_evict = [this](PreparedStatementPtr& statement) {
+    if (!statement || !statement->compiled->plan) return;
+    const size_t byte_count = get_charged_size(*statement->compiled);
+    if (byte_count == 0) return;
+    statement->on_demand_variant.reset();
+    if (!statement->idle_charge)
+      statement->idle_charge = std::make_shared<PoolCharge>(session_.loop.idle_statement_pool);
+    if (statement->idle_charge->try_grow_to(byte_count, 0)) return;
+    statement->idle_charge.reset();
+    // Open portals keep the original.
+    statement = std::make_shared<PreparedStatement>(*statement);
+    statement->compiled =
+        discard_plan(std::move(statement->compiled), session_.loop.get_memory_pool());
+    statement->is_evicted = has_evicted_statement_ = true;
+  };
+  charge_or_evict(unnamed_statement_);
+  for (auto& [name, statement] : named_statements_) charge_or_evict(statement);
+}
+
+bool StatementCompiler::is_statement_evicted(std::string_view name) const {
+  if (!has_evicted_statement_) return false;
+  if (name.empty()) return unnamed_statement_ && unnamed_statement_->is_evicted;
+  const auto entry = named_statements_.find(absl::string_view(name.data(), name.size()));
+  return entry != named_statements_.end() && entry->second->is_evicted;
+}
+
+Task<> StatementCompiler::restore_statement(PreparedStatement& statement) {
+  const auto parsed = std::make_shared<CompiledStatement>(*statement.compiled);
+  parsed->source = co_await parse_text(statement.compiled->source->text);
+  parsed->syntax = parsed->source->statements.data();
+  if (const auto* prepare = parsed->find_node<ast::PrepareStatement>())
+    parsed->syntax = prepare->statement.get();
+  // An error leaves `statement` evicted.
+  PreparedStatement restored = statement;
+  restored.compiled = parsed;
+  co_await refresh_statement(restored);
+  restored.is_evicted = false;
+  statement = std::move(restored);
 }
 
 void StatementCompiler::add_statement(std::string_view name, PreparedStatementPtr statement) {

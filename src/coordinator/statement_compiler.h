@@ -33,6 +33,10 @@ struct PreparedStatement {
   // The scope in which Parse has resolved the names.
   uint64_t parse_scope_id = 0;
   bool has_unverified_types = false;
+  // `compiled` has the text and the description, but no plan, and an empty query as its syntax.
+  bool is_evicted = false;
+  // In LoopContext::idle_statement_pool.
+  std::shared_ptr<PoolCharge> idle_charge{};
 };
 using PreparedStatementPtr = std::shared_ptr<PreparedStatement>;
 
@@ -68,13 +72,12 @@ class StatementCompiler {
   // Compiles `text`, which is one statement without parameters.
   Task<PreparedStatementPtr> compile_text(std::string_view text);
   // Compiles `syntax`, which is in `source` or null, under ACCESS SHARE on its relations. With a
-  // `cache_key`, the result is offered to the plan cache.
-  Task<PreparedStatementPtr> compile_statement(std::shared_ptr<const ParsedText> source,
-                                               const ast::Statement* syntax,
-                                               std::vector<DataType> declared_types,
-                                               ParameterPolicy policy,
-                                               const PlanCache::Key* cache_key = nullptr,
-                                               bool locks_on_demand = false);
+  // `cache_key`, the result is offered to the plan cache. `literal_context` replaces the session's.
+  Task<PreparedStatementPtr> compile_statement(
+      std::shared_ptr<const ParsedText> source, const ast::Statement* syntax,
+      std::vector<DataType> declared_types, ParameterPolicy policy,
+      const PlanCache::Key* cache_key = nullptr, bool locks_on_demand = false,
+      std::shared_ptr<const FormatContext> literal_context = {});
   // Returns the query of `statement` with a plan that locks only the rows that have been read.
   Task<PreparedStatementPtr> compile_on_demand_variant(PreparedStatement& statement);
   // Plans the query of `original` over `relations`, without a lookup or a lock. They need not be
@@ -93,6 +96,13 @@ class StatementCompiler {
   }
   // Plans `statement` again if one of its tables has changed, or their statistics have much.
   Task<> refresh_statement(PreparedStatement& statement);
+
+  // Call it when the session becomes idle. Frees the charged syntax trees and plans that exceed
+  // LoopContext::idle_statement_pool.
+  void evict_statements();
+  [[nodiscard]] bool is_statement_evicted(std::string_view name) const;
+  // Compiles an evicted statement again.
+  Task<> restore_statement(PreparedStatement& statement);
 
   // The empty name is the unnamed statement. Throws 42P05 if another name is in use.
   void add_statement(std::string_view name, PreparedStatementPtr statement);
@@ -129,6 +139,9 @@ class StatementCompiler {
   SessionContext& session_;
   PreparedStatementPtr unnamed_statement_;
   absl::flat_hash_map<std::string, PreparedStatementPtr> named_statements_;
+  // A charged statement has been compiled since evict_statements.
+  bool needs_eviction_check_ = false;
+  bool has_evicted_statement_ = false;
 };
 
 }  // namespace tessera

@@ -195,6 +195,7 @@ std::string_view UtilityRunner::close_cursor(const ast::CloseStatement& statemen
 Task<> UtilityRunner::bind_execute_statement(Portal& portal,
                                              const ast::ExecuteStatement& statement) {
   PreparedStatementPtr target = compiler_.get_statement(statement.name);
+  if (target->is_evicted) co_await compiler_.restore_statement(*target);
   if (target->compiled->syntax == nullptr || !target->compiled->syntax->is_plannable()) {
     throw SqlError(SqlState::kFeatureNotSupported,
                    "EXECUTE of a utility statement is not supported");

@@ -134,7 +134,11 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
     }
     std::optional<FrontendMessage> message = take_message();
     std::exception_ptr refusal;
-    if (!message && channel_.peek_input().size() >= kMinLargeMessageSize) {
+    // CopyData remains from a failed COPY or a refused message, so it must get no response. The
+    // channel bounds its buffer.
+    if (message && message->type == kCopyData) continue;
+    if (!message && channel_.peek_input().size() >= kMinLargeMessageSize &&
+        !channel_.peek_input().starts_with(kCopyData)) {
       try {
         session_.set_message_size(channel_.peek_input().size());
       } catch (const SqlError&) {
@@ -157,7 +161,13 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
     is_skipping_until_sync = false;
     bool has_failed = false;
     try {
-      if (refusal) std::rethrow_exception(refusal);
+      if (refusal) {
+        // As after any other error, a later Bind must not find the previous unnamed statement.
+        if (message->type == kQuery ||
+            (message->type == kParse && message->payload.starts_with('\0')))
+          session_.close_statement("");
+        std::rethrow_exception(refusal);
+      }
       if (can_start_transaction(message->type) && std::exchange(needs_admission, false) &&
           !channel_.get_admission_queue().try_admit()) {
         co_await wait_for_admission();
@@ -234,11 +244,8 @@ Task<> MessageDispatcher::handle_message(FrontendMessage message) {
       co_await handle_parse(reader);
       break;
     case kBind:
-      if (message.payload.size() < kMinLargeMessageSize) {
-        handle_bind(reader);
-      } else {
+      if (message.payload.size() >= kMinLargeMessageSize || !try_handle_bind(reader))
         co_await handle_large_bind(reader);
-      }
       break;
     case kDescribe:
       handle_describe(reader);
@@ -277,9 +284,13 @@ Task<> MessageDispatcher::handle_parse(MessageReader reader) {
   write_empty_message(output_, '1');
 }
 
-void MessageDispatcher::handle_bind(MessageReader reader) {
-  session_.bind_portal(BindMessage(reader).get_request());
+bool MessageDispatcher::try_handle_bind(MessageReader reader) {
+  const BindMessage message(reader);
+  const BindRequest request = message.get_request();
+  if (session_.is_statement_evicted(request.statement_name)) return false;
+  session_.bind_portal(request);
   write_empty_message(output_, '2');
+  return true;
 }
 
 Task<> MessageDispatcher::handle_large_bind(MessageReader reader) {

@@ -29,7 +29,8 @@ class MessageDispatcher {
   Task<> wait_for_admission();
   Task<> handle_message(FrontendMessage message);
   Task<> handle_parse(MessageReader reader);
-  void handle_bind(MessageReader reader);
+  // Returns false if the statement needs handle_large_bind.
+  bool try_handle_bind(MessageReader reader);
   Task<> handle_large_bind(MessageReader reader);
   void handle_describe(MessageReader reader);
   Task<> handle_execute(MessageReader reader);

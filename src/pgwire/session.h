@@ -126,7 +126,9 @@ class Session {
   virtual Task<> parse_statement(std::string_view name, std::string_view text,
                                  std::span<const uint32_t> parameter_type_oids) = 0;
   virtual void bind_portal(const BindRequest& request) = 0;
-  // The same for a large message, without stalling the event loop.
+  // Whether Bind must compile the prepared statement `name` again.
+  [[nodiscard]] virtual bool is_statement_evicted(std::string_view /*name*/) const { return false; }
+  // Replaces bind_portal for a large message or an evicted statement.
   virtual Task<> bind_large_portal(BindRequest request) { co_return bind_portal(request); }
   // Charges the `byte_count` bytes of the current message to the node's budget, or throws 53200.
   virtual void set_message_size(size_t /*byte_count*/) {}

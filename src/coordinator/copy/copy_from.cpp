@@ -132,8 +132,11 @@ class ClientRowSource final : public RowSource {
       open_block_->add_failure({error, ordinals_.add_row(reader_.get_line_number(), 0)});
     }
     if (record) {
+      // After a timeout, no line waits again until one has obtained its charge.
+      if (line_deadline_ && (session_.get_time() < *line_deadline_ ||
+                             (compute_line_charge() > 0 && try_charge_lines())))
+        line_deadline_.reset();
       line_byte_count_ = 0;
-      line_deadline_.reset();
       const size_t line_size = format_->options.format == CopyFormat::kBinary ? 0 : record->size();
       open_block_->add_record(*record, ordinals_.add_row(reader_.get_line_number(), line_size,
                                                          record->size() + padding_size_));

@@ -5,11 +5,14 @@
 #include <numeric>
 #include <utility>
 
+#include "common/pool_charge.h"
+#include "common/shared_memory_pool.h"
 #include "sql/executor/dml/constraints.h"
 #include "sql/executor/dml/row_errors.h"
 #include "sql/executor/index/global_index_requests.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/shard_requests.h"
+#include "sql/executor/spill/spill_storage.h"
 #include "sql/plan/shard_access.h"
 #include "types/row_codec.h"
 
@@ -24,6 +27,9 @@ constexpr size_t kChunkByteCount = size_t{4} << 20;
 // bytes.
 constexpr size_t kChunkEntryCount = 32768;
 constexpr size_t kMaxChunksInFlight = 3;
+// A chunk exists as inputs and as messages. Without this charge, an operator sends small chunks.
+constexpr size_t kChunkChargeSize = 2 * kMaxChunksInFlight * kChunkByteCount;
+constexpr size_t kSmallChunkByteCount = size_t{256} << 10;
 // The next chunk can have thousands of inputs although the previous one had a single large one.
 constexpr size_t kMaxReservedInputSize = 4096;
 // Locking in input order costs up to one round trip for each row.
@@ -39,6 +45,7 @@ class ChunkBuilder {
         is_relocation_(is_relocation) {}
 
   [[nodiscard]] int64_t get_row_count() const { return row_count_; }
+  [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
   void add_row(std::span<const Value> row, int64_t ordinal) {
     std::string& data = find_or_add_input(get_row_shard(relation_, row, shard_count_));
     const size_t old_size = data.size();
@@ -163,13 +170,19 @@ class RoutedInsertOperator final : public Operator {
            (is_copy() || context_.global_entry_changes.size() >= kChunkByteCount);
   }
 
+  bool is_chunk_complete() {
+    return chunk_.is_full() ||
+           (chunk_.get_byte_count() >= kSmallChunkByteCount && memory_pool_ != nullptr &&
+            !chunk_charge_.try_grow_to(kChunkChargeSize, memory_pool_->capacity / 3 * 2));
+  }
+
   void add_rows(const RowBatch& batch, bool has_more) {
     for (size_t index = 0; index < batch.get_row_count(); ++index) {
       const std::span<const Value> row = batch.get_row(index);
       const int64_t ordinal =
           is_copy() ? context_.services->take_copy_ordinal() : chunk_.get_row_count();
       if (get_group_position(ordinal) == get_row_position(ordinal) &&
-          (chunk_.is_full() || (is_ordered_ && chunk_.would_reorder_locks(row)))) {
+          (is_chunk_complete() || (is_ordered_ && chunk_.would_reorder_locks(row)))) {
         send_chunk(/*is_last=*/false);
       }
       chunk_.add_row(row, ordinal);
@@ -221,6 +234,9 @@ class RoutedInsertOperator final : public Operator {
   OperatorPtr input_;
   ExecutionContext& context_;
   const bool is_ordered_;
+  SharedMemoryPool* const memory_pool_ =
+      context_.spill_storage == nullptr ? nullptr : context_.spill_storage->get_memory_pool();
+  PoolCharge chunk_charge_{memory_pool_};
   ChunkBuilder chunk_;
   FirstRowError first_error_;
   // The error of a COPY's input, which is thrown unless one of the earlier rows has an error.
