@@ -7,7 +7,7 @@ a correlated subquery or an outer join, had moved the row to another shard, or h
 
 **Cause:** A worker cannot evaluate a subquery again, follow a row to another shard, or remember every key change.
 
-**Fix:** The coordinator undoes the writes of the statement, keeps its locks so that it cannot starve, and runs it
+**Fix:** The coordinator undoes the writes of the statement, keeps its locks unless they have spilled, and runs it
 again at a new snapshot. PostgreSQL keeps the old snapshot for the other rows. The 40001 remains for a cursor or a
 suspended portal, after returned rows or a change of the session, beside speculative increments, and for a moved
 row or forgotten key change after a one-shard statement has written other rows without an undo mark.

@@ -22,8 +22,10 @@ namespace {
 
 // Each further attempt needs another concurrent change of a table's definition.
 constexpr int kMaxPlanAttemptCount = 8;
-// Each further attempt needs a concurrent change of a row that no earlier attempt has locked.
-constexpr int kMaxRecheckErrorCount = 1000;
+// A recheck error repeats its statement this often, and more often only shortly after the first.
+// A large statement could otherwise meet another changed row in every attempt.
+constexpr int kMinRecheckRetryCount = 4;
+constexpr Duration kRecheckRetryPeriod = 2s;
 
 // Sends the result of one call of run_query. Nothing is sent before the first row or the end, so
 // until then the statement can be planned again with other result columns.
@@ -331,6 +333,13 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
   };
   TargetLocks target_locks(session);
   int recheck_error_count = 0;
+  TimePoint recheck_deadline;
+  const auto try_count_recheck_error = [&] {
+    if (++recheck_error_count == 1) recheck_deadline = session.get_time() + kRecheckRetryPeriod;
+    return recheck_error_count <= kMinRecheckRetryCount || session.get_time() < recheck_deadline;
+  };
+  // Each attempt starts with the same results of currval and lastval.
+  std::optional<SessionSequenceValues> initial_sequence_values;
   // That of the first attempt whose locks are still held, or 0.
   uint32_t kept_savepoint_id = 0;
   for (int stale_plan_count = 0;;) {
@@ -355,6 +364,11 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
     const bool allows_speculation = is_locked_write && speculation.allows_speculation(*plan);
     const uint32_t savepoint_id = transaction.begin_attempt();
     const uint64_t irreversible_call_count = session.get_irreversible_call_count();
+    if (initial_sequence_values) {
+      session.sequence_values = *initial_sequence_values;
+    } else if (starts_plan && plan->has_session_calls) {
+      initial_sequence_values = session.sequence_values;
+    }
     const uint64_t nextval_count = session.sequence_values.nextval_count;
     std::unique_ptr<SqlError> failure;
     if (starts_plan) {
@@ -428,8 +442,7 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
     } catch (SqlError& error) {
       hide_row_values(session, *statement.compiled, error);
       const bool needs_new_snapshot = is_recheck_error(error) && !portal.view &&
-                                      !speculation.has_increments() &&
-                                      ++recheck_error_count < kMaxRecheckErrorCount;
+                                      !speculation.has_increments() && try_count_recheck_error();
       if ((error.sqlstate != SqlState::kStalePlan &&
            error.sqlstate != SqlState::kDeadlockDetected && !needs_new_snapshot) ||
           speculation.has_failed_revalidation()) {

@@ -191,6 +191,7 @@ Task<std::optional<uint64_t>> create_table_as(SessionContext& session,
                                               const Row& parameters) {
   const uint64_t irreversible_call_count = session.get_irreversible_call_count();
   const CatalogStore::Changes changes = session.catalog.get_changes();
+  const SessionSequenceValues sequence_values = session.sequence_values;
   for (int attempt_count = 1;; ++attempt_count) {
     UndoScope scope(session.transaction);
     try {
@@ -203,6 +204,7 @@ Task<std::optional<uint64_t>> create_table_as(SessionContext& session,
     }
     co_await scope.undo_requests();
     session.catalog.restore_changes(changes);
+    session.sequence_values = sequence_values;
   }
 }
 

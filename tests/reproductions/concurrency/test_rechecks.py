@@ -5,7 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from local_cluster import wait_until
-from reproductions.harness.promises import check_equal
+from reproductions.harness.promises import check_equal, intermittent_bug
+from reproductions.harness.statements import get_sqlstate
 
 SCHEMA = """
     CREATE TABLE orders (id int PRIMARY KEY, cents int);
@@ -109,3 +110,47 @@ def test_rollback_releases_locks_of_all_attempts(database):
     check_equal(future.result(), "UPDATE 8")
     waiter.run_query("ROLLBACK TO s")
     check_equal(len(blocker.run_query("SELECT id FROM orders FOR UPDATE SKIP LOCKED")), 8)
+
+
+def test_repeated_statement_keeps_lastval(database):
+    """SQL-1: the nextval of an undone attempt changes neither lastval nor currval."""
+    blocker, waiter = database.open_session(), database.open_session()
+    blocker.run_query(f"{SCHEMA}; CREATE TABLE lines (order_id int, previous_id int, id serial)")
+    blocker.run_query("CREATE SEQUENCE order_ids START 500")
+    waiter.run_query("SELECT nextval('lines_id_seq'); SELECT nextval('order_ids')")
+    blocker.run_query(f"BEGIN; {CHANGE_ORDER}")
+    future = waiter.start_blocked_query(f"""
+        WITH line AS (INSERT INTO lines VALUES (lastval(), currval('lines_id_seq')) RETURNING id)
+        UPDATE orders SET cents = {FEE} + line.id FROM line WHERE orders.id = 6""")
+    blocker.run_query("COMMIT")
+    check_equal(future.result(), "UPDATE 1")
+    check_equal(waiter.run_query("SELECT order_id, previous_id FROM lines"), [(500, 1)])
+
+
+def test_slow_repetitions_end(database):
+    """A statement whose every attempt is slow and meets another changed row gives 40001."""
+    waiter, *blockers = (database.open_connection() for _ in range(9))
+    waiter.execute(SCHEMA)
+    for order_id, blocker in enumerate(blockers, 1):
+        blocker.execute(f"BEGIN; UPDATE orders SET cents = 70 WHERE id = {order_id}")
+    query = f"SELECT pg_backend_pid() = ANY (pg_blocking_pids({waiter.info.backend_pid}))"
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(get_sqlstate, waiter, f"UPDATE orders SET cents = {FEE}")
+        for blocker in blockers:
+            wait_until(lambda: future.done() or blocker.execute(query).fetchone()[0])
+            blocker.execute("SELECT pg_sleep(0.6); COMMIT")
+    check_equal(future.result(), "40001")
+
+
+@intermittent_bug
+def test_repeated_statement_breaks_lock_order(database):
+    """LOCK-4: two queries that lock rows in key order do not deadlock."""
+    blocker, first, second = (database.open_session() for _ in range(3))
+    blocker.run_query(SCHEMA)
+    blocker.run_query(f"BEGIN; {CHANGE_ORDER}")
+    query = "SELECT id FROM orders WHERE {} > 0 ORDER BY id FOR UPDATE"
+    futures = [first.start_blocked_query(query.format(FEE))]
+    second.run_query("INSERT INTO orders VALUES (0, 100)")
+    futures.append(second.start_blocked_query(query.format("cents")))
+    blocker.run_query("COMMIT")
+    check_equal([future.exception() or len(future.result()) for future in futures], [8, 9])
