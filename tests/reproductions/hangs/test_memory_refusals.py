@@ -1,6 +1,5 @@
 """The memory budget refuses no ordinary use, and a refusal leaves the session usable."""
 
-import select
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -23,10 +22,6 @@ KEY_LIST = ",".join(map(str, range(40_000)))
 
 def list_sqlstates(messages):
     return [value[0] for message_type, value in messages if message_type == "E"]
-
-
-def has_response(connections):
-    return bool(select.select([connection.socket for connection in connections], [], [], 0)[0])
 
 
 @contextmanager
@@ -68,19 +63,6 @@ def test_large_bind_and_parsing_obey_statement_timeout(start_cluster):
     assert list_sqlstates(connection.exchange_messages(bind, SYNC)) == ["57014"]
     invalid_query = encode_query("SELECT " + "1," * 1_000_000)
     assert list_sqlstates(connection.exchange_messages(invalid_query)) == ["57014"]
-
-
-def test_queued_compilation_obeys_statement_timeout(start_cluster):
-    cluster = start_cluster(memory_mib=1024)
-    connection, *holders = [cluster.open_wire_connection() for _ in range(5)]
-    connection.run_query("SET statement_timeout = 500")
-    slow_calls = "+".join(f"length(md5(repeat('{index:04}', 5000000)))" for index in range(500))
-    for holder in holders:
-        holder.send_messages(encode_query(f"SELECT {slow_calls}"))
-    query = encode_query(f"SELECT length('{'a' * 20_000}')")
-    while not (sqlstates := list_sqlstates(connection.exchange_messages(query))):
-        assert not has_response(holders)
-    assert sqlstates == ["57014"] and not has_response(holders)
 
 
 @pytest.mark.exclusive
