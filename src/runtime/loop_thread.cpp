@@ -50,6 +50,7 @@ constexpr size_t kMaxWeightedThreadCount = 3;
 void LoopThread::run_body(std::string thread_name, absl::FunctionRef<void()> body) {
   thread_name_ = std::move(thread_name);
   set_current_thread_name(thread_name_);
+  carrier_id_ = gettid();
   if (!kCanSwitchStacks) return body();
 
   void* stack = mmap(nullptr, kStackSize, PROT_READ | PROT_WRITE,
