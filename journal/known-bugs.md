@@ -79,3 +79,4 @@ None of these has an expected-failure test.
 | An error or a wait | With one replica and one controller down, a follower that restarts across an outage of etcd restores no majority |
 | An error or a wait | A snapshot takes up to 4 s beside an unreachable worker that cannot fail over. A move's target that applies entries more slowly than they are written never catches up |
 | An error or a wait | On a full disk, a `DELETE` whose own records do not fit gets 53100, against DISK-2. A `REPEATABLE READ` escrow increment of 400,000 concurrently changed rows got 53200 at 400 MiB |
+| An error or a wait | 22008 for `timestamp = ANY (date[])` with a distant date; 2202E from `json_to_record` of an unevenly nested array; 55006 for `DROP TABLE` beside an unrelated deferred check |

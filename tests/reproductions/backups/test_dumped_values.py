@@ -57,3 +57,18 @@ def test_restore_omits_long_enum_array(start_cluster, tmp_path):
     source.run_tool("backup", tmp_path / "backup")
     result = target.run_tool("restore", tmp_path / "backup", check=False)
     check_promise(result.returncode == 0, result.stdout[-1000:])
+
+
+@pytest.mark.exclusive
+@known_bug
+def test_dump_of_enlarged_row_loses_primary_key(database):
+    """BAK-6: a table keeps its primary key although ADD COLUMN has taken a row above 32 MiB."""
+    database.run_script("""
+        CREATE TABLE t (id int PRIMARY KEY, body text);
+        INSERT INTO t VALUES (1, repeat('x', 33500000));
+        ALTER TABLE t ADD footer text DEFAULT repeat('y', 100000)""")
+    dump = run_program("pg_dump", environment=database.get_tool_environment())
+    target = database.create_database()
+    target.run_script(dump.stdout, check=False)
+    query = "SELECT conname FROM pg_constraint WHERE conrelid = 't'::regclass"
+    check_equal(target.run_script(query), database.run_script(query))
