@@ -27,7 +27,9 @@ constexpr size_t kChunkByteCount = size_t{4} << 20;
 // bytes.
 constexpr size_t kChunkEntryCount = 32768;
 constexpr size_t kMaxChunksInFlight = 3;
-// A chunk exists as inputs and as messages. Without this charge, an operator sends small chunks.
+// A chunk exists as inputs and as messages. Without this charge, a COPY sends small chunks. An
+// INSERT does not, because it cannot run again after a deadlock once it has returned a chunk's
+// rows.
 constexpr size_t kChunkChargeSize = 2 * kMaxChunksInFlight * kChunkByteCount;
 constexpr size_t kSmallChunkByteCount = size_t{256} << 10;
 // The next chunk can have thousands of inputs although the previous one had a single large one.
@@ -172,7 +174,8 @@ class RoutedInsertOperator final : public Operator {
 
   bool is_chunk_complete() {
     return chunk_.is_full() ||
-           (chunk_.get_byte_count() >= kSmallChunkByteCount && memory_pool_ != nullptr &&
+           (is_copy() && chunk_.get_byte_count() >= kSmallChunkByteCount &&
+            memory_pool_ != nullptr &&
             !chunk_charge_.try_grow_to(kChunkChargeSize, memory_pool_->capacity / 3 * 2));
   }
 
