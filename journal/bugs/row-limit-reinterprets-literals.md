@@ -7,6 +7,6 @@ row than one without. Release 0.2 does the same.
 
 **Cause:** `compile_on_demand_variant` compiles the text with the session's current settings.
 
-**Fix:** Open, not attempted.
+**Fix:** A locking statement keeps the settings of its first compilation.
 
-**Tests:** `test_row_limit_reinterprets_literals`, an expected failure.
+**Tests:** `test_row_limit_reinterprets_literals`.

@@ -218,7 +218,7 @@ Task<PreparedStatementPtr> StatementCompiler::compile_on_demand_variant(
   const std::shared_ptr<const CompiledStatement> original = statement.compiled;
   const PreparedStatementPtr variant = co_await compile_statement(
       original->source, original->syntax, original->parameter_types, ParameterPolicy::kDeclaredOnly,
-      /*cache_key=*/nullptr, /*locks_on_demand=*/true);
+      /*cache_key=*/nullptr, /*locks_on_demand=*/true, original->literal_context);
   check_result_unchanged(*original, *variant->compiled);
   statement.on_demand_variant = variant;
   co_return variant;
@@ -332,10 +332,11 @@ Task<PlannedStatement> StatementCompiler::plan_resolved_query(
     compiled.plan_memory = {};
     compiled.plan_memory = co_await run_compilation(session_, query.source_length, make_plan);
   }
-  if (get_charged_size(compiled) > 0) {
+  const bool is_charged = get_charged_size(compiled) > 0;
+  needs_eviction_check_ |= is_charged;
+  // Such a text is compiled again after an eviction, or for an Execute with a row limit.
+  if (is_charged || (!planned.is_cacheable && planned.plan->takes_locks))
     compiled.literal_context = std::make_shared<FormatContext>(context.format_context);
-    needs_eviction_check_ = true;
-  }
   // Planning it again would interpret its date and time literals anew.
   if (planned.is_cacheable) compiled.statistics_uses = statistics.list_uses();
   compiled.has_parameter_dependent_plan = statistics.has_parameter_dependence();

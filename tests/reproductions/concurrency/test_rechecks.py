@@ -153,4 +153,4 @@ def test_repeated_statement_breaks_lock_order(database):
     second.run_query("INSERT INTO orders VALUES (0, 100)")
     futures.append(second.start_blocked_query(query.format("cents")))
     blocker.run_query("COMMIT")
-    check_equal([future.result() for future in futures].count("error 40P01"), 0)
+    check_equal([future.result() for future in futures].count("ERROR 40P01"), 0)

@@ -2,13 +2,13 @@
 
 import pytest
 
-from reproductions.harness.promises import check_equal, known_bug
+from reproductions.harness.promises import check_equal
 from reproductions.harness.wire_client import (
     SYNC, encode_bind, encode_execute, encode_parse, extract_rows,
 )
 
 
-@pytest.mark.parametrize("row_limit", [0, pytest.param(10, marks=known_bug)])
+@pytest.mark.parametrize("row_limit", [0, 10])
 def test_row_limit_reinterprets_literals(database, row_limit):
     """SQL-1: a locking query's literal has the DateStyle of its Parse."""
     connection = database.open_wire_connection()
