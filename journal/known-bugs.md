@@ -80,3 +80,5 @@ None of these has an expected-failure test.
 | An error or a wait | A snapshot takes up to 4 s beside an unreachable worker that cannot fail over. A move's target that applies entries more slowly than they are written never catches up |
 | An error or a wait | On a full disk, a `DELETE` whose own records do not fit gets 53100, against DISK-2. A `REPEATABLE READ` escrow increment of 400,000 concurrently changed rows got 53200 at 400 MiB |
 | An error or a wait | 22008 for `timestamp = ANY (date[])` with a distant date; 2202E from `json_to_record` of an unevenly nested array; 55006 for `DROP TABLE` beside an unrelated deferred check |
+| An error or a wait | With two of three disks hung, `ANALYZE` waits until its `statement_timeout`, and no longer gives up after 10 s. Two fault runs on a loaded machine had lock waits of 6 to 7 s after their last fault |
+| An exceeded budget | Twelve `COPY` statements with lines of 5 MB took a coordinator of 256 MiB to 499 MiB |
