@@ -196,7 +196,7 @@ Task<PreparedStatementPtr> StatementCompiler::compile_statement(
   } else if (const auto* create = find_table_creation(*compiled);
              create != nullptr && policy == ParameterPolicy::kInferUndeclared) {
     // Its query is planned again when it runs.
-    CompiledStatement query_part;
+    CompiledStatement query_part(compiled->source, syntax);
     const PlannedStatement planned =
         co_await plan_query(*create->query, declared_types, policy, query_part);
     compiled->parameter_types = planned.plan->parameter_types;
