@@ -82,3 +82,5 @@ None of these has an expected-failure test.
 | An error or a wait | 22008 for `timestamp = ANY (date[])` with a distant date; 2202E from `json_to_record` of an unevenly nested array; 55006 for `DROP TABLE` beside an unrelated deferred check |
 | An error or a wait | With two of three disks hung, `ANALYZE` waits until its `statement_timeout`, and no longer gives up after 10 s. Two fault runs on a loaded machine had lock waits of 6 to 7 s after their last fault |
 | An exceeded budget | Twelve `COPY` statements with lines of 5 MB took a coordinator of 256 MiB to 499 MiB |
+| A needless failover | `test_large_key_on_a_busy_machine_causes_failover` failed once beside other test runs: its statements succeeded, but primaries changed |
+| A crash or an error | With AddressSanitizer, 6 of 322 reproductions failed without a sanitizer report, by lost connections, missing rows in a loaded dump or a missed timeout. They were not diagnosed: `test_backup_fails_for_padded_numbers`, `test_copy_fails_beside_view_replacement`, two cases of `test_pg_dump_loads_into_tessera`, `test_large_bind_and_parsing_obey_statement_timeout` and `test_coordinator_survives_idle_connections` |
