@@ -7,6 +7,8 @@
 
 #include <absl/strings/str_join.h>
 
+#include <numeric>
+
 #include "runtime/task_group.h"
 #include "transaction/replica_checksum.pb.h"
 
@@ -163,9 +165,12 @@ Task<int64_t> check_table_replicas(SessionContext& session, DescriptorPtr table)
 }
 
 Task<int64_t> check_catalog_replicas(SessionContext& session) {
-  ReplicaComparison comparison(session, {kCatalogRelationId, kSequenceStateRelationId},
-                               {RelationPlacement().shard_id});
-  co_return co_await comparison.compare_shards();
+  ReplicaComparison catalog(session, {kCatalogRelationId}, {RelationPlacement().shard_id});
+  const int64_t catalog_row_count = co_await catalog.compare_shards();
+  std::vector<ShardId> shard_ids(session.loop.cluster_view.get_shard_count());
+  std::iota(shard_ids.begin(), shard_ids.end(), 0);
+  ReplicaComparison sequences(session, {kSequenceStateRelationId}, std::move(shard_ids));
+  co_return catalog_row_count + co_await sequences.compare_shards();
 }
 
 }  // namespace tessera
