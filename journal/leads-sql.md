@@ -79,7 +79,7 @@ only read the code or the bug's record. "Neither" marks leads that it did not ex
 | The binary reports 0.1.0 | Run | No longer |
 | A backup locks a new table after its snapshot | Read | `check_table_identities` then makes it start again if the table has changed |
 | A backup does not start again after 72000 | Read | It does now |
-| `admin wait` succeeds just after a worker is paused | Run | Open, `test_admin_wait_trusts_last_heartbeat`: it reports the last heartbeats |
+| `admin wait` succeeds just after a worker is paused | Run | [Fixed](bugs/admin-wait-trusts-last-heartbeat.md) |
 | `zstdcat` cannot decode an incremental file | Run | True. The [manual](../docs/operations/backup.md#incremental-backups) now has commands that do |
 | A byte order mark becomes part of the password | Run | It stopped the coordinator instead; [fixed](bugs/password-file-with-byte-order-mark.md) |
 

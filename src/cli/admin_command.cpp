@@ -190,6 +190,7 @@ void run_command(const AdminArguments& arguments, AdminRequest::Kind kind) {
 }
 
 void run_wait_command(const AdminArguments& arguments) {
+  wait_for_new_heartbeats(arguments.controllers);
   const std::string condition =
       wait_for_replicas(arguments.controllers, std::chrono::seconds(arguments.timeout_seconds));
   if (!condition.empty()) {

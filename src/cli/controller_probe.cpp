@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <map>
+#include <set>
 #include <thread>
 
 #include "rpc/rpc_node.h"
@@ -48,6 +50,22 @@ std::string describe_unavailability(const std::optional<proto::ClusterStatusResp
   if (status->serving_shard_count() == status->shard_count()) return "";
   return fmt::format("{} of {} shards accept writes", status->serving_shard_count(),
                      status->shard_count());
+}
+
+void wait_for_new_heartbeats(const ControllerEndpoints& controllers) {
+  // The last heartbeat, one that can be in transit, and a new one.
+  constexpr size_t kRequiredHeartbeatCount = 3;
+  std::map<std::string, std::set<uint64_t>> heartbeat_numbers;
+  while (const auto status = fetch_controller_status(controllers)) {
+    bool is_current = true;
+    for (const auto& [name, number] : status->heartbeat_numbers()) {
+      std::set<uint64_t>& numbers = heartbeat_numbers[name];
+      numbers.insert(number);
+      is_current &= numbers.size() >= kRequiredHeartbeatCount;
+    }
+    if (is_current) return;
+    std::this_thread::sleep_for(kPollInterval);
+  }
 }
 
 std::string wait_for_replicas(const ControllerEndpoints& controllers,

@@ -27,6 +27,10 @@ std::optional<proto::ClusterStatusResponse> fetch_controller_status(
 // Returns why some shard accepts no writes, or an empty string.
 std::string describe_unavailability(const std::optional<proto::ClusterStatusResponse>& status);
 
+// Waits until each ready node has sent a heartbeat since the call, or is no longer ready. The
+// status then has nothing from before the call, such as the last report of a paused worker.
+void wait_for_new_heartbeats(const ControllerEndpoints& controllers);
+
 // Waits until every shard accepts writes and every replica has caught up, so that the cluster
 // tolerates the loss of a worker. Returns the unmet condition after `timeout`, or an empty string.
 std::string wait_for_replicas(const ControllerEndpoints& controllers, std::chrono::seconds timeout);

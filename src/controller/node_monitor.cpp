@@ -57,6 +57,7 @@ void NodeMonitor::record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat,
   status.heartbeat = heartbeat;
   std::ranges::sort(*status.heartbeat.mutable_incomplete_shards());
   status.connection_id = connection_id;
+  ++status.heartbeat_number;
   status.heartbeat_time = time_;
   status.move_pacer.record_delay(Duration(heartbeat.foreground_delay_nanoseconds()), time_);
   if (heartbeat.node().incarnation() != 0) {
@@ -359,6 +360,7 @@ proto::ClusterStatusResponse NodeMonitor::build_status(const ClusterState& state
     if (node.has_abandonment()) *response.add_abandoned_workers() = node;
     if (is_ready(node)) {
       response.add_ready_nodes(node.name());
+      (*response.mutable_heartbeat_numbers())[node.name()] = find_status(node)->heartbeat_number;
     } else if (node.is_alive()) {
       lagging_ids.insert(id);
     }

@@ -125,6 +125,7 @@ class NodeMonitor {
   struct NodeStatus {
     proto::NodeHeartbeatRequest heartbeat;
     ConnectionId connection_id = 0;
+    uint64_t heartbeat_number = 0;
     Duration heartbeat_time{};
     Duration busy_time{};
     // The start of the current series of heartbeats of a registered process that has no long gap.

@@ -10,7 +10,7 @@ from collections import Counter
 import psycopg
 import pytest
 
-from reproductions.harness.promises import check_promise, intermittent_bug
+from reproductions.harness.promises import check_promise
 
 BATCH_SIZE = 12
 
@@ -118,7 +118,6 @@ def test_rolling_restart_aborts_short_transactions(start_cluster):
     check_promise(set(counts) == {"commit"}, f"expected only commits; got {dict(counts)}")
 
 
-@intermittent_bug
 def test_admin_wait_trusts_last_heartbeat(start_cluster):
     """`admin wait` does not succeed just after a worker has been paused."""
     cluster = start_cluster(workers=3, shards=4, coordinators=1)
