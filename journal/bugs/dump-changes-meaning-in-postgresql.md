@@ -10,13 +10,15 @@ extensions. A dump runs with an empty search path, so PostgreSQL chose the opera
 
 **Fix:** `pg_get_viewdef` binds the query to learn each operand's type, and prints the extension's schema where the
 search path lacks it. `IN` becomes `ANY`, and the forms that cannot name an operator compare `lower()` of their
-operands, also within rows. `NULLIF` of a column, and forms that compare a column with both `citext` and `text`,
+operands, also within rows. `NULLIF`, and forms that compare a value with both `citext` and `text`,
 become separate comparisons. If a `USING` or `NATURAL` join compares `citext`, all such joins of the view are
 written with `ON`, and their columns with qualified names, casts or `COALESCE`.
+Such a join with an alias becomes a subquery that lists its columns. The result is bound again, and the join keeps
+`USING` if that fails. The constants of a mixed `IN` list stay in one list, because they share a type.
 
 **Cost:** The forms that docs/reference/types-and-functions.md lists still respect case after a restore into
-PostgreSQL. Rewriting them would repeat a computed operand, or needs a name for a join's column that the query
-hides (`test_pg_dump_makes_aliased_citext_join_case_sensitive`).
+PostgreSQL. Rewriting them would repeat a volatile operand, or needs a name that the query hides. A restored view
+depends on all columns of a join that has become a subquery.
 
 **Test:** `test_extension_objects_keep_their_meaning_in_postgres` in `tests/clients/test_pg_dump.py`, and
 `tests/reproductions/backups/test_dumps_into_postgres.py`.

@@ -11,11 +11,6 @@ namespace {
 
 using Syntax = ast::ExpressionKind;
 
-bool is_column_or_literal(const ast::Expression& operand) {
-  return operand.kind == Syntax::kColumn || operand.kind == Syntax::kString ||
-         operand.kind == Syntax::kNull;
-}
-
 class PortableFormatter {
  public:
   PortableFormatter(const CatalogReader& catalog, const ViewRecorder& recorder)
@@ -23,22 +18,43 @@ class PortableFormatter {
         recorder_(recorder),
         joins_(*recorder.using_joins),
         citext_qualifier_(catalog.format_extension_qualifier("citext")),
-        hooks_{.replace_expression = std::bind_front(&PortableFormatter::replace_node, this),
-               .replace_type =
-                   [this](const ast::TypeName& type) {
-                     return type.name == "citext" && type.schema.empty()
-                                ? citext_qualifier_ + "citext"
-                                : "";
-                   },
-               .replace_using = std::bind_front(&PortableFormatter::replace_using, this)},
+        hooks_{
+            .replace_expression = std::bind_front(&PortableFormatter::replace_node, this),
+            .replace_type =
+                [this](const ast::TypeName& type) {
+                  return type.name == "citext" && type.schema.empty() ? citext_qualifier_ + "citext"
+                                                                      : "";
+                },
+            .replace_using = std::bind_front(&PortableFormatter::replace_using, this),
+            .format_join_outputs = std::bind_front(&PortableFormatter::format_join_outputs, this)},
         replaces_using_(!citext_qualifier_.empty() && joins_.is_complete && has_citext_join()) {}
 
   [[nodiscard]] const FormatHooks& get_hooks() const { return hooks_; }
 
  private:
+  [[nodiscard]] const Expression* find_bound_form(const ast::Expression& node) const {
+    const auto bound = recorder_.expressions.find({node.position, node.kind});
+    return bound == recorder_.expressions.end() ? nullptr : &*bound->second;
+  }
+
   [[nodiscard]] TypeId get_type(const ast::Expression& node) const {
-    const auto type = recorder_.expression_types.find({node.position, node.kind});
-    return type == recorder_.expression_types.end() ? TypeId::kUnknown : type->second;
+    const Expression* bound = find_bound_form(node);
+    return bound == nullptr ? TypeId::kUnknown : bound->type.id;
+  }
+
+  [[nodiscard]] bool is_volatile(const ast::Expression& node) const {
+    if (node.kind == Syntax::kRow)
+      return std::ranges::any_of(node.arguments,
+                                 std::bind_front(&PortableFormatter::is_volatile, this));
+    const Expression* bound = find_bound_form(node);
+    return bound != nullptr && (bound->volatility == Volatility::kVolatile ||
+                                bound->contains_kind(ExpressionKind::kSubplan));
+  }
+
+  [[nodiscard]] bool is_list_constant(const ast::Expression& node) const {
+    const Expression* bound = find_bound_form(node);
+    return bound == nullptr || (!bound->contains_kind(ExpressionKind::kColumn) &&
+                                !bound->contains_kind(ExpressionKind::kSubplan));
   }
 
   // The types of the values that `node` compares with its first argument.
@@ -123,6 +139,17 @@ class PortableFormatter {
     return comparisons->second.size() > 1 ? "(" + text + ")" : text;
   }
 
+  [[nodiscard]] std::string format_join_outputs(const ast::Join& join) const {
+    const auto columns = joins_.aliased_joins.find(&join);
+    if (!replaces_using_ || columns == joins_.aliased_joins.end()) return {};
+    std::string text;
+    for (const auto& [name, column] : columns->second) {
+      text += fmt::format("{}{} AS {}", text.empty() ? "" : ", ", format_join_column(column),
+                          format_name(name));
+    }
+    return text;
+  }
+
   // Without USING, a join column needs a qualified name, and its output needs an alias.
   [[nodiscard]] std::string replace_join_column(const ast::Expression& node) const {
     if (!replaces_using_) return {};
@@ -149,12 +176,24 @@ class PortableFormatter {
     return selects_citext_operator(get_type(left), get_type(right));
   }
 
+  // The same, or for two rows whether that is true of any field.
+  [[nodiscard]] bool has_citext_pair(const ast::Expression& left,
+                                     const ast::Expression& right) const {
+    if (left.kind != Syntax::kRow || right.kind != Syntax::kRow) return is_citext_pair(left, right);
+    return !std::ranges::equal(
+        left.arguments, right.arguments,
+        std::not_fn(std::bind_front(&PortableFormatter::is_citext_pair, this)));
+  }
+
   // Folds the case of the fields that `node` compares as citext in all of its rows.
   std::string replace_row_comparison(const ast::Expression& node) {
     constexpr Syntax kKinds[] = {Syntax::kOperator, Syntax::kInList, Syntax::kBetween,
                                  Syntax::kIsDistinctFrom};
     const std::vector<ast::Expression>& fields = node.arguments[0].arguments;
     if (std::ranges::count(kKinds, node.kind) == 0) return {};
+    if (node.kind == Syntax::kInList || node.kind == Syntax::kBetween) {
+      if (std::string text = split_comparisons(node); !text.empty()) return text;
+    }
     ast::Expression result = node;
     for (size_t index = 0; index < fields.size(); ++index) {
       const auto has_citext_field = [&](const ast::Expression& row) {
@@ -168,13 +207,14 @@ class PortableFormatter {
   }
 
   // Writes `node` with separate comparisons if only some of them use an operator of citext. That
-  // repeats its first argument, which must therefore be a column.
+  // repeats its first argument, which must therefore not be volatile.
   std::string split_comparisons(const ast::Expression& node) {
     const ast::Expression& left = node.arguments[0];
     const std::span operands = std::span(node.arguments).subspan(1);
-    if (left.kind != Syntax::kColumn || std::ranges::none_of(operands, [&](const auto& right) {
-          return is_citext_pair(left, right);
-        })) {
+    if (is_volatile(left) ||
+        (node.kind == Syntax::kSimpleCase && get_type(left) == TypeId::kUnknown) ||
+        std::ranges::none_of(operands,
+                             [&](const auto& right) { return has_citext_pair(left, right); })) {
       return {};
     }
     const auto make_comparison = [&](const char* symbol, const ast::Expression& right) {
@@ -185,15 +225,29 @@ class PortableFormatter {
       result = {.kind = Syntax::kSearchedCase, .arguments = {operands.begin(), operands.end()}};
       for (size_t index = 0; index + 1 < operands.size(); index += 2)
         result.arguments[index] = make_comparison("=", operands[index]);
-    } else if (node.kind == Syntax::kBetween && node.integer == 0) {
-      result = {
-          .kind = Syntax::kAnd,
-          .arguments = {make_comparison(">=", operands[0]), make_comparison("<=", operands[1])}};
-    } else if (node.kind == Syntax::kInList &&
-               std::ranges::all_of(operands, is_column_or_literal)) {
-      // A typed constant would take part in choosing the type of the literals.
-      for (const ast::Expression& operand : operands)
-        result.arguments.push_back(make_comparison("=", operand));
+    } else if (node.kind == Syntax::kBetween) {
+      const auto make_range_test = [&](size_t low_index) {
+        return ast::Expression{.kind = Syntax::kAnd,
+                               .arguments = {make_comparison(">=", operands[low_index]),
+                                             make_comparison("<=", operands[1 - low_index])}};
+      };
+      if (node.integer == 0) {
+        result = make_range_test(0);
+      } else {
+        result.arguments = {make_range_test(0), make_range_test(1)};
+      }
+    } else if (node.kind == Syntax::kInList) {
+      // The constants of a list are converted to their common type, so they stay together.
+      ast::Expression constants{.kind = Syntax::kInList, .arguments = {left}};
+      for (const ast::Expression& operand : operands) {
+        if (left.kind != Syntax::kRow && is_list_constant(operand)) {
+          constants.arguments.push_back(operand);
+        } else {
+          result.arguments.push_back(make_comparison("=", operand));
+        }
+      }
+      if (result.arguments.empty()) return {};
+      if (constants.arguments.size() > 1) result.arguments.push_back(std::move(constants));
     } else {
       return {};
     }
@@ -213,7 +267,7 @@ class PortableFormatter {
     return has_citext_overload ? citext_qualifier_ + text : text;
   }
 
-  // Only an explicit operator can have a schema. NULLIF of a computed value keeps its form,
+  // Only an explicit operator can have a schema. NULLIF of a volatile value keeps its form,
   // as in PostgreSQL's own dumps.
   std::string replace_citext_operation(ast::Expression node) {
     std::vector<ast::Expression>& arguments = node.arguments;
@@ -241,7 +295,7 @@ class PortableFormatter {
           fold_case(arguments[index]);
         return format_unchanged_node(node);
       case Syntax::kNullIf:
-        if (!is_column_or_literal(arguments[0])) return {};
+        if (is_volatile(arguments[0])) return {};
         // The outer call gives an output column its name.
         return fmt::format(
             "CAST(NULLIF({}, NULL) AS {}citext)",
@@ -276,6 +330,17 @@ class PortableFormatter {
   const ast::Expression* unchanged_node_ = nullptr;
 };
 
+bool can_bind_query(const BindingContext& context, const std::string& text) {
+  StatementState state(context);
+  state.adds_presence_markers = true;
+  try {
+    bind_select(state, parse_view_query({.view_query = text}), nullptr);
+    return true;
+  } catch (const SqlError&) {
+    return false;
+  }
+}
+
 }  // namespace
 
 std::string format_portable_query(const CatalogReader& catalog, const BindingContext& context,
@@ -288,8 +353,14 @@ std::string format_portable_query(const CatalogReader& catalog, const BindingCon
   try {
     const ast::SelectStatement query = parse_view_query({.view_query = text});
     bind_select(state, query, nullptr);
-    return remove_unneeded_quotes(
-        format_query(query, PortableFormatter(catalog, recorder).get_hooks()));
+    const auto format_text = [&] {
+      return remove_unneeded_quotes(
+          format_query(query, PortableFormatter(catalog, recorder).get_hooks()));
+    };
+    // A subquery hides the primary keys of its tables from GROUP BY.
+    if (!recorder.using_joins->aliased_joins.empty() && !can_bind_query(context, format_text()))
+      recorder.using_joins->is_complete = false;
+    return format_text();
   } catch (const SqlError&) {
     // No query can use this view.
     return text;

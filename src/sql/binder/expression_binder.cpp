@@ -31,7 +31,7 @@ ExpressionPtr bind_number(std::string_view text) {
 ExpressionPtr ExpressionBinder::bind_expression(const ast::Expression& expression) {
   ExpressionPtr bound = run_at_position(expression.position, [&] { return bind_node(expression); });
   if (state_.view_recorder != nullptr && state_.expanding_views.empty())
-    state_.view_recorder->record_type(expression, bound->type.id);
+    state_.view_recorder->record_expression(expression, bound);
   if (auto* recorder = find_using_join_recorder(state_);
       recorder != nullptr && expression.kind == ast::ExpressionKind::kColumn)
     recorder->record_reference(scope_, expression);

@@ -107,10 +107,20 @@ BoundFromItem FromClause::bind_item(const ast::FromItem& item) {
                    kMaxJoinColumnCount);
   }
   if (const auto* join = std::get_if<std::shared_ptr<const ast::Join>>(&item.source)) {
+    const size_t first_lateral_use = lateral_uses_.size();
     BoundFromItem bound = bind_join(**join);
     if (item.alias.empty()) return bound;
+    if (auto* recorder = find_using_join_recorder(state_)) {
+      recorder->record_alias(scope_, **join, start);
+      // Within a subquery, a LATERAL reference to an earlier item would have another meaning.
+      for (const ExpressionPtr& use : std::span(lateral_uses_).subspan(first_lateral_use)) {
+        visit_expression(*use, [&](const Expression& node) {
+          if (node.kind == ExpressionKind::kColumn && node.index < bound.first_column)
+            recorder->is_complete = false;
+        });
+      }
+    }
     scope_.add_join_alias(start, item.alias, item.column_aliases);
-    if (auto* recorder = find_using_join_recorder(state_)) recorder->is_complete = false;
     return bound;
   }
   BoundFromItem bound{.first_column = scope_.get_column_count()};

@@ -23,6 +23,15 @@ std::optional<ast::Expression> find_qualified_reference(const Scope& scope,
   return std::nullopt;
 }
 
+bool merges_columns(const ast::Join& join) {
+  const auto has_merged_columns = [](const ast::FromItem& item) {
+    const auto* nested = std::get_if<std::shared_ptr<const ast::Join>>(&item.source);
+    return nested != nullptr && item.alias.empty() && merges_columns(**nested);
+  };
+  return join.is_natural || !join.using_columns.empty() || has_merged_columns(join.left) ||
+         has_merged_columns(join.right);
+}
+
 }  // namespace
 
 void UsingJoinRecorder::record_merge(const Scope& scope, const ast::Join& join,
@@ -40,6 +49,17 @@ void UsingJoinRecorder::record_merge(const Scope& scope, const ast::Join& join,
   if (join.kind == ast::Join::Kind::kRight || join.kind == ast::Join::Kind::kFull)
     column.operands.push_back(right_column);
   computed_columns_[merged.merged_value] = std::move(column);
+}
+
+void UsingJoinRecorder::record_alias(const Scope& scope, const ast::Join& join, Scope::Mark start) {
+  if (!merges_columns(join)) return;
+  auto& columns = aliased_joins[&join];
+  columns.clear();
+  for (const Scope::Column& column : scope.list_columns(start, scope.get_mark())) {
+    columns.emplace_back(column.name, describe_column(scope, scope, column));
+    // It is an ordinary column of the subquery.
+    computed_columns_.erase(column.merged_value);
+  }
 }
 
 void UsingJoinRecorder::record_reference(const Scope& scope, const ast::Expression& reference) {

@@ -20,12 +20,16 @@ class UsingJoinRecorder {
   // Records that `join` compares `left` with `right`, and replaces them with `merged`.
   void record_merge(const Scope& scope, const ast::Join& join, const Scope::Column& left,
                     const Scope::Column& right, const Scope::Column& merged);
+  // Call it before the alias of `join` replaces the names since `start`.
+  void record_alias(const Scope& scope, const ast::Join& join, Scope::Mark start);
   void record_reference(const Scope& scope, const ast::Expression& reference);
   // `item` is an item of a select list that has no alias.
   void record_output(const ast::Expression& item, const std::string& name);
 
   // The pairs of columns that each join compares.
   std::map<const ast::Join*, std::map<std::string, std::pair<Column, Column>>> comparisons;
+  // The columns of each join that has an alias and contains USING. Only a subquery can merge them.
+  std::map<const ast::Join*, std::vector<std::pair<std::string, Column>>> aliased_joins;
   // The meaning of each unqualified reference to a join column, by its position.
   std::map<int, Column> references;
   // The select list items that can have their name from such a reference.

@@ -68,8 +68,8 @@ BoundSelect restore_column_types(ExpressionBuilder& builder, const RelationDescr
 
 }  // namespace
 
-void ViewRecorder::record_type(const ast::Expression& expression, TypeId type) {
-  expression_types[{expression.position, expression.kind}] = type;
+void ViewRecorder::record_expression(const ast::Expression& expression, ExpressionPtr bound) {
+  expressions[{expression.position, expression.kind}] = std::move(bound);
 }
 
 void ViewRecorder::record_star(const Scope& scope, const ast::Expression& star,

@@ -26,11 +26,11 @@ struct ViewRecorder {
   std::optional<std::vector<bool*>> whole_row_uses;
   // The SQL text that each `*` stands for.
   absl::flat_hash_map<const ast::Expression*, std::string> star_texts;
-  // The type of each expression, by its position and kind.
-  std::map<std::pair<int, ast::ExpressionKind>, TypeId> expression_types;
+  // The bound form of each expression, by its position and kind.
+  std::map<std::pair<int, ast::ExpressionKind>, ExpressionPtr> expressions;
   std::optional<UsingJoinRecorder> using_joins;
 
-  void record_type(const ast::Expression& expression, TypeId type);
+  void record_expression(const ast::Expression& expression, ExpressionPtr bound);
   void record_star(const Scope& scope, const ast::Expression& star,
                    std::span<const Scope::Column> columns);
 };

@@ -188,6 +188,14 @@ class ExpressionFormatter {
 
  private:
   void append_part(const ast::Join& join) {
+    const std::string outputs =
+        hooks_ != nullptr && hooks_->format_join_outputs ? hooks_->format_join_outputs(join) : "";
+    if (outputs.empty()) return append_join(join);
+    append("(SELECT ", outputs, " FROM ");
+    append_join(join);
+    append(")");
+  }
+  void append_join(const ast::Join& join) {
     constexpr std::string_view kKinds[] = {" JOIN ", " LEFT JOIN ", " RIGHT JOIN ", " FULL JOIN "};
     const bool is_cross = !join.condition && join.using_columns.empty();
     append("(");

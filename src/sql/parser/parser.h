@@ -33,6 +33,8 @@ struct FormatHooks {
   std::function<std::string(const ast::TypeName&)> replace_type{};
   // Returns the ON condition that replaces USING or NATURAL, or an empty string to keep them.
   std::function<std::string(const ast::Join&)> replace_using{};
+  // Returns the select list of a subquery to write around a join, or an empty string for none.
+  std::function<std::string(const ast::Join&)> format_join_outputs{};
 };
 
 // Returns `name` in double quotes.

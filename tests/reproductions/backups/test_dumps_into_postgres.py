@@ -4,7 +4,7 @@ import pytest
 
 from postgres_server import run_postgres_server
 from reproductions.harness.client_cluster import run_program, run_psql
-from reproductions.harness.promises import check_equal, known_bug
+from reproductions.harness.promises import check_equal
 
 
 @pytest.fixture
@@ -182,7 +182,49 @@ def test_pg_dump_keeps_citext_join_columns(database, postgres_environment):
     check_dumped_joins(JOIN_QUERIES, database, postgres_environment)
 
 
-@known_bug
 def test_pg_dump_makes_aliased_citext_join_case_sensitive(database, postgres_environment):
     """BAK-6: the same for a join that has an alias."""
-    check_dumped_joins(["SELECT * FROM (a NATURAL JOIN b) j"], database, postgres_environment)
+    queries = [
+        "SELECT * FROM (a NATURAL JOIN b) j",
+        "SELECT email, y FROM (a FULL JOIN b USING (email)) j WHERE email <> 'JOE'",
+        "SELECT * FROM (a FULL JOIN b USING (email)) j (address, first_id)",
+        "SELECT * FROM ((a NATURAL LEFT JOIN b) i NATURAL FULL JOIN b other) j",
+        "SELECT z, j::text FROM c JOIN (a NATURAL JOIN b) j USING (email)",
+        "SELECT * FROM (a CROSS JOIN (SELECT 1 w) one) j NATURAL JOIN b",
+        "SELECT * FROM (a NATURAL JOIN b JOIN LATERAL (SELECT id + 1 n) l ON email = 'ANN') j",
+        "SELECT (SELECT count(*) FROM (a NATURAL JOIN b) j WHERE y < z - 2) FROM c",
+    ]
+    check_dumped_joins(queries, database, postgres_environment)
+
+
+def test_dumped_aliased_joins_load_into_tessera(database):
+    """BAK-2: a join stays valid where no subquery can replace it."""
+    database.run_script(JOIN_SCHEMA + """
+        ALTER TABLE a ADD PRIMARY KEY (x);
+        CREATE VIEW v AS SELECT email FROM (a NATURAL JOIN b) j GROUP BY x;
+        CREATE VIEW w AS SELECT n FROM c, (a NATURAL JOIN b CROSS JOIN abs(z) n) j""")
+    target = database.create_database()
+    dump = run_program("pg_dump", environment=database.get_tool_environment())
+    target.run_script(dump.stdout)
+    query = "TABLE v ORDER BY 1; TABLE w ORDER BY 1"
+    check_equal(target.run_script(query), database.run_script(query))
+
+
+def test_pg_dump_makes_mixed_citext_list_case_sensitive(database, postgres_environment):
+    """BAK-6: a view keeps the meaning of citext beside casts and computed text operands."""
+    expressions = [
+        "a.email IN ('ANN', upper(c.email))",
+        "a.email NOT IN ('ANN'::citext, 'EVE', c.email || '')",
+        "a.email IN ('ANN', 'Eve'::text, b.email)",
+        "a.email IN ('ANN', 'Eve'::text)",
+        "'ANN' IN (a.email, c.email)",
+        "(SELECT a.email IN ('ANN', c.email))",
+        "COALESCE(a.email, 'joe') IN (b.email, c.email)",
+        "(a.email, 1) IN ((b.email, 1), (c.email, 1))",
+        "a.email BETWEEN SYMMETRIC 'C' AND c.email",
+        "CASE c.email::citext WHEN b.email THEN 1 WHEN 'ann'::text THEN 2 END",
+        "CASE 'ANN' WHEN a.email THEN 1 END",
+        "NULLIF(c.email::citext, b.email)",
+    ]
+    queries = [f"SELECT x, y, z, {text} AS result FROM a, b, c" for text in expressions]
+    check_dumped_joins(queries, database, postgres_environment)
