@@ -12,7 +12,3 @@
 **Cost:** `SELECT` and `pg_dump --inserts` of such a value still fail.
 
 **Tests:** `test_backup_fails_for_padded_numbers` and `test_pg_dump_loads_into_tessera`.
-
-**Still open:** An array of millions of long enum labels is backed up, but its line of 422 MB exceeds the `COPY`
-limit of a small coordinator, so the restore reports it as failed (`test_restore_omits_long_enum_array`). The
-limit, a quarter of the memory pool, was kept because the parser holds several copies of a line.

@@ -5,8 +5,8 @@
 **Symptom:** psql prints 54000 for `ADD CONSTRAINT`, and the table then accepts duplicates. Release 0.2 loaded none
 of its rows.
 
-**Cause:** By reading, only `COPY` has the larger limit of a restore, and adding a primary key rewrites the table.
+**Cause:** Only `COPY` had the larger limit of a restore, and adding a primary key rewrites the table.
 
-**Fix:** Open, not attempted.
+**Fix:** In a session that loads a dump, a rewrite has the same limit as `COPY`.
 
-**Tests:** `test_dump_of_enlarged_row_loses_primary_key`, an expected failure.
+**Tests:** `test_dump_of_enlarged_row_loses_primary_key`.

@@ -15,6 +15,4 @@ same holds for a superuser who loads `pg_dump`'s output.
 **Tests:** `test_restore_keeps_row_that_add_column_has_enlarged` in tests/cluster/test_restore.py. For dumps,
 `test_pg_dump_loads_into_tessera`.
 
-**Still open:** Further defaults can take a restored row above 64 MiB, and the next restore then reports it as
-failed (`test_restore_omits_row_enlarged_twice`). No fix was written: any higher limit is exceeded after further
-restores, and a check in `ADD COLUMN` would have to read the whole table.
+The limit was [raised later](restore-omits-row-enlarged-twice.md).

@@ -5,6 +5,7 @@
 #include "common/prefetch.h"
 #include "common/recheck_error.h"
 #include "coordinator/access_control/query_authorization.h"
+#include "coordinator/copy/compact_enum_array.h"
 #include "coordinator/copy/copy_formatter.h"
 #include "coordinator/copy/single_shard_dispatcher.h"
 #include "coordinator/locks/target_locks.h"
@@ -94,7 +95,9 @@ class ResultWriter {
     RowEncoder encoder;
     std::span<const WireValue> values;
     const auto encode_row = [&] {
-      values = encoder.encode_values(row, columns_, formats_, context);
+      values = is_backup && copy_options_->format != CopyFormat::kBinary
+                   ? encode_backup_row(encoder, row, context)
+                   : encoder.encode_values(row, columns_, formats_, context);
     };
     if (is_backup && session_.settings.get_current_role().is_superuser) {
       // No stored row may fail a backup.
@@ -156,6 +159,19 @@ class ResultWriter {
     const auto* copy = compiled_.find_node<ast::CopyStatement>();
     context.is_restore = copy != nullptr && includes_generated_columns(*copy);
     return context;
+  }
+
+  std::span<const WireValue> encode_backup_row(RowEncoder& encoder, std::span<const Value> row,
+                                               const FormatContext& context) const {
+    Row values(row.begin(), row.end());
+    std::vector<ResultColumn> columns(columns_.begin(), columns_.end());
+    for (size_t index = 0; index < row.size(); ++index) {
+      DataType& type = columns[index].type;
+      if (row[index].is_null() || !is_enum_array_type(type.id)) continue;
+      values[index] = Value::from_string(format_compact_enum_array(row[index], type.id));
+      type = TypeId::kText;
+    }
+    return encoder.encode_values(values, columns, formats_, context);
   }
 
   void send_values(std::span<const WireValue> values) {

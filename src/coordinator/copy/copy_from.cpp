@@ -23,6 +23,7 @@ namespace {
 // The blocks that are converted ahead of the executor.
 constexpr size_t kMaxQueuedBlockCount = 8;
 constexpr size_t kMaxQueuedByteCount = kMaxQueuedBlockCount * kBatchByteCount;
+constexpr size_t kMinLongLineSize = size_t{1} << 20;
 // A line exists as input, as a record, unescaped and as values.
 constexpr size_t kCopyCountPerLine = 4;
 constexpr Duration kMaxLineMemoryDelay = 30s;
@@ -42,10 +43,13 @@ bool has_volatile_default(const StatementPlan& plan) {
   return false;
 }
 
-// The text of a stored row can be many times its size, so the limit follows the memory budget.
-size_t compute_max_line_size(const LoopContext& loop) {
+// The text of a stored row can be many times its size, and a restore must accept it with any
+// budget.
+size_t compute_max_line_size(const LoopContext& loop, bool is_restore) {
+  constexpr size_t kMaxSize = size_t{1} << 30;
+  if (is_restore) return kMaxSize;
   const SharedMemoryPool* pool = loop.get_memory_pool();
-  return std::clamp(pool == nullptr ? 0 : pool->capacity / 4, kMaxCopyLineSize, size_t{1} << 30);
+  return std::clamp(pool == nullptr ? 0 : pool->capacity / 4, kMaxCopyLineSize, kMaxSize);
 }
 
 // Converts the client's CopyData messages to rows. The event loop only finds the ends of the
@@ -57,7 +61,8 @@ class ClientRowSource final : public RowSource {
       : session_(session),
         format_(std::move(format)),
         ordinals_(ordinals),
-        reader_(format_->options, compute_max_line_size(session.loop)),
+        reader_(format_->options,
+                compute_max_line_size(session.loop, format_->format_context.is_restore)),
         open_block_(std::make_shared<RecordBlock>(format_)) {}
 
   Task<bool> read_rows(RowBatch& batch) override {
@@ -66,16 +71,17 @@ class ClientRowSource final : public RowSource {
       attach_row_ordinal(error, failure_->ordinal);
       throw error;
     }
+    // The executor has now sent or charged the rows of the previous call.
+    release_line_charges();
     for (size_t byte_count = 0; open_block_ && !is_queue_full();) {
       if (read_record()) continue;
       // Ending the batch lets the executor notice a cancellation, however long the line is.
       if (byte_count >= kBatchByteCount) co_return true;
+      if (!try_charge_lines()) co_await wait_for_line_memory();
       if (const std::optional<std::string_view> data = co_await session_.client.read_copy_data()) {
         reader_.append_input(*data);
-        line_byte_count_ += data->size();
         session_.progress.add_copied_data(0, data->size());
         byte_count += data->size();
-        if (!try_charge_lines()) co_await wait_for_line_memory();
       } else {
         reader_.finish_input();
         is_input_finished_ = true;
@@ -85,7 +91,6 @@ class ClientRowSource final : public RowSource {
     blocks_.pop_front();
     queued_byte_count_ -= block->get_byte_count();
     failure_ = co_await block->take_rows(session_.loop.event_loop, batch);
-    line_charge_.shrink_to(compute_line_charge());
     co_return failure_ || open_block_ || !blocks_.empty();
   }
 
@@ -96,28 +101,49 @@ class ClientRowSource final : public RowSource {
   }
 
  private:
+  [[nodiscard]] bool has_queued_long_line() const {
+    return !blocks_.empty() && blocks_.back()->get_byte_count() >= kMinLongLineSize;
+  }
+
   [[nodiscard]] bool is_queue_full() const {
-    return blocks_.size() >= kMaxQueuedBlockCount || queued_byte_count_ >= kMaxQueuedByteCount;
+    return blocks_.size() >= kMaxQueuedBlockCount || queued_byte_count_ >= kMaxQueuedByteCount ||
+           has_queued_long_line();
   }
 
-  // One COPY can always get its charge, so that any stored row can be restored.
   [[nodiscard]] size_t compute_line_charge() const {
-    const size_t byte_count = queued_byte_count_ + line_byte_count_;
-    const SharedMemoryPool* pool = session_.loop.copy_line_pool;
-    if (pool == nullptr || byte_count <= kMaxSmallChargeSize) return 0;
-    return std::min(kCopyCountPerLine * byte_count, pool->capacity);
+    const size_t line_size = reader_.get_scanned_size();
+    if (line_size < kMinLongLineSize && !has_queued_long_line()) return 0;
+    return kCopyCountPerLine * (queued_byte_count_ + line_size);
   }
 
-  bool try_charge_lines() { return line_charge_.try_grow_to(compute_line_charge(), 0); }
+  // Incomplete lines share the smaller half of the pool. So that they never wait for each other,
+  // one at a time can take the larger half, which covers any length.
+  bool try_charge_lines() {
+    const SharedMemoryPool* pool = session_.loop.copy_line_pool;
+    if (pool == nullptr || exclusive_charge_) return true;
+    const size_t exclusive_size = pool->capacity / 2 + 1;
+    if (line_charge_.try_grow_to(compute_line_charge(), exclusive_size)) return true;
+    if (!exclusive_charge_.emplace(session_.loop.copy_line_pool).try_grow_to(exclusive_size, 0))
+      exclusive_charge_.reset();
+    return exclusive_charge_.has_value();
+  }
+
+  void release_line_charges() {
+    const size_t byte_count = compute_line_charge();
+    line_charge_.shrink_to(byte_count);
+    if (byte_count == 0) exclusive_charge_.reset();
+  }
 
   Task<> wait_for_line_memory() {
-    // Incomplete lines would otherwise wait for each other.
-    line_charge_.shrink_to(0);
+    const SharedMemoryPool& pool = *session_.loop.copy_line_pool;
     if (!line_deadline_) line_deadline_ = session_.get_time() + kMaxLineMemoryDelay;
     // The holder's client can be stalled, or wait for this one, so the line then proceeds
     // uncharged.
     while (!try_charge_lines() && session_.get_time() < *line_deadline_) {
+      const size_t unreserved_size = pool.get_unreserved_size();
       co_await session_.transaction.sleep_for(kLineMemoryPollInterval);
+      if (pool.get_unreserved_size() != unreserved_size)
+        line_deadline_ = session_.get_time() + kMaxLineMemoryDelay;
     }
   }
 
@@ -136,11 +162,11 @@ class ClientRowSource final : public RowSource {
       if (line_deadline_ && (session_.get_time() < *line_deadline_ ||
                              (compute_line_charge() > 0 && try_charge_lines())))
         line_deadline_.reset();
-      line_byte_count_ = 0;
       const size_t line_size = format_->options.format == CopyFormat::kBinary ? 0 : record->size();
       open_block_->add_record(*record, ordinals_.add_row(reader_.get_line_number(), line_size,
                                                          record->size() + padding_size_));
       session_.progress.add_copied_data(1, 0);
+      if (record->size() >= kMinLongLineSize) reader_.release_long_record();
       if (!open_block_->is_full()) return true;
       open_block_->start_conversion(session_.loop.event_loop);
     }
@@ -160,10 +186,9 @@ class ClientRowSource final : public RowSource {
   std::shared_ptr<RecordBlock> open_block_;
   std::deque<std::shared_ptr<RecordBlock>> blocks_;
   size_t queued_byte_count_ = 0;
-  // The input since the message that ended the last record.
-  size_t line_byte_count_ = 0;
   std::optional<TimePoint> line_deadline_;
   PoolCharge line_charge_{session_.loop.copy_line_pool};
+  std::optional<PoolCharge> exclusive_charge_;
   std::optional<RecordBlock::Failure> failure_;
 };
 

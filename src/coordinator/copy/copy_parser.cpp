@@ -78,10 +78,20 @@ char decode_escape(std::string_view line, size_t& index) {
 void CopyRecordReader::append_input(std::string_view data) {
   line_.reset();
   if (has_read_end_marker_ && options_.format != CopyFormat::kBinary) return;
+  erase_consumed_input();
+  input_ += data;
+}
+
+void CopyRecordReader::erase_consumed_input() {
   input_.erase(0, row_offset_);
   scan_offset_ -= row_offset_;
   row_offset_ = 0;
-  input_ += data;
+}
+
+void CopyRecordReader::release_long_record() {
+  line_.reset();
+  erase_consumed_input();
+  input_.shrink_to_fit();
 }
 
 std::optional<std::string_view> CopyRecordReader::read_record() {

@@ -64,6 +64,13 @@ class CopyRecordReader {
   // valid until the next append_input.
   std::optional<std::string_view> read_record();
 
+  // Frees the memory of a long record. It invalidates the result of read_record.
+  void release_long_record();
+
+  // The bytes of the incomplete record that read_record has seen.
+  [[nodiscard]] size_t get_scanned_size() const {
+    return is_row_started_ && !has_read_end_marker_ ? input_.size() - row_offset_ : 0;
+  }
   // The one-based line, or binary row, of the last record or error.
   [[nodiscard]] uint64_t get_line_number() const { return line_number_; }
   // The text of that line if it is complete and valid UTF-8.
@@ -72,6 +79,7 @@ class CopyRecordReader {
  private:
   enum class LineEnd : uint8_t { kUnknown, kNewline, kCarriageReturn, kBoth };
 
+  void erase_consumed_input();
   std::optional<std::string_view> read_line();
   size_t consume_line_end(size_t offset);
   [[nodiscard]] bool is_end_marker(size_t offset) const;

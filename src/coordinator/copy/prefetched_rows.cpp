@@ -20,6 +20,8 @@ Task<bool> PrefetchedRows::prefetch_batch() {
     error_ = std::current_exception();
     co_return false;
   }
+  for (size_t index = 0; index < batch.get_row_count(); ++index)
+    byte_count_ += get_row_memory_size(batch.get_row(index));
   if (batch.get_row_count() > 0) prefetched_batches_.push_back(std::move(batch));
   co_return has_more_input_;
 }

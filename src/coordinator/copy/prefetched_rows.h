@@ -18,6 +18,8 @@ class PrefetchedRows {
   // which the reader throws after the earlier rows.
   Task<bool> prefetch_batch();
   [[nodiscard]] size_t get_batch_count() const { return prefetched_batches_.size(); }
+  // The memory of all rows that have been read ahead.
+  [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
   // Returns a source for the remaining rows, which must not outlive this object.
   std::unique_ptr<RowSource> open_reader();
 
@@ -28,6 +30,7 @@ class PrefetchedRows {
 
   RowSource& input_;
   const size_t column_count_;
+  size_t byte_count_ = 0;
   bool has_more_input_ = true;
   std::exception_ptr error_;
   std::deque<RowBatch> prefetched_batches_;

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "common/allocation_tracking.h"
+#include "coordinator/copy/compact_enum_array.h"
 #include "coordinator/copy/copy_parser.h"
 #include "runtime/computation.h"
 #include "sql/executor/dml/row_errors.h"
@@ -14,6 +15,15 @@ namespace {
 constexpr size_t kMaxContextCharacterCount = 100;
 constexpr size_t kMaxUnchargedExpansionFactor = 4;
 
+Value decode_field(const CopyInputFormat& format, const WireValue& field, size_t index) {
+  const DataType type = format.relation->columns[format.column_indexes[index]].type;
+  const WireFormat field_format = format.get_field_format();
+  if (format.format_context.is_restore && field_format == WireFormat::kText && field &&
+      is_compact_enum_array(*field, type.id))
+    return parse_compact_enum_array(*field, type.id);
+  return decode_wire_value(field, field_format, type, format.format_context);
+}
+
 void convert_record(const CopyInputFormat& format, std::string_view record, uint64_t line_number,
                     CopyFieldSplitter& splitter, std::span<Value> row) {
   const WireFormat field_format = format.get_field_format();
@@ -23,9 +33,7 @@ void convert_record(const CopyInputFormat& format, std::string_view record, uint
     try {
       for (; index < fields.size(); ++index) {
         if (index > 0 && row[index - 1].get_memory_size() > kBatchByteCount) check_allocations();
-        row[index] = decode_wire_value(fields[index], field_format,
-                                       format.relation->columns[format.column_indexes[index]].type,
-                                       format.format_context);
+        row[index] = decode_field(format, fields[index], index);
       }
     } catch (SqlError& error) {
       error.context = format.describe_position(

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "common/shared_memory_pool.h"
 #include "coordinator/copy/prefetched_rows.h"
 #include "coordinator/copy/restore_mode.h"
 #include "coordinator/ddl/table_loader.h"
@@ -12,8 +13,9 @@
 namespace tessera {
 namespace {
 
-// An input is large if it exceeds this: 65,536 rows, or about 16 MiB of memory.
+// An input is large if it exceeds one of these: 65,536 rows, or 16 MiB of memory.
 constexpr size_t kMaxPrefetchedBatchCount = 64;
+constexpr size_t kMaxPrefetchedByteCount = size_t{16} << 20;
 
 class CopyInsertion {
  public:
@@ -40,8 +42,16 @@ class CopyInsertion {
            !session_.foreign_keys.get_deferred_checks().has_checks();
   }
 
+  bool try_charge_rows(PoolCharge& charge) const {
+    const SharedMemoryPool* pool = session_.loop.get_memory_pool();
+    return pool == nullptr || rows_.get_byte_count() <= kMaxSmallChargeSize ||
+           charge.try_grow_to(rows_.get_byte_count(), pool->capacity / 3 * 2);
+  }
+
   Task<bool> is_input_large() {
-    while (rows_.get_batch_count() < kMaxPrefetchedBatchCount) {
+    PoolCharge charge(session_.loop.get_memory_pool());
+    while (rows_.get_batch_count() < kMaxPrefetchedBatchCount &&
+           rows_.get_byte_count() < kMaxPrefetchedByteCount && try_charge_rows(charge)) {
       if (!co_await rows_.prefetch_batch()) co_return false;
       co_await session_.transaction.yield_thread();
     }

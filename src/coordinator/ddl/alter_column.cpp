@@ -2,6 +2,7 @@
 #include "coordinator/catalog/stored_sql.h"
 #include "coordinator/ddl/drop.h"
 #include "coordinator/ddl/object_lookup.h"
+#include "coordinator/ddl/row_size_check.h"
 #include "coordinator/ddl/table_alteration.h"
 #include "coordinator/foreign_keys/key_ddl.h"
 #include "coordinator/sequences/sequence_ddl.h"
@@ -137,6 +138,7 @@ Task<> TableAlteration::add_column(const ast::AlterAction& action) {
   if (!missing_value.is_null()) {
     table_.missing_values.resize(index);
     table_.missing_values.push_back(std::move(missing_value));
+    co_await check_enlarged_rows(session_, stored_, table_);
   } else if (std::exchange(table_.columns[index].is_not_null, false)) {
     set_not_null(index);
   }

@@ -4,6 +4,7 @@
 
 #include "catalog/table_indexes.h"
 #include "coordinator/catalog/stored_sql.h"
+#include "coordinator/copy/restore_mode.h"
 #include "coordinator/ddl/table_loader.h"
 #include "coordinator/session_computation.h"
 #include "sql/parser/parser.h"
@@ -108,11 +109,14 @@ Task<std::shared_ptr<const StatementPlan>> plan_definition_query(
     if (tables[index])
       std::ranges::copy(list_enum_entries(*tables[index]), std::back_inserter(tables));
   }
+  // A dump adds a primary key, which rewrites the table, after it has loaded the rows.
+  const bool is_restore = is_restore_session(session.settings);
   try {
     std::shared_ptr<const StatementPlan> plan;
     co_await run_binding(
         session,
-        [&](const BindingContext& context) {
+        [&](BindingContext context) {
+          context.is_restore = is_restore;
           plan = plan_statement(parse_statements(text).front(), context, {},
                                 ParameterPolicy::kDeclaredOnly)
                      .plan;

@@ -58,6 +58,8 @@ struct BindingContext {
   StatisticsSource* statistics = nullptr;
   // The text is that of an entry with `has_unbound_names`.
   bool has_unbound_names = false;
+  // For RoutedInsertNode::is_restore of an INSERT.
+  bool is_restore = false;
 };
 
 }  // namespace tessera

@@ -23,8 +23,9 @@ namespace tessera {
 
 // The largest encoded row, key included.
 inline constexpr size_t kMaxRowSize = size_t{32} << 20;
-// A backup's row also has the values that ADD COLUMN stored only in the table's catalog row.
-inline constexpr size_t kMaxRestoredRowSize = 2 * kMaxRowSize;
+// A backup's row also has the values that ADD COLUMN stored only in the table's catalog row. See
+// check_enlarged_rows.
+inline constexpr size_t kMaxRestoredRowSize = 3 * kMaxRowSize;
 
 // Throws 54000 if an encoded key and row of `byte_count` bytes exceed kMaxRowSize, or with
 // `is_restore` kMaxRestoredRowSize.

@@ -233,6 +233,8 @@ std::shared_ptr<const StatementPlan> plan_bound_statement(
   context.has_correlated_cte = std::ranges::any_of(context.ctes, &BoundCte::is_correlated);
   estimate_nested_queries(context);
   StatementDefinition definition = plan_command(statement.node, context, demand);
+  if (auto* insert = std::get_if<RoutedInsertNode>(&definition.root->operation))
+    insert->is_restore = binding_context.is_restore;
   // A query can run again after a recheck error only if it has returned no row. A sort without keys
   // takes all locks first.
   if (demand == RowDemand::kAllRows && definition.command == CommandKind::kSelect &&

@@ -3,7 +3,8 @@
 import pytest
 
 from reproductions.harness.client_cluster import run_program
-from reproductions.harness.promises import check_equal, check_promise, known_bug
+from reproductions.harness.promises import check_equal, check_promise
+from reproductions.harness.statements import run_statement
 
 SCRIPTS = {
     "computed_offset": """
@@ -29,8 +30,15 @@ def test_pg_dump_loads_into_tessera(database, name):
     check_equal(target.run_script(query), database.run_script(query))
 
 
+def check_restore(source, target, directory, query):
+    """Compares the result of `query` in `source` with that in `target` after a restore."""
+    source.run_tool("backup", directory / "backup")
+    result = target.run_tool("restore", directory / "backup", check=False)
+    check_promise(result.returncode == 0, result.stdout[-1000:])
+    check_equal(target.run_script(query), source.run_script(query))
+
+
 @pytest.mark.exclusive
-@known_bug
 def test_restore_omits_row_enlarged_twice(start_cluster, tmp_path):
     """BAK-3: a row is restored although ADD COLUMN enlarged it before and after another restore."""
     source, target = (start_cluster(workers=3, threads=1, memory_mib=2048) for _ in range(2))
@@ -39,12 +47,16 @@ def test_restore_omits_row_enlarged_twice(start_cluster, tmp_path):
         with connection.cursor().copy("COPY t FROM STDIN (INCLUDE_GENERATED)") as copy:
             copy.write_row(["x" * 33_530_000] * 2)
         connection.execute("ALTER TABLE t ADD footer text DEFAULT repeat('y', 100000)")
-    source.run_tool("backup", tmp_path / "backup")
-    check_equal(target.run_tool("restore", tmp_path / "backup", check=False).returncode, 0)
+        addition = "ADD {} text DEFAULT repeat('z', 4000000)"
+        statement = f"ALTER TABLE t {addition.format('first')}, {addition.format('second')}"
+        check_equal(run_statement(connection, statement), "54000")
+        # Small defaults could take a row to this size.
+        with connection.cursor().copy("COPY t FROM STDIN (INCLUDE_GENERATED)") as copy:
+            copy.write_row(["x" * 33_530_000] * 3)
+    check_restore(source, target, tmp_path, "SELECT md5(header), md5(footer) FROM t ORDER BY 2")
 
 
 @pytest.mark.exclusive
-@known_bug
 def test_restore_omits_long_enum_array(start_cluster, tmp_path):
     """BAK-3: an enum array whose text exceeds the limit of a COPY line is restored."""
     source, target = (start_cluster(workers=3, threads=1) for _ in range(2))
@@ -54,13 +66,35 @@ def test_restore_omits_long_enum_array(start_cluster, tmp_path):
         CREATE TYPE mark AS ENUM ('{label}');
         CREATE TABLE t AS SELECT array_fill('{label}'::mark, ARRAY[2200000])"""
     )
-    source.run_tool("backup", tmp_path / "backup")
-    result = target.run_tool("restore", tmp_path / "backup", check=False)
-    check_promise(result.returncode == 0, result.stdout[-1000:])
+    query = f"SELECT array_fill = array_fill('{label}'::mark, ARRAY[2200000]) FROM t"
+    check_restore(source, target, tmp_path, query)
+
+
+def test_restore_keeps_compact_enum_arrays(start_cluster, tmp_path):
+    """BAK-3: the enum arrays of a large row keep their bounds, NULLs and unusual labels."""
+    source, target = (start_cluster(workers=3, threads=1) for _ in range(2))
+    source.run_script(
+        """
+        CREATE TYPE mark AS ENUM ('unused', 'NULL', '#{', '');
+        CREATE TABLE t AS SELECT repeat('x', 2000000), '{}'::mark[] a, NULL::mark[] b,
+            '[0:1][2:4]={{"",NULL,"#{"},{"NULL","#{",""}}'::mark[] c"""
+    )
+    assert "#[0:1][2:4]=" in source.run_script("COPY t TO STDOUT (INCLUDE_GENERATED)")[-100:]
+    check_restore(source, target, tmp_path, "SELECT a, b, c FROM t")
+    for text in ("#", "#{0}", "#{1}#{unused}", "#{-1}#{unused}", "#{0}#{other}"):
+        script = f"COPY t (a) FROM STDIN (INCLUDE_GENERATED);\n{text}\n\\.\n"
+        assert "22P02" in source.run_script("\\set VERBOSITY sqlstate\n" + script, check=False)
 
 
 @pytest.mark.exclusive
-@known_bug
+def test_restore_omits_long_escaped_line(start_cluster, tmp_path):
+    """BAK-3: a row is restored although escapes take its text beyond the limit of a COPY line."""
+    source, target = (start_cluster(workers=3, threads=1) for _ in range(2))
+    source.run_script("CREATE TABLE t AS SELECT to_jsonb(repeat(chr(1), 30000000)) body")
+    check_restore(source, target, tmp_path, "SELECT md5(body #>> '{}') FROM t")
+
+
+@pytest.mark.exclusive
 def test_dump_of_enlarged_row_loses_primary_key(database):
     """BAK-6: a table keeps its primary key although ADD COLUMN has taken a row above 32 MiB."""
     database.run_script("""

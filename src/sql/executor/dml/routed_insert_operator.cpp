@@ -32,6 +32,8 @@ constexpr size_t kMaxChunksInFlight = 3;
 // rows.
 constexpr size_t kChunkChargeSize = 2 * kMaxChunksInFlight * kChunkByteCount;
 constexpr size_t kSmallChunkByteCount = size_t{256} << 10;
+// A COPY sends a chunk of this size at once if it is not charged, and waits for its response.
+constexpr size_t kMaxUnchargedChunkSize = 4 * kSmallChunkByteCount;
 // The next chunk can have thousands of inputs although the previous one had a single large one.
 constexpr size_t kMaxReservedInputSize = 4096;
 // Locking in input order costs up to one round trip for each row.
@@ -135,7 +137,8 @@ class RoutedInsertOperator final : public Operator {
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     while (next_index_ == returned_order_.size() && (input_ || !streams_.empty())) {
-      const size_t max_chunk_count = node_.is_row_by_row ? 1 : kMaxChunksInFlight;
+      const size_t max_chunk_count =
+          node_.is_row_by_row || has_uncharged_chunk_ ? 1 : kMaxChunksInFlight;
       if (input_ && streams_.size() + queued_chunks_.size() < max_chunk_count) {
         try {
           const bool has_more = co_await input_->read_batch(batch, kBatchRowCount);
@@ -172,11 +175,15 @@ class RoutedInsertOperator final : public Operator {
            (is_copy() || context_.global_entry_changes.size() >= kChunkByteCount);
   }
 
+  bool try_charge_chunks() {
+    const size_t factor = std::max<size_t>(1, chunk_.get_byte_count() / kChunkByteCount);
+    return memory_pool_ == nullptr ||
+           chunk_charge_.try_grow_to(factor * kChunkChargeSize, memory_pool_->capacity / 3 * 2);
+  }
+
   bool is_chunk_complete() {
     return chunk_.is_full() ||
-           (is_copy() && chunk_.get_byte_count() >= kSmallChunkByteCount &&
-            memory_pool_ != nullptr &&
-            !chunk_charge_.try_grow_to(kChunkChargeSize, memory_pool_->capacity / 3 * 2));
+           (is_copy() && chunk_.get_byte_count() >= kSmallChunkByteCount && !try_charge_chunks());
   }
 
   void add_rows(const RowBatch& batch, bool has_more) {
@@ -190,7 +197,10 @@ class RoutedInsertOperator final : public Operator {
       }
       chunk_.add_row(row, ordinal);
     }
-    if (has_more && node_.is_row_by_row && batch.get_row_count() > 0) send_chunk(/*is_last=*/false);
+    has_uncharged_chunk_ =
+        is_copy() && chunk_.get_byte_count() >= kMaxUnchargedChunkSize && !try_charge_chunks();
+    if (has_more && (node_.is_row_by_row || has_uncharged_chunk_) && batch.get_row_count() > 0)
+      send_chunk(/*is_last=*/false);
     if (has_more) return;
     // The last chunk can be empty. It is then sent to check the relation's version.
     send_chunk(/*is_last=*/true);
@@ -240,6 +250,7 @@ class RoutedInsertOperator final : public Operator {
   SharedMemoryPool* const memory_pool_ =
       context_.spill_storage == nullptr ? nullptr : context_.spill_storage->get_memory_pool();
   PoolCharge chunk_charge_{memory_pool_};
+  bool has_uncharged_chunk_ = false;
   ChunkBuilder chunk_;
   FirstRowError first_error_;
   // The error of a COPY's input, which is thrown unless one of the earlier rows has an error.
