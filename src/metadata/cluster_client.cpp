@@ -376,7 +376,10 @@ class HeartbeatClient final : public ClusterClient {
   }
 
   void exit_as_rejected(const std::string& reason) {
-    runtime_.terminate_process("the controller rejected this node: " + reason);
+    const std::string message = "the controller rejected this node: " + reason;
+    // The refusal of a registration can be temporary.
+    if (node_.incarnation() == 0) return runtime_.terminate_process(message);
+    runtime_.terminate_without_restart(message);
   }
 
   void receive_response(size_t controller_index, const proto::NodeHeartbeatResponse& response) {

@@ -90,10 +90,16 @@ class EpollRuntime : public ProcessRuntime {
     TESSERA_CHECK(file_system_ != nullptr, "data_directory is empty");
     return *file_system_;
   }
-  void terminate_process(std::string_view reason) override {
+  void terminate_process(std::string_view reason) override { exit_process(reason, EXIT_FAILURE); }
+  void terminate_without_restart(std::string_view reason) override {
+    // RestartPreventExitStatus in packaging/tessera@.service.
+    constexpr int kNoRestartExitStatus = 3;
+    exit_process(reason, kNoRestartExitStatus);
+  }
+  [[noreturn]] static void exit_process(std::string_view reason, int exit_status) {
     spdlog::critical("terminating the process: {}", reason);
     spdlog::default_logger()->flush();
-    std::_Exit(EXIT_FAILURE);
+    std::_Exit(exit_status);
   }
   void terminate_on_corruption(std::string_view reason) override {
     if (corruption_handler_) corruption_handler_(reason);

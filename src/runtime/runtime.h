@@ -32,6 +32,8 @@ class Runtime {
   virtual void terminate_process(std::string_view reason) = 0;
   // Like terminate_process, for a CorruptionError: the next process must not use the same data.
   virtual void terminate_on_corruption(std::string_view reason) { terminate_process(reason); }
+  // Like terminate_process, for a node that has lost its membership. A restart would undo that.
+  virtual void terminate_without_restart(std::string_view reason) { terminate_process(reason); }
 };
 
 }  // namespace tessera
