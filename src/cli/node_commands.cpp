@@ -380,7 +380,8 @@ void add_coordinator_command(CLI::App& app) {
                      arguments.coordinator.log_min_duration_statement,
                      "Duration from which a statement is logged, such as 250ms; -1 logs none");
   command.add_option("--user", arguments.coordinator.user, "Name of the bootstrap superuser");
-  command.add_option("--database", arguments.coordinator.database, "Name of the database");
+  command.add_option("--database", arguments.coordinator.database,
+                     "Name of the first database, equal on all coordinators");
   command.add_option("--password-file", arguments.password_path,
                      "File with mode 0600 whose first line is the password (required)");
 }

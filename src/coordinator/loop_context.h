@@ -31,6 +31,8 @@ class StatisticsCache;
 struct CatalogState {
   // The catalog's initial rows are known to have been inserted.
   bool is_initialized = false;
+  // CoordinatorOptions::database is known to be the stored name of the first database.
+  bool is_database_name_verified = false;
   // The OIDs that the loop has reserved.
   uint32_t next_oid = 0;
   uint32_t end_oid = 0;

@@ -50,6 +50,7 @@ Task<bool> try_prefetch_databases(LoopContext& loop, uint64_t generation,
   try {
     SessionContext session(loop, {}, client);
     const std::vector<Row> database_rows = co_await read_catalog_rows(session, 0);
+    if (!database_rows.empty()) co_await session.catalog.verify_initial_database_name();
     for (const Row& row : database_rows) {
       const uint32_t database_oid = decode_relation_descriptor(row[0].get_string()).oid;
       co_await prefetch_database(session, database_oid, generation, upgraded_oids);

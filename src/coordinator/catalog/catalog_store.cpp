@@ -168,6 +168,7 @@ Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source,
   const uint64_t shared_generation = cache.get_shared_generation();
   DescriptorPtr descriptor = decode_catalog_row(co_await transaction_.run_plan_separately(
       loop_.catalog_plans.select_row, make_key_parameters(key)));
+  if (descriptor) co_await verify_initial_database_name();
   const DescriptorCache::Entry entry{descriptor, now, loop_.event_loop.get_time()};
   cache.store_entry(key, entry, generation);
   cache.export_entry(key, entry, shared_generation);
@@ -209,6 +210,7 @@ Task<bool> CatalogStore::try_lock_entry(CatalogKey key) {
 Task<DescriptorPtr> CatalogStore::lock_row(const CatalogKey& key) {
   DescriptorPtr descriptor = decode_catalog_row(
       co_await transaction_.run_plan(loop_.catalog_plans.lock_row, make_key_parameters(key)));
+  if (descriptor) co_await verify_initial_database_name();
   if (descriptor || !transaction_.is_repeatable_read()) co_return descriptor;
   if (co_await find_entry(key, Source::kCatalog)) {
     throw SqlError(SqlState::kSerializationFailure,
@@ -476,7 +478,22 @@ Task<> CatalogStore::initialize_catalog() {
   }
   co_await transaction_.read_rows_separately(loop_.catalog_plans.insert_initial_rows,
                                              std::move(parameters));
+  co_await verify_initial_database_name();
   loop_.catalog_state.is_initialized = true;
+}
+
+Task<> CatalogStore::verify_initial_database_name() {
+  if (loop_.catalog_state.is_database_name_verified) co_return;
+  const CatalogKey key{.name = loop_.options.database};
+  const DescriptorPtr database = decode_catalog_row(co_await transaction_.run_plan_separately(
+      loop_.catalog_plans.select_row, make_key_parameters(key)));
+  if (!database || database->oid != kInitialDatabaseOid) {
+    throw SqlError(SqlState::kObjectNotInPrerequisiteState,
+                   R"(this coordinator's --database "{}" is not the cluster's first database)",
+                   key.name)
+        .with_hint("Restart it with the --database that the cluster was created with.");
+  }
+  loop_.catalog_state.is_database_name_verified = true;
 }
 
 std::vector<CatalogKey> CatalogStore::list_changed_keys() const {

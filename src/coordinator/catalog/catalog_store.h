@@ -81,6 +81,9 @@ class CatalogStore {
   uint64_t allocate_version();
   // Returns an OID that the cluster has never used. See kOidStride.
   Task<uint32_t> allocate_oid();
+  // Sessions select the first database without the catalog. Throws 55000 if they do so by a wrong
+  // name. The catalog must not be empty.
+  Task<> verify_initial_database_name();
 
   [[nodiscard]] const TemporarySchema& get_temporary_schema() const { return temporary_schema_; }
   TemporarySchema& get_temporary_schema() { return temporary_schema_; }
