@@ -12,6 +12,7 @@
 #include "controller/move_creation.h"
 #include "controller/move_planner.h"
 #include "metadata/admin_client.h"
+#include "metadata/id_block_allocator.h"
 
 namespace tessera {
 namespace {
@@ -110,6 +111,9 @@ class OperationStarter {
         return true;
       case AdminRequest::ABANDON_WORKER:
         return abandon_worker(change_, get_worker());
+      case AdminRequest::SKIP_TRANSACTION_IDS:
+        skip_transaction_ids();
+        return true;
       default:
         throw SqlError(SqlState::kFeatureNotSupported, "request kind {} is not supported",
                        static_cast<int>(request_.kind()));
@@ -260,6 +264,20 @@ class OperationStarter {
         cancel_and_await(move);
       }
     }
+  }
+
+  void skip_transaction_ids() {
+    // Half of all ids must remain.
+    constexpr TransactionId kMaxSkippedId = TransactionId{1} << 62;
+    if (request_.transaction_id() > kMaxSkippedId) {
+      throw SqlError(SqlState::kInvalidParameterValue, "the transaction ID must be from 0 to {}",
+                     kMaxSkippedId);
+    }
+    // The random token separates the ids of two clusters that are restored from one backup.
+    const uint64_t block = get_id_block(request_.transaction_id()) + kRestoreIdBlockMargin +
+                           request_.token() % kIdBlockMargin;
+    state_.skipped_id_block = std::max(state_.skipped_id_block, block);
+    state_.max_id_block = std::max(state_.max_id_block, block);
   }
 
   void remove_node() {

@@ -71,6 +71,7 @@ proto::ClusterMapDelta build_map_delta(const ClusterState& state, uint64_t base_
   proto::ClusterMapDelta delta;
   delta.set_base_version(base_version);
   delta.set_version(state.version);
+  delta.set_skipped_id_block(state.skipped_id_block);
   delta.set_departure_version(state.departure_version);
   delta.set_shard_count(state.shards.size());
   delta.set_cluster_id(state.cluster_id);
@@ -109,6 +110,7 @@ MetadataRecords encode_state(const ClusterState& state, const std::string& key_p
   *header.mutable_history() = state.history;
   header.set_max_epoch(state.max_epoch);
   header.set_max_id_block(state.max_id_block);
+  header.set_skipped_id_block(state.skipped_id_block);
   header.set_shard_count(state.shards.size());
   header.set_cluster_id(state.cluster_id);
   header.set_departure_version(state.departure_version);
@@ -140,6 +142,7 @@ ClusterState decode_state(const MetadataRecords& records, const std::string& key
                      .history = header.history(),
                      .max_epoch = header.max_epoch(),
                      .max_id_block = header.max_id_block(),
+                     .skipped_id_block = header.skipped_id_block(),
                      .cluster_id = header.cluster_id(),
                      .departure_version = header.departure_version(),
                      .departed_process_tokens = {header.departed_process_tokens().begin(),

@@ -25,6 +25,8 @@ struct ClusterState {
   Epoch max_epoch = 0;
   // The last id block that release 0.1 allocated here. A shard allocates the later ones.
   uint64_t max_id_block = 0;
+  // See ClusterMap::skipped_id_block.
+  uint64_t skipped_id_block = 0;
   std::map<NodeId, proto::ClusterNodeRecord> nodes;
   // Indexed by ShardId. Empty until the shards have been placed.
   std::vector<proto::ClusterShardRecord> shards;

@@ -78,6 +78,7 @@ void adopt_node(const proto::ClusterNodeRecord& node, const MapHistory& history,
 void adopt_nodes(StateChange& change, const proto::ClusterMapDelta& map) {
   ClusterState& state = change.next;
   if (state.cluster_id != map.cluster_id()) return;
+  state.skipped_id_block = std::max(state.skipped_id_block, map.skipped_id_block());
   state.departure_version = std::max(state.departure_version, map.departure_version());
   for (const proto::ClusterNodeRecord& node : map.nodes()) {
     adopt_node(node, map.history(), state.nodes[node.id()]);

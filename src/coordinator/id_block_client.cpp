@@ -13,9 +13,9 @@ constexpr Duration kRetryInterval = 20ms;
 constexpr Duration kUsagePollInterval = 1s;
 constexpr Duration kFirstBlockPollInterval = 1ms;
 
-// A shard that has lost data reports no transaction up to this block as aborted.
+// After a restore or a loss of data, transactions up to this block can lack a status.
 uint64_t find_lost_id_block(const ClusterMap& map) {
-  uint64_t block = 0;
+  uint64_t block = map.skipped_id_block;
   for (const auto& [id, node] : map.nodes) block = std::max(block, node.lost_id_block);
   return block;
 }

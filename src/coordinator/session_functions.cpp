@@ -176,7 +176,8 @@ Task<Value> resolve_transaction_status(Call call) {
   const auto id = static_cast<TransactionId>(argument.get_integer());
   // PostgreSQL's bootstrap and frozen transactions.
   if (id == 1 || id == 2) co_return Value::from_string("committed");
-  if (get_id_block(id) == 0) co_return Value();
+  if (get_id_block(id) <= call.session.loop.cluster_view.get_map().skipped_id_block)
+    co_return Value();
   if (argument.get_integer() < 0 ||
       get_home_shard(id) >= call.session.loop.cluster_view.get_shard_count()) {
     throw SqlError(SqlState::kInvalidParameterValue,
@@ -218,6 +219,8 @@ Task<Value> run_admin_function(Call call) {
   for (size_t index = 0; index < call.arguments.size(); ++index) {
     if (call.function.argument_types[index] == TypeId::kText) {
       request.set_node_name(std::string(call.get_text(index)));
+    } else if (kKind == proto::AdminRequest::SKIP_TRANSACTION_IDS) {
+      request.set_transaction_id(call.arguments[index].get_integer());
     } else {
       request.set_shard_id(call.arguments[index].get_integer());
     }
@@ -490,6 +493,8 @@ FunctionTable::FunctionTable() {
   add_function("tessera_remove_node", {kText}, kVoid, kVolatile,
                run_admin_function<AdminRequest::REMOVE_NODE>)
       .argument_names = {"node_name"};
+  add_function("tessera_skip_xact_ids", {kInt8}, kVoid, kVolatile,
+               run_admin_function<AdminRequest::SKIP_TRANSACTION_IDS>);
 
   for (const bool is_resolved : {false, true}) {
     const size_t first_index = definitions.size();

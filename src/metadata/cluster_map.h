@@ -94,6 +94,8 @@ struct ClusterMap {
   // The version of the last map that lost a coordinator's process, or 0 once the controller knows
   // that the membership lease of that process has expired.
   uint64_t departure_version = 0;
+  // After a restore, the ids up to this block can be those of the backup's source.
+  uint64_t skipped_id_block = 0;
 };
 
 // False if the controller has lost so many replicas of the shard that no failover can restore it.

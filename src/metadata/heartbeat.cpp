@@ -32,6 +32,7 @@ bool is_idle_heartbeat(const proto::NodeHeartbeatRequest& heartbeat) {
 void apply_map_delta(const proto::ClusterMapDelta& delta, ClusterMap& map) {
   map.version = delta.version();
   map.departure_version = delta.departure_version();
+  map.skipped_id_block = delta.skipped_id_block();
   for (const proto::ClusterNodeRecord& node : delta.nodes()) {
     map.abandonment_version = std::max(map.abandonment_version, node.abandonment().map_version());
     if (node.is_removed()) {
@@ -82,6 +83,7 @@ void merge_map_delta(const proto::ClusterMapDelta& delta, proto::SavedClusterMap
   proto::ClusterMapDelta& map = *saved_map.mutable_map();
   map.set_version(delta.version());
   map.set_departure_version(delta.departure_version());
+  map.set_skipped_id_block(delta.skipped_id_block());
   map.set_shard_count(delta.shard_count());
   map.set_cluster_id(delta.cluster_id());
   map.set_term_token(delta.term_token());

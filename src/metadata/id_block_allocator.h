@@ -13,6 +13,8 @@ namespace tessera {
 inline constexpr ShardId kIdBlockShardId = 0;
 // An abandonment skips this many blocks, to cover those allocated after the last heartbeats.
 inline constexpr uint64_t kIdBlockMargin = 1024;
+// A restore skips at least this many, to cover those that the source allocated after the backup.
+inline constexpr uint64_t kRestoreIdBlockMargin = 2 * kIdBlockMargin;
 
 // Allocates ids from a sequence of blocks of 2^block_bit_count ids. allocate_id and is_future_id
 // are thread-safe; the other methods belong to one thread.

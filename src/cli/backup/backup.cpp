@@ -345,10 +345,13 @@ void save_cluster(const BackupOptions& options, const Manifest& base, LockMethod
   BackupDirectory directory(path, options.base_path);
   ProgressMeter progress("Saved", 0);
   check_server_release();
+  const uint64_t transaction_id =
+      std::stoull(SqlConnection("").fetch_value("SELECT tessera_next_xact_id()"));
   Manifest manifest = ClusterSnapshot(directory, lock_method)
                           .save_contents(directory, base, options.thread_count, progress);
   if (!options.base_path.empty())
     manifest.base_directory = std::filesystem::relative(options.base_path, path);
+  manifest.transaction_id = transaction_id;
   directory.write_manifest(manifest);
   progress.print_progress();
 }

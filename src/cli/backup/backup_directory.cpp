@@ -14,7 +14,8 @@ namespace tessera::backup {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BackupFile, name, size, checksum, last_row_hash, base_files)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TableBackup, copy_target, parts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatabaseBackup, name, definitions, completion, tables)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest, roles, databases, base_directory)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Manifest, roles, databases, base_directory,
+                                                transaction_id)
 
 namespace {
 

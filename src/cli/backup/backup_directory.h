@@ -45,6 +45,8 @@ struct Manifest {
   std::vector<DatabaseBackup> databases;
   // For an incremental backup: the path of its base, relative to its own directory.
   std::string base_directory;
+  // An id that the source assigned during the backup. It is 0 in backups of release 0.2.
+  uint64_t transaction_id = 0;
 
   [[nodiscard]] std::vector<BackupFile> list_files() const;
 };

@@ -20,10 +20,19 @@ BackupDirectory open_directory(const BackupOptions& options, const Manifest& man
                                            : options.base_path);
 }
 
-// Returns the name of one of the cluster's databases. Throws if the cluster has been used.
-std::string check_empty_cluster() {
+// Waits for any other restore of the cluster to end. The result holds the lock.
+RestoreSession lock_cluster() {
   // A wrong address or password is not retried.
   std::ignore = SqlConnection("");
+  // An advisory lock belongs to a database, and a restore does not change which is the oldest.
+  RestoreSession session(
+      RestoreSession("").fetch_rows("SELECT datname FROM pg_database ORDER BY oid").at(0)[0]);
+  session.fetch_rows("SELECT pg_advisory_lock(hashtext('tessera restore'))");
+  return session;
+}
+
+// Returns the name of one of the cluster's databases. Throws if the cluster has been used.
+std::string check_empty_cluster() {
   const SqlConnection::Rows databases =
       RestoreSession("").fetch_rows("SELECT datname FROM pg_database ORDER BY 1");
   for (const auto& database : databases) {
@@ -71,6 +80,7 @@ void verify_backup(const BackupOptions& options) {
 void restore_backup(const BackupOptions& options) {
   const Manifest manifest = BackupDirectory(options.path).read_manifest();
   const BackupDirectory directory = open_directory(options, manifest);
+  const RestoreSession lock_holder = lock_cluster();
   const std::string first_database = check_empty_cluster();
   ProgressMeter progress("Restored", count_bytes(manifest));
   FailureLog failures;
@@ -85,6 +95,10 @@ void restore_backup(const BackupOptions& options) {
     }
   };
   try {
+    RestoreSession(first_database).run_with_retries([&](SqlConnection& connection) {
+      connection.run_query(
+          fmt::format("SELECT tessera_skip_xact_ids({})", manifest.transaction_id));
+    });
     DefinitionLoader roles(first_database, failures);
     for (ScriptStatement& statement : read_script(manifest.roles))
       roles.run_statement(std::move(statement));

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "cli/backup/backup_options.h"
+#include "metadata/id_block_allocator.h"
 
 namespace tessera::backup {
 namespace {
@@ -19,6 +20,14 @@ bool has_committed(SqlConnection& connection, const std::string& transaction_id)
         fmt::format("the status of transaction {} has expired", transaction_id));
   }
   return status == "committed";
+}
+
+// A coordinator can briefly assign ids that the restore has skipped, and that have no status.
+std::string fetch_transaction_id(SqlConnection& connection) {
+  std::string id = connection.fetch_value("SELECT txid_current()");
+  if (get_id_block(std::stoull(id)) <= kRestoreIdBlockMargin)
+    throw QueryError({"40001", "the coordinator still assigns skipped transaction ids"}, nullptr);
+  return id;
 }
 
 }  // namespace
@@ -53,7 +62,7 @@ std::optional<QueryError> RestoreSession::try_transaction(
     connection.run_query("BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE");
     try {
       run_statements(connection);
-      transaction_id = connection.fetch_value("SELECT txid_current()");
+      transaction_id = fetch_transaction_id(connection);
       connection.run_query("COMMIT");
     } catch (const QueryError& error) {
       if (error.kind != bench::ErrorKind::kUnexpected || error.sqlstate == kDiskFullState) throw;

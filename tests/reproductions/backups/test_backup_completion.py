@@ -80,3 +80,13 @@ def test_backup_truncates_roles_on_full_tmpdir(start_cluster, tmp_path):
     target.run_tool("restore", tmp_path / "backup", check=False)
     query = "SELECT count(*) FROM pg_user"
     check_equal(target.run_script(query), source.run_script(query))
+
+
+def test_concurrent_restores_duplicate_rows(start_cluster, tmp_path):
+    """BAK-3, BAK-4: of several concurrent restores, one loads the rows and the others fail."""
+    source, target = (start_cluster(workers=3, threads=1) for _ in range(2))
+    source.run_script("CREATE TABLE ledger AS SELECT 1000 cents")
+    source.run_tool("backup", tmp_path / "backup")
+    restores = [target.start_tool("restore", tmp_path / "backup") for _ in range(3)]
+    check_equal(sorted(restore.wait(60) for restore in restores), [0, 1, 1])
+    check_equal(target.run_script("SELECT sum(cents) FROM ledger"), "1000")

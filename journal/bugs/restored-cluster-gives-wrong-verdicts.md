@@ -1,0 +1,22 @@
+# A restored cluster gave wrong verdicts for the source's transactions
+
+**Found by:** an independent model run that tested the operator's tools.
+
+**Symptom:** After a restore, lookups returned `aborted` for payments that the backup had, so the retry recipe paid
+again. Later they returned `committed` for payments that it lacked.
+
+**Cause:** Every cluster allocates ids from block 1, so the new one took the source's ids for its own.
+
+**Fix:** The manifest records an id of the source. The restore asks the controller to skip all blocks up to 2,048
+beyond it, plus a random number below 1,024. That bound is part of the cluster map: coordinators allocate above it, and
+return NULL below it without asking a shard. An older backup counts from block 0.
+
+A first block that depends on the time would also cover `pg_restore`. It was not chosen because every id would
+then exceed 2^53, where JavaScript numbers lose precision.
+
+**Cost:** A restore needs a controller, and ids can exceed 2^53 from a cluster's second restore on. Lookups in the new
+cluster before the restore has begun are still wrong, and after `pg_restore` the operator must call
+`tessera_skip_xact_ids`. Two clusters that are restored from one backup share a block with a probability of about 1 in
+1,024 for each block that they use.
+
+**Tests:** `test_restored_cluster_gives_wrong_verdicts`.
