@@ -13,6 +13,8 @@
 
 namespace tessera {
 
+class PortalNames;
+
 // A parameter that is decoded with each plan, because the labels of its enum can have changed.
 struct EnumParameter {
   size_t index = 0;
@@ -42,6 +44,8 @@ struct Portal {
   std::optional<StatementView> view = std::nullopt;
   // Set if `view` was acquired before the start: the session's settings at that time.
   std::unique_ptr<BindingSettings> view_settings{};
+  // Set for a plan with session calls once other statements can run before its end.
+  std::shared_ptr<PortalNames> names{};
   // For EXPLAIN ANALYZE, whose rows are discarded.
   PlanStatistics* statistics = nullptr;
   // Set during MOVE.

@@ -10,6 +10,7 @@
 #include "coordinator/copy/single_shard_dispatcher.h"
 #include "coordinator/locks/target_locks.h"
 #include "coordinator/membership_lease.h"
+#include "coordinator/portal_names.h"
 #include "coordinator/portal_plan.h"
 #include "coordinator/session_computation.h"
 #include "coordinator/system_catalogs/dump_consistency.h"
@@ -290,6 +291,13 @@ Task<> lock_statement(SessionContext& session, StatementCompiler& compiler,
     co_await authorize_statement(session, statement.compiled);
 }
 
+Task<> resolve_portal_names(SessionContext& session, Portal& portal) {
+  const std::shared_ptr<const StatementPlan> plan = portal.statement->compiled->plan;
+  if (portal.names || !plan || !plan->has_session_calls) co_return;
+  portal.names = std::make_shared<PortalNames>();
+  co_await portal.names->resolve_names(session, *plan, portal.parameters);
+}
+
 }  // namespace
 
 Task<> lock_query_tables(SessionContext& session, StatementCompiler& compiler,
@@ -301,6 +309,7 @@ Task<> lock_query_tables(SessionContext& session, StatementCompiler& compiler,
 Task<> acquire_portal_view(SessionContext& session, StatementCompiler& compiler, Portal& portal) {
   if (!check_membership_lease(session.loop)) co_await acquire_membership_lease(session);
   co_await lock_query_tables(session, compiler, *portal.statement, /*locks_all=*/true);
+  co_await resolve_portal_names(session, portal);
   const std::span<const std::string> search_path = session.catalog.get_search_path();
   portal.view_settings =
       std::make_unique<BindingSettings>(std::vector(search_path.begin(), search_path.end()),
@@ -340,6 +349,11 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
   const absl::Cleanup reset_portal_number = [&] {
     if (can_precede_savepoint) session.advisory_locks.set_portal_number(std::nullopt);
   };
+  if (portal.names) co_await portal.names->refresh_sequences(session);
+  const absl::Cleanup restore_names = [&session, outer_names = session.portal_names] {
+    session.portal_names = outer_names;
+  };
+  session.portal_names = portal.names.get();
   RowBatch batch;
   DistributedTransaction& transaction = session.transaction.get_distributed_transaction();
   TransactionSpeculation& speculation = session.transaction.get_speculation();
@@ -454,6 +468,7 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
       } else if (!portal.view && plan != nullptr && plan->takes_locks && can_suspend_plan(*plan)) {
         portal.view = transaction.get_statement_view();
       }
+      if (has_more && starts_plan) co_await resolve_portal_names(session, portal);
       co_return progress;
     } catch (SqlError& error) {
       hide_row_values(session, *statement.compiled, error);

@@ -22,6 +22,7 @@ namespace tessera {
 
 class PortalTable;
 class TargetLocks;
+class PortalNames;
 
 // The state of one session that statements work with.
 struct SessionContext final : SessionServices {
@@ -57,6 +58,7 @@ struct SessionContext final : SessionServices {
   AccessShareLocks access_share_locks{loop, transaction, settings};
   // Those of the running statement, or null.
   TargetLocks* target_locks = nullptr;
+  const PortalNames* portal_names = nullptr;
   DeferrableKeys deferrable_keys{*this};
   SessionSequenceValues sequence_values;
   // Keeps the text of the last schema change's command tag.

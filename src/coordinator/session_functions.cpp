@@ -11,6 +11,7 @@
 #include "coordinator/indexes/index_storage.h"
 #include "coordinator/monitoring/lock_views.h"
 #include "coordinator/monitoring/statistics_views.h"
+#include "coordinator/portal_names.h"
 #include "coordinator/replica_check.h"
 #include "coordinator/sequences/sequence_ddl.h"
 #include "coordinator/sequences/sequence_functions.h"
@@ -43,19 +44,22 @@ Task<ast::TableName> parse_authorized_name(SessionContext& session, std::string_
   co_return name;
 }
 
-bool takes_resolved_name(const SessionFunction& function) {
-  return get_session_functions()[function.id].takes_resolved_name;
-}
-
-SequenceChecks get_sequence_checks(const SessionFunction& function) {
-  if (get_session_functions()[function.id].is_identity_default) return SequenceChecks::kNone;
-  return takes_resolved_name(function) ? SequenceChecks::kSequence
-                                       : SequenceChecks::kSequenceAndSchema;
+// Returns the name of the sequence in the first argument, and the privileges to check.
+std::pair<std::string_view, SequenceChecks> get_sequence_argument(const Call& call) {
+  const SessionFunctionDefinition& function = get_session_functions()[call.function.id];
+  if (function.is_identity_default) return {call.get_text(0), SequenceChecks::kNone};
+  if (const PortalNames* names = call.session.portal_names) {
+    if (const std::string* name = names->find_sequence_name(call.get_text(0)))
+      return {*name, SequenceChecks::kSequence};
+  }
+  return {call.get_text(0), function.takes_resolved_name ? SequenceChecks::kSequence
+                                                         : SequenceChecks::kSequenceAndSchema};
 }
 
 Task<ast::TableName> parse_sequence_name(Call call) {
-  if (takes_resolved_name(call.function)) co_return parse_table_name(call.get_text(0));
-  co_return co_await parse_authorized_name(call.session, call.get_text(0));
+  const auto [text, checks] = get_sequence_argument(call);
+  if (checks != SequenceChecks::kSequenceAndSchema) co_return parse_table_name(text);
+  co_return co_await parse_authorized_name(call.session, text);
 }
 
 Task<DescriptorPtr> resolve_table(SessionContext& session, std::string_view text) {
@@ -263,8 +267,8 @@ Task<Value> change_setting(Call call) {
 }
 
 Task<Value> call_nextval(Call call) {
-  co_return Value::from_integer(co_await advance_sequence(call.session, call.get_text(0),
-                                                          get_sequence_checks(call.function)));
+  const auto [text, checks] = get_sequence_argument(call);
+  co_return Value::from_integer(co_await advance_sequence(call.session, text, checks));
 }
 
 Task<Value> call_currval(Call call) {
@@ -534,6 +538,13 @@ FunctionTable::FunctionTable() {
   add_function("current_schema", {}, kName, kStable, get_schema);
 }
 
+const Value* find_portal_alias(const Call& call) {
+  const PortalNames* names = call.session.portal_names;
+  return names == nullptr ? nullptr : names->find_alias(call.function, call.arguments);
+}
+
+Task<Value> return_value(Value value) { co_return value; }
+
 const FunctionTable& get_function_table() {
   static const FunctionTable kTable;
   return kTable;
@@ -549,10 +560,11 @@ std::optional<Value> try_call_session_function(SessionContext& session,
                                                const SessionFunction& function,
                                                std::span<const Value> arguments) {
   if (get_function_table().implementations[function.id] == call_nextval) {
-    const std::optional<int64_t> value =
-        try_advance_sequence(session, arguments[0].get_string(), get_sequence_checks(function));
+    const auto [text, checks] = get_sequence_argument({session, function, arguments});
+    const std::optional<int64_t> value = try_advance_sequence(session, text, checks);
     return value ? std::optional(Value::from_integer(*value)) : std::nullopt;
   }
+  if (const Value* alias = find_portal_alias({session, function, arguments})) return *alias;
   const std::span<const CatalogFunction> functions = get_catalog_functions();
   const CatalogReader* catalog = session.system_catalog.find_reader();
   if (catalog == nullptr || function.id >= functions.size()) return std::nullopt;
@@ -572,7 +584,9 @@ bool is_repeatable_function(const SessionFunction& function) {
 
 Task<Value> call_session_function(SessionContext& session, const SessionFunction& function,
                                   std::span<const Value> arguments) {
-  return get_function_table().implementations[function.id]({session, function, arguments});
+  const Call call{session, function, arguments};
+  if (const Value* alias = find_portal_alias(call)) return return_value(*alias);
+  return get_function_table().implementations[function.id](call);
 }
 
 }  // namespace tessera

@@ -168,16 +168,18 @@ ExpressionPtr ExpressionBinder::bind_session_function(const ast::Expression& cal
                              takes_name && values.empty();
     values.push_back(bind_expression(is_named || is_relation ? argument.arguments[0] : argument));
   }
+  const bool has_text_name = !values.empty() && values[0]->type.id == TypeId::kText;
   if (takes_name && !values.empty() &&
       (values[0]->type.id == TypeId::kOid || values[0]->type.id == TypeId::kRegclass)) {
     values[0] = builder_.coerce(builder_.coerce(values[0], TypeId::kRegclass), TypeId::kText,
                                 CastContext::kExplicit);
     is_resolved = true;
   }
-  is_resolved =
-      is_resolved && absl::c_any_of(state_.context.session_functions, [&](const auto& function) {
+  const bool is_sequence_function =
+      absl::c_any_of(state_.context.session_functions, [&](const auto& function) {
         return function.takes_resolved_name && function.name == call.text;
       });
+  is_resolved &= is_sequence_function;
 
   std::vector<const SessionFunctionDefinition*> candidates;
   std::vector<std::vector<TypeId>> candidate_types;
@@ -207,6 +209,11 @@ ExpressionPtr ExpressionBinder::bind_session_function(const ast::Expression& cal
     arguments[indexes[index]] = std::move(value);
   }
   ExpressionPtr result = make_session_call(function, std::move(arguments));
+  if (is_sequence_function && has_text_name) {
+    Expression marked_call = *result;
+    marked_call.index = kTextNameCallIndex;
+    result = make_expression(std::move(marked_call));
+  }
   record_session_calls(state_, result);
   return result;
 }

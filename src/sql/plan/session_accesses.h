@@ -7,6 +7,10 @@
 
 namespace tessera {
 
+// The `index` of a session call whose first argument had the type text before any coercion. As in
+// PostgreSQL, each such call of a sequence function resolves that name again.
+inline constexpr uint32_t kTextNameCallIndex = 1;
+
 // These test `node` itself, not its children.
 bool is_session_call(const Expression& node, std::string_view name);
 bool is_sequence_read(const Expression& node);
