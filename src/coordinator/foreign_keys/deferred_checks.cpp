@@ -26,46 +26,13 @@ void replace_key_table_name(RelationDescriptor& table, const QualifiedName& old_
   }
 }
 
-std::optional<bool> DeferredChecks::Modes::find_named_mode(
-    const QualifiedName& table, const std::string& constraint_name) const {
-  const auto find_mode = [](const auto& modes, const auto& name) {
-    const auto entry = modes.find(name);
-    return entry == modes.end() ? std::nullopt : std::optional(entry->second);
-  };
-  const auto moved = by_moved_table.find(table);
-  return moved != by_moved_table.end()
-             ? find_mode(moved->second, constraint_name)
-             : find_mode(by_name, QualifiedName{table.schema, constraint_name});
-}
-
-void DeferredChecks::Modes::set_named_mode(const QualifiedName& constraint, bool is_deferred) {
-  by_name[constraint] = is_deferred;
-  for (auto& [table, modes] : by_moved_table) {
-    if (table.schema == constraint.schema) modes[constraint.name] = is_deferred;
-  }
-}
-
-void DeferredChecks::Modes::follow_rename(const QualifiedName& old_name,
-                                          const QualifiedName& new_name) {
-  if (auto entry = by_moved_table.extract(old_name)) {
-    by_moved_table[new_name] = std::move(entry.mapped());
-  } else if (new_name.schema != old_name.schema) {
-    auto& modes = by_moved_table[new_name] = {};
-    for (const auto& [constraint, is_deferred] : by_name) {
-      if (constraint.schema == old_name.schema) modes[constraint.name] = is_deferred;
-    }
-  }
-}
-
 bool DeferredChecks::is_deferred(const ReferenceChange& change) const {
-  const ForeignKey& key = change.get_key();
-  return is_deferred(get_referencing_table(change), key.name, key.timing);
+  return is_deferred(change.get_key().oid, change.get_key().timing);
 }
 
-bool DeferredChecks::is_deferred(const QualifiedName& table, const std::string& constraint_name,
-                                 ConstraintTiming timing) const {
+bool DeferredChecks::is_deferred(uint32_t oid, ConstraintTiming timing) const {
   if (timing == ConstraintTiming::kNotDeferrable) return false;
-  if (const auto mode = modes_.find_named_mode(table, constraint_name)) return *mode;
+  if (const auto mode = modes_.by_oid.find(oid); mode != modes_.by_oid.end()) return mode->second;
   return modes_.for_all.value_or(timing == ConstraintTiming::kDeferred);
 }
 
@@ -92,7 +59,6 @@ void DeferredChecks::add_check(ReferenceChange change) {
 }
 
 void DeferredChecks::follow_rename(const QualifiedName& old_name, const QualifiedName& new_name) {
-  modes_.follow_rename(old_name, new_name);
   // By the id and the version of the original.
   std::map<std::pair<RelationId, uint64_t>, std::shared_ptr<RelationDescriptor>> copies;
   for (size_t index = 0; index < checks_.size(); ++index) {

@@ -21,15 +21,8 @@ class DeferredChecks {
   // Whether deferrable constraints are deferred, where SET CONSTRAINTS has said so.
   struct Modes {
     std::optional<bool> for_all;
-    // By the schema and name of the constraint.
-    std::map<QualifiedName, bool> by_name;
-    // Replaces `by_name` for each table that has changed its schema, by the constraint's name.
-    std::map<QualifiedName, std::map<std::string, bool>> by_moved_table;
-
-    [[nodiscard]] std::optional<bool> find_named_mode(const QualifiedName& table,
-                                                      const std::string& constraint_name) const;
-    void set_named_mode(const QualifiedName& constraint, bool is_deferred);
-    void follow_rename(const QualifiedName& old_name, const QualifiedName& new_name);
+    // By the OID of the foreign key or the index.
+    std::map<uint32_t, bool> by_oid;
   };
   // The state at a savepoint.
   struct Mark {
@@ -40,8 +33,7 @@ class DeferredChecks {
   };
 
   [[nodiscard]] bool is_deferred(const ReferenceChange& change) const;
-  [[nodiscard]] bool is_deferred(const QualifiedName& table, const std::string& constraint_name,
-                                 ConstraintTiming timing) const;
+  [[nodiscard]] bool is_deferred(uint32_t oid, ConstraintTiming timing) const;
   [[nodiscard]] bool has_checks() const { return checks_.size() > taken_indexes_.size(); }
   // Throws 55006, naming `command`, if a change of `table` awaits its check.
   void reject_pending_checks(const RelationDescriptor& table, std::string_view command) const;

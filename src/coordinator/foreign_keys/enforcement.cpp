@@ -188,14 +188,17 @@ bool is_key_dropped(const SessionCatalog& catalog, const ReferenceChange& change
   });
 }
 
-// Returns the schema of the first constraint that `name` can mean.
-Task<std::string> resolve_constraint(SessionContext& session,
-                                     std::span<const DescriptorPtr> entries,
-                                     const ast::TableName& name, bool must_be_deferrable) {
+// Returns the OIDs of the foreign keys and indexes that are called `name`, in the first schema that
+// has such a constraint.
+Task<std::vector<uint32_t>> resolve_constraint(SessionContext& session,
+                                               std::span<const DescriptorPtr> entries,
+                                               const ast::TableName& name,
+                                               bool must_be_deferrable) {
   co_await session.catalog.check_schema(name);
   for (const std::string& schema :
        name.schema.empty() ? session.catalog.get_search_path() : std::span(&name.schema, 1)) {
     bool is_found = false;
+    std::vector<uint32_t> oids;
     for (const DescriptorPtr& table : entries) {
       if (table->schema != schema || !has_constraint(*table, name.name)) continue;
       const ForeignKey* key = find_foreign_key(*table, name.name);
@@ -207,8 +210,10 @@ Task<std::string> resolve_constraint(SessionContext& session,
                        name.name);
       }
       is_found = true;
+      if (key != nullptr) oids.push_back(key->oid);
+      if (index != nullptr) oids.push_back(index->oid);
     }
-    if (is_found) co_return schema;
+    if (is_found) co_return oids;
   }
   throw SqlError(SqlState::kUndefinedObject, R"(constraint "{}" does not exist)", name.name);
 }
@@ -450,9 +455,9 @@ Task<> ForeignKeyEnforcer::set_constraints(const ast::SetConstraintsStatement& s
   } else {
     const std::vector<DescriptorPtr> entries = co_await session_.catalog.list_entries();
     for (const ast::TableName& name : statement.constraints) {
-      std::string schema =
+      const std::vector<uint32_t> oids =
           co_await resolve_constraint(session_, entries, name, statement.is_deferred);
-      deferred_.get_modes().set_named_mode({std::move(schema), name.name}, statement.is_deferred);
+      for (const uint32_t oid : oids) deferred_.get_modes().by_oid[oid] = statement.is_deferred;
     }
   }
   co_await session_.deferrable_keys.verify_pending_keys(/*includes_deferred=*/false);

@@ -10,10 +10,8 @@
 
 namespace tessera {
 
-bool DeferrableKeys::is_deferred(const RelationDescriptor& table,
-                                 const IndexDescriptor& index) const {
-  return session_.foreign_keys.get_deferred_checks().is_deferred(table.get_qualified_name(),
-                                                                 index.name, index.timing);
+bool DeferrableKeys::is_deferred(const IndexDescriptor& index) const {
+  return session_.foreign_keys.get_deferred_checks().is_deferred(index.oid, index.timing);
 }
 
 Task<> DeferrableKeys::enforce_keys(std::span<const DescriptorPtr> tables,
@@ -28,7 +26,7 @@ Task<> DeferrableKeys::enforce_keys(std::span<const DescriptorPtr> tables,
       const IndexDescriptor& index = table->indexes[position];
       const auto written = operations_by_index.find(index.id);
       if (written == operations_by_index.end()) continue;
-      if (!is_deferred(*table, index)) {
+      if (!is_deferred(index)) {
         co_await verify_keys(table, position, written->second);
         continue;
       }
@@ -58,7 +56,7 @@ Task<> DeferrableKeys::verify_pending_keys(bool includes_deferred) {
       table = *renamed;
     }
     const auto index = std::ranges::find(table->indexes, index_oid, &IndexDescriptor::oid);
-    if (index != table->indexes.end() && (includes_deferred || !is_deferred(*table, *index))) {
+    if (index != table->indexes.end() && (includes_deferred || !is_deferred(*index))) {
       Task<> verification = verify_keys(table, index - table->indexes.begin(), pending);
       co_await run_hiding_row_values(session_, std::move(verification));
     }

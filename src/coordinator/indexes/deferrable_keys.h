@@ -38,8 +38,7 @@ class DeferrableKeys {
     std::vector<SpilledBlock> spilled_operations;
   };
 
-  [[nodiscard]] bool is_deferred(const RelationDescriptor& table,
-                                 const IndexDescriptor& index) const;
+  [[nodiscard]] bool is_deferred(const IndexDescriptor& index) const;
   Task<> verify_keys(DescriptorPtr table, uint32_t position, const PendingKeys& pending);
   Task<> verify_keys(DescriptorPtr table, uint32_t position, std::string_view operations);
 

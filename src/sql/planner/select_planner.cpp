@@ -262,12 +262,32 @@ class SelectPlanner {
     }
   }
 
+  // The arguments are computed before the sort, and in PostgreSQL between the rows of `outputs`.
+  static void reject_dependent_arguments(const WindowNode& window, const ExpressionUses& outputs) {
+    if (window.partition_keys.empty() && window.order_keys.empty()) return;
+    SessionAccesses argument_accesses;
+    for (const WindowCall& call : window.calls) {
+      for (const ExpressionPtr& argument : call.arguments) argument_accesses.add_calls(*argument);
+      if (call.filter) argument_accesses.add_calls(*call.filter);
+    }
+    SessionAccesses output_accesses;
+    for (const ExpressionPtr* output : outputs) output_accesses.add_calls(**output);
+    if (argument_accesses.reads_from(output_accesses) ||
+        output_accesses.reads_from(argument_accesses)) {
+      throw SqlError(
+          SqlState::kFeatureNotSupported,
+          "passing a sequence value or a setting between the select list and an argument "
+          "of a window function with ORDER BY or PARTITION BY is not supported");
+    }
+  }
+
   void plan_last_window() {
     WindowNode window = std::move(select_.windows.back());
     select_.windows.pop_back();
     if (window.calls.empty()) return;
     for (WindowCall& call : window.calls) guard_filtered_arguments(call);
     const ExpressionUses later_uses = list_output_uses(select_);
+    reject_dependent_arguments(window, later_uses);
     pipeline_.compute_uses(list_uses(window), later_uses);
     pipeline_.gather_rows();
     std::vector<SortKey> keys;
