@@ -5,13 +5,12 @@ import time
 import pytest
 
 from reproductions.harness.placements import read_placements
-from reproductions.harness.promises import check_promise, intermittent_bug, require_timing
+from reproductions.harness.promises import check_promise, require_timing
 from reproductions.harness.statements import receive_sqlstate, run_statement, send_statement
 from sql_client import wait_until
 
 
 @pytest.mark.exclusive
-@intermittent_bug
 def test_skip_locked_finds_restored_lock(start_cluster, disk_faults):
     """LOCK-5: SKIP LOCKED does not skip a row that an acknowledged commit has only locked."""
     cluster = start_cluster(shards=8, threads=1, workers=3, replicas=1)

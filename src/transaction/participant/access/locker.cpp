@@ -19,6 +19,8 @@ constexpr Duration kMaxProbeInterval = 256ms;
 constexpr Duration kMaxInternalLockWait = 1s;
 // A transaction that has been prepared for longer than this is probably in doubt.
 constexpr Duration kMaxOutcomeDelay = 200ms;
+// Long enough to decide a transaction whose coordinator has gone silent.
+constexpr Duration kMaxInDoubtWait = 5s;
 
 bool is_locked_in_window(const RowEntry& row) {
   const auto has_window_lock = [&](const ShardTransaction* transaction) {
@@ -45,6 +47,26 @@ Task<> wait_for_release(RequestContext& context, const RequestTarget& target,
   const TimePoint start_time =
       awaits_outcome ? holder->commit.get_prepare_time() : context.environment.loop.get_time();
   co_await context.wait_for_transaction(target, *holder, start_time + kMaxOutcomeDelay);
+}
+
+// The client of the prepared `holder` can know of its commit, so its locks must not be skipped.
+// Returns when it is no longer prepared. Throws 55P03 after lock_timeout, or else 40001 after
+// kMaxInDoubtWait.
+Task<> wait_for_outcome(RequestContext& context, const RequestTarget& target,
+                        ShardTransactionPointer holder) {
+  const Duration lock_timeout(context.request.locking().lock_timeout_nanoseconds());
+  const bool uses_lock_timeout = lock_timeout != Duration::zero() && lock_timeout < kMaxInDoubtWait;
+  EventLoop& loop = context.environment.loop;
+  const TimePoint deadline = loop.get_time() + (uses_lock_timeout ? lock_timeout : kMaxInDoubtWait);
+  while (holder->commit.is_prepared() && !holder->resolution.is_outcome_queued) {
+    if (loop.get_time() >= deadline) {
+      throw SqlError(
+          uses_lock_timeout ? SqlState::kLockNotAvailable : SqlState::kSerializationFailure,
+          "could not obtain lock: the outcome of transaction {} is unknown on shard {}", holder->id,
+          target.primary->get_shard_id());
+    }
+    co_await context.wait_for_transaction(target, *holder, deadline);
+  }
 }
 
 // A holder that takes longer than kMaxInternalLockWait is probably waiting for a client. It is
@@ -74,12 +96,27 @@ ShardTransactionPointer find_conflicting_holder(
 
 // `find_lock` returns the requested lock, or null.
 Task<> wait_for_finishing_holders(RequestContext& context, const RequestTarget& target,
-                                  LockMode mode, absl::FunctionRef<const Lock*()> find_lock) {
+                                  LockPolicy policy, absl::FunctionRef<const Lock*()> find_lock) {
   const auto is_match = [&](const ShardTransaction& holder) {
     return is_finishing(holder, context.environment.loop.get_time());
   };
-  while (ShardTransactionPointer holder = find_conflicting_holder(find_lock(), mode, is_match)) {
-    co_await wait_for_release(context, target, std::move(holder));
+  const auto is_open = [&](const ShardTransaction& holder) {
+    return holder.commit.is_active() && holder.id != target.transaction->id;
+  };
+  const auto is_prepared = [](const ShardTransaction& holder) {
+    return holder.commit.is_prepared();
+  };
+  while (true) {
+    while (ShardTransactionPointer holder =
+               find_conflicting_holder(find_lock(), policy.mode, is_match)) {
+      co_await wait_for_release(context, target, std::move(holder));
+    }
+    if (policy.wait_policy != LockWaitPolicy::kSkipLocked ||
+        find_conflicting_holder(find_lock(), policy.mode, is_open))
+      co_return;
+    ShardTransactionPointer holder = find_conflicting_holder(find_lock(), policy.mode, is_prepared);
+    if (!holder) co_return;
+    co_await wait_for_outcome(context, target, std::move(holder));
   }
 }
 
@@ -93,7 +130,7 @@ Task<> Locker::lock_relation(const RequestTarget& target) {
           : LockMode::kRowExclusive,
       context_.request.locking().is_nowait() ? LockWaitPolicy::kNoWait : LockWaitPolicy::kWait};
   if (policy.wait_policy != LockWaitPolicy::kWait) {
-    co_await wait_for_finishing_holders(context_, target, policy.mode, [&] {
+    co_await wait_for_finishing_holders(context_, target, policy, [&] {
       const auto& locks = target.primary->get_locks().get_relation_locks();
       const auto found = locks.find(relation_id);
       return found == locks.end() ? nullptr : &found->second;
@@ -267,6 +304,11 @@ Task<bool> Locker::wait_for_spilled_locks(const RequestTarget& target, RowIdView
       co_await wait_for_release(context_, target, conflict->owner);
       continue;
     }
+    if (policy.wait_policy == LockWaitPolicy::kSkipLocked &&
+        conflict->owner->commit.is_prepared()) {
+      co_await wait_for_outcome(context_, target, conflict->owner);
+      continue;
+    }
     if (policy.wait_policy != LockWaitPolicy::kWait && conflict->is_window_lock) {
       if (context_.environment.loop.get_time() >= window_deadline) throw make_window_lock_error();
       co_await context_.wait_for_transaction(target, *conflict->owner, window_deadline);
@@ -296,7 +338,7 @@ Task<RowEntry*> Locker::acquire_row_lock(const RequestTarget& target, RelationId
     return found == rows.end() ? nullptr : &found->second.lock;
   };
   while (policy.wait_policy != LockWaitPolicy::kWait) {
-    co_await wait_for_finishing_holders(context_, target, policy.mode, find_lock);
+    co_await wait_for_finishing_holders(context_, target, policy, find_lock);
     const ShardTransactionPointer holder = find_conflicting_holder(
         find_lock(), policy.mode,
         [](const ShardTransaction& other) { return other.locks.is_internal; });
