@@ -14,7 +14,7 @@
 namespace tessera {
 namespace {
 
-// A transaction is terminated once two consecutive checks have found it.
+// A transaction is aborted once two consecutive checks have found it.
 constexpr Duration kCheckInterval = 1s;
 
 // Returns the transactions for whose catalog rows those of `session` wait, also indirectly.
@@ -63,26 +63,35 @@ Task<std::set<uint32_t>> list_administrators(SessionContext& session, const Role
   co_return oids;
 }
 
-Task<> terminate_blockers(SessionContext& session, const RoleDirectory& roles,
-                          const std::set<TransactionId>& blocker_ids) {
+Task<bool> is_administrator(SessionContext& session, const RoleDirectory& roles, uint32_t role_oid,
+                            uint32_t database_oid) {
+  const std::set<uint32_t> oids = co_await list_administrators(session, roles, database_oid);
+  co_return oids.contains(kPublicRoleOid) ||
+      std::ranges::any_of(roles.list_memberships(role_oid, /*requires_inherit=*/false),
+                          [&](uint32_t oid) { return oids.contains(oid); });
+}
+
+Task<> abort_blockers(SessionContext& session, const RoleDirectory& roles, const RoleRights& rights,
+                      const std::set<TransactionId>& blocker_ids) {
+  if (!rights.has_rights_of(kSignalBackendRoleOid) &&
+      !co_await is_administrator(session, roles, rights.get_role_oid(),
+                                 session.catalog.get_database_oid()))
+    co_return;
+  DistributedTransaction& transaction = session.transaction.get_distributed_transaction();
   const proto::SessionActivityResponse activity = co_await fetch_locking_sessions(session.loop);
   for (const auto& other : activity.sessions()) {
-    if (std::ranges::none_of(other.transaction_ids(),
-                             [&](TransactionId id) { return blocker_ids.contains(id); }))
-      continue;
-    const std::set<uint32_t> administrators =
-        co_await list_administrators(session, roles, other.database_oid());
-    if (administrators.contains(kPublicRoleOid) ||
-        std::ranges::any_of(roles.list_memberships(other.role_oid(), /*requires_inherit=*/false),
-                            [&](uint32_t oid) { return administrators.contains(oid); }))
-      continue;
-    if (other.process_id() == 0 ||
-        !co_await signal_session(session, other.process_id(), /*is_termination=*/true))
-      continue;
-    session.send_notice(
-        NoticeSeverity::kWarning,
-        {SqlState::kWarning, R"(terminated session {} of role "{}", which held a catalog lock)",
-         other.process_id(), other.role_name()});
+    for (const TransactionId id : other.transaction_ids()) {
+      if (other.process_id() == 0 || !blocker_ids.contains(id)) continue;
+      if (co_await is_administrator(session, roles, other.role_oid(), other.database_oid())) break;
+      if (co_await transaction.resolve_transaction(id, /*force_abort=*/true) !=
+          TransactionStatus::kAborted)
+        continue;
+      session.send_notice(
+          NoticeSeverity::kWarning,
+          {SqlState::kWarning,
+           R"(aborted the transaction of session {} of role "{}", which held a catalog lock)",
+           other.process_id(), other.role_name()});
+    }
   }
 }
 
@@ -94,15 +103,15 @@ Task<> run_command(Task<> command, bool& has_ended, WaitQueue& command_ended) {
   co_await command;
 }
 
-Task<> watch_blockers(SessionContext& session, const RoleDirectory& roles, const bool& has_ended,
-                      WaitQueue& command_ended) {
+Task<> watch_blockers(SessionContext& session, const RoleDirectory& roles, const RoleRights& rights,
+                      const bool& has_ended, WaitQueue& command_ended) {
   std::set<TransactionId> previous_ids;
   while (!has_ended && !co_await command_ended.wait_for_notification(
                            session.loop.event_loop, session.get_time() + kCheckInterval)) {
     std::set<TransactionId> blocker_ids = co_await fetch_catalog_blockers(session);
     std::erase_if(previous_ids, [&](TransactionId id) { return !blocker_ids.contains(id); });
     try {
-      if (!previous_ids.empty()) co_await terminate_blockers(session, roles, previous_ids);
+      if (!previous_ids.empty()) co_await abort_blockers(session, roles, rights, previous_ids);
     } catch (const SqlError& error) {
       // The next check repeats a read of the catalog that a failover has interrupted.
       if (error.sqlstate != SqlState::kSerializationFailure) throw;
@@ -115,13 +124,12 @@ Task<> watch_blockers(SessionContext& session, const RoleDirectory& roles, const
 
 Task<> run_revocation(SessionContext& session, Task<> command) {
   const auto roles = co_await session.access.load_roles();
-  if (!(co_await session.access.load_rights()).has_rights_of(kSignalBackendRoleOid))
-    co_return co_await command;
+  const RoleRights rights = co_await session.access.load_rights();
   bool has_ended = false;
   WaitQueue command_ended;
   TaskGroup tasks(session.loop.event_loop);
   tasks.start_task(run_command(std::move(command), has_ended, command_ended));
-  tasks.start_task(watch_blockers(session, *roles, has_ended, command_ended));
+  tasks.start_task(watch_blockers(session, *roles, rights, has_ended, command_ended));
   co_await tasks.wait_for_tasks();
 }
 

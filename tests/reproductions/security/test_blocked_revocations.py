@@ -3,8 +3,8 @@
 import psycopg
 import pytest
 
-from reproductions.harness.promises import check_equal, known_bug
-from reproductions.harness.statements import get_sqlstate, run_statement
+from reproductions.harness.promises import check_equal
+from reproductions.harness.statements import get_sqlstate, run_statement, send_statement
 
 
 @pytest.mark.parametrize(
@@ -50,7 +50,6 @@ def test_role_change_waits_for_database_creator(start_cluster):
     check_equal(get_sqlstate(superuser, "ALTER ROLE analyst NOLOGIN"), "55P03")
 
 
-@known_bug
 def test_open_transaction_blocks_revoke_of_owner(start_cluster):
     """SEC-4: an owner that cannot signal sessions revokes a privilege beside a temporary view."""
     cluster = start_cluster()
@@ -60,3 +59,28 @@ def test_open_transaction_blocks_revoke_of_owner(start_cluster):
     owner.execute("ALTER TABLE cards OWNER TO issuer; SET ROLE issuer; SET lock_timeout = '4s'")
     client.execute("BEGIN; CREATE TEMPORARY VIEW own_view AS TABLE cards")
     check_equal(run_statement(owner, "REVOKE SELECT ON cards FROM client"), "ok")
+    check_equal(get_sqlstate(client, "COMMIT"), "40001")
+
+
+def test_running_statement_blocks_revoke(start_cluster):
+    """SEC-4: a transaction also loses its catalog locks while it runs a statement."""
+    cluster = start_cluster()
+    cluster.create_role("client")
+    superuser, client = cluster.open_connection(), cluster.open_role_connection("client")
+    superuser.execute("CREATE TABLE cards (id int); SET lock_timeout = '10s'")
+    client.execute("BEGIN; SELECT pg_advisory_xact_lock(1); CREATE TEMP VIEW own AS TABLE cards")
+    send_statement(client, "SELECT pg_sleep(60)")
+    check_equal(run_statement(superuser, "REVOKE SELECT ON cards FROM client"), "ok")
+    client.cancel()
+
+
+def test_revoke_without_privileges_aborts_nothing(start_cluster):
+    """SEC-11: a role that administers nothing cannot abort another role's transaction."""
+    cluster = start_cluster()
+    for role in ("client", "guest"):
+        cluster.create_role(role)
+    client, guest = (cluster.open_role_connection(role) for role in ("client", "guest"))
+    guest.execute("CREATE TEMPORARY TABLE own (id int); SET lock_timeout = '3s'")
+    client.execute("BEGIN; ALTER ROLE CURRENT_USER SET work_mem = 100")
+    run_statement(guest, "REVOKE SELECT ON own FROM client")
+    check_equal(run_statement(client, "COMMIT"), "ok")
