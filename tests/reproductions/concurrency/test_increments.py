@@ -4,7 +4,9 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from reproductions.harness.promises import check_promise
+import pytest
+
+from reproductions.harness.promises import check_equal, check_promise
 from reproductions.harness.statements import get_sqlstate, receive_sqlstate, send_statement
 
 
@@ -27,6 +29,48 @@ def test_bulk_escrow_increment_fails_under_repeatable_read(start_cluster):
     check_promise(
         sqlstate == "00000", f"expected SQLSTATE 00000 from the increment; got {sqlstate}"
     )
+
+
+def start_increment_of_changed_rows(cluster, row_count):
+    """Returns a session that has added 10 to each row, after another session has added 1."""
+    session, other = cluster.open_connection(), cluster.open_connection()
+    session.execute(f"""
+        CREATE TABLE balances (seller_id int PRIMARY KEY, balance_cents bigint, region int);
+        ALTER TABLE balances ALTER COLUMN balance_cents SET (escrow = true);
+        INSERT INTO balances SELECT generate_series(1, {row_count}), 0, 0""")
+    session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    other.execute(ESCROW_INCREMENT)
+    check_equal(get_sqlstate(session, f"{ESCROW_INCREMENT} * 10"), "00000")
+    return session
+
+
+def count_balances(session):
+    query = "SELECT balance_cents, count(*) FROM balances GROUP BY 1"
+    return dict(session.execute(query).fetchall())
+
+
+@pytest.mark.parametrize(
+    "row_count", [60000, pytest.param(400000, marks=pytest.mark.exclusive)])
+def test_increment_of_changed_rows_exceeds_memory(start_cluster, row_count):
+    """ESC-3, ESC-4, MEM-2: such increments spill, and neither reveal nor lose the other ones."""
+    session = start_increment_of_changed_rows(start_cluster(memory_mib=256), row_count)
+    check_equal(count_balances(session), {10: row_count})
+    for seller_id in (row_count * 2 // 3, row_count):
+        condition = f"WHERE seller_id = {seller_id}"
+        session.execute(f"{ESCROW_INCREMENT} * 100 {condition}; SAVEPOINT attempt")
+        for statement in (
+            f"UPDATE balances SET region = 1 {condition}",
+            f"DELETE FROM balances {condition}",
+            f"SELECT FROM balances {condition} FOR UPDATE",
+            f"INSERT INTO balances VALUES ({seller_id}) ON CONFLICT (seller_id)"
+            " DO UPDATE SET region = 1",
+        ):
+            session.execute(f"{ESCROW_INCREMENT} {condition}")
+            check_equal(get_sqlstate(session, statement), "40001")
+            session.execute("ROLLBACK TO attempt")
+    check_equal(count_balances(session), {10: row_count - 2, 110: 2})
+    session.execute("COMMIT")
+    check_equal(count_balances(session), {11: row_count - 2, 111: 2})
 
 
 CONTENDER_COUNT = 8

@@ -130,7 +130,7 @@ class Execution final : public ShardAccess {
   Locker locker_;
   RowRechecker rechecker_{context_, locker_, reader_, provisional_};
   RowWriter writer_{context_, locker_, validator_};
-  IncrementWriter increments_{context_, locker_, validator_, provisional_};
+  IncrementWriter increments_{context_, locker_, validator_, provisional_, writer_};
   SpeculativeWriter speculation_{context_, locker_, increments_};
   SpillWriter spill_writer_{context_};
   TimePoint stabilization_time_ = TimePoint::max();

@@ -20,24 +20,21 @@ size_t sum_value_sizes(const Row& row) {
   return byte_count;
 }
 
-// Under REPEATABLE READ, an update under an exclusive lock fails for a row that has been
-// incremented since the snapshot. Returns false, without that lock, if the row is or can become
-// such a row.
-Task<bool> try_lock_unchanged_row(RequestContext& context, Locker& locker,
-                                  const RequestTarget& target, RowIdView row_id) {
-  const auto [relation_id, key] = row_id;
-  LockTable& locks = target.primary->get_locks();
+// Returns whether it has locked the row exclusively, which no transaction had locked for a change.
+Task<bool> try_lock_free_row(Locker& locker, const RequestTarget& target, RowIdView row_id) {
+  const RowTable& rows = target.primary->get_locks().get_rows();
   if (!target.primary->get_spills().is_empty())
     co_await locker.wait_for_spilled_locks(target, row_id, {kEscrowLock});
-  // The transaction has loaded the row from its own spill.
-  if (locks.is_row_held_by(*target.transaction, row_id)) co_return false;
-  const RowEntry* entry = co_await locker.acquire_row_lock(
-      target, relation_id, key, {kNoKeyUpdateLock, LockWaitPolicy::kSkipLocked});
-  if (entry == nullptr) co_return false;
-  const RowVersion newest = co_await context.read_newest_version(target, relation_id, key);
-  if (newest.commit_timestamp <= context.get_snapshot()) co_return true;
-  locks.release_row_lock(*target.transaction, locks.open_row(relation_id, key));
-  co_return false;
+  // The transaction can have loaded the row from its own spill.
+  if (const auto row = rows.find(row_id);
+      row != rows.end() &&
+      (row->second.lock.is_held_by(*target.transaction) ||
+       row->second.lock.find_holder(get_conflicting_modes(kNoKeyUpdateLock)) != nullptr)) {
+    co_return false;
+  }
+  co_return co_await locker.acquire_row_lock(target, row_id.first, row_id.second,
+                                             {kNoKeyUpdateLock, LockWaitPolicy::kSkipLocked}) !=
+      nullptr;
 }
 
 }  // namespace
@@ -52,10 +49,21 @@ Task<bool> IncrementWriter::increment_row(ShardId shard_id, RelationId relation_
     context_.check_target(target);
     // Increments cannot spill.
     if (is_memory_exhausted(context_.environment, transaction) &&
-        !locks.is_row_held_by(transaction, {relation_id, key}) &&
-        (!context_.is_repeatable_read() ||
-         co_await try_lock_unchanged_row(context_, locker_, target, {relation_id, key}))) {
-      co_return false;
+        !locks.is_row_held_by(transaction, {relation_id, key})) {
+      if (!context_.is_repeatable_read()) co_return false;
+      if (co_await try_lock_free_row(locker_, target, {relation_id, key})) {
+        const RowVersion newest = co_await context_.read_newest_version(target, relation_id, key);
+        if (!newest.value || newest.commit_timestamp <= context_.get_snapshot()) co_return false;
+        // SERIALIZABLE relies on an exclusively locked row being unchanged.
+        if (!context_.request.reports_reads()) {
+          const RowVersion seen =
+              co_await context_.read_version(target, relation_id, key, context_.get_snapshot());
+          co_return seen.value.has_value() &&
+              write_increment(target, locks.open_row(relation_id, key), *newest.value, *seen.value,
+                              missing_values, decide_increment);
+        }
+        locks.release_row_lock(transaction, locks.open_row(relation_id, key));
+      }
     }
     if (!target.primary->get_spills().is_empty())
       co_await locker_.wait_for_spilled_locks(target, {relation_id, key}, {kEscrowLock});
@@ -64,7 +72,13 @@ Task<bool> IncrementWriter::increment_row(ShardId shard_id, RelationId relation_
     const LockModes held_modes = entry.lock.get_modes(transaction);
     const auto record_lock = [&] { transaction.locks.rows.push_back(row); };
     co_await locker_.acquire_lock(target, entry.lock, &row->first, {kEscrowLock}, record_lock);
-    if (entry.is_writer(transaction)) co_return false;
+    if (entry.is_writer(transaction)) {
+      if (entry.writes.empty() || !context_.is_repeatable_read()) co_return false;
+      const auto& [command_id, value, snapshot_value] = entry.writes.back();
+      if (!value || !snapshot_value || command_id >= context_.request.command_id()) co_return false;
+      co_return write_increment(target, row, *value, *snapshot_value, missing_values,
+                                decide_increment);
+    }
     co_await load_escrow_row(target, row);
     const IncrementAction action = try_increment(target, row, decide_increment);
     if (action == IncrementAction::kApply) {
@@ -85,6 +99,28 @@ Task<bool> IncrementWriter::increment_row(ShardId shard_id, RelationId relation_
   }
 }
 
+bool IncrementWriter::can_be_replaced(const RequestTarget& target, RowIdView row_id) const {
+  const KeyChangeHistory& history = target.primary->get_key_changes();
+  return !history.is_complete_after(row_id.first, context_.get_snapshot()) ||
+         history.find_change(row_id.first, row_id.second, context_.get_snapshot());
+}
+
+bool IncrementWriter::write_increment(const RequestTarget& target, RowTable::iterator row,
+                                      std::string_view value, std::string_view snapshot_value,
+                                      const Row& missing_values,
+                                      IncrementCallback decide_increment) {
+  if (row->second.writes.empty() && can_be_replaced(target, row->first)) return false;
+  const Row current = decode_row(value);
+  EscrowOutcomes outcomes{current, current, current, /*is_snapshot_retained=*/true};
+  Increment increment;
+  if (decide_increment(outcomes, increment) != IncrementAction::kApply) return false;
+  EscrowRow escrow(current);
+  escrow.set_missing_values(missing_values);
+  writer_.write_incremented_row(target, row, escrow.add_to_version(value, increment),
+                                escrow.add_to_version(snapshot_value, increment));
+  return true;
+}
+
 Task<> IncrementWriter::load_escrow_row(const RequestTarget& target, RowTable::iterator row) {
   auto& [row_id, entry] = *row;
   if (!entry.provisional_versions.empty())
@@ -102,13 +138,10 @@ Task<> IncrementWriter::load_escrow_row(const RequestTarget& target, RowTable::i
 IncrementAction IncrementWriter::try_increment(const RequestTarget& target, RowTable::iterator row,
                                                IncrementCallback decide_increment) {
   ShardTransaction& transaction = *target.transaction;
-  const auto& [relation_id, key] = row->first;
   EscrowRow* escrow = row->second.escrow.get();
-  const KeyChangeHistory& history = target.primary->get_key_changes();
   if (escrow == nullptr ||
       escrow->is_incremented_since(transaction.id, context_.request.command_id()) ||
-      !history.is_complete_after(relation_id, context_.get_snapshot()) ||
-      history.find_change(relation_id, key, context_.get_snapshot())) {
+      can_be_replaced(target, row->first)) {
     return IncrementAction::kLockExclusively;
   }
   EscrowOutcomes outcomes{.is_snapshot_retained = context_.is_repeatable_read()};

@@ -3,6 +3,7 @@
 #include "transaction/participant/access/locker.h"
 #include "transaction/participant/access/read_validator.h"
 #include "transaction/participant/access/request_context.h"
+#include "transaction/participant/access/row_writer.h"
 #include "transaction/participant/early_release/provisional_reader.h"
 
 namespace tessera {
@@ -11,8 +12,12 @@ namespace tessera {
 class IncrementWriter {
  public:
   IncrementWriter(RequestContext& context, Locker& locker, ReadValidator& validator,
-                  ProvisionalReader& provisional)
-      : context_(context), locker_(locker), validator_(validator), provisional_(provisional) {}
+                  ProvisionalReader& provisional, RowWriter& writer)
+      : context_(context),
+        locker_(locker),
+        validator_(validator),
+        provisional_(provisional),
+        writer_(writer) {}
 
   Task<bool> increment_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                            const Row& missing_values, IncrementCallback decide_increment);
@@ -26,6 +31,13 @@ class IncrementWriter {
                         const EscrowOutcomes& outcomes, const Increment& increment);
 
  private:
+  // Whether the key can belong to another row than at the snapshot.
+  [[nodiscard]] bool can_be_replaced(const RequestTarget& target, RowIdView row_id) const;
+  // Buffers the increment as a write, which can spill. `row` is locked exclusively, and has changed
+  // since the REPEATABLE READ snapshot. Returns false like increment_row.
+  bool write_increment(const RequestTarget& target, RowTable::iterator row, std::string_view value,
+                       std::string_view snapshot_value, const Row& missing_values,
+                       IncrementCallback decide_increment);
   // The transaction holds the escrow lock of `row`.
   IncrementAction try_increment(const RequestTarget& target, RowTable::iterator row,
                                 IncrementCallback decide_increment);
@@ -34,6 +46,7 @@ class IncrementWriter {
   Locker& locker_;
   ReadValidator& validator_;
   ProvisionalReader& provisional_;
+  RowWriter& writer_;
 };
 
 }  // namespace tessera

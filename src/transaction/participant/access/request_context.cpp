@@ -162,6 +162,12 @@ void RequestContext::check_disk_space(const RequestTarget& target, RelationId re
               : "Delete fewer rows per transaction, or use TRUNCATE or DROP TABLE.");
 }
 
+void RequestContext::check_write_is_visible(const RowEntry& row) const {
+  if (row.writes.empty() || !row.writes.back().snapshot_value || !is_repeatable_read()) return;
+  throw SqlError(SqlState::kSerializationFailure,
+                 "could not serialize access due to concurrent update");
+}
+
 void RequestContext::count_written_bytes(const RequestTarget& target, size_t byte_count) {
   ShardTransaction& transaction = *target.transaction;
   has_written_ = true;

@@ -60,6 +60,9 @@ class RequestContext {
   }
   // Throws 54000 or 53200 if the transaction becomes too large.
   void count_written_bytes(const RequestTarget& target, size_t byte_count);
+  // Throws 40001 if the request's cursors do not return the last write of `row`, which the
+  // transaction has locked exclusively. See RowEntry::Write::snapshot_value.
+  void check_write_is_visible(const RowEntry& row) const;
   // Throws SqlError 53100 on a full disk. Call it before every write of `kind`.
   static void check_disk_space(const RequestTarget& target, RelationId relation_id,
                                DiskWriteKind kind = DiskWriteKind::kValue);

@@ -25,6 +25,9 @@ Task<LockedRow> RowRechecker::lock_row(ShardId shard_id, RelationId relation_id,
   }
   const bool is_written = !row->writes.empty() && row->is_writer(*target.transaction) &&
                           row->writes.back().command_id >= context_.request.command_id();
+  if (is_written && row->writes.back().snapshot_value)
+    co_return LockedRow{.state = LockedRow::State::kSkipped};
+  if (policy.mode != kKeyShareLock) context_.check_write_is_visible(*row);
   const auto unchanged_state =
       is_written ? LockedRow::State::kSkipped : LockedRow::State::kUnchanged;
   // A cursor that ignores pending changes can have missed versions at or below the snapshot.

@@ -28,8 +28,17 @@ void RowWriter::write_row(ShardId shard_id, RelationId relation_id, std::string_
   context_.check_target(target);
   RowEntry& row = target.primary->get_locks().open_row(relation_id, key)->second;
   TESSERA_CHECK(row.is_writer(*target.transaction), "write to a row that is not locked");
+  context_.check_write_is_visible(row);
   if (!value) target.transaction->writes.get_key_changes().record_deletion(relation_id, key);
   buffer_write(target, row, {relation_id, key}, std::move(value));
+}
+
+void RowWriter::write_incremented_row(const RequestTarget& target, RowTable::iterator row,
+                                      std::string value, std::string snapshot_value) {
+  context_.count_written_bytes(target, snapshot_value.size());
+  buffer_write(target, row->second, row->first, std::move(value));
+  row->second.writes.back().snapshot_value =
+      std::make_unique<std::string>(std::move(snapshot_value));
 }
 
 Task<bool> RowWriter::insert_row(ShardId shard_id, RelationId relation_id, std::string_view key,
@@ -136,6 +145,7 @@ Task<std::optional<ConflictingRow>> RowWriter::find_conflicting_row(ShardId shar
   RowEntry& row = entry->second;
   const uint32_t command_id = context_.request.command_id();
   if (!row.writes.empty()) {
+    context_.check_write_is_visible(row);
     const RowEntry::Write& write = row.writes.back();
     if (!write.value) co_return std::nullopt;
     co_return ConflictingRow{*write.value, write.command_id >= command_id};

@@ -29,6 +29,10 @@ class RowWriter {
   void release_unused_lock(ShardId shard_id, RelationId relation_id, std::string_view key);
   std::string generate_row_key(ShardId shard_id);
 
+  // Replaces a locked row by a RowEntry::Write with these members.
+  void write_incremented_row(const RequestTarget& target, RowTable::iterator row, std::string value,
+                             std::string snapshot_value);
+
  private:
   // Sets RowEntry::prior_deletion for a locked key whose newest version is a deletion.
   Task<> classify_deletion(const RequestTarget& target, RelationId relation_id,

@@ -109,7 +109,10 @@ std::optional<std::string> SnapshotCursor::merge_own_writes(const KeyRange& rang
       }
       ++stored_index;
     }
-    if (write != nullptr && write->value) rows.append_row(key, *write->value);
+    if (write != nullptr && write->value) {
+      const bool uses_snapshot_value = write->snapshot_value && context_.is_repeatable_read();
+      rows.append_row(key, uses_snapshot_value ? *write->snapshot_value : *write->value);
+    }
     ++own_row_count;
   }
   while (has_stored_row()) copy_stored_row();

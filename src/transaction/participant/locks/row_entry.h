@@ -26,6 +26,9 @@ struct RowEntry {
     uint32_t command_id = 0;
     // Empty for a deletion.
     std::optional<std::string> value;
+    // Set if `value` is an increment of a version after the writer's REPEATABLE READ snapshot: the
+    // row of that snapshot plus the writer's increments. Only increments may replace such a write.
+    std::unique_ptr<std::string> snapshot_value{};
   };
 
   // The last write of a committing transaction that has released the row early. The writer keeps

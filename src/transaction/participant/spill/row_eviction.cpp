@@ -18,6 +18,7 @@ size_t count_written_bytes(const ShardTransaction& transaction, const RowTable::
   size_t byte_count = 0;
   for (const RowEntry::Write& write : row.second.writes) {
     byte_count += row.first.second.size() + (write.value ? write.value->size() : 0);
+    if (write.snapshot_value) byte_count += write.snapshot_value->size();
   }
   return byte_count;
 }
@@ -107,11 +108,12 @@ void RowEviction::encode_row(size_t row_index, proto::SpilledRow& spilled_row) c
 
   if (!entry.is_writer(transaction_)) return;
   spilled_row.set_prior_deletion(static_cast<uint32_t>(entry.prior_deletion));
-  for (const auto& [command_id, value] : entry.writes) {
+  for (const auto& [command_id, value, snapshot_value] : entry.writes) {
     proto::SpilledRow::Write& write = *spilled_row.add_writes();
     write.set_level(find_level(transaction_, &UndoLog::Mark::savepoint_id, command_id));
     write.set_command_id(command_id);
     if (value) write.set_value(*value);
+    if (snapshot_value) write.set_snapshot_value(*snapshot_value);
   }
 }
 

@@ -23,7 +23,10 @@ void restore_row(LockTable& locks, ShardTransaction& transaction, RowIdView row_
   for (const proto::SpilledRow::Write& write : spilled_row.writes()) {
     entry.writes.push_back(
         {write.command_id(), std::optional<std::string>(get_written_value(write))});
-    const size_t byte_count = row_id.second.size() + write.value().size();
+    if (write.has_snapshot_value())
+      entry.writes.back().snapshot_value = std::make_unique<std::string>(write.snapshot_value());
+    const size_t byte_count =
+        row_id.second.size() + write.value().size() + write.snapshot_value().size();
     transaction.writes.record_write(byte_count);
     transaction.spill->kept_memory_size += byte_count * ShardTransaction::kCopyCount;
   }

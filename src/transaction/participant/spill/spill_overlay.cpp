@@ -97,9 +97,12 @@ Task<> SpillOverlay::read_layer(SpillId id, size_t max_row_count) {
     remove_undone_changes(row, undone_levels);
     const auto write = std::find_if(row.writes().rbegin(), row.writes().rend(), is_visible);
     if (write == row.writes().rend()) continue;
+    const bool uses_snapshot_value =
+        layer.is_own && write->has_snapshot_value() && context_.is_repeatable_read();
     layer.writes.push_back(
         {.key = row.key(),
-         .value = std::optional<std::string>(get_written_value(*write)),
+         .value = uses_snapshot_value ? write->snapshot_value()
+                                      : std::optional<std::string>(get_written_value(*write)),
          .keeps_old_row = layer.is_own && static_cast<RowEntry::Deletion>(row.prior_deletion()) ==
                                               RowEntry::Deletion::kAfterSnapshot});
   }
