@@ -61,6 +61,8 @@ struct ShardRequest {
   // The statement has other locking requests in flight, which it can also send one at a time: see
   // requires_lock_order.
   bool is_concurrent = false;
+  // It locks rows for a later request to several shards, whose rank in a deadlock it has.
+  bool is_preliminary_lock = false;
   // The program writes only relations that the transaction is creating. Its writes need no memory
   // and no row locks, and only a rollback of that creation undoes them.
   bool is_load = false;
@@ -105,8 +107,8 @@ class ShardDispatcher {
   // Sends `request`. Several streams can be open at once, and requests with takes_locks can be
   // pipelined: a shard starts them in order, but they interleave when one of them waits.
   virtual std::unique_ptr<ShardStream> start_request(ShardRequest request) = 0;
-  // True after a deadlock: the statement should lock rows in their input order, one shard at a
-  // time.
+  // True after a deadlock: the statement should lock rows in their input order or in key order, one
+  // shard at a time.
   [[nodiscard]] virtual bool requires_lock_order() const { return false; }
   // Whether the statement's writes to the table and its indexes can use ShardRequest::is_load.
   [[nodiscard]] virtual bool is_loading(RelationId /*table_id*/) const { return false; }

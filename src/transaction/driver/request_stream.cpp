@@ -99,10 +99,18 @@ void RequestStream::choose_undo_mark() {
 
 uint64_t RequestStream::get_victim_rank() const {
   const TransactionRecord& transaction = session_.transaction;
-  const bool is_retryable = (shard_count_ > 1 || request_.is_concurrent) &&
-                            transaction.retry_policy.is_preferred_victim(
+  const bool has_own_lock_order =
+      shard_count_ > 1 || request_.is_concurrent || request_.is_preliminary_lock ||
+      (!is_unmarked_ && transaction.retry_policy.follows_recheck(command_id_));
+  const bool is_retryable =
+      has_own_lock_order && transaction.retry_policy.is_preferred_victim(
                                 command_id_, request_.has_ordered_rows || request_.is_concurrent);
-  const bool is_ddl = transaction.has_changed_relation || request_.waits_for_writers_of != 0;
+  // DDL can repeat a tentative request too. A second undo could give it 40P01.
+  const bool is_first_tentative_attempt = is_retryable && request_.is_concurrent &&
+                                          request_.is_tentative &&
+                                          !transaction.retry_policy.has_retried_deadlock();
+  const bool is_ddl = (transaction.has_changed_relation && !is_first_tentative_attempt) ||
+                      request_.waits_for_writers_of != 0;
   // A revalidation can be in a cycle with each other holder of its row. Aborting it ends them all.
   const bool is_revalidation = request_.operation == ShardOperation::kWithdrawIncrements;
   return transaction.start_time | (is_ddl ? 0 : kOrdinaryVictimRank) |

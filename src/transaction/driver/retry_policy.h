@@ -23,6 +23,8 @@ class RetryPolicy {
     deadlock_retry_command_id_ = command_id;
     ++deadlock_retry_count_;
   }
+  // The command repeats a statement that has kept its locks, so it can lock rows out of order.
+  void record_recheck_retry(uint32_t command_id) { recheck_retry_command_id_ = command_id; }
   // For a locking request whose shard keeps no undo mark.
   void record_unmarked_request(uint32_t command_id) {
     previous_unmarked_command_id_ = std::exchange(unmarked_command_id_, command_id);
@@ -49,8 +51,13 @@ class RetryPolicy {
   [[nodiscard]] bool follows_deadlock(uint32_t command_id) const {
     return command_id == deadlock_retry_command_id_;
   }
-  // Whether the command, which locks several shards at once, should be a deadlock's victim because
-  // it can run again. With `has_ordered_rows`, its second attempt locks the rows in order.
+  [[nodiscard]] bool has_retried_deadlock() const { return deadlock_retry_command_id_ != 0; }
+  [[nodiscard]] bool follows_recheck(uint32_t command_id) const {
+    return command_id == recheck_retry_command_id_;
+  }
+  // Whether the command, which locks rows in an order that its client has not chosen, should be a
+  // deadlock's victim because it can run again. With `has_ordered_rows`, its second attempt locks
+  // the rows in order.
   [[nodiscard]] bool is_preferred_victim(uint32_t command_id, bool has_ordered_rows) const {
     return command_id == attempt_command_id_ &&
            deadlock_retry_count_ < (has_ordered_rows ? 1 : kMaxPreferredRetryCount);
@@ -64,7 +71,8 @@ class RetryPolicy {
     if (cause != SqlState::kDeadlockDetected)
       return cause == SqlState::kStalePlan || cause == SqlState::kSerializationFailure;
     return !has_persistent_cycle_ &&
-           (unordered_command_id_ >= savepoint_id || follows_deadlock(savepoint_id));
+           (unordered_command_id_ >= savepoint_id || follows_deadlock(savepoint_id) ||
+            recheck_retry_command_id_ >= savepoint_id);
   }
 
  private:
@@ -76,6 +84,7 @@ class RetryPolicy {
   // The latest such commands, or 0.
   uint32_t attempt_command_id_ = 0;
   uint32_t deadlock_retry_command_id_ = 0;
+  uint32_t recheck_retry_command_id_ = 0;
   uint32_t unmarked_command_id_ = 0;
   uint32_t previous_unmarked_command_id_ = 0;
   uint32_t unordered_command_id_ = 0;

@@ -77,6 +77,8 @@ class SessionTransaction final : public DistributedTransaction {
     co_await finish_rollback();
     if (cause == SqlState::kDeadlockDetected) {
       transaction.retry_policy.record_deadlock_retry(get_savepoint_id());
+    } else if (cause == SqlState::kSerializationFailure) {
+      transaction.retry_policy.record_recheck_retry(get_savepoint_id());
     }
     co_return true;
   }

@@ -3,12 +3,20 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from reproductions.harness.promises import check_equal, intermittent_bug
+import pytest
+
+from reproductions.harness.promises import check_equal
 
 DURATION_SECONDS = 4
 IDS = range(1, 9)
 INCREMENT = "UPDATE items SET sold = sold + 1 WHERE id"
-MULTI_ROW_UPDATE = f"{INCREMENT} IN {tuple(IDS)}"
+MULTI_ROW_STATEMENTS = [
+    pytest.param(f"{INCREMENT} IN {tuple(IDS)}", id="list"),
+    pytest.param(
+        f"UPDATE items SET sold = sold + 1 FROM generate_series(1, {len(IDS)}) n WHERE id = n",
+        id="join"),
+    pytest.param("SELECT id FROM items FOR UPDATE", id="query", marks=pytest.mark.exclusive),
+]
 SINGLE_ROW_UPDATES = ";".join(f"{INCREMENT} = {item_id}" for item_id in IDS)
 
 
@@ -20,10 +28,10 @@ def count_deadlocks(session, text):
     return deadlock_count
 
 
-@intermittent_bug
-def test_multi_row_update_deadlocks_with_ordered_updates(database):
+@pytest.mark.parametrize("statement", MULTI_ROW_STATEMENTS)
+def test_multi_row_update_deadlocks_with_ordered_updates(database, statement):
     """LOCK-4: an UPDATE of several shards' rows gives no 40P01 beside updates in key order."""
-    texts = [MULTI_ROW_UPDATE, SINGLE_ROW_UPDATES] * 4
+    texts = [statement, SINGLE_ROW_UPDATES] * 4
     sessions = [database.open_session() for _ in texts]
     sessions[0].run_query(f"""
         CREATE TABLE items (id int PRIMARY KEY, sold int);

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from local_cluster import wait_until
-from reproductions.harness.promises import check_equal, intermittent_bug
+from reproductions.harness.promises import check_equal
 from reproductions.harness.statements import get_sqlstate
 
 SCHEMA = """
@@ -142,7 +142,6 @@ def test_slow_repetitions_end(database):
     check_equal(future.result(), "40001")
 
 
-@intermittent_bug
 def test_repeated_statement_breaks_lock_order(database):
     """LOCK-4: two queries that lock rows in key order do not deadlock."""
     blocker, first, second = (database.open_session() for _ in range(3))

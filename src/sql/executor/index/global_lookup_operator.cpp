@@ -5,6 +5,7 @@
 #include "sql/executor/computation_step.h"
 #include "sql/executor/index/global_index_requests.h"
 #include "sql/executor/operator.h"
+#include "sql/executor/ordered_locks.h"
 #include "sql/executor/shard_requests.h"
 #include "sql/plan/plan_traversal.h"
 
@@ -69,6 +70,8 @@ class GlobalLookupOperator final : public Operator {
     } else {
       for (const ShardId shard_id : all_shard_ids) shards.push_back({.shard_id = shard_id});
     }
+    if (shards.size() > 1 && context_.dispatcher->requires_lock_order())
+      co_await lock_scanned_rows_in_order(node_, shards, context_);
     send_request(std::move(shards));
     co_return true;
   }

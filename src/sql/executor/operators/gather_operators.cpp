@@ -11,6 +11,7 @@
 #include "sql/executor/operator.h"
 #include "sql/executor/operators/batch_sizer.h"
 #include "sql/executor/operators/buffered_input.h"
+#include "sql/executor/ordered_locks.h"
 #include "sql/executor/shard_requests.h"
 #include "sql/plan/plan_traversal.h"
 #include "types/row_codec.h"
@@ -51,6 +52,8 @@ class GatherOperator final : public Operator {
     if (probe && shards.size() == context_.shard_count && shards.size() >= kMinProbedShardCount) {
       shards = co_await probe_shards(*probe, std::move(shards));
     }
+    if (shards.size() > 1 && context_.dispatcher->requires_lock_order())
+      co_await lock_scanned_rows_in_order(node_, shards, context_);
     stream_ = send_fragment(node_, fragment, std::move(shards), /*is_last_request=*/true, context_);
   }
 
@@ -245,6 +248,9 @@ class KeyedGatherOperator final : public Operator {
   // An ordered request has consecutive rows of one shard.
   std::vector<ShardInput> take_inputs(size_t max_row_count) {
     absl::btree_map<ShardId, std::string> data_by_shard;
+    const bool collects_locations =
+        gather_.fragment.takes_locks && context_.dispatcher->requires_lock_order();
+    locations_.clear();
     size_t byte_count = 0;
     for (size_t row_count = 0; input_.has_next_row() && byte_count < kChunkByteCount; ++row_count) {
       const std::span<const Value> row = input_.get_next_row();
@@ -254,6 +260,7 @@ class KeyedGatherOperator final : public Operator {
         break;
       }
       for (const Value& value : row.subspan(1)) encode_value(value, data_by_shard[shard_id]);
+      if (collects_locations) locations_.emplace_back(row[1].get_string(), shard_id);
       byte_count += get_row_memory_size(row);
       input_.skip_row();
     }
@@ -266,6 +273,8 @@ class KeyedGatherOperator final : public Operator {
     next_index_ = 0;
     memory_.release_all_bytes();
     if (inputs.empty()) co_return;
+    if (inputs.size() > 1 && !locations_.empty())
+      co_await lock_input_rows_in_order(node_, std::exchange(locations_, {}), context_);
     const std::unique_ptr<ShardStream> stream = send_fragment(
         node_, gather_.fragment, std::move(inputs), /*is_last_request=*/false, context_);
     while (co_await stream->read_batch(decoder_.get_buffer())) {
@@ -281,6 +290,8 @@ class KeyedGatherOperator final : public Operator {
   ExecutionContext& context_;
   MemoryReservation memory_;
   ResultDecoder decoder_;
+  // After a deadlock: the rows of the last take_inputs.
+  std::vector<RowLocation> locations_;
   RowBatch results_;
   size_t next_index_ = 0;
 };
