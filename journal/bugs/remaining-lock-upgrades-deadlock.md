@@ -1,13 +1,20 @@
-# Further lock upgrades give 40P01
+# Further lock upgrades gave 40P01
 
 **Found by:** an independent model run that tested the fixes of locks and cursors.
 
-**Symptom:** A key change through `ON CONFLICT`, `nextval` or a generated column deadlocks with a `KEY SHARE`
-holder that then updates the row. So does a writer's `ACCESS EXCLUSIVE` request beside a waiting foreign key,
-`SHARE` lock, or index build that follows other DDL. Release 0.2 does the same.
+**Symptom:** A key change through `ON CONFLICT`, `nextval` or a generated column deadlocked with a `KEY SHARE` holder
+that then updated the row. So did a writer's `ACCESS EXCLUSIVE` request beside a waiting foreign key, `SHARE` lock, or
+index build that followed other DDL. Release 0.2 does the same.
 
-**Cause:** By reading, those key changes take the weaker row lock first. The cause for tables is not determined.
+**Cause:** Those key changes took the weaker row lock first. `LOCK TABLE` and `CREATE TABLE` lacked the [undoable
+wait](lock-upgrade-deadlocks-with-index-build.md) of an index build. After earlier DDL, which includes locking a
+foreign key's own table, that wait ranked as DDL and was never the victim.
 
-**Fix:** Open, not attempted.
+**Fix:** An update predicts generated keys too, an upsert predicts its key change from the unlocked row, and a
+volatile value for a key column takes the stronger lock. Both table statements use the undoable wait, which is a
+preferred victim once in a transaction with DDL.
 
-**Tests:** `test_lock_wait_ends_without_error` in tests/reproductions/concurrency, with expected failures.
+**Cost:** An upsert that assigns a key column reads its conflicting row twice. `LOCK TABLE` in the modes from `SHARE`
+to `EXCLUSIVE`, and `CREATE TABLE` for each foreign key, take further round trips.
+
+**Tests:** `test_lock_wait_ends_without_error` in tests/reproductions/concurrency.

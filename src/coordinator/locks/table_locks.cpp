@@ -8,6 +8,7 @@
 #include "coordinator/locks/lock_announcements.h"
 #include "coordinator/locks/target_locks.h"
 #include "coordinator/system_catalogs/system_table.h"
+#include "coordinator/undo_scope.h"
 
 namespace tessera {
 namespace {
@@ -77,7 +78,14 @@ Task<bool> try_lock_table(SessionContext& session, const RelationDescriptor& tab
   if (is_shared && policy.mode >= LockMode::kShare && policy.mode < LockMode::kAccessExclusive)
     co_await wait_for_running_statements(session, table, policy);
   if (policy.wait_policy == LockWaitPolicy::kWait && policy.mode < LockMode::kAccessExclusive) {
+    UndoScope scope(session.transaction);
     if (!co_await wait_for_announced_lock(session, table, policy.mode, lock_count)) co_return false;
+    // A writer that this transaction waits for can go on to take ACCESS EXCLUSIVE.
+    if (is_shared && policy.mode >= LockMode::kShare &&
+        !co_await wait_for_shard_locks(session, table, policy.mode, lock_count)) {
+      co_await scope.undo_requests();
+      co_return false;
+    }
   }
   const bool is_locked = co_await try_lock_on_shards(session, table, policy);
   if (session.access_share_locks.is_announced_by_other(make_writer_oid(table.oid)))

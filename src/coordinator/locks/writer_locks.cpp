@@ -44,6 +44,16 @@ std::vector<TableRequest> list_requests(const ast::Statement& statement) {
     return {{.name = *name, .mode = kOnlineChangeLock}};
   if (const auto* create = std::get_if<ast::CreateIndexStatement>(&statement.node))
     return {{.name = create->table, .command = "CREATE INDEX"}};
+  if (const auto* create = std::get_if<ast::CreateTableStatement>(&statement.node);
+      create != nullptr && !create->if_not_exists) {
+    std::vector<TableRequest> requests;
+    for (const ast::ForeignKeyConstraint& key : create->constraints.foreign_keys) {
+      if (key.referenced_table.name != create->table.name)
+        requests.push_back(
+            {.name = key.referenced_table, .command = "CREATE TABLE", .is_referenced = true});
+    }
+    return requests;
+  }
   const auto* change = std::get_if<ast::SchemaChangeStatement>(&statement.node);
   const auto* alter =
       change == nullptr ? nullptr : std::get_if<ast::AlterStatement>(&change->change->node);

@@ -6,6 +6,7 @@
 #include "sql/binder/table_definition.h"
 #include "sql/fragment/plan_finalizer.h"
 #include "sql/plan/plan_traversal.h"
+#include "sql/plan/reference_changes.h"
 #include "sql/plan/session_accesses.h"
 #include "sql/planner/access_paths.h"
 #include "sql/planner/disjunctions.h"
@@ -50,6 +51,10 @@ PlanNodePtr plan_modification(Statement& statement, Modification& modification,
   SessionAccesses accesses;
   if (statement.where) accesses.add_calls(*statement.where);
   for (const Assignment& target : assignments) accesses.add_calls(*target.value);
+  const bool changes_key = absl::c_any_of(assignments, [&](const Assignment& target) {
+    return target.value->volatility == Volatility::kVolatile &&
+           is_locked_key_column(*statement.relation, target.column_index);
+  });
   for (Assignment& target : assignments)
     target.value = scan.localize_expression(target.value, accesses.changes_settings());
   for (ExpressionPtr& output : modification.returning) output = scan.localize_columns(output);
@@ -64,8 +69,8 @@ PlanNodePtr plan_modification(Statement& statement, Modification& modification,
         return input->contains_kind(ExpressionKind::kSessionCall);
       })) {
     lock_scan.emplace(statement.relation, 0, statement.where, context);
-    lock_fragment =
-        lock_scan->take_locking_fragment({kNoKeyUpdateLock}, list_uses(scan.get_inputs()));
+    lock_fragment = lock_scan->take_locking_fragment({changes_key ? kUpdateLock : kNoKeyUpdateLock},
+                                                     list_uses(scan.get_inputs()));
   }
   ExpressionList& inputs = (lock_scan ? *lock_scan : scan).get_inputs();
   Pipeline pipeline =

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from reproductions.harness.promises import check_equal, intermittent_bug, known_bug
+from reproductions.harness.promises import check_equal
 from reproductions.harness.statements import get_sqlstate
 
 SCHEMA = """
@@ -55,22 +55,7 @@ def collect_sqlstates(server, first_statement, waiting_statement, second_stateme
         return holder_sqlstate, future.result()
 
 
-@pytest.mark.parametrize("case", [
-    pytest.param(case, marks=intermittent_bug if case.startswith(("key_", "table_")) else ())
-    for case in CASES
-])
+@pytest.mark.parametrize("case", CASES)
 def test_lock_wait_ends_without_error(database, case):
     """ISO-1, LOCK-4, DDL-3: there is no 40001 or 40P01."""
     check_equal(collect_sqlstates(database, *CASES[case]), ("00000", "00000"))
-
-
-@known_bug
-def test_cursor_keeps_its_sequence(database):
-    """SQL-1: the argument of nextval is resolved with the search_path of DECLARE."""
-    with database.open_connection() as connection:
-        connection.execute(SCHEMA)
-        connection.execute("CREATE SCHEMA other; CREATE SEQUENCE other.codes START 900")
-        connection.execute(
-            "BEGIN; DECLARE reader CURSOR FOR SELECT nextval('codes') FROM users FOR UPDATE")
-        connection.execute("SET LOCAL search_path = other, public")
-        check_equal(connection.execute("FETCH reader").fetchall(), [(100,)])

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "sql/executor/computation_step.h"
+#include "sql/executor/dml/row_updater.h"
 #include "types/row_codec.h"
 
 namespace tessera {
@@ -20,11 +21,10 @@ Task<std::optional<ConflictFinder::Conflict>> ConflictFinder::find_conflict(
     ShardId shard_id, std::string_view key, std::span<const Value> row) {
   ShardAccess& access = *context_.access;
   const RelationId table_id = node_.relation->id;
-  const bool is_update = !action_.assignments.empty();
   for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
     locked_keys_.clear();
     if (std::ranges::count(action_.arbiters, BoundIndex::kPrimaryKey) > 0) {
-      if (auto found = co_await access.find_conflicting_row(shard_id, table_id, key, is_update)) {
+      if (auto found = co_await find_existing_row(shard_id, key, row)) {
         co_return Conflict{std::string(key), std::move(*found)};
       }
       locked_keys_.emplace_back(table_id, key);
@@ -34,7 +34,7 @@ Task<std::optional<ConflictFinder::Conflict>> ConflictFinder::find_conflict(
     std::optional<std::string> owner = co_await find_entry_owner(shard_id, key, row, index);
     if (!owner) co_return std::nullopt;
     release_keys(shard_id);
-    auto found = co_await access.find_conflicting_row(shard_id, table_id, *owner, is_update);
+    auto found = co_await find_existing_row(shard_id, *owner, row);
     if (!found) {
       access.release_unused_lock(shard_id, table_id, *owner);
       continue;
@@ -71,6 +71,27 @@ Task<std::optional<std::string>> ConflictFinder::find_entry_owner(ShardId shard_
     locked_keys_.emplace_back(arbiter.descriptor.id, entry_.get_local_key());
   }
   co_return std::nullopt;
+}
+
+Task<std::optional<ConflictingRow>> ConflictFinder::find_existing_row(
+    ShardId shard_id, std::string_view key, std::span<const Value> proposed_row) {
+  ShardAccess& access = *context_.access;
+  const RelationDescriptor& table = *node_.relation;
+  // An upgrade of the weaker lock would deadlock with a KEY SHARE holder that updates the row.
+  if (assigns_key_column(table, action_.assignments)) {
+    const std::optional<ConflictingRow> found =
+        co_await access.find_conflicting_row(shard_id, table.id, key, /*locks_existing_row=*/false);
+    if (!found) co_return std::nullopt;
+    bool changes_key = false;
+    co_await ComputationStep(context_, [&] {
+      Row rows = decode_stored_row(table, found->value);
+      rows.insert(rows.end(), proposed_row.begin(), proposed_row.end());
+      changes_key = predict_key_change(table, action_.assignments, rows, context_);
+    });
+    if (changes_key) co_await access.upgrade_row_lock(shard_id, table.id, key);
+  }
+  co_return co_await access.find_conflicting_row(shard_id, table.id, key,
+                                                 !action_.assignments.empty());
 }
 
 void ConflictFinder::release_keys(ShardId shard_id) {

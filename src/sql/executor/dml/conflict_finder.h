@@ -31,6 +31,9 @@ class ConflictFinder {
   void release_keys(ShardId shard_id);
 
  private:
+  // Calls find_conflicting_row for the table, and takes the lock that the action needs.
+  Task<std::optional<ConflictingRow>> find_existing_row(ShardId shard_id, std::string_view key,
+                                                        std::span<const Value> proposed_row);
   // Returns the key of the row that owns `entry_`, which is then an entry of `index`.
   Task<std::optional<std::string>> find_entry_owner(ShardId shard_id, std::string_view key,
                                                     std::span<const Value> row,

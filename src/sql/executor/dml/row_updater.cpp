@@ -11,6 +11,36 @@
 
 namespace tessera {
 
+bool assigns_key_column(const RelationDescriptor& relation,
+                        std::span<const Assignment> assignments) {
+  return std::ranges::any_of(assignments, [&](const Assignment& target) {
+    return is_locked_key_column(relation, target.column_index);
+  });
+}
+
+bool predict_key_change(const RelationDescriptor& relation, std::span<const Assignment> assignments,
+                        std::span<const Value> row, ExecutionContext& context) {
+  const auto is_generated_key = [&](uint32_t index) {
+    return relation.columns[index].is_generated && is_locked_key_column(relation, index);
+  };
+  const bool has_generated_key =
+      std::ranges::any_of(assignments, is_generated_key, &Assignment::column_index);
+  Row new_row(row.data(), row.data() + relation.columns.size());
+  try {
+    for (const auto& [index, value] : assignments) {
+      if (!relation.columns[index].is_generated &&
+          (has_generated_key || is_locked_key_column(relation, index)))
+        new_row[index] = evaluate_expression(*value, row, context);
+    }
+    for (const auto& [index, value] : assignments) {
+      if (is_generated_key(index)) new_row[index] = evaluate_expression(*value, new_row, context);
+    }
+  } catch (const SqlError&) {
+    return false;
+  }
+  return has_changed_key(relation, row, new_row);
+}
+
 RowUpdater::RowUpdater(const RelationDescriptor& relation, std::span<const Assignment> assignments,
                        const ExpressionList& check_constraints, ExecutionContext& context)
     : relation_(relation),

@@ -8,6 +8,14 @@
 
 namespace tessera {
 
+// Whether one of `assignments` is to a column whose change needs kUpdateLock.
+bool assigns_key_column(const RelationDescriptor& relation,
+                        std::span<const Assignment> assignments);
+// Whether `assignments` would change a key of `row`, which is not locked yet. Returns false for an
+// error, which counts only if the locked version has it too. This can run as a ComputationStep.
+bool predict_key_change(const RelationDescriptor& relation, std::span<const Assignment> assignments,
+                        std::span<const Value> row, ExecutionContext& context);
+
 // Applies assignments to locked rows and writes them. All arguments of the constructor outlive it.
 // A row whose new values belong to another shard is only deleted, and the caller must insert it
 // there.

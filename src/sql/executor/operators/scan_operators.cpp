@@ -6,6 +6,7 @@
 #include <boost/optional/optional.hpp>
 #include "common/recheck_error.h"
 #include "sql/executor/computation_step.h"
+#include "sql/executor/dml/row_updater.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/operators/batch_sizer.h"
 #include "sql/executor/operators/scan_cursors.h"
@@ -185,7 +186,8 @@ class LockOperator final : public Operator {
       LockPolicy policy = policy_;
       if (!assignments_.empty()) {
         const auto step = [&] {
-          if (changes_key(row)) policy.mode = kUpdateLock;
+          if (predict_key_change(*scan_.relation, assignments_, row, context_))
+            policy.mode = kUpdateLock;
         };
         co_await ComputationStep(context_, step);
       }
@@ -223,18 +225,6 @@ class LockOperator final : public Operator {
   }
 
  private:
-  // `row` is the scanned version. An error counts only if the newest version has it too.
-  [[nodiscard]] bool changes_key(std::span<const Value> row) const {
-    try {
-      return std::ranges::any_of(assignments_, [&](const Assignment& target) {
-        return is_locked_key_column(*scan_.relation, target.column_index) &&
-               evaluate_expression(*target.value, row, context_) != row[target.column_index];
-      });
-    } catch (const SqlError&) {
-      return false;
-    }
-  }
-
   const ScanNode& scan_;
   LockPolicy policy_;
   // Those of an update that assigns a key column, otherwise empty.
@@ -261,10 +251,7 @@ OperatorPtr create_lock_operator(const ScanNode& scan, LockPolicy policy, Operat
 OperatorPtr create_update_lock_operator(const ScanNode& scan, const UpdateNode& update,
                                         OperatorPtr input, ExecutionContext& context) {
   std::span<const Assignment> assignments = update.assignments;
-  if (std::ranges::none_of(assignments, [&](const Assignment& target) {
-        return is_locked_key_column(*scan.relation, target.column_index);
-      }))
-    assignments = {};
+  if (!assigns_key_column(*scan.relation, assignments)) assignments = {};
   return std::make_unique<LockOperator>(scan, LockPolicy{kNoKeyUpdateLock}, std::move(input),
                                         context, assignments);
 }
