@@ -26,6 +26,8 @@ inline constexpr std::string_view kSplitName = "split name";
 inline constexpr std::string_view kSetJsonbElement = "set jsonb element";
 // (record, whether the test is IS NULL rather than IS NOT NULL)
 inline constexpr std::string_view kTestRecordFields = "test fields";
+// (value, value): whether their representations are identical.
+inline constexpr std::string_view kTestIdentity = "test identity";
 // (whether a view has the row that ON CONFLICT would update, the view's name): true, or an error.
 inline constexpr std::string_view kCheckViewRow = "check view row";
 // (whether the parameters in a conflict target select its arbiters): true, or an error.

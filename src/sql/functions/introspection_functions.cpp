@@ -88,6 +88,10 @@ void register_introspection_functions(RegistryBuilder& builder) {
     if (is_selected) return true;
     throw SqlError(SqlState::kInvalidColumnReference, "{}", kMissingArbiterMessage);
   });
+  builder
+      .add_internal_function(kTestIdentity,
+                             [](const Value& left, const Value& right) { return left == right; })
+      .is_strict = false;
   builder.add_function("tessera_hash", {kBytea}, kInt8, [](std::string_view bytes) {
     return XXH3_64bits(bytes.data(), bytes.size());
   });

@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include "sql/functions/internal_functions.h"
+#include "sql/functions/registry.h"
 #include "sql/planner/pipeline.h"
 
 namespace tessera {
@@ -106,9 +108,9 @@ void KeyedScanBuilder::guard_columns(const ExpressionPtr& expression) {
   collect_columns(expression, columns);
   for (const auto& [index, column] : columns) {
     if (!is_table_column(index) || column_variables_.contains(index)) continue;
-    const ExpressionPtr has_changed = make_expression(
-        ExpressionKind::kIsDistinct, TypeId::kBool, {localize_columns(column), add_input(column)});
-    add_conjunct(make_expression(ExpressionKind::kNot, TypeId::kBool, {has_changed}),
+    // Equal values can differ, as in 1.0 and 1.00, or in the case of a citext.
+    add_conjunct(make_call(get_function_overloads(kTestIdentity).front(),
+                           {localize_columns(column), add_input(column)}, TypeId::kBool),
                  scan_.recheck_guard);
   }
 }

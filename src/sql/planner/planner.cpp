@@ -48,6 +48,8 @@ PlanNodePtr plan_modification(Statement& statement, Modification& modification,
     pull_up_outputs(*statement.from, std::move(uses), context);
   }
   KeyedScanBuilder scan(statement.relation, 0, statement.where, context);
+  // The row's identity, and the values with which a worker evaluates the condition again.
+  const ptrdiff_t match_input_count = std::ssize(scan.get_inputs());
   SessionAccesses accesses;
   if (statement.where) accesses.add_calls(*statement.where);
   for (const Assignment& target : assignments) accesses.add_calls(*target.value);
@@ -75,8 +77,11 @@ PlanNodePtr plan_modification(Statement& statement, Modification& modification,
   ExpressionList& inputs = (lock_scan ? *lock_scan : scan).get_inputs();
   Pipeline pipeline =
       plan_joins(std::move(source.source), statement.where, list_uses(inputs), context);
-  // A row with several matches is modified once.
-  if (is_join) pipeline.add_operator(DistinctNode{{inputs[0], inputs[1]}});
+  // A row with several matches is modified once: a worker skips the rows that the statement has
+  // written. After a concurrent update, a later match can be the first that still holds.
+  if (is_join)
+    pipeline.add_operator(
+        DistinctNode{ExpressionList(inputs.begin(), inputs.begin() + match_input_count)});
   pipeline.project_rows(inputs);
   if (lock_fragment) {
     pipeline.add_keyed_gather({}, std::move(lock_fragment));

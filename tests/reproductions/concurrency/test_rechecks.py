@@ -27,7 +27,15 @@ CHANGE_MANY_KEYS = (
 )
 JOIN = "SELECT * FROM orders o JOIN payments p USING (id) WHERE p.cents <= o.cents"
 FEE = "(SELECT fee FROM fees WHERE fees.cents = orders.cents)"
+SEVERAL_MATCHES = "(VALUES (80), (10), (90), (20)) p (cents) WHERE o.cents >= p.cents"
 CASES = {
+    "update_matches": (
+        CHANGE_ORDER, f"UPDATE orders o SET cents = o.cents + 1 FROM {SEVERAL_MATCHES}"
+    ),
+    "update_key_matches": (
+        CHANGE_ORDER, f"UPDATE orders o SET id = id + 100 FROM {SEVERAL_MATCHES}"
+    ),
+    "delete_matches": (CHANGE_ORDER, f"DELETE FROM orders o USING {SEVERAL_MATCHES}"),
     "join": (CHANGE_BOTH, f"{JOIN} FOR UPDATE"),
     "join_mismatch": (CHANGE_ORDER, f"{JOIN} ORDER BY id LIMIT 6 FOR UPDATE"),
     "join_of_one_table": (CHANGE_BOTH, f"{JOIN} FOR UPDATE OF o"),
@@ -153,3 +161,17 @@ def test_repeated_statement_breaks_lock_order(database):
     futures.append(second.start_blocked_query(query.format("cents")))
     blocker.run_query("COMMIT")
     check_equal([future.result() for future in futures].count("ERROR 40P01"), 0)
+
+
+def test_recheck_guard_ignores_equal_values(database):
+    """ISO-1: a waiting update does not restore a value that equals the committed one."""
+    holder, waiter = database.open_session(), database.open_session()
+    holder.run_query(f"{SCHEMA}; ALTER TABLE orders ADD validity interval DEFAULT '1 mon'")
+    holder.run_query("BEGIN; UPDATE orders SET validity = '30 days'")
+    future = waiter.start_blocked_query(
+        f"UPDATE orders SET validity = CASE WHEN {FEE} > 0 THEN validity END")
+    holder.run_query("COMMIT")
+    future.result()
+    with database.open_connection() as connection:
+        rows = connection.execute("SELECT DISTINCT validity::text FROM orders").fetchall()
+    check_equal(rows, [("30 days",)])

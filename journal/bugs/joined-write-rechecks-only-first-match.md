@@ -1,0 +1,15 @@
+# UPDATE ... FROM skipped a row that still had a match
+
+**Found by:** an independent model run that tested variants of fixed bugs.
+
+**Symptom:** A row had several join matches, and a concurrent update invalidated only the first. `UPDATE ... FROM` and
+`DELETE ... USING` then omitted the row. Release 0.2 does the same.
+
+**Cause:** The coordinator kept one match of each row, so the worker evaluated only that one again.
+
+**Fix:** It keeps each match with other values in the conditions on the target. The worker skips a row that the
+statement has written, as PostgreSQL does.
+
+**Cost:** A join by inequality sends all of a row's distinct matches to its shard.
+
+**Tests:** The `matches` cases of `test_result_after_lock_wait`.
