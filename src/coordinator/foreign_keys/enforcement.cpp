@@ -229,9 +229,13 @@ const std::shared_ptr<SpillFile>& ForeignKeyEnforcer::open_key_file() {
 }
 
 Task<> ForeignKeyEnforcer::enforce_changes(std::vector<ReferenceChange> changes) {
-  // PostgreSQL's order: the keys to a table before its own, each in order of creation.
-  std::ranges::sort(changes, {}, [](const ReferenceChange& change) {
-    return std::tuple(change.kind == Kind::kReferencingWrite, change.relation->oid,
+  // PostgreSQL's order: the tables by their first change, and the keys to a table before its own,
+  // each in order of creation.
+  std::map<uint32_t, size_t> table_ranks;
+  for (const ReferenceChange& change : changes)
+    table_ranks.try_emplace(change.relation->oid, table_ranks.size());
+  std::ranges::sort(changes, {}, [&](const ReferenceChange& change) {
+    return std::tuple(table_ranks.at(change.relation->oid), change.kind == Kind::kReferencingWrite,
                       change.key_index, change.kind);
   });
   if (is_enforcing_) {

@@ -161,6 +161,8 @@ struct BoundSubquery {
   bool is_joinable = false;
   // As in Subquery.
   bool follows_input_rows = false;
+  // Several expressions can refer to it, so none may turn it into a join.
+  bool is_shared = false;
 };
 
 struct BoundCte {

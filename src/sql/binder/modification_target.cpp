@@ -54,6 +54,11 @@ ModificationTarget::ModificationTarget(StatementState& state, const ast::TableNa
     if (!has_single_table(state.context, *named_relation_))
       throw make_read_only_error(*named_relation_);
     flatten_view(select);
+    for (const ExpressionPtr& value : view_values_) {
+      visit_expression(*value, [&](const Expression& node) {
+        if (node.kind == ExpressionKind::kSubplan) state.subqueries[node.index].is_shared = true;
+      });
+    }
   }
   column_reads_ = record_relation_write(state, *named_relation_, privileges);
 }

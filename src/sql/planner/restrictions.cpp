@@ -226,6 +226,13 @@ ScanNode build_scan(std::shared_ptr<const RelationDescriptor> relation, Expressi
   ScanNode scan{.relation = std::move(relation), .filter = std::move(filter)};
   if (scan.filter == nullptr) return scan;
   const RelationDescriptor& table = *scan.relation;
+  // A filter sees only stored columns. A whole row tests the shard column, which is never NULL
+  // here.
+  scan.filter = rewrite_expression(scan.filter, [&](const ExpressionPtr& node) {
+    const bool is_shard_column =
+        node->kind == ExpressionKind::kColumn && node->index == table.columns.size();
+    return is_shard_column ? make_constant(Value::from_integer(0), node->type) : nullptr;
+  });
   const auto restrict_column = [&](uint32_t index) {
     ColumnRestriction restriction = derive_column_restriction(table, scan.filter, index);
     if (is_restricted(restriction)) scan.restrictions.push_back(std::move(restriction));

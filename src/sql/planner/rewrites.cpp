@@ -282,7 +282,8 @@ std::optional<DecorrelatedSubquery> decorrelate_subquery(const Expression& conju
   if (context.has_correlated_cte || !is_subquery_test(conjunct, context)) return std::nullopt;
   const Expression& test = remove_negation(conjunct);
   BoundSubquery& subquery = context.subqueries[test.index];
-  if (subquery.is_volatile || !absl::c_all_of(test.children, can_copy)) return std::nullopt;
+  if (subquery.is_volatile || subquery.is_shared || !absl::c_all_of(test.children, can_copy))
+    return std::nullopt;
   BoundSelect& select = subquery.select;
   if (subquery.kind == Subquery::Kind::kExists) simplify_existence_test(select);
   merge_simple_subqueries(select, context);

@@ -1,0 +1,16 @@
+"""Statements that combine WITH queries, views, subqueries or outer joins."""
+
+
+def test_key_actions_ignore_modification_order(check_sql_case):
+    """SQL-1, CON-3: referential actions run in the order in which their tables were modified."""
+    check_sql_case()
+
+
+def test_view_update_with_exists_crashes(check_sql_case):
+    """SQL-1: a modification can use a view's EXISTS column in WHERE and in another clause."""
+    check_sql_case()
+
+
+def test_whole_row_filter_on_outer_join_fails(check_sql_case):
+    """SQL-1: a condition can use the whole row of an outer join's nullable table."""
+    check_sql_case()
