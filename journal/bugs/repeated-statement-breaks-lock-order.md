@@ -8,6 +8,7 @@
 the locks would let the statement [starve](large-update-repeats-without-progress.md).
 
 **Fix:** Such an attempt is a deadlock's preferred victim. Only then does the statement release the locks of all its
-attempts, and it runs again.
+attempts, and it runs again. A wait that outlasts an undo with kept locks no longer counts as a persistent
+deadlock, and neither does one that is not in the latest cycle.
 
 **Tests:** `test_repeated_statement_breaks_lock_order`.

@@ -37,11 +37,9 @@ class RetryPolicy {
   // The lock wait `wait_id` is part of a cycle, in which it waits for this transaction.
   void record_blocked_wait(uint64_t wait_id) {
     const auto known = std::ranges::find(blocked_wait_ids_, wait_id);
-    if (known == blocked_wait_ids_.end()) {
-      blocked_wait_ids_.push_back(wait_id);
-    } else if (std::cmp_less(known - blocked_wait_ids_.begin(), undone_wait_count_)) {
-      has_persistent_cycle_ = true;
-    }
+    // Only the last cycle counts, because a probe of an undone attempt can arrive late.
+    has_persistent_cycle_ = std::cmp_less(known - blocked_wait_ids_.begin(), undone_wait_count_);
+    if (known == blocked_wait_ids_.end()) blocked_wait_ids_.push_back(wait_id);
   }
   void record_undo() {
     undone_wait_count_ = blocked_wait_ids_.size();

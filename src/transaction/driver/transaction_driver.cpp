@@ -74,11 +74,15 @@ class SessionTransaction final : public DistributedTransaction {
       co_return false;
     }
     send_rollback(savepoint_id, /*keeps_locks=*/cause == SqlState::kSerializationFailure);
+    if (cause == SqlState::kSerializationFailure) {
+      // The locks stay, so a wait that outlasts this undo proves no persistent cycle.
+      co_await wait_for_rollback();
+      transaction.retry_policy.record_recheck_retry(get_savepoint_id());
+      co_return true;
+    }
     co_await finish_rollback();
     if (cause == SqlState::kDeadlockDetected) {
       transaction.retry_policy.record_deadlock_retry(get_savepoint_id());
-    } else if (cause == SqlState::kSerializationFailure) {
-      transaction.retry_policy.record_recheck_retry(get_savepoint_id());
     }
     co_return true;
   }
@@ -180,13 +184,17 @@ class SessionTransaction final : public DistributedTransaction {
   }
 
   Task<> finish_rollback() override {
+    co_await wait_for_rollback();
+    session_.transaction.retry_policy.record_undo();
+  }
+
+  Task<> wait_for_rollback() {
     enter_rollback();
     const std::unique_ptr<RequestStream> stream = std::move(rollback_request_);
     co_await finish_home_request();
     std::string batch;
     if (stream) co_await stream->read_batch(batch);
     session_.statement.is_rollback = false;
-    session_.transaction.retry_policy.record_undo();
   }
 
   void allow_speculation() override { session_.statement.allows_speculation = true; }

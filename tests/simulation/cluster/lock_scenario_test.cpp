@@ -141,7 +141,8 @@ TEST(LockScenario, PreparedTransactionKeepsItsSessionLockThroughARestart) {
   leave_in_doubt(
       cluster, home, {.primary = lock_primary},
       "BEGIN;" + make_deposit(home) + fmt::format("SELECT 0 WHERE pg_try_advisory_lock({})", key));
-  EXPECT_EQ(cluster.run_with_retries(try_lock), "f");
+  // The lock is neither free nor known to be held.
+  EXPECT_EQ(cluster.run_with_retries(try_lock), "error 40001");
   home.primary->restart_process();
   cluster.simulator.run_for(5s);
   EXPECT_EQ(cluster.run_with_retries(try_lock), "t");
