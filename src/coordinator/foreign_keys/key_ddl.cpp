@@ -181,8 +181,8 @@ Task<> drop_table_foreign_keys(SessionContext& session, std::span<const Descript
                                bool is_cascading) {
   std::set<QualifiedName> names;
   for (const DescriptorPtr& relation : relations) {
-    if (relation->foreign_keys.empty() && relation->referencing_keys.empty()) continue;
     reject_pending_checks(session, *relation, "DROP TABLE");
+    if (relation->foreign_keys.empty() && relation->referencing_keys.empty()) continue;
     names.insert(get_name(*relation));
   }
   for (const QualifiedName& name : names) {
@@ -193,7 +193,6 @@ Task<> drop_table_foreign_keys(SessionContext& session, std::span<const Descript
     for (const ForeignKey& key : table->foreign_keys) {
       if (names.contains(key.referenced_table)) continue;
       co_await change_table(session, key.referenced_table, [&](RelationDescriptor& changed) {
-        reject_pending_checks(session, changed, "DROP TABLE");
         std::erase_if(changed.referencing_keys,
                       [&](const auto& copy) { return copy.table == name; });
       });

@@ -14,3 +14,8 @@ def test_rewrite_defers_duplicate_of_deferred_key(check_sql_case):
 def test_whole_row_view_blocks_drop_column(check_sql_case):
     """DDL-6, SQL-1: a whole-row reference in a view does not prevent DROP COLUMN."""
     check_sql_case()
+
+
+def test_deferred_check_blocks_drop_table(check_sql_case):
+    """SQL-1: a deferred check of a referenced table does not prevent DROP TABLE."""
+    check_sql_case()
