@@ -321,10 +321,13 @@ Task<PlannedStatement> StatementCompiler::plan_resolved_query(
   if (query.source_length > kMaxInlineTextSize) context.stored_expression_cache = nullptr;
   PlanningStatistics statistics(session_.loop);
   context.statistics = &statistics;
+  // An enum can have changed while the statement waited for its tables.
+  std::vector<DataType> current_types(declared_types.begin(), declared_types.end());
+  for (DataType& type : current_types) adopt_enum_version(compiled.relations, type);
   PlannedStatement planned;
   const auto make_plan = [&] {
     compiled.relation_uses.clear();
-    planned = plan_statement(query, context, declared_types, policy, compiled.locks_on_demand);
+    planned = plan_statement(query, context, current_types, policy, compiled.locks_on_demand);
   };
   compiled.plan_memory = co_await run_compilation(session_, query.source_length, make_plan);
   if (statistics.has_expired_statistics() && co_await statistics.refresh_statistics()) {
@@ -404,7 +407,7 @@ Task<> StatementCompiler::refresh_statement(PreparedStatement& statement) {
   const std::vector<DescriptorPtr> tables =
       co_await session_.catalog.find_tables(find_query(*old->syntax)->referenced_tables);
   const std::vector<DataType> parameter_types =
-      co_await refresh_enum_types(session_.catalog, old->parameter_types);
+      co_await refresh_enum_types(session_.catalog, tables, old->parameter_types);
   if (!old->statistics_uses.empty()) {
     PlanningStatistics statistics(session_.loop);
     for (const StatisticsUse& use : old->statistics_uses) statistics.find_statistics(use.table);

@@ -208,15 +208,33 @@ Task<> alter_enum(SessionContext& session, const ast::AlterEnumStatement& statem
   co_await replace_definition(session, entry, std::move(definition));
 }
 
+bool adopt_enum_version(std::span<const DescriptorPtr> relations, DataType& type) {
+  const TypeId enum_type = find_base_enum(type.id);
+  if (enum_type == TypeId::kNone) return false;
+  for (const DescriptorPtr& relation : relations) {
+    for (const TypeId used_type : list_used_enums(*relation)) {
+      if (get_type_oid(used_type) != get_type_oid(enum_type)) continue;
+      type = select_type(used_type, is_array_type(type.id));
+      return true;
+    }
+  }
+  return false;
+}
+
 Task<std::vector<DataType>> refresh_enum_types(SessionCatalog& catalog,
+                                               std::span<const DescriptorPtr> relations,
                                                std::vector<DataType> types) {
   for (DataType& type : types) {
-    if (find_base_enum(type.id) == TypeId::kNone) continue;
+    if (find_base_enum(type.id) == TypeId::kNone || adopt_enum_version(relations, type)) continue;
     const EnumDefinition& definition = get_enum_definition(find_base_enum(type.id));
     const ast::TableName name{definition.schema, definition.name};
     const DescriptorPtr entry = co_await catalog.find_type(name);
-    if (entry && entry->oid == definition.oid)
+    if (entry && entry->oid == definition.oid) {
       type = select_type(entry->enum_type, is_array_type(type.id));
+    } else {
+      const uint32_t oid = get_type_oid(type.id);
+      co_await resolve_enum_oids(catalog, {&oid, 1}, {&type, 1});
+    }
   }
   co_return types;
 }

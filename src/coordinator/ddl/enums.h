@@ -10,8 +10,12 @@ namespace tessera {
 Task<> create_enum(SessionContext& session, const ast::CreateEnumStatement& statement);
 Task<> alter_enum(SessionContext& session, const ast::AlterEnumStatement& statement);
 
-// Returns `types` with the current version of each enum that still has its name.
+// If `type` is an enum that one of `relations` uses, or an array of it, gives it the version that
+// the relation has and returns true.
+bool adopt_enum_version(std::span<const DescriptorPtr> relations, DataType& type);
+// Returns `types` with the version of each enum that `relations` use, or else with its current one.
 Task<std::vector<DataType>> refresh_enum_types(SessionCatalog& catalog,
+                                               std::span<const DescriptorPtr> relations,
                                                std::vector<DataType> types);
 // Sets each element of `types` whose element of `type_oids` is an enum or an array of one.
 Task<> resolve_enum_oids(SessionCatalog& catalog, std::span<const uint32_t> type_oids,
