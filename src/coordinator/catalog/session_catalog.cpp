@@ -318,6 +318,10 @@ Task<std::vector<DescriptorPtr>> SessionCatalog::find_tables(std::span<const ast
         co_await (name.is_type ? find_type(name, source) : find_table(name, source));
     // A table is also the type of its rows.
     if (!descriptor && name.is_type) descriptor = co_await find_relation(name, source);
+    if (!descriptor && name.is_type && name.name.size() > 1 && name.name.starts_with('_')) {
+      const ast::TableName element_name{name.schema, name.name.substr(1), name.position, true};
+      descriptor = co_await find_type(element_name, source);
+    }
     if (!descriptor) continue;
     if (name.schema.empty() &&
         !visited_names.insert({name.is_type, descriptor->get_qualified_name()}).second)

@@ -8,12 +8,26 @@
 #include "coordinator/system_catalogs/portable_query.h"
 #include "sql/binder/deparser.h"
 #include "sql/binder/select_binder.h"
+#include "sql/binder/type_binder.h"
 #include "sql/binder/view_binder.h"
 #include "sql/functions/quoting.h"
 #include "sql/parser/parser.h"
 
 namespace tessera {
 namespace {
+
+// Returns an empty string unless `cast` gives a literal the type of an interval array with a
+// modifier, which selects the unit of its elements only in stored text.
+std::string add_interval_units(const ast::Expression& cast) {
+  if (cast.arguments[0].kind != ast::ExpressionKind::kString || cast.type->modifiers.empty())
+    return "";
+  const DataType type = bind_type(*cast.type);
+  if (type.id != get_array_type(TypeId::kInterval)) return "";
+  ast::Expression result = cast;
+  std::string& text = result.arguments[0].text;
+  text = format_value(parse_text_value(text, type, {}), type.id);
+  return format_expression(result);
+}
 
 // Gives each FROM item the current name of its source, and aliases where the local names differ.
 class QueryPrinter {
@@ -31,7 +45,7 @@ class QueryPrinter {
 
   std::string print_query() {
     return remove_unneeded_quotes(format_query(
-        query_, {.replace_expression = std::bind_front(&QueryPrinter::replace_qualifier, this),
+        query_, {.replace_expression = std::bind_front(&QueryPrinter::replace_node, this),
                  .change_table = std::bind_front(&QueryPrinter::change_table, this)}));
   }
 
@@ -104,6 +118,11 @@ class QueryPrinter {
     name = make_table_name(source->relation);
     if (item.alias.empty()) item.alias = choose_alias(*source);
     item.column_aliases = compute_column_aliases(*source, item.column_aliases);
+  }
+
+  std::string replace_node(const ast::Expression& node) {
+    return node.kind == ast::ExpressionKind::kCast ? add_interval_units(node)
+                                                   : replace_qualifier(node);
   }
 
   std::string replace_qualifier(const ast::Expression& node) {

@@ -28,6 +28,25 @@ ExpressionList list_known_elements(const Expression& array) {
   return elements;
 }
 
+ExpressionPtr build_subscript(ExpressionBuilder& builder, ExpressionPtr container,
+                              ExpressionList arguments, bool has_slice) {
+  const DataType type = container->type;
+  if (type.id == TypeId::kJsonb) {
+    for (ExpressionPtr& element : arguments)
+      element = builder.coerce(element, TypeId::kText, CastContext::kExplicit);
+    return builder.build_operator(
+        "#>", {container,
+               builder.build_internal_call(kMakeArray, TypeId::kTextArray, std::move(arguments))});
+  }
+  arguments.insert(arguments.begin(), std::move(container));
+  const TypeId element_type = get_element_type(type.id);
+  return has_slice ? builder.build_internal_call(kGetArraySlice,
+                                                 {get_array_type(element_type), type.typmod},
+                                                 std::move(arguments))
+                   : builder.build_internal_call(kGetArrayElement, {element_type, type.typmod},
+                                                 std::move(arguments));
+}
+
 }  // namespace
 
 ExpressionPtr ExpressionBinder::bind_array(const ast::Expression& array,
@@ -116,23 +135,22 @@ ExpressionPtr ExpressionBinder::bind_subscript(const ast::Expression& subscript)
     container =
         builder_.build_internal_call(kSplitName, TypeId::kCharArray, {std::move(container)});
   }
-  const DataType type = container->type;
-  ExpressionList arguments = bind_subscripts(subscript, type.id);
-  if (type.id == TypeId::kJsonb) {
-    for (ExpressionPtr& element : arguments)
-      element = builder_.coerce(element, TypeId::kText, CastContext::kExplicit);
-    return builder_.build_operator(
-        "#>", {container,
-               builder_.build_internal_call(kMakeArray, TypeId::kTextArray, std::move(arguments))});
-  }
-  arguments.insert(arguments.begin(), std::move(container));
-  const TypeId element_type = get_element_type(type.id);
-  return is_slice(subscript)
-             ? builder_.build_internal_call(kGetArraySlice,
-                                            {get_array_type(element_type), type.typmod},
-                                            std::move(arguments))
-             : builder_.build_internal_call(kGetArrayElement, {element_type, type.typmod},
-                                            std::move(arguments));
+  ExpressionList subscripts = bind_subscripts(subscript, container->type.id);
+  // A computed subscript can fail or have a side effect, so a NULL container must skip it.
+  const bool needs_null_test =
+      (container->kind != ExpressionKind::kConstant || container->value.is_null()) &&
+      absl::c_any_of(subscripts, [](const ExpressionPtr& node) { return !node->children.empty(); });
+  if (!needs_null_test)
+    return build_subscript(builder_, container, std::move(subscripts), is_slice(subscript));
+  const ExpressionPtr value = make_expression(ExpressionKind::kLetValue, container->type);
+  const ExpressionPtr element =
+      build_subscript(builder_, value, std::move(subscripts), is_slice(subscript));
+  const DataType type = element->type;
+  ExpressionPtr result =
+      make_expression(ExpressionKind::kCase, type,
+                      {make_expression(ExpressionKind::kIsNull, TypeId::kBool, {value}),
+                       make_constant({}, type), element});
+  return make_expression(ExpressionKind::kLet, type, {std::move(container), std::move(result)});
 }
 
 ExpressionPtr ExpressionBinder::bind_subscript_assignment(const ast::Expression& assignment,

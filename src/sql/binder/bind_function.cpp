@@ -7,6 +7,7 @@
 #include "sql/binder/side_effects.h"
 #include "sql/binder/window_binder.h"
 #include "sql/functions/registry.h"
+#include "sql/plan/stored_text.h"
 
 namespace tessera {
 namespace {
@@ -95,6 +96,15 @@ ExpressionPtr ExpressionBinder::bind_function(const ast::Expression& call) {
     return bind_window_call(call);
   }
   if (is_aggregate_name(call.text)) return bind_aggregate(call);
+  // JDBC passes the result of `{? = call f(?)}` as a parameter of type void.
+  const auto is_void_parameter = [&](const ast::Expression& argument) {
+    return argument.kind == Syntax::kParameter && builder_.is_void_parameter(argument.integer);
+  };
+  if (absl::c_any_of(call.arguments, is_void_parameter)) {
+    ast::Expression reduced_call = call;
+    std::erase_if(reduced_call.arguments, is_void_parameter);
+    return bind_function(reduced_call);
+  }
   if (absl::c_any_of(state_.context.session_functions,
                      [&](const auto& function) { return function.name == call.text; })) {
     return bind_session_function(call);
@@ -123,7 +133,12 @@ ExpressionPtr ExpressionBinder::bind_function(const ast::Expression& call) {
     function.result_type = std::exchange(rules_.record_type, TypeId::kRecord);
   }
   reject_aggregate_clauses(call);
+  const bool names_enum =
+      call.text == "pg_typeof" && find_base_enum(arguments[0]->type.id) != TypeId::kNone;
   ExpressionPtr result = builder_.build_call(function, std::move(arguments));
+  // The cast from oid qualifies a name outside the search path. Workers have no search path.
+  if (names_enum && rules_.allows_subqueries)
+    return builder_.coerce(builder_.coerce(std::move(result), TypeId::kOid), TypeId::kRegtype);
   if (!function.scalar->returns_set) return result;
   return add_set_returning_call({call.text, {std::move(result)}}, function.result_type);
 }

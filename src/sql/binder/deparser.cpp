@@ -59,6 +59,14 @@ std::string quote_string(std::string_view text) {
 
 std::string to_upper_case(const std::string& text) { return absl::AsciiStrToUpper(text); }
 
+// Returns the type of a literal that is stored as the default of a column of `column_type`. The
+// modifier of an interval selects the literal's unit.
+DataType get_literal_type(DataType column_type) {
+  const TypeId type = column_type.id;
+  const bool has_unit = type == TypeId::kInterval || type == get_array_type(TypeId::kInterval);
+  return {type, has_unit ? column_type.typmod : kNoTypmod};
+}
+
 class Deparser {
  public:
   Deparser(const BindingContext& context, const RelationDescriptor& table,
@@ -71,7 +79,8 @@ class Deparser {
   DeparsedExpression deparse_root(const ast::Expression& root) {
     const DataType type = get_type(root);
     const bool has_target = type.id == TypeId::kUnknown && options_.target_type;
-    const Term term = has_target ? print_as(root, options_.target_type->id) : print_term(root);
+    const Term term =
+        has_target ? print_as(root, get_literal_type(*options_.target_type)) : print_term(root);
     const bool is_call = root.kind == Syntax::kFunction || find_call_keyword(root.kind) != nullptr;
     return {term.form == Form::kPrimary || options_.is_pretty ? term.text : '(' + term.text + ')',
             type, is_call ? absl::AsciiStrToLower(term.text.substr(0, term.text.find('('))) : ""};

@@ -21,6 +21,18 @@ bool casts_arguments_to_text(const ScalarFunction& function) {
          function.name == "quote_nullable";
 }
 
+// Returns the internal function that replaces this cast in a comparison, or an empty string.
+std::string_view find_date_conversion(TypeId source, TypeId target) {
+  if (source == TypeId::kDate) {
+    if (target == TypeId::kTimestamp) return kDateAsTimestamp;
+    if (target == TypeId::kTimestamptz) return kDateAsTimestamptz;
+  } else if (source == get_array_type(TypeId::kDate)) {
+    if (target == get_array_type(TypeId::kTimestamp)) return kDatesAsTimestamps;
+    if (target == get_array_type(TypeId::kTimestamptz)) return kDatesAsTimestamptzs;
+  }
+  return {};
+}
+
 }  // namespace
 
 ExpressionBuilder::ExpressionBuilder(const BindingContext& context,
@@ -43,9 +55,11 @@ void ExpressionBuilder::count_repeated_operand(const Expression& operand) {
           kMaxRepeatedNodeCount));
 }
 
-ExpressionPtr ExpressionBuilder::build_string_literal(std::string_view text, int position) {
+ExpressionPtr ExpressionBuilder::build_string_literal(std::string_view text, int position,
+                                                      bool is_stored) {
   ExpressionPtr literal = make_constant(Value::from_string(text), TypeId::kUnknown);
   untyped_leaves_.emplace(literal, position);
+  if (is_stored) stored_literals_.insert(literal);
   return literal;
 }
 
@@ -80,8 +94,11 @@ ExpressionPtr ExpressionBuilder::assign_leaf_type(const ExpressionPtr& leaf, Dat
   }
   if (leaf->value.is_null()) return make_constant({}, target);
   // The modifier is applied by a cast, except that it selects the unit of INTERVAL '1' HOUR.
+  // Release 0.2 also did that for arrays, so the definitions that it has stored depend on it.
   const TypeId scalar_type = is_array_type(target.id) ? get_element_type(target.id) : target.id;
-  const DataType type = scalar_type == TypeId::kInterval ? target : DataType(target.id);
+  const bool selects_unit = scalar_type == TypeId::kInterval &&
+                            (target.id == scalar_type || stored_literals_.contains(leaf));
+  const DataType type = selects_unit ? target : DataType(target.id);
   Value value = run_at_position(position, [&] {
     return parse_text_value(leaf->value.get_string(), type, function_context_);
   });
@@ -187,12 +204,8 @@ void ExpressionBuilder::coerce_comparison_operands(ExpressionList& operands,
                                                    std::span<const TypeId> types) {
   for (size_t index = 0; index < operands.size(); ++index) {
     const TypeId type = types[index];
-    if (operands[index]->type.id != TypeId::kDate ||
-        (type != TypeId::kTimestamp && type != TypeId::kTimestamptz))
-      continue;
-    operands[index] =
-        build_internal_call(type == TypeId::kTimestamp ? kDateAsTimestamp : kDateAsTimestamptz,
-                            type, {operands[index]});
+    const std::string_view function = find_date_conversion(operands[index]->type.id, type);
+    if (!function.empty()) operands[index] = build_internal_call(function, type, {operands[index]});
   }
   coerce_arguments(operands, types);
 }

@@ -42,6 +42,14 @@ const RelationDescriptor* find_entry(const BindingContext& context,
   return nullptr;
 }
 
+// The array type of the enum `name` is also called `_name`. Returns kNone for other names.
+TypeId find_enum_array(const BindingContext& context, ast::TypeName type_name) {
+  if (!type_name.name.starts_with('_')) return TypeId::kNone;
+  type_name.name.erase(0, 1);
+  const RelationDescriptor* entry = find_entry(context, context.search_path, type_name);
+  return entry != nullptr ? get_array_type(entry->enum_type) : TypeId::kNone;
+}
+
 void reject_row_type(const BindingContext& context, const ast::TypeName& type_name) {
   for (const RelationKind kind : {RelationKind::kTable, RelationKind::kView}) {
     if (find_entry(context, context.search_path, type_name, kind) == nullptr) continue;
@@ -104,8 +112,11 @@ DataType bind_expression_type(StatementState& state, const ast::TypeName& type_n
                      : find_enum(list_used_enums(*owner), type_name);
         }
         const RelationDescriptor* entry = find_entry(context, context.search_path, type_name);
-        const TypeId type = entry != nullptr ? entry->enum_type : find_other_type();
-        if (type == TypeId::kNone) reject_row_type(context, type_name);
+        TypeId type = entry != nullptr ? entry->enum_type : find_other_type();
+        if (type == TypeId::kNone) {
+          reject_row_type(context, type_name);
+          type = find_enum_array(context, type_name);
+        }
         if (find_base_enum(type) != TypeId::kNone)
           state.named_enums[{type_name.schema, type_name.name}] = type;
         return type;
@@ -124,7 +135,7 @@ DataType bind_type(const ast::TypeName& type_name, const BindingContext& context
     const RelationDescriptor* entry = find_entry(context, context.search_path, type_name);
     if (entry != nullptr) return entry->enum_type;
     reject_row_type(context, type_name);
-    return TypeId::kNone;
+    return find_enum_array(context, type_name);
   });
 }
 

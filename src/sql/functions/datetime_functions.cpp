@@ -6,6 +6,7 @@
 #include "sql/functions/datetime_conversions.h"
 #include "sql/functions/internal_functions.h"
 #include "sql/functions/registry_builder.h"
+#include "types/array.h"
 #include "types/interval.h"
 #include "types/time_zone.h"
 
@@ -94,9 +95,22 @@ int64_t convert_compared_date(int64_t date, FunctionContext& context) {
       kTarget == kTimestamp ? local : convert_local_to_utc(local, context.time_zone));
 }
 
+template <TypeId kTarget>
+Value convert_compared_dates(const Value& dates, FunctionContext& context) {
+  return transform_array(dates, [&](const Value& date) {
+    if (date.is_null()) return date;
+    return Value::from_integer(convert_compared_date<kTarget>(date.get_integer(), context));
+  });
+}
+
 }  // namespace
 
 void register_datetime_functions(RegistryBuilder& builder) {
+  builder.add_function(kDatesAsTimestamps, {get_array_type(kDate)}, get_array_type(kTimestamp),
+                       kFunction<convert_compared_dates<kTimestamp>>);
+  builder.add_stable_function(kDatesAsTimestamptzs, {get_array_type(kDate)},
+                              get_array_type(kTimestamptz),
+                              kFunction<convert_compared_dates<kTimestamptz>>);
   builder.add_function(kDateAsTimestamp, {kDate}, kTimestamp,
                        kFunction<convert_compared_date<kTimestamp>>);
   builder.add_stable_function(kDateAsTimestamptz, {kDate}, kTimestamptz,

@@ -42,6 +42,9 @@ inline constexpr std::string_view kRunAggregate = "run aggregate";
 // the last timestamp and infinity.
 inline constexpr std::string_view kDateAsTimestamp = "date as timestamp";
 inline constexpr std::string_view kDateAsTimestamptz = "date as timestamptz";
+// (date[]): the same for each element.
+inline constexpr std::string_view kDatesAsTimestamps = "dates as timestamps";
+inline constexpr std::string_view kDatesAsTimestamptzs = "dates as timestamptzs";
 // A function whose name has this prefix replaces the one without it for the collation "C".
 inline constexpr std::string_view kAsciiFunctionPrefix = "ascii ";
 // A regular expression with this prefix has only ASCII letters.

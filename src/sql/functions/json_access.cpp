@@ -115,22 +115,31 @@ Value list_keys(const Value& object) {
 template <typename View>
 Value convert_to_sql(const std::optional<View>& part, DataType type, const FormatContext& context);
 
-// Nested arrays become further dimensions if the first element is one.
+// Appends the elements of `part`, which must have the dimensions `shape`.
 template <typename View>
-Value convert_to_sql_array(View array, DataType type, const FormatContext& context,
-                           size_t dimension_count = 1) {
-  check_dimension_count(dimension_count);
-  const bool is_nested = array.get_size() > 0 && array.get_item(0).get_type() == JsonType::kArray;
-  const size_t item_size = is_nested ? array.get_item(0).get_size() : 0;
-  Row elements;
-  array.visit_items([&](std::string_view, View item) {
-    if (is_nested && (item.get_type() != JsonType::kArray || item.get_size() != item_size))
-      throw SqlError(SqlState::kInvalidTextRepresentation, "malformed JSON array");
-    elements.push_back(
-        is_nested ? convert_to_sql_array(item, type, context, dimension_count + 1)
-                  : convert_to_sql<View>(item, {get_element_type(type.id), type.typmod}, context));
+void append_sql_elements(View part, std::span<const ArrayDimension> shape, DataType element_type,
+                         const FormatContext& context, ArrayBuilder& elements) {
+  if (shape.empty())
+    return elements.append_element(convert_to_sql<View>(part, element_type, context));
+  if (part.get_type() != JsonType::kArray || std::cmp_not_equal(part.get_size(), shape[0].length))
+    throw SqlError(SqlState::kInvalidTextRepresentation, "malformed JSON array");
+  part.visit_items([&](std::string_view, View item) {
+    append_sql_elements(item, shape.subspan(1), element_type, context, elements);
   });
-  return is_nested ? stack_arrays(elements) : make_array(elements);
+}
+
+// The nesting of the first element determines the dimensions. A deeper array is one element.
+template <typename View>
+Value convert_to_sql_array(View array, DataType type, const FormatContext& context) {
+  ArrayShape shape;
+  for (View part = array; part.get_type() == JsonType::kArray; part = part.get_item(0)) {
+    shape.push_back({.length = static_cast<int32_t>(part.get_size())});
+    check_dimension_count(shape.size());
+    if (shape.back().length == 0) break;
+  }
+  ArrayBuilder elements;
+  append_sql_elements(array, shape, {get_element_type(type.id), type.typmod}, context, elements);
+  return elements.get_size() == 0 ? elements.build_array() : elements.build_array(shape);
 }
 
 template <typename View>

@@ -118,7 +118,7 @@ void SchemaChangeConverter::convert_operands(const AlterTableCmd& command,
       column.type = converted.type;
       column.collation = converted.collation;
       // "serial" is not a type here.
-      column.type.name = get_builtin_name(definition.typeName->names, definition.location);
+      column.type.name = get_string(get_cells(definition.typeName->names).back());
       column.default_value = converter_.convert_optional_expression(definition.raw_default);
       return;
     }

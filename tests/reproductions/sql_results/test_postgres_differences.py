@@ -15,6 +15,10 @@ SCHEMA = """
     CREATE TYPE order_state AS ENUM ('open')"""
 START_SNAPSHOT = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM items"
 LOCK_ROW = "BEGIN; SELECT * FROM items WHERE id = 1 FOR UPDATE"
+RENAME_PREPARED_LABEL = (
+    "PREPARE get_state AS SELECT 'open'::order_state FROM items LIMIT 1",
+    "ALTER TYPE order_state RENAME VALUE 'open' TO 'new'",
+)
 
 
 class InOtherSession(str):
@@ -237,3 +241,55 @@ def test_read_committed_rechecks_correlated_subquery(database, open_postgres_con
     """After a lock wait, an UPDATE evaluates its condition on the row's new version."""
     assert update_after_lock_wait(open_postgres_connection) is None
     check_equal(update_after_lock_wait(database.open_connection), None)
+
+
+def test_replanned_enum_literal_follows_label(check_last_result):
+    """PostgreSQL reads the literal again once anything, such as ANALYZE, invalidates the plan."""
+    check_last_result(
+        *RENAME_PREPARED_LABEL, "ANALYZE items", "EXECUTE get_state", expected="22P02")
+
+
+@known_bug
+def test_cached_enum_literal_ignores_label(check_last_result):
+    check_last_result(*RENAME_PREPARED_LABEL, "EXECUTE get_state", expected=[("new",)])
+
+
+@known_bug
+def test_volatile_window_argument_runs_for_each_use(check_last_result):
+    check_last_result(
+        "SELECT first_value(nextval('counter')) OVER () FROM generate_series(1, 2)",
+        expected=[(1,), (2,)],
+    )
+
+
+@known_bug
+def test_slice_evaluates_upper_bound_first(check_last_result):
+    check_last_result(
+        "SELECT (ARRAY[1, 2])[nextval('counter'):nextval('counter')]",
+        expected=[([],)],
+    )
+
+
+def list_pipeline_statuses(open_connection):
+    """Returns the statuses before Sync of a pipeline whose INSERT violates a deferred key."""
+    with open_connection() as connection:
+        connection.execute(SCHEMA)
+        connection.execute("CREATE TABLE orders (id int REFERENCES items INITIALLY DEFERRED)")
+        client = connection.pgconn
+        client.enter_pipeline_mode()
+        client.send_query_params(b"INSERT INTO orders VALUES (0)", [])
+        client.pipeline_sync()
+        statuses = []
+        while "PIPELINE_SYNC" not in statuses:
+            assert client.status == psycopg.pq.ConnStatus.OK
+            if result := client.get_result():
+                statuses.append(psycopg.pq.ExecStatus(result.status).name)
+        client.exit_pipeline_mode()
+        return statuses[:-1]
+
+
+@known_bug
+def test_deferred_violation_follows_last_result(database, open_postgres_connection):
+    expected = ["COMMAND_OK", "FATAL_ERROR"]
+    assert list_pipeline_statuses(open_postgres_connection) == expected
+    check_equal(list_pipeline_statuses(database.open_connection), expected)

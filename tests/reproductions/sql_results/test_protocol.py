@@ -100,3 +100,15 @@ def test_described_parameter_has_other_type(database, query, expected_type):
     description = connection.pgconn.describe_prepared(b"")
     assert description.nparams == 1
     check_equal(description.param_type(0), connection.adapters.types[expected_type].oid)
+
+
+@pytest.mark.parametrize("query, expected", [
+    (b"select * from upper($1,$2) as result", b"SERVER_ENCODING"),
+    (b"select current_setting($2,$1)", b"UTF8"),
+])
+def test_callable_statement_fails(database, query, expected):
+    """PRO-1, PRO-4: a call ignores the void parameter that JDBC sends for `{? = call f(?)}`."""
+    void_oid, varchar_oid = 2278, 1043
+    result = database.open_connection().pgconn.exec_params(
+        query, [b"null", b"server_encoding"], [void_oid, varchar_oid])
+    check_equal(result.error_message or result.get_value(0, 0), expected)

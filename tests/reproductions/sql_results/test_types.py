@@ -19,3 +19,28 @@ def test_posix_time_zone_loses_abbreviation(check_sql_case):
 def test_text_cast_to_interval_uses_field_unit(check_sql_case):
     """SQL-4: a text value that is cast to an interval with fields is parsed as seconds."""
     check_sql_case()
+
+
+def test_null_array_evaluates_subscripts(check_sql_case):
+    """SQL-5: the subscripts of a NULL array or document are not evaluated."""
+    check_sql_case()
+
+
+def test_date_array_comparison_overflows(check_sql_case):
+    """SQL-4: ANY and ALL compare a timestamp with dates beyond the range of timestamps."""
+    check_sql_case()
+
+
+def test_json_record_refuses_deeper_array(check_sql_case):
+    """SQL-5: the first element of a JSON array determines the dimensions of the SQL array."""
+    check_sql_case()
+
+
+def test_interval_array_literal_takes_unit(check_sql_case):
+    """SQL-4: the fields of an interval array type do not select the unit of its literal."""
+    check_sql_case()
+
+
+def test_interval_default_loses_unit(check_sql_case):
+    """DDL-6: the default that a dump reads has the unit that the column's type has selected."""
+    check_sql_case()

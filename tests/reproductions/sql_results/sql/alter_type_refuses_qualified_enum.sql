@@ -1,0 +1,10 @@
+CREATE SCHEMA shop;
+CREATE TYPE shop.status AS ENUM ('open', 'paid');
+CREATE TYPE status AS ENUM ('other');
+CREATE TABLE orders (id int PRIMARY KEY, status text, history text[]);
+INSERT INTO orders VALUES (1, 'paid', '{open,paid}');
+ALTER TABLE orders ALTER status TYPE "shop"."status" USING status::"shop"."status";
+ALTER TABLE orders ALTER history TYPE shop.status[] USING history::text::shop.status[];
+SELECT *, pg_typeof(status), pg_typeof(history) FROM orders;
+ALTER TABLE orders ALTER id TYPE shop.int8;
+ALTER TABLE orders ALTER id TYPE shop.serial;

@@ -1,0 +1,16 @@
+CREATE SEQUENCE counter;
+CREATE TABLE lists (id int PRIMARY KEY, items text[], document jsonb);
+INSERT INTO lists VALUES (0, NULL, NULL), (1, '{a,b}', '[1, 2]'), (2, '{c,d}', '[3, 4]');
+SELECT 'control', items[id] FROM lists ORDER BY id;
+SELECT items[2 / id], items[1:2 / id], document[1 / id] FROM lists ORDER BY id;
+SELECT items[nextval('counter')] FROM lists ORDER BY id;
+SELECT (NULL::int[])[nextval('counter'):], (NULL::jsonb)[nextval('counter')::int];
+SELECT last_value FROM counter;
+SELECT items[generate_subscripts(items, 1) + 0] FROM lists ORDER BY 1;
+SELECT items[(SELECT max(id) FROM lists other WHERE other.id < lists.id) + 1] FROM lists ORDER BY id;
+SELECT (array_agg(id ORDER BY id))[count(*) / 2 + 1] FROM lists;
+SELECT items[row_number() OVER (ORDER BY id) - 1] FROM lists ORDER BY id;
+SELECT items[cardinality(items)], count(*) FROM lists GROUP BY items[cardinality(items)] ORDER BY 1;
+SELECT items[CASE id WHEN 1 THEN (ARRAY[id, 2])[id + 1] ELSE NULLIF(1, id) END] FROM lists ORDER BY id;
+CREATE UNIQUE INDEX ON lists ((items[cardinality(items)]));
+INSERT INTO lists VALUES (3, '{b}') ON CONFLICT ((items[cardinality(items)])) DO NOTHING RETURNING id;

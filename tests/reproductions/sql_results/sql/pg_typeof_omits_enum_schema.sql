@@ -1,0 +1,10 @@
+CREATE SCHEMA shop;
+CREATE TYPE shop.status AS ENUM ('open');
+CREATE TYPE status AS ENUM ('other');
+CREATE TABLE orders (status shop.status CHECK (pg_typeof(status) IS NOT NULL));
+INSERT INTO orders VALUES ('open') RETURNING pg_typeof(status);
+SELECT 'control', pg_typeof('other'::status);
+SELECT pg_typeof(ARRAY[status]), count(*) FROM orders GROUP BY 1;
+SELECT pg_typeof(status)::text::regtype = pg_typeof(status) FROM orders;
+SET search_path = shop, public;
+SELECT pg_typeof(status), pg_typeof('other'::public.status) FROM orders;
