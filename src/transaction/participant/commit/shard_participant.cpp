@@ -503,6 +503,12 @@ void ShardParticipant::end_transaction(ShardTransaction& transaction,
   }
   if (const auto commit_timestamp = transaction.commit.find_commit_timestamp()) {
     key_changes_.add_changes(transaction.writes.get_key_changes(), *commit_timestamp);
+    for (const auto row : transaction.locks.rows) {
+      const auto& [row_id, entry] = *row;
+      if (!entry.writes.empty() &&
+          (entry.lock.get_modes(transaction) & get_mode_bit(kUpdateLock)) != 0)
+        key_changes_.add_exclusive_write(row_id.first, row_id.second, *commit_timestamp);
+    }
     for (auto& [id, tracker] : change_trackers_)
       tracker.record_commit(transaction, *commit_timestamp);
   }

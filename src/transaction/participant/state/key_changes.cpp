@@ -108,6 +108,21 @@ void KeyChangeHistory::add_changes(const PendingKeyChanges& changes, Timestamp c
   }
 }
 
+size_t KeyChangeHistory::compute_bucket_index(RelationId relation_id, std::string_view key) {
+  return (std::hash<std::string_view>()(key) + relation_id) % kBucketCount;
+}
+
+void KeyChangeHistory::add_exclusive_write(RelationId relation_id, std::string_view key,
+                                           Timestamp commit_timestamp) {
+  Timestamp& latest = exclusive_write_timestamps_[compute_bucket_index(relation_id, key)];
+  latest = std::max(latest, commit_timestamp);
+}
+
+bool KeyChangeHistory::has_exclusive_write_after(RelationId relation_id, std::string_view key,
+                                                 Timestamp timestamp) const {
+  return exclusive_write_timestamps_[compute_bucket_index(relation_id, key)] > timestamp;
+}
+
 void KeyChangeHistory::mark_incomplete(Timestamp timestamp) {
   incomplete_timestamp_ = std::max(incomplete_timestamp_, timestamp);
 }

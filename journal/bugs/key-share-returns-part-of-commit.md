@@ -1,0 +1,17 @@
+# FOR KEY SHARE returned half of the transaction that it waited for
+
+**Found by:** an independent model run that tested variants of fixed bugs.
+
+**Symptom:** A transaction locked two accounts `FOR UPDATE` and made a transfer. A waiting `FOR KEY SHARE` query
+returned the first new balance and the second old one. Release 0.2 does the same.
+
+**Cause:** As in PostgreSQL, that mode returns a newer version only if its writer had the `UPDATE` lock. The worker
+inferred that lock from its own wait, and it waited only for the first row.
+
+**Fix:** A primary keeps the latest commit timestamp of such writes in 128 hash buckets. A collision can return the
+newest version of a row that another transaction has updated under the weaker lock. Spilled rows and commits of an
+earlier primary are not recorded, and still depend on the wait.
+
+**Cost:** 1 KiB for each primary, and one more pass over a transaction's row locks.
+
+**Tests:** `test_key_share_returns_part_of_commit`.
