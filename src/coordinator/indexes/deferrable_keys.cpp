@@ -84,10 +84,24 @@ Task<> DeferrableKeys::verify_keys(DescriptorPtr table, uint32_t position,
 Task<> DeferrableKeys::verify_keys(DescriptorPtr table, uint32_t position,
                                    std::string_view operations) {
   const BoundIndex index = bind_table_index(*table, position, session_.create_binding_context({}));
-  session_.transaction.begin_statement(/*is_last_statement=*/false, IsolationLevel::kReadCommitted);
-  co_await verify_unique_keys({std::move(table), index}, operations,
-                              session_.transaction.get_format_context(),
-                              session_.transaction.get_distributed_transaction());
+  SessionTransaction& transaction = session_.transaction;
+  const auto start_check = [&](IsolationLevel level) {
+    transaction.begin_statement(/*is_last_statement=*/false, level);
+    return verify_unique_keys({table, index}, operations, transaction.get_format_context(),
+                              transaction.get_distributed_transaction());
+  };
+  co_await start_check(IsolationLevel::kReadCommitted);
+  if (transaction.get_isolation_level() != IsolationLevel::kSerializable ||
+      !transaction.has_savepoint())
+    co_return;
+  // ROLLBACK TO releases the locks of the keys, so the check is repeated for the read set.
+  try {
+    co_await start_check(IsolationLevel::kSerializable);
+  } catch (const SqlError& error) {
+    if (error.sqlstate != SqlState::kUniqueViolation) throw;
+    throw SqlError(SqlState::kSerializationFailure,
+                   "could not serialize access due to concurrent delete");
+  }
 }
 
 }  // namespace tessera

@@ -1,0 +1,49 @@
+"""What a transaction learns under the locks that protect keys."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from local_cluster import wait_until
+from reproductions.harness.promises import check_equal, check_promise
+from reproductions.harness.statements import get_sqlstate
+
+
+@pytest.mark.parametrize("mode", ["KEY SHARE", "SHARE"], ids=["trigger", "control"])
+def test_key_share_returns_part_of_commit(database, mode):
+    """P2, SQL-1: a query that waited for a transfer sees both of its updates."""
+    blocker, waiter, monitor = (database.open_connection() for _ in range(3))
+    blocker.execute("CREATE TABLE accounts (id int PRIMARY KEY, cents int)")
+    blocker.execute("INSERT INTO accounts VALUES (1, 10), (2, 10)")
+    blocker.execute(
+        "BEGIN; SELECT FROM accounts FOR UPDATE; UPDATE accounts SET cents = cents + 3 - 2 * id"
+    )
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(waiter.execute, f"SELECT * FROM accounts ORDER BY id FOR {mode}")
+        wait_until(lambda: monitor.execute("TABLE tessera_lock_waits").fetchall())
+        blocker.execute("COMMIT")
+        check_equal(future.result().fetchall(), [(1, 11), (2, 9)])
+
+
+@pytest.mark.parametrize("timing", ["DEFERRABLE", ""], ids=["trigger", "control"])
+def test_serializable_forgets_deferrable_key_check(database, timing):
+    """ISO-3: an undone INSERT has read that its unique key is absent."""
+    first, second = database.open_connection(), database.open_connection()
+    first.execute(f"CREATE TABLE tickets (id int PRIMARY KEY, seat int UNIQUE {timing})")
+    first.execute("CREATE TABLE offers (seat int)")
+    first.execute("BEGIN ISOLATION LEVEL SERIALIZABLE")
+    first.execute("SAVEPOINT probe; INSERT INTO tickets VALUES (1, 7); ROLLBACK TO probe")
+    second.execute("BEGIN ISOLATION LEVEL SERIALIZABLE")
+    second.execute("TABLE offers; INSERT INTO tickets VALUES (2, 7); COMMIT")
+    check_equal(get_sqlstate(first, "INSERT INTO offers VALUES (7); COMMIT"), "40001")
+
+
+def test_repeated_key_check_reports_no_deleted_key(database):
+    """ISO-3: a key that another transaction has deleted after the snapshot gives no 23505."""
+    first, second = database.open_connection(), database.open_connection()
+    first.execute("CREATE TABLE tickets (id int PRIMARY KEY, seat int UNIQUE DEFERRABLE)")
+    first.execute("INSERT INTO tickets VALUES (1, 7)")
+    first.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT 1")
+    second.execute("DELETE FROM tickets")
+    sqlstate = get_sqlstate(first, "SAVEPOINT probe; INSERT INTO tickets VALUES (2, 7)")
+    check_promise(sqlstate in ("00000", "40001"), f"unexpected SQLSTATE {sqlstate}")
