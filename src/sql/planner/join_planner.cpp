@@ -198,6 +198,12 @@ class JoinPlanner {
                                const ColumnSet& used_columns, RowDemand demand) {
     JoinGraph::Member member = graph.take_member(order.steps[0].item);
     BoundFromItem& item = *member.item;
+    // A LATERAL item that uses only enclosing queries needs a join to set its variables.
+    if (!member.bindings.empty()) {
+      member.conditions = graph.take_item_conditions(item);
+      return join_member({Pipeline(ValuesNode{{ExpressionList()}}), {}}, std::move(member),
+                         order.steps[0], order.clause, list_later_columns(graph, used_columns));
+    }
     if (member.kind == JoinKind::kInner) {
       ExpressionList filters = graph.take_item_conditions(item);
       return plan_inner_member(item, std::move(filters), list_later_columns(graph, used_columns),

@@ -14,3 +14,8 @@ def test_view_update_with_exists_crashes(check_sql_case):
 def test_whole_row_filter_on_outer_join_fails(check_sql_case):
     """SQL-1: a condition can use the whole row of an outer join's nullable table."""
     check_sql_case()
+
+
+def test_nested_lookup_returns_null(check_sql_case):
+    """SQL-1: a lookup or a LATERAL item within a subquery sees the row of the outermost query."""
+    check_sql_case()
