@@ -11,7 +11,7 @@ In 2 of 26 runs, an open transaction of the old process then read the new value 
 that have reported it for less than 3 s, so a later start does not wait.
 
 **Cost:** `LOCK TABLE` waits up to 3 s, and DDL 1 s, on a coordinator that has just started at a new address. A restart at the
-same address is no departure, so an address must not move to another machine while its process runs.
+same address is no departure, unless it is [on another machine](departed-coordinator-keeps-its-lease.md).
 
 **Tests:** `MembershipLease.LockerThatStartsAfterARemovalWaitsForTheWorkers` and
 `MembershipLease.RestartedLockerDoesNotWaitWithoutARecentRemoval`.

@@ -17,8 +17,7 @@ The same check covers other directories that passed as complete: copies of stopp
 replica of a shard, copies after a loss of etcd if any saved map knows a later process, and copies that are restored after an
 abandonment, which a second forced takeover used to accept.
 
-A copy of a running worker from after its last recorded frame count still passes. Closing that interval would need a
-write to a third machine in every commit.
+A copy of a running worker from after its last recorded frame count is [another bug](copies-of-running-workers.md).
 
 **Cost:** A rebuilt replica counts one heartbeat and one write to etcd later, and not while the controllers are down. A
 shard with a majority of old directories now refuses even if the rest has every commit, which nobody can tell.

@@ -10,7 +10,7 @@ two, the controllers and the coordinators crashed, etcd was restored, and the pa
 **Fix:** A process at another address, whose predecessor has not stopped cleanly, counts toward no majority of a shard
 until all its other replicas have saved a map with it. Any majority with the old process then has a member that reveals
 the restore. Distrusting every worker that has lost contact with the controllers was rejected: no shard could fail over
-after an outage of etcd. If a majority of a shard is replaced and resumes, no running process or disk has any evidence.
+after an outage of etcd. A majority that resumes is [another bug](resumed-majority-after-restore.md).
 
 **Cost:** If a worker crashes and returns at another address while a second replica is down, a running primary waits
 until that one returns or is abandoned.

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <xxhash.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
@@ -181,12 +182,21 @@ size_t count_usable_loops(const NodeArguments& arguments) {
   return arguments.thread_count;
 }
 
+// An advertised address can move to another machine or container while its process still runs.
+uint64_t compute_listener_id(const std::string& listen_address) {
+  const std::string identity = read_file("/proc/sys/kernel/random/boot_id") +
+                               std::filesystem::read_symlink("/proc/self/ns/net").string() +
+                               listen_address;
+  return XXH3_64bits(identity.data(), identity.size());
+}
+
 void run_coordinator(const NodeArguments& arguments) {
   require_setting(arguments.password_path, "--password-file");
   check_advertised_address(arguments.node);
   set_huge_pages_enabled(true);
   CoordinatorOptions options = arguments.coordinator;
   options.node = arguments.node;
+  options.node.listener_id = compute_listener_id(options.node.listen_address);
   options.statement_memory_size = compute_shared_memory_size(arguments.memory_size_mib << 20);
   options.password = read_password_file(arguments.password_path);
   options.tls_context = arguments.tls_context;

@@ -52,6 +52,11 @@ bool abandon_worker(StateChange& change, proto::ClusterNodeRecord& worker) {
 
 bool has_abandoned_data(const proto::ClusterNodeRecord& node,
                         const proto::NodeHeartbeatRequest& heartbeat) {
+  // Restored metadata can have sent later maps to an abandoned process.
+  const uint64_t incarnation = heartbeat.node().incarnation() != 0
+                                   ? heartbeat.node().incarnation()
+                                   : heartbeat.recovered_directory().incarnation();
+  if (incarnation != 0 && incarnation < node.abandonment().map_version()) return true;
   // A worker saves its map before it writes its log, and an abandoned process gets no later map.
   return heartbeat.max_map_version() < node.abandonment().map_version() &&
          (heartbeat.max_map_version() > 0 || heartbeat.recovered_log_id() != 0);

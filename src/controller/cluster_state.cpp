@@ -82,6 +82,10 @@ proto::ClusterMapDelta build_map_delta(const ClusterState& state, uint64_t base_
   for (const auto& [id, node] : state.nodes) {
     if (node.version() > base_version) *delta.add_nodes() = node;
   }
+  if (!delta.nodes().empty()) {
+    delta.mutable_departed_process_tokens()->Add(state.departed_process_tokens.begin(),
+                                                 state.departed_process_tokens.end());
+  }
   for (const proto::ClusterShardRecord& shard : state.shards) {
     if (shard.version() > base_version) *delta.add_shards() = shard;
   }

@@ -60,7 +60,8 @@ Task<> ConfirmationHistory::run_queries() {
     // Only the leader writes.
     const bool has_unconfirmed_shard =
         last_write_time_ != previous_write_time &&
-        std::ranges::any_of(state_.shards, &proto::ClusterShardRecord::is_unconfirmed);
+        (std::ranges::any_of(state_.shards, &proto::ClusterShardRecord::is_unconfirmed) ||
+         !monitor_.get_term_reports().has_confirmed_shard(state_));
     // The workers need one interval to list their controllers.
     if (std::exchange(had_unconfirmed_shard, has_unconfirmed_shard) && has_unconfirmed_shard) {
       co_await query_controllers();

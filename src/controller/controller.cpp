@@ -69,6 +69,7 @@ std::string find_rejection_reason(const ClusterState& state, const NodeMonitor& 
   }
   const auto entry = state.nodes.find(process.id());
   if (entry == state.nodes.end()) {
+    if (has_departed(state, process)) return kRemovalReason;
     if (state.nodes.size() < kMaxNodeCount) return "";
     return fmt::format("the cluster has reached its limit of {} nodes", kMaxNodeCount);
   }
@@ -392,6 +393,7 @@ class Controller::Service {
     monitor_.record_heartbeat(heartbeat, connection_id);
     if (registration == RegistrationStatus::kRegistered && !is_outdated) {
       monitor_.get_term_reports().record_heartbeat(heartbeat);
+      response.set_has_confirmed_shard(monitor_.get_term_reports().has_confirmed_shard(state_));
     }
     failure_detector_.record_heartbeat(heartbeat, loop_.get_time());
     if (!heartbeat.peer_health().suspicions().empty()) suspicion_reported_.notify_all();

@@ -8,6 +8,13 @@ namespace {
 constexpr uint64_t kExitDelayNanoseconds = Duration(1500ms).count();
 constexpr size_t kMaxDepartedProcessCount = 256;
 
+void add_departed_process(ClusterState& state, uint64_t process_token) {
+  std::vector<uint64_t>& tokens = state.departed_process_tokens;
+  if (std::ranges::count(tokens, process_token) > 0) return;
+  if (tokens.size() >= kMaxDepartedProcessCount) tokens.erase(tokens.begin());
+  tokens.push_back(process_token);
+}
+
 }  // namespace
 
 bool request_coordinator_exit(StateChange& change, proto::ClusterNodeRecord& coordinator,
@@ -25,10 +32,19 @@ void record_departure(StateChange& change, const proto::ClusterNodeRecord& node)
   if (get_node_role(node) != NodeRole::kCoordinator || node.is_removed()) return;
   change.next.departure_version = change.next.version;
   // A process that only outdated metadata has displaced can register again.
-  if (node.exit_reason().empty()) return;
-  std::vector<uint64_t>& tokens = change.next.departed_process_tokens;
-  if (tokens.size() >= kMaxDepartedProcessCount) tokens.erase(tokens.begin());
-  tokens.push_back(node.process_token());
+  if (!node.exit_reason().empty()) add_departed_process(change.next, node.process_token());
+}
+
+void adopt_departures(StateChange& change, const proto::ClusterMapDelta& map) {
+  ClusterState& state = change.next;
+  state.departure_version = std::max(state.departure_version, map.departure_version());
+  for (const uint64_t token : map.departed_process_tokens()) add_departed_process(state, token);
+  for (auto& [id, node] : state.nodes) {
+    if (!has_departed(state, node)) continue;
+    record_departure(change, node);
+    node.set_is_removed(true);
+    node.set_is_alive(false);
+  }
 }
 
 void expire_departure(StateChange& change) {

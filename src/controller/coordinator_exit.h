@@ -14,6 +14,8 @@ bool request_coordinator_exit(StateChange& change, proto::ClusterNodeRecord& coo
 
 // Call it before the record of `node` is replaced or marked as removed. It ignores workers.
 void record_departure(StateChange& change, const proto::ClusterNodeRecord& node);
+// Repeats the departures that `map` has and outdated metadata lacks.
+void adopt_departures(StateChange& change, const proto::ClusterMapDelta& map);
 // Resets ClusterState::departure_version once no departed process can have a membership lease.
 void expire_departure(StateChange& change);
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "controller/coordinator_exit.h"
 #include "controller/move_planner.h"
 #include "controller/worker_succession.h"
 
@@ -79,7 +80,6 @@ void adopt_nodes(StateChange& change, const proto::ClusterMapDelta& map) {
   ClusterState& state = change.next;
   if (state.cluster_id != map.cluster_id()) return;
   state.skipped_id_block = std::max(state.skipped_id_block, map.skipped_id_block());
-  state.departure_version = std::max(state.departure_version, map.departure_version());
   for (const proto::ClusterNodeRecord& node : map.nodes()) {
     adopt_node(node, map.history(), state.nodes[node.id()]);
     // A process can have registered before any node has reported its predecessor.
@@ -89,6 +89,7 @@ void adopt_nodes(StateChange& change, const proto::ClusterMapDelta& map) {
       record_missing_logs(change, node, *heartbeat);
     }
   }
+  adopt_departures(change, map);
 }
 
 }  // namespace

@@ -87,7 +87,8 @@ class MovePlanner {
     if (move.phase() == ShardMove::QUEUED) {
       if (has_capacity(move, shard) && can_start(move, shard)) start_move(move, shard, added_ids);
     } else if (move.phase() == ShardMove::COPYING) {
-      if (are_members(added_ids, shard)) set_phase(move, ShardMove::TRANSFERRING);
+      if (are_members(added_ids, shard) && !has_uninformed_majority(shard))
+        set_phase(move, ShardMove::TRANSFERRING);
     } else if (move.phase() == ShardMove::REMOVING) {
       return has_placed_members(shard);
     }
@@ -198,6 +199,18 @@ class MovePlanner {
     const NodeIds* members = find_members(shard);
     return members != nullptr &&
            std::ranges::all_of(node_ids, [&](NodeId id) { return contains_id(*members, id); });
+  }
+
+  // A majority of the old replicas that is unaware of the move can renew the membership lease of a
+  // coordinator that is unaware too.
+  [[nodiscard]] bool has_uninformed_majority(const proto::ClusterShardRecord& shard) const {
+    const auto is_uninformed = [&](NodeId id) {
+      const proto::ClusterNodeRecord& node = change_.get_node(id);
+      return !node.is_abandoned() &&
+             !change_.monitor.has_reported_on(node, shard.replicas_version());
+    };
+    const std::span<const NodeId> replicas = get_old_replicas(shard);
+    return std::ranges::count_if(replicas, is_uninformed) * 2 > std::ssize(replicas);
   }
 
   // True once the log has no member outside the placement.

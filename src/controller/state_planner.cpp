@@ -70,13 +70,16 @@ class StatePlanner {
       // If the metadata is restored, a leader that has witnessed the stop and still has its lease
       // would not notice that this process has run.
       if (node.final_log_id() != 0 && !change_.has_exclusive_lease) continue;
-      // A process that has taken over the address proves the exit of its predecessor.
+      // A process that has bound the same socket proves the exit of its predecessor.
+      const bool can_predecessor_run =
+          node.rpc_address() != process.rpc_address() ||
+          (node.listener_id() != 0 && node.listener_id() != process.listener_id());
       if (get_node_role(node) == NodeRole::kCoordinator && !node.is_removed() &&
-          process.incarnation() == 0 && node.rpc_address() != process.rpc_address() &&
+          process.incarnation() == 0 && can_predecessor_run &&
           !request_coordinator_exit(change_, node, describe_replacement(process))) {
         continue;
       }
-      if (node.rpc_address() != process.rpc_address()) record_departure(change_, node);
+      if (can_predecessor_run) record_departure(change_, node);
       has_registered_worker_ |= get_node_role(process) == NodeRole::kWorker;
       if (get_node_role(process) == NodeRole::kWorker) record_succession(change_, node, *heartbeat);
       const proto::ClusterNodeRecord previous = std::exchange(node, process);

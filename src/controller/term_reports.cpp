@@ -9,6 +9,7 @@ void TermReports::record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat)
       heartbeat.cluster_id() == 0 || heartbeat.is_starting() || heartbeat.has_unmapped_epoch()) {
     return;
   }
+  if (!heartbeat.has_resumed()) unpaused_ids_.insert(heartbeat.node().id());
   const auto& shard_ids = heartbeat.unverified_shards();
   const auto entry =
       unverified_shards_.try_emplace(heartbeat.node().id(), shard_ids.begin(), shard_ids.end())
@@ -26,7 +27,9 @@ bool TermReports::is_confirmed(const ClusterState& state,
            !std::ranges::binary_search(entry->second, shard.id());
   };
   const auto has_majority = [&](std::span<const NodeId> ids) {
-    return std::ranges::count_if(ids, is_verified) * 2 > std::ssize(ids);
+    return std::ranges::count_if(ids, is_verified) * 2 > std::ssize(ids) &&
+           std::ranges::any_of(
+               ids, [&](NodeId id) { return is_verified(id) && unpaused_ids_.contains(id); });
   };
   const std::span<const NodeId> replicas = get_old_replicas(shard);
   if (has_majority(replicas) || has_majority(get_replicas(shard))) return true;
@@ -45,6 +48,12 @@ bool TermReports::is_confirmed(const ClusterState& state,
   }
   if (report_count > 0 && !has_unverified_report) return true;
   return report_count * 2 > replicas.size() || has_witnessed_abandonment;
+}
+
+bool TermReports::has_confirmed_shard(const ClusterState& state) const {
+  return std::ranges::any_of(state.shards, [&](const proto::ClusterShardRecord& shard) {
+    return is_confirmed(state, shard);
+  });
 }
 
 }  // namespace tessera

@@ -12,7 +12,8 @@ namespace tessera {
 // that the leader lacks. The metadata store can have been restored before any term, so a shard's
 // record is trusted only once a quorum of its replicas has done so. As in a takeover, a quorum is:
 // - A majority, of processes that have had a confirmed record of the shard. Another process can
-//   have lost a later epoch with its disk.
+//   have lost a later epoch with its disk. One of them must not have resumed from a pause, during
+//   which all of them can have been abandoned.
 // - All replicas that are not abandoned. If those are no majority, and one has not had a confirmed
 //   record, an abandonment must be of this term: a restore can have lost the end of an earlier one.
 class TermReports {
@@ -28,6 +29,7 @@ class TermReports {
   [[nodiscard]] uint64_t get_term_token() const { return term_token_; }
   [[nodiscard]] bool is_confirmed(const ClusterState& state,
                                   const proto::ClusterShardRecord& shard) const;
+  [[nodiscard]] bool has_confirmed_shard(const ClusterState& state) const;
 
  private:
   uint64_t term_token_;
@@ -35,6 +37,8 @@ class TermReports {
   uint64_t start_version_;
   // For each worker that has reported, the sorted shards that all its reports list as unverified.
   std::map<NodeId, std::vector<ShardId>> unverified_shards_;
+  // The workers that have sent a report without NodeHeartbeatRequest.has_resumed.
+  std::set<NodeId> unpaused_ids_;
   std::set<ShardId> inherited_shard_ids_;
 };
 

@@ -30,6 +30,28 @@ bool erase_elements(Field& field, Predicate predicate) {
   return true;
 }
 
+void record_returned_log(StateChange& change, proto::ClusterShardRecord& shard,
+                         const proto::NodeHeartbeatRequest& heartbeat) {
+  const proto::RecoveredDirectory& directory = heartbeat.recovered_directory();
+  auto& logs = *shard.mutable_missing_logs();
+  const auto log = std::ranges::find(logs, heartbeat.node().id(), &proto::MissingLog::node_id);
+  if (log == logs.end()) return;
+  // An operator declares a copy complete by deleting its marker.
+  if (!log->has_copy() && !has_log(directory, log->incarnation(), log->position())) return;
+  if (directory.is_unclosed_copy()) {
+    log->set_has_copy(true);
+  } else {
+    logs.erase(log);
+  }
+  change.mark_changed(shard);
+}
+
+// True if all replicas are copies, as in a cluster that was moved to other disks after a crash.
+bool has_only_copies(const proto::ClusterShardRecord& shard) {
+  return std::ranges::count_if(shard.missing_logs(), &proto::MissingLog::has_copy) ==
+         shard.replicas_size();
+}
+
 bool is_announced(const StateChange& change, const proto::ClusterShardRecord& shard,
                   NodeId node_id) {
   const auto is_uninformed = [&](NodeId peer_id) {
@@ -73,13 +95,9 @@ void record_succession(StateChange& change, const proto::ClusterNodeRecord& pred
   const bool can_predecessor_resume = predecessor.rpc_address() != heartbeat.node().rpc_address() &&
                                       predecessor.final_log_id() == 0 &&
                                       !predecessor.is_abandoned();
-  const auto has_returned = [&](const proto::MissingLog& log) {
-    return log.node_id() == node_id &&
-           has_log(heartbeat.recovered_directory(), log.incarnation(), log.position());
-  };
   for (proto::ClusterShardRecord& shard : change.next.shards) {
     if (!has_replica(shard, node_id)) continue;
-    if (erase_elements(*shard.mutable_missing_logs(), has_returned)) change.mark_changed(shard);
+    record_returned_log(change, shard, heartbeat);
     if (can_predecessor_resume && std::ranges::count(shard.unannounced_replicas(), node_id) == 0) {
       shard.add_unannounced_replicas(node_id);
       change.mark_changed(shard);
@@ -101,22 +119,35 @@ void record_missing_logs(StateChange& change, const proto::ClusterNodeRecord& pr
   log.set_incarnation(predecessor.incarnation());
   log.mutable_position()->set_first_segment_id(predecessor.log_position().first_segment_id());
   log.mutable_position()->set_frame_count(change.monitor.get_frame_count(predecessor));
-  if (has_log(directory, log.incarnation(), log.position())) return;
-  spdlog::warn("{} has started with an empty or outdated data directory", predecessor.name());
+  log.set_has_copy(has_log(directory, log.incarnation(), log.position()));
+  if (!log.has_copy()) {
+    spdlog::warn("{} has started with an empty or outdated data directory", predecessor.name());
+  } else if (directory.is_unclosed_copy()) {
+    spdlog::warn(
+        "{} has started with a copy of a data directory that was not closed; if the copy was taken "
+        "after its last process had exited, delete its file in_use.* and restart it",
+        predecessor.name());
+  } else {
+    return;
+  }
   for (proto::ClusterShardRecord& shard : change.next.shards) {
-    if (!shard.is_initialized() || !has_replica(shard, log.node_id()) ||
-        has_missing_log(shard, log.node_id())) {
-      continue;
+    if (!shard.is_initialized() || !has_replica(shard, log.node_id())) continue;
+    auto& logs = *shard.mutable_missing_logs();
+    const auto earlier_log = std::ranges::find(logs, log.node_id(), &proto::MissingLog::node_id);
+    if (earlier_log == logs.end()) {
+      *logs.Add() = log;
+    } else if (!log.has_copy()) {
+      earlier_log->clear_has_copy();
     }
-    *shard.add_missing_logs() = log;
     change.mark_changed(shard);
   }
 }
 
 void readmit_replicas(StateChange& change) {
   for (proto::ClusterShardRecord& shard : change.next.shards) {
+    const bool is_relocated = has_only_copies(shard);
     const auto is_superseded = [&](const proto::MissingLog& log) {
-      return !has_replica(shard, log.node_id()) ||
+      return is_relocated || !has_replica(shard, log.node_id()) ||
              change.monitor.has_current_replica(change.get_node(log.node_id()), shard);
     };
     const auto needs_no_announcement = [&](NodeId node_id) {

@@ -15,12 +15,13 @@ constexpr Duration kDeparturePollInterval = 100ms;
 
 // `handle_response` is not called if the request fails.
 template <typename Handler>
-void ask_worker(LoopContext& loop, NodeId worker_id, uint32_t peer_loop_index,
+void ask_worker(LoopContext& loop, NodeId worker_id, ShardId shard_id, uint32_t peer_loop_index,
                 Handler handle_response) {
   const ClusterView& view = loop.cluster_view;
   proto::MembershipRequest request;
   request.set_node_id(view.get_local_node_id());
   request.set_incarnation(view.get_local_incarnation());
+  request.set_shard_id(shard_id);
   loop.rpc_node.get_peer(view.get_map().nodes.at(worker_id).rpc_address, peer_loop_index)
       .start_call<proto::MembershipResponse>(
           request, kMembershipLeaseDuration,
@@ -29,32 +30,42 @@ void ask_worker(LoopContext& loop, NodeId worker_id, uint32_t peer_loop_index,
           });
 }
 
-// An older map than the caller's can precede the registration of its process.
+// A map from before the registration of the caller's process also precedes its departure.
 bool confirms_membership(const proto::MembershipResponse& response, const ClusterView& view) {
   return response.is_member() ||
-         (response.map_version() != 0 && response.map_version() < view.get_map().version &&
+         (response.map_version() != 0 && response.map_version() < view.get_local_incarnation() &&
           view.get_map().nodes.contains(view.get_local_node_id()));
 }
 
 // Returns a random shard, with a live majority if there is one.
-const ShardPlacement& choose_shard(LoopContext& loop) {
+ShardId choose_shard(LoopContext& loop) {
   const ClusterMap& map = loop.cluster_view.get_map();
   ShardId shard_id = loop.event_loop.generate_random() % map.shards.size();
   for (size_t count = 1; count < map.shards.size() && !has_live_majority(map, shard_id); ++count)
     shard_id = (shard_id + 1) % map.shards.size();
-  return map.shards[shard_id];
+  return shard_id;
+}
+
+// Returns how many replicas include a majority of each placement in which a move can end.
+ptrdiff_t get_quorum_size(const ShardPlacement& shard) {
+  return std::ssize(shard.replicas) -
+         (std::ssize(shard.replicas) - shard.added_replica_count - 1) / 2;
 }
 
 void request_confirmations(LoopContext& loop, uint32_t peer_loop_index) {
   const TimePoint now = loop.event_loop.get_time();
-  const std::vector<NodeId>& replicas = choose_shard(loop).replicas;
-  const auto missing_count = std::make_shared<ptrdiff_t>(std::ssize(replicas) / 2 + 1);
-  for (const NodeId id : replicas) {
+  const ShardId shard_id = choose_shard(loop);
+  const ShardPlacement& shard = loop.cluster_view.get_map().shards[shard_id];
+  const auto missing_count = std::make_shared<ptrdiff_t>(get_quorum_size(shard));
+  for (const NodeId id : shard.replicas) {
     ask_worker(
-        loop, id, peer_loop_index,
-        [&view = loop.cluster_view, now, missing_count](const proto::MembershipResponse& response) {
+        loop, id, shard_id, peer_loop_index,
+        [&view = loop.cluster_view, now, missing_count,
+         replicas_version = shard.replicas_version](const proto::MembershipResponse& response) {
           if (!confirms_membership(response, view)) return;
-          if (--*missing_count == 0) view.renew_lease(now);
+          // The other coordinators do not wait for the replicas of an earlier placement.
+          if (response.replicas_version() <= replicas_version && --*missing_count == 0)
+            view.renew_lease(now);
           if (response.has_map_age_nanoseconds())
             view.renew_lease(now - Duration(response.map_age_nanoseconds()));
         });
@@ -69,9 +80,11 @@ std::set<NodeId> list_outdated_majorities(const ClusterMap& map, uint64_t min_ve
     return map_versions[id] < min_version && !map.nodes.at(id).is_abandoned;
   };
   for (const ShardPlacement& shard : map.shards) {
-    if (2 * std::ranges::count_if(shard.replicas, is_outdated) > std::ssize(shard.replicas))
-      std::ranges::copy_if(shard.replicas, std::inserter(worker_ids, worker_ids.end()),
-                           is_outdated);
+    for (const uint32_t omitted_count : {0U, shard.added_replica_count}) {
+      const auto replicas = std::span(shard.replicas).first(shard.replicas.size() - omitted_count);
+      if (2 * std::ranges::count_if(replicas, is_outdated) > std::ssize(replicas))
+        std::ranges::copy_if(replicas, std::inserter(worker_ids, worker_ids.end()), is_outdated);
+    }
   }
   return worker_ids;
 }
@@ -87,7 +100,7 @@ Task<> confirm_departures(LoopContext& loop) {
         list_outdated_majorities(view.get_map(), view.get_departure_map_version(), *map_versions);
     if (worker_ids.empty()) view.start_grace_period();
     for (const NodeId id : worker_ids) {
-      ask_worker(loop, id, 0, [map_versions, id](const proto::MembershipResponse& response) {
+      ask_worker(loop, id, 0, 0, [map_versions, id](const proto::MembershipResponse& response) {
         (*map_versions)[id] = response.map_version();
       });
     }

@@ -9,6 +9,7 @@
 #include "coordinator/access_control/session_identity.h"
 #include "coordinator/ddl/distribution.h"
 #include "coordinator/indexes/index_storage.h"
+#include "coordinator/membership_lease.h"
 #include "coordinator/monitoring/lock_views.h"
 #include "coordinator/monitoring/statistics_views.h"
 #include "coordinator/portal_names.h"
@@ -187,6 +188,8 @@ Task<Value> resolve_transaction_status(Call call) {
     throw SqlError(SqlState::kInvalidParameterValue,
                    "transaction ID {} was not assigned by this cluster", id);
   }
+  // Without the lease, the map can name abandoned replicas of the home shard.
+  co_await acquire_membership_lease(call.session);
   switch (co_await call.session.transaction.get_distributed_transaction().resolve_transaction(
       id, kForcesAbort)) {
     case TransactionStatus::kInProgress:

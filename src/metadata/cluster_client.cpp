@@ -13,6 +13,7 @@
 #include "metadata/map_file.h"
 #include "metadata/map_history.h"
 #include "metadata/membership.pb.h"
+#include "metadata/usage_marker.h"
 
 namespace tessera {
 namespace {
@@ -27,6 +28,8 @@ constexpr Duration kHandoverPollInterval = 50ms;
 // The new primaries need this worker's votes to skip its leases, and coordinators need the new map.
 constexpr Duration kHandoverGracePeriod = 300ms;
 constexpr Duration kCleanStopTimeout = 500ms;
+// The 3 s of silence that an abandonment requires, less a heartbeat interval and the clock drift.
+constexpr Duration kMinAbandonablePause = 2500ms;
 
 void merge_report(const LoopReport& report, proto::NodeHeartbeatRequest& request) {
   request.mutable_lagging_shards()->Add(report.lagging_shards.begin(), report.lagging_shards.end());
@@ -69,6 +72,15 @@ proto::ClusterNodeRecord find_saved_record(const proto::ClusterMapDelta& map, No
   return node == map.nodes().end() ? proto::ClusterNodeRecord() : *node;
 }
 
+// True if a replica of `worker_id` is from an unclosed copy, and has not caught up since.
+bool has_copied_replica(const proto::ClusterMapDelta& map, NodeId worker_id) {
+  return std::ranges::any_of(map.shards(), [&](const proto::ClusterShardRecord& shard) {
+    return std::ranges::any_of(shard.missing_logs(), [&](const proto::MissingLog& log) {
+      return log.node_id() == worker_id && log.has_copy();
+    });
+  });
+}
+
 std::vector<ShardId> list_unverified_shards(const ClusterMap& map) {
   std::vector<ShardId> shard_ids;
   for (ShardId id = 0; id < map.shards.size(); ++id) {
@@ -100,6 +112,7 @@ class HeartbeatClient final : public ClusterClient {
     node_.set_rpc_address(options.advertised_address.empty() ? options.listen_address
                                                              : options.advertised_address);
     node_.set_zone(options.zone);
+    node_.set_listener_id(options.listener_id);
     node_.set_loop_count(loops_.size());
     node_.set_process_token(loop_.generate_random());
     rpc_node_.register_handler<proto::ClusterMapDelta>(
@@ -122,6 +135,7 @@ class HeartbeatClient final : public ClusterClient {
           });
       newest_map_ = map_file_.emplace(runtime.get_file_system()).load_map();
       predecessor_ = find_saved_record(newest_map_.map(), node_.id());
+      is_unclosed_copy_ = is_unclosed_copy(runtime.get_file_system());
       free_byte_count_ = runtime.get_file_system().get_free_byte_count();
       loop_.spawn_task(measure_free_space());
     }
@@ -162,6 +176,13 @@ class HeartbeatClient final : public ClusterClient {
       spdlog::warn("no controller has recorded the clean stop");
       break;
     }
+    try {
+      co_await loop_.run_blocking(BlockingPool::kLog, [&file_system = runtime_.get_file_system()] {
+        remove_usage_marker(file_system);
+      });
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("could not mark the data directory as closed: {}", error.what());
+    }
   }
   [[nodiscard]] Timestamp get_garbage_collection_horizon() const override { return horizon_; }
   [[nodiscard]] Timestamp get_min_clock_timestamp() const override { return min_clock_timestamp_; }
@@ -192,6 +213,8 @@ class HeartbeatClient final : public ClusterClient {
       has_running_statement_ = std::exchange(has_reported_statement_, false);
       if (std::exchange(is_active_, false)) prober_.mark_active();
       *request_.mutable_peer_health() = peer_health_;
+      detect_pause();
+      request_.set_has_resumed(map_before_pause_ != nullptr);
       if (loop_.get_time() < idle_deadline_ && is_idle_heartbeat(request_)) {
         // An omitted heartbeat lacks no response.
         leader_response_time_ = loop_.get_time();
@@ -202,6 +225,16 @@ class HeartbeatClient final : public ClusterClient {
              co_await progress_.wait_for_notification(loop_, next_heartbeat_time)) {
       }
     }
+  }
+
+  // A paused worker can have been abandoned, and restored metadata does not show that.
+  void detect_pause() {
+    const TimePoint now = loop_.get_time();
+    const TimePoint previous_time = std::exchange(pause_check_time_, now);
+    if (is_coordinator() || map_->shards.empty() || now - previous_time < kMinAbandonablePause)
+      return;
+    resumption_time_ = now;
+    if (map_before_pause_ == nullptr) map_before_pause_ = map_;
   }
 
   // A blocked loop delays the heartbeat, so the controller treats it as a failure of the node. For
@@ -218,7 +251,7 @@ class HeartbeatClient final : public ClusterClient {
     request_.set_leader_term_token(leader_term_token_);
     request_.mutable_unverified_shards()->Add(unverified_shards_.begin(), unverified_shards_.end());
     request_.set_cluster_id(newest_map_.map().cluster_id());
-    if (has_unconfirmed_shard_) {
+    if (has_unconfirmed_shard_ || map_before_pause_ != nullptr) {
       request_.mutable_controller_addresses()->Add(controller_addresses_.begin(),
                                                    controller_addresses_.end());
     }
@@ -268,6 +301,7 @@ class HeartbeatClient final : public ClusterClient {
     directory.mutable_segment_ids()->Add(report.recovered_segment_ids.begin(),
                                          report.recovered_segment_ids.end());
     directory.set_frame_count(report.recovered_frame_count);
+    directory.set_is_unclosed_copy(is_unclosed_copy_);
   }
 
   void send_request() {
@@ -291,9 +325,11 @@ class HeartbeatClient final : public ClusterClient {
               [this, index, now](const RpcResult<proto::NodeHeartbeatResponse>& result) {
                 if (result.status == RpcStatus::kOk && result.response.is_leader()) {
                   receive_response(index, result.response);
-                  if (!result.response.needs_newest_map() &&
-                      result.response.delta().version() <= map_->version)
+                  if (result.response.has_confirmed_shard() &&
+                      result.response.delta().version() <= map_->version) {
                     map_confirmation_time_ = std::max(map_confirmation_time_, now);
+                    if (now >= resumption_time_) map_before_pause_.reset();
+                  }
                 } else if (last_leader_index_ == index) {
                   record_leader_failure(result.status);
                 }
@@ -312,10 +348,17 @@ class HeartbeatClient final : public ClusterClient {
 
   proto::MembershipResponse report_membership(const proto::MembershipRequest& request) {
     proto::MembershipResponse response;
+    const auto is_member = [&](const ClusterMap& map) {
+      const auto node = map.nodes.find(request.node_id());
+      return node != map.nodes.end() && node->second.incarnation == request.incarnation();
+    };
+    // Only a coordinator that ran during the pause would have learned of an abandonment.
+    detect_pause();
+    if (map_before_pause_ != nullptr && !is_member(*map_before_pause_)) return response;
     response.set_map_version(map_->version);
-    const auto node = map_->nodes.find(request.node_id());
-    response.set_is_member(node != map_->nodes.end() &&
-                           node->second.incarnation == request.incarnation());
+    response.set_is_member(is_member(*map_));
+    if (request.shard_id() < map_->shards.size())
+      response.set_replicas_version(map_->shards[request.shard_id()].replicas_version);
     if (map_confirmation_time_ == TimePoint::min()) return response;
     const Duration age = loop_.get_time() - map_confirmation_time_;
     response.set_map_age_nanoseconds(age.count());
@@ -480,10 +523,15 @@ class HeartbeatClient final : public ClusterClient {
   }
 
   Task<bool> try_save_map(MapFile& map_file) {
+    FileSystem& file_system = runtime_.get_file_system();
+    const bool needs_marker =
+        final_log_id_ == 0 && !has_copied_replica(newest_map_.map(), node_.id());
     try {
-      co_await loop_.run_blocking(BlockingPool::kLog, [&map_file, saved_map = newest_map_] {
-        map_file.save_map(saved_map);
-      });
+      co_await loop_.run_blocking(BlockingPool::kLog,
+                                  [&map_file, &file_system, needs_marker, saved_map = newest_map_] {
+                                    map_file.save_map(saved_map);
+                                    if (needs_marker) create_usage_marker(file_system);
+                                  });
       co_return true;
     } catch (const std::runtime_error& error) {
       runtime_.terminate_process(fmt::format("could not save the cluster map: {}", error.what()));
@@ -526,6 +574,11 @@ class HeartbeatClient final : public ClusterClient {
   bool has_unconfirmed_shard_ = false;
   // The last process that has saved a map in the data directory before this one.
   proto::ClusterNodeRecord predecessor_;
+  bool is_unclosed_copy_ = false;
+  // Not null while NodeHeartbeatRequest.has_resumed is true.
+  std::shared_ptr<const ClusterMap> map_before_pause_;
+  TimePoint pause_check_time_;
+  TimePoint resumption_time_ = TimePoint::min();
   bool must_save_map_ = false;
   bool has_progress_ = false;
   bool is_stopping_ = false;

@@ -21,6 +21,8 @@ struct NodeOptions {
   // The address at which other nodes reach `listen_address`.
   std::string advertised_address;
   std::vector<std::string> controller_addresses;
+  // Identifies `listen_address` in one network stack, so no two running processes have the same id.
+  uint64_t listener_id = 0;
 };
 
 // A serving primary's report on a shard whose membership differs from its placement, or that has a

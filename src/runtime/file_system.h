@@ -39,6 +39,8 @@ class FileSystem {
   virtual void sync_directory(const std::string& path) = 0;
   // Returns the space that this process can still use, or UINT64_MAX if that is unknown.
   virtual uint64_t get_free_byte_count() = 0;
+  // Returns nanoseconds since 1970, which a copy does not preserve, or 0 if they are unknown.
+  virtual uint64_t get_creation_time(const std::string& /*path*/) { return 0; }
 };
 
 }  // namespace tessera

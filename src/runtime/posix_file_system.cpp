@@ -125,6 +125,14 @@ class PosixFileSystem : public FileSystem {
     const fs::space_info space = fs::space(root_, error);
     return error ? UINT64_MAX : space.available;
   }
+  uint64_t get_creation_time(const std::string& path) override {
+    const fs::path full_path = root_ / path;
+    struct statx status{};
+    run_system_call("stat", full_path,
+                    [&] { return ::statx(AT_FDCWD, full_path.c_str(), 0, STATX_BTIME, &status); });
+    if ((status.stx_mask & STATX_BTIME) == 0) return 0;
+    return status.stx_btime.tv_sec * uint64_t{1'000'000'000} + status.stx_btime.tv_nsec;
+  }
 
  private:
   const fs::path root_;

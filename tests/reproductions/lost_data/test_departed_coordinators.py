@@ -7,9 +7,11 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from reproductions.lost_data.test_outdated_node_records import (
-    remove_node, run_admin_until_accepted, start_successor,
+    RESTORE_SECONDS, remove_node, run_admin_until_accepted, start_successor,
 )
 from sql_client import retry_query, wait_until
+
+MIGRATION = "LOCK TABLE pending; INSERT INTO settled TABLE pending; DELETE FROM pending"
 
 pytestmark = pytest.mark.namespaces
 
@@ -60,8 +62,7 @@ def test_replaced_coordinator_exits_after_successor_fails(start_partitioned_clus
     cluster.block_links(["coordinator-2"], cluster.list_nodes("controller"))
     cluster.pause_nodes("coordinator-2")
     start_successor(cluster, "coordinator-3", "coordinator-2")
-    move = "LOCK TABLE pending; INSERT INTO settled TABLE pending; DELETE FROM pending"
-    assert retry_query(migration, move, 30).sqlstate is None
+    assert retry_query(migration, MIGRATION, 30).sqlstate is None
     # This discards the exit request that the old process has not received.
     cluster.kill_nodes("coordinator-3", *cluster.list_nodes("controller"))
     cluster.restart_nodes(*cluster.list_nodes("controller"))
@@ -70,3 +71,90 @@ def test_replaced_coordinator_exits_after_successor_fails(start_partitioned_clus
     cluster.signal_nodes(signal.SIGCONT, "coordinator-2")
     assert not reader.try_query("TABLE settled").rows
     assert wait_until(lambda: "coordinator-2" in cluster.list_exited_nodes(), 30)
+
+
+def pause_reader(cluster):
+    """Returns a session on coordinator-1, and one with a table lock on the paused coordinator-2."""
+    migration, reader = map(cluster.open_session, (0, 1))
+    migration.run_query("CREATE TABLE pending AS SELECT 1 AS id; CREATE TABLE settled (id int)")
+    reader.run_query("TABLE settled")
+    reader.run_query("BEGIN; TABLE pending")
+    cluster.block_links(["coordinator-2"], cluster.list_nodes("controller"))
+    cluster.pause_nodes("coordinator-2")
+    return migration, reader
+
+
+def check_resumed_reader(cluster, reader):
+    with ThreadPoolExecutor() as pool:
+        read = pool.submit(reader.try_query, "TABLE settled")
+        time.sleep(0.05)
+        cluster.signal_nodes(signal.SIGCONT, "coordinator-2")
+    assert not read.result().rows, "the reader saw the row twice"
+
+
+@pytest.mark.exclusive
+def test_successor_with_same_address_ignores_lease(start_partitioned_cluster):
+    """LOCK-12, CLI-6: an address on another machine does not prove that its process has exited."""
+    cluster = start_partitioned_cluster(workers=3, shards=1, coordinators=3)
+    remove_node(cluster, "coordinator-3")
+    migration, reader = pause_reader(cluster)
+    address = cluster.addresses["coordinator-2"]
+    cluster.namespaces["coordinator-3"].run_ip_commands([f"address add {address}/32 dev lo"])
+    cluster.router.run_ip_commands([
+        f"route add {address} via {cluster.addresses['coordinator-3']} table 7",
+        f"rule add from {cluster.addresses['coordinator-1']} table 7",
+    ])
+    command = [
+        word for word in cluster.build_node_command("coordinator-2") if "--data-dir" not in word
+    ]
+    cluster.build_node_command = lambda name: command
+    # The workers keep confirming the old process.
+    cluster.block_links(cluster.list_nodes("worker"), cluster.list_nodes("controller"))
+    start_successor(cluster, "coordinator-3", "coordinator-2")
+    retry_query(migration, MIGRATION, 8)
+    check_resumed_reader(cluster, reader)
+
+
+@pytest.mark.exclusive
+def test_former_replicas_renew_lease(start_partitioned_cluster):
+    """LOCK-12: workers that are unaware of having lost a shard confirm no removed coordinator."""
+    cluster = start_partitioned_cluster(workers=5, shards=1)
+    migration, reader = pause_reader(cluster)
+    for name in ("worker-2", "worker-3"):
+        cluster.block_links(
+            [name], [peer for peer in cluster.list_nodes() if peer not in (name, "coordinator-2")]
+        )
+        query = f"SELECT is_alive FROM tessera_nodes WHERE name = '{name}'"
+        assert wait_until(lambda: migration.try_query(query).rows == [(False,)], 30)
+        run_admin_until_accepted(cluster, "remove", name)
+    run_admin_until_accepted(cluster, "remove", "coordinator-2")
+    assert retry_query(migration, MIGRATION, 30).sqlstate is None
+    check_resumed_reader(cluster, reader)
+
+
+@pytest.mark.exclusive
+@pytest.mark.parametrize("has_backup", [True, False])
+def test_restored_etcd_readmits_removed_coordinator(start_partitioned_cluster, has_backup):
+    """LOCK-12, REP-7: the removal of a coordinator outlasts a restore or a loss of etcd."""
+    cluster = start_partitioned_cluster(workers=3, shards=1)
+    cluster.save_etcd_snapshot()
+    migration, reader = pause_reader(cluster)
+    run_admin_until_accepted(cluster, "remove", "coordinator-2")
+    assert retry_query(migration, MIGRATION, 30).sqlstate is None
+    restarted_nodes = ["etcd-1", *cluster.list_nodes("controller")]
+    cluster.kill_nodes(*restarted_nodes)
+    time.sleep(RESTORE_SECONDS)
+    if has_backup:
+        cluster.restore_etcd_snapshot()
+    else:
+        cluster.wipe_node("etcd-1")
+    cluster.restart_nodes(*restarted_nodes)
+    assert cluster.wait_for_catch_up()
+    cluster.heal_network()
+    # A worker's map that lacks the process would end it before the controller responds.
+    cluster.block_links(["coordinator-2"], cluster.list_nodes("worker"))
+    cluster.signal_nodes(signal.SIGCONT, "coordinator-2")
+    has_exited = wait_until(lambda: "coordinator-2" in cluster.list_exited_nodes(), 10)
+    cluster.heal_network()
+    assert not reader.try_query("TABLE settled").rows, "the reader saw the row twice"
+    assert has_exited

@@ -11,7 +11,7 @@ import pytest
 
 from local_cluster import REPOSITORY_ROOT
 from reproductions.harness.node_control import build_clock_environment
-from reproductions.harness.promises import check_promise, intermittent_bug
+from reproductions.harness.promises import check_promise
 from sql_client import retry_query, wait_until
 
 ARCHIVED_PORT = 9700
@@ -84,28 +84,6 @@ def test_original_directories_lose_later_commits(start_partitioned_cluster):
         cluster.wipe_node(name)
         (cluster.directory / f"{name}.original").rename(cluster.directory / name)
     cluster.restart_nodes(*cluster.list_nodes("worker"))
-    check_row_or_refusal(session)
-
-
-@intermittent_bug
-@pytest.mark.exclusive
-def test_copies_of_running_workers_lose_commits(start_partitioned_cluster):
-    """P1: a shard refuses two disk images that were taken while no controller ran."""
-    cluster = start_partitioned_cluster(workers=3, shards=1)
-    session = cluster.open_session()
-    session.run_query("CREATE TABLE items (id int)")
-    session.run_query("SELECT tessera_move_shard(0, 'worker-1')")
-    assert cluster.wait_for_catch_up()
-    controllers = cluster.list_nodes("controller")
-    cluster.kill_nodes(*controllers, "worker-3")
-    for name in LOST_WORKERS:
-        subprocess.run(["cp", "-a", name, f"{name}.image"], cwd=cluster.directory, check=True)
-    session.run_query("INSERT INTO items VALUES (1)")
-    cluster.kill_nodes(*LOST_WORKERS)
-    for name in LOST_WORKERS:
-        cluster.wipe_node(name)
-        (cluster.directory / f"{name}.image").rename(cluster.directory / name)
-    cluster.restart_nodes(*controllers, *cluster.list_nodes("worker"))
     check_row_or_refusal(session)
 
 

@@ -127,7 +127,13 @@ def test_replaced_worker_and_uninformed_replica_lose_commits(start_partitioned_c
     cluster.restore_etcd_snapshot()
     cluster.signal_nodes(signal.SIGCONT, "worker-1", "worker-3")
     cluster.restart_nodes(*restarted_nodes)
-    check_equal(count_rows(cluster), ROW_COUNT if is_acknowledged else 0)
+    expected_count = ROW_COUNT if is_acknowledged else 0
+    # The resumed workers cannot tell this from their abandonment, and can refuse.
+    result = retry_query(cluster.open_session(), "SELECT count(*) FROM items", 3)
+    check_promise(result.rows == [(expected_count,)] or result.sqlstate == "40001", str(result))
+    cluster.restart_nodes("worker-2", "worker-4")
+    # The outcome of an unacknowledged INSERT is unknown.
+    check_promise(count_rows(cluster) in (expected_count, ROW_COUNT), "rows are missing")
 
 
 def test_etcd_loss_drops_live_temporary_tables(start_partitioned_cluster):
@@ -203,25 +209,56 @@ def test_abandonment_waits_for_removed_worker(start_partitioned_cluster):
     check_promise(result.sqlstate != "40001", f"the shard is still unavailable: {result}")
 
 
-@intermittent_bug
 @pytest.mark.exclusive
-def test_replaced_majority_loses_commits(start_partitioned_cluster):
-    """P1, REP-7: a restore of etcd loses no commit if two abandoned processes resume."""
+@pytest.mark.parametrize("fault", ["pause", pytest.param("partition", marks=intermittent_bug)])
+def test_replaced_majority_loses_commits(start_partitioned_cluster, fault):
+    """P1, REP-7: a restore of etcd loses no commit if two abandoned processes return."""
     cluster = start_partitioned_cluster(workers=3, shards=1)
     session = cluster.open_session()
     session.run_query("CREATE TABLE items (id int)")
     assert cluster.wait_for_catch_up()
     cluster.save_etcd_snapshot()
-    paused_workers = ["worker-1", "worker-2"]
-    cluster.pause_nodes(*paused_workers)
-    time.sleep(4)
-    for name in paused_workers:
-        run_admin_until_accepted(cluster, "abandon", name, "--accept-data-loss")
-    assert retry_query(session, INSERTION, 30).sqlstate is None
-
+    lost_workers = ["worker-1", "worker-2"]
     restarted_nodes = [name for name in cluster.list_nodes() if not name.startswith("worker")]
+    if fault == "pause":
+        cluster.pause_nodes(*lost_workers)
+    else:
+        cluster.block_links(lost_workers, ["worker-3", *restarted_nodes])
+    time.sleep(4)
+    for name in lost_workers:
+        run_admin_until_accepted(cluster, "abandon", name, "--accept-data-loss")
+    (transaction_id,) = retry_query(session, f"{INSERTION} RETURNING txid_current()", 30).rows[0]
+
     cluster.kill_nodes("worker-3", *restarted_nodes)
     cluster.restore_etcd_snapshot()
-    cluster.signal_nodes(signal.SIGCONT, *paused_workers)
+    cluster.signal_nodes(signal.SIGCONT, *lost_workers)
+    cluster.heal_network()
     cluster.restart_nodes(*restarted_nodes)
+    session = cluster.open_session()
+    for query in ("TABLE items", f"SELECT txid_status({transaction_id})"):
+        check_equal(retry_query(session, query, 8).sqlstate, "40001")
+
+    cluster.restart_nodes("worker-3")
+    assert wait_until(lambda: set(lost_workers) <= set(cluster.list_exited_nodes()), 30)
+    run_admin_until_accepted(cluster, "abandon", "worker-1", "--accept-data-loss")
+    check_equal(count_rows(cluster), ROW_COUNT)
+
+
+@pytest.mark.exclusive
+@pytest.mark.parametrize("controllers_restart", [False, True])
+def test_resumed_majority_serves(start_partitioned_cluster, controllers_restart):
+    """REP-1: after a pause of all nodes, only restarted controllers need the third replica."""
+    cluster = start_partitioned_cluster(workers=3, shards=1)
+    cluster.open_session().run_query(f"CREATE TABLE items (id int); {INSERTION}")
+    cluster.kill_nodes("worker-3", "coordinator-1")
+    paused_nodes = [name for name in cluster.list_nodes() if name in cluster.get_pids()]
+    cluster.pause_nodes(*paused_nodes)
+    time.sleep(4)
+    if controllers_restart:
+        cluster.kill_nodes(*cluster.list_nodes("controller"))
+        cluster.restart_nodes(*cluster.list_nodes("controller"))
+    cluster.signal_nodes(signal.SIGCONT, *paused_nodes)
+    cluster.restart_nodes("coordinator-1")
+    if controllers_restart:
+        run_admin_until_accepted(cluster, "abandon", "worker-3", "--accept-data-loss")
     check_equal(count_rows(cluster), ROW_COUNT)

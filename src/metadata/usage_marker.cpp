@@ -1,0 +1,46 @@
+#include "metadata/usage_marker.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace tessera {
+namespace {
+
+constexpr std::string_view kMarkerPrefix = "in_use.";
+
+std::string get_marker_name(FileSystem& file_system) {
+  return fmt::format("{}{}", kMarkerPrefix, file_system.get_creation_time("cluster_map.0"));
+}
+
+std::vector<std::string> list_markers(FileSystem& file_system) {
+  std::vector<std::string> names = file_system.list_directory(".");
+  std::erase_if(names, [](const std::string& name) { return !name.starts_with(kMarkerPrefix); });
+  return names;
+}
+
+}  // namespace
+
+bool is_unclosed_copy(FileSystem& file_system) {
+  return std::ranges::any_of(list_markers(file_system), [&](const std::string& name) {
+    return name != get_marker_name(file_system);
+  });
+}
+
+void create_usage_marker(FileSystem& file_system) {
+  const std::string own_name = get_marker_name(file_system);
+  const std::vector<std::string> names = list_markers(file_system);
+  if (names == std::vector{own_name}) return;
+  for (const std::string& name : names) file_system.remove_file(name);
+  file_system.open_file(own_name);
+  file_system.sync_directory(".");
+}
+
+void remove_usage_marker(FileSystem& file_system) {
+  const std::string own_name = get_marker_name(file_system);
+  if (std::ranges::count(list_markers(file_system), own_name) == 0) return;
+  file_system.remove_file(own_name);
+  file_system.sync_directory(".");
+}
+
+}  // namespace tessera
