@@ -7,12 +7,15 @@
 #include "coordinator/ddl/table_storage.h"
 #include "coordinator/indexes/index_storage.h"
 #include "coordinator/indexes/online_changes.h"
+#include "transaction/index_versions.h"
 
 namespace tessera {
 namespace {
 
 // Each further attempt needs another change of the table's definition.
 constexpr int kMaxBackfillAttemptCount = 100;
+
+static_assert(is_version_accepted(kDroppingIndexVersion, kValidIndexVersion));
 
 SqlError make_dropped_index_error(const IndexDescriptor& index) {
   return {SqlState::kObjectNotInPrerequisiteState,
@@ -163,11 +166,18 @@ class ConcurrentIndexChange {
       std::swap(original.id, new_index.id);
       std::swap(original.state, new_index.state);
       std::swap(original.has_outdated_entries, new_index.has_outdated_entries);
-      if (new_index.state == IndexState::kValid) new_index.state = IndexState::kDropping;
+      if (new_index.state == IndexState::kValid) co_await mark_dropping(new_index, table);
       new_index.name =
           co_await session_.catalog.choose_relation_name(table.schema, original.name, "", "ccold");
     }
     co_await change_table_storage(session_, table, {index.id, 0, kValidIndexVersion});
+  }
+
+  // SERIALIZABLE transactions that have read the index fail their validation from then on.
+  Task<> mark_dropping(IndexDescriptor& index, const RelationDescriptor& table) {
+    index.state = IndexState::kDropping;
+    return change_table_storage(
+        session_, table, {index.id, kValidIndexVersion, kDroppingIndexVersion, kOnlineChangeLock});
   }
 
   // A state that a concurrent or interrupted statement has stored is kept for one more version, to
@@ -185,7 +195,7 @@ class ConcurrentIndexChange {
       table.indexes.erase(stored);
       co_await change_table_storage(session_, table, change);
     } else if (stored->state == IndexState::kValid) {
-      stored->state = IndexState::kDropping;
+      co_await mark_dropping(*stored, table);
     } else {
       stored->state = stored->state == IndexState::kDropping ? IndexState::kDroppingDeleteOnly
                                                              : IndexState::kDeleteOnly;

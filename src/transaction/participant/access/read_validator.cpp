@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "transaction/index_versions.h"
+
 namespace tessera {
 namespace {
 
@@ -168,11 +170,13 @@ Task<bool> ReadValidator::is_range_unchanged(const RequestTarget& target, Relati
   const TableShard table{relation_id, target.primary->get_shard_id()};
   const auto is_dropped = [&] {
     context_.check_target(target);
+    const uint64_t version = target.primary->get_relation(relation_id).version;
+    if (version == kDroppingIndexVersion) return true;
     // check_reads cannot tell a dropped relation from one that the transaction has created.
     if (!target.transaction) return false;
     const auto* lock = target.transaction->locks.find_relation_lock(relation_id);
     return relation_id >= kFirstUserRelationId && (lock == nullptr || !lock->new_version) &&
-           target.primary->get_relation(relation_id).version == 0;
+           version == 0;
   };
   if (is_dropped()) co_return false;
   if (target.primary->get_state().get_max_timestamp() <= context_.get_snapshot()) co_return true;

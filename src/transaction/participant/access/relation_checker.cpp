@@ -13,8 +13,10 @@ Task<> RelationChecker::wait_for_writers(const RequestTarget& target, Locker& lo
   for (const auto& [id, transaction] : target.primary->get_locks().get_transactions()) {
     const auto* held =
         transaction->locks.find_relation_lock(context_.request.wait_for_writers().table_id());
-    if (held != nullptr &&
-        (held->lock->get_modes(*transaction) & get_mode_bit(LockMode::kRowExclusive)) != 0) {
+    // A validated reader relies on later writers to maintain the indexes that it has read.
+    if (transaction->reads.is_validated ||
+        (held != nullptr &&
+         (held->lock->get_modes(*transaction) & get_mode_bit(LockMode::kRowExclusive)) != 0)) {
       writers.push_back(transaction);
     }
   }

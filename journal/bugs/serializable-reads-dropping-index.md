@@ -1,0 +1,16 @@
+# SERIALIZABLE missed an insert beside a concurrent drop of an index
+
+**Found by:** an independent model run that tested transactions.
+
+**Symptom:** A transaction found a seat free through an index. During `DROP INDEX CONCURRENTLY` or `REINDEX CONCURRENTLY`,
+another one found it free too. Both booked it and committed.
+
+**Cause:** The first had read only a range of the old index. Writers stop inserting entries one step before the shards drop
+that index, so the range validated as unchanged.
+
+**Fix:** The first step of the removal gives the index a version on the shards that readers accept and the validation
+rejects. Each wait for writers also waits for transactions that have already validated.
+
+**Cost:** Such a reader gets 40001 from the first step on, instead of from the last.
+
+**Tests:** tests/reproductions/concurrency/test_serializable_index_drops.py.

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "common/ids.h"
+
+namespace tessera {
+
+// The version of an index's relation during a concurrent drop. Plans for the valid index still run,
+// but its entries no longer show whether a range has changed. No table has this version.
+inline constexpr uint64_t kDroppingIndexVersion = 1 | kAcceptsPreviousVersion;
+
+}  // namespace tessera

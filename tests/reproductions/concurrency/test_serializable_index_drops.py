@@ -1,0 +1,44 @@
+"""SERIALIZABLE beside DROP INDEX CONCURRENTLY and REINDEX CONCURRENTLY."""
+
+import time
+
+import pytest
+
+from reproductions.harness.promises import check_promise
+
+
+def count_bookings(database, statement, wait_count):
+    """Two transactions book seat 5 if it is free, after `wait_count` waits of the DDL."""
+    first, second, migration, *writers = (database.open_session() for _ in range(5))
+    migration.run_query(
+        """DROP TABLE IF EXISTS tickets;
+        CREATE TABLE tickets (ticket_id int PRIMARY KEY, seat int);
+        SELECT create_distributed_table('tickets', 'ticket_id');
+        INSERT INTO tickets SELECT n, n FROM generate_series(1000, 3000) n;
+        CREATE INDEX tickets_seat ON tickets (seat)"""
+    )
+    query = "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT count(*) FROM tickets WHERE seat = 5"
+    assert first.fetch_value(query) == 0
+    # Overlapping writers of other seats stand for ordinary traffic.
+    writers[0].run_query("BEGIN; INSERT INTO tickets VALUES (100, 100)")
+    future = migration.start_query(statement)
+    for number in range(1, wait_count + 1):
+        time.sleep(0.3)
+        writers[1].run_query(f"BEGIN; INSERT INTO tickets VALUES ({100 + number}, 100)")
+        writers[0].run_query("COMMIT")
+        writers.reverse()
+    time.sleep(0.3)
+    assert second.fetch_value(query) == 0
+    second.run_query("INSERT INTO tickets VALUES (2, 5); COMMIT")
+    first.try_query("INSERT INTO tickets VALUES (1, 5); COMMIT")
+    writers[0].run_query("COMMIT")
+    assert "ERROR" not in future.result(60)
+    return migration.fetch_value("SELECT count(*) FROM tickets WHERE seat = 5")
+
+
+@pytest.mark.parametrize("command, wait_count", [("DROP", 2), ("REINDEX", 6)])
+def test_serializable_misses_insert_beside_index_drop(database, command, wait_count):
+    """ISO-3: only one of two transactions that found a seat free commits its booking."""
+    statement = f"{command} INDEX CONCURRENTLY tickets_seat"
+    booking_count = count_bookings(database, statement, wait_count)
+    check_promise(booking_count == 1, f"expected 1 booking; got {booking_count}")
