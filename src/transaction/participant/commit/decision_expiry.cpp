@@ -56,6 +56,8 @@ Task<> DecisionExpiry::serve_request(proto::PrepareWatermarkRequest request, Rpc
       co_await primary->expire_decisions(retention_, request.cluster_prepare_watermark());
       const Timestamp prepare_watermark = co_await primary->find_prepare_watermark();
       response.set_prepare_watermark(std::min(response.prepare_watermark(), prepare_watermark));
+      rpc_node_.get_loop().spawn_task(
+          barrier_expiry_.expire_barriers(shard_id, retention_ / kRoundsPerRetentionPeriod));
     }
     rpc_node_.send_response(caller, response);
   } catch (const SqlError& error) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "metadata/cluster_view.h"
+#include "transaction/participant/commit/barrier_expiry.h"
 #include "transaction/participant/shard_set.h"
 
 namespace tessera {
@@ -24,6 +25,7 @@ class DecisionExpiry {
   ClusterView& cluster_view_;
   ShardSet& shards_;
   Duration retention_;
+  BarrierExpiry barrier_expiry_{rpc_node_, cluster_view_, shards_, retention_};
 };
 
 }  // namespace tessera

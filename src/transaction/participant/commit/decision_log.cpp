@@ -134,9 +134,22 @@ Task<std::vector<TransactionId>> DecisionLog::find_expired_batches(Timestamp cut
 void DecisionLog::expire_batch(TransactionId batch_id) {
   store_.write_record(RecordSpace::kShardState, shard_id_, encode_batch_key(batch_id),
                       std::nullopt);
-  TransactionId& mark = expiry_marks_[get_id_block(batch_id)];
-  mark = std::max(mark, batch_id);
-  barrier_ids_.erase(barrier_ids_.lower_bound(get_first_id(get_id_block(batch_id))),
+  expire_ids(batch_id);
+}
+
+std::vector<TransactionId> DecisionLog::list_last_barrier_ids() const {
+  std::vector<TransactionId> ids;
+  for (auto end = barrier_ids_.end(); end != barrier_ids_.begin();) {
+    ids.push_back(*std::prev(end));
+    end = barrier_ids_.lower_bound(get_first_id(get_id_block(ids.back())));
+  }
+  return ids;
+}
+
+void DecisionLog::expire_ids(TransactionId last_id) {
+  TransactionId& mark = expiry_marks_[get_id_block(last_id)];
+  mark = std::max(mark, last_id);
+  barrier_ids_.erase(barrier_ids_.lower_bound(get_first_id(get_id_block(last_id))),
                      barrier_ids_.upper_bound(mark));
 }
 

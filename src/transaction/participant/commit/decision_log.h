@@ -43,6 +43,10 @@ class DecisionLog {
   // Returns the ids of the stored batches whose commits are all below `cutoff`.
   [[nodiscard]] Task<std::vector<TransactionId>> find_expired_batches(Timestamp cutoff) const;
   void expire_batch(TransactionId batch_id);
+  // Returns the highest id with a commit barrier of each id block.
+  [[nodiscard]] std::vector<TransactionId> list_last_barrier_ids() const;
+  // Makes is_expired true for the ids of one block up to `last_id`, and deletes their barriers.
+  void expire_ids(TransactionId last_id);
 
   void save_state(proto::SavedShardState& state) const;
   void restore_state(const proto::SavedShardState& state);

@@ -113,4 +113,11 @@ Task<> ShardParticipant::expire_decisions(Duration retention, Timestamp cluster_
   append_entry(entry);
 }
 
+void ShardParticipant::expire_barriers(std::span<const TransactionId> last_ids) {
+  proto::ShardEntry entry;
+  entry.set_kind(proto::ShardEntry::EXPIRE);
+  entry.mutable_expired_barrier_ids()->Assign(last_ids.begin(), last_ids.end());
+  if (!is_stopped_) append_entry(entry);
+}
+
 }  // namespace tessera

@@ -43,6 +43,8 @@ void ShardState::apply_entry(std::string_view payload) {
     case proto::ShardEntry::EXPIRE:
       for (const TransactionId batch_id : entry.expired_batch_ids())
         decisions_.expire_batch(batch_id);
+      for (const TransactionId last_id : entry.expired_barrier_ids())
+        decisions_.expire_ids(last_id);
       break;
     case proto::ShardEntry::LOAD:
       unpublished_relations_.apply_load(entry);
