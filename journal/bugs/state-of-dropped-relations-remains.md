@@ -1,17 +1,20 @@
-# Some state of dropped relations is never freed
+# Some state of dropped relations was never freed
 
 **Found by:** reading the code.
 
-**Symptom:** Each dropped sequence that was used, and each definition that `ALTER SEQUENCE` has replaced, leaves a row of four
-integers. Each relation that is changed while a coordinator is unreachable leaves a revocation count on every shard.
+**Symptom:** Each dropped sequence that was used, and each definition that `ALTER SEQUENCE` had replaced, left a row of four
+integers.
 
-**Cause:** Nothing proves that their last user has ended, and a missing entry means the initial value.
+**Cause:** Nothing proved that its last user had ended, and a missing row means the initial value. A late `nextval` of an
+unreachable coordinator would have returned the first value again.
 
-**Fix:** Open, except that dropping a temporary sequence, which only its session can use, now deletes its row.
-The other deletions were rejected from the code. Without the row, a running dump would record the position at its snapshot,
-and a late `nextval` of an unreachable coordinator would return the first value again. Without the revocation count, shards
-would accept a revoked lock. A safe deletion needs every coordinator to report that its older transactions have ended.
+**Fix:** Dropping a temporary sequence deletes its row. Dropping another one retires it, as `ALTER SEQUENCE` does. After such
+a commit, the coordinator lists all retired rows, and deletes them 25 s later. A caller that gets its row more than 20 s after
+it has found the sequence in the catalog starts again. A dump whose row is retired or gone records the position at its snapshot.
 
-**Cost:** Dropping a temporary sequence writes to the shard of its row.
+**Still open, not attempted:** the row of a definition whose transaction rolled back, and the revocation count that a relation
+leaves on every shard if it is changed while a coordinator is unreachable. Without that count, shards would accept a revoked lock.
+
+**Cost:** Dropping a sequence writes to the shard of its row.
 
 **Tests:** tests/reproductions/concurrency/test_dropped_sequences.py. SQL cannot observe a revocation count.

@@ -69,6 +69,8 @@ struct LoopContext {
   RoleCache role_cache{};
   PlanCache plan_cache{PlanCache::kDefaultCapacity};
   StoredExpressionCache stored_expression_cache{};
+  // The calls of start_retired_state_removal whose removal has not ended.
+  uint64_t sequence_removal_request_count = 0;
   RowEncoder row_encoder{};
   SpeculationPolicy speculation_policy{};
   SequenceRanges sequence_ranges{};

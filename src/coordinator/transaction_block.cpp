@@ -2,6 +2,7 @@
 
 #include "coordinator/catalog/lost_invalidations.h"
 #include "coordinator/membership_lease.h"
+#include "coordinator/sequences/retired_states.h"
 
 namespace tessera {
 namespace {
@@ -184,6 +185,8 @@ Task<> TransactionBlock::commit_transaction(bool is_chained) {
   session_.system_catalog.end_transaction();
   // After an error, the outcome can be unknown.
   if (session_.catalog.has_changes()) co_await session_.catalog.publish_changes();
+  if (std::exchange(session_.sequence_values.has_retired_state, false))
+    start_retired_state_removal(session_.loop);
   session_.settings.end_transaction(!error, is_chained && !error);
   if (error) std::rethrow_exception(error);
   if (has_separate_locks) co_await transaction.wait_for_releases();

@@ -95,6 +95,8 @@ CatalogPlans::CatalogPlans() {
       "SELECT reset_count, base, reserved_count FROM tessera_sequences WHERE id = $1", {sequences});
   delete_sequence_state =
       plan_internal_statement("DELETE FROM tessera_sequences WHERE id = $1", {sequences});
+  select_retired_sequences = plan_internal_statement(
+      "SELECT id FROM tessera_sequences WHERE reset_count < 0", {sequences});
   retire_sequence = plan_internal_statement(
       "INSERT INTO tessera_sequences VALUES ($1, -1e18, $2, 0) ON CONFLICT (id) DO UPDATE "
       "SET reset_count = -1e18 RETURNING reset_count, base, reserved_count",

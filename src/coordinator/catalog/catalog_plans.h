@@ -55,6 +55,8 @@ struct CatalogPlans {
   // Makes the number of setval calls negative for good, and returns the three columns. $2 is the
   // initial base.
   std::shared_ptr<const StatementPlan> retire_sequence;
+  // Returns the ids of the retired states.
+  std::shared_ptr<const StatementPlan> select_retired_sequences;
   std::shared_ptr<const StatementPlan> delete_sequence_state;
 };
 

@@ -7,6 +7,7 @@
 
 #include "coordinator/access_control/query_authorization.h"
 #include "coordinator/catalog/invalidation.h"
+#include "coordinator/sequences/retired_states.h"
 #include "coordinator/sequences/sequence_ddl.h"
 
 namespace tessera {
@@ -61,6 +62,10 @@ Task<Sequence> open_sequence(SessionContext& session, const ast::TableName& name
     if (co_await session.catalog.lock_resolved_relations({&sequence.relation, 1}, stamp))
       co_return sequence;
   }
+}
+
+bool is_lookup_expired(const SessionContext& session, TimePoint lookup_time) {
+  return session.get_time() - lookup_time > kMaxSequenceLookupAge;
 }
 
 // `numbers` are the plan's parameters after the sequence's id.
@@ -153,17 +158,25 @@ Task<std::optional<SequencePosition>> read_dumped_position(SessionContext& sessi
   const auto get_reset_count = [](const Row& row) {
     return row.empty() ? 0 : row[0].get_integer();
   };
-  co_return compute_position(
-      sequence, get_reset_count(state) == get_reset_count(old_state) ? state : old_state);
+  const auto get_reserved_count = [](const Row& row) {
+    return row.empty() ? 0 : row[2].get_integer();
+  };
+  const bool is_continued = get_reset_count(state) == get_reset_count(old_state) &&
+                            get_reserved_count(state) >= get_reserved_count(old_state);
+  co_return compute_position(sequence, is_continued ? state : old_state);
 }
 
-// Returns false if the state has been retired.
+// Returns false if the state can have been retired.
 Task<bool> reserve_values(SessionContext& session, const Sequence& sequence, SequenceRange& range) {
   const int64_t size = choose_reservation_size(*sequence.definition, range, session.get_time());
   std::vector<int64_t> numbers{sequence.definition->start_value, size};
   const Row state =
       co_await run_state_plan(session, session.loop.catalog_plans.reserve_sequence_values,
                               sequence.relation->id, std::move(numbers));
+  if (is_lookup_expired(session, range.verification_time)) {
+    range.verified_generation = 0;
+    co_return false;
+  }
   if (state[0].get_integer() < 0) co_return false;
   range.reset_count = state[0].get_integer();
   range.base = state[1].get_integer();
@@ -307,11 +320,14 @@ Task<SequencePosition> read_sequence_position(SessionContext& session, ast::Tabl
   if (session.system_catalog.is_dump_transaction()) {
     if (const auto position = co_await read_dumped_position(session, name)) co_return *position;
   }
+  const TimePoint lookup_time = session.get_time();
   const Sequence sequence = co_await resolve_sequence(session, name, Source::kCatalog);
   co_await session.access.require_privilege(sequence.relation, kReadPrivileges);
-  co_return compute_position(
-      sequence, co_await run_state_plan(session, session.loop.catalog_plans.select_sequence_state,
-                                        sequence.relation->id, {}));
+  const Row state = co_await run_state_plan(
+      session, session.loop.catalog_plans.select_sequence_state, sequence.relation->id, {});
+  if (is_lookup_expired(session, lookup_time))
+    co_return co_await read_sequence_position(session, std::move(name));
+  co_return compute_position(sequence, state);
 }
 
 Task<bool> store_sequence_position(SessionContext& session, RelationId id,
@@ -327,6 +343,7 @@ Task<SequencePosition> retire_sequence_state(SessionContext& session,
   const Sequence sequence{std::make_shared<RelationDescriptor>(relation), &get_sequence(relation)};
   Row parameters{Value::from_integer(static_cast<int64_t>(relation.id)),
                  Value::from_integer(sequence.definition->start_value)};
+  session.sequence_values.has_retired_state = true;
   // Reservations commit separately, so the transaction's snapshot can miss them.
   const std::optional<Row> state =
       co_await session.transaction.run_plan(session.loop.catalog_plans.retire_sequence,
@@ -335,7 +352,10 @@ Task<SequencePosition> retire_sequence_state(SessionContext& session,
 }
 
 Task<> free_sequence_state(SessionContext& session, const RelationDescriptor& relation) {
-  if (relation.persistence != RelationPersistence::kTemporary) co_return;
+  if (relation.persistence != RelationPersistence::kTemporary) {
+    co_await retire_sequence_state(session, relation);
+    co_return;
+  }
   Row parameters{Value::from_integer(static_cast<int64_t>(relation.id))};
   co_await session.transaction.run_plan(session.loop.catalog_plans.delete_sequence_state,
                                         std::move(parameters), IsolationLevel::kReadCommitted);
@@ -343,6 +363,7 @@ Task<> free_sequence_state(SessionContext& session, const RelationDescriptor& re
 
 Task<> set_sequence_value(SessionContext& session, ast::TableName name, int64_t value,
                           bool is_called) {
+  const TimePoint lookup_time = session.get_time();
   const Sequence sequence = co_await open_sequence(session, name);
   co_await session.access.require_privilege(sequence.relation, kUpdatePrivilege);
   check_writable(session, *sequence.relation, "setval()");
@@ -354,7 +375,8 @@ Task<> set_sequence_value(SessionContext& session, ast::TableName name, int64_t 
   }
   LoopContext& loop = session.loop;
   co_await session.transaction.get_distributed_transaction().verify_advisory_locks();
-  if (!co_await store_sequence_position(session, sequence.relation->id, {value, is_called})) {
+  if (!co_await store_sequence_position(session, sequence.relation->id, {value, is_called}) ||
+      is_lookup_expired(session, lookup_time)) {
     co_return co_await set_sequence_value(session, std::move(name), value, is_called);
   }
   if (is_called) session.sequence_values.current_values[sequence.relation->oid] = value;

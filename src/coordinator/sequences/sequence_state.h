@@ -45,6 +45,8 @@ struct SessionSequenceValues {
   uint32_t last_oid = 0;
   QualifiedName last_name;
   uint64_t nextval_count = 0;
+  // The next commit calls start_retired_state_removal.
+  bool has_retired_state = false;
 
   // What the argument of the last nextval has resolved to, and the catalog's state then.
   struct ResolvedName {

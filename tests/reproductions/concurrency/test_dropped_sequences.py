@@ -1,6 +1,9 @@
 """A dropped sequence leaves no state."""
 
+import pytest
+
 from reproductions.harness.promises import check_promise, known_bug
+from sql_client import wait_until
 
 # With one shard, it counts the rows of the catalog and of all sequence states.
 ROW_COUNT_QUERY = "SELECT tessera_check_replicas()"
@@ -20,12 +23,32 @@ def test_dropped_temporary_sequence_leaves_no_row(start_cluster):
     assert session.fetch_value(ROW_COUNT_QUERY) - row_count < repetition_count
 
 
-@known_bug
+@pytest.mark.exclusive
 def test_dropped_sequence_leaves_no_row(start_cluster):
+    """The rows of dropped and replaced definitions are deleted, and no others."""
     sequence_count = 10
     session = start_cluster(workers=3, shards=1, coordinators=1).open_session()
+    session.run_query("CREATE SEQUENCE kept; SELECT nextval('kept')")
     row_count = session.fetch_value(ROW_COUNT_QUERY)
-    for _ in range(sequence_count):
+    for index in range(sequence_count):
         session.run_query("CREATE SEQUENCE ids; SELECT nextval('ids'); DROP SEQUENCE ids")
-    added_row_count = session.fetch_value(ROW_COUNT_QUERY) - row_count
-    check_promise(added_row_count < sequence_count, f"{added_row_count} rows remain")
+        session.run_query(f"ALTER SEQUENCE kept MAXVALUE {100 + index}")
+    session.run_query("BEGIN; SAVEPOINT early; DROP SEQUENCE kept; ROLLBACK TO early; COMMIT")
+    check_promise(
+        wait_until(lambda: session.fetch_value(ROW_COUNT_QUERY) - row_count < 5, 90),
+        "the rows remain",
+    )
+    assert session.fetch_value("SELECT nextval('kept')") == 2
+
+
+@known_bug
+@pytest.mark.exclusive
+def test_rolled_back_sequence_leaves_no_row(start_cluster):
+    session = start_cluster(workers=3, shards=1, coordinators=1).open_session()
+    row_count = session.fetch_value(ROW_COUNT_QUERY)
+    for _ in range(10):
+        session.run_query("BEGIN; CREATE SEQUENCE ids; SELECT nextval('ids'); ROLLBACK")
+    check_promise(
+        wait_until(lambda: session.fetch_value(ROW_COUNT_QUERY) - row_count < 5, 60),
+        "the rows remain",
+    )

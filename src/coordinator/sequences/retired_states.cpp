@@ -1,0 +1,35 @@
+#include "coordinator/sequences/retired_states.h"
+
+#include "coordinator/ddl/background_transaction.h"
+
+namespace tessera {
+namespace {
+
+// The margin covers the drift of monotonic clocks.
+constexpr Duration kRemovalDelay = kMaxSequenceLookupAge * 5 / 4;
+
+// Each row has its own transaction, so that concurrent removals cannot deadlock.
+Task<> remove_retired_states(SessionContext& session) {
+  const auto& plans = session.loop.catalog_plans;
+  std::vector<Row> ids =
+      co_await session.transaction.read_rows_separately(plans.select_retired_sequences, {});
+  co_await session.loop.event_loop.sleep_for(kRemovalDelay);
+  for (Row& id : ids)
+    co_await session.transaction.run_plan_separately(plans.delete_sequence_state, std::move(id));
+}
+
+Task<> run_removals(LoopContext& loop) {
+  while (const uint64_t request_count = loop.sequence_removal_request_count) {
+    co_await run_in_background(loop, kInitialDatabaseOid, "remove the states of dropped sequences",
+                               remove_retired_states);
+    loop.sequence_removal_request_count -= request_count;
+  }
+}
+
+}  // namespace
+
+void start_retired_state_removal(LoopContext& loop) {
+  if (++loop.sequence_removal_request_count == 1) loop.event_loop.spawn_task(run_removals(loop));
+}
+
+}  // namespace tessera
