@@ -1,21 +1,21 @@
-# Record types, enum versions and fences are never freed
+# Record types and enum versions were never freed
 
 **Found by:** a review of the documented limits.
 
-**Symptom:** Any role can fill the type table of a process, which is outside the budget. After 1
-GiB, new types give 54000 until a restart. Each `pg_xact_status` of an invented id in an old block
-leaves a fence.
+**Symptom:** Any role could fill the type table of a coordinator or worker with queries. It is outside the budget, and after
+1 GiB, new types give 54000 until a restart.
 
-**Cause:** A `TypeId` is a plain index that is read without a lock. A fence is deleted only when a
-later decision of its block expires.
+**Cause:** A `TypeId` is a plain index that is read without a lock, and nothing recorded who uses it.
 
-**Fix:** None; the bug is open. Three designs were rejected before any code was written. Freeing the
-types of a dropped plan is unsafe, because ids are copied to cursors, parameter lists and cached
-expressions that outlive it. A quota per role would stop an application with many distinct row
-shapes earlier than today. Expiring a fence raises the block's expiry mark, which would also expire
-the ids of a live coordinator. The ids need reference counts.
+**Fix:** Planning a query and decoding a fragment collect references to the record types that they intern. The plan or
+fragment owns those, and cursors and statement descriptions take their own. After each 16 MiB of growth, the table frees the
+types without a reference. A reused slot gives another id, so a holder that was overlooked gets XX000 instead of another type.
+A count in `DataType` itself was rejected, because every operator copies that struct.
 
-**Cost:** None.
+**Still open:** enum versions, and the record types that are bound elsewhere: by DDL, `COPY FROM`, stored expressions and the
+system catalogs. Their ids are copied into descriptors and caches that have no references. No fix was attempted for those.
 
-**Tests:** `test_record_types_exhaust_coordinator_memory` and
-`test_fences_of_invented_ids_never_expire` in tests/reproductions are expected failures.
+**Cost:** One comparison for each access to a record or enum type.
+
+**Tests:** `test_record_types_exhaust_coordinator_memory` and `test_record_types_in_use_are_not_freed`.
+`test_record_types_of_dropped_views_remain` is an expected failure.

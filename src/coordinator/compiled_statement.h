@@ -9,6 +9,7 @@
 #include "sql/binder/relation_uses.h"
 #include "sql/parser/ast.h"
 #include "sql/plan/plan.h"
+#include "types/record_type_scope.h"
 #include "types/value_io.h"
 
 namespace tessera {
@@ -52,6 +53,8 @@ struct CompiledStatement {
   bool locks_on_demand = false;
   // Those from which `parameter_types` were inferred.
   std::vector<DataType> declared_types{};
+  // Of the parameters and result columns, which can outlive `plan`.
+  RecordTypeReferences record_types{};
   RetainedMemory plan_memory{};
   // Set if `source` or `plan` is charged: the context in which the literals were interpreted.
   std::shared_ptr<const FormatContext> literal_context{};

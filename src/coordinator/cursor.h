@@ -10,6 +10,7 @@
 #include "sql/executor/spill/row_spool.h"
 #include "sql/executor/statement_execution.h"
 #include "sql/parser/ast.h"
+#include "types/record_type_scope.h"
 
 namespace tessera {
 
@@ -21,7 +22,10 @@ class Cursor {
   Cursor(const ast::DeclareCursorStatement& declaration, RowSpoolPtr rows)
       : can_scroll_(declaration.can_scroll), rows_(std::move(rows)) {}
 
-  void set_columns(std::vector<ResultColumn> columns) { columns_ = std::move(columns); }
+  void set_columns(std::vector<ResultColumn> columns) {
+    columns_ = std::move(columns);
+    for (const ResultColumn& column : columns_) add_type_reference(column.type.id, record_types_);
+  }
   void append_rows(const RowBatch& batch);
   [[nodiscard]] const std::vector<ResultColumn>& get_columns() const { return columns_; }
   [[nodiscard]] RowSpool& get_rows() const { return *rows_; }
@@ -40,6 +44,7 @@ class Cursor {
  private:
   bool can_scroll_;
   std::vector<ResultColumn> columns_;
+  RecordTypeReferences record_types_;
   RowSpoolPtr rows_;
   std::shared_ptr<SpoolReader> reader_ = std::make_shared<SpoolReader>(rows_);
   // The one-based number of the current row: 0 before the first, and the count plus 1 after the

@@ -104,6 +104,7 @@ std::shared_ptr<const CompiledStatement> discard_plan(
   evicted->parameter_types = original->parameter_types;
   evicted->returns_rows = original->returns_rows;
   evicted->result_columns = original->result_columns;
+  evicted->record_types = original->record_types;
   evicted->literal_context = original->literal_context;
   original.reset();
   if (const size_t size = source->text.size(); size > kMaxSmallChargeSize) {
@@ -200,6 +201,8 @@ Task<PreparedStatementPtr> StatementCompiler::compile_statement(
     const PlannedStatement planned =
         co_await plan_query(*create->query, declared_types, policy, query_part);
     compiled->parameter_types = planned.plan->parameter_types;
+    for (const DataType type : compiled->parameter_types)
+      add_type_reference(type.id, compiled->record_types);
     compiled->is_cacheable = false;
   } else {
     compiled->parameter_types = std::move(declared_types);
@@ -398,6 +401,10 @@ void StatementCompiler::describe_result(CompiledStatement& compiled) const {
             ? make_text_columns({"name", "setting", "description"})
             : make_text_columns({definition == nullptr ? show->name : definition->name});
   }
+  for (const ResultColumn& column : compiled.result_columns)
+    add_type_reference(column.type.id, compiled.record_types);
+  for (const DataType type : compiled.parameter_types)
+    add_type_reference(type.id, compiled.record_types);
 }
 
 Task<> StatementCompiler::refresh_statement(PreparedStatement& statement) {

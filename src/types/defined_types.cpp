@@ -4,10 +4,13 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
+#include <deque>
 #include <memory>
 #include <mutex>
 
 #include "common/sql_error.h"
+#include "types/record_type_scope.h"
 #include "types/row_codec.h"
 
 namespace tessera {
@@ -18,13 +21,20 @@ constexpr size_t kMaxTotalByteCount = size_t{1} << 30;
 constexpr int kMaxRecordDepth = 32;
 // The table has this many blocks of this many entries, more than kMaxTotalByteCount allows.
 constexpr size_t kBlockSize = 2048;
+// The next type in a slot has an id that is this much higher.
+constexpr uint32_t kIdsPerGeneration = 2 * kBlockSize * kBlockSize;
+// Unreferenced types are freed whenever the table has grown by this size.
+constexpr size_t kCollectionIntervalBytes = size_t{16} << 20;
 
-struct DefinedType {
+thread_local RecordTypeReferences* scope_references = nullptr;
+
+struct DefinedType : std::enable_shared_from_this<DefinedType> {
   // The type, and its array type.
   std::array<TypeInfo, 2> infos;
   // Identifies the type.
   std::string encoding;
   std::vector<RecordField> fields;
+  RecordTypeReferences field_references;
   int depth = 0;
   EnumDefinition enumeration;
   absl::flat_hash_map<std::string_view, int64_t> label_positions;
@@ -32,32 +42,87 @@ struct DefinedType {
   std::string array_display_name;
 };
 
-// Entries are only added, so a thread that has obtained a TypeId reads its entry without a lock.
+size_t estimate_type_size(const std::string& encoding) {
+  return sizeof(DefinedType) + 4 * encoding.size();
+}
+
+// Types are immutable, so a thread that has obtained a TypeId reads its type without a lock.
 class TypeTable {
  public:
   [[nodiscard]] const DefinedType& get_type(TypeId id) const {
-    const size_t index = (static_cast<uint32_t>(id) - kFirstDefinedTypeId) / 2;
-    return *(*blocks_[index / kBlockSize])[index % kBlockSize];
+    const DefinedType* type = get_slot(id).load(std::memory_order_acquire);
+    if (type == nullptr || type->infos[static_cast<uint32_t>(id) % 2].id != id) {
+      throw SqlError(SqlState::kInternalError, "record type {} has been freed",
+                     static_cast<uint32_t>(id));
+    }
+    return *type;
   }
 
-  // `initialize` completes a new entry.
+  // `initialize` completes a new type. The type is never freed if `references` is null.
   template <typename Initializer>
-  TypeId intern_type(std::string encoding, Initializer initialize) {
+  TypeId intern_type(std::string encoding, RecordTypeReferences* references,
+                     Initializer initialize) {
     const std::lock_guard lock(mutex_);
-    if (const auto entry = ids_.find(encoding); entry != ids_.end()) return entry->second;
-    const size_t byte_count = sizeof(DefinedType) + 4 * encoding.size();
+    const auto found = entries_.find(encoding);
+    Entry& entry =
+        found != entries_.end() ? found->second : add_entry(std::move(encoding), initialize);
+    entry.is_permanent |= references == nullptr;
+    if (references != nullptr) references->insert(entry.type);
+    return entry.type->infos[0].id;
+  }
+
+ private:
+  using Block = std::array<std::atomic<const DefinedType*>, kBlockSize>;
+  static_assert(kBlockSize * kBlockSize * sizeof(DefinedType) > kMaxTotalByteCount);
+
+  struct Entry {
+    std::shared_ptr<const DefinedType> type;
+    bool is_permanent = false;
+  };
+
+  [[nodiscard]] Block::value_type& get_slot(TypeId id) const {
+    const size_t index = static_cast<uint32_t>(id) % kIdsPerGeneration / 2;
+    return (*blocks_[index / kBlockSize])[index % kBlockSize];
+  }
+
+  TypeId allocate_id() {
+    if (free_ids_.empty()) {
+      auto& block = blocks_[slot_count_ / kBlockSize];
+      if (block == nullptr) block = std::make_unique<Block>();
+      return static_cast<TypeId>(kFirstDefinedTypeId + 2 * slot_count_++);
+    }
+    const auto freed_id = static_cast<uint32_t>(free_ids_.front());
+    free_ids_.pop_front();
+    return static_cast<TypeId>((freed_id + kIdsPerGeneration) | kFirstDefinedTypeId);
+  }
+
+  void free_unreferenced_types() {
+    absl::erase_if(entries_, [this](const auto& element) {
+      const auto& [type, is_permanent] = element.second;
+      if (is_permanent || type.use_count() > 1) return false;
+      get_slot(type->infos[0].id) = nullptr;
+      free_ids_.push_back(type->infos[0].id);
+      byte_count_ -= estimate_type_size(type->encoding);
+      return true;
+    });
+    collection_byte_count_ = std::min(byte_count_ + kCollectionIntervalBytes, kMaxTotalByteCount);
+  }
+
+  template <typename Initializer>
+  Entry& add_entry(std::string encoding, Initializer initialize) {
+    const size_t byte_count = estimate_type_size(encoding);
+    if (byte_count_ + byte_count > collection_byte_count_) free_unreferenced_types();
     if (encoding.size() > kMaxDefinitionByteCount ||
         byte_count_ + byte_count > kMaxTotalByteCount) {
       throw SqlError(SqlState::kProgramLimitExceeded, "type definitions are too large")
           .with_detail(fmt::format("The limits are {} bytes for one and {} bytes for a process.",
                                    kMaxDefinitionByteCount, kMaxTotalByteCount));
     }
-    const size_t index = ids_.size();
-    const auto id = static_cast<TypeId>(kFirstDefinedTypeId + 2 * index);
-    const auto array_id = static_cast<TypeId>(kFirstDefinedTypeId + 2 * index + 1);
-    auto type = std::make_unique<DefinedType>();
+    const auto type = std::make_shared<DefinedType>();
     type->encoding = std::move(encoding);
     initialize(*type);
+    const TypeId id = allocate_id();
+    const auto array_id = static_cast<TypeId>(static_cast<uint32_t>(id) + 1);
     auto& [info, array_info] = type->infos;
     info.id = array_info.element_type = id;
     array_info.id = info.array_type = array_id;
@@ -66,22 +131,19 @@ class TypeTable {
     array_info.length = -1;
     array_info.category = TypeCategory::kArray;
     array_info.value_kind = ValueKind::kArray;
-    auto& block = blocks_[index / kBlockSize];
-    if (block == nullptr) block = std::make_unique<Block>();
-    ids_.emplace(type->encoding, id);
-    (*block)[index % kBlockSize] = std::move(type);
+    get_slot(id) = type.get();
     byte_count_ += byte_count;
-    return id;
+    return entries_[type->encoding] = {.type = type};
   }
-
- private:
-  using Block = std::array<std::unique_ptr<const DefinedType>, kBlockSize>;
-  static_assert(kBlockSize * kBlockSize * sizeof(DefinedType) > kMaxTotalByteCount);
 
   std::array<std::unique_ptr<Block>, kBlockSize> blocks_;
   std::mutex mutex_;
-  absl::flat_hash_map<std::string_view, TypeId> ids_;
+  // By encoding.
+  absl::flat_hash_map<std::string_view, Entry> entries_;
+  size_t slot_count_ = 0;
+  std::deque<TypeId> free_ids_;
   size_t byte_count_ = 0;
+  size_t collection_byte_count_ = kCollectionIntervalBytes;
 };
 
 TypeTable& get_table() {
@@ -138,7 +200,17 @@ TypeId decode_definition(uint32_t oid, std::string_view input, int depth) {
 
 }  // namespace
 
-TypeId intern_record_type(std::vector<RecordField> fields) {
+void add_type_reference(TypeId id, RecordTypeReferences& references) {
+  if (is_defined_type(id)) references.insert(get_table().get_type(id).shared_from_this());
+}
+
+// The users of `scope_references` are not inlined, because a caller can change its thread.
+[[gnu::noinline]] RecordTypeScope::RecordTypeScope(RecordTypeReferences* references)
+    : outer_references_(std::exchange(scope_references, references)) {}
+
+[[gnu::noinline]] RecordTypeScope::~RecordTypeScope() { scope_references = outer_references_; }
+
+[[gnu::noinline]] TypeId intern_record_type(std::vector<RecordField> fields) {
   for (auto& [name, type] : fields)
     type.collation = has_ascii_letters(type.collation) ? Collation::kC : Collation::kDefault;
   std::string encoding;
@@ -156,8 +228,10 @@ TypeId intern_record_type(std::vector<RecordField> fields) {
     throw SqlError(SqlState::kProgramLimitExceeded, "records can be nested {} levels deep",
                    kMaxRecordDepth);
   }
-  return get_table().intern_type(std::move(encoding), [&](DefinedType& type) {
+  return get_table().intern_type(std::move(encoding), scope_references, [&](DefinedType& type) {
     type.fields = std::move(fields);
+    for (const RecordField& field : type.fields)
+      add_type_reference(field.type.id, type.field_references);
     type.depth = depth;
     type.infos[0] = get_type_info(TypeId::kRecord);
     type.infos[0].category = TypeCategory::kComposite;
@@ -175,7 +249,7 @@ TypeId intern_enum_type(EnumDefinition definition) {
     encode_string(name, encoding);
     encode_integer(position, encoding);
   }
-  return get_table().intern_type(std::move(encoding), [&](DefinedType& type) {
+  return get_table().intern_type(std::move(encoding), nullptr, [&](DefinedType& type) {
     const EnumDefinition& stored = type.enumeration = std::move(definition);
     for (const auto& [name, position] : stored.labels) type.label_positions.emplace(name, position);
     type.infos[0] = {.name = stored.name,

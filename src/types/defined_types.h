@@ -8,9 +8,9 @@
 
 #include "types/data_type.h"
 
-// Enum and record types, and their arrays. Each distinct definition is interned for the life of
-// the process, and its TypeId is a handle that means nothing to another process: send the result
-// of encode_type_definition instead. All functions are thread-safe.
+// Enum and record types, and their arrays. Each distinct definition is interned (see
+// record_type_scope.h), and its TypeId is a handle that means nothing to another process: send the
+// result of encode_type_definition instead. All functions are thread-safe.
 namespace tessera {
 
 inline constexpr uint32_t kFirstUserTypeOid = 16384;

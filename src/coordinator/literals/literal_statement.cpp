@@ -6,6 +6,7 @@
 #include "sql/binder/binder.h"
 #include "sql/plan/evaluator.h"
 #include "sql/plan/plan_traversal.h"
+#include "types/record_type_scope.h"
 #include "types/utf8.h"
 
 namespace tessera {
@@ -89,6 +90,8 @@ Task<LiteralTypes> find_literal_types(SessionContext& session, const CompiledSta
   context.stored_expression_cache = nullptr;
   LiteralTypes types;
   co_await run_computation(session.loop.event_loop, [&] {
+    RecordTypeReferences record_types;
+    const RecordTypeScope type_scope(&record_types);
     types = bind_statement(*compiled.syntax, context, {}, /*allows_undeclared_parameters=*/false)
                 .literal_types;
   });

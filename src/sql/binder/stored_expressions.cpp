@@ -5,6 +5,7 @@
 #include "sql/binder/index_definition.h"
 #include "sql/binder/type_binder.h"
 #include "sql/parser/parser.h"
+#include "types/record_type_scope.h"
 
 namespace tessera {
 namespace {
@@ -101,6 +102,8 @@ std::shared_ptr<const StoredExpressions> StoredExpressionCache::load_expressions
   if (const LoopAccess access; access.is_granted()) {
     if (const auto entry = entries.find(relation); entry != entries.end()) return entry->second;
   }
+  // Later plans use the expressions without interning their types.
+  const RecordTypeScope type_scope(nullptr);
   std::shared_ptr<const StoredExpressions> expressions =
       bind_stored_expressions(context, *relation);
   if (const LoopAccess access; access.is_granted()) {

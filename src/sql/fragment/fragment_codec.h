@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "sql/plan/plan.h"
+#include "types/record_type_scope.h"
 
 namespace tessera {
 
@@ -17,6 +18,7 @@ struct FragmentProgram {
   uint32_t subquery_count = 0;
   std::optional<ProvisionalUpdate> provisional_update = std::nullopt;
   bool limits_commit_waits = false;
+  RecordTypeReferences record_types{};
 };
 
 // Serializes the tree `root`, which reads or writes `relation`. Equal trees give equal programs.

@@ -371,7 +371,11 @@ FragmentProgram decode_fragment(std::string_view program) {
     throw SqlError(SqlState::kProtocolViolation, "plan fragment has format version {}; expected {}",
                    message.format_version(), kFragmentFormatVersion);
   }
-  return FragmentDecoder(message).decode_program();
+  RecordTypeReferences record_types;
+  const RecordTypeScope type_scope(&record_types);
+  FragmentProgram decoded = FragmentDecoder(message).decode_program();
+  decoded.record_types = std::move(record_types);
+  return decoded;
 }
 
 }  // namespace tessera

@@ -20,6 +20,7 @@
 #include "sql/planner/rewrites.h"
 #include "sql/planner/row_demand.h"
 #include "sql/planner/select_planner.h"
+#include "types/record_type_scope.h"
 
 namespace tessera {
 namespace {
@@ -287,6 +288,8 @@ std::shared_ptr<const StatementPlan> plan_semi_joins(const StatementBinder& bind
 PlannedStatement plan_statement(const ast::Statement& statement, const BindingContext& context,
                                 std::span<const DataType> declared_parameter_types,
                                 ParameterPolicy parameter_policy, bool locks_on_demand) {
+  RecordTypeReferences record_types;
+  const RecordTypeScope type_scope(&record_types);
   const auto* cursor = std::get_if<ast::DeclareCursorStatement>(&statement.node);
   const ast::Statement& query = cursor != nullptr ? *cursor->query : statement;
   const auto bind_syntax = [&](const BindingContext& binding_context) {
@@ -299,9 +302,9 @@ PlannedStatement plan_statement(const ast::Statement& statement, const BindingCo
   const uint64_t max_row_count = select != nullptr ? derive_max_row_count(*select) : UINT64_MAX;
   const RowDemand demand =
       cursor != nullptr || locks_on_demand ? RowDemand::kSomeRows : RowDemand::kAllRows;
-  return {plan_bound_statement(std::move(bound), context, bind_syntax, /*allows_broadcasts=*/true,
-                               demand),
-          is_cacheable, max_row_count};
+  auto plan = plan_bound_statement(std::move(bound), context, bind_syntax,
+                                   /*allows_broadcasts=*/true, demand);
+  return {attach_type_references(std::move(plan), record_types), is_cacheable, max_row_count};
 }
 
 PlannedCopy plan_copy_from(const ast::CopyStatement& statement, const BindingContext& context,
@@ -320,7 +323,11 @@ PlannedCopy plan_copy_from(const ast::CopyStatement& statement, const BindingCon
 std::shared_ptr<const StatementPlan> plan_execute_arguments(
     const ast::ExecuteStatement& statement, std::span<const DataType> parameter_types,
     const BindingContext& context) {
-  return plan_bound_statement(bind_execute_arguments(statement, parameter_types, context), context);
+  RecordTypeReferences record_types;
+  const RecordTypeScope type_scope(&record_types);
+  auto plan =
+      plan_bound_statement(bind_execute_arguments(statement, parameter_types, context), context);
+  return attach_type_references(std::move(plan), record_types);
 }
 
 RelationDescriptor build_relation_descriptor(const ast::CreateTableStatement& statement,

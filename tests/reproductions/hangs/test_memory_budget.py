@@ -145,7 +145,6 @@ def test_bulk_changes_exceed_worker_memory(start_cluster):
     check_promise(peak_mib <= 256, f"expected at most 256 MiB; got {name} at {peak_mib} MiB")
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_record_types_exhaust_coordinator_memory(start_cluster):
     """MEM-1: the record types of finished statements stay within the budget."""
@@ -156,5 +155,41 @@ def test_record_types_exhaust_coordinator_memory(start_cluster):
     for type_index in range(1200):
         columns = ",".join(f"1 AS c{type_index:050}_{index}" for index in range(1500))
         session.execute(f"SELECT r FROM (SELECT {columns}) r")
+    name, peak_mib = memory.get_peak_node()
+    check_promise(peak_mib <= 320, f"expected about 256 MiB; got {name} at {peak_mib} MiB")
+
+
+@pytest.mark.exclusive
+def test_record_types_in_use_are_not_freed(start_cluster):
+    """MEM-1: workers free record types too, and no node frees one that a session still uses."""
+    cluster = start_cluster(memory_mib=256, coordinators=1)
+    memory = MemoryMonitor(cluster)
+    session = cluster.open_connection()
+    session.execute(
+        """CREATE TABLE items (id int CHECK (ROW(id, 'checked')::text <> ''));
+        INSERT INTO items VALUES (1);
+        PREPARE nested AS SELECT o::text FROM (SELECT i FROM (SELECT id AS a FROM items) i) o;
+        DECLARE held CURSOR WITH HOLD FOR SELECT r FROM (SELECT id AS b FROM items) r"""
+    )
+    for type_index in range(1200):
+        columns = ",".join(f"id AS c{type_index:050}_{index}" for index in range(1500))
+        session.execute(f"SELECT FROM (SELECT {columns} FROM items) r WHERE r::text = ''")
+    assert session.execute("EXECUTE nested").fetchall() == [('("(1)")',)]
+    assert session.execute("FETCH held").fetchall() == [(("1",),)]
+    session.execute("UPDATE items SET id = 2")
+    name, peak_mib = memory.get_peak_node()
+    check_promise(peak_mib <= 320, f"expected about 256 MiB; got {name} at {peak_mib} MiB")
+
+
+@known_bug
+@pytest.mark.exclusive
+def test_record_types_of_dropped_views_remain(start_cluster):
+    """MEM-1: the record types of definitions that no longer exist stay within the budget."""
+    cluster = start_cluster(memory_mib=256)
+    memory = MemoryMonitor(cluster)
+    session = cluster.open_connection()
+    for type_index in range(1200):
+        columns = ",".join(f"1 AS c{type_index:050}_{index}" for index in range(1500))
+        session.execute(f"BEGIN; CREATE VIEW v AS SELECT r::text FROM (SELECT {columns}) r; ABORT")
     name, peak_mib = memory.get_peak_node()
     check_promise(peak_mib <= 320, f"expected about 256 MiB; got {name} at {peak_mib} MiB")
