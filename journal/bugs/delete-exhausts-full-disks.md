@@ -27,5 +27,11 @@ outputs and the inputs that a later compaction would have shrunk.
 cannot fit is tried again every 10 to 40 s, and each attempt can delay writes for about a second.
 Reads slow down while level 0 grows. `VACUUM FULL` without space returns instead of waiting.
 
+**Failed attempt** to keep DISK-2 for such a `DELETE`: with the other three changes in place, the refusal was removed again.
+Deleting 250,000 indexed rows with 8 MiB free then hung until its `statement_timeout` of 60 s. Until the commit, the old rows
+must stay for a rollback and for readers, so nothing that the statement frees can pay for its tombstones. A fix needs a reserve
+as large as the keys of the biggest table and its indexes, which was not built. `test_large_delete_fails_on_full_disks` is an
+expected failure.
+
 **Tests:** `test_compaction_without_space_is_canceled` and
 `test_delete_that_exceeds_the_free_space_is_refused` in tests/cluster/test_disk_space.py.

@@ -17,5 +17,11 @@ has the leader's own last write was rejected, because a backup from a pause of t
 **Cost:** One more message, between controllers. If a controller has restarted or is down as well, the shard still waits for its
 third replica: that controller can have published a failover which no running node remembers.
 
+**Failed attempt** at that case: the leader skipped a controller that did not answer, unless a replica was marked as outdated.
+`PausedLeader.InheritsNoConfirmationAfterARestore` then lost an acknowledged deposit once its follower returned with an image
+instead of an empty disk. The silent controller had published a failover, and a restore of etcd and one old disk had erased it.
+P7 and REP-7 cover that run, and the running nodes observe in it what they observe after a plain outage. The change also left
+the reproduction unavailable in its one run, and was removed. That case, `stops_controller`, is an expected failure.
+
 **Tests:** `test_restarted_follower_waits_after_etcd_restart` in tests/reproductions/lost_data/test_lost_majorities.py,
-`LostMember.RestartedFollowerRestoresTheMajorityAfterAMetadataOutage` and `LostMember.PausedLeaderInheritsNoConfirmationAfterARestore`.
+`LostMember.RestartedFollowerRestoresTheMajorityAfterAMetadataOutage` and `PausedLeader.InheritsNoConfirmationAfterARestore`.

@@ -10,6 +10,7 @@ import psycopg
 import pytest
 
 from local_cluster import wait_until
+from reproductions.harness.promises import check_equal, known_bug
 
 MIB = 1 << 20
 WORKERS = ["worker-1", "worker-2", "worker-3"]
@@ -234,6 +235,23 @@ def test_delete_that_exceeds_the_free_space_is_refused(request, create_small_clu
         execute_with_retries(connection, "DROP TABLE documents")
     with create_table(cluster) as connection:
         wait_until(lambda: try_insert(connection, 0), timeout_seconds=120)
+
+
+@pytest.mark.exclusive
+def test_large_delete_fails_on_full_disks(request, create_small_cluster):
+    """DISK-2: a DELETE works even if its tombstones exceed the free space."""
+    if rerun_in_mount_namespace(request):
+        pytest.xfail("known bug")
+    request.applymarker(known_bug)
+    cluster = create_small_cluster(size_mib=400)
+    with create_table(cluster) as connection:
+        insert_indexed_rows(connection, 250_000)
+        connection.execute("VACUUM documents")
+        limit_free_space(cluster, 8 * MIB)
+        connection.execute("SET statement_timeout = '60s'")
+        with suppress(psycopg.errors.DiskFull):
+            execute_with_retries(connection, "DELETE FROM documents")
+        check_equal(count_rows(connection), 0)
 
 
 def execute_with_retries(connection, statement):

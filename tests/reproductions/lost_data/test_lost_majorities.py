@@ -11,7 +11,7 @@ import pytest
 
 from local_cluster import REPOSITORY_ROOT
 from reproductions.harness.node_control import build_clock_environment
-from reproductions.harness.promises import check_promise
+from reproductions.harness.promises import check_promise, known_bug
 from sql_client import retry_query, wait_until
 
 ARCHIVED_PORT = 9700
@@ -113,13 +113,18 @@ def test_snapshot_sees_commit_after_abandonment(start_partitioned_cluster, tmp_p
     check_promise(result.rows != [(100,)], "the snapshot includes a later commit")
 
 
-def test_restarted_follower_waits_after_etcd_restart(start_partitioned_cluster):
+@pytest.mark.parametrize(
+    "stops_controller", [False, pytest.param(True, marks=[known_bug, pytest.mark.exclusive])]
+)
+def test_restarted_follower_waits_after_etcd_restart(start_partitioned_cluster, stops_controller):
     """REP-1: a running primary and a restarted follower serve after etcd restarts with its data."""
     cluster = start_partitioned_cluster(workers=3, shards=1)
     session = cluster.open_session()
     session.run_query("CREATE TABLE items (id int)")
     session.run_query("SELECT tessera_move_shard(0, 'worker-1')")
     cluster.kill_nodes("worker-3")
+    if stops_controller:
+        cluster.kill_nodes("controller-2")
     cluster.kill_nodes("worker-2", signal_number=signal.SIGTERM)
     cluster.kill_nodes("etcd-1")
     # Outlasts the leading controller's lease of 2 s.

@@ -184,7 +184,11 @@ TEST_F(LostMember, RestartedFollowerRestoresTheMajorityAfterAMetadataOutage) {
 
 // The restored metadata ends with the last write of the paused leader, which had confirmed the
 // shard. Only the other controller has published the failover.
-TEST_F(LostMember, PausedLeaderInheritsNoConfirmationAfterARestore) {
+class PausedLeader : public LostMember, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(HasDiskImage, PausedLeader, testing::Bool());
+
+TEST_P(PausedLeader, InheritsNoConfirmationAfterARestore) {
   controllers[1]->crash_process();
   simulator.run_for(5s);
   controllers[1]->restart_process();
@@ -194,13 +198,14 @@ TEST_F(LostMember, PausedLeaderInheritsNoConfirmationAfterARestore) {
   simulator.run_for(50ms);
   controllers[0]->pause_process();
   const MetadataRecords records = metadata.get_records();
+  const auto image = GetParam() ? save_disk(second) : decltype(save_disk(second))();
   simulator.isolate_process(*controllers[0]);
   simulator.isolate_process(first.process);
   simulator.run_for(10s);
   run_deposit();
   controllers[1]->pause_process();
   survivor.process.crash_process();
-  restart_with_disk(second, {});
+  restart_with_disk(second, image);
   for (CoordinatorNode& coordinator : coordinators) coordinator.process.restart_process();
   metadata.restore_records(records);
   for (SimulatedProcess* process : list_processes()) simulator.reset_connections(*process);
