@@ -18,8 +18,7 @@ Task<LockedRow> RowRechecker::lock_row(ShardId shard_id, RelationId relation_id,
     co_return LockedRow{.state = LockedRow::State::kSkipped};
   }
   // The key also identifies a row that another transaction has deleted.
-  if (row->prior_deletion == RowEntry::Deletion::kAfterSnapshot && context_.is_repeatable_read() &&
-      policy.mode != kKeyShareLock) {
+  if (row->prior_deletion == RowEntry::Deletion::kAfterSnapshot && context_.is_repeatable_read()) {
     throw SqlError(SqlState::kSerializationFailure,
                    "could not serialize access due to concurrent delete");
   }
