@@ -464,6 +464,11 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
             can_read_before_locking(*plan))
           co_await target_locks.retain_targets(statement.compiled->relation_uses);
         if (!is_select && progress.row_count > 0) target_locks.record_write();
+        // A write that has locked nothing must not leave its reserved id to the next one.
+        if (starts_plan && plan->command != CommandKind::kSelect &&
+            transaction.get_id_reservation().get_pending_id() != 0 &&
+            !transaction.has_transaction_id())
+          co_await transaction.acquire_transaction_id();
         writer.finish_result();
       } else if (!portal.view && plan != nullptr && plan->takes_locks && can_suspend_plan(*plan)) {
         portal.view = transaction.get_statement_view();
