@@ -11,6 +11,13 @@ that index, so the range validated as unchanged.
 **Fix:** The first step of the removal gives the index a version on the shards that readers accept and the validation
 rejects. Each wait for writers also waits for transactions that have already validated.
 
+After the drop, the same reader got 23505 instead of 40001 for a duplicate, because the check that decides this took every
+missing relation for the transaction's own. It now looks for the lock of a creator.
+
+**Still open, not attempted:** a transaction that reads a relation of its own, and rolls its creation back to a savepoint, gets 40001
+at each `COMMIT` of a write, and now for a duplicate too. Its reads cannot simply be forgotten, because that relation can be a
+rewritten table. That case of `test_serializable_reads_own_table` is an expected failure.
+
 **Cost:** Such a reader gets 40001 from the first step on, instead of from the last.
 
 **Tests:** tests/reproductions/concurrency/test_serializable_index_drops.py.

@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from reproductions.harness.promises import check_promise
+from reproductions.harness.promises import check_promise, known_bug
 
 
 def count_bookings(database, statement, wait_count):
@@ -42,3 +42,31 @@ def test_serializable_misses_insert_beside_index_drop(database, command, wait_co
     statement = f"{command} INDEX CONCURRENTLY tickets_seat"
     booking_count = count_bookings(database, statement, wait_count)
     check_promise(booking_count == 1, f"expected 1 booking; got {booking_count}")
+
+
+def test_serializable_duplicate_after_reindex(database):
+    """ISO-7: the duplicate of a key that the transaction read as absent gives 40001."""
+    reader, writer = database.open_session(), database.open_session()
+    writer.run_query(
+        """CREATE TABLE tickets (ticket_id int PRIMARY KEY, seat int);
+        CREATE UNIQUE INDEX tickets_seat ON tickets (seat)"""
+    )
+    reader.run_query("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT * FROM tickets WHERE seat = 1")
+    writer.run_query("REINDEX INDEX CONCURRENTLY tickets_seat")
+    writer.run_query("INSERT INTO tickets VALUES (1, 1)")
+    result = reader.try_query("INSERT INTO tickets VALUES (2, 1)")
+    check_promise("40001" in result, f"expected 40001; got {result}")
+
+
+@pytest.mark.parametrize(
+    "ending", ["SELECT 1", "DROP TABLE drafts", pytest.param("ROLLBACK TO early", marks=known_bug)]
+)
+def test_serializable_reads_own_table(database, ending):
+    """ISO-7: a read of a table that the transaction has created is no conflict."""
+    session = database.open_session()
+    session.run_query("CREATE TABLE seats (id int PRIMARY KEY); INSERT INTO seats VALUES (1)")
+    session.run_query("BEGIN ISOLATION LEVEL SERIALIZABLE; SAVEPOINT early")
+    session.run_query(f"CREATE TABLE drafts (id int); TABLE drafts; {ending}")
+    result = session.try_query("SAVEPOINT late; INSERT INTO seats VALUES (1)")
+    check_promise("23505" in result, f"expected 23505; got {result}")
+    session.run_query("ROLLBACK TO late; INSERT INTO seats VALUES (2); COMMIT")

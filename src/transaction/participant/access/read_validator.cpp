@@ -172,11 +172,15 @@ Task<bool> ReadValidator::is_range_unchanged(const RequestTarget& target, Relati
     context_.check_target(target);
     const uint64_t version = target.primary->get_relation(relation_id).version;
     if (version == kDroppingIndexVersion) return true;
-    // check_reads cannot tell a dropped relation from one that the transaction has created.
-    if (!target.transaction) return false;
-    const auto* lock = target.transaction->locks.find_relation_lock(relation_id);
-    return relation_id >= kFirstUserRelationId && (lock == nullptr || !lock->new_version) &&
-           version == 0;
+    if (relation_id < kFirstUserRelationId || version != 0) return false;
+    const auto creates_relation = [&](const ShardTransactionPointer& transaction) {
+      const auto* lock = transaction->locks.find_relation_lock(relation_id);
+      return lock != nullptr && lock->new_version;
+    };
+    if (target.transaction) return !creates_relation(target.transaction);
+    // check_reads has no transaction, but only its creator can have read an uncommitted relation.
+    return std::ranges::none_of(target.primary->get_locks().get_transactions(),
+                                [&](const auto& entry) { return creates_relation(entry.second); });
   };
   if (is_dropped()) co_return false;
   if (target.primary->get_state().get_max_timestamp() <= context_.get_snapshot()) co_return true;
