@@ -64,3 +64,15 @@ def test_hosts_file_accepts_ipv6_addresses_and_cr_line_ends(tmp_path: Path) -> N
     assert result.stdout.split("\n") == ["Started etcd-fd00--1", "Started controller-fd00--1", ""]
     assert "--etcd=[fd00::1]:2379,[fd00::2]:2379,[fd00::3]:2379 " in (
         tmp_path / "controller-fd00--1.log").read_text()
+
+
+def test_flags_replace_the_defaults(tmp_path: Path) -> None:
+    (tmp_path / "tessera").write_text('#!/bin/sh\necho "$@"\nsleep 3\n')
+    (tmp_path / "tessera").chmod(0o700)
+    (tmp_path / "hosts").write_text("worker 127.0.0.1 --name lost --listen=127.0.0.1:7500\n")
+    create_certificates(tmp_path / "tls", ["127.0.0.1"])
+    assert start_nodes(tmp_path, "127.0.0.1").returncode == 0
+    arguments = (tmp_path / "worker-127.0.0.1.log").read_text()
+    assert arguments.endswith("--name lost --listen=127.0.0.1:7500\n")
+    for flag in ("--name", "--listen", "--http-listen", "--data-dir"):
+        assert arguments.count(flag) == 1
