@@ -108,6 +108,9 @@ bool recover_outdated_metadata(StateChange& change) {
     adopted_count += adopt_placements(change, heartbeat->newest_map());
     if (heartbeat->has_newest_map() && !contains_map(previous.history, heartbeat->map_term_token(),
                                                      heartbeat->max_map_version())) {
+      // A node that returns with a predecessor of this map must not revive its records.
+      for (const proto::LeaderTerm& term : heartbeat->newest_map().history())
+        record_map(change.next.history, term.token(), term.max_map_version());
       record_map(change.next.history, heartbeat->map_term_token(), heartbeat->max_map_version());
       adopt_nodes(change, heartbeat->newest_map());
       has_lost_writes = true;
