@@ -112,7 +112,11 @@ class ResultWriter {
               has_committed ? kMaxUnchargedExpansionFactor * get_row_memory_size(row) : 0};
       co_await run_session_computation(session_, encode_row, options);
     }
-    send_values(values);
+    if (!copy_options_) co_return send_values(values);
+    if (row_count_++ == 0) start_result();
+    const auto escape_row = [&] { append_copy_row(*copy_options_, values, copy_data_); };
+    co_await run_computation(session_.loop.event_loop, escape_row);
+    send_copy_row();
   }
 
   void finish_result() {
@@ -179,6 +183,10 @@ class ResultWriter {
     if (row_count_++ == 0) start_result();
     if (!copy_options_) return session_.client.send_data_row(values);
     append_copy_row(*copy_options_, values, copy_data_);
+    send_copy_row();
+  }
+
+  void send_copy_row() {
     session_.progress.add_copied_data(1, copy_data_.size());
     send_copy_data();
   }

@@ -3,6 +3,7 @@
 import pytest
 
 from reproductions.harness.client_cluster import run_program
+from reproductions.harness.monitors import LatencyProbe
 from reproductions.harness.promises import check_equal, check_promise
 from reproductions.harness.statements import run_statement
 
@@ -106,3 +107,14 @@ def test_dump_of_enlarged_row_loses_primary_key(database):
     target.run_script(dump.stdout, check=False)
     query = "SELECT conname FROM pg_constraint WHERE conrelid = 't'::regclass"
     check_equal(target.run_script(query), database.run_script(query))
+
+
+@pytest.mark.exclusive
+def test_large_copy_row_stalls_other_sessions(start_cluster, tmp_path):
+    """MEM-6: other sessions continue while a backup escapes a line of 210 MB."""
+    cluster = start_cluster(workers=3, coordinators=1)
+    cluster.run_script("CREATE TABLE t AS SELECT to_jsonb(repeat(chr(1), 30000000)) body")
+    probe = LatencyProbe(cluster)
+    cluster.run_tool("backup", tmp_path / "backup")
+    max_seconds = probe.finish_measurement()
+    check_promise(max_seconds < 0.5, f"SELECT 1 took {max_seconds:.2f} s")
