@@ -58,9 +58,9 @@ void wait_for_new_heartbeats(const ControllerEndpoints& controllers) {
   std::map<std::string, std::set<uint64_t>> heartbeat_numbers;
   while (const auto status = fetch_controller_status(controllers)) {
     bool is_current = true;
-    for (const auto& [name, number] : status->heartbeat_numbers()) {
-      std::set<uint64_t>& numbers = heartbeat_numbers[name];
-      numbers.insert(number);
+    for (int index = 0; index < status->heartbeat_numbers_size(); ++index) {
+      std::set<uint64_t>& numbers = heartbeat_numbers[status->ready_nodes(index)];
+      numbers.insert(status->heartbeat_numbers(index));
       is_current &= numbers.size() >= kRequiredHeartbeatCount;
     }
     if (is_current) return;

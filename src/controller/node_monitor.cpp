@@ -360,7 +360,7 @@ proto::ClusterStatusResponse NodeMonitor::build_status(const ClusterState& state
     if (node.has_abandonment()) *response.add_abandoned_workers() = node;
     if (is_ready(node)) {
       response.add_ready_nodes(node.name());
-      (*response.mutable_heartbeat_numbers())[node.name()] = find_status(node)->heartbeat_number;
+      response.add_heartbeat_numbers(find_status(node)->heartbeat_number);
     } else if (node.is_alive()) {
       lagging_ids.insert(id);
     }
