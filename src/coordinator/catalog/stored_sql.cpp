@@ -85,9 +85,4 @@ void add_explicit_casts(RelationDescriptor& table, const RelationDescriptor& old
   });
 }
 
-bool mentions_whole_row(std::string_view text) {
-  return std::ranges::count(list_placeholders(text), Placeholder::Kind::kTable,
-                            &Placeholder::kind) > 0;
-}
-
 }  // namespace tessera

@@ -27,7 +27,4 @@ void rebind_conditions(RelationDescriptor& table, const RelationDescriptor& old_
 void add_explicit_casts(RelationDescriptor& table, const RelationDescriptor& old_table,
                         uint32_t column_index, BindingContext context);
 
-// Whether the stored expression `text` uses its table's row as one value.
-bool mentions_whole_row(std::string_view text);
-
 }  // namespace tessera

@@ -10,6 +10,7 @@
 #include "sql/binder/scope.h"
 #include "sql/binder/table_definition.h"
 #include "sql/parser/parser.h"
+#include "sql/plan/stored_text.h"
 
 namespace tessera {
 namespace {

@@ -6,6 +6,7 @@
 #include "coordinator/ddl/catalog_upgrade.h"
 #include "coordinator/system_catalogs/object_definitions.h"
 #include "coordinator/system_catalogs/portable_query.h"
+#include "coordinator/system_catalogs/record_use_printer.h"
 #include "sql/binder/deparser.h"
 #include "sql/binder/select_binder.h"
 #include "sql/binder/type_binder.h"
@@ -43,10 +44,16 @@ class QueryPrinter {
                  }});
   }
 
-  std::string print_query() {
-    return remove_unneeded_quotes(format_query(
-        query_, {.replace_expression = std::bind_front(&QueryPrinter::replace_node, this),
-                 .change_table = std::bind_front(&QueryPrinter::change_table, this)}));
+  std::string print_query(const BindingContext& context) {
+    FormatHooks hooks{.change_table = std::bind_front(&QueryPrinter::change_table, this)};
+    const RecordUsePrinter records(context, view_, query_, hooks);
+    hooks.replace_expression = [&](const ast::Expression& node) {
+      const std::string text = records.replace_expression(node);
+      return text.empty() ? replace_node(node) : text;
+    };
+    hooks.replace_item = std::bind_front(&RecordUsePrinter::replace_item, &records);
+    hooks.change_function = std::bind_front(&RecordUsePrinter::change_function, &records);
+    return remove_unneeded_quotes(format_query(query_, hooks));
   }
 
  private:
@@ -84,7 +91,8 @@ class QueryPrinter {
       }
       if (column.is_dropped) continue;
       if (index >= source.column_count &&
-          (contains_text(" NATURAL ") || contains_text(format_name(name)))) {
+          (contains_text(" NATURAL ") || contains_text(format_name(name)) ||
+           std::ranges::count(aliases, name) > 0)) {
         while (table.find_column(name) || contains_text(format_name(name)))
           name = fmt::format("unused_column_{}", ++alias_count_);
       }
@@ -246,10 +254,10 @@ std::string format_view(const CatalogReader& catalog, const RelationObject& view
       view.descriptor->has_unbound_names
           ? upgrade_entry(context, catalog.get_objects().get_entries(), *view.descriptor)
           : *view.descriptor;
-  const std::string query =
-      format_portable_query(catalog, context,
-                            hide_added_columns(catalog, context, descriptor,
-                                               QueryPrinter(catalog, descriptor).print_query()));
+  const std::string query = format_portable_query(
+      catalog, context,
+      hide_added_columns(catalog, context, descriptor,
+                         QueryPrinter(catalog, descriptor).print_query(context)));
   if (has_result_names(context, descriptor)) return fmt::format(" {};", query);
   // The definition must name the columns, which CREATE VIEW or ALTER VIEW has renamed.
   std::vector<std::string> names;

@@ -110,6 +110,9 @@ ExpressionPtr ExpressionBinder::bind_function(const ast::Expression& call) {
     return bind_session_function(call);
   }
   ExpressionList arguments = bind_builtin_arguments(call);
+  if (call.integer > 0 && std::cmp_less_equal(call.integer, call.arguments.size()))
+    builder_.unify_types(std::span(arguments).first(call.arguments.size()).last(call.integer),
+                         "ARRAY");
   // A type name can be used as a function, as in date(created_at).
   if (const auto type = find_type_by_name(call.text);
       type && is_column_type(*type) && arguments.size() == 1 && call.call == nullptr &&
@@ -119,9 +122,7 @@ ExpressionPtr ExpressionBinder::bind_function(const ast::Expression& call) {
   // field(record) is (record).field.
   if (arguments.size() == 1 && is_record_type(arguments[0]->type.id) && call.call == nullptr &&
       get_function_overloads(call.text).empty()) {
-    const std::span<const RecordField> fields = get_record_fields(arguments[0]->type.id);
-    const auto field = std::ranges::find(fields, call.text, &RecordField::name);
-    if (field != fields.end()) return builder_.build_field(arguments[0], field - fields.begin());
+    if (ExpressionPtr field = find_field(call, arguments[0])) return field;
   }
   ResolvedFunction function = resolve_function(call.text, list_types(arguments));
   if (function.result_type == TypeId::kRecord) {

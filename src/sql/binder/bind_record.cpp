@@ -1,6 +1,7 @@
 #include <absl/algorithm/container.h>
 
 #include "sql/binder/expression_binder.h"
+#include "sql/binder/record_uses.h"
 #include "sql/functions/internal_functions.h"
 
 // Row constructors, whole-row references and field selection.
@@ -11,7 +12,34 @@ namespace {
 
 using Syntax = ast::ExpressionKind;
 
+// Returns the name of the FROM item that `node` is a whole-row reference to, or null.
+const std::string* find_row_name(const Scope& scope, const ast::Expression& node) {
+  if (!node.arguments.empty()) return nullptr;
+  if (node.kind == Syntax::kStar) return &node.qualifier;
+  return node.kind == Syntax::kColumn && !scope.resolve_column(node) ? &node.text : nullptr;
+}
+
 }  // namespace
+
+std::vector<std::string> ExpressionBinder::list_operand_fields(const ast::Expression& node,
+                                                               const Expression& record) {
+  std::vector<std::string> names = list_field_names(state_, node, record.type.id);
+  RecordUse* use = find_recorded_use(state_, node);
+  if (use == nullptr) return names;
+  use->has_record_operand = true;
+  if (const std::string* row_name = find_row_name(scope_, node.arguments[0])) {
+    for (const Scope::Column& column : scope_.resolve_whole_row(*row_name).columns)
+      use->column_names.emplace_back(column.name);
+  }
+  return names;
+}
+
+ExpressionPtr ExpressionBinder::find_field(const ast::Expression& node,
+                                           const ExpressionPtr& record) {
+  const std::vector<std::string> names = list_operand_fields(node, *record);
+  const auto name = absl::c_find(names, node.text);
+  return name == names.end() ? nullptr : builder_.build_field(record, name - names.begin());
+}
 
 ExpressionList ExpressionBinder::bind_row_fields(std::span<const ast::Expression> expressions) {
   ExpressionList fields;
@@ -22,8 +50,10 @@ ExpressionList ExpressionBinder::bind_row_fields(std::span<const ast::Expression
         state_.view_recorder->record_star(scope_, field, columns);
       for (const Scope::Column& column : columns) fields.push_back(column.make_value());
     } else if (is_field_expansion(field)) {
-      absl::c_move(builder_.expand_record(bind_expression(field.arguments[0])),
-                   std::back_inserter(fields));
+      const ExpressionPtr record = bind_expression(field.arguments[0]);
+      ExpressionList values = builder_.expand_record(record);
+      values.resize(list_operand_fields(field, *record).size());
+      absl::c_move(values, std::back_inserter(fields));
     } else {
       fields.push_back(bind_expression(field));
     }
@@ -64,12 +94,9 @@ ExpressionPtr ExpressionBinder::bind_field(const ast::Expression& selection) {
     throw SqlError(SqlState::kFeatureNotSupported, "row expansion via \"*\" is not supported here");
   }
   // (table).name is the column table.name.
-  if (const ast::Expression& row = selection.arguments[0];
-      rules_.allows_subqueries && row.arguments.empty() &&
-      (row.kind == Syntax::kStar || (row.kind == Syntax::kColumn && !scope_.resolve_column(row)))) {
-    return bind_column({.kind = Syntax::kColumn,
-                        .text = selection.text,
-                        .qualifier = row.kind == Syntax::kStar ? row.qualifier : row.text});
+  if (const std::string* row_name =
+          rules_.allows_subqueries ? find_row_name(scope_, selection.arguments[0]) : nullptr) {
+    return bind_column({.kind = Syntax::kColumn, .text = selection.text, .qualifier = *row_name});
   }
   const ExpressionPtr record = bind_expression(selection.arguments[0]);
   if (!is_record_type(record->type.id)) {
@@ -77,13 +104,9 @@ ExpressionPtr ExpressionBinder::bind_field(const ast::Expression& selection) {
                    "column notation .{} applied to type {}, which is not a composite type",
                    selection.text, format_type_name(record->type.id));
   }
-  const std::span<const RecordField> fields = get_record_fields(record->type.id);
-  const auto field = std::ranges::find(fields, selection.text, &RecordField::name);
-  if (field == fields.end()) {
-    throw SqlError(SqlState::kUndefinedColumn,
-                   "could not identify column \"{}\" in record data type", selection.text);
-  }
-  return builder_.build_field(record, field - fields.begin());
+  if (ExpressionPtr field = find_field(selection, record)) return field;
+  throw SqlError(SqlState::kUndefinedColumn, "could not identify column \"{}\" in record data type",
+                 selection.text);
 }
 
 }  // namespace tessera

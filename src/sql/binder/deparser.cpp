@@ -238,7 +238,7 @@ class Deparser {
       return {
           fmt::format("{}({}::regclass)", name, quote_string(options_.format_relation(*sequence)))};
     }
-    if (get_function_overloads(call.text).empty() ||
+    if (get_function_overloads(call.text).empty() || call.integer > 0 ||
         std::ranges::count(call.arguments, Syntax::kNamedArgument, &ast::Expression::kind) > 0) {
       return print_verbatim(call);
     }
@@ -438,8 +438,10 @@ std::string remove_unneeded_quotes(std::string_view text) {
 }
 
 const std::string* find_sequence_argument(const ast::Expression& call) {
+  constexpr std::string_view kNames[] = {"nextval", "currval", "setval", "pg_sequence_last_value",
+                                         "tessera_sequence_position"};
   if (call.kind != Syntax::kFunction || call.arguments.empty() ||
-      (call.text != "nextval" && call.text != "currval" && call.text != "setval")) {
+      std::ranges::count(kNames, call.text) == 0) {
     return nullptr;
   }
   const ast::Expression* argument = call.arguments.data();

@@ -52,8 +52,13 @@ class ExpressionBinder {
   // Returns `container` after the kSubscriptAssignment `assignment`.
   ExpressionPtr bind_subscript_assignment(const ast::Expression& assignment,
                                           ExpressionPtr container);
+  // Like list_field_names, for a `node` whose first argument has been bound to `record`.
+  std::vector<std::string> list_operand_fields(const ast::Expression& node,
+                                               const Expression& record);
 
  private:
+  // Returns the field of `record` that is called `node.text`, or null.
+  ExpressionPtr find_field(const ast::Expression& node, const ExpressionPtr& record);
   // A side of a comparison: the fields of a row constructor, or one scalar.
   struct Operand {
     ExpressionList fields;

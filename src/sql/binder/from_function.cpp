@@ -1,5 +1,6 @@
 #include "sql/binder/binder.h"
 #include "sql/binder/from_binder.h"
+#include "sql/binder/record_uses.h"
 #include "sql/binder/select_binder.h"
 #include "sql/binder/select_list.h"
 
@@ -94,6 +95,14 @@ BoundSource FromClause::bind_function(const ast::Expression& call, const ast::Fr
   }
   const bool is_scalar =
       values.size() == 1 && !is_record_type(values[0]->type.id) && !item.has_ordinality;
+  std::vector<ResultColumn> names;
+  if (values.size() == 1 && is_record_type(values[0]->type.id) &&
+      state_.view_expansion != nullptr) {
+    for (std::string& alias : list_function_aliases(
+             item, list_field_names(state_, call, values[0]->type.id), columns.size()))
+      names.push_back({.name = std::move(alias)});
+    if (RecordUse* use = find_recorded_use(state_, call)) use->function_name = function_name;
+  }
   BoundSource source = build_function_source(std::move(values), std::move(calls));
   if (item.has_ordinality) {
     columns.push_back({"ordinality", TypeId::kInt8});
@@ -110,6 +119,7 @@ BoundSource FromClause::bind_function(const ast::Expression& call, const ast::Fr
   // The scope borrows the relation's name too.
   scope_.add_derived_table(store_columns({{.name = relation_name}})[0].name,
                            store_columns(std::move(columns)), item.column_aliases);
+  scope_.rename_last_columns(store_columns(std::move(names)));
   scope_.get_last_relation().is_scalar = is_scalar;
   return source;
 }

@@ -84,7 +84,7 @@ void ModificationTarget::flatten_view(const BoundSelect& select) {
 }
 
 void ModificationTarget::add_to_scope(Scope& scope, std::string_view alias) const {
-  const Scope::ColumnAccess access{UINT32_MAX, column_reads_, nullptr};
+  const Scope::ColumnAccess access{UINT32_MAX, column_reads_, nullptr, false};
   if (!is_view()) return scope.add_table(*table_, alias, {}, access);
   ExpressionList table_columns;
   for (const ColumnDescriptor& column : table_->columns) {

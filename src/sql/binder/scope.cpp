@@ -41,7 +41,7 @@ void Scope::add_table(const RelationDescriptor& relation, std::string_view alias
   Relation entry{.name = alias.empty() ? name : alias,
                  .table = relation.kind == RelationKind::kView ? nullptr : &relation,
                  .first_column = column_count_,
-                 .row_source = &relation};
+                 .row_source = access.has_original_row ? nullptr : &relation};
   if (alias.empty()) entry.schema = source != nullptr ? source->local_name.schema : relation.schema;
   const size_t column_offset = columns_.size();
   columns_.reserve(column_offset + relation.columns.size());
@@ -57,6 +57,7 @@ void Scope::add_table(const RelationDescriptor& relation, std::string_view alias
     // A column that was dropped after the view's definition is unused, but still takes an alias.
     const bool has_local_name = source != nullptr && index < source->local_column_names.size();
     if (has_local_name) columns_.back().name = source->local_column_names[index];
+    if (access.has_original_row) columns_.back().declared_name = columns_.back().name;
     if (has_local_name ? columns_.back().name.empty()
                        : column.is_dropped || index >= access.visible_count) {
       columns_.pop_back();
@@ -84,6 +85,12 @@ void Scope::add_derived_table(std::string_view alias, std::span<const ResultColu
                         /*needs_qualifier=*/false, column_count_++, nullptr});
   }
   finish_relation({alias}, column_offset, column_aliases);
+}
+
+void Scope::rename_last_columns(std::span<const ResultColumn> names) {
+  const std::span<Column> columns = std::span(columns_).last(names.size());
+  for (size_t index = 0; index < names.size(); ++index)
+    columns[index].declared_name = std::exchange(columns[index].name, names[index].name);
 }
 
 void Scope::add_system_column(std::string_view name, ExpressionPtr value) {

@@ -125,8 +125,10 @@ class Scope {
     std::deque<bool>* uses;
     // If not null, has the names of the table and its columns.
     const ViewSource* source;
+    // See StatementState::uses_original_rows.
+    bool has_original_row;
   };
-  static constexpr ColumnAccess kFullAccess{UINT32_MAX, nullptr, nullptr};
+  static constexpr ColumnAccess kFullAccess{UINT32_MAX, nullptr, nullptr, false};
   // A position between two FROM items.
   struct Mark {
     size_t column_offset = 0;
@@ -148,6 +150,8 @@ class Scope {
   // Adds a view whose columns are `values` over the next `column_count` columns.
   void add_computed_view(const RelationDescriptor& view, std::string_view alias,
                          ExpressionList values, uint32_t column_count, ColumnAccess access);
+  // Gives the last columns `names`, except within a whole row.
+  void rename_last_columns(std::span<const ResultColumn> names);
   // Gives the last relation the system column `name`.
   void add_system_column(std::string_view name, ExpressionPtr value);
   // Numbers the shard and key columns of the last table, which have no names.

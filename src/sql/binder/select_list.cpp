@@ -9,25 +9,18 @@ namespace {
 using Syntax = ast::ExpressionKind;
 
 // Returns the name that also survives an enclosing cast or CASE, or an empty string.
-std::string_view find_inherited_name(const StatementState& state,
-                                     const ast::Expression& expression) {
+std::string_view find_inherited_name(const StatementState& state, const ast::Expression& root) {
+  const ast::Expression& expression = get_naming_node(root);
   switch (expression.kind) {
     case Syntax::kColumn:
     case Syntax::kField:
     case Syntax::kFunction:
     case Syntax::kValueFunction:
       return expression.text;
-    case Syntax::kCast:
-    case Syntax::kCollate:
-    case Syntax::kSearchedCase:
-    case Syntax::kSimpleCase:
-      return find_inherited_name(state, expression.arguments.back());
     case Syntax::kScalarSubquery:
       return state.subquery_column_names.at(expression.subquery.get());
     case Syntax::kExistsSubquery:
       return "exists";
-    case Syntax::kSubscript:
-      return find_inherited_name(state, expression.arguments[0]);
     case Syntax::kArray:
     case Syntax::kArraySubquery:
       return "array";
@@ -61,6 +54,25 @@ ResultColumn describe_column(const Scope::Column& column, std::string_view name)
 }
 
 }  // namespace
+
+const ast::Expression& get_naming_node(const ast::Expression& expression) {
+  const ast::Expression* node = &expression;
+  while (true) {
+    switch (node->kind) {
+      case Syntax::kCast:
+      case Syntax::kCollate:
+      case Syntax::kSearchedCase:
+      case Syntax::kSimpleCase:
+        node = &node->arguments.back();
+        break;
+      case Syntax::kSubscript:
+        node = &node->arguments.front();
+        break;
+      default:
+        return *node;
+    }
+  }
+}
 
 std::string derive_column_name(const StatementState& state, const ast::Expression& expression) {
   const std::string_view name = find_inherited_name(state, expression);
@@ -96,9 +108,12 @@ SelectList bind_select_list(StatementState& state, const Scope& scope, const Cla
       }
     } else if (is_field_expansion(expression)) {
       const ExpressionPtr record = binder.bind_expression(expression.arguments[0]);
-      std::ranges::move(state.builder.expand_record(record), std::back_inserter(list.outputs));
-      for (const auto& [name, type] : get_record_fields(record->type.id))
-        list.columns.push_back({name, type});
+      const ExpressionList fields = state.builder.expand_record(record);
+      const std::vector<std::string> names = binder.list_operand_fields(expression, *record);
+      for (size_t index = 0; index < names.size(); ++index) {
+        list.outputs.push_back(fields[index]);
+        list.columns.push_back({names[index], get_record_fields(record->type.id)[index].type});
+      }
     } else {
       const ExpressionPtr& output = list.outputs.emplace_back(binder.bind_expression(expression));
       const std::string name = alias.empty() ? derive_column_name(state, expression) : alias;

@@ -27,4 +27,7 @@ std::string derive_column_name(const StatementState& state, const ast::Expressio
 // Throws 54011 if `output_count` exceeds kMaxOutputCount.
 void validate_output_count(size_t output_count);
 
+// Returns the node whose name, if it has one, `expression` inherits.
+const ast::Expression& get_naming_node(const ast::Expression& expression);
+
 }  // namespace tessera

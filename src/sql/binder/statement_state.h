@@ -18,6 +18,8 @@
 
 namespace tessera {
 
+class RecordUses;
+struct ViewExpansion;
 struct ViewRecorder;
 
 // What all query levels of one statement share while it is bound.
@@ -60,6 +62,15 @@ struct StatementState {
   std::vector<BoundCte> ctes;
   // The index in `ctes` of each reference so far.
   std::vector<uint32_t> cte_references;
+  // The parts of `subqueries` and `cte_references` that are in the text of a WITH query.
+  struct CteExtent {
+    uint32_t cte_index = 0;
+    size_t subquery_start = 0;
+    size_t reference_start = 0;
+    size_t reference_end = 0;
+  };
+  // For the WITH queries that modify no table, in the order of `ctes`.
+  std::vector<CteExtent> cte_extents;
   // The query of WITH RECURSIVE that each UNION defines, while it is bound.
   absl::flat_hash_map<const ast::SelectStatement*, CommonTableName*> recursive_unions;
   // The WITH queries that INSERT, UPDATE or DELETE can use, or null.
@@ -85,6 +96,12 @@ struct StatementState {
   // The views whose queries are being bound, outermost first, and the sum of their nesting.
   std::vector<const RelationDescriptor*> expanding_views;
   size_t view_nesting_depth = 0;
+  // That of the last of `expanding_views`, or null.
+  ViewExpansion* view_expansion = nullptr;
+  // A whole row in a view has the columns that its table had when the view was defined.
+  bool uses_original_rows = false;
+  // If not null, receives the uses in the first of `expanding_views`.
+  RecordUses* record_uses = nullptr;
   // The syntax trees of all expanded views, whose names scopes borrow.
   std::forward_list<ast::SelectStatement> view_queries;
 

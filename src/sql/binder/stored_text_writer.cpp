@@ -3,6 +3,8 @@
 #include <fmt/ranges.h>
 
 #include "sql/binder/deparser.h"
+#include "sql/binder/expression_binder.h"
+#include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
 #include "sql/plan/stored_text.h"
 #include "types/array.h"
@@ -45,6 +47,45 @@ std::string write_alias_array(const std::string& text, TypeId element_type) {
                      get_type_info(element_type).name);
 }
 
+bool is_table_row(const ast::Expression& node, const RelationDescriptor& table) {
+  return node.kind == Syntax::kStar ||
+         (node.kind == Syntax::kColumn && !table.find_column(node.text));
+}
+
+// If `row` is a constructor that expands the row of `table`, returns it with the present columns.
+std::optional<ast::Expression> expand_table_rows(const ast::Expression& row,
+                                                 const RelationDescriptor& table) {
+  const auto is_expansion = [&](const ast::Expression& field) {
+    return field.kind == Syntax::kStar ||
+           (is_field_expansion(field) && is_table_row(field.arguments[0], table));
+  };
+  if (row.kind != Syntax::kRow || std::ranges::none_of(row.arguments, is_expansion))
+    return std::nullopt;
+  ast::Expression result{.kind = Syntax::kRow};
+  result.integer = 1;
+  for (const ast::Expression& field : row.arguments) {
+    if (!is_expansion(field)) {
+      result.arguments.push_back(field);
+      continue;
+    }
+    for (const ColumnDescriptor& column : table.columns) {
+      if (!column.is_dropped)
+        result.arguments.push_back({.kind = Syntax::kColumn, .text = column.name});
+    }
+  }
+  return result;
+}
+
+// If `node` is (record).name or name(record), returns the column of `table` with that name.
+std::optional<uint32_t> find_selected_column(const ast::Expression& node,
+                                             const RelationDescriptor& table) {
+  const bool is_selection =
+      node.kind == Syntax::kField ||
+      (node.kind == Syntax::kFunction && node.arguments.size() == 1 &&
+       is_table_row(node.arguments[0], table) && get_function_overloads(node.text).empty());
+  return is_selection ? table.find_column(node.text) : std::nullopt;
+}
+
 }  // namespace
 
 StoredTextWriter::StoredTextWriter(StatementState& state)
@@ -57,6 +98,15 @@ std::string StoredTextWriter::write_expression(const ast::Expression& expression
                                                const RelationDescriptor& table) {
   const auto replace_node = [&](const ast::Expression& node) {
     if (node.kind == Syntax::kStar) return format_placeholder({Kind::kTable}) + ".*";
+    if (const std::optional<ast::Expression> row = expand_table_rows(node, table))
+      return write_expression(*row, table);
+    if (const std::optional<uint32_t> index = find_selected_column(node, table)) {
+      std::string column = format_placeholder({Kind::kColumn, *index});
+      if (is_table_row(node.arguments[0], table)) return column;
+      const std::string record = write_expression(node.arguments[0], table);
+      return fmt::format("({}).{}", record,
+                         mentions_whole_row(record) ? column : format_name(node.text));
+    }
     if (node.kind != Syntax::kColumn) return replace_literal(node);
     const std::optional<uint32_t> index = table.find_column(node.text);
     return format_placeholder({index ? Kind::kColumn : Kind::kTable, index.value_or(0)});

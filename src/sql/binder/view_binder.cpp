@@ -1,7 +1,10 @@
 #include "sql/binder/view_binder.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_set.h>
+#include "sql/binder/record_uses.h"
 #include "sql/binder/select_binder.h"
+#include "sql/binder/select_list.h"
 #include "sql/binder/stored_text_writer.h"
 #include "sql/binder/table_definition.h"
 #include "sql/parser/parser.h"
@@ -48,6 +51,19 @@ ViewSource make_view_source(const ViewRecorder::Source& recorded) {
     if (recorded.column_uses[index]) source.used_columns.push_back(index);
   }
   return source;
+}
+
+// A cast can give an output its name, and placeholders change or add casts. Returns the text of
+// such an `item` with an alias if it needs one, and otherwise an empty string.
+std::string format_unnamed_item(const StatementState& state, const ast::SelectItem& item,
+                                const FormatHooks& hooks) {
+  using enum ast::ExpressionKind;
+  constexpr ast::ExpressionKind kKinds[] = {kString, kCast, kSubscript, kCollate};
+  if (!item.alias.empty() || std::ranges::count(kKinds, item.expression.kind) == 0) return "";
+  std::string text = format_expression(item.expression, hooks);
+  if (!list_placeholders(text).empty())
+    text += " AS " + format_name(derive_column_name(state, item.expression));
+  return text;
 }
 
 // An older release can have given an expression such as nullif(date, timestamp) another type.
@@ -119,6 +135,7 @@ void bind_view_definition(const ast::Statement& query, std::span<const std::stri
     recorder.sources[source.relation].column_count = source.column_count;
   StatementState state(context);
   state.view_recorder = &recorder;
+  state.uses_original_rows = !recorder.sources.empty();
   state.adds_presence_markers = true;
   add_result_columns(bind_select(state, select, nullptr).columns, column_names, view);
   // A whole row follows its table's columns, unless the view can select one of its fields.
@@ -130,7 +147,7 @@ void bind_view_definition(const ast::Statement& query, std::span<const std::stri
   // The other names in FROM are those of WITH queries.
   absl::flat_hash_set<int> table_positions;
   for (const ast::TableName& name : query.referenced_tables) table_positions.insert(name.position);
-  const FormatHooks hooks{
+  FormatHooks hooks{
       .replace_expression =
           [&](const ast::Expression& node) {
             const auto star = recorder.star_texts.find(&node);
@@ -146,6 +163,9 @@ void bind_view_definition(const ast::Statement& query, std::span<const std::stri
             name.schema = is_in_pg_catalog ? "pg_catalog" : table.relation->schema;
           },
       .replace_type = [&](const ast::TypeName& name) { return writer.replace_type(name); }};
+  hooks.replace_item = [&](const ast::SelectItem& item) {
+    return format_unnamed_item(state, item, hooks);
+  };
   view.view_query = format_query(select, hooks);
   writer.add_references(view);
   // A construct that the formatter gets wrong must not become a view that cannot be read.
@@ -196,6 +216,11 @@ BoundSelect expand_view(StatementState& state, const RelationDescriptor& view) {
   auto outer_catalog_literals = std::exchange(state.builder.get_catalog_literals(), {});
   auto outer_subqueries = std::exchange(state.subquery_indexes, {});
   state.expanding_views.push_back(&view);
+  ViewExpansion expansion{query};
+  const absl::Cleanup restore_expansion =
+      [&state, outer = std::exchange(state.view_expansion, &expansion)] {
+        state.view_expansion = outer;
+      };
   BoundSelect select;
   try {
     select = bind_select(state, query, nullptr);
@@ -219,12 +244,13 @@ Scope::ColumnAccess get_column_access(StatementState& state, const RelationDescr
     const std::vector<ViewSource>& sources = state.expanding_views.back()->view_sources;
     const auto source =
         std::ranges::find(sources, relation.get_qualified_name(), &ViewSource::relation);
-    if (source != sources.end()) return {source->column_count, nullptr, &*source};
+    if (source != sources.end())
+      return {source->column_count, nullptr, &*source, state.uses_original_rows};
   } else if (state.view_recorder != nullptr) {
     ViewRecorder::Source& source = state.view_recorder->sources[relation.get_qualified_name()];
     source.relation = &relation;
     source.column_uses.resize(relation.columns.size());
-    return {source.column_count, &source.column_uses, nullptr};
+    return {source.column_count, &source.column_uses, nullptr, state.uses_original_rows};
   }
   return Scope::kFullAccess;
 }

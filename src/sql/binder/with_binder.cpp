@@ -42,6 +42,8 @@ void WithScope::bind_query(CommonTableName& name, bool is_recursive) {
     if (select != nullptr) state_.recursive_unions[select] = &name;
   }
   const size_t effect_count = state_.volatile_call_count + state_.locking_clause_count;
+  const size_t subquery_start = state_.subqueries.size();
+  const size_t reference_start = state_.cte_references.size();
   ++state_.cte_depth;
   BoundStatement query = bind_command(state_, statement, &query_scope);
   --state_.cte_depth;
@@ -62,6 +64,32 @@ void WithScope::bind_query(CommonTableName& name, bool is_recursive) {
                          .is_materialized = is_materialized && !name.is_correlated,
                          .is_correlated = name.is_correlated,
                          .earlier_subquery_count = state_.subqueries.size()});
+  if (select == nullptr) return;
+  state_.cte_extents.push_back(
+      {name.index, subquery_start, reference_start, state_.cte_references.size()});
+}
+
+void clear_unused_subqueries(StatementState& state) {
+  if (state.volatile_call_count == 0) return;
+  constexpr uint32_t kUnusedReference = UINT32_MAX;
+  std::vector<uint32_t> references = state.cte_references;
+  for (size_t count = state.cte_extents.size(); count > 0; --count) {
+    const StatementState::CteExtent& extent = state.cte_extents[count - 1];
+    if (std::ranges::count(references, extent.cte_index) > 0) continue;
+    for (size_t index = extent.reference_start; index < extent.reference_end; ++index)
+      references[index] = kUnusedReference;
+    const size_t subquery_end = state.ctes[extent.cte_index].earlier_subquery_count;
+    for (size_t index = extent.subquery_start; index < subquery_end; ++index) {
+      BoundSubquery& subquery = state.subqueries[index];
+      // A subquery that is not volatile can be shared with another part of the statement.
+      if (!subquery.is_volatile || subquery.is_correlated) continue;
+      ExpressionList outputs;
+      outputs.reserve(subquery.select.columns.size());
+      for (const ResultColumn& column : subquery.select.columns)
+        outputs.push_back(make_constant({}, column.type));
+      subquery.select = project_source(ValuesNode{.rows = {{}}}, std::move(outputs));
+    }
+  }
 }
 
 BoundSource bind_common_table_reference(StatementState& state, CommonTableName& name) {

@@ -31,4 +31,8 @@ BoundSource bind_common_table_reference(StatementState& state, CommonTableName& 
 // Sets the columns of `name` to `columns`, with its aliases. Throws 42P10 if it has too many.
 void set_common_table_columns(CommonTableName& name, std::vector<ResultColumn> columns);
 
+// An uncorrelated subquery runs before the statement, so this removes the side effects of those in
+// WITH queries that nothing reads.
+void clear_unused_subqueries(StatementState& state);
+
 }  // namespace tessera

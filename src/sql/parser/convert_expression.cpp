@@ -80,7 +80,8 @@ const char* get_value_function_keyword(SQLValueFunctionOp function) {
   throw_unsupported("this SQL value function");
 }
 
-// f(a, VARIADIC ARRAY[b, c]) is f(a, b, c).
+// f(a, VARIADIC ARRAY[b, c]) is f(a, b, c), with the number of elements in `integer`. The binder
+// converts those to their common type.
 void expand_variadic_argument(ast::Expression& call) {
   ast::Expression array = std::move(call.arguments.back());
   call.arguments.pop_back();
@@ -89,6 +90,7 @@ void expand_variadic_argument(ast::Expression& call) {
     throw_unsupported("VARIADIC before anything but a one-dimensional ARRAY[...]",
                       array.position - 1);
   }
+  call.integer = static_cast<int32_t>(array.arguments.size());
   std::ranges::move(array.arguments, std::back_inserter(call.arguments));
 }
 

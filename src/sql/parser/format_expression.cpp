@@ -134,6 +134,9 @@ class ExpressionFormatter {
     if (!select.distinct_on.empty()) append_list(" DISTINCT ON (", select.distinct_on);
     append_clause(" ", select.values, [&](const auto& row) { append_list("(", row); });
     append_clause(" ", select.items, [&](const ast::SelectItem& item) {
+      const std::string replacement =
+          hooks_ != nullptr && hooks_->replace_item ? hooks_->replace_item(item) : "";
+      if (!replacement.empty()) return append(replacement);
       append(item.expression);
       append_alias(item.alias);
     });
@@ -307,6 +310,12 @@ class ExpressionFormatter {
   }
 
   void append_from(const ast::FromItem& item) {
+    if (hooks_ != nullptr && hooks_->change_function &&
+        std::holds_alternative<ast::Expression>(item.source)) {
+      ast::FromItem changed = item;
+      hooks_->change_function(changed);
+      return append_unchanged_from(changed);
+    }
     if (hooks_ == nullptr || !hooks_->change_table ||
         !std::holds_alternative<ast::TableName>(item.source)) {
       return append_unchanged_from(item);
@@ -373,6 +382,12 @@ class ExpressionFormatter {
   void append_function(const ast::Expression& function) {
     const ast::AggregateClauses* clauses = function.call.get();
     append_quoted(function.text, '"');
+    if (clauses == nullptr && function.integer > 0) {
+      const std::span<const ast::Expression> arguments = function.arguments;
+      const size_t fixed_count = arguments.size() - function.integer;
+      append_list("(", arguments.first(fixed_count), ", ", fixed_count > 0 ? ", " : "");
+      return append_list("VARIADIC ARRAY[", arguments.subspan(fixed_count), ", ", "])");
+    }
     if (clauses == nullptr) return append_list("(", function.arguments);
     append_list(clauses->is_star       ? "(*"
                 : clauses->is_distinct ? "(DISTINCT "

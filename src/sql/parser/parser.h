@@ -35,6 +35,10 @@ struct FormatHooks {
   std::function<std::string(const ast::Join&)> replace_using{};
   // Returns the select list of a subquery to write around a join, or an empty string for none.
   std::function<std::string(const ast::Join&)> format_join_outputs{};
+  // Returns the text that replaces an output and its alias, or an empty string to keep them.
+  std::function<std::string(const ast::SelectItem&)> replace_item{};
+  // Changes a copy of each FROM item whose source is an Expression.
+  std::function<void(ast::FromItem&)> change_function{};
 };
 
 // Returns `name` in double quotes.

@@ -74,6 +74,9 @@ std::string expand_placeholder(const RelationDescriptor& owner, const Placeholde
       if (placeholder.id >= owner.columns.size()) break;
       return quote_identifier(owner.columns[placeholder.id].name);
     case Kind::kTable:
+      // A column takes precedence over the table, and a row constructor would expand a plain `.*`.
+      if (!placeholder.is_qualifier && owner.find_column(owner.name))
+        return fmt::format("COALESCE({}.*)", quote_identifier(owner.name));
       return quote_identifier(owner.name);
     case Kind::kEnum:
       return expand_enum_name(owner, placeholder);
@@ -130,7 +133,11 @@ std::string replace_placeholders(std::string_view text,
     const size_t last = text.find(is_placeholder ? '}' : text[start], start + 1);
     if (last == std::string_view::npos) throw make_placeholder_error(text.substr(start));
     result += text.substr(0, is_placeholder ? start : last + 1);
-    if (is_placeholder) result += replace(parse_placeholder(text.substr(start, last + 1 - start)));
+    if (is_placeholder) {
+      Placeholder placeholder = parse_placeholder(text.substr(start, last + 1 - start));
+      placeholder.is_qualifier = text.substr(last + 1).starts_with('.');
+      result += replace(placeholder);
+    }
     text.remove_prefix(last + 1);
   }
   return result.append(text);
@@ -160,6 +167,11 @@ bool mentions_column(std::string_view text, uint32_t column_index) {
   return std::ranges::any_of(list_placeholders(text), [&](const Placeholder& placeholder) {
     return placeholder.kind == Kind::kColumn && placeholder.id == column_index;
   });
+}
+
+bool mentions_whole_row(std::string_view text) {
+  return std::ranges::count(list_placeholders(text), Placeholder::Kind::kTable,
+                            &Placeholder::kind) > 0;
 }
 
 bool mentions_object(std::string_view text, uint32_t oid) {

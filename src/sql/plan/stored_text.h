@@ -37,6 +37,8 @@ struct Placeholder {
   Kind kind = Kind::kColumn;
   uint32_t id = 0;
   std::string argument{};
+  // A dot follows it in the text that it was read from.
+  bool is_qualifier = false;
 
   [[nodiscard]] bool is_relation() const { return kind >= Kind::kSequence; }
   [[nodiscard]] bool has_oid() const { return kind >= Kind::kEnum; }
@@ -56,6 +58,8 @@ std::string expand_stored_text(const RelationDescriptor& owner, std::string_view
                                absl::FunctionRef<std::string(uint32_t oid)> format_object);
 
 bool mentions_column(std::string_view text, uint32_t column_index);
+// Whether the stored expression `text` uses its table's row as one value.
+bool mentions_whole_row(std::string_view text);
 bool mentions_object(std::string_view text, uint32_t oid);
 
 // Returns the enum that `type` is or has as its elements, or kNone.

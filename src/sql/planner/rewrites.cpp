@@ -212,7 +212,21 @@ void merge_simple_subqueries(BoundSelect& select, PlanningContext& context) {
   auto* source = std::get_if<std::unique_ptr<BoundSelect>>(&select.source);
   if (source == nullptr) return;
   merge_simple_subqueries(**source, context);
-  if (!only_filters_and_projects(**source) || !absl::c_all_of((*source)->outputs, can_copy)) return;
+  // The references to a deferred subquery share its one run, which must follow the session calls
+  // that precede it in `select`.
+  const auto remove_deferred_subquery = [&](const ExpressionPtr& node) -> ExpressionPtr {
+    if (node->kind != ExpressionKind::kSubplan || node->value.get_kind() != ValueKind::kString)
+      return nullptr;
+    const BoundSubquery& subquery = context.subqueries[node->index];
+    return subquery.is_deferred && subquery.kind == Subquery::Kind::kScalar
+               ? make_constant({}, node->type)
+               : nullptr;
+  };
+  const auto can_merge = [&](const ExpressionPtr& output) {
+    return can_copy(output) || can_copy(rewrite_expression(output, remove_deferred_subquery));
+  };
+  if (!only_filters_and_projects(**source) || !absl::c_all_of((*source)->outputs, can_merge))
+    return;
   const std::unique_ptr<BoundSelect> subquery = std::move(*source);
   ExpressionUses uses = list_source_uses(select);
   if (select.where) uses.push_back(&select.where);

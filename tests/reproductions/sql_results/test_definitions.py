@@ -19,3 +19,13 @@ def test_whole_row_view_blocks_drop_column(check_sql_case):
 def test_deferred_check_blocks_drop_table(check_sql_case):
     """SQL-1: a deferred check of a referenced table does not prevent DROP TABLE."""
     check_sql_case()
+
+
+def test_stored_enum_literal_changes_column_name(check_sql_case):
+    """DDL-6: an enum literal in a view's subquery keeps its implicit column name."""
+    check_sql_case()
+
+
+def test_stored_regclass_argument_follows_name(check_sql_case):
+    """DDL-6: the argument of pg_sequence_last_value in a view follows a renamed sequence."""
+    check_sql_case()

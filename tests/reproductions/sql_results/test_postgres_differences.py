@@ -293,3 +293,11 @@ def test_deferred_violation_follows_last_result(database, open_postgres_connecti
     expected = ["COMMAND_OK", "FATAL_ERROR"]
     assert list_pipeline_statuses(open_postgres_connection) == expected
     check_equal(list_pipeline_statuses(database.open_connection), expected)
+
+
+@known_bug
+def test_expanded_row_has_column_aliases(check_last_result):
+    check_last_result(
+        "SELECT max(key) FROM (SELECT (item).* FROM items item (key)) expanded",
+        expected=[(10,)],
+    )

@@ -19,3 +19,8 @@ def test_joined_view_computes_unused_values(check_sql_case):
 def test_shared_subquery_uses_other_row_names(check_sql_case):
     """SQL-1: subqueries with equal text use the column names of their own outer rows."""
     check_sql_case()
+
+
+def test_from_subquery_reads_stale_session_state(check_sql_case):
+    """SQL-1: a subquery in a view's output runs at its use, and one in an unused WITH never."""
+    check_sql_case()

@@ -44,3 +44,8 @@ def test_interval_array_literal_takes_unit(check_sql_case):
 def test_interval_default_loses_unit(check_sql_case):
     """DDL-6: the default that a dump reads has the unit that the column's type has selected."""
     check_sql_case()
+
+
+def test_variadic_array_keeps_element_types(check_sql_case):
+    """SQL-4: the elements of VARIADIC ARRAY[...] are converted to their common type."""
+    check_sql_case()

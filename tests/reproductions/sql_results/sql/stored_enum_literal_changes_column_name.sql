@@ -1,0 +1,11 @@
+CREATE TYPE state AS ENUM ('open', 'paid');
+CREATE TABLE orders (id int PRIMARY KEY, state state);
+INSERT INTO orders VALUES (1, 'paid'), (2, 'open');
+CREATE VIEW aliased AS SELECT * FROM (SELECT 'open'::state AS state) s;
+CREATE VIEW unaliased AS SELECT * FROM (SELECT 'open'::state) s;
+CREATE VIEW documents AS SELECT to_jsonb(s) FROM (SELECT 'open'::state) s;
+CREATE VIEW untyped AS SELECT * FROM (SELECT 'open', 0 AS id UNION ALL SELECT state, id FROM orders) s;
+ALTER TYPE state RENAME TO order_state;
+SELECT 'control', * FROM aliased;
+TABLE unaliased;
+TABLE documents;

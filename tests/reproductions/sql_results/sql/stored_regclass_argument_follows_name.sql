@@ -1,0 +1,11 @@
+CREATE SEQUENCE tickets; CREATE TABLE orders (id int);
+SELECT setval('tickets', 5);
+CREATE VIEW cast_value AS SELECT pg_sequence_last_value('tickets'::regclass);
+CREATE VIEW last_value AS SELECT pg_sequence_last_value('tickets');
+CREATE VIEW sizes AS SELECT pg_total_relation_size('orders') >= 0;
+ALTER SEQUENCE tickets RENAME TO old_tickets; ALTER TABLE orders RENAME TO old_orders;
+CREATE SEQUENCE tickets;
+SELECT setval('tickets', 900);
+SELECT 'control', * FROM cast_value;
+TABLE last_value;
+TABLE sizes;
