@@ -85,4 +85,15 @@ void add_explicit_casts(RelationDescriptor& table, const RelationDescriptor& old
   });
 }
 
+bool is_identity_sequence(const RelationDescriptor& table, const RelationDescriptor& sequence) {
+  if (!sequence.sequence) return false;
+  const std::optional<uint32_t> index = table.find_column(sequence.sequence->owner_column);
+  if (!index || table.columns[*index].identity == ColumnIdentity::kNone) return false;
+  const std::string& text = table.columns[*index].default_expression;
+  if (!table.has_unbound_names) return mentions_object(text, sequence.oid);
+  const ast::Expression call = parse_stored_expression(table, text);
+  const std::string* name = find_sequence_argument(call);
+  return name != nullptr && parse_table_name(*name).name == sequence.name;
+}
+
 }  // namespace tessera

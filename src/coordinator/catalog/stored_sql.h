@@ -27,4 +27,8 @@ void rebind_conditions(RelationDescriptor& table, const RelationDescriptor& old_
 void add_explicit_casts(RelationDescriptor& table, const RelationDescriptor& old_table,
                         uint32_t column_index, BindingContext context);
 
+// Whether `sequence` generates the values of the identity column of `table` that owns it. Such a
+// column can own other sequences too.
+bool is_identity_sequence(const RelationDescriptor& table, const RelationDescriptor& sequence);
+
 }  // namespace tessera

@@ -172,7 +172,9 @@ Task<> TableAlteration::drop_column(const ast::AlterAction& action) {
                            .type = TypeId::kInt4,
                            .is_dropped = true};
   if (index < table_.missing_values.size()) table_.missing_values[index] = Value();
-  co_await drop_column_sequences(action.name, cascade);
+  std::vector<DescriptorPtr> sequences =
+      co_await lock_owned_sequences(session_, table_, action.name);
+  co_await drop_column_sequences(std::move(sequences), cascade);
   cascade.send_notice(session_);
 }
 
@@ -201,9 +203,8 @@ Task<> TableAlteration::drop_column_dependents(uint32_t index, DropCascade& casc
     co_await drop_primary_key(cascade.is_cascading());
 }
 
-Task<> TableAlteration::drop_column_sequences(std::string column_name, DropCascade& cascade) {
-  std::vector<DescriptorPtr> sequences =
-      co_await lock_owned_sequences(session_, table_, column_name);
+Task<> TableAlteration::drop_column_sequences(std::vector<DescriptorPtr> sequences,
+                                              DropCascade& cascade) {
   if (sequences.empty()) co_return;
   co_await store_changes();
   co_await drop_entries(session_, std::move(sequences), cascade);
@@ -355,10 +356,15 @@ Task<> TableAlteration::change_identity(const ast::AlterAction& action) {
     co_return send_skip_notice(session_, std::move(error));
   }
   if (action.kind == ast::AlterAction::Kind::kDropIdentity) {
+    std::vector<DescriptorPtr> sequences =
+        co_await lock_owned_sequences(session_, table_, column.name);
+    std::erase_if(sequences, [&](const DescriptorPtr& sequence) {
+      return !is_identity_sequence(table_, *sequence);
+    });
     column.identity = ColumnIdentity::kNone;
     column.default_expression.clear();
     DropCascade cascade(/*is_cascading=*/false);
-    co_return co_await drop_column_sequences(column.name, cascade);
+    co_return co_await drop_column_sequences(std::move(sequences), cascade);
   }
   if (action.column.generation != Generation::kNone) {
     column.identity = convert_identity(action.column.generation);

@@ -40,7 +40,7 @@ class TableAlteration {
   Task<> add_column(const ast::AlterAction& action);
   Task<> drop_column(const ast::AlterAction& action);
   Task<> drop_column_dependents(uint32_t index, DropCascade& cascade);
-  Task<> drop_column_sequences(std::string column_name, DropCascade& cascade);
+  Task<> drop_column_sequences(std::vector<DescriptorPtr> sequences, DropCascade& cascade);
   Task<> change_column_type(const ast::AlterAction& action);
   Task<> check_type_change(uint32_t index);
   Task<> change_default(const ast::AlterAction& action);

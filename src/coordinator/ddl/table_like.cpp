@@ -50,8 +50,10 @@ Task<ast::ColumnDefinition> copy_column(SessionContext& session, const LikeSourc
                                                                  : Generation::kIdentityByDefault;
     const std::vector<DescriptorPtr> sequences =
         co_await lock_owned_sequences(session, *source.table, column.name);
-    for (const DescriptorPtr& sequence : sequences)
-      copy.sequence_options = list_sequence_options(get_sequence(*sequence));
+    for (const DescriptorPtr& sequence : sequences) {
+      if (is_identity_sequence(*source.table, *sequence))
+        copy.sequence_options = list_sequence_options(get_sequence(*sequence));
+    }
   } else if (!column.default_expression.empty() &&
              (column.is_generated ? clause.includes_generated : clause.includes_defaults)) {
     copy.default_value = parse_named_expression(*source.table, column.default_expression);

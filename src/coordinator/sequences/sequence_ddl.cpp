@@ -1,6 +1,7 @@
 #include "coordinator/sequences/sequence_ddl.h"
 
 #include "common/check.h"
+#include "coordinator/catalog/stored_sql.h"
 #include "coordinator/ddl/create_table.h"
 #include "coordinator/ddl/object_lookup.h"
 #include "coordinator/ddl/table_storage.h"
@@ -29,8 +30,7 @@ Task<> change_owner(SessionContext& session, RelationDescriptor& entry,
   SequenceDefinition& sequence = get_sequence(entry);
   CatalogKey owner_key{entry.database_oid, entry.schema, sequence.owner_table};
   const DescriptorPtr old_owner = co_await session.catalog.lock_entry(std::move(owner_key));
-  const auto old_index = old_owner ? old_owner->find_column(sequence.owner_column) : std::nullopt;
-  if (old_index && old_owner->columns[*old_index].identity != ColumnIdentity::kNone) {
+  if (old_owner && is_identity_sequence(*old_owner, entry)) {
     throw SqlError(SqlState::kFeatureNotSupported, "cannot change ownership of identity sequence");
   }
   sequence.owner_table.clear();
@@ -175,8 +175,10 @@ Task<> change_column_sequence(SessionContext& session, const RelationDescriptor&
   co_await lock_on_shards(session, table);
   const std::vector<DescriptorPtr> sequences =
       co_await lock_owned_sequences(session, table, column_name);
-  for (const DescriptorPtr& sequence : sequences)
+  for (const DescriptorPtr& sequence : sequences) {
+    if (!is_identity_sequence(table, *sequence)) continue;
     co_await change_sequence(session, co_await exclude_table_readers(session, sequence), options);
+  }
 }
 
 }  // namespace tessera

@@ -1,4 +1,5 @@
 #include "coordinator/system_catalogs/catalog_snapshot.h"
+#include "coordinator/catalog/stored_sql.h"
 
 #include <xxhash.h>
 
@@ -151,12 +152,13 @@ const TypeObject* CatalogSnapshot::find_type(std::string_view schema, std::strin
   return find_pointer(types_by_name_, {schema, name});
 }
 
-const RelationObject* CatalogSnapshot::find_owned_sequence(const RelationObject& table,
-                                                           std::string_view column_name) const {
+const RelationObject* CatalogSnapshot::find_identity_sequence(const RelationObject& table,
+                                                              std::string_view column_name) const {
   for (const std::string& name : table.descriptor->owned_sequences) {
     const RelationObject* sequence = find_relation(table.schema->name, name);
     if (sequence != nullptr && sequence->descriptor->sequence &&
-        sequence->descriptor->sequence->owner_column == column_name) {
+        sequence->descriptor->sequence->owner_column == column_name &&
+        is_identity_sequence(*table.descriptor, *sequence->descriptor)) {
       return sequence;
     }
   }

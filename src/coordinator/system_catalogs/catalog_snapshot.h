@@ -141,8 +141,8 @@ class CatalogSnapshot {
                                                     std::string_view name) const;
   [[nodiscard]] const TypeObject* find_type(std::string_view schema, std::string_view name) const;
   // Returns the sequence of a serial or identity column.
-  [[nodiscard]] const RelationObject* find_owned_sequence(const RelationObject& table,
-                                                          std::string_view column_name) const;
+  [[nodiscard]] const RelationObject* find_identity_sequence(const RelationObject& table,
+                                                             std::string_view column_name) const;
 
   ObjectMap<SchemaObject> schemas;
   ObjectMap<RelationObject> relations;

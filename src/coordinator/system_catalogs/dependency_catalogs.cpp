@@ -1,5 +1,6 @@
 // The catalogs that refer to objects of any kind. pg_dump orders its output by pg_depend.
 
+#include "coordinator/catalog/stored_sql.h"
 #include "coordinator/system_catalogs/object_definitions.h"
 #include "sql/binder/view_binder.h"
 #include "sql/parser/ast_schema_change.h"
@@ -93,9 +94,15 @@ class DependencyWriter {
         add_row({kRelationCatalogOid, relation.oid, index + 1},
                 {kTypeCatalogOid, get_type_oid(column.type.id)}, kNormal);
       }
-      if (const auto* sequence = objects_.find_owned_sequence(relation, column.name)) {
-        add_columns(get_address(*sequence), relation.oid, {index},
-                    column.identity == ColumnIdentity::kNone ? kAutomatic : kInternal);
+    }
+    for (const std::string& name : descriptor.owned_sequences) {
+      const RelationObject* owned = objects_.find_relation(relation.schema->name, name);
+      if (owned == nullptr) continue;
+      const std::optional<SequenceDefinition>& sequence = owned->descriptor->sequence;
+      if (!sequence || sequence->owner_table != descriptor.name) continue;
+      if (const std::optional<uint32_t> index = descriptor.find_column(sequence->owner_column)) {
+        add_columns(get_address(*owned), relation.oid, {*index},
+                    is_identity_sequence(descriptor, *owned->descriptor) ? kInternal : kAutomatic);
       }
     }
   }

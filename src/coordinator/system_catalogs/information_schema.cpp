@@ -1,5 +1,6 @@
 // The views of the SQL standard. Their columns have the base types of PostgreSQL's domains.
 
+#include "coordinator/catalog/stored_sql.h"
 #include "coordinator/system_catalogs/object_definitions.h"
 #include "sql/binder/collation.h"
 #include "sql/binder/modification_target.h"
@@ -162,7 +163,7 @@ void set_column_generation(const CatalogReader& catalog, const RelationObject& t
                      {"is_generated", column.is_generated ? "ALWAYS" : "NEVER"}});
   }
   if (column.identity == ColumnIdentity::kNone) return;
-  const RelationObject* owned = catalog.get_objects().find_owned_sequence(table, column.name);
+  const RelationObject* owned = catalog.get_objects().find_identity_sequence(table, column.name);
   if (owned == nullptr) return;
   const SequenceDefinition& sequence = *owned->descriptor->sequence;
   rows.set_fields({{"is_identity", "YES"},
@@ -201,10 +202,9 @@ void write_sequences(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, relation] : catalog.get_objects().relations) {
     const auto& sequence = relation.descriptor->sequence;
     if (!sequence || !is_accessible(catalog, relation, kAnyPrivilege)) continue;
-    if (const auto* table = catalog.find_relation(relation.schema->name, sequence->owner_table)) {
-      const std::optional<uint32_t> column = table->descriptor->find_column(sequence->owner_column);
-      if (column && table->descriptor->columns[*column].identity != ColumnIdentity::kNone) continue;
-    }
+    const auto* table = catalog.find_relation(relation.schema->name, sequence->owner_table);
+    if (table != nullptr && is_identity_sequence(*table->descriptor, *relation.descriptor))
+      continue;
     add_named_row(catalog, *relation.schema, relation.name, rows);
     set_numeric_precision(sequence->type, rows);
     rows.set_fields({{"data_type", format_type_name(sequence->type)},

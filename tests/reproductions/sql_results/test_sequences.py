@@ -24,3 +24,8 @@ def test_lastval_after_sequence_rename(check_sql_case):
 def test_lastval_beside_window(check_sql_case):
     """SQL-1: lastval beside a window without a sort returns the current row's nextval."""
     check_sql_case()
+
+
+def test_identity_uses_serial_sequence(check_sql_case):
+    """SQL-1, BAK-2: only the sequence in its default is that of an identity column."""
+    check_sql_case()
