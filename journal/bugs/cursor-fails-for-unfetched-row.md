@@ -14,4 +14,5 @@ discards, is still raised early, as in some of PostgreSQL's plans.
 **Tests:** `test_error_in_row_that_cursor_never_fetches` and tests/sql/cases/row_lookahead.sql.
 
 **Still open:** A branch of `UNION ALL` raises its error early (`test_error_in_row_of_union_that_cursor_never_fetches`).
-Planning each branch like a cursor's own select list did not change that.
+Planning each branch like a cursor's own select list did not change that, because `can_suspend_plan` makes `DECLARE`
+run a plan with several inputs to its end.
