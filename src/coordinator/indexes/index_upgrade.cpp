@@ -15,7 +15,7 @@ bool needs_rebuild(const IndexDescriptor& index) {
 bool is_transient(const SqlError& error) {
   return error.sqlstate == SqlState::kSerializationFailure ||
          error.sqlstate == SqlState::kDeadlockDetected || error.sqlstate == SqlState::kStalePlan ||
-         error.sqlstate == SqlState::kOutOfMemory;
+         error.sqlstate == SqlState::kOutOfMemory || error.sqlstate == SqlState::kDiskFull;
 }
 
 class IndexUpgrade {

@@ -8,7 +8,7 @@ from unittest.mock import patch
 
 import pytest
 
-from local_cluster import TESSERA_BINARY
+from local_cluster import TESSERA_BINARY, wait_until
 from reproductions.harness.client_cluster import run_program, run_psql
 from reproductions.harness.promises import check_equal
 
@@ -17,11 +17,15 @@ ARCHIVED_PORT = 9708
 RELEASE_0_1_BINARY = os.environ.get("TESSERA_0_1")
 
 
+def extract_archive(cluster, archive_name):
+    archive_path = ARCHIVE_DIRECTORY / f"{archive_name}.tar.xz"
+    subprocess.run(["tar", "--extract", "--file", archive_path], cwd=cluster.directory, check=True)
+
+
 def upgrade_archived_cluster(start_cluster, archive_name):
     """Starts the current binary on the data that release 0.1 stored for ARCHIVE_NAME.sql."""
     cluster = start_cluster(start=False, port=ARCHIVED_PORT, workers=3, threads=1)
-    archive_path = ARCHIVE_DIRECTORY / f"{archive_name}.tar.xz"
-    subprocess.run(["tar", "--extract", "--file", archive_path], cwd=cluster.directory, check=True)
+    extract_archive(cluster, archive_name)
     cluster.start_nodes()
     return cluster
 
@@ -36,6 +40,30 @@ def test_upgrade_leaves_expression_index_stale(start_cluster):
     selected_count = cluster.run_script(f"SELECT count(*) FROM events WHERE {CONDITION} = true")
     check = cluster.run_tool("check", check=False)
     check_equal((selected_count, check.returncode), (scanned_count, 0))
+
+
+@pytest.mark.exclusive
+@pytest.mark.namespaces
+def test_full_disk_ends_index_upgrade(start_cluster):
+    """DISK-3, UPG-1: the rebuild of an outdated index resumes once the disks have space."""
+    cluster = start_cluster(start=False, port=ARCHIVED_PORT, workers=3, threads=1)
+    directories = [cluster.directory / f"worker-{index}" for index in (1, 2, 3)]
+    for path in directories:
+        path.mkdir()
+        subprocess.run(["mount", "-t", "tmpfs", "-osize=250m", "disk", path], check=True)
+    try:
+        extract_archive(cluster, "jsonpath_index")
+        for path in directories:
+            (path / "filler").write_bytes(bytes(shutil.disk_usage(path).free - (25 << 20)))
+        cluster.run_command("start")
+        logs = list(cluster.directory.glob("logs/coordinator*"))
+        wait_until(lambda: all("no space left" in log.read_text() for log in logs))
+        for path in directories:
+            (path / "filler").unlink()
+        cluster.start_nodes()
+        check_equal(cluster.run_tool("check", check=False).returncode, 0)
+    finally:
+        subprocess.run(["umount", "--lazy", *directories], check=True)
 
 
 WRITES = r"""
