@@ -147,6 +147,7 @@ void encode_foreign_key(const ForeignKey& key, proto::StoredRelation::ForeignKey
   stored.mutable_delete_set_columns()->Add(key.delete_set_columns.begin(),
                                            key.delete_set_columns.end());
   stored.set_oid(key.oid);
+  stored.set_index_oid(key.index_oid);
 }
 
 ForeignKey decode_foreign_key(const proto::StoredRelation::ForeignKey& stored) {
@@ -163,7 +164,8 @@ ForeignKey decode_foreign_key(const proto::StoredRelation::ForeignKey& stored) {
       .is_validated = stored.is_validated(),
       .delete_set_columns = {stored.delete_set_columns().begin(),
                              stored.delete_set_columns().end()},
-      .oid = stored.oid()};
+      .oid = stored.oid(),
+      .index_oid = stored.index_oid()};
 }
 
 // The fields that only DDL and the system catalogs use.

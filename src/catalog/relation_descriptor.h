@@ -148,6 +148,8 @@ struct ForeignKey {
   // The subset of `columns` that ON DELETE SET NULL or SET DEFAULT assigns. Empty means all.
   std::vector<uint32_t> delete_set_columns;
   uint32_t oid = 0;
+  // The primary key or unique index that it referenced at its creation, or 0 if that is unknown.
+  uint32_t index_oid = 0;
 
   bool operator==(const ForeignKey&) const = default;
 };

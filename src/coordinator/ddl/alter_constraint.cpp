@@ -137,11 +137,12 @@ Task<> TableAlteration::drop_primary_key(bool is_cascading) {
   }
   table_.primary_key.clear();
   table_.primary_key_name.clear();
-  table_.primary_key_oid = 0;
+  const uint32_t index_oid = std::exchange(table_.primary_key_oid, 0);
   needs_rewrite_ = true;
   if (table_.referencing_keys.empty()) co_return;
   co_await store_changes();
-  co_await drop_unindexed_foreign_keys(session_, stored_, std::move(object), is_cascading);
+  co_await drop_unindexed_foreign_keys(session_, stored_, index_oid, std::move(object),
+                                       is_cascading);
   co_await reload_table();
 }
 
@@ -151,8 +152,9 @@ Task<> TableAlteration::drop_index(std::string name, bool is_cascading) {
                                  is_cascading);
   co_await reload_table();
   const auto position = static_cast<uint32_t>(find_index(table_, name) - table_.indexes.data());
+  const uint32_t index_oid = table_.indexes[position].oid;
   stored_ = co_await remove_table_index(session_, stored_, position);
-  co_await drop_unindexed_foreign_keys(session_, stored_, "index " + name, is_cascading);
+  co_await drop_unindexed_foreign_keys(session_, stored_, index_oid, "index " + name, is_cascading);
   co_await reload_table();
 }
 

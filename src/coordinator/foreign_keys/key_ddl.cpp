@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "catalog/table_indexes.h"
 #include "common/check.h"
 #include "coordinator/ddl/table_storage.h"
 #include "coordinator/foreign_keys/key_definition.h"
@@ -72,6 +73,9 @@ Task<DescriptorPtr> add_foreign_key(SessionContext& session, DescriptorPtr table
   const DescriptorPtr referenced = co_await lock_existing_table(session, syntax.referenced_table);
   ForeignKey key = bind_foreign_key(syntax, *table, *referenced);
   key.oid = co_await session.catalog.allocate_oid();
+  key.index_oid = std::ranges::is_permutation(referenced->primary_key, key.referenced_columns)
+                      ? referenced->primary_key_oid
+                      : find_unique_index(*referenced, key.referenced_columns)->oid;
   // PostgreSQL's lock order.
   co_await change_table(session, name,
                         [&](RelationDescriptor& changed) { changed.foreign_keys.push_back(key); });
@@ -170,10 +174,12 @@ Task<DescriptorPtr> drop_column_foreign_keys(SessionContext& session, Descriptor
 }
 
 Task<DescriptorPtr> drop_unindexed_foreign_keys(SessionContext& session, DescriptorPtr table,
-                                                std::string object, bool is_cascading) {
+                                                uint32_t index_oid, std::string object,
+                                                bool is_cascading) {
   co_return co_await drop_referencing_keys(
       session, table, std::move(object), is_cascading, [&](const ReferencingKey& referencing) {
-        return !is_unique_key(*table, referencing.key.referenced_columns);
+        return (index_oid != 0 && referencing.key.index_oid == index_oid) ||
+               !is_unique_key(*table, referencing.key.referenced_columns);
       });
 }
 

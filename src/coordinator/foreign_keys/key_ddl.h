@@ -30,9 +30,11 @@ Task<> revalidate_foreign_keys(SessionContext& session, DescriptorPtr table, uin
 // Call it before dropping the column.
 Task<DescriptorPtr> drop_column_foreign_keys(SessionContext& session, DescriptorPtr table,
                                              uint32_t column_index, bool is_cascading);
-// Call it after dropping a primary key or a unique index. `object` is as in "index name".
+// Call it after dropping the primary key or unique index `index_oid`. `object` is as in "index
+// name".
 Task<DescriptorPtr> drop_unindexed_foreign_keys(SessionContext& session, DescriptorPtr table,
-                                                std::string object, bool is_cascading);
+                                                uint32_t index_oid, std::string object,
+                                                bool is_cascading);
 // Call it before dropping the tables among `relations`.
 Task<> drop_table_foreign_keys(SessionContext& session, std::span<const DescriptorPtr> relations,
                                bool is_cascading);

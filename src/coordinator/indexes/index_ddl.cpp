@@ -98,8 +98,9 @@ Task<> drop_locked_index(SessionContext& session, LockedIndex locked, std::strin
   if (statement.is_concurrent) {
     co_await remove_index_concurrently(session, locked.table, *locked.index);
   } else {
+    const uint32_t index_oid = locked.index->oid;
     DescriptorPtr table = co_await remove_table_index(session, locked.table, locked.get_position());
-    co_await drop_unindexed_foreign_keys(session, std::move(table), "index " + name,
+    co_await drop_unindexed_foreign_keys(session, std::move(table), index_oid, "index " + name,
                                          statement.is_cascading);
   }
 }

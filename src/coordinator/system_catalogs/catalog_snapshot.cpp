@@ -122,7 +122,9 @@ void CatalogSnapshot::add_foreign_key(const RelationObject& table, const Foreign
   if (referenced_table == nullptr) return;
   const RelationDescriptor& referenced = *referenced_table->descriptor;
   uint32_t index_oid = referenced.primary_key_oid;
-  if (!std::ranges::is_permutation(referenced.primary_key, key.referenced_columns)) {
+  if (std::ranges::count(referenced.indexes, key.index_oid, &IndexDescriptor::oid) > 0) {
+    index_oid = key.index_oid;
+  } else if (!std::ranges::is_permutation(referenced.primary_key, key.referenced_columns)) {
     const auto index = std::ranges::find_if(referenced.indexes, [&](const IndexDescriptor& other) {
       return other.is_unique && other.predicate.empty() &&
              other.keys.size() == key.referenced_columns.size() &&

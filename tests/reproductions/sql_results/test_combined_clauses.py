@@ -1,4 +1,4 @@
-"""Statements that combine WITH queries, views, subqueries or outer joins."""
+"""Statements that combine WITH queries, views, subqueries, outer joins or keys."""
 
 
 def test_key_actions_ignore_modification_order(check_sql_case):
@@ -18,4 +18,9 @@ def test_whole_row_filter_on_outer_join_fails(check_sql_case):
 
 def test_nested_lookup_returns_null(check_sql_case):
     """SQL-1: a lookup or a LATERAL item within a subquery sees the row of the outermost query."""
+    check_sql_case()
+
+
+def test_dropped_key_keeps_foreign_key(check_sql_case):
+    """SQL-1, DDL-2: a foreign key depends on one unique key, even if another has its columns."""
     check_sql_case()

@@ -1,0 +1,13 @@
+# DROP CONSTRAINT ... CASCADE left a foreign key
+
+**Found by:** an independent model run that tested clients.
+
+**Symptom:** If another unique index had the columns of a dropped primary key, its foreign keys remained. `ON DELETE
+CASCADE` then deleted rows that PostgreSQL keeps. Release 0.2 does the same.
+
+**Cause:** A foreign key did not record its index, and was dropped only with the last one that had its columns.
+
+**Fix:** It records the index's OID. The old rule still applies to the keys of earlier releases, to an index that
+`REINDEX CONCURRENTLY` has given another OID, and in `DROP INDEX CONCURRENTLY`.
+
+**Tests:** `test_dropped_key_keeps_foreign_key`.
