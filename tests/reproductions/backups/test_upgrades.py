@@ -63,6 +63,7 @@ def test_full_disk_ends_index_upgrade(start_cluster):
         cluster.start_nodes()
         check_equal(cluster.run_tool("check", check=False).returncode, 0)
     finally:
+        cluster.run_command("stop")
         subprocess.run(["umount", "--lazy", *directories], check=True)
 
 
