@@ -18,8 +18,7 @@ pause one transaction in turn. Memory limits the writers only during a copy, and
 
 **Cost:** Beside long transactions, a shard that is due to move pauses its writers for up to 1.4 s instead of 400 ms, and for about a third of the time instead of a sixth.
 
-**Still open:** If some open transaction always has over 1.4 s left, a failback waits. It may neither abort that transaction (REP-5)
-nor pause the next ones for longer (P4). Only moving open transactions with their locks, undo logs and running requests would end that, which was not attempted.
+Longer transactions [migrate with the shard](open-transactions-prevent-failback.md).
 
 **Tests:** `CatchUpTracker.DoesNotLimitWritersByMemoryForACaughtUpTarget`, `Cutover.FailbackSucceedsBesideOverlappingTransactionsOfOneSecond`, `Cutover.DrainAdmitsTheCommitOfASessionThatHoldsALock` and
-`Cutover.DrainsOfTwoShardsDoNotWaitForEachOther`. `test_overlapping_long_transactions_prevent_failback` is an expected failure.
+`Cutover.DrainsOfTwoShardsDoNotWaitForEachOther`.

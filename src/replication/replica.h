@@ -79,14 +79,19 @@ class ShardStateMachine {
   // has applied its whole log.
   virtual void stop_primary() = 0;
 
-  // A planned transfer uses the next five, only between start_primary and stop_primary. The
+  // A planned transfer uses the next six, only between start_primary and stop_primary. The
   // defaults suit a state machine without transactions.
   // Returns the start time of the oldest transaction that a drain would have to wait for.
-  virtual std::optional<TimePoint> find_oldest_transaction_start() { return std::nullopt; }
+  virtual std::optional<TimePoint> find_oldest_transaction_start(bool /*allows_migration*/) {
+    return std::nullopt;
+  }
   // While draining, the shard admits only transactions that have started before the drain.
   virtual void set_draining(bool /*is_draining*/) {}
   // The current drain stops admitting those too.
   virtual void refuse_older_transactions() {}
+  // Logs the open transactions for the next primary, if possible. The end of the drain reverts
+  // that.
+  virtual void try_migrate_transactions() {}
   // True if stop_primary would fail no transaction.
   virtual bool is_drained() { return true; }
   virtual void abort_unprepared_transactions() {}

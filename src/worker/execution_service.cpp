@@ -111,6 +111,11 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
   } catch (SqlError& error) {
     failure = std::make_unique<SqlError>(std::move(error));
   }
+  execution.get_context().forbid_interruption();
+  if (failure && request.has_watch_transaction() &&
+      shards_.is_migrating(request.shard_ids(0), request.transaction_id())) {
+    *failure = make_draining_error(request.shard_ids(0));
+  }
   // An error can depend on any provisional value.
   if (failure && execution.get_provisional_reader().has_provisional_reads()) {
     try {
@@ -128,6 +133,8 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
       const ShardTransactionPointer& transaction = target.transaction;
       --transaction->requests.running_count;
       if (transaction->undo_log) transaction->progress.notify_all();
+      // The coordinator does not count a redirected request.
+      if (is_redirected && --transaction->requests.accepted_count > 0) continue;
       // A statement that failed halfway must never commit. After a savepoint, the coordinator
       // rolls it back or aborts.
       if (is_redirected || (has_partial_effect && request.locking().savepoint_id() == 0)) {
@@ -183,6 +190,7 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
     co_await rpc_node_.get_loop().yield_to_foreground(/*used_time=*/0ns);
   }
   co_await execution.open_relation();
+  if (!request.has_acquire_advisory_lock()) context.forbid_interruption();
   SpillWriter& spill_writer = execution.get_spill_writer();
   const absl::Cleanup leave_gates = [&] { spill_writer.leave_gates(); };
   if (!request.has_watch_transaction() && !request.has_verify_advisory_locks() &&

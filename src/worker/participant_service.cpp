@@ -3,6 +3,7 @@
 #include "metadata/id_block_allocator.h"
 #include "rpc/transport.pb.h"
 #include "runtime/task_group.h"
+#include "worker/migration_handlers.h"
 #include "worker/monitoring_handlers.h"
 
 namespace tessera {
@@ -54,6 +55,7 @@ ParticipantService::ParticipantService(RpcNode& rpc_node, ClusterView& cluster_v
           return rpc_node_.send_response(caller, query);
         rpc_node_.send_error(caller, SqlError(SqlState::kObjectInUse, "the connection is in use"));
       });
+  register_migration_handlers(rpc_node, shards_);
   register_monitoring_handlers(rpc_node, shards_);
   rpc_node.add_disconnect_handler([this](ConnectionId id) { handle_disconnect(id); });
   rpc_node.get_loop().spawn_task(update_load_rates());
@@ -237,6 +239,7 @@ Task<proto::PrepareResponse> ParticipantService::prepare_shards(proto::PrepareRe
 Task<> ParticipantService::prepare_shard(const proto::PrepareRequest& request, ShardId shard_id,
                                          proto::PrepareResponse& response) {
   const TransactionId id = request.transaction_id();
+  if (shards_.is_migrating(shard_id, id)) co_return response.add_migrating_shard_ids(shard_id);
   const auto primary = get_primary(shard_id);
   proto::CommitVote vote;
   if (shard_id == get_home_shard(id)) {
@@ -253,6 +256,7 @@ Task<> ParticipantService::prepare_shard(const proto::PrepareRequest& request, S
 Task<proto::CommitResponse> ParticipantService::commit_on_home(proto::CommitRequest request) {
   const TransactionId id = request.transaction_id();
   shards_.get_environment().clock.observe_timestamp(request.min_timestamp());
+  if (shards_.is_migrating(get_home_shard(id), id)) throw make_draining_error(get_home_shard(id));
   const auto primary = get_primary(get_home_shard(id));
   primary->inherit_delay(Duration(request.acknowledgement_delay_nanoseconds()));
   proto::CommitResponse response;
@@ -272,8 +276,11 @@ Task<> ParticipantService::finish_shards(proto::FinishRequest request, RpcCaller
         transaction->resolution.is_outcome_queued = true;
     }
   }
+  proto::FinishResponse response;
   for (const ShardId shard_id : request.shard_ids()) {
     co_await time_slice.yield_if_expired();
+    if (!request.has_commit_timestamp() && shards_.is_migrating(shard_id, request.transaction_id()))
+      response.add_migrating_shard_ids(shard_id);
     const auto primary = shards_.find_primary(shard_id);
     if (!primary) continue;
     const auto transaction = primary->get_locks().find_transaction(request.transaction_id());
@@ -288,7 +295,7 @@ Task<> ParticipantService::finish_shards(proto::FinishRequest request, RpcCaller
                                     ? TransactionOutcome::make_commit(request.commit_timestamp())
                                     : TransactionOutcome::make_abort());
   }
-  if (caller.request_id != 0) rpc_node_.send_response(caller, proto::FinishResponse());
+  if (caller.request_id != 0) rpc_node_.send_response(caller, response);
 }
 
 bool ParticipantService::is_connection_in_use(ConnectionId connection_id) {

@@ -10,6 +10,8 @@ RequestTarget find_target(ShardSet& shards, const proto::ExecuteRequest& request
   const uint32_t prior_request_count = get_prior_request_count(request, index);
   auto primary = shards.find_primary(shard_id);
   if (!primary || primary->get_epoch() != request.epochs(index)) {
+    if (shards.is_migrating(shard_id, request.transaction_id()))
+      throw make_draining_error(shard_id);
     if (prior_request_count > 0 && !request.is_pipelined()) throw make_unavailable_error(shard_id);
     throw SqlError(SqlState::kNotPrimary, "shard {} has no primary of epoch {} here", shard_id,
                    request.epochs(index));
@@ -21,6 +23,11 @@ RequestTarget find_target(ShardSet& shards, const proto::ExecuteRequest& request
   }
   if (prior_request_count != accepted_count || (transaction && !transaction->commit.is_active())) {
     throw make_unavailable_error(shard_id);
+  }
+  const TransactionMigration& migration = primary->get_migration();
+  if ((migration.is_suspended() && (request.has_locking() || transaction)) ||
+      migration.has_unadopted_member(request.locking().lock_group_id())) {
+    throw make_draining_error(shard_id);
   }
   if (primary->is_draining() && request.has_locking() && !transaction &&
       !primary->admits_during_drain(request.transaction_id(),

@@ -25,6 +25,8 @@ constexpr Duration kAbortTimeout = 30s;
 constexpr Duration kAbortingDrainTimeout = 400ms;
 // After that time, the delay between the long attempts of a failback grows to this.
 constexpr Duration kMaxFailbackRetryDelay = 60s;
+// A migration interrupts lock waits, so the frequent attempts with a shorter timeout start none.
+constexpr Duration kMinMigratingDrainTimeout = 400ms;
 // The longest attempt. An appointment after it still succeeds, but fails the open transactions.
 constexpr Duration kMaxPause = 1s;
 constexpr Duration kMinAppointmentTimeout = 400ms;
@@ -59,11 +61,15 @@ Duration ShardCutover::choose_drain_timeout(TimePoint now, Duration elapsed) con
   return std::clamp(elapsed / kDrainTimeoutDivisor, kMinDrainTimeout, kMaxDrainTimeout);
 }
 
+bool ShardCutover::allows_migration() const {
+  return is_failback_ && drain_timeout_ >= kMinMigratingDrainTimeout;
+}
+
 // A transaction that has been open for longer than the timeout is unlikely to end within it, unless
 // it has waited for an older one that has just ended.
 bool ShardCutover::check_open_transactions(TimePoint now) {
   const std::optional<TimePoint> start_time =
-      replica_.get_state_machine().find_oldest_transaction_start();
+      replica_.get_state_machine().find_oldest_transaction_start(allows_migration());
   const std::optional<TimePoint> previous_start_time = std::exchange(blocker_start_time_, {});
   if (!start_time || now - *start_time <= drain_timeout_) return true;
   blocker_start_time_ = start_time;
@@ -77,6 +83,7 @@ void ShardCutover::poll_attempt() {
   const Duration max_pause = std::max(kMaxPause, drain_timeout_ + kMinAppointmentTimeout);
   if (phase_ == Phase::kDraining) {
     ShardStateMachine& state_machine = replica_.get_state_machine();
+    if (allows_migration()) state_machine.try_migrate_transactions();
     if (state_machine.is_drained() && replica_.get_primary()->has_target_whole_log()) {
       spdlog::debug("drained shard {} in {} us", replica_.get_shard_id(), pause / 1us);
       state_machine.refuse_older_transactions();

@@ -15,7 +15,7 @@ class ShardReplica;
 //
 // Writers pause during an attempt, so it has a timeout. That is short at first and grows, for
 // applications with longer transactions. In the end, the unprepared transactions are aborted,
-// except in a failback, whose attempts become rare instead.
+// except in a failback, which migrates them or makes its attempts rare.
 class ShardCutover {
  public:
   // The shard must be serving as long as this object exists.
@@ -43,6 +43,7 @@ class ShardCutover {
   // Updates `blocker_start_time_`. Returns false if an attempt would probably time out.
   bool check_open_transactions(TimePoint now);
   [[nodiscard]] Duration choose_drain_timeout(TimePoint now, Duration elapsed) const;
+  [[nodiscard]] bool allows_migration() const;
   void poll_attempt();
   void handle_drain_timeout(TimePoint now);
   void end_attempt(Duration retry_delay);

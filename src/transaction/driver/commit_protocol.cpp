@@ -2,6 +2,7 @@
 
 #include "common/check.h"
 #include "runtime/task_group.h"
+#include "transaction/driver/transaction_adopter.h"
 #include "transaction/parallel_commit.h"
 #include "transaction/peer_groups.h"
 
@@ -44,8 +45,9 @@ struct Votes {
   bool has_unknown_vote = false;
 };
 
-Task<> collect_vote(DriverSession& session, RpcPeer& peer, const proto::PrepareRequest& request,
-                    Votes& votes) {
+// Returns the shards that must be asked again.
+Task<std::vector<ShardId>> request_vote(DriverSession& session, RpcPeer& peer,
+                                        const proto::PrepareRequest& request, Votes& votes) {
   const auto result = co_await peer.call_method<proto::PrepareResponse>(request);
   if (is_outcome_unknown(result) && !request.participant_shard_ids().empty()) {
     votes.has_unknown_vote = true;
@@ -54,6 +56,30 @@ Task<> collect_vote(DriverSession& session, RpcPeer& peer, const proto::PrepareR
   }
   session.observe_acknowledgement_delay(result.response);
   votes.max_timestamp = std::max(votes.max_timestamp, result.response.max_prepare_timestamp());
+  const auto& shard_ids = result.response.migrating_shard_ids();
+  co_return std::vector<ShardId>(shard_ids.begin(), shard_ids.end());
+}
+
+// The workers limit the time for which a transaction counts as migrating.
+Task<> repeat_vote_request(DriverSession& session, proto::PrepareRequest request, ShardId shard_id,
+                           Votes& votes) {
+  request.clear_shard_ids();
+  request.add_shard_ids(shard_id);
+  for (bool is_migrating = true; is_migrating;) {
+    co_await session.context.loop.sleep_for(kMigrationPollInterval);
+    RpcPeer& peer = *session.transaction.participants.at(shard_id).peer;
+    is_migrating = !(co_await request_vote(session, peer, request, votes)).empty();
+  }
+}
+
+Task<> collect_vote(DriverSession& session, RpcPeer& peer, const proto::PrepareRequest& request,
+                    Votes& votes) {
+  const std::vector<ShardId> shard_ids = co_await request_vote(session, peer, request, votes);
+  if (shard_ids.empty()) co_return;
+  TaskGroup calls(session.context.loop);
+  for (const ShardId shard_id : shard_ids)
+    calls.start_task(repeat_vote_request(session, request, shard_id, votes));
+  co_await calls.wait_for_tasks();
 }
 
 // Aborts the transaction and throws after a no vote.
@@ -132,8 +158,15 @@ Task<> commit_sequentially(DriverSession& session) {
   session.add_lock_tokens(request);
   request.set_acknowledgement_delay_nanoseconds(session.get_acknowledgement_delay().count());
   request.set_must_log_commit(max_prepare_timestamp != 0 || transaction.is_id_disclosed);
-  const auto result = co_await transaction.participants.at(home_shard)
-                          .peer->call_method<proto::CommitResponse>(request);
+  const auto call_home_shard = [&] {
+    return transaction.participants.at(home_shard)
+        .peer->call_method<proto::CommitResponse>(request);
+  };
+  auto result = co_await call_home_shard();
+  while (is_refused_by_drain(result)) {
+    co_await session.context.loop.sleep_for(kMigrationPollInterval);
+    result = co_await call_home_shard();
+  }
 
   session.observe_acknowledgement_delay(result.response);
   Timestamp commit_timestamp = result.response.commit_timestamp();
@@ -156,13 +189,16 @@ void send_abort(DriverSession& session) {
   for (const auto& [peer, request] : requests.get_groups()) {
     // A client that retries after a failover must not wait for the former primary.
     const ShardId shard_id = request.shard_ids(0);
-    if (!has_live_primary(view, shard_id) || peer != &view.get_primary_peer(shard_id)) {
-      peer->send_message(request);
-      continue;
-    }
-    ++session.open_pending_aborts()->call_count;
+    const bool is_awaited =
+        has_live_primary(view, shard_id) && peer == &view.get_primary_peer(shard_id);
+    const auto aborts =
+        is_awaited ? session.open_pending_aborts() : std::make_shared<PendingAborts>();
+    ++aborts->call_count;
     peer->start_call<proto::FinishResponse>(
-        request, kReleaseTimeout, [aborts = session.pending_aborts](const auto& /*result*/) {
+        request, kReleaseTimeout,
+        [&context = session.context, id = session.transaction.id, aborts](const auto& result) {
+          for (const ShardId migrating_id : result.response.migrating_shard_ids())
+            context.loop.spawn_task(forward_abort(context, id, migrating_id, aborts));
           if (--aborts->call_count == 0) aborts->answered.notify_all();
         });
   }

@@ -10,6 +10,14 @@ namespace tessera {
 // How long an operation waits for a shard that has no reachable primary.
 inline constexpr Duration kUnavailableTimeout = 3s;
 
+// The delay before a refused message of a migrating transaction is sent again.
+inline constexpr Duration kMigrationPollInterval = 5ms;
+
+template <typename Response>
+bool is_refused_by_drain(const RpcResult<Response>& result) {
+  return result.error && result.error->sqlstate == SqlState::kShardDraining;
+}
+
 // What the sessions of one coordinator event loop share.
 struct DriverContext {
   EventLoop& loop;

@@ -14,9 +14,15 @@ void check_result(const proto::ExecuteRequest& request,
   throw make_unreachable_error(request.shard_ids(0), *result.error);
 }
 
-Task<> send_participant_check(RpcPeer& peer, proto::ExecuteRequest request) {
-  check_result(request,
-               co_await peer.call_method<proto::ExecuteResponse>(request, kUnavailableTimeout));
+// Sets `needs_retry` if the transaction is migrating on a shard of `request`.
+Task<> send_participant_check(RpcPeer& peer, proto::ExecuteRequest request, bool& needs_retry) {
+  const auto result =
+      co_await peer.call_method<proto::ExecuteResponse>(request, kUnavailableTimeout);
+  if (is_refused_by_drain(result)) {
+    needs_retry = true;
+  } else {
+    check_result(request, result);
+  }
 }
 
 // Sets `needs_retry` if a shard of `request` has another primary.
@@ -53,14 +59,9 @@ Task<bool> try_check_reads(DriverSession& session, RetryPacer& pacer) {
   co_return !needs_retry;
 }
 
-}  // namespace
-
-Task<> check_reads(DriverSession& session) {
-  RetryPacer pacer(session.context);
-  while (!co_await try_check_reads(session, pacer)) session.throw_if_canceled();
-}
-
-Task<> check_participants(DriverSession& session) {
+// Returns false if the requests must be sent again.
+Task<bool> try_check_participants(DriverSession& session) {
+  bool needs_retry = false;
   PeerGroups<proto::ExecuteRequest> requests;
   for (const auto& [shard_id, participant] : session.transaction.participants) {
     if (!participant.is_confirmed) continue;
@@ -72,9 +73,22 @@ Task<> check_participants(DriverSession& session) {
     request.set_execution_id(++session.context.last_execution_id);
     request.set_transaction_id(session.transaction.id);
     request.mutable_verify_advisory_locks();
-    calls.start_task(send_participant_check(*peer, std::move(request)));
+    calls.start_task(send_participant_check(*peer, std::move(request), needs_retry));
   }
   co_await calls.wait_for_tasks();
+  co_return !needs_retry;
+}
+
+}  // namespace
+
+Task<> check_reads(DriverSession& session) {
+  RetryPacer pacer(session.context);
+  while (!co_await try_check_reads(session, pacer)) session.throw_if_canceled();
+}
+
+Task<> check_participants(DriverSession& session) {
+  while (!co_await try_check_participants(session))
+    co_await session.context.loop.sleep_for(kMigrationPollInterval);
 }
 
 }  // namespace tessera

@@ -338,7 +338,19 @@ void RequestStream::record_refusal(Call& call, const RpcResult<proto::ExecuteRes
   }
 }
 
+void RequestStream::schedule_watch() {
+  EventLoop& loop = session_.context.loop;
+  loop.start_timer(loop.get_time() + kMigrationPollInterval, [call = calls_.front()] {
+    RequestStream* stream = call->stream;
+    if (stream == nullptr) return;
+    stream->calls_.clear();
+    stream->send_calls({{.shard_id = call->request.shard_ids(0)}});
+  });
+}
+
 void RequestStream::record_result(Call& call, RpcResult<proto::ExecuteResponse> result) {
+  if (request_.operation == ShardOperation::kWatchTransaction && is_refused_by_drain(result))
+    return schedule_watch();
   const bool is_counted =
       request_.takes_locks && transaction_number_ == session_.transaction_number;
   record_refusal(call, result, is_counted ? &session_.transaction : nullptr);

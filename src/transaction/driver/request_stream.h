@@ -63,6 +63,8 @@ class RequestStream final : public ShardStream {
   static void send_rpc(const CallPointer& call, const Request& request);
   // Runs when the result arrives, because a pipelined stream is read only much later.
   void record_result(Call& call, RpcResult<proto::ExecuteResponse> result);
+  // Nobody reads the stream of a watch, so a timer sends it again.
+  void schedule_watch();
   // Sets `call.is_refused`. If it is true, the call no longer counts in `transaction`, which is
   // null if it does not count anyway.
   static void record_refusal(Call& call, const RpcResult<proto::ExecuteResponse>& result,

@@ -1,6 +1,5 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_map.h>
 
 #include "runtime/task_group.h"
 #include "transaction/available_shards.h"
@@ -11,6 +10,7 @@
 #include "transaction/driver/read_check.h"
 #include "transaction/driver/request_stream.h"
 #include "transaction/driver/snapshot_round.h"
+#include "transaction/driver/transaction_adopter.h"
 #include "transaction/peer_groups.h"
 #include "transaction/status_relay.h"
 #include "transaction/time_slice.h"
@@ -18,9 +18,6 @@
 
 namespace tessera {
 namespace {
-
-// The sessions whose current transaction has an id.
-using SessionIndex = absl::flat_hash_map<TransactionId, DriverSession*>;
 
 void cancel_session(DriverSession& session, const SqlError& error) {
   if (session.statement.is_rollback) return;
@@ -548,6 +545,7 @@ class LoopTransactionDriver final : public TransactionDriver {
  private:
   DriverContext context_;
   SessionIndex session_index_;
+  TransactionAdopter adopter_{context_, session_index_};
 };
 
 }  // namespace

@@ -37,6 +37,7 @@ class ShardSet::StateMachine final : public ShardStateMachine {
 
   void start_primary(Epoch epoch) override {
     primary_ = std::make_shared<ShardParticipant>(shards_.environment_, state_, replica_, epoch);
+    primary_->get_migration().restore_transactions();
     shards_.set_primary(state_.get_shard_id(), primary_);
     shards_.environment_.store.pace_cache_fills();
     primary_->get_spill_merger().release_inherited_spills();
@@ -44,17 +45,19 @@ class ShardSet::StateMachine final : public ShardStateMachine {
   }
 
   void stop_primary() override {
+    if (primary_->get_migration().is_logged()) record_migration();
     shards_.set_primary(state_.get_shard_id(), nullptr);
     std::erase_if(stopped_primaries_, [](const auto& primary) { return primary.expired(); });
     stopped_primaries_.push_back(primary_);
     std::exchange(primary_, nullptr)->stop_primary();
   }
 
-  std::optional<TimePoint> find_oldest_transaction_start() override {
-    return primary_->find_oldest_transaction_start();
+  std::optional<TimePoint> find_oldest_transaction_start(bool allows_migration) override {
+    return primary_->find_oldest_transaction_start(allows_migration);
   }
   void set_draining(bool is_draining) override { primary_->set_draining(is_draining); }
   void refuse_older_transactions() override { primary_->refuse_older_transactions(); }
+  void try_migrate_transactions() override { primary_->get_migration().try_log_transactions(); }
   bool is_drained() override { return primary_->is_drained(); }
   void abort_unprepared_transactions() override { primary_->abort_unprepared_transactions(); }
 
@@ -74,6 +77,14 @@ class ShardSet::StateMachine final : public ShardStateMachine {
   }
 
  private:
+  void record_migration() {
+    Migration migration{.deadline = shards_.environment_.loop.get_time() + kAdoptionTimeout};
+    for (const auto& [id, transaction] : primary_->get_locks().get_transactions()) {
+      if (transaction->commit.is_active()) migration.transaction_ids.insert(id);
+    }
+    shards_.migrations_[state_.get_shard_id()] = std::move(migration);
+  }
+
   void update_max_id_block() {
     shards_.max_id_block_ = std::max(shards_.max_id_block_, state_.get_max_id_block());
   }
@@ -105,6 +116,16 @@ std::shared_ptr<PrimaryTable> ShardSet::get_primary_table() {
   if (!primary_table_ || !primary_table_->is_current())
     primary_table_ = std::make_shared<PrimaryTable>(environment_, primaries_);
   return primary_table_;
+}
+
+bool ShardSet::is_migrating(ShardId shard_id, TransactionId id) const {
+  if (const auto primary = find_primary(shard_id)) {
+    if (const auto transaction = primary->get_locks().find_transaction(id))
+      return primary->get_migration().is_logged() && transaction->commit.is_active();
+  }
+  const auto migration = migrations_.find(shard_id);
+  return migration != migrations_.end() && migration->second.transaction_ids.contains(id) &&
+         environment_.loop.get_time() < migration->second.deadline;
 }
 
 LogIndex ShardSet::get_applied_index(ShardId shard_id) const {

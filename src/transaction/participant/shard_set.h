@@ -23,6 +23,9 @@ class ShardSet {
   [[nodiscard]] const Primaries& get_primaries() const { return primaries_; }
   // Returns null unless this loop is the shard's primary.
   [[nodiscard]] std::shared_ptr<ShardParticipant> find_primary(ShardId shard_id) const;
+  // Whether this loop has logged the open transaction `id` for the next primary of `shard_id`. Its
+  // coordinator then repeats refused requests until it has adopted the transaction there.
+  [[nodiscard]] bool is_migrating(ShardId shard_id, TransactionId id) const;
   // Returns 0 if this loop has no replica of the shard.
   [[nodiscard]] LogIndex get_applied_index(ShardId shard_id) const;
   // Returns a current table. It keeps its primaries alive, and so their rows after a move.
@@ -35,12 +38,19 @@ class ShardSet {
  private:
   class StateMachine;
 
+  // The transactions that a primary had logged when it stopped.
+  struct Migration {
+    absl::flat_hash_set<TransactionId> transaction_ids;
+    TimePoint deadline;
+  };
+
   // A null `primary` removes the shard.
   void set_primary(ShardId shard_id, std::shared_ptr<ShardParticipant> primary);
 
   ShardEnvironment environment_;
   Primaries primaries_;
   absl::flat_hash_map<ShardId, const Replica*> replicas_;
+  absl::flat_hash_map<ShardId, Migration> migrations_;
   std::shared_ptr<PrimaryTable> primary_table_;
   WaitQueue recovery_queue_;
   uint64_t max_id_block_ = 0;

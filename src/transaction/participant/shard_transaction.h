@@ -16,6 +16,8 @@
 
 namespace tessera {
 
+class RequestContext;
+
 // A transaction's locking requests on one shard.
 struct TransactionRequests {
   void add_window_lock(const Lock& lock) {
@@ -35,6 +37,8 @@ struct TransactionRequests {
   absl::InlinedVector<LockWaiter*, 1> waiters;
   // The `progress` queues of the transactions that they are waiting for.
   std::vector<WaitQueue*> awaited_queues;
+  // Every request that has yet to send its last response, also those without locks.
+  absl::InlinedVector<RequestContext*, 1> contexts;
 };
 
 // What a committing SERIALIZABLE transaction has read.
@@ -53,7 +57,7 @@ struct ResolutionState {
   bool is_outcome_queued = false;
 };
 
-// A transaction on one shard's primary.
+// A transaction on one shard's primary. migration/transaction_codec.cpp must know all of its state.
 struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
   // Written bytes count several times: the worker logs and prepares them, and does the same as a
   // follower of other shards.

@@ -116,7 +116,6 @@ def test_move_never_converges_under_batches(start_cluster):
 FAILBACK_TIMEOUT_SECONDS = 15
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_overlapping_long_transactions_prevent_failback(start_cluster):
     """REP-5: a primary returns beside transactions of 8 s that always overlap."""
@@ -144,6 +143,29 @@ def test_overlapping_long_transactions_prevent_failback(start_cluster):
     )
     is_stopping.set()
     load.result()
+    check_promise(
+        has_returned, f"expected {primary} to be the primary within {FAILBACK_TIMEOUT_SECONDS} s"
+    )
+
+
+@known_bug
+@pytest.mark.exclusive
+def test_row_lock_wait_prevents_failback(start_cluster):
+    """REP-5: a primary returns while a transaction waits for a row lock of an idle one."""
+    cluster = start_cluster(shards=1, workers=3, memory_mib=256)
+    connection, holder, waiter = (cluster.open_connection() for _ in range(3))
+    connection.execute("CREATE TABLE events (id int PRIMARY KEY)")
+    primary = read_placements(connection)[0][0]
+    cluster.kill_nodes(primary)
+    assert wait_until(lambda: try_statement(connection, "DELETE FROM events") is None, 30)
+    holder.execute("BEGIN; INSERT INTO events VALUES (2)")
+    insertion = start_thread(try_statement, waiter, "INSERT INTO events VALUES (1), (2)")
+    cluster.start_node(primary)
+    has_returned = wait_until(
+        lambda: read_placements(connection)[0][0] == primary, FAILBACK_TIMEOUT_SECONDS
+    )
+    holder.execute("ROLLBACK")
+    assert insertion.result() is None
     check_promise(
         has_returned, f"expected {primary} to be the primary within {FAILBACK_TIMEOUT_SECONDS} s"
     )

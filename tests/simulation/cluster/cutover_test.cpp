@@ -292,9 +292,20 @@ class Failback : public testing::Test, public ScenarioCluster {
     for (const Account& account : accounts) {
       if (account.primary == &worker) worker_accounts.emplace(account.shard_id, &account);
     }
+    EXPECT_EQ(
+        run_with_retries(R"(CREATE TABLE counters (id bigint PRIMARY KEY, total bigint NOT NULL);
+        SELECT create_distributed_table('counters', 'id');
+        ALTER TABLE counters ALTER COLUMN total SET (escrow = true);
+        INSERT INTO counters SELECT id, 0 FROM accounts)"),
+        "");
     initial_primary_count = count_primaries();
     worker.crash_process();
     simulator.run_for(2s);
+  }
+
+  // A transaction with an escrow increment cannot migrate, so the failback must wait for its end.
+  static std::string make_increment(const Account& account) {
+    return fmt::format("UPDATE counters SET total = total + 1 WHERE id = {};", account.id);
   }
 
   int count_primaries() {
@@ -312,7 +323,7 @@ TEST_F(Failback, NeitherAbortsALongTransactionNorDelaysOtherShards) {
   ASSERT_GT(worker_accounts.size(), 16);
   ASSERT_EQ(run_query(client, "BEGIN"), "");
   for (const auto& [shard_id, account] : worker_accounts) {
-    ASSERT_EQ(run_query(client, make_deposit(*account)), "");
+    ASSERT_EQ(run_query(client, make_deposit(*account) + make_increment(*account)), "");
   }
   worker.restart_process();
   // Keeps the worker's move capacity at that of a loaded one.
@@ -333,14 +344,15 @@ TEST_F(Failback, SucceedsBetweenConsecutiveLongTransactions) {
   SqlClient& client = open_client(*this);
   SqlClient& waiter = open_client(*this);
   const Account& account = *worker_accounts.begin()->second;
-  const std::string deposits = "UPDATE accounts SET balance = balance + 1;";
+  const std::string deposits =
+      "UPDATE accounts SET balance = balance + 1;" + make_increment(account);
   ASSERT_EQ(run_query(client, "BEGIN;" + deposits), "");
   worker.restart_process();
   for (int count = 0; count < 4; ++count) {
     const std::string insert = fmt::format(
         "INSERT INTO accounts SELECT id, 0, '' FROM generate_series({0}000, {0}999) AS id",
         count + 1);
-    ASSERT_EQ(run_query(waiter, "BEGIN;" + insert), "");
+    ASSERT_EQ(run_query(waiter, "BEGIN;" + make_increment(account) + insert), "");
     const Reply waiter_reply = start_query(waiter, make_deposit(account));
     simulator.run_for(4s);
     ASSERT_EQ(run_query(client, "COMMIT"), "");

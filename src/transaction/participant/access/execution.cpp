@@ -40,7 +40,12 @@ Task<> Execution::open_relation() {
     if (relations_.has_version_conflict(target)) co_await relations_.wait_for_versions(target);
     if (context_.request.has_wait_for_writers())
       co_await relations_.wait_for_writers(target, locker_);
-    if (context_.request.open_relation().has_new_version()) {
+  }
+  // This follows all waits, because a repeated request would not find the version that it expects.
+  if (context_.request.open_relation().has_new_version()) {
+    context_.forbid_interruption();
+    for (const RequestTarget& target : context_.get_targets()) {
+      context_.check_target(target);
       target.transaction->locks.find_relation_lock(relation_id)->new_version =
           context_.request.open_relation().new_version();
       target.transaction->writes.record_write(0);

@@ -29,6 +29,19 @@ RequestContext::RequestContext(ShardEnvironment& shard_environment,
       time_slice_(environment.loop,
                   request.is_long() ? TimeSlice::Mode::kLong : TimeSlice::Mode::kNormal) {
   environment.clock.observe_timestamp(std::max(request.min_timestamp(), snapshot_));
+  if (request.transaction_id() == 0) return;
+  for (const RequestTarget& target : targets_) {
+    if (target.transaction) target.transaction->requests.contexts.push_back(this);
+  }
+}
+
+RequestContext::~RequestContext() {
+  if (request.transaction_id() == 0) return;
+  for (const RequestTarget& target : targets_) {
+    if (!target.transaction) continue;
+    auto& contexts = target.transaction->requests.contexts;
+    contexts.erase(std::ranges::find(contexts, this));
+  }
 }
 
 RequestTarget& RequestContext::get_target(ShardId shard_id) {
@@ -42,6 +55,23 @@ RequestTarget& RequestContext::get_target(ShardId shard_id) {
 void RequestContext::cancel_execution() {
   is_canceled_ = true;
   if (current_queue_ != nullptr) current_queue_->notify_all();
+}
+
+bool RequestContext::can_refuse() const {
+  if (!allows_interruption_ || !request.has_locking() || request.has_roll_back()) return false;
+  for (int index = 0; index < std::ssize(targets_); ++index) {
+    const TransactionRequests& requests = targets_[index].transaction->requests;
+    if (requests.running_count != 1 ||
+        requests.accepted_count != get_prior_request_count(request, index) + 1) {
+      return false;
+    }
+  }
+  return true;
+}
+
+void RequestContext::interrupt_wait() {
+  is_interrupted_ = true;
+  current_queue_->notify_all();
 }
 
 Task<> RequestContext::wait_on_queue(WaitQueue& queue, TimePoint deadline) {
@@ -61,6 +91,7 @@ void RequestContext::check_target(const RequestTarget& target) const {
     if (target.transaction->dependencies.has_aborted_predecessor()) {
       throw make_predecessor_error(target.primary->get_shard_id());
     }
+    if (is_interrupted_ && can_refuse()) throw make_draining_error(target.primary->get_shard_id());
   } else if (target.primary->is_stopped() && !target.is_stable) {
     throw SqlError(SqlState::kNotPrimary, "shard {} lost its primary",
                    target.primary->get_shard_id());

@@ -35,6 +35,9 @@ class RequestContext {
   // `targets` is parallel to the request's shards, which are sorted.
   RequestContext(ShardEnvironment& shard_environment, const proto::ExecuteRequest& execute_request,
                  RequestTargets targets);
+  RequestContext(const RequestContext&) = delete;
+  RequestContext& operator=(const RequestContext&) = delete;
+  ~RequestContext();
 
   RequestTargets& get_targets() { return targets_; }
   [[nodiscard]] std::span<const ShardId> get_shard_ids() const {
@@ -76,6 +79,12 @@ class RequestContext {
   Task<> confirm_leases();
   void cancel_execution();
   [[nodiscard]] bool is_canceled() const { return is_canceled_; }
+  // Precedes the first step that a repetition of the request must not follow.
+  void forbid_interruption() { allows_interruption_ = false; }
+  // Whether the request is waiting, and could be refused as if it had not arrived.
+  [[nodiscard]] bool is_interruptible() const { return current_queue_ != nullptr && can_refuse(); }
+  // Makes check_target throw kShardDraining. Requires is_interruptible.
+  void interrupt_wait();
   // A request that has sent a batch cannot start again on another primary.
   void record_sent_batch() { has_sent_batch_ = true; }
   [[nodiscard]] bool has_sent_batch() const { return has_sent_batch_; }
@@ -103,6 +112,8 @@ class RequestContext {
   const proto::ExecuteRequest& request;
 
  private:
+  [[nodiscard]] bool can_refuse() const;
+
   RequestTargets targets_;
   uint64_t shard_generation_;
   Timestamp snapshot_;
@@ -114,6 +125,8 @@ class RequestContext {
   WaitQueue* current_queue_ = nullptr;
   bool is_canceled_ = false;
   bool has_sent_batch_ = false;
+  bool allows_interruption_ = true;
+  bool is_interrupted_ = false;
 };
 
 }  // namespace tessera

@@ -97,14 +97,33 @@ std::vector<RelationId> RelationLoader::list_relation_ids() const {
   return relation_ids;
 }
 
+bool RelationLoader::try_save_relations(proto::MigratedTransaction& saved) const {
+  for (const auto& [relation_id, relation] : relations_) {
+    auto& loaded = *saved.add_loaded_relations();
+    loaded.set_relation_id(relation_id);
+    loaded.set_max_key(relation.max_key);
+  }
+  return buffered_row_count_ == 0;
+}
+
+void RelationLoader::restore_relations(const proto::MigratedTransaction& saved) {
+  last_evicted_index_ = replica_.get_applied_index();
+  for (const auto& loaded : saved.loaded_relations()) {
+    Relation& relation = relations_[loaded.relation_id()];
+    relation.max_evicted_key = relation.max_key = loaded.max_key();
+  }
+}
+
 RelationLoaderSet::RelationLoaderSet(ShardEnvironment& environment, const ShardState& state,
                                      Replica& replica)
     : environment_(environment), state_(state), replica_(replica) {
+  for (const proto::MigratedTransaction& saved : state.get_migrated_transactions())
+    open_loader(saved.transaction_id()).restore_relations(saved);
   std::vector<RelationId> abandoned_ids;
   for (const auto& [relation_id, owner_id] : state.get_unpublished_relations().get_owners()) {
     if (state.get_prepared_transactions().contains(owner_id)) {
       open_loader(owner_id);
-    } else {
+    } else if (!loaders_.contains(owner_id)) {
       abandoned_ids.push_back(relation_id);
     }
   }
@@ -113,6 +132,11 @@ RelationLoaderSet::RelationLoaderSet(ShardEnvironment& environment, const ShardS
 
 RelationLoader& RelationLoaderSet::open_loader(TransactionId id) {
   return loaders_.try_emplace(id, environment_, replica_, id).first->second;
+}
+
+bool RelationLoaderSet::try_save_loader(proto::MigratedTransaction& saved) const {
+  const auto loader = loaders_.find(saved.transaction_id());
+  return loader == loaders_.end() || loader->second.try_save_relations(saved);
 }
 
 // The loader has the relations whose first entry is not applied yet, and the state has those of an

@@ -35,6 +35,10 @@ class RelationLoader {
   // its last write, and another index after each further write. It can flush the buffer.
   LogIndex find_last_write(RelationId relation_id, std::string_view key);
   [[nodiscard]] std::vector<RelationId> list_relation_ids() const;
+  // Returns false if there are buffered writes.
+  bool try_save_relations(proto::MigratedTransaction& saved) const;
+  // All hashes then count as evicted.
+  void restore_relations(const proto::MigratedTransaction& saved);
 
  private:
   struct Relation {
@@ -71,6 +75,8 @@ class RelationLoaderSet {
 
   // The result is valid until the transaction ends.
   RelationLoader& open_loader(TransactionId id);
+  // Adds the loader of `saved`'s transaction, if any. Returns false if it has buffered writes.
+  bool try_save_loader(proto::MigratedTransaction& saved) const;
   // Call it after appending the entries of the transaction's outcome.
   void end_transaction(TransactionId id);
   // Frees the memory of a primary that has stopped.

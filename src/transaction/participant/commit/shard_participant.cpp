@@ -227,7 +227,8 @@ Task<uint64_t> ShardParticipant::allocate_id_block(uint64_t max_known_block) {
 
 ShardTransactionPointer ShardParticipant::get_idle_transaction(TransactionId id) {
   ShardTransactionPointer transaction = locks_.find_transaction(id);
-  if (!transaction || !transaction->commit.is_active() || transaction->requests.running_count > 0) {
+  if (!transaction || !transaction->commit.is_active() || transaction->requests.running_count > 0 ||
+      migration_.is_logged()) {
     throw make_unavailable_error(shard_id_);
   }
   return transaction;

@@ -13,6 +13,7 @@
 #include "transaction/participant/commit/retention_clock.h"
 #include "transaction/participant/commit/shard_state.h"
 #include "transaction/participant/locks/lock_table.h"
+#include "transaction/participant/migration/transaction_migration.h"
 #include "transaction/participant/shard_load.h"
 #include "transaction/participant/spill/spill_merger.h"
 
@@ -59,11 +60,14 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   void report_applied(LogIndex index);
 
   // These five implement the methods of ShardStateMachine for a planned transfer.
-  [[nodiscard]] std::optional<TimePoint> find_oldest_transaction_start() const;
+  [[nodiscard]] std::optional<TimePoint> find_oldest_transaction_start(bool allows_migration) const;
   void set_draining(bool is_draining);
   void refuse_older_transactions() { drain_start_time_.reset(); }
   [[nodiscard]] bool is_drained() const;
   void abort_unprepared_transactions();
+  // Whether `transaction` has been prepared for so long that a drain does not wait for it.
+  [[nodiscard]] bool is_in_doubt(const ShardTransaction& transaction) const;
+  TransactionMigration& get_migration() { return migration_; }
   [[nodiscard]] bool is_draining() const { return is_draining_; }
   [[nodiscard]] bool admits_during_drain(TransactionId id, Duration transaction_age) const;
   // The drain has sent back the waiting request of `id`, and does not admit it again.
@@ -228,6 +232,7 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   RelationLoaderSet loaders_{environment_, state_, replica_};
   std::map<TransactionId, ChangeTracker> change_trackers_;
   SpillMerger spill_merger_{*this};
+  TransactionMigration migration_{*this};
   // Ids whose commit barrier has been appended and not yet applied.
   absl::flat_hash_set<TransactionId> pending_barrier_ids_;
 };

@@ -17,11 +17,13 @@ SqlError make_draining_error(ShardId shard_id) {
   return SqlError(SqlState::kShardDraining, "shard {} is moving to another worker", shard_id);
 }
 
-std::optional<TimePoint> ShardParticipant::find_oldest_transaction_start() const {
+std::optional<TimePoint> ShardParticipant::find_oldest_transaction_start(
+    bool allows_migration) const {
   std::optional<TimePoint> start_time;
   for (const auto& [id, transaction] : locks_.get_transactions()) {
     if (!transaction->commit.is_prepared() &&
-        transaction->commit.get_phase() != CommitPhase::kApplying && !transaction->can_restart()) {
+        transaction->commit.get_phase() != CommitPhase::kApplying && !transaction->can_restart() &&
+        !(allows_migration && migration_.can_migrate(*transaction))) {
       start_time = std::min(start_time.value_or(TimePoint::max()), transaction->start_time);
     }
   }
@@ -31,7 +33,7 @@ std::optional<TimePoint> ShardParticipant::find_oldest_transaction_start() const
 void ShardParticipant::set_draining(bool is_draining) {
   is_draining_ = is_draining;
   redirected_ids_.clear();
-  if (!is_draining) return;
+  if (!is_draining) return migration_.resume_transactions();
   drain_start_time_ = environment_.loop.get_time();
   drain_started_.notify_all();
   for (const auto& [id, transaction] : locks_.get_transactions()) {
@@ -46,12 +48,15 @@ bool ShardParticipant::admits_during_drain(TransactionId id, Duration transactio
          !redirected_ids_.contains(id);
 }
 
+bool ShardParticipant::is_in_doubt(const ShardTransaction& transaction) const {
+  return transaction.commit.is_prepared() && transaction.commit.get_prepare_time() <=
+                                                 environment_.loop.get_time() - kSecondPhaseTimeout;
+}
+
 bool ShardParticipant::is_drained() const {
-  const TimePoint in_doubt_time = environment_.loop.get_time() - kSecondPhaseTimeout;
-  return std::ranges::all_of(locks_.get_transactions(), [&](const auto& entry) {
-    return entry.second->commit.is_prepared() &&
-           entry.second->commit.get_prepare_time() <= in_doubt_time;
-  });
+  return migration_.is_awaiting_successor() ||
+         std::ranges::all_of(locks_.get_transactions(),
+                             [&](const auto& entry) { return is_in_doubt(*entry.second); });
 }
 
 void ShardParticipant::abort_unprepared_transactions() {

@@ -67,10 +67,19 @@ void ShardState::apply_entry(std::string_view payload) {
       spills_.drop_spill(entry.spill().spill_id());
       ++environment_.shard_generation;
       break;
+    case proto::ShardEntry::MIGRATE:
+      migrated_transactions_ = std::exchange(*entry.mutable_migrated_transactions(), {});
+      break;
     default:
       TESSERA_CHECK(false, "unknown log entry kind {} on shard {}", static_cast<int>(entry.kind()),
                     shard_id_);
   }
+}
+
+void ShardState::record_data_loss(uint64_t lost_id_block) {
+  decisions_.record_data_loss(lost_id_block);
+  // The transactions can have continued after a MIGRATE entry that is lost.
+  migrated_transactions_.Clear();
 }
 
 void ShardState::apply_prepare(const proto::ShardEntry& entry) {
@@ -243,6 +252,7 @@ std::string ShardState::save_state() const {
     saved.mutable_participant_shard_ids()->Assign(prepared.participant_shard_ids.begin(),
                                                   prepared.participant_shard_ids.end());
   }
+  *state.mutable_migrated_transactions() = migrated_transactions_;
   unpublished_relations_.save_state(state);
   decisions_.save_state(state);
   increments_.save_state(state);
@@ -282,6 +292,7 @@ void ShardState::restore_state(std::string_view bytes) {
     for (const TransactionId predecessor_id : saved.predecessor_ids())
       successor_ids_.emplace(predecessor_id, saved.transaction_id());
   }
+  migrated_transactions_ = state.migrated_transactions();
   unpublished_relations_.restore_state(state);
   decisions_.restore_state(state);
   increments_.restore_state(state);

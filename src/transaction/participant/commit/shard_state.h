@@ -98,7 +98,7 @@ class ShardState {
   // entry, or the commit vote of every shard, is durable. That makes these writes part of every
   // future of this shard.
   void apply_commit_early(TransactionId id, Timestamp commit_timestamp);
-  void record_data_loss(uint64_t lost_id_block) { decisions_.record_data_loss(lost_id_block); }
+  void record_data_loss(uint64_t lost_id_block);
   [[nodiscard]] std::string save_state() const;
   [[nodiscard]] size_t count_prepared_bytes() const;
   void restore_state(std::string_view bytes);
@@ -115,6 +115,8 @@ class ShardState {
   get_prepared_transactions() const {
     return prepared_transactions_;
   }
+  // The open transactions that a new primary restores.
+  [[nodiscard]] const auto& get_migrated_transactions() const { return migrated_transactions_; }
   // Returns null unless the transaction is prepared with a vote of a parallel commit.
   [[nodiscard]] const PreparedTransaction* find_vote(TransactionId id) const;
   // No row version of this shard is newer.
@@ -149,6 +151,7 @@ class ShardState {
   absl::btree_map<TransactionId, PreparedTransaction> prepared_transactions_;
   // The inverse of `predecessor_ids`, for prepared predecessors.
   absl::btree_multimap<TransactionId, TransactionId> successor_ids_;
+  google::protobuf::RepeatedPtrField<proto::MigratedTransaction> migrated_transactions_;
   DecisionLog decisions_;
   IncrementMerger increments_;
   SpillSet spills_;

@@ -71,6 +71,10 @@ class Lock {
   // For a prepared transaction of the log, or one that inherits an advisory lock. Returns false if
   // `modes` conflict with a holder.
   bool restore_holder(ShardTransaction& transaction, LockModes modes);
+  // For a migrated transaction, which can conflict with a holder that has overtaken it.
+  void add_holder(ShardTransaction& transaction, LockModes modes) {
+    holders_.push_back({&transaction, modes});
+  }
   // Holders of one lock group do not conflict in an advisory lock.
   void mark_advisory() { is_advisory_ = true; }
   void mark_relation() { is_relation_ = true; }

@@ -67,14 +67,17 @@ void PendingKeyChanges::truncate_operations(size_t operation_count) {
   successors_.clear();
   original_keys_.clear();
   operations.resize(operation_count - std::min(operation_count, discarded_count_));
-  for (const auto& [key, new_key] : operations) {
-    if (new_key == key.second) {
-      record_reinsertion(key.first, key.second);
-    } else if (new_key) {
-      record_move(key.first, key.second, *new_key);
-    } else {
-      record_deletion(key.first, key.second);
-    }
+  for (const Operation& operation : operations) replay_operation(operation);
+}
+
+void PendingKeyChanges::replay_operation(const Operation& operation) {
+  const auto& [key, new_key] = operation;
+  if (new_key == key.second) {
+    record_reinsertion(key.first, key.second);
+  } else if (new_key) {
+    record_move(key.first, key.second, *new_key);
+  } else {
+    record_deletion(key.first, key.second);
   }
 }
 

@@ -29,6 +29,8 @@ class PendingKeyChanges {
   // row that had this key before the transaction, or nothing if that row has been deleted or never
   // existed.
   using Successors = std::map<Key, std::optional<std::string>>;
+  // A key, with its new key unless the row was deleted. A reinsertion has the same key twice.
+  using Operation = std::pair<Key, std::optional<std::string>>;
 
   void record_move(RelationId relation_id, std::string_view old_key, std::string_view new_key);
   // A new row takes the key of a deleted one.
@@ -46,13 +48,13 @@ class PendingKeyChanges {
   [[nodiscard]] bool is_empty() const { return get_operation_count() == 0 && !is_unknown_; }
   [[nodiscard]] const Successors& get_successors() const { return successors_; }
   [[nodiscard]] size_t get_operation_count() const { return discarded_count_ + operations_.size(); }
+  [[nodiscard]] const std::vector<Operation>& get_operations() const { return operations_; }
+  void replay_operation(const Operation& operation);
   // Undoes the operations after the first `operation_count`.
   void truncate_operations(size_t operation_count);
 
  private:
-  // The recorded keys in order, each with its new key unless the row was deleted. A reinsertion has
-  // the same key twice.
-  std::vector<std::pair<Key, std::optional<std::string>>> operations_;
+  std::vector<Operation> operations_;
   Successors successors_;
   // The inverse of `successors_`.
   std::map<Key, std::string> original_keys_;

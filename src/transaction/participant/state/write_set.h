@@ -32,6 +32,8 @@ class WriteSet {
   void record_increment() { totals_.has_increments = true; }
   void record_reused_key() { has_reused_keys_ = true; }
   uint64_t generate_row_number() { return generated_key_count_++; }
+  [[nodiscard]] uint64_t get_generated_key_count() const { return generated_key_count_; }
+  void set_generated_key_count(uint64_t count) { generated_key_count_ = count; }
 
   [[nodiscard]] Mark create_mark() const { return {totals_, key_changes_.get_operation_count()}; }
   void restore_mark(const Mark& mark) {

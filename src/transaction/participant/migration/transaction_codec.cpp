@@ -1,0 +1,213 @@
+#include "transaction/participant/migration/transaction_codec.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+namespace tessera {
+namespace {
+
+using SavedTransaction = proto::MigratedTransaction;
+// The indexes of a transaction's row locks, followed by those of its relation locks.
+using LockIndexes = absl::flat_hash_map<const Lock*, uint32_t>;
+
+// Bounds the time for which encoding or restoring one transaction blocks the event loop.
+constexpr size_t kMaxMemorySize = size_t{8} << 20;
+
+void encode_totals(const WriteSet::Mark& mark, SavedTransaction::WriteTotals& saved) {
+  saved.set_byte_count(mark.totals.byte_count);
+  saved.set_has_changes(mark.totals.has_changes);
+  saved.set_key_operation_count(mark.key_operation_count);
+}
+
+WriteSet::Mark decode_totals(const SavedTransaction::WriteTotals& saved) {
+  return {{.byte_count = saved.byte_count(), .has_changes = saved.has_changes()},
+          saved.key_operation_count()};
+}
+
+void encode_relation_lock(const LockSet::RelationLock& held, proto::RelationLock& saved) {
+  saved.set_relation_id(held.relation_id);
+  if (held.new_version) saved.set_new_version(*held.new_version);
+}
+
+LockSet::RelationLock decode_relation_lock(const proto::RelationLock& saved, LockTable& locks) {
+  return {saved.relation_id(), &locks.open_relation_lock(saved.relation_id()),
+          saved.has_new_version() ? std::optional(saved.new_version()) : std::nullopt};
+}
+
+LockIndexes encode_locks(const ShardTransaction& transaction, SavedTransaction& saved) {
+  LockIndexes indexes;
+  for (const auto& row : transaction.locks.rows) {
+    const auto& [row_id, entry] = *row;
+    indexes.emplace(&entry.lock, indexes.size());
+    SavedTransaction::Row& saved_row = *saved.add_rows();
+    saved_row.set_relation_id(row_id.first);
+    saved_row.set_key(row_id.second);
+    saved_row.set_lock_modes(entry.lock.get_modes(transaction));
+    if (!entry.is_writer(transaction)) continue;
+    saved_row.set_prior_deletion(static_cast<uint32_t>(entry.prior_deletion));
+    for (const auto& [command_id, value, snapshot_value] : entry.writes) {
+      SavedTransaction::Write& saved_write = *saved_row.add_writes();
+      saved_write.set_command_id(command_id);
+      if (value) saved_write.set_value(*value);
+      if (snapshot_value) saved_write.set_snapshot_value(*snapshot_value);
+    }
+  }
+  for (const LockSet::RelationLock& held : transaction.locks.relations) {
+    indexes.emplace(held.lock, indexes.size());
+    proto::RelationLock& saved_lock = *saved.add_relations();
+    encode_relation_lock(held, saved_lock);
+    saved_lock.set_modes(held.lock->get_modes(transaction));
+  }
+  return indexes;
+}
+
+// Returns the locks in the order of LockIndexes.
+std::vector<Lock*> restore_locks(const SavedTransaction& saved, ShardTransaction& transaction,
+                                 LockTable& locks) {
+  std::vector<Lock*> held_locks;
+  for (const SavedTransaction::Row& saved_row : saved.rows()) {
+    const auto row = locks.open_row(saved_row.relation_id(), saved_row.key());
+    RowEntry& entry = row->second;
+    transaction.locks.rows.push_back(row);
+    held_locks.emplace_back(&entry.lock)->add_holder(transaction, saved_row.lock_modes());
+    if (!entry.is_writer(transaction)) continue;
+    entry.prior_deletion = static_cast<RowEntry::Deletion>(saved_row.prior_deletion());
+    for (const SavedTransaction::Write& write : saved_row.writes()) {
+      entry.writes.push_back(
+          {write.command_id(), write.has_value() ? std::optional(write.value()) : std::nullopt});
+      if (write.has_snapshot_value())
+        entry.writes.back().snapshot_value = std::make_unique<std::string>(write.snapshot_value());
+    }
+  }
+  for (const proto::RelationLock& saved_lock : saved.relations()) {
+    transaction.locks.relations.push_back(decode_relation_lock(saved_lock, locks));
+    held_locks.emplace_back(&locks.open_relation_lock(saved_lock.relation_id()))
+        ->add_holder(transaction, saved_lock.modes());
+  }
+  return held_locks;
+}
+
+bool try_encode_undo_log(const UndoLog& log, const LockIndexes& indexes,
+                         SavedTransaction::UndoLog& saved) {
+  saved.set_level_count(log.level_count);
+  for (const UndoLog::Mark& mark : log.marks) {
+    SavedTransaction::Mark& saved_mark = *saved.add_marks();
+    saved_mark.set_savepoint_id(mark.savepoint_id);
+    saved_mark.set_level(mark.level);
+    saved_mark.set_row_count(mark.row_count);
+    saved_mark.set_changed_row_count(mark.changed_row_count);
+    saved_mark.set_upgrade_count(mark.upgrade_count);
+    encode_totals(mark.writes, *saved_mark.mutable_totals());
+    for (const LockSet::RelationLock& held : mark.relations)
+      encode_relation_lock(held, *saved_mark.add_relations());
+  }
+  for (const RowEntry* row : log.changed_rows) {
+    const auto index = indexes.find(&row->lock);
+    if (index == indexes.end()) return false;
+    saved.add_changed_row_indexes(index->second);
+  }
+  for (const auto& [lock, modes] : log.upgrades) {
+    const auto index = indexes.find(lock);
+    if (index == indexes.end()) return false;
+    SavedTransaction::LockReference& upgrade = *saved.add_upgrades();
+    upgrade.set_index(index->second);
+    upgrade.set_modes(modes);
+  }
+  return true;
+}
+
+void restore_undo_log(const SavedTransaction::UndoLog& saved, const std::vector<Lock*>& held_locks,
+                      ShardTransaction& transaction, LockTable& locks) {
+  transaction.undo_log = std::make_unique<UndoLog>();
+  UndoLog& log = *transaction.undo_log;
+  log.level_count = saved.level_count();
+  for (const SavedTransaction::Mark& mark : saved.marks()) {
+    log.marks.push_back({.savepoint_id = mark.savepoint_id(),
+                         .level = mark.level(),
+                         .row_count = mark.row_count(),
+                         .changed_row_count = mark.changed_row_count(),
+                         .upgrade_count = mark.upgrade_count(),
+                         .writes = decode_totals(mark.totals())});
+    for (const proto::RelationLock& saved_lock : mark.relations())
+      log.marks.back().relations.push_back(decode_relation_lock(saved_lock, locks));
+  }
+  for (const uint32_t index : saved.changed_row_indexes())
+    log.changed_rows.push_back(&transaction.locks.rows.at(index)->second);
+  for (const SavedTransaction::LockReference& upgrade : saved.upgrades())
+    log.upgrades.emplace_back(held_locks.at(upgrade.index()), upgrade.modes());
+}
+
+void encode_write_set(const WriteSet& writes, SavedTransaction& saved) {
+  encode_totals(writes.create_mark(), *saved.mutable_totals());
+  saved.set_has_reused_keys(writes.has_reused_keys());
+  saved.set_generated_key_count(writes.get_generated_key_count());
+  for (const auto& [key, new_key] : writes.get_key_changes().get_operations()) {
+    SavedTransaction::KeyOperation& operation = *saved.add_key_operations();
+    operation.set_relation_id(key.first);
+    operation.set_key(key.second);
+    if (new_key) operation.set_new_key(*new_key);
+  }
+}
+
+void restore_write_set(const SavedTransaction& saved, WriteSet& writes) {
+  for (const SavedTransaction::KeyOperation& operation : saved.key_operations()) {
+    writes.get_key_changes().replay_operation(
+        {{operation.relation_id(), operation.key()},
+         operation.has_new_key() ? std::optional(operation.new_key()) : std::nullopt});
+  }
+  writes.restore_mark(decode_totals(saved.totals()));
+  if (saved.has_reused_keys()) writes.record_reused_key();
+  writes.set_generated_key_count(saved.generated_key_count());
+}
+
+}  // namespace
+
+bool is_encodable(const ShardTransaction& transaction) {
+  const auto is_plain_row = [&](const RowTable::iterator& row) {
+    const RowEntry& entry = row->second;
+    return entry.provisional_versions.empty() &&
+           (!entry.escrow || entry.lock.get_modes(transaction) == get_mode_bit(kKeyShareLock));
+  };
+  return transaction.commit.is_active() && !transaction.spill &&
+         !transaction.writes.has_increments() && !transaction.requests.has_window_locks &&
+         transaction.dependencies.is_empty() && !transaction.reads.is_validated &&
+         transaction.reads.ranges.empty() && transaction.get_memory_size() <= kMaxMemorySize &&
+         std::ranges::all_of(transaction.locks.rows, is_plain_row);
+}
+
+bool try_encode_transaction(const ShardTransaction& transaction, SavedTransaction& saved) {
+  saved.set_transaction_id(transaction.id);
+  saved.set_accepted_request_count(transaction.requests.accepted_count);
+  saved.set_lock_group_id(transaction.locks.group_id);
+  saved.set_has_explicit_lock(transaction.locks.has_explicit_lock);
+  saved.set_is_internal(transaction.locks.is_internal);
+  encode_write_set(transaction.writes, saved);
+  const LockIndexes indexes = encode_locks(transaction, saved);
+  const LockSet::TentativeLock& tentative_lock = transaction.locks.tentative_lock;
+  if (const auto index = indexes.find(tentative_lock.lock); index != indexes.end()) {
+    saved.mutable_tentative_lock()->set_index(index->second);
+    saved.mutable_tentative_lock()->set_modes(tentative_lock.modes);
+  }
+  return !transaction.undo_log ||
+         try_encode_undo_log(*transaction.undo_log, indexes, *saved.mutable_undo_log());
+}
+
+void restore_transaction(const SavedTransaction& saved, ConnectionId connection_id, TimePoint now,
+                         LockTable& locks) {
+  ShardTransaction& transaction = *locks.add_transaction(saved.transaction_id(), connection_id);
+  transaction.start_time = now;
+  transaction.requests.accepted_count = saved.accepted_request_count();
+  transaction.locks.group_id = saved.lock_group_id();
+  transaction.locks.has_explicit_lock = saved.has_explicit_lock();
+  transaction.locks.is_internal = saved.is_internal();
+  restore_write_set(saved, transaction.writes);
+  const std::vector<Lock*> held_locks = restore_locks(saved, transaction, locks);
+  if (saved.has_tentative_lock()) {
+    transaction.locks.tentative_lock = {held_locks.at(saved.tentative_lock().index()),
+                                        static_cast<LockModes>(saved.tentative_lock().modes())};
+  }
+  if (saved.has_undo_log()) restore_undo_log(saved.undo_log(), held_locks, transaction, locks);
+}
+
+}  // namespace tessera

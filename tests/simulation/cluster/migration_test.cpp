@@ -1,0 +1,268 @@
+// Open transactions that move with their shard in a failback. TESSERA_FIRST_SEED and
+// TESSERA_SEED_COUNT select the seeds of the random tests.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "metadata/heartbeat.pb.h"
+#include "simulation/cluster/scenario_cluster.h"
+#include "simulation/environment.h"
+
+namespace tessera {
+namespace {
+
+using testing::IsEmpty;
+
+// Starts with `worker` down.
+class FailbackCluster : public ScenarioCluster {
+ public:
+  explicit FailbackCluster(uint32_t shard_count = 1, uint64_t seed = 1)
+      : ScenarioCluster({.shard_count = shard_count}, seed) {
+    worker.crash_process();
+    simulator.run_for(2s);
+    tap.add_listener([this](const TappedFrame& frame) {
+      const auto heartbeat = frame.parse_request<proto::NodeHeartbeatRequest>();
+      if (!heartbeat) return;
+      for (const auto& progress : heartbeat->shard_progress()) {
+        if (progress.is_drained()) drained_worker = &frame.source;
+      }
+    });
+  }
+
+  std::string get_primary_name() {
+    return run_with_retries(fmt::format(
+        "SELECT primary_worker FROM tessera_shards WHERE shard_id = {}", accounts[0].shard_id));
+  }
+  void fail_back() {
+    worker.restart_process();
+    simulator.run_for(10s);
+    ASSERT_EQ(get_primary_name(), worker.get_name());
+  }
+  void run_until_drained() {
+    worker.restart_process();
+    ASSERT_TRUE(simulator.run_until([this] { return drained_worker != nullptr; }));
+  }
+
+  SimulatedProcess& worker = *accounts[0].primary;
+  SimulatedProcess* drained_worker = nullptr;
+};
+
+class Migration : public testing::Test, public FailbackCluster {
+ protected:
+  SqlClient& client = open_client(*this);
+  SqlClient& other_client = open_client(*this, 1);
+};
+
+TEST_F(Migration, KeepsWritesLocksAndSavepoints) {
+  ASSERT_EQ(run_query(client, R"(BEGIN;
+      UPDATE accounts SET balance = 1 WHERE id = 0; SELECT 1 FROM accounts WHERE id = 1 FOR SHARE;
+      SAVEPOINT second; UPDATE accounts SET balance = balance + 10 WHERE id < 3;
+      DELETE FROM accounts WHERE id = 3)"),
+            "1");
+  fail_back();
+  const auto try_lock = [&](int id, std::string_view mode) {
+    return run_query(
+        other_client,
+        fmt::format("SELECT balance FROM accounts WHERE id = {} FOR {} NOWAIT", id, mode));
+  };
+  const std::string totals_query = "SELECT sum(balance) || ' ' || count(*) FROM accounts";
+  EXPECT_EQ(run_query(client, totals_query), "31 63");
+  EXPECT_EQ(run_query(other_client, totals_query), "0 64");
+  EXPECT_EQ(try_lock(1, "SHARE"), "error 55P03");
+  EXPECT_EQ(run_query(client, "ROLLBACK TO second"), "");
+  EXPECT_EQ(try_lock(1, "SHARE"), "0");
+  EXPECT_EQ(try_lock(1, "UPDATE"), "error 55P03");
+  EXPECT_EQ(try_lock(2, "UPDATE"), "0");
+  EXPECT_EQ(run_query(client, "COMMIT"), "");
+  EXPECT_EQ(run_query(other_client, totals_query), "1 64");
+}
+
+TEST_F(Migration, KeepsGeneratedKeysAndKeyChanges) {
+  ASSERT_EQ(run_query(client, "CREATE TABLE events (id int)"), "");
+  ASSERT_EQ(
+      run_query(client,
+                "BEGIN; INSERT INTO events VALUES (1); UPDATE accounts SET id = 100 WHERE id = 0"),
+      "");
+  fail_back();
+  const Reply update = start_query(other_client, "UPDATE accounts SET balance = 1");
+  simulator.run_for(100ms);
+  EXPECT_EQ(run_query(client, "INSERT INTO events VALUES (2); COMMIT"), "");
+  EXPECT_EQ(wait_for_reply(update), "");
+  EXPECT_EQ(run_query(client, "SELECT sum(id) FROM events"), "3");
+  EXPECT_EQ(run_query(client, "SELECT balance FROM accounts WHERE id = 100"), "1");
+}
+
+TEST_F(Migration, KeepsSchemaChangesAndLoadedRows) {
+  ASSERT_EQ(run_query(client, R"(BEGIN; CREATE TABLE copies AS SELECT id FROM accounts;
+      CREATE UNIQUE INDEX ON copies (id); ALTER TABLE accounts ALTER balance TYPE numeric)"),
+            "");
+  fail_back();
+  EXPECT_EQ(run_query(client, "COMMIT"), "");
+  EXPECT_EQ(run_query(other_client, "SELECT count(*) FROM copies JOIN accounts USING (id)"), "64");
+  EXPECT_EQ(run_query(other_client, "INSERT INTO copies VALUES (5)"), "error 23505");
+}
+
+TEST_F(Migration, KeepsASessionLockAndReportsItsLaterLoss) {
+  ASSERT_EQ(run_query(client, "SELECT pg_advisory_lock(7)"), "");
+  const Reply lock =
+      start_query(other_client, make_deposit(accounts[0]) + "SELECT pg_advisory_xact_lock(7)");
+  fail_back();
+  EXPECT_EQ(*lock, std::nullopt);
+  EXPECT_EQ(run_query(client, make_deposit(accounts[1])), "");
+  worker.crash_process();
+  simulator.run_for(2s);
+  EXPECT_EQ(run_query(client, "SELECT 1"), "error 57P01");
+}
+
+TEST_F(Migration, RepeatsTheLockWaitsOfDdlAndOfWriters) {
+  ASSERT_EQ(run_query(client, "BEGIN; LOCK TABLE accounts IN ACCESS SHARE MODE"), "");
+  const Reply change = start_query(other_client, "ALTER TABLE accounts ADD owner int DEFAULT 2");
+  simulator.run_for(100ms);
+  const Reply deposit = start_query(open_client(*this), make_deposit(accounts[0]));
+  fail_back();
+  EXPECT_EQ(*change, std::nullopt);
+  EXPECT_EQ(run_query(client, "COMMIT"), "");
+  EXPECT_EQ(wait_for_reply(change), "");
+  EXPECT_EQ(wait_for_reply(deposit), "");
+  EXPECT_EQ(run_query(client, "SELECT sum(balance * owner) FROM accounts"), "2");
+}
+
+TEST_F(Migration, CommitAndRollbackDuringTheCutoverReachTheNewPrimary) {
+  ASSERT_EQ(run_query(client, "BEGIN;" + make_deposit(accounts[0])), "");
+  ASSERT_EQ(run_query(other_client, "BEGIN;" + make_deposit(accounts[1])), "");
+  run_until_drained();
+  const Reply commit = start_query(client, "COMMIT");
+  EXPECT_EQ(run_query(other_client,
+                      "ROLLBACK; SELECT balance FROM accounts WHERE id = 1 FOR UPDATE NOWAIT"),
+            "0");
+  EXPECT_EQ(wait_for_reply(commit), "");
+  EXPECT_EQ(get_primary_name(), worker.get_name());
+  EXPECT_EQ(run_query(client, "SELECT sum(balance) FROM accounts"), "1");
+}
+
+TEST_F(Migration, ReleasesTheLocksOfACoordinatorThatCrashes) {
+  ASSERT_EQ(run_query(client, "BEGIN;" + make_deposit(accounts[0])), "");
+  run_until_drained();
+  coordinators[0].process.crash_process();
+  EXPECT_EQ(run_query(other_client, make_deposit(accounts[0]) + make_balance_query(accounts[0])),
+            "1");
+}
+
+// The logged state lacks the second deposit.
+TEST_F(Migration, FailoverRestoresNoTransactionThatHasContinued) {
+  ASSERT_EQ(run_query(client, "BEGIN;" + make_deposit(accounts[0])), "");
+  run_until_drained();
+  for (SimulatedProcess* controller : controllers) controller->pause_process();
+  ASSERT_EQ(run_query(client, make_deposit(accounts[1])), "");
+  drained_worker->crash_process();
+  for (SimulatedProcess* controller : controllers) controller->resume_process();
+  simulator.run_for(10s);
+  EXPECT_EQ(run_query(client, "COMMIT"), "error 40001");
+  EXPECT_EQ(run_with_retries("SELECT sum(balance) FROM accounts"), "0");
+}
+
+// Transactions of about 3 s, each of which adds 1 to the same four accounts of its client.
+struct LongWriter {
+  Task<> run_transactions(Simulator& simulator, const bool& is_stopped) {
+    while (!is_stopped) {
+      const std::string ids = fmt::format("{}, {}", first_id + 2, first_id + 3);
+      const std::string update = "UPDATE accounts SET balance = balance + 1 WHERE id";
+      const std::vector<std::string> statements{
+          fmt::format("ROLLBACK; BEGIN; {} = {}", update, first_id),
+          fmt::format("SAVEPOINT undone; {} IN ({}, {})", update, first_id, ids),
+          "ROLLBACK TO undone",
+          fmt::format("{} IN ({})", update, ids),
+          fmt::format("{} = {}", update, first_id + 1),
+          "COMMIT"};
+      try {
+        for (const std::string& statement : statements) {
+          co_await wakeup.wait_for_notification(
+              client.get_loop(),
+              client.get_loop().get_time() + simulator.generate_duration(0s, 1s));
+          co_await client.get_loop().sleep_for(simulator.generate_duration(0s, 8ms));
+          co_await client.execute_query(statement);
+        }
+        ++commit_count;
+      } catch (const SqlError& error) {
+        errors.push_back(error.message);
+        unknown_count += error.sqlstate == SqlState::kTransactionResolutionUnknown ? 1 : 0;
+      }
+    }
+    co_await client.execute_query("ROLLBACK");
+    has_finished = true;
+  }
+
+  SqlClient& client;
+  int first_id;
+  WaitQueue wakeup{};
+  int commit_count = 0;
+  int unknown_count = 0;
+  std::vector<std::string> errors{};
+  bool has_finished = false;
+};
+
+void inject_fault(FailbackCluster& cluster, uint64_t seed) {
+  cluster.simulator.run_for(cluster.simulator.generate_duration(0s, 15ms));
+  SimulatedProcess& target = seed % 2 == 0 ? cluster.worker : *cluster.drained_worker;
+  switch (seed / 2 % 5) {
+    case 0:
+      return target.crash_process();
+    case 1:
+      return target.pause_process();
+    case 2:
+      return cluster.simulator.reset_connections(target);
+    case 3:
+      return cluster.coordinators[0].process.pause_process();
+    default:
+      for (SimulatedProcess* controller : cluster.controllers) controller->pause_process();
+  }
+}
+
+// All clients send their next statement during the cutover.
+void verify_long_writers(uint64_t seed, bool has_fault) {
+  SCOPED_TRACE(fmt::format("seed {}", seed));
+  std::deque<LongWriter> writers;
+  bool is_stopped = false;
+  FailbackCluster cluster(/*shard_count=*/seed % 3 == 0 ? 1 : 8, seed);
+  for (int index = 0; index < 16; ++index) {
+    LongWriter& writer = writers.emplace_back(open_client(cluster, index % 2), 4 * index);
+    writer.client.get_loop().spawn_task(writer.run_transactions(cluster.simulator, is_stopped));
+  }
+  cluster.run_until_drained();
+  for (LongWriter& writer : writers) writer.wakeup.notify_all();
+  if (has_fault) inject_fault(cluster, seed);
+  cluster.simulator.run_for(cluster.simulator.generate_duration(0s, 5s));
+  cluster.heal_cluster();
+  cluster.simulator.run_for(8s);
+  if (!has_fault) {
+    EXPECT_EQ(cluster.get_primary_name(), cluster.worker.get_name());
+  }
+  is_stopped = true;
+  for (const LongWriter& writer : writers) {
+    ASSERT_TRUE(cluster.simulator.run_until([&] { return writer.has_finished; }));
+    if (!has_fault) {
+      EXPECT_THAT(writer.errors, IsEmpty());
+    }
+    const int balance = std::stoi(cluster.run_with_retries(
+        fmt::format("SELECT CASE min(balance) WHEN max(balance) THEN min(balance) ELSE -1 END FROM "
+                    "accounts WHERE id / 4 * 4 = {}",
+                    writer.first_id)));
+    EXPECT_GE(balance, writer.commit_count);
+    EXPECT_LE(balance, writer.commit_count + writer.unknown_count);
+  }
+  cluster.simulator.run_for(5s);
+  EXPECT_THAT(find_leaks(cluster, cluster.monitor), IsEmpty());
+}
+
+TEST(RandomMigration, FailsNoLongTransaction) {
+  for (const uint64_t seed : list_seeds(6)) verify_long_writers(seed, /*has_fault=*/false);
+}
+
+TEST(RandomMigration, StaysAtomicAfterAFault) {
+  for (const uint64_t seed : list_seeds(20)) verify_long_writers(seed, /*has_fault=*/true);
+}
+
+}  // namespace
+}  // namespace tessera
