@@ -136,6 +136,8 @@ class ReplicationService {
   virtual ~ReplicationService() = default;
   // Adds the replicas of loop `loop_index` to `report`. Call it on that loop.
   virtual void fill_report(size_t loop_index, LoopReport& report) = 0;
+  // Returns how long the records of that loop have waited without any finished sync.
+  [[nodiscard]] virtual Duration get_log_stall_duration(size_t loop_index) const = 0;
   // Records which replicas are current, and acknowledges nothing afterwards. Returns the id of the
   // closed log, or 0 if recovery is running or the disk takes over 500 ms. Run it on loop 0.
   virtual Task<uint64_t> close_log() = 0;

@@ -199,6 +199,7 @@ void ReplicationLoop::request_flush() {
 void ReplicationLoop::handle_tick() {
   const TimePoint now = event_loop_.get_time();
   event_loop_.start_timer(now + kReplicationTickInterval, [this] { handle_tick(); });
+  log_writer_.handle_tick(kReplicationTickInterval);
   ceiling_.handle_tick(now);
   const bool is_removal_check_due = ++tick_count_ % kTicksPerRemovalCheck == 0;
   size_t pinned_byte_count = 0;
@@ -273,6 +274,7 @@ void ReplicationLoop::handle_request(proto::ReplicationRequest& request, RpcCall
     session.add_revocations(response);
     response.set_is_congested(memory_budget_.get_usage().unapplied_byte_count > unapplied_limit_ &&
                               context_.store.is_overloaded());
+    response.set_log_stall_milliseconds(log_writer_.get_stall_duration() / 1ms);
     response.set_is_disk_full(context_.store.is_disk_full());
     response.set_is_spill_space_exhausted(context_.store.is_spill_space_exhausted());
     response.set_withheld_share(

@@ -30,6 +30,10 @@ class WorkerReplicationService final : public ReplicationService {
     loops_[loop_index]->fill_report(report);
   }
 
+  [[nodiscard]] Duration get_log_stall_duration(size_t loop_index) const override {
+    return loops_[loop_index]->get_log_stall_duration();
+  }
+
   Task<uint64_t> close_log() override {
     for (size_t index = 0; index < loops_.size(); ++index) {
       runtime_.get_loop(index).post_callback(

@@ -189,22 +189,17 @@ class TableSampler {
   std::vector<SampledRow> rows_;
 };
 
-Task<> send_sample(RpcNode& rpc_node, ShardSet& shards, proto::TableSampleRequest request,
-                   RpcCaller caller) {
-  try {
-    TableSampler sampler(rpc_node.get_loop(), shards, request);
-    rpc_node.send_response(caller, co_await sampler.sample_shards());
-  } catch (const SqlError& error) {
-    rpc_node.send_error(caller, error);
-  }
+Task<proto::TableSampleResponse> sample_table(ShardSet& shards, proto::TableSampleRequest request) {
+  TableSampler sampler(shards.get_environment().loop, shards, request);
+  co_return co_await sampler.sample_shards();
 }
 
 }  // namespace
 
-void register_sample_service(RpcNode& rpc_node, ShardSet& shards) {
+void register_sample_service(RpcNode& rpc_node, DiskWatchdog& watchdog, ShardSet& shards) {
   rpc_node.register_handler<proto::TableSampleRequest>(
       [&](proto::TableSampleRequest request, RpcCaller caller) {
-        rpc_node.get_loop().spawn_task(send_sample(rpc_node, shards, std::move(request), caller));
+        watchdog.start_request(sample_table(shards, std::move(request)), caller);
       });
 }
 

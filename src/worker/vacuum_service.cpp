@@ -19,9 +19,9 @@ Task<> wait_for_horizon(EventLoop& loop, const MvccStore& store, Timestamp horiz
   }
 }
 
-Task<> run_vacuum(RpcNode& rpc_node, MvccStore& store, HybridClock& clock,
-                  proto::VacuumRequest request, std::vector<ShardId> shard_ids, RpcCaller caller) {
-  EventLoop& loop = rpc_node.get_loop();
+Task<proto::VacuumResponse> run_vacuum(EventLoop& loop, MvccStore& store, HybridClock& clock,
+                                       proto::VacuumRequest request,
+                                       std::vector<ShardId> shard_ids) {
   co_await loop.sleep_for(kApplyDelay);
   const Timestamp start_timestamp = clock.generate_timestamp();
   if (request.is_full()) {
@@ -32,13 +32,14 @@ Task<> run_vacuum(RpcNode& rpc_node, MvccStore& store, HybridClock& clock,
     co_await wait_for_horizon(loop, store, start_timestamp);
     co_await store.reclaim_space();
   }
-  rpc_node.send_response(caller, proto::VacuumResponse());
+  co_return proto::VacuumResponse();
 }
 
 }  // namespace
 
-void register_vacuum_handler(RpcNode& rpc_node, const ClusterView& cluster_view, MvccStore& store,
-                             HybridClock& clock, size_t loop_index, size_t loop_count) {
+void register_vacuum_handler(RpcNode& rpc_node, DiskWatchdog& watchdog,
+                             const ClusterView& cluster_view, MvccStore& store, HybridClock& clock,
+                             size_t loop_index, size_t loop_count) {
   rpc_node.register_handler<proto::VacuumRequest>(
       [&, loop_index, loop_count](proto::VacuumRequest request, RpcCaller caller) {
         const size_t shard_count = cluster_view.has_map() ? cluster_view.get_shard_count() : 0;
@@ -48,8 +49,9 @@ void register_vacuum_handler(RpcNode& rpc_node, const ClusterView& cluster_view,
             shard_ids.push_back(shard_id);
           }
         }
-        rpc_node.get_loop().spawn_task(
-            run_vacuum(rpc_node, store, clock, std::move(request), std::move(shard_ids), caller));
+        watchdog.start_request(
+            run_vacuum(rpc_node.get_loop(), store, clock, std::move(request), std::move(shard_ids)),
+            caller);
       });
 }
 

@@ -33,6 +33,7 @@ struct Worker::Components {
   std::unique_ptr<ClusterClient> cluster_client;
   std::unique_ptr<StorageEngine> storage;
   std::deque<WorkerLoop> loops;
+  std::deque<DiskWatchdog> disk_watchdogs;
   std::unique_ptr<ReplicationService> replication;
 
   void fill_report(size_t loop_index, LoopReport& report) {
@@ -64,8 +65,10 @@ Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOpt
         rpc_node, cluster_view, store, options.decision_retention,
         create_spill_storage(runtime, index, store.get_transaction_memory().get_pool()));
     register_checksum_service(rpc_node, loop.participant.get_shards());
-    register_sample_service(rpc_node, loop.participant.get_shards());
-    register_vacuum_handler(rpc_node, cluster_view, store, loop.clock, index,
+    DiskWatchdog& watchdog = parts.disk_watchdogs.emplace_back(
+        rpc_node, [&parts, index] { return parts.replication->get_log_stall_duration(index); });
+    register_sample_service(rpc_node, watchdog, loop.participant.get_shards());
+    register_vacuum_handler(rpc_node, watchdog, cluster_view, store, loop.clock, index,
                             runtime.get_loop_count());
     loop.participant.get_shards().get_environment().spill_options = options.spill;
     loop_contexts.push_back(

@@ -175,6 +175,7 @@ void PeerLink::handle_response(const SentRequest& sent, proto::ReplicationRespon
   }
   granted_ceiling_ = std::max(granted_ceiling_, sent.ceiling);
   is_congested_ = response.is_congested();
+  log_stall_duration_ = response.log_stall_milliseconds() * 1ms;
   is_disk_full_ = response.is_disk_full();
   is_spill_space_exhausted_ = response.is_spill_space_exhausted();
   if (response.withheld_share() > 0)

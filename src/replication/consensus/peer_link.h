@@ -73,6 +73,7 @@ class PeerLink {
   }
   // True if the last request has failed, and the controller has lost the peer too.
   [[nodiscard]] bool is_peer_down() const;
+  [[nodiscard]] Duration get_log_stall_duration() const { return log_stall_duration_; }
   [[nodiscard]] bool is_disk_full() const { return is_disk_full_; }
   [[nodiscard]] bool is_spill_space_exhausted() const { return is_spill_space_exhausted_; }
   [[nodiscard]] Timestamp get_granted_ceiling() const { return granted_ceiling_; }
@@ -126,6 +127,7 @@ class PeerLink {
   // After a failure only heartbeats are sent, until one succeeds.
   bool is_reachable_ = true;
   bool is_congested_ = false;
+  Duration log_stall_duration_{};
   bool is_disk_full_ = false;
   bool is_spill_space_exhausted_ = false;
   bool is_heartbeat_in_flight_ = false;

@@ -65,6 +65,7 @@ void LogWriter::close_log() {
 
 void LogWriter::handle_durable_batches(size_t batch_count) {
   durable_batch_count_ += batch_count;
+  stall_duration_ = {};
   while (!waiters_.empty() && waiters_.front().batch_number <= durable_batch_count_) {
     Callback callback = std::move(waiters_.front().callback);
     waiters_.pop_front();

@@ -24,6 +24,12 @@ class LogWriter {
   // Returns how long the records of an earlier call have waited for their sync. Unless they still
   // wait, it starts the next measurement.
   Duration sample_sync_delay(EventLoop& loop);
+  // Returns how long records have waited without any finished sync. It is counted in calls of
+  // handle_tick, so a stall of the event loop does not add to it.
+  [[nodiscard]] Duration get_stall_duration() const { return stall_duration_; }
+  void handle_tick(Duration interval) {
+    if (durable_batch_count_ < opened_batch_count_) stall_duration_ += interval;
+  }
 
   void submit_batch();
   // Submits the last batch. Later records never become durable, so nothing acknowledges them.
@@ -52,6 +58,7 @@ class LogWriter {
   std::deque<Waiter> waiters_;
   std::optional<TimePoint> sample_start_time_;
   Duration sampled_sync_delay_{};
+  Duration stall_duration_{};
 };
 
 }  // namespace tessera
