@@ -8,10 +8,10 @@
 
 **Fix:** The coordinators accept from one socket. A starting one receives it from any running one through an abstract Unix
 socket, after both have checked the other's user. Each waits for a random time before it accepts, which spreads the clients.
-A coordinator that starts while all others are paused listens on a second socket until one resumes, and meanwhile gets
-only its share of the connections.
+Coordinators that start while all others are paused share a second socket until one resumes. That socket at first got only
+half of the connections. A BPF program of one instruction (`SO_ATTACH_REUSEPORT_CBPF`) now steers all of them to it.
 
 **Cost:** Up to 1 ms for each new connection to that port.
 
 **Tests:** `test_paused_coordinator_blocks_shared_port` in tests/reproductions, and `test_paused_coordinator_gets_no_new_connection`.
-`test_restart_beside_paused_coordinator_blocks_shared_port` is an expected failure.
+`test_restart_beside_paused_coordinator_blocks_shared_port` and `test_shared_port_after_restarts_beside_paused_coordinator` cover the second socket.

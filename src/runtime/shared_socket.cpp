@@ -1,6 +1,7 @@
 #include "runtime/shared_socket.h"
 
 #include <fmt/format.h>
+#include <linux/filter.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 #include <sys/un.h>
@@ -56,17 +57,32 @@ void close_descriptor(int& descriptor) {
   if (descriptor >= 0) ::close(std::exchange(descriptor, -1));
 }
 
+// The kernel numbers the listening sockets of a port by age. While no socket has `index`, it
+// ignores the program.
+void steer_connections(int listening_descriptor, uint32_t index) {
+  sock_filter instruction{.code = BPF_RET | BPF_K, .k = index};
+  const sock_fprog program{.len = 1, .filter = &instruction};
+  if (::setsockopt(listening_descriptor, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program,
+                   sizeof(program)) != 0) {
+    spdlog::warn("could not steer connections away from a paused process: {}",
+                 std::generic_category().message(errno));
+  }
+}
+
+// `level` is the number of groups whose members have not answered.
 class SharedSocket : public Listener, private DescriptorWatcher {
  public:
-  SharedSocket(EpollLoop& loop, const std::string& address, int bound_descriptor,
-               ListenerFactory create_listener)
+  SharedSocket(EpollLoop& loop, const std::string& name, SocketFactory bind_socket,
+               ListenerFactory create_listener, uint32_t level)
       : loop_(loop),
+        bind_socket_(std::move(bind_socket)),
         create_listener_(std::move(create_listener)),
-        tcp_descriptor_(bound_descriptor) {
+        level_(level),
+        tcp_descriptor_(bind_socket_()) {
     fmt::format_to_n(unix_address_.sun_path + 1, sizeof(unix_address_.sun_path) - 1,
-                     "tessera-{}-{}", ::geteuid(), address);
-    fallback_timer_id_ =
-        loop.start_timer(loop.get_time() + kAnswerTimeout, [this] { start_listening(); });
+                     "tessera-{}-{}", ::geteuid(), name);
+    fallback_timer_id_ = loop.start_timer(loop.get_time() + kAnswerTimeout,
+                                          [this, name] { join_fallback_group(name + "+"); });
     join_group();
   }
   ~SharedSocket() override {
@@ -84,11 +100,22 @@ class SharedSocket : public Listener, private DescriptorWatcher {
         ::listen(unix_descriptor_, SOMAXCONN) == 0) {
       is_member_ = true;
       start_listening();
+      if (level_ > 0) steer_connections(tcp_descriptor_, level_);
     } else if (::connect(unix_descriptor_, address, sizeof(unix_address_)) != 0 ||
                !is_same_user(unix_descriptor_)) {
       return retry_join();
     }
     start_watching(loop_.get_poller(), unix_descriptor_);
+  }
+
+  void join_fallback_group(const std::string& name) {
+    if (is_member_) return;
+    try {
+      fallback_ =
+          std::make_unique<SharedSocket>(loop_, name, bind_socket_, create_listener_, level_ + 1);
+    } catch (const std::runtime_error& error) {
+      spdlog::error("could not bind the shared address: {}", error.what());
+    }
   }
 
   void retry_join() {
@@ -102,9 +129,9 @@ class SharedSocket : public Listener, private DescriptorWatcher {
   }
 
   void start_listening() {
-    if (listener_) return;
     if (::listen(tcp_descriptor_, SOMAXCONN) == 0) {
       listener_ = create_listener_(tcp_descriptor_);
+      fallback_.reset();
     } else {
       spdlog::error("could not listen on the shared address: {}",
                     std::generic_category().message(errno));
@@ -136,7 +163,7 @@ class SharedSocket : public Listener, private DescriptorWatcher {
       return retry_join();
     }
     close_unix_socket();
-    if (!std::exchange(listener_, nullptr)) close_descriptor(tcp_descriptor_);
+    close_descriptor(tcp_descriptor_);
     tcp_descriptor_ = descriptors[0];
     unix_descriptor_ = descriptors[1];
     is_member_ = true;
@@ -145,11 +172,14 @@ class SharedSocket : public Listener, private DescriptorWatcher {
   }
 
   EpollLoop& loop_;
+  SocketFactory bind_socket_;
   ListenerFactory create_listener_;
+  const uint32_t level_;
   sockaddr_un unix_address_{.sun_family = AF_UNIX};
   // Owned by `listener_` if that exists.
   int tcp_descriptor_;
   std::unique_ptr<Listener> listener_;
+  std::unique_ptr<SharedSocket> fallback_;
   // The group's Unix listener if `is_member_`, and otherwise a connection to it.
   int unix_descriptor_ = -1;
   bool is_member_ = false;
@@ -160,10 +190,10 @@ class SharedSocket : public Listener, private DescriptorWatcher {
 }  // namespace
 
 std::unique_ptr<Listener> join_shared_socket(EpollLoop& loop, const std::string& address,
-                                             int bound_descriptor,
+                                             SocketFactory bind_socket,
                                              ListenerFactory create_listener) {
-  return std::make_unique<SharedSocket>(loop, address, bound_descriptor,
-                                        std::move(create_listener));
+  return std::make_unique<SharedSocket>(loop, address, std::move(bind_socket),
+                                        std::move(create_listener), /*level=*/0);
 }
 
 }  // namespace tessera

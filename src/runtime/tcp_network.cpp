@@ -278,22 +278,26 @@ class TcpNetwork : public Network {
           *tcp::resolver(context_)
                .resolve(parsed.host, std::to_string(parsed.port), tcp::resolver::numeric_service)
                .begin();
-      tcp::acceptor acceptor(context_, endpoint.protocol());
-      acceptor.set_option(tcp::acceptor::reuse_address(true));
-      const int reuses_port = is_shared ? 1 : 0;
-      ::setsockopt(acceptor.native_handle(), SOL_SOCKET, SO_REUSEPORT, &reuses_port,
-                   sizeof(reuses_port));
-      acceptor.bind(endpoint);
-      acceptor.non_blocking(true);
-      ::fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
+      const auto bind_acceptor = [this, endpoint, is_shared] {
+        tcp::acceptor acceptor(context_, endpoint.protocol());
+        acceptor.set_option(tcp::acceptor::reuse_address(true));
+        const int reuses_port = is_shared ? 1 : 0;
+        ::setsockopt(acceptor.native_handle(), SOL_SOCKET, SO_REUSEPORT, &reuses_port,
+                     sizeof(reuses_port));
+        acceptor.bind(endpoint);
+        acceptor.non_blocking(true);
+        ::fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
+        return acceptor;
+      };
       if (!is_shared) {
+        tcp::acceptor acceptor = bind_acceptor();
         acceptor.listen();
         return std::make_unique<TcpListener>(loop_, acceptor.release(), is_shared,
                                              std::move(callback));
       }
       return join_shared_socket(
           loop_, fmt::format("{}:{}", endpoint.address().to_string(), endpoint.port()),
-          acceptor.release(),
+          [bind_acceptor] { return bind_acceptor().release(); },
           [this, callback = std::make_shared<AcceptCallback>(std::move(callback))](int descriptor) {
             return std::make_unique<TcpListener>(loop_, descriptor, /*is_shared=*/true,
                                                  std::ref(*callback));

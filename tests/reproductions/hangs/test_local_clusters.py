@@ -1,11 +1,12 @@
 """Clusters of `tessera cluster start` with a paused, restarted or removed coordinator."""
 
+import signal
 import time
 
 import psycopg
 import pytest
 
-from reproductions.harness.promises import check_promise, known_bug
+from reproductions.harness.promises import check_promise
 from sql_client import start_thread, wait_until
 
 CONNECTION_COUNT = 20
@@ -35,7 +36,6 @@ def test_paused_coordinator_blocks_shared_port(start_cluster):
     check_shared_port(cluster)
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_restart_beside_paused_coordinator_blocks_shared_port(start_cluster):
     """CLI-4: the port also serves every connection after the other coordinator has restarted."""
@@ -44,6 +44,23 @@ def test_restart_beside_paused_coordinator_blocks_shared_port(start_cluster):
     cluster.kill_nodes("coordinator-2")
     cluster.start_node("coordinator-2")
     time.sleep(3)
+    check_shared_port(cluster)
+
+
+@pytest.mark.exclusive
+def test_shared_port_after_restarts_beside_paused_coordinator(start_cluster):
+    """CLI-4: the restarted coordinators share a socket, and join the paused one when it resumes."""
+    cluster = start_cluster(shards=4, workers=3, coordinators=3, threads=1, memory_mib=256)
+    cluster.pause_nodes("coordinator-1")
+    cluster.kill_nodes("coordinator-2", "coordinator-3")
+    for name in ("coordinator-2", "coordinator-3"):
+        cluster.start_node(name)
+        time.sleep(3)
+    cluster.pause_nodes("coordinator-2")
+    check_shared_port(cluster)
+    cluster.signal_nodes(signal.SIGCONT, "coordinator-1", "coordinator-2")
+    time.sleep(2)
+    cluster.pause_nodes("coordinator-2", "coordinator-3")
     check_shared_port(cluster)
 
 
