@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "rpc/busy_peer_tracker.h"
+#include "rpc/receive_timeout.h"
 #include "rpc/shared_link_pool.h"
 
 namespace tessera {
@@ -114,21 +115,29 @@ void RpcConnection::send_error(uint64_t request_id, const SqlError& error) {
   schedule_flush();
 }
 
-bool RpcConnection::has_receive_timeout_expired() {
-  const Duration silent_duration = silent_interval_count_ * kRpcKeepaliveInterval;
+bool RpcConnection::has_receive_timeout_expired(Duration silent_duration) {
   if (silent_duration < kRpcReceiveTimeout / 2) return false;
   const bool is_peer_busy =
       !is_incoming_ && owner_.poll_busy_time(address_) > loop_.get_time() - kRpcReceiveTimeout;
   return silent_duration > (is_peer_busy ? kMaxBusyDuration : kRpcReceiveTimeout);
 }
 
+// The next keepalive check would end the calls up to one interval too late.
+void RpcConnection::schedule_receive_timeout() {
+  receive_timer_id_ =
+      loop_.start_timer(receive_time_ + kRpcReceiveTimeout, [this, receive_time = receive_time_] {
+        if (receive_time_ == receive_time && has_receive_timeout_expired(kRpcReceiveTimeout + 1ns))
+          close_connection(std::string(kReceiveTimeoutReason));
+      });
+}
+
 void RpcConnection::check_keepalive() {
   if (!is_established_ || is_closed_ || (!uses_keepalives_ && pending_calls_.empty())) return;
-  ++silent_interval_count_;
-  if (has_receive_timeout_expired()) {
-    return close_connection(fmt::format("nothing received for {} ms", kRpcReceiveTimeout / 1ms));
-  }
+  const Duration silent_duration = ++silent_interval_count_ * kRpcKeepaliveInterval;
+  if (has_receive_timeout_expired(silent_duration))
+    return close_connection(std::string(kReceiveTimeoutReason));
   if (!uses_keepalives_) return;
+  if (!is_incoming_ && silent_duration == kRpcReceiveTimeout) schedule_receive_timeout();
   if (!is_incoming_ && pending_calls_.empty() &&
       ++idle_interval_count_ > kRpcIdleTimeout / kRpcKeepaliveInterval) {
     send_idle_query();
@@ -165,6 +174,7 @@ void RpcConnection::handle_readable() {
     if (result.is_closed) return close_connection(std::string(kClosedByPeer));
     if (result.byte_count == 0) return;
     silent_interval_count_ = 0;
+    if (!is_incoming_) receive_time_ = loop_.get_time();
     const std::string_view bytes(buffer.data(), result.byte_count);
     if (input_.is_empty()) {
       input_.append_bytes(bytes.substr(handle_frames(bytes)));
@@ -272,6 +282,7 @@ void RpcConnection::close_connection(std::string reason) {
   if (std::exchange(is_closed_, true)) return;
   stream_.reset();
   loop_.cancel_timer(handshake_timer_id_);
+  loop_.cancel_timer(receive_timer_id_);
   loop_.cancel_timer(read_timer_id_);
   // Deferred callbacks run in FIFO order, so a scheduled flush precedes the destruction.
   loop_.defer_callback([this, reason = std::move(reason)] {

@@ -87,7 +87,8 @@ class RpcConnection : private StreamObserver {
     TimerId timer_id = 0;
   };
 
-  bool has_receive_timeout_expired();
+  bool has_receive_timeout_expired(Duration silent_duration);
+  void schedule_receive_timeout();
   void send_idle_query();
   void handle_readable() override;
   void handle_writable() override;
@@ -122,6 +123,8 @@ class RpcConnection : private StreamObserver {
   uint64_t peer_cluster_id_ = 0;
   TimerId handshake_timer_id_ = 0;
   TimerId read_timer_id_ = 0;
+  TimerId receive_timer_id_ = 0;
+  TimePoint receive_time_;
   TimePoint drain_time_ = TimePoint::min();
   int silent_interval_count_ = 0;
   // Keepalive intervals since the last request.

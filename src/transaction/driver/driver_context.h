@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include "metadata/cluster_client.h"
+#include "rpc/receive_timeout.h"
 #include "transaction/driver/snapshot_validity.h"
 
 namespace tessera {
@@ -16,6 +17,17 @@ inline constexpr Duration kMigrationPollInterval = 5ms;
 template <typename Response>
 bool is_refused_by_drain(const RpcResult<Response>& result) {
   return result.error && result.error->sqlstate == SqlState::kShardDraining;
+}
+
+// Returns how much of `wait_duration`, which has ended with `result`, the peer was unreachable.
+template <typename Response>
+Duration get_unreachable_duration(const RpcResult<Response>& result, Duration wait_duration) {
+  // A longer attempt to connect includes a pause of this process.
+  constexpr Duration kMaxConnectDuration = 1100ms;
+  if (result.status == RpcStatus::kNotDelivered)
+    return std::min(wait_duration, kMaxConnectDuration);
+  if (!result.error || !is_receive_timeout(*result.error)) return Duration::zero();
+  return std::min(wait_duration, kRpcReceiveTimeout);
 }
 
 // What the sessions of one coordinator event loop share.
@@ -41,8 +53,12 @@ class RetryPacer {
   // passed since the first call.
   Task<bool> wait_before_retry() {
     const TimePoint now = context_.loop.get_time();
-    if (deadline_ == TimePoint::max()) deadline_ = now + kUnavailableTimeout;
+    const Duration unreachable_duration = std::exchange(unreachable_duration_, {});
+    if (deadline_ == TimePoint::max()) deadline_ = now + kUnavailableTimeout - unreachable_duration;
     if (now >= deadline_) co_return false;
+    // Another attempt on the same primary would end after the deadline.
+    if (now + unreachable_duration > deadline_)
+      co_return co_await context_.cluster_view.wait_for_change(deadline_);
     const TimePoint retry_time = now + delay_;
     // A new primary serves within a few round trips of its appointment.
     const bool has_map_changed = co_await context_.cluster_view.wait_for_change(retry_time);
@@ -56,6 +72,9 @@ class RetryPacer {
     if (!has_live_majority(context_.cluster_view.get_map(), shard_id)) co_return false;
     co_return co_await wait_before_retry();
   }
+  // The last attempt has waited this long for a worker that is still the primary. That counts
+  // toward the timeout.
+  void record_unreachable_primary(Duration duration) { unreachable_duration_ = duration; }
   // Call it when the shard has shown that it is available.
   void restart_timeout() { deadline_ = TimePoint::max(); }
 
@@ -66,6 +85,7 @@ class RetryPacer {
   DriverContext& context_;
   TimePoint deadline_ = TimePoint::max();
   Duration delay_ = kMinDelay;
+  Duration unreachable_duration_{};
 };
 
 // Returns the 40001 error for a shard that could not be reached because of `cause`.

@@ -398,12 +398,16 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
     reject_missed_shards(request_.shards, *shard_ids);
   if (!request_.shards.empty()) send_calls(std::exchange(request_.shards, {}));
   while (!calls_.empty() && (withheld_batches_.empty() || withholding_budget_ > 0)) {
+    const TimePoint wait_start_time = session_.context.loop.get_time();
     const CallPointer call = co_await wait_for_result();
     // NOLINTNEXTLINE(bugprone-unchecked-optional-access)
     RpcResult<proto::ExecuteResponse> result = std::move(*call->result);
     call->result.reset();
     can_commit_ = false;
     if (result.status != RpcStatus::kOk) {
+      const Duration wait_duration = session_.context.loop.get_time() - wait_start_time;
+      retry_pacer_.record_unreachable_primary(
+          has_same_primaries(*call) ? get_unreachable_duration(result, wait_duration) : 0s);
       co_await handle_failure(*call, result.status, *result.error);
       continue;
     }
@@ -450,6 +454,12 @@ void RequestStream::record_failed_reads(const Call& call) {
       reads.add_range(make_read_range(shard_id, relation.relation_id, {}));
     }
   }
+}
+
+bool RequestStream::has_same_primaries(const Call& call) const {
+  return std::ranges::all_of(call.request.shard_ids(), [&](ShardId shard_id) {
+    return &session_.context.cluster_view.get_primary_peer(shard_id) == &call.peer;
+  });
 }
 
 Task<bool> RequestStream::wait_before_retry(const Call& call) {

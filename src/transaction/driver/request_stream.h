@@ -78,6 +78,7 @@ class RequestStream final : public ShardStream {
   Task<CallPointer> wait_for_result();
   // Sends the call's shards again, or throws.
   Task<> handle_failure(Call& call, RpcStatus status, const SqlError& error);
+  [[nodiscard]] bool has_same_primaries(const Call& call) const;
   // Calls that fail together share one delay. Returns false if `call` must not be retried.
   Task<bool> wait_before_retry(const Call& call);
   [[nodiscard]] bool can_resend(const Call& call, RpcStatus status) const;

@@ -37,12 +37,33 @@ struct Round {
   // Shards to ask again, and shards that `max_timestamp` will not cover.
   std::vector<ShardId> failed_shard_ids;
   std::vector<ShardId> missed_shard_ids;
+  struct FailedCall {
+    const RpcPeer* peer = nullptr;
+    Duration unreachable_duration{};
+  };
+  std::vector<FailedCall> failed_calls;
 };
+
+// Tells `pacer` how long the round has waited in vain for a current primary of `shard_ids`.
+// Returns false if it has not.
+bool record_failed_calls(ClusterView& view, Round& round, std::span<const ShardId> shard_ids,
+                         RetryPacer& pacer) {
+  Duration duration{};
+  for (const Round::FailedCall& call : std::exchange(round.failed_calls, {})) {
+    if (std::ranges::any_of(shard_ids,
+                            [&](ShardId id) { return &view.get_primary_peer(id) == call.peer; }))
+      duration = std::max(duration, call.unreachable_duration);
+  }
+  pacer.record_unreachable_primary(duration);
+  return duration > Duration::zero();
+}
 
 void send_round(DriverSession& session, const proto::SnapshotRequest& prototype,
                 const std::shared_ptr<Round>& round) {
   auto groups =
       group_by_primary(session.context.cluster_view, std::exchange(round->failed_shard_ids, {}));
+  const EventLoop& loop = session.context.loop;
+  const TimePoint send_time = loop.get_time();
   for (auto& [peer, group] : groups.get_groups()) {
     proto::SnapshotRequest request = prototype;
     request.mutable_shard_ids()->Assign(group.begin(), group.end());
@@ -50,7 +71,8 @@ void send_round(DriverSession& session, const proto::SnapshotRequest& prototype,
     ++round->pending_count;
     peer->start_call<proto::SnapshotResponse>(
         request, kNoTimeout,
-        [round, shard_ids = std::move(group)](RpcResult<proto::SnapshotResponse> result) {
+        [round, &loop, send_time, peer = peer,
+         shard_ids = std::move(group)](RpcResult<proto::SnapshotResponse> result) {
           round->max_timestamp = std::max(round->max_timestamp, result.response.timestamp());
           if (result.response.has_primary_age_nanoseconds()) {
             round->min_primary_age = std::min(round->min_primary_age,
@@ -61,6 +83,8 @@ void send_round(DriverSession& session, const proto::SnapshotRequest& prototype,
           std::ranges::copy(result.response.moved_shard_ids(),
                             std::back_inserter(round->failed_shard_ids));
           if (result.status != RpcStatus::kOk) {
+            round->failed_calls.push_back(
+                {peer, get_unreachable_duration(result, loop.get_time() - send_time)});
             std::ranges::copy(shard_ids, std::back_inserter(round->failed_shard_ids));
           }
           if (--round->pending_count == 0 && round->wakeup != nullptr) round->wakeup->notify_all();
@@ -94,9 +118,12 @@ bool should_collect_all_clocks(const DriverSession& session, size_t shard_count)
 
 // Asks once for the clocks of all shards, and returns whether all have answered. Each commit
 // timestamp comes from the clock of some shard, so those clocks cover the acknowledged commits
-// without a wait for prepared transactions.
-Task<bool> try_collect_all_clocks(DriverSession& session, proto::SnapshotRequest request) {
-  const ClusterView& view = session.context.cluster_view;
+// without a wait for prepared transactions. A wait for one of `required_shard_ids` counts in
+// `retry_pacer`, and gives 40001 if that expires.
+Task<bool> try_collect_all_clocks(DriverSession& session, proto::SnapshotRequest request,
+                                  std::span<const ShardId> required_shard_ids,
+                                  RetryPacer& retry_pacer) {
+  ClusterView& view = session.context.cluster_view;
   const auto round = std::make_shared<Round>();
   round->failed_shard_ids = list_shards_with_primary(view);
   if (round->failed_shard_ids.size() < view.get_shard_count()) co_return false;
@@ -104,6 +131,11 @@ Task<bool> try_collect_all_clocks(DriverSession& session, proto::SnapshotRequest
   send_round(session, request, round);
   co_await wait_for_round(session, *round);
   session.observe_timestamp(round->max_timestamp);
+  if (record_failed_calls(view, *round, required_shard_ids, retry_pacer) &&
+      !co_await retry_pacer.wait_before_retry()) {
+    throw SqlError(SqlState::kSerializationFailure,
+                   "could not take a snapshot: a worker is unreachable");
+  }
   co_return round->failed_shard_ids.empty();
 }
 
@@ -111,10 +143,11 @@ Task<bool> try_collect_all_clocks(DriverSession& session, proto::SnapshotRequest
 // `shard_ids`, or throws 40001 for one if `requires_all_shards`. Returns the lowest reported age of
 // a primary.
 Task<Duration> run_round(DriverSession& session, const proto::SnapshotRequest& prototype,
-                         std::vector<ShardId>& shard_ids, bool requires_all_shards) {
+                         std::vector<ShardId>& shard_ids, bool requires_all_shards,
+                         std::optional<RetryPacer> started_pacer = {}) {
   const auto round = std::make_shared<Round>();
   round->failed_shard_ids.assign(shard_ids.begin(), shard_ids.end());
-  RetryPacer retry_pacer(session.context);
+  RetryPacer retry_pacer = started_pacer.value_or(RetryPacer(session.context));
   do {
     send_round(session, prototype, round);
     co_await wait_for_round(session, *round);
@@ -123,6 +156,7 @@ Task<Duration> run_round(DriverSession& session, const proto::SnapshotRequest& p
       round->missed_shard_ids.push_back(shard_id);
       return true;
     });
+    record_failed_calls(session.context.cluster_view, *round, round->failed_shard_ids, retry_pacer);
   } while (!round->failed_shard_ids.empty() && co_await retry_pacer.wait_before_retry());
   session.observe_timestamp(round->max_timestamp);
   std::ranges::copy(round->failed_shard_ids, std::back_inserter(round->missed_shard_ids));
@@ -162,6 +196,8 @@ Task<Timestamp> agree_on_snapshot(DriverSession& session, std::span<const Relati
   bool prefers_all_clocks =
       requires_all_shards && should_collect_all_clocks(session, shard_ids.size());
   bool has_missing_clock = false;
+  // Of a failed round of all clocks, for the round that follows it.
+  std::optional<RetryPacer> clock_pacer;
   const size_t requested_shard_count = shard_ids.size();
   while (true) {
     delay = std::min(delay, kMaxAcknowledgementDelay);
@@ -169,12 +205,14 @@ Task<Timestamp> agree_on_snapshot(DriverSession& session, std::span<const Relati
     request.set_acknowledgement_delay_nanoseconds(delay.count());
     has_missing_clock |= shard_ids.size() < requested_shard_count;
     if (!prefers_all_clocks || has_missing_clock) {
-      co_await run_round(session, request, shard_ids, requires_all_shards);
-    } else if (!co_await try_collect_all_clocks(session, request)) {
+      co_await run_round(session, request, shard_ids, requires_all_shards, clock_pacer);
+    } else if (!co_await try_collect_all_clocks(session, request, shard_ids,
+                                                clock_pacer.emplace(context))) {
       // No later attempt repeats this wait, so it must not raise `delay`.
       has_missing_clock = true;
       continue;
     }
+    clock_pacer.reset();
     proto::SnapshotRequest announcement;
     announcement.set_is_announcement(true);
     session.observe_timestamp(context.snapshot_validity.choose_snapshot(
