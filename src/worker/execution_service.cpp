@@ -246,6 +246,7 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
     spill_writer.leave_gates();
     co_await wait_for_caller(stream);
     response.set_has_more(true);
+    response.set_snapshot(context.get_snapshot());
     co_await send_batch(stream, response);
     co_await spill_writer.enter_gates();
     response.Clear();
@@ -302,7 +303,7 @@ Task<> ExecutionService::send_batch(Stream& stream, proto::ExecuteResponse& resp
 void ExecutionService::handle_fetch(const proto::FetchRequest& request, RpcCaller caller) {
   const auto found = streams_.find({caller.connection_id, request.execution_id()});
   if (found == streams_.end()) {
-    rpc_node_.send_error(caller, SqlError(SqlState::kSerializationFailure,
+    rpc_node_.send_error(caller, SqlError(SqlState::kNotPrimary,
                                           "could not fetch rows: the connection to a worker was "
                                           "lost during the statement"));
     return;

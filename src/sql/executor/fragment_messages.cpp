@@ -4,6 +4,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "sql/executor/dml/pending_keys.h"
+#include "sql/executor/result_batch.h"
 #include "sql/executor/spill/spill_storage.h"
 #include "types/row_codec.h"
 #include "types/time_zone.h"
@@ -11,8 +12,6 @@
 namespace tessera {
 
 namespace {
-
-constexpr size_t kBatchHeaderSize = 2 * sizeof(uint32_t);
 
 void encode_integer(uint64_t number, std::string& output) {
   encode_value(Value::from_integer(static_cast<int64_t>(number)), output);

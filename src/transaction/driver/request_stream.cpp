@@ -43,6 +43,13 @@ void reject_missed_shards(std::span<const ShardInput> shards,
   }
 }
 
+std::vector<ShardInput> list_shard_inputs(const proto::ExecuteRequest& request) {
+  std::vector<ShardInput> shards;
+  for (const ShardId shard_id : request.shard_ids())
+    shards.push_back({shard_id, std::string(get_shard_input(request, shards.size()))});
+  return shards;
+}
+
 }  // namespace
 
 bool is_lock_holder(const DriverSession& session, const DriverSession& member) {
@@ -155,6 +162,7 @@ RequestStream::~RequestStream() {
   session_.streams.erase(std::ranges::find(session_.streams, this));
   for (const CallPointer& call : calls_) {
     call->stream = nullptr;
+    call->position.reset();
     cancel_call(*call);
     if (call->result || !request_.takes_locks || transaction_number_ != session_.transaction_number)
       continue;
@@ -178,7 +186,8 @@ void RequestStream::forward_probe(const proto::DeadlockProbe& probe) const {
   }
 }
 
-void RequestStream::send_calls(std::vector<ShardInput> shards) {
+void RequestStream::send_calls(std::vector<ShardInput> shards,
+                               std::unique_ptr<ReadPosition> position) {
   ClusterView& view = session_.context.cluster_view;
   TransactionRecord& transaction = session_.transaction;
   if (!is_rollback_) session_.context.snapshot_validity.check_snapshot(view.get_map(), snapshot_);
@@ -215,8 +224,10 @@ void RequestStream::send_calls(std::vector<ShardInput> shards) {
                 shard_count_ == 1 && session_.statement.options.is_last_statement &&
                 !transaction.is_serializable && !session_.has_session_locks() &&
                 transaction.participants.size() == 1 && transaction.has_home_participant();
+  if (position) groups.get_groups().front().second->position = std::move(position);
   for (auto& [peer, call] : groups.get_groups()) {
     fill_request(call->request, holds_other_locks);
+    if (call->position) call->request.set_snapshot(call->position->get_snapshot());
     call->retry_delay_count = retry_delay_count_;
     send_rpc(call, call->request);
     // Freeing these is cheaper now than after the response, when they have left the cache.
@@ -425,6 +436,7 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
     for (const proto::ReadRange& range : response.read_ranges()) {
       session_.transaction.read_sets[range.shard_id()].add_range(range);
     }
+    advance_read(*call, response);
     if (response.has_more()) {
       call->has_received_batch = true;
       proto::FetchRequest fetch;
@@ -444,6 +456,34 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
   batch = std::move(withheld_batches_.front());
   withheld_batches_.pop_front();
   co_return true;
+}
+
+void RequestStream::advance_read(Call& call, proto::ExecuteResponse& response) {
+  if (!call.position && !call.has_received_batch && !request_.takes_locks &&
+      response.snapshot() != 0) {
+    call.position = std::make_unique<ReadPosition>(session_.context, response.snapshot(),
+                                                   list_shard_inputs(call.request));
+  }
+  if (!call.position) return;
+  if (call.position->has_restarted()) retry_pacer_.restart_timeout();
+  call.position->filter_batch(*response.mutable_batch());
+  if (!response.has_more()) continue_read(std::move(call.position));
+}
+
+void RequestStream::continue_read(std::unique_ptr<ReadPosition> position) {
+  std::vector<ShardInput> shards = position->take_next_shards();
+  if (shards.empty()) return;
+  for (const ShardInput& shard : shards) {
+    const auto participant = session_.transaction.participants.find(shard.shard_id);
+    if (participant != session_.transaction.participants.end() &&
+        participant->second.peer !=
+            &session_.context.cluster_view.get_primary_peer(shard.shard_id)) {
+      throw SqlError(SqlState::kSerializationFailure,
+                     "could not continue the read: shard {} lost the transaction's locks",
+                     shard.shard_id);
+    }
+  }
+  send_calls(std::move(shards), std::move(position));
 }
 
 void RequestStream::record_failed_reads(const Call& call) {
@@ -469,7 +509,7 @@ Task<bool> RequestStream::wait_before_retry(const Call& call) {
 }
 
 bool RequestStream::can_resend(const Call& call, RpcStatus status) const {
-  if (call.has_received_batch) return false;
+  if (call.has_received_batch && !call.position) return false;
   // A worker answers 40001 instead of a refusal if it has lost the transaction's state.
   if (status == RpcStatus::kRemoteError) return true;
   if (request_.takes_locks && !call.is_refused) return false;
@@ -519,10 +559,15 @@ Task<> RequestStream::handle_failure(Call& call, RpcStatus status, const SqlErro
       (status == RpcStatus::kOutcomeUnknown && record_lost_read(call))) {
     throw make_unreachable_error(first_shard_id, error);
   }
-  std::vector<ShardInput> shards;
-  for (const ShardId shard_id : call.request.shard_ids()) {
-    shards.push_back({shard_id, std::string(get_shard_input(call.request, shards.size()))});
+  if (call.position) {
+    if (call.has_received_batch) {
+      call.position->restart_read();
+    } else {
+      call.position->return_shards(call.request.shard_ids_size());
+    }
+    co_return continue_read(std::move(call.position));
   }
+  std::vector<ShardInput> shards = list_shard_inputs(call.request);
   // A shard that has refused every request has nothing to undo.
   std::erase_if(shards, [this](const ShardInput& shard) {
     return is_rollback_ && !session_.transaction.participants.contains(shard.shard_id);

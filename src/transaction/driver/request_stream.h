@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "transaction/driver/driver_session.h"
+#include "transaction/driver/read_position.h"
 #include "transaction/messages.pb.h"
 
 namespace tessera {
@@ -44,6 +45,8 @@ class RequestStream final : public ShardStream {
     proto::ExecuteRequest request;
     bool can_commit = false;
     bool has_received_batch = false;
+    // For a read with several batches. It passes on to the call that continues the read.
+    std::unique_ptr<ReadPosition> position;
     // It certainly had no effect, and no longer counts in the transaction's participants.
     bool is_refused = false;
     // The stream's `retry_delay_count_` when the call was sent.
@@ -56,7 +59,11 @@ class RequestStream final : public ShardStream {
   void choose_undo_mark();
   [[nodiscard]] uint64_t get_victim_rank() const;
   [[nodiscard]] Duration get_transaction_age(const proto::ExecuteRequest& request) const;
-  void send_calls(std::vector<ShardInput> shards);
+  // With `position`, all of `shards` have one primary.
+  void send_calls(std::vector<ShardInput> shards, std::unique_ptr<ReadPosition> position = nullptr);
+  // Removes the rows that the read has delivered before a failure, and starts its next call.
+  void advance_read(Call& call, proto::ExecuteResponse& response);
+  void continue_read(std::unique_ptr<ReadPosition> position);
   void fill_request(proto::ExecuteRequest& request, bool holds_other_locks);
   void fill_operation(proto::ExecuteRequest& request) const;
   template <typename Request>

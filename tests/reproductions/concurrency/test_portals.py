@@ -2,7 +2,7 @@
 
 import pytest
 
-from reproductions.harness.promises import check_equal, known_bug
+from reproductions.harness.promises import check_equal
 from reproductions.harness.wire_client import (
     SYNC,
     SqlError,
@@ -114,7 +114,6 @@ def test_portal_returns_no_row_whose_lock_was_rolled_back(database):
         fetch_rows(session, 1)
 
 
-@known_bug
 def test_failover_fails_partly_fetched_portal(start_cluster):
     """REP-18: a read continues after the first failover of its shard."""
     cluster = start_cluster()
