@@ -14,3 +14,6 @@ defines neither the number nor the order of those evaluations.
 
 **Tests:** `test_deferred_violation_follows_last_result`, `test_cached_enum_literal_ignores_label`,
 `test_volatile_window_argument_runs_for_each_use` and `test_slice_evaluates_upper_bound_first` are expected failures.
+
+Also without an attempt: an unused `WITH` query needs `SELECT` on its tables (`test_unused_with_query_needs_no_privilege`),
+and `regtype` finds a type in a schema without `USAGE` (`test_regtype_needs_schema_usage`), as `pg_type` does.

@@ -43,6 +43,17 @@ Acl::iterator find_item(Acl& acl, const AclItem& grant) {
   });
 }
 
+// Returns the grant options that the grantee of `grant` has without it, and without the grants
+// that depend on it.
+Privileges get_inherited_options(Acl acl, const AclItem& grant, uint32_t owner_oid,
+                                 const RoleDirectory& roles) {
+  remove_from_acl(acl, grant, owner_oid, /*is_cascading=*/true);
+  Privileges options = 0;
+  for (const uint32_t oid : roles.list_memberships(grant.grantee_oid, /*requires_inherit=*/true))
+    options |= oid == owner_oid ? grant.grant_options : get_grant_options(acl, oid);
+  return options;
+}
+
 }  // namespace
 
 RoleRights::RoleRights(const RoleDirectory& roles, uint32_t role_oid, uint32_t database_owner_oid)
@@ -167,10 +178,13 @@ void add_to_acl(Acl& acl, const AclItem& grant) {
   item->grant_options |= grant.grant_options;
 }
 
-void remove_from_acl(Acl& acl, const AclItem& grant, uint32_t owner_oid, bool is_cascading) {
+void remove_from_acl(Acl& acl, const AclItem& grant, uint32_t owner_oid, bool is_cascading,
+                     const RoleDirectory* roles) {
   const auto item = find_item(acl, grant);
   if (item == acl.end()) return;
-  const Privileges old_options = item->grant_options;
+  Privileges old_options = item->grant_options;
+  if (roles != nullptr && old_options != 0)
+    old_options &= ~get_inherited_options(acl, grant, owner_oid, *roles);
   item->privileges &= ~grant.privileges;
   item->grant_options &= ~grant.grant_options;
   if (item->privileges == 0) acl.erase(item);
@@ -184,7 +198,7 @@ void remove_from_acl(Acl& acl, const AclItem& grant, uint32_t owner_oid, bool is
           .with_hint("Use CASCADE to revoke them too.");
     }
     remove_from_acl(acl, {dependent.grantee_oid, dependent.grantor_oid, lost_options, lost_options},
-                    owner_oid, is_cascading);
+                    owner_oid, is_cascading, roles);
   }
 }
 

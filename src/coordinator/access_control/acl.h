@@ -54,8 +54,9 @@ bool depends_on_role(const RelationDescriptor& entry, uint32_t role_oid);
 Privileges get_grant_options(const Acl& acl, uint32_t grantee_oid);
 void add_to_acl(Acl& acl, const AclItem& grant);
 // Removes the privileges and grant options of `grant`. Throws 2BP01 if the grantee has used a grant
-// option that it loses, unless `is_cascading`.
-void remove_from_acl(Acl& acl, const AclItem& grant, uint32_t owner_oid, bool is_cascading);
+// option that it loses, unless `is_cascading`. With `roles`, it keeps the options that it inherits.
+void remove_from_acl(Acl& acl, const AclItem& grant, uint32_t owner_oid, bool is_cascading,
+                     const RoleDirectory* roles = nullptr);
 // The new owner takes the old one's place in the list too.
 void set_owner(RelationDescriptor& entry, uint32_t owner_oid);
 

@@ -189,15 +189,9 @@ class CommandAuthorizer {
     }
   }
 
-  // For creating or renaming a schema or a database, and for changing its owner.
   Task<> check_creation(ast::ObjectKind kind) {
-    if (kind == ast::ObjectKind::kSchema) {
-      rights_.require_privilege(*co_await session_.access.load_database(), kCreatePrivilege);
-    } else if (kind == ast::ObjectKind::kDatabase) {
-      const auto roles = co_await session_.access.load_roles();
-      if (roles->get_role(rights_.get_role_oid()).can_create_databases()) co_return;
-      throw SqlError(SqlState::kInsufficientPrivilege, "permission denied to create database");
-    }
+    if (kind == ast::ObjectKind::kSchema || kind == ast::ObjectKind::kDatabase)
+      co_await authorize_namespace_creation(session_, convert_object_kind(kind));
   }
 
   SessionContext& session_;
@@ -205,6 +199,18 @@ class CommandAuthorizer {
 };
 
 }  // namespace
+
+Task<> authorize_namespace_creation(SessionContext& session, RelationKind kind) {
+  const RoleRights rights = co_await session.access.load_rights();
+  if (rights.is_superuser()) co_return;
+  if (kind == RelationKind::kSchema) {
+    rights.require_privilege(*co_await session.access.load_database(), kCreatePrivilege);
+  } else if (kind == RelationKind::kDatabase) {
+    const auto roles = co_await session.access.load_roles();
+    if (roles->get_role(rights.get_role_oid()).can_create_databases()) co_return;
+    throw SqlError(SqlState::kInsufficientPrivilege, "permission denied to create database");
+  }
+}
 
 Task<> authorize_command(SessionContext& session, const ast::Statement& statement) {
   // Pools and drivers send these unasked, so they must not depend on the catalog's shard.

@@ -11,6 +11,9 @@ namespace tessera {
 // CREATE OR REPLACE and the commands about roles and privileges check further objects themselves.
 Task<> authorize_command(SessionContext& session, const ast::Statement& statement);
 
+// For creating or renaming a schema or a database, and for changing its owner. Other kinds pass.
+Task<> authorize_namespace_creation(SessionContext& session, RelationKind kind);
+
 Task<> require_table_ownership(SessionContext& session, ast::TableName name);
 
 // Returns the OID of `role`, which the current role must be a member of, for a new object.

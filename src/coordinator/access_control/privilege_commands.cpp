@@ -107,11 +107,11 @@ AclItem restrict_grant(SessionContext& session, const ast::GrantStatement& state
 }
 
 void apply_grant(const ast::GrantStatement& statement, AclItem grant, uint32_t owner_oid,
-                 Acl& acl) {
+                 const RoleDirectory& roles, Acl& acl) {
   if (statement.is_revoke || statement.has_grant_option) grant.grant_options = grant.privileges;
   if (statement.is_revoke) {
     if (statement.has_grant_option) grant.privileges = 0;
-    return remove_from_acl(acl, grant, owner_oid, statement.is_cascading);
+    return remove_from_acl(acl, grant, owner_oid, statement.is_cascading, &roles);
   }
   if (statement.has_grant_option) {
     if (grant.grantee_oid == kPublicRoleOid)
@@ -216,7 +216,7 @@ Task<> change_privileges(SessionContext& session, const ast::GrantStatement& sta
     Acl& acl = changed.acl.emplace(get_acl(*entry));
     for (const uint32_t grantee_oid : grantee_oids) {
       grant.grantee_oid = grantee_oid;
-      apply_grant(statement, grant, get_owner_oid(*entry), acl);
+      apply_grant(statement, grant, get_owner_oid(*entry), *roles, acl);
     }
     co_await session.access.replace_privileges(*entry, std::move(changed));
   }
@@ -261,8 +261,11 @@ Task<> reassign_owned_objects(SessionContext& session,
   const uint32_t owner_oid = co_await resolve_new_owner(session, statement.new_owner);
   const std::vector<DescriptorPtr> entries = co_await lock_dependent_entries(session, oids);
   for (const DescriptorPtr& entry : entries) {
-    if (oids.contains(entry->owner_oid) && !is_owned_sequence(*entry))
+    if (oids.contains(entry->owner_oid) && !is_owned_sequence(*entry)) {
+      if (entry->owner_oid != owner_oid)
+        co_await authorize_namespace_creation(session, entry->kind);
       co_await store_owner(session, entry, owner_oid);
+    }
     if (entry->kind != RelationKind::kSchema) continue;
     for (const uint32_t oid : oids)
       co_await reassign_extensions(session, get_catalog_key(*entry), oid, owner_oid);
@@ -272,6 +275,7 @@ Task<> reassign_owned_objects(SessionContext& session,
 Task<> drop_owned_objects(SessionContext& session, const ast::DropOwnedStatement& statement) {
   const std::set<uint32_t> oids = co_await resolve_old_owners(session, statement.roles);
   const std::vector<DescriptorPtr> entries = co_await lock_dependent_entries(session, oids);
+  const RoleRights rights = co_await session.access.load_rights();
   ast::DropStatement drop{.is_cascading = statement.is_cascading};
   ast::ExtensionStatement extension_drop{.action = ast::ExtensionStatement::Action::kDrop,
                                          .is_cascading = statement.is_cascading};
@@ -290,8 +294,14 @@ Task<> drop_owned_objects(SessionContext& session, const ast::DropOwnedStatement
     RelationDescriptor changed = *entry;
     Acl& acl = changed.acl.emplace(get_acl(*entry));
     for (const AclItem& item : get_acl(*entry)) {
-      if (oids.contains(item.grantee_oid))
+      if (!oids.contains(item.grantee_oid)) continue;
+      if (rights.has_rights_of(item.grantor_oid) || rights.has_rights_of(get_owner_oid(*entry))) {
         remove_from_acl(acl, item, get_owner_oid(*entry), /*is_cascading=*/true);
+      } else {
+        session.send_notice(
+            NoticeSeverity::kWarning,
+            {kPrivilegeNotRevoked, R"(no privileges could be revoked for "{}")", entry->name});
+      }
     }
     co_await session.access.replace_privileges(*entry, std::move(changed));
   }

@@ -17,6 +17,7 @@ Task<DescriptorPtr> load_current_entry(SessionContext& session, const RelationDe
 }
 
 Privileges get_required_privileges(const RelationUse& use) {
+  if (use.view_column_reads && std::ranges::count(*use.view_column_reads, true) == 0) return 0;
   const bool reads_column = use.column_reads && std::ranges::count(*use.column_reads, true) > 0;
   return use.privileges | (reads_column ? kSelectPrivilege : 0);
 }
@@ -84,6 +85,16 @@ Task<> authorize_statement(SessionContext& session,
   co_await authorize_qualified_names(session, *compiled->syntax);
   result.can_read_targets = co_await authorize_relation_uses(session, compiled->relation_uses);
   compiled->authorization = result;
+}
+
+Task<> authorize_referential_action(SessionContext& session, QualifiedName table_name,
+                                    Privileges privilege) {
+  const DescriptorPtr table = co_await find_cached_entry(session, table_name);
+  // The action itself reports a missing table. Without a list, the owner has every privilege.
+  if (!table || !table->acl || get_owner_oid(*table) == kBootstrapRoleOid) co_return;
+  const RoleRights rights = co_await session.access.load_rights(get_owner_oid(*table));
+  rights.require_privilege(*table, kSelectPrivilege);
+  rights.require_privilege(*table, privilege);
 }
 
 void hide_row_values(const SessionContext& session, const CompiledStatement& compiled,

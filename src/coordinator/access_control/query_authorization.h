@@ -31,6 +31,10 @@ Task<> authorize_qualified_names(SessionContext& session, const ast::Statement& 
 // Returns whether the role may also read every relation that is written.
 Task<bool> authorize_relation_uses(SessionContext& session, std::span<const RelationUse> uses);
 
+// A referential action needs the owner of its table to have SELECT and `privilege`.
+Task<> authorize_referential_action(SessionContext& session, QualifiedName table_name,
+                                    Privileges privilege);
+
 // Removes the values of rows that the role may not read from an error of `compiled`.
 void hide_row_values(const SessionContext& session, const CompiledStatement& compiled,
                      SqlError& error);

@@ -396,6 +396,9 @@ Task<> ForeignKeyEnforcer::run_action(const ReferenceChange& change, Referential
       values.size() > statements.get_chunk_size(values)) {
     values = order_updates(std::move(values), change.get_key());
   }
+  const bool deletes_rows = !is_update && action == ReferentialAction::kCascade;
+  co_await authorize_referential_action(session_, get_referencing_table(change),
+                                        deletes_rows ? kDeletePrivilege : kUpdatePrivilege);
   Task<> task = statements.run_action(values, is_update, session_.transaction.is_repeatable_read());
   // Only a default can call a function that depends on the role.
   if (action != ReferentialAction::kSetDefault) co_return co_await std::move(task);

@@ -49,6 +49,8 @@ ModificationTarget::ModificationTarget(StatementState& state, const ast::TableNa
   if (table_->sequence) {
     throw SqlError(SqlState::kWrongObjectType, R"(cannot change sequence "{}")", name.name);
   }
+  const std::vector<RelationUse>* uses = state.context.relation_uses;
+  const size_t first_use_index = uses != nullptr ? uses->size() : 0;
   if (table_->kind == RelationKind::kView) {
     const BoundSelect select = expand_view(state, *named_relation_);
     if (!has_single_table(state.context, *named_relation_))
@@ -60,7 +62,7 @@ ModificationTarget::ModificationTarget(StatementState& state, const ast::TableNa
       });
     }
   }
-  column_reads_ = record_relation_write(state, *named_relation_, privileges);
+  column_reads_ = record_relation_write(state, *named_relation_, privileges, first_use_index);
 }
 
 void ModificationTarget::flatten_view(const BoundSelect& select) {

@@ -52,9 +52,16 @@ void record_relation_read(StatementState& state, const ast::TableName& name,
 }
 
 std::deque<bool>* record_relation_write(StatementState& state, const RelationDescriptor& relation,
-                                        Privileges privileges) {
+                                        Privileges privileges, size_t first_use_index) {
   if (state.context.relation_uses == nullptr) return nullptr;
   const auto column_reads = std::make_shared<std::deque<bool>>(relation.columns.size());
+  // Each updatable view has one FROM item, which is bound before its subqueries.
+  const RelationDescriptor* source = &relation;
+  for (RelationUse& use : std::span(*state.context.relation_uses).subspan(first_use_index)) {
+    if (use.view != source) break;
+    use.view_column_reads = column_reads;
+    source = use.relation;
+  }
   record_through_views(state.context, {&relation, nullptr, privileges, column_reads});
   return column_reads.get();
 }

@@ -21,13 +21,16 @@ struct RelationUse {
   std::shared_ptr<std::deque<bool>> column_reads = nullptr;
   // Identifies the use while the statement is bound.
   const ast::TableName* syntax = nullptr;
+  // For the source of a modified view: that view's `column_reads`. Without one, no row is read.
+  std::shared_ptr<const std::deque<bool>> view_column_reads = nullptr;
 };
 
 void record_relation_read(StatementState& state, const ast::TableName& name,
                           const RelationDescriptor& relation);
-// Returns the flags that the target's scope must set, or null if nothing is recorded.
+// Returns the flags that the target's scope must set, or null if nothing is recorded. The uses
+// in the query of a view `relation` start at `first_use_index`.
 std::deque<bool>* record_relation_write(StatementState& state, const RelationDescriptor& relation,
-                                        Privileges privileges);
+                                        Privileges privileges, size_t first_use_index);
 // `select` has a locking clause, and its FROM has been bound.
 void record_row_locks(StatementState& state, const ast::SelectStatement& select,
                       const ast::LockingClause& locking);

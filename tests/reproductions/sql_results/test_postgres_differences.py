@@ -301,3 +301,21 @@ def test_expanded_row_has_column_aliases(check_last_result):
         "SELECT max(key) FROM (SELECT (item).* FROM items item (key)) expanded",
         expected=[(10,)],
     )
+
+
+@known_bug
+def test_unused_with_query_needs_no_privilege(check_last_result):
+    check_last_result(
+        "BEGIN; CREATE ROLE guest; SET ROLE guest",
+        "WITH unused AS (TABLE items) SELECT 1",
+        expected=[(1,)],
+    )
+
+
+@known_bug
+def test_regtype_needs_schema_usage(check_last_result):
+    check_last_result(
+        "BEGIN; CREATE ROLE guest; REVOKE USAGE ON SCHEMA public FROM PUBLIC; SET ROLE guest",
+        "SELECT 'order_state'::regtype",
+        expected="42704",
+    )

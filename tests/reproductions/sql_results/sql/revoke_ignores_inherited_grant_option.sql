@@ -1,0 +1,13 @@
+CREATE ROLE grantors;
+CREATE ROLE grantor IN ROLE grantors;
+CREATE ROLE grantee;
+CREATE TABLE payments (id int);
+GRANT SELECT ON payments TO grantors, grantor WITH GRANT OPTION;
+SET ROLE grantor;
+GRANT SELECT ON payments TO grantee;
+RESET ROLE;
+SELECT 'control', has_table_privilege('grantee', 'payments', 'SELECT');
+REVOKE SELECT ON payments FROM grantor CASCADE;
+SELECT has_table_privilege('grantee', 'payments', 'SELECT');
+DROP TABLE payments;
+DROP ROLE grantors, grantor, grantee;
