@@ -1,6 +1,7 @@
 #include "replication/log/log_writer.h"
 
 #include "replication/log/log_format.h"
+#include "replication/protocol_constants.h"
 
 namespace tessera {
 namespace {
@@ -40,13 +41,20 @@ void LogWriter::call_when_durable(Callback callback) {
   waiters_.push_back({opened_batch_count_, std::move(callback)});
 }
 
+// A busy event loop learns of a finished sync late, but runs no ticks meanwhile.
+Duration LogWriter::discount_loop_stalls(Duration sync_delay) const {
+  return std::min(sync_delay, sample_tick_duration_ + kReplicationTickInterval);
+}
+
 Duration LogWriter::sample_sync_delay(EventLoop& loop) {
   const TimePoint now = loop.get_time();
-  if (sample_start_time_) return std::max(sampled_sync_delay_, now - *sample_start_time_);
+  if (sample_start_time_)
+    return std::max(sampled_sync_delay_, discount_loop_stalls(now - *sample_start_time_));
   const Duration previous_delay = sampled_sync_delay_;
   sample_start_time_ = now;
+  sample_tick_duration_ = {};
   call_when_durable([this, &loop, now] {
-    sampled_sync_delay_ = loop.get_time() - now;
+    sampled_sync_delay_ = discount_loop_stalls(loop.get_time() - now);
     sample_start_time_.reset();
   });
   return previous_delay;

@@ -28,6 +28,7 @@ class LogWriter {
   // handle_tick, so a stall of the event loop does not add to it.
   [[nodiscard]] Duration get_stall_duration() const { return stall_duration_; }
   void handle_tick(Duration interval) {
+    sample_tick_duration_ += interval;
     if (durable_batch_count_ < opened_batch_count_) stall_duration_ += interval;
   }
 
@@ -44,6 +45,7 @@ class LogWriter {
   };
 
   void open_batch();
+  [[nodiscard]] Duration discount_loop_stalls(Duration sync_delay) const;
 
   SharedLog& shared_log_;
   const size_t loop_index_;
@@ -58,6 +60,8 @@ class LogWriter {
   std::deque<Waiter> waiters_;
   std::optional<TimePoint> sample_start_time_;
   Duration sampled_sync_delay_{};
+  // The sum of the tick intervals since `sample_start_time_`.
+  Duration sample_tick_duration_{};
   Duration stall_duration_{};
 };
 
