@@ -439,3 +439,16 @@ No run that finished had any other violation than those below; the 40001 under R
 
 During each of the last column's three failures, one DDL statement was open for 40 to 60 s, beside a backup of 33 to 160 s. A failback aborts
 no transaction, so it waits for those. None of these runs was repeated on a quiet machine.
+
+## After the migration of open transactions
+
+A failback now [takes such transactions along](bugs/open-transactions-prevent-failback.md). Each run had 200 s of faults and unchanged limits, on eight cores
+of a machine with load averages of 25 to 145. These are all runs.
+
+| Seed | Before, on 662c052c | First version of the migration | With the fixes of hung disks, refusals and reads |
+|---|---|---|---|
+| 92101 | Passed | Passed | Passed |
+| 94106 | Passed | Passed | Passed |
+
+The seeds also passed once without the fix, so the evidence for it is in the directed tests. As a stress test, 92107 ran on a build that migrates in every
+drain, also those of moves. It had over 300 migrations and no violation.

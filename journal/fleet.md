@@ -286,3 +286,11 @@ The target of 85% is missed. About half of the gain over the earlier 64% is a sl
 **A failed load.** At the start of the second cluster, the controller suspected three healthy workers within 1.5 s of placing the shards, because their probes were late. It moved
 their primaries, and moved them back 4 s later. `tessera bench load` had started right after `tessera admin wait`, and failed in its second `create_distributed_table`; my script
 did not keep the error. It does not retry, and a second load succeeded. The later starts waited 5 s before loading. TLS handshakes at the start are the first suspect.
+
+## K50 and K52 on one machine
+
+Neither recurred on eight cores, which does not rule them out on a fleet.
+
+- **K50.** Three starts of 40 workers with TLS, each followed at once by `tessera bench load`, had no suspicion and no error.
+- **K52.** Three runs of the skewed mix at 2,000 transactions/s, right after a load of 100,000 listings, had maximum latencies of 10, 42 and 14 ms and no retry.
+  A closed loop of 300 clients reached 2.2 to 2.4 s, and was no faster in its eighth second than in its first two. That fits a queue on the hottest rows, not new tables.
