@@ -8,12 +8,13 @@
 controller suspects only one of three workers at a time, and every wait for the log ends only when the primary stops. `ANALYZE` had hidden that with a timeout of its own.
 `VACUUM` waited for the disk of every live worker.
 
-**Fix:** Each replica reports how long its log has finished no sync, counted in ticks. It is no part of a majority after 2 s plus four times the shortest stall
-among the replicas, or after 15 s. A first version counted only the primary's own disk, and failed the tests. After 10 s, a worker also fails
+**Fix:** Each replica reports how long its log has finished no sync, counted in ticks. It is no part of a majority after 8 s. A rule of 2 s plus four times
+the shortest stall among the replicas was dropped: it stops a healthy shard as soon as one replica finishes a slow sync before the others.
+Counting only the primary's own disk failed the tests. After 10 s, a worker also fails
 its `VACUUM` and `ANALYZE` requests, which can be blocked in a read. The client gets a warning.
 
 **Cost:** Such a stall aborts the shard's open transactions, which used to wait.
 
-**Limit:** A statement that arrives as the disks hang gets its error after 5 to 6 s: 2 s until the primary stops, and 3 s of waiting for a failover.
+**Limit:** A statement that arrives as the disks hang gets its error after about 11 s, not within the 3 s of REP-2: 8 s until the primary stops, and 3 s of waiting for a failover.
 
 **Tests:** `test_primary_with_hung_disk_never_refuses` and `test_maintenance_waits_for_hung_disks`.

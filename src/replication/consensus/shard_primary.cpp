@@ -12,8 +12,8 @@ namespace {
 // A learner becomes a member when it lacks at most this many entries, so commits do not stall.
 constexpr LogIndex kMaxPromotionLag = 1000;
 constexpr Duration kFollowerStallTimeout = 1s;
-constexpr int kDiskStallFactor = 4;
-constexpr Duration kMaxDiskStallDuration = 15s;
+// One sync of a large frame can take seconds on an overloaded machine.
+constexpr Duration kHungDiskTimeout = 8s;
 
 }  // namespace
 
@@ -328,23 +328,16 @@ bool ShardPrimary::check_or_renew_lease(TimePoint now, Timestamp timestamp) {
   return false;
 }
 
-// A worker with a hung disk still answers heartbeats. A stall of all replicas, as on one overloaded
-// disk, counts only after kMaxDiskStallDuration.
+// A worker with a hung disk still answers heartbeats.
 bool ShardPrimary::has_majority(TimePoint now) const {
-  absl::InlinedVector<Duration, 6> stall_durations;
-  if (is_local_voter_) stall_durations.push_back(context_.log_writer.get_stall_duration());
-  for (const Follower& follower : followers_) {
-    if (follower.is_voter && follower.is_attached && !follower.link->is_peer_down() &&
-        follower.link->has_contact(now) &&
-        follower.copy_start_time.value_or(now) > now - kMajorityLossTimeout) {
-      stall_durations.push_back(follower.link->get_log_stall_duration());
-    }
-  }
-  if (stall_durations.size() < majority_size_) return false;
-  std::ranges::sort(stall_durations);
-  return stall_durations[majority_size_ - 1] <=
-         std::min<Duration>(kMajorityLossTimeout + kDiskStallFactor * stall_durations[0],
-                            kMaxDiskStallDuration);
+  const size_t follower_count = std::ranges::count_if(followers_, [now](const Follower& follower) {
+    return follower.is_voter && follower.is_attached && !follower.link->is_peer_down() &&
+           follower.link->has_contact(now) &&
+           follower.link->get_log_stall_duration() < kHungDiskTimeout &&
+           follower.copy_start_time.value_or(now) > now - kMajorityLossTimeout;
+  });
+  const bool is_disk_hung = context_.log_writer.get_stall_duration() >= kHungDiskTimeout;
+  return follower_count + (is_local_voter_ && !is_disk_hung ? 1 : 0) >= majority_size_;
 }
 
 bool ShardPrimary::has_disk_space(DiskWriteKind kind) const {

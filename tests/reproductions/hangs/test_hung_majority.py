@@ -18,7 +18,7 @@ def test_primary_with_hung_disk_never_refuses(start_cluster, disk_faults):
     for name in cluster.list_nodes("worker")[:2]:
         cluster.hang_disk(name)
     send_statement(connection, "INSERT INTO events SELECT generate_series(1, 100)")
-    sqlstate = receive_sqlstate(connection, timeout_seconds=12)
+    sqlstate = receive_sqlstate(connection, timeout_seconds=15)
     check_promise(sqlstate in ("08007", "40001"), f"expected 08007 or 40001; got {sqlstate}")
 
 
