@@ -68,6 +68,9 @@ def test_corrupt_log_is_repaired_at_startup(loaded_cluster):
 
 
 def test_corrupt_table_file_stops_the_worker_and_is_repaired(loaded_cluster):
+    # Otherwise a running compaction or the block cache can hold an intact copy of the block.
+    with loaded_cluster.open_connection() as connection:
+        connection.execute("VACUUM FULL")
     overwrite_bytes(loaded_cluster, "worker-1", "rocksdb/*.sst")
     wait_until(lambda: has_all_documents(loaded_cluster))
     assert "worker-1" not in loaded_cluster.get_pids()
