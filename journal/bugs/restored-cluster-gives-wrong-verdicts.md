@@ -10,6 +10,7 @@ again. Later they returned `committed` for payments that it lacked.
 **Fix:** The manifest records an id of the source. The restore asks the controller to skip all blocks up to 2,048
 beyond it, plus a random number below 1,024. That bound is part of the cluster map: coordinators allocate above it, and
 return NULL below it without asking a shard. An older backup counts from block 0.
+Workers save each map that changes the bound. At first they did not, and a review found that a crash with a loss of etcd forgot it.
 
 A first block that depends on the time would also cover `pg_restore`. It was not chosen because every id would
 then exceed 2^53, where JavaScript numbers lose precision.
@@ -19,4 +20,4 @@ cluster before the restore has begun are still wrong, and after `pg_restore` the
 `tessera_skip_xact_ids`. Two clusters that are restored from one backup share a block with a probability of about 1 in
 1,024 for each block that they use.
 
-**Tests:** `test_restored_cluster_gives_wrong_verdicts`.
+**Tests:** `test_restored_cluster_gives_wrong_verdicts` and `test_etcd_loss_forgets_skipped_ids`.

@@ -1,5 +1,9 @@
 """A restored cluster does not mistake the source's transaction ids for its own."""
 
+import time
+
+import pytest
+
 from reproductions.harness.promises import check_equal, check_promise
 from reproductions.harness.statements import run_statement
 
@@ -27,3 +31,22 @@ def test_restored_cluster_gives_wrong_verdicts(start_cluster, tmp_path):
     target.create_role("client")
     client = target.open_role_connection("client")
     assert run_statement(client, "SELECT tessera_skip_xact_ids(0)") == "42501"
+
+
+@pytest.mark.exclusive
+def test_etcd_loss_forgets_skipped_ids(start_cluster, tmp_path):
+    """TX-3, REP-7: the source's ids have no status after a crash that also loses etcd."""
+    source, target = (start_cluster(workers=3, threads=1) for _ in range(2))
+    source.run_script("CREATE TABLE payments (id bigint)")
+    source_id = source.open_session().fetch_value(PAYMENT)
+    source.run_tool("backup", tmp_path / "backup")
+    # The node records of a new cluster change during its first seconds, which saves the map.
+    time.sleep(5)
+    target.run_tool("restore", tmp_path / "backup")
+    target.kill_nodes()
+    for name in target.list_nodes("etcd"):
+        target.wipe_node(name)
+    time.sleep(3)
+    target.start_nodes()
+    query = f"SELECT tessera_resolve_xact({source_id}), (SELECT count(*) FROM payments)"
+    check_equal(run_statement(target.open_connection(), query), [(None, 1)])
