@@ -44,6 +44,35 @@ def test_serializable_misses_insert_beside_index_drop(database, command, wait_co
     check_promise(booking_count == 1, f"expected 1 booking; got {booking_count}")
 
 
+@pytest.mark.parametrize("key", ["seat", "seat, event_id"])
+def test_interrupted_index_drop_fails_serializable_writes(database, key):
+    """ISO-3, CON-1: writes beside an invalid index fail only if a row that they read changes."""
+    migration, writer = database.open_session(), database.open_session()
+    migration.run_query(
+        f"""CREATE TABLE tickets (event_id int, seat int);
+        SELECT create_distributed_table('tickets', 'event_id');
+        CREATE UNIQUE INDEX tickets_seat ON tickets ({key})"""
+    )
+    writer.run_query("BEGIN; INSERT INTO tickets VALUES (1, 1)")
+    migration.run_query("SET lock_timeout = '300ms'")
+    while migration.fetch_value(
+        "SELECT indisvalid FROM pg_index WHERE indexrelid = 'tickets_seat'::regclass"
+    ):
+        assert "55P03" in migration.try_query("DROP INDEX CONCURRENTLY tickets_seat")
+    migration.run_query("RESET lock_timeout")
+    writer.run_query("COMMIT; SET default_transaction_isolation = serializable")
+    upsert = "INSERT INTO tickets VALUES (1, 1), (1, {}) ON CONFLICT DO NOTHING"
+    rollback = "SAVEPOINT early; INSERT INTO tickets VALUES (1, 9); ROLLBACK TO early"
+    for script in (upsert.format(2), f"{rollback}; INSERT INTO tickets VALUES (1, 3)"):
+        result = writer.try_query(f"BEGIN; {script}; COMMIT")
+        check_promise("ERROR" not in result, f"expected a commit; got {result}")
+
+    writer.run_query(f"BEGIN; {upsert.format(4)}")
+    migration.run_query("DELETE FROM tickets WHERE seat = 1")
+    assert "40001" in writer.try_query("COMMIT")
+    assert migration.fetch_value("SELECT sum(seat) FROM tickets") == 2 + 3
+
+
 def test_serializable_duplicate_after_reindex(database):
     """ISO-7: the duplicate of a key that the transaction read as absent gives 40001."""
     reader, writer = database.open_session(), database.open_session()

@@ -85,6 +85,14 @@ void ReadValidator::record_read(const RequestTarget& target, RelationId relation
   read_ranges_.push_back(make_read_range(target.primary->get_shard_id(), relation_id, range));
 }
 
+void ReadValidator::record_write_probe(const RequestTarget& target, RelationId relation_id,
+                                       std::string_view key) {
+  if (context_.request.reports_reads() &&
+      target.primary->get_relation(relation_id).version != kDroppingIndexVersion) {
+    record_read(target, relation_id, {.start = std::string(key), .is_single_key = true});
+  }
+}
+
 void ReadValidator::record_increment(const RequestTarget& target, RelationId relation_id,
                                      std::string_view key) {
   if (!context_.request.reports_reads()) return;

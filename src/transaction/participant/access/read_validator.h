@@ -14,6 +14,10 @@ class ReadValidator {
 
   // Under SERIALIZABLE: the result depends on `range`, which no lock protects.
   void record_read(const RequestTarget& target, RelationId relation_id, const KeyRange& range);
+  // The same for a key that a write has probed or changed. It omits the entries of an index that is
+  // being dropped, which never validate: the write also reads or locks each entry's table row.
+  void record_write_probe(const RequestTarget& target, RelationId relation_id,
+                          std::string_view key);
   // Takes back the read of a row: its escrow lock protects the columns that an increment uses.
   void record_increment(const RequestTarget& target, RelationId relation_id, std::string_view key);
   // Moves the ranges that have been read since the last call to `response`.

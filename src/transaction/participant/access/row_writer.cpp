@@ -124,7 +124,7 @@ Task<std::optional<ConflictingRow>> RowWriter::find_conflicting_row(ShardId shar
   const LockModes held_modes = has_entry ? known->second.lock.get_modes(transaction) : 0;
   // A rollback reports only the locks that it releases, and not those that it downgrades.
   if (context_.request.reports_reads() && (!locks_existing_row || held_modes != 0)) {
-    validator_.record_read(target, relation_id, {.start = std::string(key), .is_single_key = true});
+    validator_.record_write_probe(target, relation_id, key);
   }
   const bool can_have_changed =
       (held_modes & (RowEntry::kWriteModes | get_mode_bit(kEscrowLock))) != 0;
@@ -177,7 +177,7 @@ void RowWriter::release_unused_lock(ShardId shard_id, RelationId relation_id,
   const auto row = locks.get_rows().find(RowIdView(relation_id, key));
   if (row == locks.get_rows().end() || !row->second.writes.empty()) return;
   if (transaction.spill && transaction.spill->resident_rows.contains(&row->second)) return;
-  validator_.record_read(target, relation_id, {.start = std::string(key), .is_single_key = true});
+  validator_.record_write_probe(target, relation_id, key);
   // A savepoint refers to the locks that precede it by their number.
   const auto& log = transaction.undo_log;
   const size_t kept_count = log ? log->count_marked_rows() : 0;
