@@ -6,7 +6,8 @@
 
 **Cause:** The first locking request takes the id, and this statement sent none.
 
-**Fix:** A write that ends without an id takes the reserved one.
+**Fix:** A write that ends without an id takes the reserved one. A review found that this missed writes in `WITH`, which now
+count too. A `SELECT ... FOR UPDATE` that sends no locking request remains a read, and keeps the reservation.
 
 **Cost:** Such a statement logs a commit.
 

@@ -228,6 +228,11 @@ bool writes_only_temporary_tables(const CompiledStatement& compiled) {
   return has_write;
 }
 
+bool is_modifying_plan(const StatementPlan& plan) {
+  return plan.command != CommandKind::kSelect ||
+         std::ranges::any_of(plan.ctes, &CtePlan::is_modifying);
+}
+
 // Whether the plan could lock rows beyond the first `max_row_count`.
 bool locks_unread_rows(const CompiledStatement& compiled, size_t max_row_count) {
   return max_row_count < compiled.max_row_count && !compiled.locks_on_demand &&
@@ -473,9 +478,8 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
           co_await target_locks.retain_targets(statement.compiled->relation_uses);
         if (!is_select && progress.row_count > 0) target_locks.record_write();
         // A write that has locked nothing must not leave its reserved id to the next one.
-        if (starts_plan && plan->command != CommandKind::kSelect &&
-            transaction.get_id_reservation().get_pending_id() != 0 &&
-            !transaction.has_transaction_id())
+        if (starts_plan && transaction.get_id_reservation().get_pending_id() != 0 &&
+            is_modifying_plan(*plan) && !transaction.has_transaction_id())
           co_await transaction.acquire_transaction_id();
         writer.finish_result();
       } else if (!portal.view && plan != nullptr && plan->takes_locks && can_suspend_plan(*plan)) {

@@ -11,6 +11,7 @@ from reproductions.harness.promises import check_equal
         "UPDATE orders SET total = 1 WHERE code = 7",
         "DELETE FROM orders WHERE false",
         "INSERT INTO orders SELECT * FROM orders",
+        "WITH deleted AS (DELETE FROM orders WHERE code = 7 RETURNING 1) TABLE deleted",
     ],
 )
 def test_write_without_match_keeps_reserved_id(database, statement):
