@@ -1,5 +1,7 @@
 """A dropped sequence leaves no state."""
 
+import time
+
 import pytest
 
 from reproductions.harness.promises import check_promise, known_bug
@@ -52,3 +54,12 @@ def test_rolled_back_sequence_leaves_no_row(start_cluster):
         wait_until(lambda: session.fetch_value(ROW_COUNT_QUERY) - row_count < 5, 60),
         "the rows remain",
     )
+
+
+def test_sequence_removal_appears_as_client(start_cluster):
+    """MON-2: pg_stat_activity lists no session while the removal of a sequence's row is delayed."""
+    session = start_cluster(workers=3, shards=1, coordinators=1).open_session()
+    session.run_query("CREATE TABLE items (id serial); DROP TABLE items")
+    time.sleep(0.5)
+    query = "SELECT count(*) FROM pg_stat_activity WHERE pid = 0"
+    check_promise(wait_until(lambda: session.fetch_value(query) == 0, 15), "pid 0 is listed")
