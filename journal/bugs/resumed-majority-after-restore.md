@@ -14,6 +14,17 @@ Meanwhile the worker refuses the membership lease to coordinators that it did no
 now needs that lease too. A coordinator that ran during the pause would have learned of the abandonment.
 The restored leader can send such workers high map versions, so abandoned data is now also recognized by its incarnation.
 
+That alone cost availability, as an independent model run that reviewed the fix found. Two separate pauses during an outage of the
+controllers prevented a later failover, and a host's stall of 3 s with one machine down blocked new coordinators. So a resumed
+worker now asks for evidence with each heartbeat, and any of these ends its suspicion:
+
+- A quorum of one of its shards knows no abandonment of it: all replicas, or a majority with one that is not suspect itself.
+- A coordinator that registered before the pause knows none.
+- The last leader that confirmed its map has run since then, has noticed no restore, and has published no map that the worker lacks.
+
+The last two can have been paused with the worker, so they are no proof, and count only for a pause of at most 60 s. Pauses
+with no evidence between them count as one.
+
 A new epoch for such a shard was rejected: a stall of one host would then stop a degraded cluster that had been serving.
 The identity of etcd shows nothing, because a copy of its directory keeps its cluster and member ids.
 
@@ -23,11 +34,18 @@ controllers had crashed. They must then keep committing for a coordinator on the
 the third commit alone. After the restore, no running node can tell the two runs apart either, and waiting for
 the third worker would break REP-4 after the loss of a machine that also ran the only controller.
 
-**Cost:** If all running workers are paused while a third replica is down and a controller restarts or is down, new coordinators
-and new primaries wait until that replica returns or is abandoned.
+The loss also remains possible, by reasoning, if the abandonment and the death of all informed nodes fit into a pause of 60 s,
+and a coordinator or the last leader was paused or cut off too and survives. To those nodes, that is a stall with one machine down.
+
+**Cost:** New coordinators and new primaries wait until a missing replica returns or is abandoned if all of these hold:
+
+- All running workers were paused, and that replica has not answered since they resumed.
+- A controller is down or has restarted, and the leader's term has ended.
+- The pause exceeded 60 s, or neither a coordinator nor the last leader has outlived it.
 
 **Tests:** `test_replaced_majority_loses_commits`, whose case `partition` is an expected failure, and
 `test_resumed_majority_serves`. The former used to demand the rows while their only replica was down. It now demands 40001,
 and all rows after that replica's return.
 `test_replaced_worker_and_uninformed_replica_lose_commits` looks the same to the resumed workers, so it now accepts 40001
-until the third is back.
+until the third is back. Its case `partition`, in which no worker is paused, still demands an answer without the third.
+tests/reproductions/hangs/test_resumed_workers.py has a test for each kind of evidence.

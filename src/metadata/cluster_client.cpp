@@ -13,6 +13,7 @@
 #include "metadata/map_file.h"
 #include "metadata/map_history.h"
 #include "metadata/membership.pb.h"
+#include "metadata/pause_monitor.h"
 #include "metadata/usage_marker.h"
 
 namespace tessera {
@@ -28,8 +29,6 @@ constexpr Duration kHandoverPollInterval = 50ms;
 // The new primaries need this worker's votes to skip its leases, and coordinators need the new map.
 constexpr Duration kHandoverGracePeriod = 300ms;
 constexpr Duration kCleanStopTimeout = 500ms;
-// The 3 s of silence that an abandonment requires, less a heartbeat interval and the clock drift.
-constexpr Duration kMinAbandonablePause = 2500ms;
 
 void merge_report(const LoopReport& report, proto::NodeHeartbeatRequest& request) {
   request.mutable_lagging_shards()->Add(report.lagging_shards.begin(), report.lagging_shards.end());
@@ -122,6 +121,10 @@ class HeartbeatClient final : public ClusterClient {
           wake_sender();
           prober_.watch_target(request.node_id());
         });
+    rpc_node_.register_handler<proto::AbandonmentRequest>(
+        [this](const proto::AbandonmentRequest& request, RpcCaller caller) {
+          rpc_node_.send_response(caller, report_abandonment(request));
+        });
     if (role == NodeRole::kWorker) {
       rpc_node_.register_handler<proto::ClusterMapRequest>(
           [this](const proto::ClusterMapRequest& request, RpcCaller caller) {
@@ -213,8 +216,8 @@ class HeartbeatClient final : public ClusterClient {
       has_running_statement_ = std::exchange(has_reported_statement_, false);
       if (std::exchange(is_active_, false)) prober_.mark_active();
       *request_.mutable_peer_health() = peer_health_;
-      detect_pause();
-      request_.set_has_resumed(map_before_pause_ != nullptr);
+      request_.set_has_resumed(detect_pause());
+      pause_monitor_.request_evidence(node_, newest_map_.map().history());
       if (loop_.get_time() < idle_deadline_ && is_idle_heartbeat(request_)) {
         // An omitted heartbeat lacks no response.
         leader_response_time_ = loop_.get_time();
@@ -227,14 +230,10 @@ class HeartbeatClient final : public ClusterClient {
     }
   }
 
-  // A paused worker can have been abandoned, and restored metadata does not show that.
-  void detect_pause() {
-    const TimePoint now = loop_.get_time();
-    const TimePoint previous_time = std::exchange(pause_check_time_, now);
-    if (is_coordinator() || map_->shards.empty() || now - previous_time < kMinAbandonablePause)
-      return;
-    resumption_time_ = now;
-    if (map_before_pause_ == nullptr) map_before_pause_ = map_;
+  // Returns true if this process can have been abandoned during a pause.
+  bool detect_pause() {
+    if (!is_coordinator()) pause_monitor_.detect_pause(map_);
+    return pause_monitor_.get_map_before_pause() != nullptr;
   }
 
   // A blocked loop delays the heartbeat, so the controller treats it as a failure of the node. For
@@ -251,7 +250,7 @@ class HeartbeatClient final : public ClusterClient {
     request_.set_leader_term_token(leader_term_token_);
     request_.mutable_unverified_shards()->Add(unverified_shards_.begin(), unverified_shards_.end());
     request_.set_cluster_id(newest_map_.map().cluster_id());
-    if (has_unconfirmed_shard_ || map_before_pause_ != nullptr) {
+    if (has_unconfirmed_shard_ || pause_monitor_.get_map_before_pause() != nullptr) {
       request_.mutable_controller_addresses()->Add(controller_addresses_.begin(),
                                                    controller_addresses_.end());
     }
@@ -327,8 +326,7 @@ class HeartbeatClient final : public ClusterClient {
                   receive_response(index, result.response);
                   if (result.response.has_confirmed_shard() &&
                       result.response.delta().version() <= map_->version) {
-                    map_confirmation_time_ = std::max(map_confirmation_time_, now);
-                    if (now >= resumption_time_) map_before_pause_.reset();
+                    pause_monitor_.record_confirmation(controller_addresses_[index], now);
                   }
                 } else if (last_leader_index_ == index) {
                   record_leader_failure(result.status);
@@ -353,16 +351,28 @@ class HeartbeatClient final : public ClusterClient {
       return node != map.nodes.end() && node->second.incarnation == request.incarnation();
     };
     // Only a coordinator that ran during the pause would have learned of an abandonment.
-    detect_pause();
-    if (map_before_pause_ != nullptr && !is_member(*map_before_pause_)) return response;
+    if (detect_pause() && !is_member(*pause_monitor_.get_map_before_pause())) return response;
     response.set_map_version(map_->version);
     response.set_is_member(is_member(*map_));
     if (request.shard_id() < map_->shards.size())
       response.set_replicas_version(map_->shards[request.shard_id()].replicas_version);
-    if (map_confirmation_time_ == TimePoint::min()) return response;
-    const Duration age = loop_.get_time() - map_confirmation_time_;
+    const TimePoint confirmation_time = pause_monitor_.get_confirmation_time();
+    if (confirmation_time == TimePoint::min()) return response;
+    const Duration age = loop_.get_time() - confirmation_time;
     response.set_map_age_nanoseconds(age.count());
     if (age > kHeartbeatInterval && loop_.get_time() < idle_deadline_) wake_sender();
+    return response;
+  }
+
+  proto::AbandonmentResponse report_abandonment(const proto::AbandonmentRequest& request) {
+    proto::AbandonmentResponse response;
+    const auto node = map_->nodes.find(request.node_id());
+    if (node == map_->nodes.end() || request.shard_id() >= map_->shards.size()) return response;
+    response.set_is_member(node->second.incarnation == request.incarnation() &&
+                           node->second.abandonment_version <= request.incarnation());
+    response.set_is_epoch_verified(!map_->shards[request.shard_id()].is_epoch_unverified);
+    response.set_has_resumed(detect_pause());
+    response.set_registration_age_nanoseconds((loop_.get_time() - registration_time_).count());
     return response;
   }
 
@@ -544,6 +554,7 @@ class HeartbeatClient final : public ClusterClient {
     recorded_log_id_ = node.final_log_id();
     if (node_.incarnation() == 0) {
       spdlog::info("registered {} with incarnation {}", node.name(), node.incarnation());
+      registration_time_ = loop_.get_time();
       node_.set_incarnation(node.incarnation());
       node_.set_incarnation_term_token(node.incarnation_term_token());
     }
@@ -560,6 +571,7 @@ class HeartbeatClient final : public ClusterClient {
   std::atomic<Timestamp> min_clock_timestamp_ = 0;
 
   proto::ClusterNodeRecord node_;
+  TimePoint registration_time_;
   uint64_t replaced_incarnation_ = 0;
   std::shared_ptr<const ClusterMap> map_ = std::make_shared<ClusterMap>();
   uint32_t worker_count_ = 0;
@@ -575,10 +587,7 @@ class HeartbeatClient final : public ClusterClient {
   // The last process that has saved a map in the data directory before this one.
   proto::ClusterNodeRecord predecessor_;
   bool is_unclosed_copy_ = false;
-  // Not null while NodeHeartbeatRequest.has_resumed is true.
-  std::shared_ptr<const ClusterMap> map_before_pause_;
-  TimePoint pause_check_time_;
-  TimePoint resumption_time_ = TimePoint::min();
+  PauseMonitor pause_monitor_{rpc_node_};
   bool must_save_map_ = false;
   bool has_progress_ = false;
   bool is_stopping_ = false;
@@ -597,8 +606,6 @@ class HeartbeatClient final : public ClusterClient {
   std::optional<size_t> last_leader_index_;
   bool is_leader_unreachable_ = false;
   TimePoint leader_response_time_;
-  // When the last heartbeat was sent whose response showed `map_` to be current.
-  TimePoint map_confirmation_time_ = TimePoint::min();
   bool has_idle_interval_ = false;
   // Idle heartbeats are omitted until then.
   TimePoint idle_deadline_ = TimePoint::min();

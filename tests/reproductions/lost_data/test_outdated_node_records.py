@@ -106,7 +106,8 @@ def test_replaced_worker_votes_after_etcd_restore(start_partitioned_cluster):
     check_equal(count_rows(cluster), ROW_COUNT)
 
 
-def test_replaced_worker_and_uninformed_replica_lose_commits(start_partitioned_cluster):
+@pytest.mark.parametrize("fault", ["pause", pytest.param("partition", marks=pytest.mark.exclusive)])
+def test_replaced_worker_and_uninformed_replica_lose_commits(start_partitioned_cluster, fault):
     """P1, REP-7: a restore loses no commit, although no running node knows of a successor."""
     cluster = start_partitioned_cluster(workers=4, shards=1)
     remove_node(cluster, "worker-4")
@@ -115,7 +116,11 @@ def test_replaced_worker_and_uninformed_replica_lose_commits(start_partitioned_c
     session.run_query("SELECT tessera_move_shard(0, 'worker-2')")
     assert cluster.wait_for_catch_up()
     cluster.save_etcd_snapshot()
-    cluster.pause_nodes("worker-1", "worker-3")
+    lost_workers = ["worker-1", "worker-3"]
+    if fault == "pause":
+        cluster.pause_nodes(*lost_workers)
+    else:
+        cluster.block_links(lost_workers, sorted(set(cluster.list_nodes()) - set(lost_workers)))
     controllers = cluster.list_nodes("controller")
     # After 3 s, no map or entry is sent to the socket buffers of the paused workers.
     time.sleep(4)
@@ -125,9 +130,12 @@ def test_replaced_worker_and_uninformed_replica_lose_commits(start_partitioned_c
     restarted_nodes = ["etcd-1", *controllers, *cluster.list_nodes("coordinator")]
     cluster.kill_nodes("worker-2", "worker-4", *restarted_nodes)
     cluster.restore_etcd_snapshot()
-    cluster.signal_nodes(signal.SIGCONT, "worker-1", "worker-3")
+    cluster.signal_nodes(signal.SIGCONT, *lost_workers)
+    cluster.heal_network()
     cluster.restart_nodes(*restarted_nodes)
     expected_count = ROW_COUNT if is_acknowledged else 0
+    if fault == "partition":
+        check_equal(count_rows(cluster), expected_count)
     # The resumed workers cannot tell this from their abandonment, and can refuse.
     result = retry_query(cluster.open_session(), "SELECT count(*) FROM items", 3)
     check_promise(result.rows == [(expected_count,)] or result.sqlstate == "40001", str(result))
@@ -247,7 +255,7 @@ def test_replaced_majority_loses_commits(start_partitioned_cluster, fault):
 @pytest.mark.exclusive
 @pytest.mark.parametrize("controllers_restart", [False, True])
 def test_resumed_majority_serves(start_partitioned_cluster, controllers_restart):
-    """REP-1: after a pause of all nodes, only restarted controllers need the third replica."""
+    """REP-1: two of three replicas serve after a pause of all nodes."""
     cluster = start_partitioned_cluster(workers=3, shards=1)
     cluster.open_session().run_query(f"CREATE TABLE items (id int); {INSERTION}")
     cluster.kill_nodes("worker-3", "coordinator-1")
@@ -259,6 +267,4 @@ def test_resumed_majority_serves(start_partitioned_cluster, controllers_restart)
         cluster.restart_nodes(*cluster.list_nodes("controller"))
     cluster.signal_nodes(signal.SIGCONT, *paused_nodes)
     cluster.restart_nodes("coordinator-1")
-    if controllers_restart:
-        run_admin_until_accepted(cluster, "abandon", "worker-3", "--accept-data-loss")
     check_equal(count_rows(cluster), ROW_COUNT)
