@@ -447,8 +447,8 @@ of a machine with load averages of 25 to 145. These are all runs.
 
 | Seed | Before, on 662c052c | First version of the migration | With the fixes of hung disks, refusals and reads |
 |---|---|---|---|
-| 92101 | Passed | Passed | Passed |
-| 94106 | Passed | Passed | Passed |
+| 92101 | Passed | Passed | Passed twice |
+| 94106 | Passed | Passed | Passed twice |
 
 The seeds also passed once without the fix, so the evidence for it is in the directed tests. As a stress test, 92107 ran on a build that migrates in every
 drain, also those of moves. It had over 300 migrations and no violation.

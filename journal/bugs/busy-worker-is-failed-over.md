@@ -17,6 +17,7 @@ The copies remain.
 A second cause failed 2 of 4 runs with twelve spinning processes per core: "its log syncs take much longer than its peers'". The
 measured delay included the time until the busy loop saw the finished sync. It is now limited to the ticks that the loop has run.
 No primary changed in six further runs. One had a 40001, which fits the first rule for [hung disks](primary-with-hung-disk-never-refuses.md).
+Four runs after the removal of that rule passed.
 
 **Cost:** An event loop that computes without end fails over after 15 s instead of 1.5 s.
 
