@@ -28,6 +28,7 @@ constexpr size_t kMinLongLineSize = size_t{1} << 20;
 constexpr size_t kCopyCountPerLine = 4;
 constexpr Duration kMaxLineMemoryDelay = 30s;
 constexpr Duration kLineMemoryPollInterval = 5ms;
+constexpr Duration kSentLineChargeTimeout = 2s;
 
 // PostgreSQL makes an exception for nextval, which is a session call.
 bool has_volatile_default(const StatementPlan& plan) {
@@ -64,6 +65,9 @@ class ClientRowSource final : public RowSource {
         reader_(format_->options,
                 compute_max_line_size(session.loop, format_->format_context.is_restore)),
         open_block_(std::make_shared<RecordBlock>(format_)) {}
+  ClientRowSource(const ClientRowSource&) = delete;
+  ClientRowSource& operator=(const ClientRowSource&) = delete;
+  ~ClientRowSource() override { session_.loop.event_loop.cancel_timer(release_timer_); }
 
   Task<bool> read_rows(RowBatch& batch) override {
     if (failure_) {
@@ -72,6 +76,7 @@ class ClientRowSource final : public RowSource {
       throw error;
     }
     // The executor has now sent or charged the rows of the previous call.
+    session_.loop.event_loop.cancel_timer(std::exchange(release_timer_, 0));
     release_line_charges();
     for (size_t byte_count = 0; open_block_ && !is_queue_full();) {
       if (read_record()) continue;
@@ -89,8 +94,10 @@ class ClientRowSource final : public RowSource {
     }
     const std::shared_ptr<RecordBlock> block = std::move(blocks_.front());
     blocks_.pop_front();
+    const bool has_long_line = block->get_byte_count() >= kMinLongLineSize;
     queued_byte_count_ -= block->get_byte_count();
     failure_ = co_await block->take_rows(session_.loop.event_loop, batch);
+    if (has_long_line || compute_line_charge() > 0) start_release_timer();
     co_return failure_ || open_block_ || !blocks_.empty();
   }
 
@@ -132,6 +139,15 @@ class ClientRowSource final : public RowSource {
     const size_t byte_count = compute_line_charge();
     line_charge_.shrink_to(byte_count);
     if (byte_count == 0) exclusive_charge_.reset();
+  }
+
+  // The executor can wait for a row lock whose holder waits for these charges in another COPY.
+  void start_release_timer() {
+    const TimePoint deadline = session_.get_time() + kSentLineChargeTimeout;
+    release_timer_ = session_.loop.event_loop.start_timer(deadline, [this] {
+      line_charge_.shrink_to(0);
+      exclusive_charge_.reset();
+    });
   }
 
   Task<> wait_for_line_memory() {
@@ -189,6 +205,7 @@ class ClientRowSource final : public RowSource {
   std::optional<TimePoint> line_deadline_;
   PoolCharge line_charge_{session_.loop.copy_line_pool};
   std::optional<PoolCharge> exclusive_charge_;
+  TimerId release_timer_ = 0;
   std::optional<RecordBlock::Failure> failure_;
 };
 

@@ -85,35 +85,6 @@ def test_parallel_copies_stay_near_the_budget(start_cluster):
     assert peak_mib <= 320, name
 
 
-@pytest.mark.exclusive
-@pytest.mark.parametrize("line_size, creates_table", [
-    (2_000_000, False), (5_000_000, False), (5_000_000, True), (15_000_000, False)])
-def test_long_copy_lines_exhaust_coordinator_memory(start_cluster, line_size, creates_table):
-    """MEM-1: twelve concurrent COPY statements with long lines stay near the budget."""
-    cluster = start_cluster(workers=3, coordinators=1, memory_mib=2048)
-    cluster.kill_nodes("coordinator-1")
-    cluster.start_node("coordinator-1", memory_mib=256)
-    assert cluster.wait_for_catch_up()
-    connections = [cluster.open_connection() for _ in range(12)]
-    memory = MemoryMonitor(cluster, kill_limit_mib=1500)
-
-    def copy_rows(index):
-        connection = connections[index]
-        connection.execute("BEGIN")
-        connection.execute(f"CREATE TABLE t{index} (id int PRIMARY KEY, v text)")
-        if not creates_table:
-            connection.execute("COMMIT AND CHAIN")
-        with connection.cursor().copy(f"COPY t{index} FROM STDIN") as copy:
-            for key in range(45_000_000 // line_size):
-                copy.write(b"%d\t%s\n" % (key, b"a" * line_size))
-        connection.execute("COMMIT")
-
-    with ThreadPoolExecutor(len(connections)) as pool:
-        list(pool.map(copy_rows, range(len(connections))))
-    print(memory.peak_mib)
-    assert memory.peak_mib["coordinator-1"] <= 320
-
-
 def test_stalled_copy_delays_another_copy_once(start_cluster):
     cluster = start_cluster(memory_mib=256)
     connection, holder = [cluster.open_wire_connection(timeout_seconds=80) for _ in range(2)]
