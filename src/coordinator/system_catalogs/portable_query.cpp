@@ -48,6 +48,7 @@ class PortableFormatter {
                                  std::bind_front(&PortableFormatter::is_volatile, this));
     const Expression* bound = find_bound_form(node);
     return bound != nullptr && (bound->volatility == Volatility::kVolatile ||
+                                bound->contains_kind(ExpressionKind::kSetReturningCall) ||
                                 bound->contains_kind(ExpressionKind::kSubplan));
   }
 
@@ -357,8 +358,9 @@ std::string format_portable_query(const CatalogReader& catalog, const BindingCon
       return remove_unneeded_quotes(
           format_query(query, PortableFormatter(catalog, recorder).get_hooks()));
     };
-    // A subquery hides the primary keys of its tables from GROUP BY.
-    if (!recorder.using_joins->aliased_joins.empty() && !can_bind_query(context, format_text()))
+    // A subquery hides the primary keys of its tables from GROUP BY, and FOR UPDATE cannot lock it.
+    if (!recorder.using_joins->aliased_joins.empty() &&
+        (state.locking_clause_count > 0 || !can_bind_query(context, format_text())))
       recorder.using_joins->is_complete = false;
     return format_text();
   } catch (const SqlError&) {

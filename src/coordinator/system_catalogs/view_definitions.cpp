@@ -18,7 +18,7 @@ namespace tessera {
 namespace {
 
 // Returns an empty string unless `cast` gives a literal the type of an interval array with a
-// modifier, which selects the unit of its elements only in stored text.
+// modifier, which does not select the unit of its elements in PostgreSQL.
 std::string add_interval_units(const ast::Expression& cast) {
   if (cast.arguments[0].kind != ast::ExpressionKind::kString || cast.type->modifiers.empty())
     return "";

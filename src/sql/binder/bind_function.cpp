@@ -137,8 +137,9 @@ ExpressionPtr ExpressionBinder::bind_function(const ast::Expression& call) {
   const bool names_enum =
       call.text == "pg_typeof" && find_base_enum(arguments[0]->type.id) != TypeId::kNone;
   ExpressionPtr result = builder_.build_call(function, std::move(arguments));
-  // The cast from oid qualifies a name outside the search path. Workers have no search path.
-  if (names_enum && rules_.allows_subqueries)
+  // The cast from oid qualifies a name outside the search path. Workers, which evaluate stored
+  // expressions and ON CONFLICT, have no search path.
+  if (names_enum && rules_.allows_subqueries && state_.conflict_clause == nullptr)
     return builder_.coerce(builder_.coerce(std::move(result), TypeId::kOid), TypeId::kRegtype);
   if (!function.scalar->returns_set) return result;
   return add_set_returning_call({call.text, {std::move(result)}}, function.result_type);

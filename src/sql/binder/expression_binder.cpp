@@ -63,8 +63,7 @@ ExpressionPtr ExpressionBinder::bind_node(const ast::Expression& expression) {
     case Syntax::kNumber:
       return bind_number(expression.text);
     case Syntax::kString:
-      return builder_.build_string_literal(expression.text, expression.position,
-                                           state_.find_text_owner() != nullptr);
+      return builder_.build_string_literal(expression.text, expression.position);
     case Syntax::kParameter:
       return builder_.build_parameter(expression.integer, expression.position);
     case Syntax::kColumn:

@@ -55,11 +55,9 @@ void ExpressionBuilder::count_repeated_operand(const Expression& operand) {
           kMaxRepeatedNodeCount));
 }
 
-ExpressionPtr ExpressionBuilder::build_string_literal(std::string_view text, int position,
-                                                      bool is_stored) {
+ExpressionPtr ExpressionBuilder::build_string_literal(std::string_view text, int position) {
   ExpressionPtr literal = make_constant(Value::from_string(text), TypeId::kUnknown);
   untyped_leaves_.emplace(literal, position);
-  if (is_stored) stored_literals_.insert(literal);
   return literal;
 }
 
@@ -94,11 +92,9 @@ ExpressionPtr ExpressionBuilder::assign_leaf_type(const ExpressionPtr& leaf, Dat
   }
   if (leaf->value.is_null()) return make_constant({}, target);
   // The modifier is applied by a cast, except that it selects the unit of INTERVAL '1' HOUR.
-  // Release 0.2 also did that for arrays, so the definitions that it has stored depend on it.
+  // PostgreSQL does not do that for arrays, but the definitions and backups of 0.2 depend on it.
   const TypeId scalar_type = is_array_type(target.id) ? get_element_type(target.id) : target.id;
-  const bool selects_unit = scalar_type == TypeId::kInterval &&
-                            (target.id == scalar_type || stored_literals_.contains(leaf));
-  const DataType type = selects_unit ? target : DataType(target.id);
+  const DataType type = scalar_type == TypeId::kInterval ? target : DataType(target.id);
   Value value = run_at_position(position, [&] {
     return parse_text_value(leaf->value.get_string(), type, function_context_);
   });

@@ -2,7 +2,6 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <optional>
@@ -49,9 +48,8 @@ class ExpressionBuilder {
   // 54001 beyond a limit for the statement, because nested expansions grow exponentially.
   void count_repeated_operand(const Expression& operand);
 
-  // Return a leaf, of type kUnknown unless the parameter has a type by now. `is_stored` is for a
-  // literal in the stored text of a view or table.
-  ExpressionPtr build_string_literal(std::string_view text, int position, bool is_stored = false);
+  // Return a leaf, of type kUnknown unless the parameter has a type by now.
+  ExpressionPtr build_string_literal(std::string_view text, int position);
   ExpressionPtr build_parameter(int number, int position);
   [[nodiscard]] bool is_void_parameter(size_t number) const {
     return number - 1 < parameter_types_.size() && parameter_types_[number - 1].id == TypeId::kVoid;
@@ -107,7 +105,6 @@ class ExpressionBuilder {
   bool allows_undeclared_parameters_;
   // The positions of the string literals, and of the parameter references that have no type yet.
   absl::flat_hash_map<ExpressionPtr, int> untyped_leaves_;
-  absl::flat_hash_set<ExpressionPtr> stored_literals_;
   LiteralTypes literal_types_;
   absl::btree_map<int, TypeId> catalog_literals_;
   int conditional_depth_ = 0;

@@ -135,16 +135,7 @@ std::string StoredTextWriter::replace_literal(const ast::Expression& node) {
     return format_placeholder({is_sequence ? Kind::kSequence : Kind::kRegclass, 0, literal.text});
   }
   const auto& types = literal_types_[literal.position];
-  if (is_cast) return {};
-  // In stored text, a type modifier would select the unit of an element that has none.
-  if (const TypeId intervals = get_array_type(TypeId::kInterval);
-      types.size() == 1 && types[0] == intervals) {
-    return format_expression(
-        {.kind = Syntax::kString,
-         .text =
-             format_value(parse_text_value(literal.text, intervals, format_context_), intervals)});
-  }
-  if (std::ranges::none_of(types, has_session_dependent_input)) return {};
+  if (is_cast || std::ranges::none_of(types, has_session_dependent_input)) return {};
   return format_expression(
       {.kind = Syntax::kString,
        .text = make_session_independent_literal(literal.text, types, format_context_)});

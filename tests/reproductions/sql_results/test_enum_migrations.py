@@ -73,3 +73,13 @@ def test_enum_array_has_no_underscore_name(check_sql_case):
 def test_pg_typeof_omits_enum_schema(check_sql_case):
     """SQL-4: pg_typeof qualifies an enum that the search path does not find."""
     check_sql_case()
+
+
+def test_pg_typeof_of_enum_fails_in_upsert(database):
+    """SQL-1: ON CONFLICT DO UPDATE can call pg_typeof with an enum."""
+    output = database.run_script("""
+        CREATE TYPE f AS ENUM ('x'); CREATE TABLE t (id int PRIMARY KEY, f f, s text);
+        INSERT INTO t VALUES (1, 'x');
+        INSERT INTO t VALUES (1, 'x') ON CONFLICT (id) DO UPDATE SET s = pg_typeof(excluded.f)
+        RETURNING s""", check=False)
+    check_equal(output, "f")
