@@ -171,6 +171,29 @@ def test_row_lock_wait_prevents_failback(start_cluster):
     )
 
 
+@known_bug
+@pytest.mark.exclusive
+def test_failback_restarts_lock_timeout(start_cluster):
+    """LOCK-1: a table lock wait ends after lock_timeout, also during a failback."""
+    cluster = start_cluster(shards=1, workers=3, memory_mib=256)
+    waiter, holder = (cluster.open_connection() for _ in range(2))
+    waiter.execute("CREATE TABLE events (id int)")
+    primary = read_placements(waiter)[0][0]
+    cluster.kill_nodes(primary)
+    assert wait_until(lambda: try_statement(waiter, "DELETE FROM events") is None, 30)
+    holder.execute("BEGIN; LOCK events IN EXCLUSIVE MODE")
+    waiter.execute("SET lock_timeout = '10s'; SET statement_timeout = '35s'")
+    cluster.start_node(primary)
+    start_time = time.monotonic()
+    sqlstate = try_statement(waiter, "INSERT INTO events VALUES (1)")
+    duration_seconds = time.monotonic() - start_time
+    check_promise(
+        sqlstate == "55P03" and duration_seconds < 12,
+        f"expected 55P03 after 10 s; got {sqlstate} after {duration_seconds:.1f} s; "
+        f"primary returned: {read_placements(waiter)[0][0] == primary}",
+    )
+
+
 @pytest.mark.exclusive
 def test_move_reduces_zone_spread(start_cluster):
     """REP-15: a move keeps the replicas in three zones, or is refused."""

@@ -313,6 +313,17 @@ class Failback : public testing::Test, public ScenarioCluster {
         "SELECT count(*) FROM tessera_shards WHERE primary_worker = '{}'", worker.get_name())));
   }
 
+  void restart_worker_under_load() {
+    worker.restart_process();
+    // Keeps the worker's move capacity at that of a loaded one.
+    for (int count = 0; count < 10; ++count) {
+      run_with_retries("SELECT count(*) FROM accounts");
+      simulator.run_for(1s);
+    }
+  }
+
+  void verify_consecutive_transactions(bool uses_escrow);
+
   SimulatedProcess& worker = *accounts[0].primary;
   std::map<ShardId, const Account*> worker_accounts;
   int initial_primary_count = 0;
@@ -325,12 +336,7 @@ TEST_F(Failback, NeitherAbortsALongTransactionNorDelaysOtherShards) {
   for (const auto& [shard_id, account] : worker_accounts) {
     ASSERT_EQ(run_query(client, make_deposit(*account) + make_increment(*account)), "");
   }
-  worker.restart_process();
-  // Keeps the worker's move capacity at that of a loaded one.
-  for (int count = 0; count < 10; ++count) {
-    run_with_retries("SELECT count(*) FROM accounts");
-    simulator.run_for(1s);
-  }
+  restart_worker_under_load();
   EXPECT_EQ(count_primaries(), initial_primary_count - std::ssize(worker_accounts));
   simulator.run_for(60s);
   EXPECT_EQ(run_query(client, "COMMIT"), "");
@@ -338,21 +344,36 @@ TEST_F(Failback, NeitherAbortsALongTransactionNorDelaysOtherShards) {
   EXPECT_EQ(count_primaries(), initial_primary_count);
 }
 
+TEST_F(Failback, MigratesALongTransactionOnManyShards) {
+  SqlClient& client = open_client(*this);
+  ASSERT_GT(worker_accounts.size(), 16);
+  ASSERT_EQ(run_query(client, "BEGIN"), "");
+  for (const auto& [shard_id, account] : worker_accounts) {
+    ASSERT_EQ(run_query(client, make_deposit(*account)), "");
+  }
+  restart_worker_under_load();
+  EXPECT_EQ(count_primaries(), initial_primary_count);
+  simulator.run_for(60s);
+  EXPECT_EQ(run_query(client, "COMMIT"), "");
+  EXPECT_EQ(run_query(client, "SELECT sum(balance) FROM accounts"),
+            std::to_string(worker_accounts.size()));
+}
+
 // Whenever a long transaction ends, an old one that has waited for it is still open, and the next
 // long one starts.
-TEST_F(Failback, SucceedsBetweenConsecutiveLongTransactions) {
+void Failback::verify_consecutive_transactions(bool uses_escrow) {
   SqlClient& client = open_client(*this);
   SqlClient& waiter = open_client(*this);
   const Account& account = *worker_accounts.begin()->second;
-  const std::string deposits =
-      "UPDATE accounts SET balance = balance + 1;" + make_increment(account);
+  const std::string increment = uses_escrow ? make_increment(account) : "";
+  const std::string deposits = "UPDATE accounts SET balance = balance + 1;" + increment;
   ASSERT_EQ(run_query(client, "BEGIN;" + deposits), "");
   worker.restart_process();
   for (int count = 0; count < 4; ++count) {
     const std::string insert = fmt::format(
         "INSERT INTO accounts SELECT id, 0, '' FROM generate_series({0}000, {0}999) AS id",
         count + 1);
-    ASSERT_EQ(run_query(waiter, "BEGIN;" + make_increment(account) + insert), "");
+    ASSERT_EQ(run_query(waiter, fmt::format("BEGIN;{}{}", increment, insert)), "");
     const Reply waiter_reply = start_query(waiter, make_deposit(account));
     simulator.run_for(4s);
     ASSERT_EQ(run_query(client, "COMMIT"), "");
@@ -363,6 +384,14 @@ TEST_F(Failback, SucceedsBetweenConsecutiveLongTransactions) {
     ASSERT_EQ(wait_for_reply(reply), "");
   }
   EXPECT_EQ(count_primaries(), initial_primary_count);
+}
+
+TEST_F(Failback, SucceedsBetweenConsecutiveLongTransactions) {
+  verify_consecutive_transactions(/*uses_escrow=*/true);
+}
+
+TEST_F(Failback, SucceedsBetweenConsecutiveLongTransactionsWithoutEscrow) {
+  verify_consecutive_transactions(/*uses_escrow=*/false);
 }
 
 TEST(Cutover, FailbackSucceedsBesideOverlappingTransactionsOfOneSecond) {
