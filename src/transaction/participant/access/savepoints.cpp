@@ -40,20 +40,16 @@ Task<> undo_changes(RequestContext& context, ReadValidator& validator, const Req
   if (transaction.spill) undo_spilled_changes(validator, target, mark);
   // The client keeps what it has learned under a lock, or from an increment.
   absl::flat_hash_set<const Lock*> weakened_locks;
-  absl::flat_hash_set<const RowEntry*> undone_rows;
   const bool reports_reads = context.request.reports_reads();
   const auto record_read = [&](RowTable::iterator row) {
     const auto& [relation_id, key] = row->first;
     weakened_locks.erase(&row->second.lock);
     if (target.primary->get_relation(relation_id).version == 0) return;
-    if (undone_rows.contains(&row->second))
-      return validator.record_write_probe(target, relation_id, key);
     validator.record_read(target, relation_id, {.start = key, .is_single_key = true});
   };
   while (log.changed_rows.size() > mark.changed_row_count) {
     RowEntry& row = *log.changed_rows.back();
     log.changed_rows.pop_back();
-    if (reports_reads) undone_rows.insert(&row);
     while (!row.writes.empty() && row.writes.back().command_id >= command_id) row.writes.pop_back();
     if (row.escrow) row.escrow->undo_increments(transaction.id, command_id);
     if (row.escrow && reports_reads) weakened_locks.insert(&row.lock);
