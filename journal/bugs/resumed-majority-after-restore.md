@@ -37,6 +37,12 @@ the third worker would break REP-4 after the loss of a machine that also ran the
 The loss also remains possible, by reasoning, if the abandonment and the death of all informed nodes fit into a pause of 60 s,
 and a coordinator or the last leader was paused or cut off too and survives. To those nodes, that is a stall with one machine down.
 
+**Still open:** an independent model run reproduced that loss with a paused leader, and also with a leader that stalled for 4 s, was
+deposed, and ran as a standby during the abandonment. Both gave 40001 before workers asked for evidence. The standby answers from
+the state of its last term, and should give no evidence once it has seen another leader. No fix was tried. Resetting its history
+would also stop its successor from inheriting confirmations, so the response needs a separate field.
+`test_survivor_readmits_abandoned_majority` is the expected failure of both cases.
+
 **Cost:** New coordinators and new primaries wait until a missing replica returns or is abandoned if all of these hold:
 
 - All running workers were paused, and that replica has not answered since they resumed.
