@@ -1,0 +1,53 @@
+"""Autocommit writes beside a transaction that swaps the names of two tables."""
+
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from reproductions.harness.promises import check_equal, intermittent_bug
+from reproductions.harness.statements import run_statement
+
+pytestmark = pytest.mark.exclusive
+
+SWAP = "ALTER TABLE t RENAME TO z; ALTER TABLE b RENAME TO t; ALTER TABLE z RENAME TO b"
+
+
+def count_update_errors(connection, deadline):
+    sqlstates = Counter()
+    while time.monotonic() < deadline:
+        result = run_statement(connection, "UPDATE t SET n = n + 1, note = note RETURNING *")
+        if isinstance(result, str):
+            sqlstates[result] += 1
+    return sqlstates
+
+
+def count_errors_beside_swaps(start_cluster):
+    cluster = start_cluster(workers=3, coordinators=2, threads=1, shards=8)
+    admin = cluster.open_connection(1)
+    for name in "tb":
+        admin.execute(f"CREATE TABLE {name} (id int PRIMARY KEY, n int, note text)")
+        admin.execute(f"INSERT INTO {name} VALUES (1, 0)")
+    deadline = time.monotonic() + 10
+    with ThreadPoolExecutor() as executor:
+        writers = [
+            executor.submit(count_update_errors, cluster.open_connection(), deadline)
+            for _ in range(3)
+        ]
+        while time.monotonic() < deadline:
+            run_statement(admin, SWAP)
+    assert run_statement(admin, "SELECT t.n > 0 AND b.n > 0 FROM t, b") == [(True,)]
+    return sum((writer.result() for writer in writers), Counter())
+
+
+@intermittent_bug
+def test_update_beside_table_swap_loses_result(start_cluster):
+    """An UPDATE that has committed without any fault returns its rows."""
+    check_equal(count_errors_beside_swaps(start_cluster)["08007"], 0)
+
+
+@intermittent_bug
+def test_update_beside_table_swap_deadlocks(start_cluster):
+    """An UPDATE of one row waits for the swap and is planned again."""
+    check_equal(count_errors_beside_swaps(start_cluster)["40P01"], 0)
