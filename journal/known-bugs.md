@@ -9,7 +9,7 @@ The testers' leads on [storage](leads-storage.md) and on [SQL](leads-sql.md) hav
 
 | Id | Subject | State |
 |---|---|---|
-| K1 | Two empty workers | Fixed, also for old disks. Recent images of two running workers are a known issue |
+| K1 | Two empty workers | Fixed, also for old disks and file copies. Block-level images of two running workers are a known issue |
 | K2 | Abandoning two of three workers loses commits | No bug: the operator passes `--accept-data-loss` |
 | K3, K4 | Restored or emptied etcd | Fixed. A resumed majority that had been abandoned is a known issue |
 | K5 | A clean stop within an old lease | Fixed; shown only in the simulation |
@@ -29,17 +29,17 @@ The testers' leads on [storage](leads-storage.md) and on [SQL](leads-sql.md) hav
 | K20 | Certificates cannot be revoked | A missing feature |
 | K21 | A node without `--tls-dir` | Fixed |
 | K22 | Roles use up shared resources | Fixed for the role list and `temp_file_limit`. [Type definitions](bugs/type-definitions-are-never-freed.md) are a known issue |
-| K23, K30, K46 | Blocked event loops and exceeded budgets | The reproductions are fixed. Without a test: deferred checks and concurrent rewrites bind on the loop, one function call stops only where it checks, and values of 100 MB can exceed a budget briefly. The stall in a checkpoint was not tried |
+| K23, K30, K46 | Blocked event loops and exceeded budgets | The reproductions are fixed. Without a test: deferred checks and concurrent rewrites bind on the loop, one function call stops only where it checks, and values of 100 MB can exceed a budget briefly. The stall in a checkpoint is a known issue |
 | K24, K25 | Cutover without controllers; undetected faults | Fixed |
 | K26 | A disk with no byte left | Fixed with space that workers hold back. Another program that keeps writing can still use that up |
 | K27 | A restarted shard needs all replicas | The price of P7 |
 | K28 | Locks after `tessera_resolve_xact` | Fixed |
-| K29 | A paused coordinator on the shared port | Fixed, except for a known issue |
+| K29 | A paused coordinator on the shared port | Fixed |
 | K31 | 40001 from another table's key changes | Fixed |
 | K32 | 40001 after a lock wait | Fixed: the statement runs again. It remains in cursors, after returned rows, and for one shard's statement that meets a moved row after a write |
 | K33 | Errors from speculation | Only with `speculative_increments` |
-| K37 to K39 | Further 40P01, 40001 and waits | Fixed for `KEY SHARE` and `INSERT`. The others are known issues, not attempted |
-| K34, K35 | Slow failbacks and moves in the fault suite | K35 is fixed. K34 is a known issue, for which [two of the seven seeds](fault-suite.md) still failed on a loaded machine |
+| K37 to K39 | Further 40P01, 40001 and waits | Fixed for `KEY SHARE`, `INSERT` and updates of up to 4,096 rows. The others are known issues, not attempted |
+| K34, K35 | Slow failbacks and moves in the fault suite | K35 is fixed, and [all seven seeds](fault-suite.md) have passed. Transactions that cannot migrate are a known issue |
 | K36 | 40P01 from table locks | Fixed |
 | K40 | An error hides the commits of `CONCURRENTLY` | Fixed: the error is no longer a retryable one |
 | K41 | NULL verdicts | Fixed for outages and clocks. After an abandonment the verdict may be lost, so NULL is true |
@@ -47,11 +47,11 @@ The testers' leads on [storage](leads-storage.md) and on [SQL](leads-sql.md) hav
 | K43 | An unreachable or paused coordinator | LOCK-12 promises the 40001, and ISO-4 the 72000 |
 | K44, K45 | Errors that PostgreSQL lacks | K44 gives 0A000. K45 is fixed, except for 55006 at `FETCH` after own DDL, and an unfetched row of a `UNION`. The 42501 of `LIKE` did not recur in six forms |
 | K47 | Dumps into PostgreSQL | Fixed |
-| K48 | Unfreed state | Fixed for temporary sequences; [the rest](bugs/state-of-dropped-relations-remains.md) is a known issue |
+| K48 | Unfreed state | Fixed for temporary and dropped sequences; [the rest](bugs/state-of-dropped-relations-remains.md) is a known issue |
 | K49 | Gaps in monitoring | The console counts failures and notices missing controllers. The rest are missing features |
-| K50 | A failed load on 40 new workers | The load retries. The late probes were not tried |
+| K50 | A failed load on 40 new workers | The load retries. The late probes did not recur on one machine |
 | K51 | Slow writes around a move | Reproduced without a move, and [fixed](bugs/writes-wait-for-throttled-commit.md) |
-| K52 | Stalls on new tables | Not tried; the cause of K51 fits |
+| K52 | Stalls on new tables | Did not recur on one machine |
 | K54, K55 | Stalls in early builds | K54 did not recur in 450 seeds. See the [leads](leads-storage.md) |
 | K53 | 3 of 82 backups failed | One cause that fits is fixed; the original messages were not kept |
 | K56 | Locks after `ROLLBACK TO` | No longer occurs |
@@ -65,7 +65,7 @@ The testers' leads on [storage](leads-storage.md) and on [SQL](leads-sql.md) hav
 | X1, X2, X4, X8, X12, X13, X15, X18, X22 | Partly fixed: see K1 and K2, K41, K40, K25, K31 and K32, K8 and K33, K36 and K9, K16, and K21 |
 | X3, X5 to X7, X9 to X11, X14, X16, X17, X19 to X21, X23, X24 | Unchanged |
 | X25 to X32, X34 to X39 | Removed from the manual |
-| X33 | Open, as K37 |
+| X33 | See K37 |
 
 ## Suspected, or seen once
 
@@ -73,14 +73,7 @@ None of these has an expected-failure test.
 
 | Could cause | Suspicion |
 |---|---|
-| A wrong answer | A removed coordinator could keep its lease if its successor has the same address on another machine, through a moved shard's former replicas, or after a restore of etcd |
-| A wrong answer | `currval` beside a sorted window. `tessera_check_replicas()` compares sequence states only on shard 0 |
 | An error or a wait | A `SERIALIZABLE` commit waits for a reader in doubt; two DDL statements on one table, or upserts through a global index, can deadlock |
-| An error or a wait | With one replica and one controller down, a follower that restarts across an outage of etcd restores no majority |
-| An error or a wait | A snapshot takes up to 4 s beside an unreachable worker that cannot fail over. A move's target that applies entries more slowly than they are written never catches up |
-| An error or a wait | On a full disk, a `DELETE` whose own records do not fit gets 53100, against DISK-2. A `REPEATABLE READ` escrow increment of 400,000 concurrently changed rows got 53200 at 400 MiB |
-| An error or a wait | 22008 for `timestamp = ANY (date[])` with a distant date; 2202E from `json_to_record` of an unevenly nested array; 55006 for `DROP TABLE` beside an unrelated deferred check |
-| An error or a wait | With two of three disks hung, `ANALYZE` waits until its `statement_timeout`, and no longer gives up after 10 s. Two fault runs on a loaded machine had lock waits of 6 to 7 s after their last fault |
-| An exceeded budget | Twelve `COPY` statements with lines of 5 MB took a coordinator of 256 MiB to 499 MiB |
-| A needless failover | `test_large_key_on_a_busy_machine_causes_failover` failed once beside other test runs: its statements succeeded, but primaries changed |
-| A crash or an error | With AddressSanitizer, 6 of 322 reproductions failed without a sanitizer report, by lost connections, missing rows in a loaded dump or a missed timeout. They were not diagnosed: `test_backup_fails_for_padded_numbers`, `test_copy_fails_beside_view_replacement`, two cases of `test_pg_dump_loads_into_tessera`, `test_large_bind_and_parsing_obey_statement_timeout` and `test_coordinator_survives_idle_connections` |
+| An error or a wait | A move's target that applies entries more slowly than they are written never catches up |
+| An error or a wait | Two fault runs on a loaded machine had lock waits of 6 to 7 s after their last fault |
+| A crash or an error | Two [failures with AddressSanitizer](bugs/reproductions-fail-with-sanitizers.md) did not recur. `test_grow_drain_and_remove_under_writes` got 40001 or 08007 in 6 of 108 runs on an overloaded machine |

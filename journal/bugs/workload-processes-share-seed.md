@@ -6,7 +6,7 @@
 one of its two pgbench processes.
 
 **Cause:** pgbench's default seed is the time in microseconds, and the processes start together. The seeds of that run were
-not logged, but two processes with one seed give the same errors.
+not logged, so this cause is inferred from the errors and was not reproduced.
 
 **Fix:** `workload/run` passes `--random-seed=rand`.
 
