@@ -8,6 +8,8 @@ CASCADE` then deleted rows that PostgreSQL keeps. Release 0.2 does the same.
 **Cause:** A foreign key did not record its index, and was dropped only with the last one that had its columns.
 
 **Fix:** It records the index's OID. The old rule still applies to the keys of earlier releases, to an index that
-`REINDEX CONCURRENTLY` has given another OID, and in `DROP INDEX CONCURRENTLY`.
+`REINDEX CONCURRENTLY` has given another OID, and in `DROP INDEX CONCURRENTLY` or after `PRIMARY KEY USING INDEX`.
+A column list selects the matching key with the lowest OID. A first fix preferred the primary key, and an independent
+model run found that dropping a later primary key then dropped the foreign key.
 
 **Tests:** `test_dropped_key_keeps_foreign_key`.

@@ -10,6 +10,8 @@
 **Fix:** It keeps each match with other values in the conditions on the target. The worker skips a row that the
 statement has written, as PostgreSQL does.
 
-**Cost:** A join by inequality sends all of a row's distinct matches to its shard.
+**Cost:** A join by inequality sends all of a row's distinct matches to its shard. With millions of matches, an
+independent model run measured over 20 s instead of 2 to 5 s. The usual removal of duplicates, a `DELETE` that joins
+only its own table and has no `RETURNING`, sends one match and is repeated if an update invalidates it.
 
 **Tests:** The `matches` cases of `test_result_after_lock_wait`.

@@ -8,10 +8,10 @@ returned the first new balance and the second old one. Release 0.2 does the same
 **Cause:** As in PostgreSQL, that mode returns a newer version only if its writer had the `UPDATE` lock. The worker
 inferred that lock from its own wait, and it waited only for the first row.
 
-**Fix:** A primary keeps the latest commit timestamp of such writes in 128 hash buckets. A collision can return the
-newest version of a row that another transaction has updated under the weaker lock. Spilled rows and commits of an
-earlier primary are not recorded, and still depend on the wait.
+**Fix:** A primary keeps the keys and commit timestamps of about 1,100 such writes. Older ones, spilled rows and
+commits of an earlier primary are not recorded, and still depend on the wait. A first fix used 128 hash buckets. An
+independent model run found that their collisions returned part of an ordinary commit.
 
-**Cost:** 1 KiB for each primary, and one more pass over a transaction's row locks.
+**Cost:** Up to 192 KiB for each primary, and one more pass over a transaction's row locks.
 
-**Tests:** `test_key_share_returns_part_of_commit`.
+**Tests:** `test_key_share_returns_part_of_commit`, `test_key_share_ignores_writes_of_other_rows`.

@@ -8,8 +8,9 @@ Release 0.2 does the same.
 **Cause:** Both uses of the column referred to one subquery. The planner turned it into a join for the first, which
 left no plan for the second.
 
-**Fix:** The subqueries of a modified view's columns never become joins.
+**Fix:** A subquery of a modified view's column becomes a join only if the statement uses it once. A first fix never
+made it a join, which an independent model run found to take quadratic time.
 
-**Cost:** Such a condition runs for each row.
+**Cost:** With several uses, such a condition runs for each row.
 
-**Tests:** `test_view_update_with_exists_crashes`.
+**Tests:** `test_view_update_with_exists_crashes`, `test_single_use_of_view_subquery_becomes_join`.

@@ -73,9 +73,14 @@ Task<DescriptorPtr> add_foreign_key(SessionContext& session, DescriptorPtr table
   const DescriptorPtr referenced = co_await lock_existing_table(session, syntax.referenced_table);
   ForeignKey key = bind_foreign_key(syntax, *table, *referenced);
   key.oid = co_await session.catalog.allocate_oid();
-  key.index_oid = std::ranges::is_permutation(referenced->primary_key, key.referenced_columns)
-                      ? referenced->primary_key_oid
-                      : find_unique_index(*referenced, key.referenced_columns)->oid;
+  // As in PostgreSQL, a column list selects the matching key with the lowest OID.
+  const IndexDescriptor* index = find_unique_index(*referenced, key.referenced_columns);
+  key.index_oid = referenced->primary_key_oid;
+  if (index != nullptr && !syntax.referenced_columns.empty() &&
+      (index->oid < key.index_oid ||
+       !std::ranges::is_permutation(referenced->primary_key, key.referenced_columns))) {
+    key.index_oid = index->oid;
+  }
   // PostgreSQL's lock order.
   co_await change_table(session, name,
                         [&](RelationDescriptor& changed) { changed.foreign_keys.push_back(key); });

@@ -337,6 +337,24 @@ Privileges get_insert_privileges(const ast::InsertStatement& insert) {
   return clause->assignments.empty() ? privileges : privileges | kUpdatePrivilege;
 }
 
+// Clears `is_shared` for the subqueries of a view's columns that the statement refers to only once.
+void unshare_single_use_subqueries(StatementState& state, const ExpressionPtr& where,
+                                   ExpressionList expressions,
+                                   std::span<const Assignment> assignments = {}) {
+  if (!where) return;
+  expressions.push_back(where);
+  for (const Assignment& assignment : assignments) expressions.push_back(assignment.value);
+  std::map<uint32_t, size_t> use_counts;
+  for (const ExpressionPtr& expression : expressions) {
+    visit_expression(*expression, [&](const Expression& node) {
+      if (node.kind == ExpressionKind::kSubplan) ++use_counts[node.index];
+    });
+  }
+  for (const auto& [index, use_count] : use_counts) {
+    if (use_count == 1) state.subqueries[index].is_shared = false;
+  }
+}
+
 }  // namespace
 
 BoundStatement bind_insert(StatementState& state, const ast::InsertStatement& insert) {
@@ -375,6 +393,8 @@ BoundStatement bind_update(StatementState& state, const ast::UpdateStatement& up
       relation,         std::move(from),
       std::move(where), bind_assignments(state, scope, target, *stored, update.assignments),
       stored->checks,   std::move(returning.outputs)};
+  if (target.is_view())
+    unshare_single_use_subqueries(state, bound.where, bound.returning, bound.assignments);
   resolve_returned_sequence_values(state, bound);
   return {.node = std::move(bound), .result_columns = std::move(returning.columns)};
 }
@@ -387,6 +407,7 @@ BoundStatement bind_delete(StatementState& state, const ast::DeleteStatement& de
   const Scope& scope = from_clause.get_scope();
   ExpressionPtr where = target.restrict_condition(bind_where(state, scope, deletion.where));
   SelectList returning = bind_returning(state, scope, deletion.returning);
+  if (target.is_view()) unshare_single_use_subqueries(state, where, returning.outputs);
   return {.node = BoundDelete{relation, std::move(from), std::move(where),
                               std::move(returning.outputs)},
           .result_columns = std::move(returning.columns)};

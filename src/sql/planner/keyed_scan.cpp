@@ -103,6 +103,10 @@ PlanNodePtr KeyedScanBuilder::take_locking_fragment(LockPolicy policy, const Exp
   return make_plan_node(std::move(projection), make_plan_node(LockNode{policy}, take_scan()));
 }
 
+void KeyedScanBuilder::move_filter_to_guard() {
+  if (scan_.filter) add_conjunct(std::exchange(scan_.filter, nullptr), scan_.recheck_guard);
+}
+
 void KeyedScanBuilder::guard_columns(const ExpressionPtr& expression) {
   ColumnSet columns;
   collect_columns(expression, columns);

@@ -26,6 +26,8 @@ class KeyedScanBuilder {
   ExpressionPtr localize_expression(const ExpressionPtr& expression, bool changes_settings = false);
   // Requires the table's columns in `expression` to be unchanged when the row is locked.
   void guard_columns(const ExpressionPtr& expression);
+  // An updated row that no longer satisfies `where` then gives a recheck error.
+  void move_filter_to_guard();
 
   // Returns a fragment that locks the rows and outputs the columns of their newest versions that
   // `uses` need, which then refer to those. The row identity stays that of the snapshot.

@@ -50,12 +50,15 @@ PlanNodePtr plan_modification(Statement& statement, Modification& modification,
   }
   KeyedScanBuilder scan(statement.relation, 0, statement.where, context);
   // The row's identity, and the values with which a worker evaluates the condition again.
-  const ptrdiff_t match_input_count = std::ssize(scan.get_inputs());
+  ptrdiff_t match_input_count = std::ssize(scan.get_inputs());
   SessionAccesses accesses;
   if (statement.where) accesses.add_calls(*statement.where);
   for (const Assignment& target : assignments) accesses.add_calls(*target.value);
   const bool changes_key = absl::c_any_of(assignments, [&](const Assignment& target) {
+    // COALESCE and CASE can return the column's present value.
     return target.value->volatility == Volatility::kVolatile &&
+           !target.value->contains_kind(ExpressionKind::kCoalesce) &&
+           !target.value->contains_kind(ExpressionKind::kCase) &&
            is_locked_key_column(*statement.relation, target.column_index);
   });
   for (Assignment& target : assignments)
@@ -64,6 +67,14 @@ PlanNodePtr plan_modification(Statement& statement, Modification& modification,
   BoundFromItem source{.source = BoundTable{statement.relation}};
   source.column_count = count_source_columns(source.source);
   const bool is_join = statement.from.has_value();
+  // The matches of a self-join can be quadratic in number. A DELETE without RETURNING can be
+  // repeated after a recheck error, so it needs only one match of each row.
+  const auto* joined_table = is_join ? std::get_if<BoundTable>(&statement.from->source) : nullptr;
+  if (std::is_same_v<Modification, DeleteNode> && modification.returning.empty() &&
+      joined_table != nullptr && joined_table->relation->oid == statement.relation->oid) {
+    scan.move_filter_to_guard();
+    match_input_count = std::ssize(make_row_identity(*statement.relation, 0));
+  }
   if (statement.from) source = join_items(std::move(source), std::move(*statement.from));
   // A session function such as nextval must be called under the row's lock.
   std::optional<KeyedScanBuilder> lock_scan;

@@ -47,3 +47,33 @@ def test_repeated_key_check_reports_no_deleted_key(database):
     second.execute("DELETE FROM tickets")
     sqlstate = get_sqlstate(first, "SAVEPOINT probe; INSERT INTO tickets VALUES (2, 7)")
     check_promise(sqlstate in ("00000", "40001"), f"unexpected SQLSTATE {sqlstate}")
+
+
+def test_key_share_ignores_writes_of_other_rows(database):
+    """P2: a later DELETE of other rows does not expose part of a transfer to a waiting query."""
+    blocker, waiter, writer = (database.open_connection() for _ in range(3))
+    writer.execute("CREATE TABLE accounts (id int PRIMARY KEY, cents int)")
+    writer.execute("INSERT INTO accounts SELECT generate_series(1, 300), 100")
+    blocker.execute("BEGIN; SELECT FROM accounts WHERE id = 1 FOR UPDATE")
+    query = "SELECT cents FROM accounts WHERE id <= 40 FOR KEY SHARE"
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(waiter.execute, query)
+        wait_until(lambda: writer.execute("TABLE tessera_lock_waits").fetchall())
+        writer.execute("UPDATE accounts SET cents = cents + id - 21 WHERE id BETWEEN 2 AND 40")
+        writer.execute("DELETE FROM accounts WHERE id > 220")
+        blocker.execute("ROLLBACK")
+        check_equal(future.result().fetchall(), [(100,)] * 40)
+
+
+@pytest.mark.parametrize(
+    "value", ["coalesce(code, nextval('codes'))", "CASE id WHEN 0 THEN nextval('codes') ELSE 1 END"]
+)
+def test_unchanged_key_does_not_wait_for_key_share(database, value):
+    """LOCK-2: a conditional nextval that leaves the key unchanged takes the weaker row lock."""
+    holder, writer = database.open_connection(), database.open_connection()
+    holder.execute("CREATE SEQUENCE codes; CREATE TABLE orders (id int, code bigint UNIQUE)")
+    holder.execute("INSERT INTO orders VALUES (1, 1)")
+    holder.execute("BEGIN; SELECT FROM orders FOR KEY SHARE")
+    writer.execute("SET lock_timeout = '3s'")
+    check_equal(get_sqlstate(writer, f"UPDATE orders SET code = {value}"), "00000")
+    holder.execute("ROLLBACK")

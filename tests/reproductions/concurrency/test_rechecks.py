@@ -36,6 +36,10 @@ CASES = {
         CHANGE_ORDER, f"UPDATE orders o SET id = id + 100 FROM {SEVERAL_MATCHES}"
     ),
     "delete_matches": (CHANGE_ORDER, f"DELETE FROM orders o USING {SEVERAL_MATCHES}"),
+    "delete_self_join_matches": (
+        CHANGE_ORDER,
+        "DELETE FROM orders o USING orders p WHERE o.cents >= 100 - p.id * 20",
+    ),
     "join": (CHANGE_BOTH, f"{JOIN} FOR UPDATE"),
     "join_mismatch": (CHANGE_ORDER, f"{JOIN} ORDER BY id LIMIT 6 FOR UPDATE"),
     "join_of_one_table": (CHANGE_BOTH, f"{JOIN} FOR UPDATE OF o"),

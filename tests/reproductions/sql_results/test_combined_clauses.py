@@ -24,3 +24,14 @@ def test_nested_lookup_returns_null(check_sql_case):
 def test_dropped_key_keeps_foreign_key(check_sql_case):
     """SQL-1, DDL-2: a foreign key depends on one unique key, even if another has its columns."""
     check_sql_case()
+
+
+def test_single_use_of_view_subquery_becomes_join(database):
+    """SQL-1: a view's EXISTS column that only WHERE uses does not run for each row."""
+    connection = database.open_connection()
+    connection.execute("""
+        CREATE TABLE orders (id int, status int); CREATE TABLE payments (order_id int);
+        CREATE VIEW states AS
+          SELECT *, EXISTS (SELECT FROM payments WHERE order_id = id) AS is_paid FROM orders""")
+    for command in ("UPDATE states SET status = 1", "DELETE FROM states"):
+        assert "Join" in str(connection.execute(f"EXPLAIN {command} WHERE is_paid").fetchall())

@@ -111,19 +111,22 @@ void KeyChangeHistory::add_changes(const PendingKeyChanges& changes, Timestamp c
   }
 }
 
-size_t KeyChangeHistory::compute_bucket_index(RelationId relation_id, std::string_view key) {
-  return (std::hash<std::string_view>()(key) + relation_id) % kBucketCount;
-}
-
 void KeyChangeHistory::add_exclusive_write(RelationId relation_id, std::string_view key,
                                            Timestamp commit_timestamp) {
-  Timestamp& latest = exclusive_write_timestamps_[compute_bucket_index(relation_id, key)];
-  latest = std::max(latest, commit_timestamp);
+  exclusive_writes_.push_back({relation_id, std::string(key), commit_timestamp});
+  exclusive_write_byte_count_ += kEntryOverheadSize + key.size();
+  while (exclusive_write_byte_count_ > kMaxHistorySize) {
+    exclusive_write_byte_count_ -= kEntryOverheadSize + exclusive_writes_.front().key.size();
+    exclusive_writes_.pop_front();
+  }
 }
 
 bool KeyChangeHistory::has_exclusive_write_after(RelationId relation_id, std::string_view key,
                                                  Timestamp timestamp) const {
-  return exclusive_write_timestamps_[compute_bucket_index(relation_id, key)] > timestamp;
+  return std::ranges::any_of(exclusive_writes_, [&](const ExclusiveWrite& write) {
+    return write.commit_timestamp > timestamp && write.relation_id == relation_id &&
+           write.key == key;
+  });
 }
 
 void KeyChangeHistory::mark_incomplete(Timestamp timestamp) {

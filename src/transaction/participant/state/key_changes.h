@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <list>
 #include <map>
 #include <optional>
@@ -85,7 +84,7 @@ class KeyChangeHistory {
   // For a row that was written under kUpdateLock, which FOR KEY SHARE treats like a key change.
   void add_exclusive_write(RelationId relation_id, std::string_view key,
                            Timestamp commit_timestamp);
-  // Also true if that holds for another row with the same hash.
+  // False if later writes have evicted the entry.
   [[nodiscard]] bool has_exclusive_write_after(RelationId relation_id, std::string_view key,
                                                Timestamp timestamp) const;
 
@@ -93,9 +92,12 @@ class KeyChangeHistory {
   using Changes =
       std::map<std::tuple<RelationId, std::string, Timestamp>, std::optional<std::string>>;
 
-  static constexpr size_t kBucketCount = 128;
+  struct ExclusiveWrite {
+    RelationId relation_id;
+    std::string key;
+    Timestamp commit_timestamp;
+  };
 
-  static size_t compute_bucket_index(RelationId relation_id, std::string_view key);
   static size_t get_entry_size(const Changes::value_type& entry);
 
   Changes changes_;
@@ -105,8 +107,9 @@ class KeyChangeHistory {
   Timestamp incomplete_timestamp_ = 0;
   // The same for single relations, so that the changes of one table fail no statement on another.
   std::map<RelationId, Timestamp> incomplete_relations_;
-  // The latest of add_exclusive_write, by compute_bucket_index.
-  std::array<Timestamp, kBucketCount> exclusive_write_timestamps_{};
+  // Oldest first.
+  std::list<ExclusiveWrite> exclusive_writes_;
+  size_t exclusive_write_byte_count_ = 0;
 };
 
 }  // namespace tessera

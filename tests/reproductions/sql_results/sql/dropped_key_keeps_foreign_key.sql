@@ -27,3 +27,10 @@ CREATE UNIQUE INDEX venue_index ON venues (id);
 CREATE TABLE events (venue_id int REFERENCES venues (id));
 ALTER TABLE venues ADD PRIMARY KEY USING INDEX venue_index;
 INSERT INTO events VALUES (1) RETURNING *;
+
+SELECT 'a unique key that is older than the primary key';
+CREATE TABLE buyers (id int NOT NULL UNIQUE);
+ALTER TABLE buyers ADD PRIMARY KEY (id);
+CREATE TABLE carts (buyer_id int REFERENCES buyers (id));
+ALTER TABLE buyers DROP CONSTRAINT buyers_pkey CASCADE;
+INSERT INTO carts VALUES (1) RETURNING *;
