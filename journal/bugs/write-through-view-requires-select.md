@@ -6,6 +6,7 @@
 
 **Cause:** Expanding the view recorded a read of its table.
 
-**Fix:** That read needs `SELECT` only if the statement reads a column of the view.
+**Fix:** For a plain `INSERT`, that read needs `SELECT` only if the statement reads a column of the view.
+[Other writes](own-view-reveals-unreadable-values.md) always need it.
 
 **Tests:** `test_write_through_view_requires_select`.

@@ -58,7 +58,8 @@ std::deque<bool>* record_relation_write(StatementState& state, const RelationDes
   // Each updatable view has one FROM item, which is bound before its subqueries.
   const RelationDescriptor* source = &relation;
   for (RelationUse& use : std::span(*state.context.relation_uses).subspan(first_use_index)) {
-    if (use.view != source) break;
+    // Other writes evaluate the view's condition on stored rows, whose values an error can reveal.
+    if (privileges != kInsertPrivilege || use.view != source) break;
     use.view_column_reads = column_reads;
     source = use.relation;
   }

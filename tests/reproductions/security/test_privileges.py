@@ -1,6 +1,6 @@
 """Stored expressions, views and sequences use the privileges of the right role."""
 
-from reproductions.harness.promises import check_promise
+from reproductions.harness.promises import check_equal, check_promise
 from reproductions.harness.statements import run_statement
 
 
@@ -52,4 +52,9 @@ def test_superuser_locks_through_unprivileged_view(check_sql_case):
 
 def test_superuser_skips_view_owner_privileges(check_sql_case):
     """SEC-10: a superuser's statement on a view has the privileges of the view's owner."""
+    check_sql_case()
+
+
+def test_own_view_reveals_unreadable_values(check_sql_case):
+    """SEC-4: the condition of a role's own view does not run on rows that it may not read."""
     check_sql_case()

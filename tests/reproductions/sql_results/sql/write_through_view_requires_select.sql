@@ -25,8 +25,7 @@ DELETE FROM nested WHERE EXISTS (SELECT WHERE id = 2);
 DELETE FROM nested RETURNING nested;
 DELETE FROM nested RETURNING *;
 DELETE FROM latest;
-DELETE FROM nested;
-\echo :ROW_COUNT
 RESET ROLE;
+SELECT count(*) FROM events;
 DROP OWNED BY event_writer;
 DROP ROLE event_writer;
