@@ -90,9 +90,14 @@ Task<> authorize_statement(SessionContext& session,
 Task<> authorize_referential_action(SessionContext& session, QualifiedName table_name,
                                     Privileges privilege) {
   const DescriptorPtr table = co_await find_cached_entry(session, table_name);
-  // The action itself reports a missing table. Without a list, the owner has every privilege.
-  if (!table || !table->acl || get_owner_oid(*table) == kBootstrapRoleOid) co_return;
+  // The action itself reports a missing table.
+  if (!table || get_owner_oid(*table) == kBootstrapRoleOid) co_return;
   const RoleRights rights = co_await session.access.load_rights(get_owner_oid(*table));
+  if (!is_temporary_schema(table->schema)) {
+    const QualifiedName schema_name{"", table->schema};
+    const DescriptorPtr schema = co_await find_cached_entry(session, schema_name);
+    if (schema) rights.require_privilege(*schema, kUsagePrivilege);
+  }
   rights.require_privilege(*table, kSelectPrivilege);
   rights.require_privilege(*table, privilege);
 }

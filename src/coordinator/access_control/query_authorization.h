@@ -31,7 +31,8 @@ Task<> authorize_qualified_names(SessionContext& session, const ast::Statement& 
 // Returns whether the role may also read every relation that is written.
 Task<bool> authorize_relation_uses(SessionContext& session, std::span<const RelationUse> uses);
 
-// A referential action needs the owner of its table to have SELECT and `privilege`.
+// A referential action needs the owner of its table to have SELECT, `privilege`, and USAGE on the
+// schema.
 Task<> authorize_referential_action(SessionContext& session, QualifiedName table_name,
                                     Privileges privilege);
 

@@ -58,3 +58,8 @@ def test_superuser_skips_view_owner_privileges(check_sql_case):
 def test_own_view_reveals_unreadable_values(check_sql_case):
     """SEC-4: the condition of a role's own view does not run on rows that it may not read."""
     check_sql_case()
+
+
+def test_cascade_ignores_schema_usage(check_sql_case):
+    """SEC-4: a referential action needs its table's owner to have USAGE on the schema."""
+    check_sql_case()
