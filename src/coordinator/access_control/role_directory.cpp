@@ -40,7 +40,8 @@ RoleDirectory::RoleDirectory(const std::string& encoded_roles, const std::string
   list_.mutable_roles(0)->set_name(bootstrap_name);
   for (const proto::Role& role : list_.roles()) {
     roles_by_oid_.emplace(role.oid(), &role);
-    roles_by_name_.emplace(role.name(), &role);
+    // A stored role named `bootstrap_name` replaces the first entry, which get_role detects.
+    roles_by_name_.insert_or_assign(role.name(), &role);
   }
 }
 
@@ -60,8 +61,15 @@ const proto::Role& RoleDirectory::get_role(uint32_t oid) const {
 }
 
 const proto::Role& RoleDirectory::get_role(std::string_view name) const {
-  if (const proto::Role* role = find_role(name)) return *role;
-  throw make_undefined_role_error(name);
+  const proto::Role* role = find_role(name);
+  if (role == nullptr) throw make_undefined_role_error(name);
+  if (role->oid() != kBootstrapRoleOid && name == list_.roles(0).name()) {
+    throw SqlError(SqlState::kDuplicateObject,
+                   R"(role name "{}" refers to both the bootstrap superuser and a stored role)",
+                   name)
+        .with_hint("Restart the coordinator with another --user.");
+  }
+  return *role;
 }
 
 std::vector<uint32_t> RoleDirectory::list_memberships(uint32_t oid, bool requires_inherit,

@@ -1,5 +1,10 @@
 """Stored expressions, views and sequences use the privileges of the right role."""
 
+import contextlib
+
+import psycopg
+
+from local_cluster import wait_until
 from reproductions.harness.promises import check_equal, check_promise
 from reproductions.harness.statements import run_statement
 
@@ -63,3 +68,26 @@ def test_own_view_reveals_unreadable_values(check_sql_case):
 def test_cascade_ignores_schema_usage(check_sql_case):
     """SEC-4: a referential action needs its table's owner to have USAGE on the schema."""
     check_sql_case()
+
+
+def test_bootstrap_name_shadows_stored_role(start_cluster):
+    """SEC-4: a stored role's name does not resolve to the bootstrap superuser of --user."""
+    cluster = start_cluster(workers=3, coordinators=1)
+    cluster.open_connection().execute(
+        "CREATE ROLE analyst; CREATE ROLE guest; CREATE TABLE cards (id int);"
+        "GRANT SELECT ON cards TO analyst"
+    )
+    cluster.kill_nodes("coordinator-1")
+    cluster.start_node("coordinator-1", user="analyst")
+
+    def try_login():
+        with contextlib.suppress(psycopg.OperationalError):
+            return cluster.open_connection(user="analyst").execute("TABLE cards")
+
+    wait_until(try_login, timeout_seconds=60)
+    superuser = cluster.open_connection(user="analyst")
+    for statement in ("GRANT analyst TO guest", "REVOKE SELECT ON cards FROM analyst"):
+        check_equal(run_statement(superuser, statement), "42710")
+    check_equal(run_statement(superuser, "GRANT SELECT ON cards TO guest"), "ok")
+    superuser.execute("SET ROLE analyst")
+    check_equal(run_statement(superuser, "DELETE FROM cards"), "42501")
