@@ -6,6 +6,7 @@
 #include "coordinator/locks/definition_locks.h"
 #include "coordinator/session_computation.h"
 #include "sql/binder/view_binder.h"
+#include "types/record_type_scope.h"
 
 namespace tessera {
 namespace {
@@ -74,6 +75,9 @@ Task<> create_view(SessionContext& session, const ast::CreateViewStatement& stat
   co_await run_binding(
       session,
       [&](const BindingContext& context) {
+        // The view stores its query as text, and none of its columns is a record.
+        RecordTypeReferences record_types;
+        const RecordTypeScope type_scope(&record_types);
         bind_view_definition(*statement.query, statement.column_names, context, view);
       },
       tables);

@@ -181,15 +181,18 @@ def test_record_types_in_use_are_not_freed(start_cluster):
     check_promise(peak_mib <= 320, f"expected about 256 MiB; got {name} at {peak_mib} MiB")
 
 
-@known_bug
 @pytest.mark.exclusive
-def test_record_types_of_dropped_views_remain(start_cluster):
-    """MEM-1: the record types of definitions that no longer exist stay within the budget."""
+@pytest.mark.parametrize("template", [
+    pytest.param("CREATE VIEW v AS SELECT r::text FROM (SELECT {columns}) r", id="view"),
+    pytest.param("CREATE TYPE e AS ENUM ({labels}); SELECT NULL::e", id="enum", marks=known_bug)])
+def test_record_types_of_dropped_views_remain(start_cluster, template):
+    """MEM-1: the types of definitions that no longer exist stay within the budget."""
     cluster = start_cluster(memory_mib=256)
     memory = MemoryMonitor(cluster)
     session = cluster.open_connection()
     for type_index in range(1200):
         columns = ",".join(f"1 AS c{type_index:050}_{index}" for index in range(1500))
-        session.execute(f"BEGIN; CREATE VIEW v AS SELECT r::text FROM (SELECT {columns}) r; ABORT")
+        labels = ",".join(f"'c{type_index:050}_{index}'" for index in range(1500))
+        session.execute(f"BEGIN; {template.format(columns=columns, labels=labels)}; ABORT")
     name, peak_mib = memory.get_peak_node()
     check_promise(peak_mib <= 320, f"expected about 256 MiB; got {name} at {peak_mib} MiB")
