@@ -3,7 +3,7 @@
 import psycopg
 import pytest
 
-from reproductions.harness.promises import check_equal
+from reproductions.harness.promises import check_equal, known_bug
 from reproductions.harness.statements import get_sqlstate, run_statement, send_statement
 
 
@@ -25,7 +25,7 @@ def test_open_transaction_blocks_revoke(start_cluster, statement):
     superuser.execute("GRANT SELECT ON cards TO analyst; SET lock_timeout = '10s'")
     client.execute(f"BEGIN; {statement}")
     check_equal(run_statement(superuser, "REVOKE SELECT ON cards FROM analyst"), "ok")
-    with pytest.raises(psycopg.OperationalError):
+    with pytest.raises(psycopg.OperationalError, match="aborted"):
         client.execute("COMMIT")
 
 
@@ -84,3 +84,16 @@ def test_revoke_without_privileges_aborts_nothing(start_cluster):
     client.execute("BEGIN; ALTER ROLE CURRENT_USER SET work_mem = 100")
     run_statement(guest, "REVOKE SELECT ON own FROM client")
     check_equal(run_statement(client, "COMMIT"), "ok")
+
+
+@known_bug
+@pytest.mark.exclusive
+def test_creator_of_temporary_view_blocks_revoke(start_cluster):
+    """SEC-4: CREATE on a schema does not let a role delay a REVOKE on another role's table."""
+    cluster = start_cluster()
+    cluster.create_role("client")
+    superuser, client = cluster.open_connection(), cluster.open_role_connection("client")
+    superuser.execute("CREATE TABLE cards (id int); GRANT CREATE ON SCHEMA public TO client")
+    superuser.execute("SET lock_timeout = '4s'")
+    client.execute("BEGIN; CREATE TEMPORARY VIEW own_view AS TABLE cards")
+    check_equal(run_statement(superuser, "REVOKE SELECT ON cards FROM client"), "ok")

@@ -82,6 +82,7 @@ SqlError make_unavailable_error(ShardId shard_id) {
   return SqlError(SqlState::kSerializationFailure,
                   "could not complete the transaction: shard {} lost its primary or its locks",
                   shard_id)
+      .with_detail("A REVOKE or another command may also have aborted the transaction.")
       .with_hint("The transaction did not commit and can be retried.");
 }
 
