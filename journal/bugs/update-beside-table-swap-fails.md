@@ -13,7 +13,8 @@ No write is lost or doubled. PostgreSQL gives neither error.
 - 40P01: a request without an undo mark that fails with a stale plan keeps its lock on the old table. The new plan waits for the
   other table, which the next swap holds while it waits for the first.
 
-**Fix:** Open. Skipping the verification after a commit was built but could not be evaluated, because the unchanged binary gave
-no 08007 in about 8,400 updates either. No fix of the 40P01 was attempted.
+**Fix:** `run_query` skips the verification after a commit. A request commits only if the session has no lock holder when it is sent,
+so there is nothing to verify. The effect is unconfirmed: the unchanged binary gave no 08007 in about 8,400 updates, nor in two later runs.
+The 40P01 is open, and no fix was attempted.
 
 **Tests:** tests/reproductions/concurrency/test_table_swaps.py, as expected failures. Only the case for 40P01 has been seen to fail.

@@ -439,11 +439,10 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
             !check_membership_lease(session.loop))
           co_await acquire_membership_lease(session);
         // The commit verifies the locks of a write that returns nothing, except for `target_locks`.
-        if (transaction.has_advisory_locks() &&
+        if (transaction.has_advisory_locks() && transaction.get_committed_id() == 0 &&
             (session.statement_uses_tables ||
              session.sequence_values.nextval_count != nextval_count) &&
-            (plan->returns_rows() ||
-             (target_locks.has_transferred_lock() && transaction.get_committed_id() == 0)))
+            (plan->returns_rows() || target_locks.has_transferred_lock()))
           co_await transaction.verify_advisory_locks();
         if (allows_speculation) {
           speculation.record_results(statement.compiled->plan, portal.parameters, batch);
