@@ -12,6 +12,11 @@ inferred that lock from its own wait, and it waited only for the first row.
 commits of an earlier primary are not recorded, and still depend on the wait. A first fix used 128 hash buckets. An
 independent model run found that their collisions returned part of an ordinary commit.
 
+**Still open:** A commit of 2,000 such rows on one shard evicts its own entries (`test_key_share_returns_part_of_large_commit`, an
+expected failure). An attempt marked the relation's key history incomplete at each eviction, so that the statement runs again. That test
+passed, but a `READ COMMITTED` query of 9,000 rows `FOR UPDATE` then got 40001 if 2,000 other rows were deleted during its lock wait.
+It was discarded. A separate mark that only `FOR KEY SHARE` reads was not tried, nor was a fix for spills or earlier primaries.
+
 **Cost:** Up to 192 KiB for each primary, and one more pass over a transaction's row locks.
 
 **Tests:** `test_key_share_returns_part_of_commit`, `test_key_share_ignores_writes_of_other_rows`.

@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from reproductions.harness.promises import check_equal, check_promise
+from reproductions.harness.promises import check_equal, check_promise, known_bug
 from reproductions.harness.statements import run_statement
 
 PAYMENT = "INSERT INTO payments VALUES (txid_current()) RETURNING id"
@@ -50,3 +50,17 @@ def test_etcd_loss_forgets_skipped_ids(start_cluster, tmp_path):
     target.start_nodes()
     query = f"SELECT tessera_resolve_xact({source_id}), (SELECT count(*) FROM payments)"
     check_equal(run_statement(target.open_connection(), query), [(None, 1)])
+
+
+@known_bug
+@pytest.mark.exclusive
+def test_new_cluster_gives_verdict_for_foreign_id(start_cluster):
+    """TX-3: before a restore, a new cluster has no verdict for the source's committed payment."""
+    source, target = (start_cluster(workers=3, threads=1, coordinators=1) for _ in range(2))
+    source.run_script("CREATE TABLE payments (id bigint)")
+    source_id = source.open_session().fetch_value(PAYMENT)
+    connection = target.open_connection()
+    for _ in range(200):
+        connection.execute("BEGIN; SELECT txid_current(); ROLLBACK")
+    result = run_statement(connection, f"SELECT txid_status({source_id})")
+    check_promise(result in ([(None,)], "22023"), f"expected no verdict; got {result}")

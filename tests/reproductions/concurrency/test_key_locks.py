@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from local_cluster import wait_until
-from reproductions.harness.promises import check_equal, check_promise
+from reproductions.harness.promises import check_equal, check_promise, known_bug
 from reproductions.harness.statements import get_sqlstate
 
 
@@ -77,3 +77,17 @@ def test_unchanged_key_does_not_wait_for_key_share(database, value):
     writer.execute("SET lock_timeout = '3s'")
     check_equal(get_sqlstate(writer, f"UPDATE orders SET code = {value}"), "00000")
     holder.execute("ROLLBACK")
+
+
+@known_bug
+def test_key_share_returns_part_of_large_commit(database):
+    """P2: a query that waited for a commit of 2,000 rows sees all of its updates."""
+    blocker, waiter, monitor = (database.open_connection() for _ in range(3))
+    blocker.execute("CREATE TABLE accounts (id int PRIMARY KEY, cents int)")
+    blocker.execute("INSERT INTO accounts SELECT generate_series(1, 2000), 10")
+    blocker.execute("BEGIN; SELECT FROM accounts FOR UPDATE; UPDATE accounts SET cents = 11")
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(waiter.execute, "SELECT cents FROM accounts FOR KEY SHARE")
+        wait_until(lambda: monitor.execute("TABLE tessera_lock_waits").fetchall())
+        blocker.execute("COMMIT")
+        check_equal(set(future.result().fetchall()), {(11,)})
