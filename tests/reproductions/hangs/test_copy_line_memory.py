@@ -28,8 +28,8 @@ def copy_lines(connection, table_name, keys, line_size):
             copy.write(b"%d\t%s\n" % (key, b"a" * line_size))
 
 
-def check_copy_memory(cluster, line_size, creates_table=False, statement_count=12):
-    """Loads 540 MB in concurrent statements and checks the coordinator's peak resident size."""
+def measure_copy_memory(cluster, line_size, creates_table=False, statement_count=12):
+    """Loads 540 MB in concurrent statements and returns the coordinator's peak resident MiB."""
     connections = [cluster.open_connection() for _ in range(statement_count)]
     keys = range(540_000_000 // statement_count // line_size)
 
@@ -47,7 +47,7 @@ def check_copy_memory(cluster, line_size, creates_table=False, statement_count=1
     status = Path(f"/proc/{cluster.get_pids()['coordinator-1']}/status").read_text()
     peak_mib = int(re.search(r"VmHWM:\s+(\d+)", status)[1]) // 1024
     print(f"peak_mib={peak_mib}")
-    check_promise(peak_mib <= BUDGET_MIB, f"the peak is {peak_mib} MiB")
+    return peak_mib
 
 
 @pytest.mark.exclusive
@@ -56,14 +56,18 @@ def check_copy_memory(cluster, line_size, creates_table=False, statement_count=1
     pytest.param(15_000_000, False, marks=intermittent_bug)])
 def test_long_copy_lines_exhaust_coordinator_memory(cluster, line_size, creates_table):
     """MEM-1: twelve concurrent COPY statements with long lines stay within the budget."""
-    check_copy_memory(cluster, line_size, creates_table)
+    peak_mib = measure_copy_memory(cluster, line_size, creates_table)
+    # This limit also applies to the expected failure.
+    assert peak_mib <= 320
+    check_promise(peak_mib <= BUDGET_MIB, f"the peak is {peak_mib} MiB")
 
 
 @known_bug
 @pytest.mark.exclusive
 def test_medium_copy_lines_exceed_budget(cluster):
     """MEM-1: 40 concurrent COPY statements with lines below 1 MiB stay within the budget."""
-    check_copy_memory(cluster, 1_000_000, statement_count=40)
+    peak_mib = measure_copy_memory(cluster, 1_000_000, statement_count=40)
+    check_promise(peak_mib <= BUDGET_MIB, f"the peak is {peak_mib} MiB")
 
 
 @pytest.mark.exclusive
