@@ -17,4 +17,8 @@ migration.
 
 **Cost:** The revocation takes 2 s, and the holder gets 40001. PostgreSQL has neither effect.
 
-**Tests:** tests/reproductions/security/test_blocked_revocations.py.
+**Still open:** A role with `CREATE` is spared, so it can delay a revocation until its session is terminated. No fix was
+attempted. A shard does not record why it aborted a transaction, so the holder's error names `REVOKE` only as a possible cause.
+
+**Tests:** tests/reproductions/security/test_blocked_revocations.py, in which `test_creator_of_temporary_view_blocks_revoke`
+is an expected failure.
