@@ -27,6 +27,9 @@ or give a wrong verdict, and those on disks. "By reading" means that no run has 
 | With two replicas, no corruption is repaired | [Fixed](bugs/corrupt-worker-blocks-restart.md), by reading |
 | A transient EIO on two workers stops their shards | True, by reading. They keep their data, as UPG-3 requires, and the [manual](../docs/internals/replication.md#disk-format) has the way back |
 | A takeover waits for a voter whose disk hangs | Refuted by reading: a shard that is not served for 3 s gets another primary |
+| Two of a shard's three disks hang | Its statements [now get an error](bugs/primary-with-hung-disk-never-refuses.md), but after 11 s instead of 3 s |
+| A `DELETE` uses up full disks | [Fixed](bugs/delete-exhausts-full-disks.md). One whose tombstones do not fit gets 53100, a known issue |
+| A full disk ends the rebuild of an index after an upgrade | [Fixed](bugs/full-disk-ends-index-upgrade.md) |
 | Hung reads cause no failover | Open, and a documented limit. It loses no data |
 
 ## Unexplained observations of early builds

@@ -7,6 +7,8 @@ with 40.
 
 **Cause:** By reading, lines and requests below 1 MiB have no charge, and each statement holds several of both.
 
-**Fix:** None was attempted; the bug is open.
+**Attempt:** With `kMinLongLineSize` and `kMaxUnchargedChunkSize` at 512 KiB, the 40 statements peaked at 196 and 201 MiB in two
+runs. The change was left out, and the bug is open: no other test ran with it, lines below 512 KiB would still have no
+charge, and more statements could wait for a stalled client.
 
 **Tests:** `test_medium_copy_lines_exceed_budget`, an expected failure.
