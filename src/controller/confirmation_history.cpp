@@ -4,6 +4,7 @@
 #include <set>
 #include <string>
 
+#include "metadata/membership.pb.h"
 #include "replication/protocol_constants.h"
 
 namespace tessera {
@@ -15,15 +16,23 @@ constexpr Duration kQueryTimeout = 2s;
 }  // namespace
 
 ConfirmationHistory::ConfirmationHistory(RpcNode& rpc_node, const ClusterState& state,
-                                         NodeMonitor& monitor)
+                                         NodeMonitor& monitor, const LeaderElection& election)
     : rpc_node_(rpc_node),
       loop_(rpc_node.get_loop()),
       state_(state),
       monitor_(monitor),
+      election_(election),
       start_time_(loop_.get_time()) {
   rpc_node_.register_handler<proto::ConfirmationRequest>(
       [this](const proto::ConfirmationRequest&, RpcCaller caller) {
         rpc_node_.send_response(caller, build_response());
+      });
+  rpc_node_.register_handler<proto::LeadershipHistoryRequest>(
+      [this](const proto::LeadershipHistoryRequest&, RpcCaller caller) {
+        proto::ConfirmationResponse response = build_response();
+        response.set_history_nanoseconds(std::min<uint64_t>(
+            response.history_nanoseconds(), election_.get_leadership_duration().count()));
+        rpc_node_.send_response(caller, response);
       });
   loop_.spawn_task(run_queries());
 }

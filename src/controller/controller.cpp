@@ -123,7 +123,7 @@ class Controller::Service {
                   options.name),
         rpc_server_(create_rpc_server(runtime, options.listen_address, options.cluster_name)),
         rpc_node_(rpc_server_->get_node(0)),
-        confirmation_history_(rpc_node_, state_, monitor_),
+        confirmation_history_(rpc_node_, state_, monitor_, election_),
         admin_service_(
             rpc_node_, state_, monitor_,
             [this] { return is_leader() && monitor_.has_initial_reports(state_); },

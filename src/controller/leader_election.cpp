@@ -62,6 +62,7 @@ Task<bool> LeaderElection::acquire_leadership() {
       is_continuous = false;
       lease_expiry_ = TimePoint::min();
     }
+    if (!is_own || leader.write_count() < acknowledged_write_count_) leadership_start_time_.reset();
     // A restarted leader replaces its predecessor at once. It does so only once, so that two
     // processes with one name do not keep deposing each other.
     const bool is_predecessor = leader.name() == name_ && write_count_ == 0;
@@ -113,9 +114,16 @@ Task<bool> LeaderElection::write_as_leader(MetadataRecords values) {
   const TimePoint start_time = loop_.get_time();
   if (!co_await store_.write_records({key_, expected_value_, std::move(values)})) co_return false;
   expected_value_ = new_value;
+  acknowledged_write_count_ = leader.write_count();
+  if (!leadership_start_time_) leadership_start_time_ = start_time;
   has_lease_lapsed_ |= !has_lease();
   lease_expiry_ = start_time + kLeaseDuration;
   co_return true;
+}
+
+Duration LeaderElection::get_leadership_duration() const {
+  if (!has_lease() || !leadership_start_time_) return 0s;
+  return loop_.get_time() - *leadership_start_time_;
 }
 
 bool LeaderElection::needs_renewal() const {

@@ -110,7 +110,7 @@ void PauseMonitor::query_coordinator(const proto::AbandonmentRequest& request) {
 void PauseMonitor::query_last_leader(const MapHistory& history) {
   if (leader_address_.empty()) return;
   send_query<proto::ConfirmationResponse>(
-      leader_address_, proto::ConfirmationRequest(),
+      leader_address_, proto::LeadershipHistoryRequest(),
       [this, history,
        start_time = confirmation_time_](const proto::ConfirmationResponse& response) {
         return Duration(response.history_nanoseconds()) > loop_.get_time() - start_time &&

@@ -3,12 +3,13 @@
 import pytest
 
 from reproductions.harness.placements import read_replica_roles
-from reproductions.harness.promises import check_equal, check_promise
+from reproductions.harness.promises import check_equal, check_promise, known_bug
 from reproductions.harness.statements import receive_sqlstate, send_statement
 
 
 @pytest.mark.exclusive
-def test_primary_with_hung_disk_never_refuses(start_cluster, disk_faults):
+@pytest.mark.parametrize("timeout_seconds", [12, pytest.param(3, marks=known_bug)])
+def test_primary_with_hung_disk_never_refuses(start_cluster, disk_faults, timeout_seconds):
     """P5, REP-2: a commit on all shards gets an error."""
     cluster = start_cluster(workers=3, shards=6, threads=1)
     connection = cluster.open_connection()
@@ -18,7 +19,7 @@ def test_primary_with_hung_disk_never_refuses(start_cluster, disk_faults):
     for name in cluster.list_nodes("worker")[:2]:
         cluster.hang_disk(name)
     send_statement(connection, "INSERT INTO events SELECT generate_series(1, 100)")
-    sqlstate = receive_sqlstate(connection, timeout_seconds=15)
+    sqlstate = receive_sqlstate(connection, timeout_seconds=timeout_seconds)
     check_promise(sqlstate in ("08007", "40001"), f"expected 08007 or 40001; got {sqlstate}")
 
 

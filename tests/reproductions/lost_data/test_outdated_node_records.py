@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from reproductions.harness.promises import check_equal, check_promise, intermittent_bug
+from reproductions.harness.promises import check_equal, check_promise, intermittent_bug, known_bug
 from sql_client import retry_query, wait_until
 
 ROW_COUNT = 20
@@ -106,8 +106,17 @@ def test_replaced_worker_votes_after_etcd_restore(start_partitioned_cluster):
     check_equal(count_rows(cluster), ROW_COUNT)
 
 
-@pytest.mark.parametrize("fault", ["pause", pytest.param("partition", marks=pytest.mark.exclusive)])
-def test_replaced_worker_and_uninformed_replica_lose_commits(start_partitioned_cluster, fault):
+@pytest.mark.parametrize(
+    ("fault", "requires_availability"),
+    [
+        pytest.param("pause", True, marks=[pytest.mark.exclusive, known_bug], id="pause"),
+        pytest.param("pause", False, id="pause_durability_only"),
+        pytest.param("partition", True, marks=pytest.mark.exclusive, id="partition"),
+    ],
+)
+def test_replaced_worker_and_uninformed_replica_lose_commits(
+    start_partitioned_cluster, fault, requires_availability
+):
     """P1, REP-7: a restore loses no commit, although no running node knows of a successor."""
     cluster = start_partitioned_cluster(workers=4, shards=1)
     remove_node(cluster, "worker-4")
@@ -134,8 +143,9 @@ def test_replaced_worker_and_uninformed_replica_lose_commits(start_partitioned_c
     cluster.heal_network()
     cluster.restart_nodes(*restarted_nodes)
     expected_count = ROW_COUNT if is_acknowledged else 0
-    if fault == "partition":
-        check_equal(count_rows(cluster), expected_count)
+    if requires_availability:
+        result = retry_query(cluster.open_session(), "SELECT count(*) FROM items", 30)
+        check_equal((result.sqlstate, result.rows), (None, [(expected_count,)]))
     # The resumed workers cannot tell this from their abandonment, and can refuse.
     result = retry_query(cluster.open_session(), "SELECT count(*) FROM items", 3)
     check_promise(result.rows == [(expected_count,)] or result.sqlstate == "40001", str(result))

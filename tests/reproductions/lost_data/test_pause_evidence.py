@@ -11,9 +11,11 @@ from sql_client import retry_query, wait_until
 pytestmark = [pytest.mark.namespaces]
 
 
-@intermittent_bug
 @pytest.mark.exclusive
-@pytest.mark.parametrize("survivor", ["paused_leader", "deposed_leader"])
+@pytest.mark.parametrize(
+    "survivor",
+    ["paused_leader", "deposed_leader", pytest.param("paused_coordinator", marks=intermittent_bug)],
+)
 def test_survivor_readmits_abandoned_majority(start_partitioned_cluster, survivor):
     """P1, REP-7: a restore of etcd loses no commit if two abandoned processes resume."""
     cluster = start_partitioned_cluster(workers=3, shards=1)
@@ -26,7 +28,7 @@ def test_survivor_readmits_abandoned_majority(start_partitioned_cluster, survivo
     time.sleep(3)
     cluster.restart_nodes("controller-2")
     assert cluster.wait_for_catch_up()
-    survivors = ["controller-1"]
+    survivors = ["coordinator-2" if survivor == "paused_coordinator" else "controller-1"]
     time.sleep(3)
     cluster.save_etcd_snapshot()
     time.sleep(1)
