@@ -76,4 +76,4 @@ None of these has an expected-failure test.
 | An error or a wait | A `SERIALIZABLE` commit waits for a reader in doubt; two DDL statements on one table, or upserts through a global index, can deadlock |
 | An error or a wait | A move's target that applies entries more slowly than they are written never catches up |
 | An error or a wait | Two fault runs on a loaded machine had lock waits of 6 to 7 s after their last fault |
-| A crash or an error | Two [failures with AddressSanitizer](bugs/reproductions-fail-with-sanitizers.md) did not recur. `test_grow_drain_and_remove_under_writes` got 40001 or 08007 in 6 of 108 runs on an overloaded machine |
+| A crash or an error | Two [failures with AddressSanitizer](bugs/reproductions-fail-with-sanitizers.md) did not recur. `test_grow_drain_and_remove_under_writes` got 40001 or 08007 in 9 of 156 runs on an overloaded machine |

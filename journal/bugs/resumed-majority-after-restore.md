@@ -35,13 +35,12 @@ the third commit alone. After the restore, no running node can tell the two runs
 the third worker would break REP-4 after the loss of a machine that also ran the only controller.
 
 The loss also remains possible, by reasoning, if the abandonment and the death of all informed nodes fit into a pause of 60 s,
-and a coordinator or the last leader was paused or cut off too and survives. To those nodes, that is a stall with one machine down.
+and a coordinator was paused or cut off too and survives. To those nodes, that is a stall with one machine down. The case
+`paused_coordinator` of `test_survivor_readmits_abandoned_majority` may therefore fail. Its one run passed, and no fix was attempted.
 
-**Still open:** an independent model run reproduced that loss with a paused leader, and also with a leader that stalled for 4 s, was
-deposed, and ran as a standby during the abandonment. Both gave 40001 before workers asked for evidence. The standby answers from
-the state of its last term, and should give no evidence once it has seen another leader. No fix was tried. Resetting its history
-would also stop its successor from inheriting confirmations, so the response needs a separate field.
-`test_survivor_readmits_abandoned_majority` is the expected failure of both cases.
+An independent model run reproduced that loss with a paused leader, and with one that had been deposed: both answered from the
+state of their last term. A controller's evidence now covers only the time for which it has held the leader's key without another writer.
+The cases `paused_leader` and `deposed_leader` show it. No tester has reviewed this change.
 
 **Cost:** New coordinators and new primaries wait until a missing replica returns or is abandoned if all of these hold:
 
@@ -52,6 +51,6 @@ would also stop its successor from inheriting confirmations, so the response nee
 **Tests:** `test_replaced_majority_loses_commits`, whose case `partition` is an expected failure, and
 `test_resumed_majority_serves`. The former used to demand the rows while their only replica was down. It now demands 40001,
 and all rows after that replica's return.
-`test_replaced_worker_and_uninformed_replica_lose_commits` looks the same to the resumed workers, so it now accepts 40001
-until the third is back. Its case `partition`, in which no worker is paused, still demands an answer without the third.
+`test_replaced_worker_and_uninformed_replica_lose_commits` looks the same to the resumed workers, so its case `pause`, which demands an answer,
+is an expected failure. `pause_durability_only` accepts 40001 until the third is back. Its case `partition`, in which no worker is paused, still demands an answer without the third.
 tests/reproductions/hangs/test_resumed_workers.py has a test for each kind of evidence.

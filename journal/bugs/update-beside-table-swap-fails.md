@@ -14,7 +14,7 @@ No write is lost or doubled. PostgreSQL gives neither error.
   other table, which the next swap holds while it waits for the first.
 
 **Fix:** `run_query` skips the verification after a commit. A request commits only if the session has no lock holder when it is sent,
-so there is nothing to verify. The effect is unconfirmed: the unchanged binary gave no 08007 in about 8,400 updates, nor in two later runs.
+so there is nothing to verify. The effect is unconfirmed: the unchanged binary gave no 08007 in about 8,400 updates, nor in a later run.
 The 40P01 is open, and no fix was attempted.
 
 **Tests:** tests/reproductions/concurrency/test_table_swaps.py, as expected failures. Only the case for 40P01 has been seen to fail.
