@@ -17,4 +17,4 @@ its `VACUUM` and `ANALYZE` requests, which can be blocked in a read. The client 
 
 **Limit:** A statement that arrives as the disks hang gets its error after about 11 s, not within the 3 s of REP-2: 8 s until the primary stops, and 3 s of waiting for a failover.
 
-**Tests:** `test_primary_with_hung_disk_never_refuses` and `test_maintenance_waits_for_hung_disks`.
+**Tests:** `test_primary_with_hung_disk_never_refuses`, which passes with a timeout of 12 s and is an expected failure with 3 s, and `test_maintenance_waits_for_hung_disks`.

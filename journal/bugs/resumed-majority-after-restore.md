@@ -20,7 +20,7 @@ worker now asks for evidence with each heartbeat, and any of these ends its susp
 
 - A quorum of one of its shards knows no abandonment of it: all replicas, or a majority with one that is not suspect itself.
 - A coordinator that registered before the pause knows none.
-- The last leader that confirmed its map has run since then, has noticed no restore, and has published no map that the worker lacks.
+- The last leader that confirmed its map has led without interruption since then, has noticed no restore, and has published no map that the worker lacks.
 
 The last two can have been paused with the worker, so they are no proof, and count only for a pause of at most 60 s. Pauses
 with no evidence between them count as one.
@@ -34,23 +34,27 @@ controllers had crashed. They must then keep committing for a coordinator on the
 the third commit alone. After the restore, no running node can tell the two runs apart either, and waiting for
 the third worker would break REP-4 after the loss of a machine that also ran the only controller.
 
-The loss also remains possible, by reasoning, if the abandonment and the death of all informed nodes fit into a pause of 60 s,
-and a coordinator was paused or cut off too and survives. To those nodes, that is a stall with one machine down. The case
-`paused_coordinator` of `test_survivor_readmits_abandoned_majority` may therefore fail. Its one run passed, and no fix was attempted.
+**Regression:** an independent model run reproduced the loss with a paused leader, and with one that was deposed and ran as a standby
+during the abandonment. Both answered from the state of their last term. A controller now gives evidence only while it holds the
+lease, and only for the time in which the leader key had no other writer and lost none of its writes.
+`test_survivor_readmits_abandoned_majority` covers both cases.
 
-An independent model run reproduced that loss with a paused leader, and with one that had been deposed: both answered from the
-state of their last term. A controller's evidence now covers only the time for which it has held the leader's key without another writer.
-The cases `paused_leader` and `deposed_leader` show it. No tester has reviewed this change.
+**Still open:** the abandonment and the death of all informed nodes fit into a pause of 60 s, and a coordinator was paused too and
+survives. This rests on reasoning: the test's case `paused_coordinator` passed in its one run.
+A paused leader has the same effect if the backup of etcd ends
+exactly with its last write. To those nodes, either is a stall with one machine down, after which
+tests/reproductions/hangs/test_resumed_workers.py demands service. The first fix had no such evidence, and blocked in those cases.
 
 **Cost:** New coordinators and new primaries wait until a missing replica returns or is abandoned if all of these hold:
 
 - All running workers were paused, and that replica has not answered since they resumed.
 - A controller is down or has restarted, and the leader's term has ended.
-- The pause exceeded 60 s, or neither a coordinator nor the last leader has outlived it.
+- The pause exceeded 60 s, or no coordinator has outlived it and the last leader no longer leads.
 
 **Tests:** `test_replaced_majority_loses_commits`, whose case `partition` is an expected failure, and
 `test_resumed_majority_serves`. The former used to demand the rows while their only replica was down. It now demands 40001,
 and all rows after that replica's return.
-`test_replaced_worker_and_uninformed_replica_lose_commits` looks the same to the resumed workers, so its case `pause`, which demands an answer,
-is an expected failure. `pause_durability_only` accepts 40001 until the third is back. Its case `partition`, in which no worker is paused, still demands an answer without the third.
+`test_replaced_worker_and_uninformed_replica_lose_commits` looks the same to the resumed workers, which give 40001
+until the third is back. Its case `pause` demands an answer and is an expected failure; `pause_durability_only` accepts 40001.
+Its case `partition`, in which no worker is paused, still demands an answer without the third.
 tests/reproductions/hangs/test_resumed_workers.py has a test for each kind of evidence.
