@@ -63,7 +63,13 @@ The testers' leads on [storage](leads-storage.md) and on [SQL](leads-sql.md) hav
 | Id | State |
 |---|---|
 | X1, X2, X4, X8, X12, X13, X15, X18, X22 | Partly fixed: see K1 and K2, K41, K40, K25, K31 and K32, K8 and K33, K36 and K9, K16, and K21 |
-| X3, X5 to X7, X9 to X11, X14, X16, X17, X19 to X21, X23, X24 | Unchanged |
+| X3, X5, X21 | Unchanged: a privilege, an operator's choice and missing features |
+| X6, X7, X10 | Unchanged: refusals and waits that safety requires. See K27 and K43 |
+| X9, X11 | Partly fixed: see K23, K24, K26, K34 and K35. The other waits have no expected failure |
+| X14 | Unchanged: escrow is opt-in, and `SERIALIZABLE` may give 40001 |
+| X16, X19 | Known issues, some with expected failures in `test_postgres_differences.py` |
+| X17, X20 | No bugs: see K13, K14 and K42 |
+| X23, X24 | Partly fixed: see K22, K23 and K46. Encrypted backups are a missing feature |
 | X25 to X32, X34 to X39 | Removed from the manual |
 | X33 | See K37 |
 

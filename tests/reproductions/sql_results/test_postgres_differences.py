@@ -319,3 +319,24 @@ def test_regtype_needs_schema_usage(check_last_result):
         "SELECT 'order_state'::regtype",
         expected="42704",
     )
+
+
+@known_bug
+def test_concurrent_drop_of_referenced_index(check_last_result):
+    check_last_result(
+        "CREATE TABLE parents (code int); CREATE UNIQUE INDEX old_key ON parents (code)",
+        "CREATE TABLE children (code int REFERENCES parents (code))",
+        "CREATE UNIQUE INDEX new_key ON parents (code)",
+        "DROP INDEX CONCURRENTLY old_key",
+        expected="2BP01",
+    )
+
+
+@known_bug
+def test_citext_aggregate_in_mixed_list(check_last_result):
+    check_last_result(
+        "CREATE EXTENSION citext; CREATE TABLE users (login citext, alias text)",
+        "INSERT INTO users VALUES ('joe', 'ann')",
+        "SELECT max(login) IN ('JOE', max(alias)) FROM users",
+        expected=[(True,)],
+    )
