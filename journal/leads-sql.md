@@ -56,7 +56,7 @@ only read the code or the bug's record. "Neither" marks leads that it did not ex
 | A later error undoes `CREATE DATABASE` in a pipeline | Run | [Reproduced and fixed](bugs/pipeline-undoes-database-command.md), with `DROP DATABASE`. `DISCARD ALL` was already right |
 | `DECLARE` works in a pipeline outside a block | Run | True, and unchanged: PostgreSQL gives 25P01, and no result is wrong |
 | A binary `xid8` becomes negative | Run | [Reproduced and fixed](bugs/binary-xid8-becomes-negative.md) |
-| A binary `timetz` can have an offset of 18 hours | Run | Open, `test_binary_timetz_accepts_large_offset`. The value is kept correctly, and `AT TIME ZONE` also produces such values |
+| A binary `timetz` can have an offset of 18 hours | Run | [Fixed](bugs/binary-timetz-accepts-large-offset.md) |
 | `Describe` gives other types for `nextval($1)` and `RANGE $1` | Run | Open, `test_described_parameter_has_other_type` |
 | A resumed portal inherits a late cancellation | Run | Not reproduced in 200 attempts |
 | `pg_terminate_backend` spares a client that does not read | Run | [Reproduced and fixed](bugs/termination-waits-for-unread-results.md) |

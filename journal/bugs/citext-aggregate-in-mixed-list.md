@@ -1,11 +1,14 @@
-# An aggregate of citext respects case in a mixed `IN` list
+# An aggregate of citext respected case in a mixed `IN` list
 
 **Found by:** An independent model run that reviewed the fixes of citext.
 
-**Symptom:** `max(login) IN ('JOE', max(alias))` is false for the citext value `joe` if `alias` is `text`. PostgreSQL 15 gives true.
+**Symptom:** `max(login) IN ('JOE', max(alias))` was false for the citext value `joe` if `alias` is `text`. PostgreSQL 15 gives true.
 
-**Cause:** Not established.
+**Cause:** The elements without columns get a common type. The binder missed the columns within aggregates and window
+calls, so `'JOE'` became `text`. A `bigint` beside an aggregate of floats lost digits in the same way.
 
-**Fix:** None was attempted; the bug is open.
+**Fix:** The operands of those calls count. A view's dump takes the binder's classification of each element.
 
-**Tests:** `test_citext_aggregate_in_mixed_list`, an expected failure.
+**Cost:** Such a view of an earlier release now gives PostgreSQL's result.
+
+**Tests:** `test_citext_aggregate_in_mixed_list`, tests/sql/cases/in_list_with_calls.sql.

@@ -3,17 +3,14 @@
 **Found by:** Independent model runs that compared SQL results with PostgreSQL's.
 
 **Symptom:** A deferred 23503 replaces the last result of a pipeline instead of following it. A prepared enum literal is
-read again after `RENAME VALUE`. A volatile window argument runs once for each row instead of once for each use. A slice
-evaluates its lower bound first.
+read again after `RENAME VALUE`.
 
 **Cause:** The last CommandComplete before Sync acknowledges the commit, so it is sent only after it. Prepared
-statements follow DDL; PostgreSQL keeps the old label only until something, such as `ANALYZE`, invalidates its plan. SQL
-defines neither the number nor the order of those evaluations.
+statements follow DDL; PostgreSQL keeps the old label only until something, such as `ANALYZE`, invalidates its plan.
 
 **Fix:** None was attempted.
 
-**Tests:** `test_deferred_violation_follows_last_result`, `test_cached_enum_literal_ignores_label`,
-`test_volatile_window_argument_runs_for_each_use` and `test_slice_evaluates_upper_bound_first` are expected failures.
+**Tests:** `test_deferred_violation_follows_last_result` and `test_cached_enum_literal_ignores_label` are expected failures.
 
 Also without an attempt: an unused `WITH` query needs `SELECT` on its tables (`test_unused_with_query_needs_no_privilege`),
 and `regtype` finds a type in a schema without `USAGE` (`test_regtype_needs_schema_usage`), as `pg_type` does.

@@ -224,7 +224,8 @@ int64_t parse_binary_time(std::string_view bytes) {
 int64_t parse_binary_timetz(std::string_view bytes) {
   const int64_t time = parse_binary_time(bytes.substr(0, 8));
   const int64_t offset = -int64_t{parse_binary_integer<int32_t>(bytes.substr(8))};
-  if (std::abs(offset) <= kSecondsPerDay) return pack_timetz({time, static_cast<int>(offset)});
+  constexpr int64_t kOffsetLimit = int64_t{16} * 3600;
+  if (std::abs(offset) < kOffsetLimit) return pack_timetz({time, static_cast<int>(offset)});
   throw SqlError(SqlState::kInvalidTimeZoneDisplacementValue,
                  "time zone displacement out of range");
 }

@@ -53,9 +53,7 @@ class PortableFormatter {
   }
 
   [[nodiscard]] bool is_list_constant(const ast::Expression& node) const {
-    const Expression* bound = find_bound_form(node);
-    return bound == nullptr || (!bound->contains_kind(ExpressionKind::kColumn) &&
-                                !bound->contains_kind(ExpressionKind::kSubplan));
+    return !recorder_.separate_list_elements.contains({node.position, node.kind});
   }
 
   // The types of the values that `node` compares with its first argument.

@@ -28,6 +28,34 @@ ExpressionList list_known_elements(const Expression& array) {
   return elements;
 }
 
+// Builds a call of the internal function `name`. `arguments` are the container, the assigned value
+// if there is one, and the subscripts, which are pairs of bounds for a slice. PostgreSQL evaluates
+// the container, all upper bounds, all lower bounds, and then the value.
+ExpressionPtr build_ordered_call(ExpressionBuilder& builder, std::string_view name, DataType type,
+                                 ExpressionList arguments) {
+  const auto is_volatile = [](const ExpressionPtr& argument) {
+    return argument->volatility == Volatility::kVolatile;
+  };
+  if (std::count_if(arguments.begin() + 1, arguments.end(), is_volatile) < 2)
+    return builder.build_internal_call(name, type, std::move(arguments));
+  const bool has_value = name != kGetArraySlice;
+  const size_t first_bound = has_value ? 2 : 1;
+  const size_t stride = name == kGetArraySlice || name == kSetArraySlice ? 2 : 1;
+  std::vector<size_t> order = {0};
+  for (size_t offset = stride; offset-- > 0;) {
+    for (size_t index = first_bound + offset; index < arguments.size(); index += stride)
+      order.push_back(index);
+  }
+  if (has_value) order.push_back(1);
+  ExpressionList fields;
+  for (const size_t index : order) fields.push_back(arguments[index]);
+  const ExpressionPtr record = builder.build_record(std::move(fields));
+  fields = builder.expand_record(make_expression(ExpressionKind::kLetValue, record->type));
+  for (size_t index = 0; index < order.size(); ++index) arguments[order[index]] = fields[index];
+  const ExpressionPtr call = builder.build_internal_call(name, type, std::move(arguments));
+  return make_expression(ExpressionKind::kLet, call->type, {record, call});
+}
+
 ExpressionPtr build_subscript(ExpressionBuilder& builder, ExpressionPtr container,
                               ExpressionList arguments, bool has_slice) {
   const DataType type = container->type;
@@ -40,11 +68,11 @@ ExpressionPtr build_subscript(ExpressionBuilder& builder, ExpressionPtr containe
   }
   arguments.insert(arguments.begin(), std::move(container));
   const TypeId element_type = get_element_type(type.id);
-  return has_slice ? builder.build_internal_call(kGetArraySlice,
-                                                 {get_array_type(element_type), type.typmod},
-                                                 std::move(arguments))
-                   : builder.build_internal_call(kGetArrayElement, {element_type, type.typmod},
-                                                 std::move(arguments));
+  return has_slice
+             ? build_ordered_call(builder, kGetArraySlice,
+                                  {get_array_type(element_type), type.typmod}, std::move(arguments))
+             : builder.build_internal_call(kGetArrayElement, {element_type, type.typmod},
+                                           std::move(arguments));
 }
 
 }  // namespace
@@ -173,10 +201,11 @@ ExpressionPtr ExpressionBinder::bind_subscript_assignment(const ast::Expression&
                    "subscripted assignment requires type {} but expression is of type {}",
                    format_type_name(value_type.id), format_type_name(value->type.id));
   }
-  return builder_.build_internal_call(is_jsonb               ? kSetJsonbElement
-                                      : is_slice(assignment) ? kSetArraySlice
-                                                             : kSetArrayElement,
-                                      type, std::move(arguments));
+  return build_ordered_call(builder_,
+                            is_jsonb               ? kSetJsonbElement
+                            : is_slice(assignment) ? kSetArraySlice
+                                                   : kSetArrayElement,
+                            type, std::move(arguments));
 }
 
 ExpressionPtr ExpressionBinder::bind_array_comparison(const ast::Expression& comparison) {

@@ -1,5 +1,7 @@
 #include "sql/binder/errors.h"
 #include "sql/binder/expression_binder.h"
+#include "sql/binder/view_binder.h"
+#include "sql/binder/window_binder.h"
 #include "sql/functions/internal_functions.h"
 
 // Operators and predicates. Those that accept row constructors are expanded field by field.
@@ -36,6 +38,29 @@ ExpressionPtr compare_fields_once(ExpressionBuilder& builder, const Expression& 
                       {builder.build_operator("=", fields), std::move(tie_result),
                        make_call(*comparison.function, fields, TypeId::kBool)});
   return make_expression(ExpressionKind::kLet, TypeId::kBool, {pair, result});
+}
+
+// Returns the operands of `node` if it refers to a call that `rules` has collected.
+ExpressionList list_call_operands(const ClauseRules& rules, const Expression& node) {
+  if (node.kind == ExpressionKind::kWindowCall && rules.windows != nullptr)
+    return rules.windows->list_operands(node.index);
+  if (node.kind != ExpressionKind::kAggregate || rules.aggregates == nullptr) return {};
+  const AggregateCall& call = (*rules.aggregates)[node.index];
+  ExpressionList operands = call.arguments;
+  if (call.filter) operands.push_back(call.filter);
+  return operands;
+}
+
+// Includes the columns in the operands of aggregates and window functions.
+bool uses_columns(const ClauseRules& rules, const Expression& root) {
+  bool has_column =
+      root.contains_kind(ExpressionKind::kColumn) || root.contains_kind(ExpressionKind::kSubplan);
+  if (has_column || root.is_row_independent()) return has_column;
+  visit_expression(root, [&](const Expression& node) {
+    for (const ExpressionPtr& operand : list_call_operands(rules, node))
+      has_column = has_column || uses_columns(rules, *operand);
+  });
+  return has_column;
 }
 
 }  // namespace
@@ -184,9 +209,9 @@ ExpressionPtr ExpressionBinder::bind_in_list(const ast::Expression& expression) 
   std::vector<Operand> other_elements;
   for (const ast::Expression& argument : std::span(expression.arguments).subspan(1)) {
     Operand element = bind_operand(argument);
-    if (value.is_row || element.is_row ||
-        element.fields[0]->contains_kind(ExpressionKind::kColumn) ||
-        element.fields[0]->contains_kind(ExpressionKind::kSubplan)) {
+    if (value.is_row || element.is_row || uses_columns(rules_, *element.fields[0])) {
+      if (state_.view_recorder != nullptr && state_.expanding_views.empty())
+        state_.view_recorder->separate_list_elements.emplace(argument.position, argument.kind);
       other_elements.push_back(std::move(element));
     } else {
       constant_elements.push_back(std::move(element.fields[0]));

@@ -28,6 +28,8 @@ struct ViewRecorder {
   absl::flat_hash_map<const ast::Expression*, std::string> star_texts;
   // The bound form of each expression, by its position and kind.
   std::map<std::pair<int, ast::ExpressionKind>, ExpressionPtr> expressions;
+  // The positions and kinds of the elements of IN lists that are not converted to a common type.
+  std::set<std::pair<int, ast::ExpressionKind>> separate_list_elements;
   std::optional<UsingJoinRecorder> using_joins;
 
   void record_expression(const ast::Expression& expression, ExpressionPtr bound);

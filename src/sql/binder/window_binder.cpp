@@ -55,6 +55,13 @@ ExpressionPtr WindowBinder::add_call(WindowCall call, DataType type,
                          window_index * kWindowIndexFactor + call_index);
 }
 
+ExpressionList WindowBinder::list_operands(uint32_t index) const {
+  const WindowCall& call = windows_[index / kWindowIndexFactor].calls[index % kWindowIndexFactor];
+  ExpressionList operands = call.arguments;
+  if (call.filter) operands.push_back(call.filter);
+  return operands;
+}
+
 std::vector<WindowNode> WindowBinder::finish_windows() {
   for (size_t index = 0; index < definitions_.size(); ++index) {
     state_.count_plan_level();

@@ -19,6 +19,8 @@ class WindowBinder {
 
   // Returns a kWindowCall of `type`.
   ExpressionPtr add_call(WindowCall call, DataType type, const ast::WindowDefinition& over_clause);
+  // Returns the arguments and the filter of the kWindowCall with `index`.
+  [[nodiscard]] ExpressionList list_operands(uint32_t index) const;
   // Checks the unused definitions too, and returns all windows.
   std::vector<WindowNode> finish_windows();
 

@@ -14,6 +14,7 @@
 #include "sql/planner/rewrite_safety.h"
 #include "sql/planner/rewrites.h"
 #include "sql/planner/row_demand.h"
+#include "sql/planner/volatile_window_arguments.h"
 
 namespace tessera {
 namespace {
@@ -288,7 +289,10 @@ class SelectPlanner {
     for (WindowCall& call : window.calls) guard_filtered_arguments(call);
     const ExpressionUses later_uses = list_output_uses(select_);
     reject_dependent_arguments(window, later_uses);
-    pipeline_.compute_uses(list_uses(window), later_uses);
+    VolatileWindowArguments volatile_arguments(window);
+    ExpressionUses retained_uses = later_uses;
+    absl::c_copy(volatile_arguments.list_arguments(), std::back_inserter(retained_uses));
+    pipeline_.compute_uses(list_uses(window), retained_uses);
     pipeline_.gather_rows();
     std::vector<SortKey> keys;
     keys.reserve(window.partition_keys.size() + window.order_keys.size());
@@ -296,13 +300,26 @@ class SelectPlanner {
     absl::c_copy(window.order_keys, std::back_inserter(keys));
     add_sort(std::move(keys));
     const uint32_t first_column = count_output_columns(pipeline_.get_root());
+    std::map<uint32_t, ExpressionPtr> results =
+        volatile_arguments.build_results(window, first_column);
+    const auto is_own_call = [&](uint32_t index) {
+      return index / kWindowIndexFactor == select_.windows.size();
+    };
     replace_calls(later_uses, ExpressionKind::kWindowCall, [&](uint32_t index) {
-      return index / kWindowIndexFactor == select_.windows.size()
+      return is_own_call(index) && !results.contains(index % kWindowIndexFactor)
                  ? std::optional(first_column + index % kWindowIndexFactor)
                  : std::nullopt;
     });
     window.reads_on_demand = must_read_on_demand();
     pipeline_.add_operator(std::move(window));
+    if (results.empty()) return;
+    ExpressionUses result_uses;
+    for (auto& [call_index, result] : results) result_uses.push_back(&result);
+    pipeline_.compute_uses(result_uses, later_uses);
+    replace_calls(later_uses, ExpressionKind::kWindowCall, [&](uint32_t index) {
+      return is_own_call(index) ? std::optional(results.at(index % kWindowIndexFactor)->index)
+                                : std::nullopt;
+    });
   }
 
   void plan_set_returning_calls() {

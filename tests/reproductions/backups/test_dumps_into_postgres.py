@@ -227,4 +227,5 @@ def test_pg_dump_makes_mixed_citext_list_case_sensitive(database, postgres_envir
         "NULLIF(c.email::citext, b.email)",
     ]
     queries = [f"SELECT x, y, z, {text} AS result FROM a, b, c" for text in expressions]
+    queries.append("SELECT x, max(a.email) IN ('EVE', max(c.email)) FROM a, c GROUP BY x")
     check_dumped_joins(queries, database, postgres_environment)

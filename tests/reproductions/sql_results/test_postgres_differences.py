@@ -254,7 +254,6 @@ def test_cached_enum_literal_ignores_label(check_last_result):
     check_last_result(*RENAME_PREPARED_LABEL, "EXECUTE get_state", expected=[("new",)])
 
 
-@known_bug
 def test_volatile_window_argument_runs_for_each_use(check_last_result):
     check_last_result(
         "SELECT first_value(nextval('counter')) OVER () FROM generate_series(1, 2)",
@@ -263,6 +262,13 @@ def test_volatile_window_argument_runs_for_each_use(check_last_result):
 
 
 @known_bug
+def test_volatile_argument_runs_for_each_frame(check_last_result):
+    check_last_result(
+        "SELECT min(nextval('counter')) OVER (ROWS 1 PRECEDING) FROM generate_series(1, 3)",
+        expected=[(1,), (1,), (3,)],
+    )
+
+
 def test_slice_evaluates_upper_bound_first(check_last_result):
     check_last_result(
         "SELECT (ARRAY[1, 2])[nextval('counter'):nextval('counter')]",
@@ -332,7 +338,6 @@ def test_concurrent_drop_of_referenced_index(check_last_result):
     )
 
 
-@known_bug
 def test_citext_aggregate_in_mixed_list(check_last_result):
     check_last_result(
         "CREATE EXTENSION citext; CREATE TABLE users (login citext, alias text)",

@@ -80,7 +80,6 @@ def test_binary_xid8_becomes_negative(database):
     check_equal([value[0] for kind, value in responses if kind in "DE"], ["0A000"])
 
 
-@known_bug
 def test_binary_timetz_accepts_large_offset(database):
     """SQL-4: PostgreSQL 15 refuses an offset of 16 hours or more."""
     responses = database.open_wire_connection().exchange_messages(
