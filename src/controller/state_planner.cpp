@@ -260,6 +260,14 @@ class StatePlanner {
     return next_.nodes.at(shard.primary()).incarnation() != shard.primary_incarnation();
   }
 
+  // True if the primary would have to copy the shard before it serves. The target of a move can
+  // have finished its copy since a heartbeat that precedes its appointment.
+  [[nodiscard]] bool has_incomplete_primary(const proto::ClusterShardRecord& shard) const {
+    const proto::ClusterNodeRecord& primary = next_.nodes.at(shard.primary());
+    return shard.is_initialized() && monitor_.has_incomplete_replica(primary, shard.id()) &&
+           (has_restarted_primary(shard) || monitor_.has_reported_on(primary, shard.version()));
+  }
+
   // True if the primary's disk is full, and a majority of the replicas could accept writes. It is
   // replaced without a handover, for which it might have to write.
   [[nodiscard]] bool can_avoid_full_disk(const proto::ClusterShardRecord& shard) const {
@@ -276,10 +284,7 @@ class StatePlanner {
   NodeId choose_primary(const proto::ClusterShardRecord& shard) {
     const bool is_primary_alive = next_.nodes.at(shard.primary()).is_alive() &&
                                   !next_.nodes.at(shard.primary()).is_abandoned();
-    // It would have to copy the shard before it serves.
-    const bool is_primary_incomplete =
-        shard.is_initialized() &&
-        monitor_.has_incomplete_replica(next_.nodes.at(shard.primary()), shard.id());
+    const bool is_primary_incomplete = has_incomplete_primary(shard);
     const bool is_primary_intact =
         is_primary_alive && !is_primary_incomplete &&
         !next_.nodes.at(shard.primary()).is_suspected() && !has_restarted_primary(shard) &&

@@ -24,15 +24,17 @@ class CutoverCluster : public ScenarioCluster {
       : ScenarioCluster({.worker_count = 4, .loop_count = loop_count}, seed),
         administrator_(open_client(*this, 1)) {}
 
-  // The target is the worker without a replica.
-  Reply start_move(ShardId shard_id) {
+  SimulatedProcess& find_worker_without_replica(ShardId shard_id) {
     const std::string replicas = run_query(
         administrator_,
         fmt::format("SELECT replica_workers FROM tessera_shards WHERE shard_id = {}", shard_id));
     const auto target = std::ranges::find_if(workers, [&](const WorkerNode& worker) {
       return replicas.find(worker.process.get_name()) == std::string::npos;
     });
-    return start_move(shard_id, target->process);
+    return target->process;
+  }
+  Reply start_move(ShardId shard_id) {
+    return start_move(shard_id, find_worker_without_replica(shard_id));
   }
   Reply start_move(ShardId shard_id, const SimulatedProcess& target) {
     return start_query(administrator_, fmt::format("SELECT tessera_move_shard({}, '{}')", shard_id,
@@ -43,15 +45,21 @@ class CutoverCluster : public ScenarioCluster {
     ASSERT_EQ(wait_for_reply(start_move(shard_id)), "");
     simulator.run_for(2s);
   }
+  // Returns when a node has sent a heartbeat that satisfies `predicate`.
+  void wait_for_heartbeat(std::function<bool(const proto::NodeHeartbeatRequest&)> predicate) {
+    const auto is_sent = std::make_shared<bool>();
+    tap.add_listener([is_sent, predicate = std::move(predicate)](const TappedFrame& frame) {
+      const auto heartbeat = frame.parse_request<proto::NodeHeartbeatRequest>();
+      *is_sent |= heartbeat && predicate(*heartbeat);
+    });
+    ASSERT_TRUE(simulator.run_until([&] { return *is_sent; }));
+  }
   // The drained shard then refuses writes for 1 s.
   void pause_controllers_when_drained() {
-    const auto is_drained = std::make_shared<bool>();
-    tap.add_listener([is_drained](const TappedFrame& frame) {
-      const auto heartbeat = frame.parse_request<proto::NodeHeartbeatRequest>();
-      if (!heartbeat) return;
-      for (const auto& progress : heartbeat->shard_progress()) *is_drained |= progress.is_drained();
+    wait_for_heartbeat([](const auto& heartbeat) {
+      return std::ranges::any_of(heartbeat.shard_progress(),
+                                 &proto::ShardProgressReport::is_drained);
     });
-    ASSERT_TRUE(simulator.run_until([&] { return *is_drained; }));
     for (SimulatedProcess* controller : controllers) controller->pause_process();
   }
 
@@ -165,6 +173,40 @@ TEST(Cutover, RandomMovesCauseNoClientError) {
               std::to_string(clients.deposit_count));
     EXPECT_THAT(find_leaks(cluster, cluster.monitor), IsEmpty());
   }
+}
+
+TEST(Cutover, HeartbeatFromTheCopyCausesNoFailover) {
+  CutoverCluster cluster;
+  const Account& account = cluster.accounts[0];
+  std::set<Epoch> published_epochs;
+  cluster.tap.add_listener([&](const TappedFrame& frame) {
+    const auto delta = frame.parse_request<proto::ClusterMapDelta>();
+    if (!delta) return;
+    for (const auto& shard : delta->shards()) {
+      if (shard.id() == account.shard_id) published_epochs.insert(shard.epoch());
+    }
+  });
+  SimulatedProcess& target = cluster.find_worker_without_replica(account.shard_id);
+  ClientGroup clients(cluster);
+  clients.start_depositor(account);
+  cluster.simulator.block_link(*account.primary, target);
+  const auto move = cluster.start_move(account.shard_id, target);
+  cluster.wait_for_heartbeat(
+      [](const auto& heartbeat) { return !heartbeat.incomplete_shards().empty(); });
+  cluster.simulator.run_for(1ms);
+
+  // The next heartbeat of `target` arrives after its appointment.
+  cluster.simulator.heal_partitions();
+  for (SimulatedProcess* controller : cluster.controllers)
+    cluster.simulator.block_link(target, *controller);
+  cluster.simulator.run_for(500ms);
+  EXPECT_EQ(published_epochs.size(), 2);
+  cluster.simulator.heal_partitions();
+
+  EXPECT_EQ(cluster.wait_for_reply(move), "");
+  clients.stop_clients();
+  EXPECT_THAT(clients.errors, IsEmpty());
+  EXPECT_EQ(published_epochs.size(), 2);
 }
 
 // Does what SIGTERM does, and returns its duration.
