@@ -1,12 +1,16 @@
-# A partly fetched read does not resume after CREATE INDEX (open)
+# A partly fetched read did not resume after CREATE INDEX
 
 **Found by:** an independent model run that tested availability.
 
-**Symptom:** A cursor has fetched 10 of 120,000 rows, another session creates an index on the table, and a worker fails. `FETCH ALL` gives 40001,
-against REP-18. No row is wrong. Without the index, the [read continues](failover-fails-partly-fetched-portal.md).
+**Symptom:** A cursor had fetched 10 of 120,000 rows, another session created an index on the table, and a worker failed. `FETCH ALL` gave 40001,
+against REP-18. No row was wrong. Without the index, the [read continued](failover-fails-partly-fetched-portal.md).
 
-**Cause:** Not confirmed. `RequestStream::continue_read` sends the relation version of the original request, which is probably rejected as stale.
+**Cause:** The repeated request had the relation version of its plan, which the new primary rejected as stale. A read that is still running
+checks only that its relations exist.
 
-**Fix:** None was attempted.
+**Fix:** A resumed read asks for the same check. That is safe because all of its shards accepted the version before the first batch, and
+it keeps its snapshot. It always carries the transaction's lock tokens, since the version no longer reveals a revoked table lock.
 
-**Tests:** `test_resumed_read_fails_after_ddl` is an expected failure.
+**Cost:** A request can have a reserved relation version, `kAnyRelationVersion`.
+
+**Tests:** `test_resumed_read_fails_after_ddl`, `ResumedRead.ContinuesAfterAnIndexHasBeenCreated` and `ResumedRead.FailsAfterItsTableLockHasBeenRevoked`.

@@ -10,6 +10,9 @@
 // Accesses the parallel fields that describe the shards of an ExecuteRequest.
 namespace tessera {
 
+// As a version in an ExecuteRequest, it matches every version of a relation that exists.
+inline constexpr uint64_t kAnyRelationVersion = UINT64_MAX;
+
 inline void add_request_shard(proto::ExecuteRequest& request, ShardId shard_id, Epoch epoch,
                               uint32_t prior_request_count, std::string&& input) {
   const int index = request.shard_ids_size();

@@ -50,6 +50,18 @@ std::vector<ShardInput> list_shard_inputs(const proto::ExecuteRequest& request) 
   return shards;
 }
 
+// All shards have accepted the relation versions in the first run. Like a read that is still
+// running, this one needs only that its relations exist and that its table locks are valid.
+void prepare_resumed_read(const DriverSession& session, const ReadPosition& position,
+                          proto::ExecuteRequest& request) {
+  request.set_snapshot(position.get_snapshot());
+  if (request.relation_version() != 0) request.set_relation_version(kAnyRelationVersion);
+  for (auto& relation : *request.mutable_joined_relations()) {
+    if (relation.version() != 0) relation.set_version(kAnyRelationVersion);
+  }
+  if (request.lock_tokens().empty()) session.add_lock_tokens(request);
+}
+
 }  // namespace
 
 bool is_lock_holder(const DriverSession& session, const DriverSession& member) {
@@ -227,7 +239,7 @@ void RequestStream::send_calls(std::vector<ShardInput> shards,
   if (position) groups.get_groups().front().second->position = std::move(position);
   for (auto& [peer, call] : groups.get_groups()) {
     fill_request(call->request, holds_other_locks);
-    if (call->position) call->request.set_snapshot(call->position->get_snapshot());
+    if (call->position) prepare_resumed_read(session_, *call->position, call->request);
     call->retry_delay_count = retry_delay_count_;
     send_rpc(call, call->request);
     // Freeing these is cheaper now than after the response, when they have left the cache.

@@ -2,13 +2,12 @@
 
 import pytest
 
-from reproductions.harness.promises import check_equal, known_bug
+from reproductions.harness.promises import check_equal
 from reproductions.harness.statements import run_statement
 
 ROW_COUNT = 120000
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_resumed_read_fails_after_ddl(start_cluster):
     """REP-18: a read continues after the first failover of its shard."""

@@ -70,6 +70,23 @@ TEST_F(ResumedRead, KeepsTheSnapshotThatTheWorkerHasTaken) {
   verify_remaining_rows();
 }
 
+TEST_F(ResumedRead, ContinuesAfterAnIndexHasBeenCreated) {
+  open_cursor("id");
+  ASSERT_EQ(run_with_retries("CREATE INDEX ON notes (id)"), "");
+  ASSERT_EQ(run_with_retries("DELETE FROM notes WHERE id % 3 = 0"), "");
+  worker.crash_process();
+  verify_remaining_rows();
+}
+
+TEST_F(ResumedRead, FailsAfterItsTableLockHasBeenRevoked) {
+  open_cursor("id");
+  coordinators[0].process.pause_process();
+  ASSERT_EQ(run_with_retries("ALTER TABLE notes DROP COLUMN body"), "");
+  coordinators[0].process.resume_process();
+  worker.crash_process();
+  EXPECT_EQ(fetch_ids("ALL"), "40001");
+}
+
 TEST_F(ResumedRead, ContinuesAfterEachLostConnection) {
   open_cursor("id");
   for (int count = 0; count < 2; ++count) {

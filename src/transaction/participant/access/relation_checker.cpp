@@ -1,5 +1,7 @@
 #include "transaction/participant/access/relation_checker.h"
 
+#include "transaction/request_shards.h"
+
 namespace tessera {
 
 void RelationChecker::check_relation_version(const RequestTarget& target, bool has_started) const {
@@ -39,8 +41,9 @@ std::optional<SqlError> RelationChecker::find_version_error(const RequestTarget&
   std::optional<SqlError> error;
   const auto check_version = [&](RelationId relation_id, uint64_t version) {
     const ShardState::Relation relation = get_visible_relation(target, relation_id);
+    const bool accepts_any_version = has_started || version == kAnyRelationVersion;
     if (!is_version_accepted(relation.version, version) &&
-        !(has_started && relation.version != 0)) {
+        !(accepts_any_version && relation.version != 0)) {
       error = SqlError(SqlState::kStalePlan, "relation {} has version {}, expected {}", relation_id,
                        relation.version & ~kAcceptsPreviousVersion, version);
     } else if (!error && context_.get_snapshot() != 0 &&
