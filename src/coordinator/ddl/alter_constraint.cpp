@@ -54,8 +54,12 @@ Task<> TableAlteration::add_index_constraint(const ast::IndexConstraint& constra
     co_return;
   }
   co_await store_changes();
+  const DescriptorPtr original = stored_;
   stored_ = co_await remove_table_index(session_, stored_, position);
   co_await reload_table();
+  // Foreign keys, comments and regclass constants refer to the index by its OID.
+  table_.primary_key_oid = original->indexes[position].oid;
+  table_.comments = original->comments;
   co_await add_constraints(primary_key);
 }
 

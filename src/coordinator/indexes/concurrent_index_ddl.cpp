@@ -28,11 +28,12 @@ uint32_t get_position(const RelationDescriptor& table, const IndexDescriptor& in
   return found - table.indexes.begin();
 }
 
-// Whether a foreign key needs the index, because nothing else makes its referenced columns unique.
+// Whether a foreign key records the index, or nothing else makes its referenced columns unique.
 bool has_dependent_key(const RelationDescriptor& table, uint32_t position) {
   RelationDescriptor remainder = table;
   remainder.indexes.erase(remainder.indexes.begin() + position);
   return std::ranges::any_of(table.referencing_keys, [&](const ReferencingKey& referencing) {
+    if (referencing.key.index_oid == table.indexes[position].oid) return true;
     const std::vector<uint32_t>& columns = referencing.key.referenced_columns;
     return !std::ranges::is_permutation(columns, table.primary_key) &&
            find_unique_index(remainder, columns) == nullptr;
