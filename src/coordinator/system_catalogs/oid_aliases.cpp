@@ -51,6 +51,11 @@ std::string parse_plain_name(std::string_view text) {
 std::vector<TypeId> parse_types(const CatalogReader& catalog, std::string_view text) {
   std::vector<TypeId> types;
   if (text.find_first_not_of(' ') == std::string_view::npos) return types;
+  // Omits the schemas on which the current role lacks USAGE.
+  const std::vector<std::string_view> schemas = catalog.list_schemas(/*includes_implicit=*/true);
+  const std::vector<std::string> search_path(schemas.begin(), schemas.end());
+  BindingContext context = catalog.create_binding_context();
+  context.search_path = search_path;
   try {
     const auto statements = parse_statements(fmt::format("PREPARE p({}) AS SELECT", text));
     if (const auto* rejected = std::get_if<ast::RejectedStatement>(&statements[0].node)) {
@@ -71,8 +76,7 @@ std::vector<TypeId> parse_types(const CatalogReader& catalog, std::string_view t
       const bool is_pseudo_type = builtin != get_all_types().end() &&
                                   builtin->category == TypeCategory::kPseudo &&
                                   name.schema.empty() && !name.is_array;
-      types.push_back(is_pseudo_type ? builtin->id
-                                     : bind_type(name, catalog.create_binding_context()).id);
+      types.push_back(is_pseudo_type ? builtin->id : bind_type(name, context).id);
     }
   } catch (SqlError& error) {
     // It is an offset in the text above.
