@@ -708,7 +708,16 @@ Task<> SqlSession::run_portal(Portal& portal, size_t max_row_count,
   // The client takes the last CommandComplete of an implicit transaction as its acknowledgement.
   if ((ends_implicit_transaction || block_.needs_immediate_commit()) &&
       block_.has_implicit_transaction()) {
-    co_await block_.commit_transaction();
+    const bool commits_for_sync = !portal.sends_description && !block_.needs_immediate_commit();
+    try {
+      co_await block_.commit_transaction();
+    } catch (const SqlError& error) {
+      // PostgreSQL runs the deferred checks at Sync, after the statement has completed.
+      if (commits_for_sync && (error.sqlstate == SqlState::kForeignKeyViolation ||
+                               error.sqlstate == SqlState::kUniqueViolation))
+        send_command_tag(tag);
+      throw;
+    }
   }
   has_unfinished_discard_ = false;
   update_stall_timeout();
