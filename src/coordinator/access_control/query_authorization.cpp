@@ -51,6 +51,7 @@ Task<bool> authorize_relation_uses(SessionContext& session, std::span<const Rela
       const DescriptorPtr view = co_await load_current_entry(session, *use.view);
       rights = co_await session.access.load_rights(get_owner_oid(*view));
     }
+    if (use.is_unread) continue;
     const Privileges required = get_required_privileges(use);
     for (const Privileges privilege :
          {kSelectPrivilege, kInsertPrivilege, kUpdatePrivilege, kDeletePrivilege}) {

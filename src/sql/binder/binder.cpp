@@ -30,6 +30,7 @@ BoundStatement bind_modification(StatementState& state, const Syntax& syntax,
 BoundStatement finish_statement(StatementState& state, BoundStatement statement) {
   statement.parameter_types = state.builder.finish_statement();
   clear_unused_subqueries(state);
+  mark_unread_relations(state);
   statement.subqueries = std::move(state.subqueries);
   statement.ctes = std::move(state.ctes);
   statement.session_accesses = std::move(state.session_accesses);

@@ -23,6 +23,8 @@ struct RelationUse {
   const ast::TableName* syntax = nullptr;
   // For the source of a modified view: that view's `column_reads`. Without one, no row is read.
   std::shared_ptr<const std::deque<bool>> view_column_reads = nullptr;
+  // The use is in a WITH query without references, which is not planned and needs no privilege.
+  bool is_unread = false;
 };
 
 void record_relation_read(StatementState& state, const ast::TableName& name,

@@ -68,6 +68,10 @@ struct StatementState {
     size_t subquery_start = 0;
     size_t reference_start = 0;
     size_t reference_end = 0;
+    // Its part of BindingContext::relation_uses. Empty if it contains a subquery or a WITH query,
+    // which is planned separately and can run without it.
+    size_t use_start = 0;
+    size_t use_end = 0;
   };
   // For the WITH queries that modify no table, in the order of `ctes`.
   std::vector<CteExtent> cte_extents;

@@ -2,6 +2,7 @@
 
 #include "sql/binder/errors.h"
 #include "sql/binder/modification_binder.h"
+#include "sql/binder/relation_uses.h"
 #include "sql/binder/select_binder.h"
 
 namespace tessera {
@@ -44,6 +45,9 @@ void WithScope::bind_query(CommonTableName& name, bool is_recursive) {
   const size_t effect_count = state_.volatile_call_count + state_.locking_clause_count;
   const size_t subquery_start = state_.subqueries.size();
   const size_t reference_start = state_.cte_references.size();
+  const size_t cte_start = state_.ctes.size();
+  const std::vector<RelationUse>* uses = state_.context.relation_uses;
+  const size_t use_start = uses == nullptr ? 0 : uses->size();
   ++state_.cte_depth;
   BoundStatement query = bind_command(state_, statement, &query_scope);
   --state_.cte_depth;
@@ -65,8 +69,19 @@ void WithScope::bind_query(CommonTableName& name, bool is_recursive) {
                          .is_correlated = name.is_correlated,
                          .earlier_subquery_count = state_.subqueries.size()});
   if (select == nullptr) return;
-  state_.cte_extents.push_back(
-      {name.index, subquery_start, reference_start, state_.cte_references.size()});
+  const bool has_nested_plan =
+      name.index != cte_start || state_.subqueries.size() != subquery_start;
+  const size_t use_end = uses == nullptr || has_nested_plan ? use_start : uses->size();
+  state_.cte_extents.push_back({name.index, subquery_start, reference_start,
+                                state_.cte_references.size(), use_start, use_end});
+}
+
+void mark_unread_relations(StatementState& state) {
+  for (const StatementState::CteExtent& extent : state.cte_extents) {
+    if (state.ctes[extent.cte_index].reference_count > 0) continue;
+    for (size_t index = extent.use_start; index < extent.use_end; ++index)
+      (*state.context.relation_uses)[index].is_unread = true;
+  }
 }
 
 void clear_unused_subqueries(StatementState& state) {

@@ -34,5 +34,7 @@ void set_common_table_columns(CommonTableName& name, std::vector<ResultColumn> c
 // An uncorrelated subquery runs before the statement, so this removes the side effects of those in
 // WITH queries that nothing reads.
 void clear_unused_subqueries(StatementState& state);
+// Sets RelationUse::is_unread. Call it after binding the whole statement.
+void mark_unread_relations(StatementState& state);
 
 }  // namespace tessera

@@ -294,7 +294,6 @@ def list_pipeline_statuses(open_connection):
         return statuses[:-1]
 
 
-@known_bug
 def test_deferred_violation_follows_last_result(database, open_postgres_connection):
     expected = ["COMMAND_OK", "FATAL_ERROR"]
     assert list_pipeline_statuses(open_postgres_connection) == expected
@@ -309,7 +308,6 @@ def test_expanded_row_has_column_aliases(check_last_result):
     )
 
 
-@known_bug
 def test_unused_with_query_needs_no_privilege(check_last_result):
     check_last_result(
         "BEGIN; CREATE ROLE guest; SET ROLE guest",
@@ -318,7 +316,26 @@ def test_unused_with_query_needs_no_privilege(check_last_result):
     )
 
 
+@pytest.mark.parametrize("statement", [
+    "WITH unused AS (TABLE items) TABLE items",
+    "WITH a AS (TABLE items), b AS (TABLE a), unused AS (TABLE a) TABLE b",
+    "WITH a AS (TABLE items) SELECT (SELECT max(id) FROM a)",
+    "WITH unused AS (SELECT (SELECT max(id) FROM items)) SELECT (SELECT max(id) FROM items)",
+    "WITH unused AS (DELETE FROM items RETURNING id) SELECT 1",
+])
+def test_executed_with_query_needs_privilege(check_last_result, statement):
+    check_last_result("BEGIN; CREATE ROLE guest; SET ROLE guest", statement, expected="42501")
+
+
 @known_bug
+def test_subquery_of_unused_with_query_needs_no_privilege(check_last_result):
+    check_last_result(
+        "BEGIN; CREATE ROLE guest; SET ROLE guest",
+        "WITH unused AS (SELECT (SELECT max(id) FROM items)) SELECT 1",
+        expected=[(1,)],
+    )
+
+
 def test_regtype_needs_schema_usage(check_last_result):
     check_last_result(
         "BEGIN; CREATE ROLE guest; REVOKE USAGE ON SCHEMA public FROM PUBLIC; SET ROLE guest",
@@ -327,7 +344,29 @@ def test_regtype_needs_schema_usage(check_last_result):
     )
 
 
-@known_bug
+def test_primary_key_using_index_keeps_foreign_key(check_last_result):
+    check_last_result(
+        "CREATE TABLE parents (code int); CREATE UNIQUE INDEX old_key ON parents (code)",
+        "CREATE TABLE children (code int REFERENCES parents (code))",
+        "CREATE UNIQUE INDEX new_key ON parents (code)",
+        "REINDEX INDEX CONCURRENTLY old_key",
+        "ALTER TABLE parents ADD CONSTRAINT parents_key PRIMARY KEY USING INDEX old_key",
+        "ALTER TABLE parents DROP CONSTRAINT parents_key",
+        expected="2BP01",
+    )
+
+
+def test_primary_key_using_index_keeps_oid(check_last_result):
+    check_last_result(
+        "CREATE TABLE parents (code int); CREATE UNIQUE INDEX old_key ON parents (code)",
+        "COMMENT ON INDEX old_key IS 'codes'",
+        "CREATE TABLE saved AS SELECT 'old_key'::regclass::oid AS index_oid",
+        "ALTER TABLE parents ADD PRIMARY KEY USING INDEX old_key",
+        "SELECT index_oid::regclass::text, obj_description(index_oid, 'pg_class') FROM saved",
+        expected=[("old_key", "codes")],
+    )
+
+
 def test_concurrent_drop_of_referenced_index(check_last_result):
     check_last_result(
         "CREATE TABLE parents (code int); CREATE UNIQUE INDEX old_key ON parents (code)",
