@@ -14,9 +14,9 @@ rejects. Each wait for writers also waits for transactions that have already val
 After the drop, the same reader got 23505 instead of 40001 for a duplicate, because the check that decides this took every
 missing relation for the transaction's own. It now looks for the lock of a creator.
 
-**Still open, not attempted:** a transaction that reads a relation of its own, and rolls its creation back to a savepoint, gets 40001
-at each `COMMIT` of a write, and now for a duplicate too. Its reads cannot simply be forgotten, because that relation can be a
-rewritten table. That case of `test_serializable_reads_own_table` is an expected failure.
+A transaction that read a relation of its own, and rolled its creation back to a savepoint, got 40001 at each `COMMIT` of a write.
+Reads of created relations are no longer recorded. Such a relation never has other transactions' rows, because SERIALIZABLE cannot
+rewrite or index an existing table.
 
 **Cost:** Such a reader gets 40001 from the first step on, instead of from the last.
 

@@ -1,5 +1,7 @@
 #include "transaction/read_set.h"
 
+#include <algorithm>
+
 #include "common/sql_error.h"
 
 namespace tessera {
@@ -14,6 +16,11 @@ std::string get_next_key(const std::string& key) { return key + '\0'; }
 
 void ReadSet::add_range(const proto::ReadRange& range) {
   auto& ranges = relations_[range.relation_id()];
+  if (!range.allows_dropping_index()) {
+    std::erase(dropping_index_ids_, range.relation_id());
+  } else if (ranges.empty()) {
+    dropping_index_ids_.push_back(range.relation_id());
+  }
   std::string start = range.start();
   std::string end = range.end();
   auto next = ranges.upper_bound(start);
@@ -32,8 +39,11 @@ void ReadSet::add_range(const proto::ReadRange& range) {
 std::string ReadSet::encode_ranges() const {
   proto::ReadRanges message;
   for (const auto& [relation_id, ranges] : relations_) {
+    const bool allows_dropping_index = std::ranges::count(dropping_index_ids_, relation_id) > 0;
     for (const auto& [start, end] : ranges) {
-      *message.add_ranges() = make_read_range(0, relation_id, {start, end});
+      proto::ReadRange& range = *message.add_ranges();
+      range = make_read_range(0, relation_id, {start, end});
+      range.set_allows_dropping_index(allows_dropping_index);
     }
   }
   return message.SerializeAsString();
@@ -47,7 +57,8 @@ std::vector<RelationRanges> decode_read_ranges(std::string_view bytes) {
   std::vector<RelationRanges> relations;
   for (const proto::ReadRange& range : message.ranges()) {
     if (relations.empty() || relations.back().relation_id != range.relation_id()) {
-      relations.push_back({.relation_id = range.relation_id()});
+      relations.push_back({.relation_id = range.relation_id(),
+                           .allows_dropping_index = range.allows_dropping_index()});
     }
     relations.back().ranges.push_back(
         {range.start(), range.end(), range.end() == get_next_key(range.start())});

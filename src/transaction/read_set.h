@@ -21,12 +21,16 @@ class ReadSet {
  private:
   // Disjoint ranges as start and end. An empty end is unbounded.
   absl::btree_map<RelationId, absl::btree_map<std::string, std::string>> relations_;
+  // The relations whose ranges all have `allows_dropping_index`.
+  std::vector<RelationId> dropping_index_ids_;
 };
 
 // The sorted ranges of one relation.
 struct RelationRanges {
   RelationId relation_id = 0;
   std::vector<KeyRange> ranges;
+  // As in proto::ReadRange.
+  bool allows_dropping_index = false;
 };
 
 // Decodes the result of ReadSet::encode_ranges.

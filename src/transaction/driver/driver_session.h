@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <memory>
@@ -76,6 +77,8 @@ struct TransactionRecord {
   absl::btree_map<ShardId, ParticipantShard> participants;
   bool is_serializable = false;
   absl::btree_map<ShardId, ReadSet> read_sets;
+  // The relations that it has created, even if a rollback to a savepoint has undone that.
+  absl::btree_set<RelationId> created_relation_ids;
   // Transactions that were committing when this one took a row lock over from them, and theirs.
   std::vector<TransactionId> predecessor_ids;
   // The shard of each speculative increment, in statement order.
@@ -85,6 +88,13 @@ struct TransactionRecord {
   RetryPolicy retry_policy;
   // Null until there is one.
   std::shared_ptr<DetachedCalls> detached_calls;
+
+  // No other transaction can change a created relation. Neither is it a copy of rows that others
+  // can change, because SERIALIZABLE can rewrite and index only the tables that it has created.
+  void record_read(const proto::ReadRange& range) {
+    if (!created_relation_ids.contains(range.relation_id()))
+      read_sets[range.shard_id()].add_range(range);
+  }
 
   [[nodiscard]] bool has_home_participant() const {
     return participants.contains(get_home_shard(id));

@@ -446,7 +446,7 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
       if (std::ranges::count(known_ids, id) == 0) known_ids.push_back(id);
     }
     for (const proto::ReadRange& range : response.read_ranges()) {
-      session_.transaction.read_sets[range.shard_id()].add_range(range);
+      session_.transaction.record_read(range);
     }
     advance_read(*call, response);
     if (response.has_more()) {
@@ -500,10 +500,9 @@ void RequestStream::continue_read(std::unique_ptr<ReadPosition> position) {
 
 void RequestStream::record_failed_reads(const Call& call) {
   for (const ShardId shard_id : call.request.shard_ids()) {
-    ReadSet& reads = session_.transaction.read_sets[shard_id];
-    reads.add_range(make_read_range(shard_id, request_.relation.relation_id, {}));
+    session_.transaction.record_read(make_read_range(shard_id, request_.relation.relation_id, {}));
     for (const RelationVersion& relation : request_.joined_relations) {
-      reads.add_range(make_read_range(shard_id, relation.relation_id, {}));
+      session_.transaction.record_read(make_read_range(shard_id, relation.relation_id, {}));
     }
   }
 }

@@ -159,6 +159,8 @@ class SessionTransaction final : public DistributedTransaction {
   Task<> change_relation(RelationChange change, std::span<const ShardId> shard_ids) override {
     session_.transaction.has_changed_relation = true;
     if (!shard_ids.empty()) co_await lock_shards(change, shard_ids);
+    if (change.old_version == 0 && change.new_version != 0)
+      session_.transaction.created_relation_ids.insert(change.relation_id);
   }
 
   [[nodiscard]] uint32_t get_savepoint_id() const override { return session_.command_id + 1; }

@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from reproductions.harness.promises import check_promise, known_bug
+from reproductions.harness.promises import check_promise
 
 
 def count_bookings(database, statement, wait_count):
@@ -77,7 +77,6 @@ def test_interrupted_index_drop_fails_serializable_writes(interrupted_drop_sessi
     assert migration.fetch_value("SELECT sum(seat) FROM tickets") == 2
 
 
-@known_bug
 def test_interrupted_index_drop_fails_undone_insert(interrupted_drop_sessions):
     """CON-1: a transaction that undoes an insert commits if no other one runs."""
     _, writer = interrupted_drop_sessions
@@ -112,9 +111,7 @@ def test_serializable_duplicate_after_reindex(database):
     check_promise("40001" in result, f"expected 40001; got {result}")
 
 
-@pytest.mark.parametrize(
-    "ending", ["SELECT 1", "DROP TABLE drafts", pytest.param("ROLLBACK TO early", marks=known_bug)]
-)
+@pytest.mark.parametrize("ending", ["SELECT 1", "DROP TABLE drafts", "ROLLBACK TO early"])
 def test_serializable_reads_own_table(database, ending):
     """ISO-7: a read of a table that the transaction has created is no conflict."""
     session = database.open_session()
@@ -124,3 +121,18 @@ def test_serializable_reads_own_table(database, ending):
     result = session.try_query("SAVEPOINT late; INSERT INTO seats VALUES (1)")
     check_promise("23505" in result, f"expected 23505; got {result}")
     session.run_query("ROLLBACK TO late; INSERT INTO seats VALUES (2); COMMIT")
+
+
+@pytest.mark.parametrize("statement", [
+    "CREATE INDEX ON seats (price)",
+    "REINDEX TABLE seats",
+    "ALTER TABLE seats ALTER price TYPE text",
+    "ALTER TABLE seats DROP CONSTRAINT seats_pkey",
+    "SELECT create_distributed_table('seats', 'id')",
+])
+def test_serializable_cannot_copy_existing_table(database, statement):
+    """ISO-3: reads of created relations are not validated, so none may replace existing rows."""
+    session = database.open_session()
+    session.run_query("CREATE TABLE seats (id int PRIMARY KEY, price int UNIQUE)")
+    result = session.try_query(f"BEGIN ISOLATION LEVEL SERIALIZABLE; SAVEPOINT early; {statement}")
+    check_promise("0A000" in result, f"expected 0A000; got {result}")

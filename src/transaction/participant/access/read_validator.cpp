@@ -29,7 +29,7 @@ bool has_write_in(ShardParticipant& primary, ShardTransaction& writer,
   if (!writer.writes.has_changes()) return false;
   const RowTable& rows = primary.get_locks().get_rows();
   const Spill* spill = writer.spill ? primary.get_spills().find_spill(writer.spill->id) : nullptr;
-  for (const auto& [relation_id, ranges] : reads) {
+  for (const auto& [relation_id, ranges, allows_dropping_index] : reads) {
     if (drops_relation(writer, relation_id)) return true;
     if (spill != nullptr && spill->can_have_writes(relation_id, ranges)) return true;
     for (const KeyRange& range : ranges) {
@@ -62,7 +62,7 @@ ShardTransactionPointer find_validated_reader(ShardParticipant& primary, ShardTr
 
 // Other writers have yet to validate, and will then find `reader`.
 bool has_committing_writer(ShardParticipant& primary, const ShardTransaction& reader) {
-  for (const auto& [relation_id, ranges] : reader.reads.ranges) {
+  for (const auto& [relation_id, ranges, allows_dropping_index] : reader.reads.ranges) {
     if (!primary
              .find_undecided_writers(relation_id, ranges, kMaxTimestamp,
                                      /*includes_increments=*/true)
@@ -83,6 +83,14 @@ void ReadValidator::record_read(const RequestTarget& target, RelationId relation
                                 const KeyRange& range) {
   if (!context_.request.reports_reads()) return;
   read_ranges_.push_back(make_read_range(target.primary->get_shard_id(), relation_id, range));
+}
+
+void ReadValidator::record_write_dependency(const RequestTarget& target, RelationId relation_id,
+                                            const KeyRange& range) {
+  if (!context_.request.reports_reads()) return;
+  record_read(target, relation_id, range);
+  read_ranges_.back().set_allows_dropping_index(target.primary->get_relation(relation_id).version ==
+                                                kDroppingIndexVersion);
 }
 
 void ReadValidator::record_write_probe(const RequestTarget& target, RelationId relation_id,
@@ -127,7 +135,7 @@ Task<> ReadValidator::check_reads() {
     target.is_stable = false;
     context_.check_target(target);
     const auto reads = decode_read_ranges(get_shard_input(context_.request, index));
-    for (const auto& [relation_id, ranges] : reads) {
+    for (const auto& [relation_id, ranges, allows_dropping_index] : reads) {
       co_await context_.wait_until_ended(
           target, target.primary->find_undecided_writers(relation_id, ranges, kMaxTimestamp,
                                                          /*includes_increments=*/true));
@@ -138,13 +146,13 @@ Task<> ReadValidator::check_reads() {
 
 Task<> ReadValidator::compare_reads(const RequestTarget& target,
                                     std::span<const RelationRanges> reads) {
-  for (const auto& [relation_id, ranges] : reads) {
+  for (const auto& [relation_id, ranges, allows_dropping_index] : reads) {
     for (const KeyRange& range : ranges) {
       co_await context_.yield_if_needed();
       if (!target.primary->get_spills().is_empty()) {
         co_await target.primary->get_spill_merger().merge_range(relation_id, range);
       }
-      if (!co_await is_range_unchanged(target, relation_id, range)) {
+      if (!co_await is_range_unchanged(target, relation_id, range, allows_dropping_index)) {
         throw make_dependency_error(target.primary->get_shard_id(),
                                     "rows that the transaction read have changed");
       }
@@ -174,12 +182,12 @@ Task<> ReadValidator::protect_reads(const RequestTarget& target,
 
 // Compares values, because a row that has changed back would give the same result.
 Task<bool> ReadValidator::is_range_unchanged(const RequestTarget& target, RelationId relation_id,
-                                             KeyRange range) {
+                                             KeyRange range, bool allows_dropping_index) {
   const TableShard table{relation_id, target.primary->get_shard_id()};
   const auto is_dropped = [&] {
     context_.check_target(target);
     const uint64_t version = target.primary->get_relation(relation_id).version;
-    if (version == kDroppingIndexVersion) return true;
+    if (version == kDroppingIndexVersion) return !allows_dropping_index;
     if (relation_id < kFirstUserRelationId || version != 0) return false;
     const auto creates_relation = [&](const ShardTransactionPointer& transaction) {
       const auto* lock = transaction->locks.find_relation_lock(relation_id);

@@ -14,6 +14,10 @@ class ReadValidator {
 
   // Under SERIALIZABLE: the result depends on `range`, which no lock protects.
   void record_read(const RequestTarget& target, RelationId relation_id, const KeyRange& range);
+  // The same for the keys of a write that has failed or is undone. They also validate in an index
+  // that is being dropped.
+  void record_write_dependency(const RequestTarget& target, RelationId relation_id,
+                               const KeyRange& range);
   // The same for a key that a write has probed or changed. It omits the entries of an index that is
   // being dropped, which never validate: the write also reads or locks each entry's table row.
   void record_write_probe(const RequestTarget& target, RelationId relation_id,
@@ -29,8 +33,8 @@ class ReadValidator {
  private:
   Task<> compare_reads(const RequestTarget& target, std::span<const RelationRanges> reads);
   Task<> protect_reads(const RequestTarget& target, std::vector<RelationRanges> reads);
-  Task<bool> is_range_unchanged(const RequestTarget& target, RelationId relation_id,
-                                KeyRange range);
+  Task<bool> is_range_unchanged(const RequestTarget& target, RelationId relation_id, KeyRange range,
+                                bool allows_dropping_index);
 
   RequestContext& context_;
   std::vector<proto::ReadRange> read_ranges_;

@@ -47,7 +47,8 @@ Task<bool> RowWriter::insert_row(ShardId shard_id, RelationId relation_id, std::
   context_.check_target(target);
   if (is_locked_without_write(target, {relation_id, key}) &&
       (co_await context_.read_newest_version(target, relation_id, key)).value) {
-    validator_.record_read(target, relation_id, {.start = std::string(key), .is_single_key = true});
+    validator_.record_write_dependency(target, relation_id,
+                                       {.start = std::string(key), .is_single_key = true});
     co_return false;
   }
   RowEntry& row = *co_await locker_.acquire_row_lock(target, relation_id, key, {kNoKeyUpdateLock});

@@ -23,7 +23,7 @@ void undo_spilled_changes(ReadValidator& validator, const RequestTarget& target,
        target.primary->get_spills().get_spills().at(spill.id).relations) {
     if (target.primary->get_relation(relation_id).version == 0) continue;
     for (const auto& [start, end] : relation.ranges)
-      validator.record_read(target, relation_id, {start, end});
+      validator.record_write_dependency(target, relation_id, {start, end});
   }
   // Those that wait for spilled locks look them up again.
   if (const auto lock = std::move(transaction.locks.transaction_lock))
@@ -45,7 +45,7 @@ Task<> undo_changes(RequestContext& context, ReadValidator& validator, const Req
     const auto& [relation_id, key] = row->first;
     weakened_locks.erase(&row->second.lock);
     if (target.primary->get_relation(relation_id).version == 0) return;
-    validator.record_read(target, relation_id, {.start = key, .is_single_key = true});
+    validator.record_write_dependency(target, relation_id, {.start = key, .is_single_key = true});
   };
   while (log.changed_rows.size() > mark.changed_row_count) {
     RowEntry& row = *log.changed_rows.back();
