@@ -276,9 +276,12 @@ Task<PlannedStatement> StatementCompiler::plan_query(const ast::Statement& query
       compiled.locked_relations = tables;
       std::erase_if(compiled.locked_relations, std::not_fn(is_shared_relation));
     }
+    const size_t lock_count = session_.access_share_locks.get_lock_count();
     const bool is_current =
         co_await catalog.lock_resolved_relations(compiled.locked_relations, stamp);
     if (is_current && !failure) co_return planned;
+    // A relation has lost its name, so the new locks have been released.
+    if (!is_current && session_.access_share_locks.get_lock_count() == lock_count) continue;
     // An error may be due to a stale descriptor, which no shard has had a chance to detect.
     if (failure) source = SessionCatalog::Source::kCatalog;
     if (!tables.empty()) {

@@ -85,7 +85,17 @@ Task<bool> SessionCatalog::lock_resolved_relations(std::span<const DescriptorPtr
   AccessShareLocks& locks = get_table_locks();
   const size_t lock_count = locks.get_lock_count();
   if (!locks.try_lock_tables(relations)) co_await locks.lock_tables(relations);
-  co_return locks.get_lock_count() == lock_count || get_stamp() == stamp;
+  if (locks.get_lock_count() == lock_count || get_stamp() == stamp) co_return true;
+  // As in PostgreSQL, a relation that has lost its name does not stay locked. The wait for the
+  // name's new relation could otherwise deadlock with DDL on both.
+  for (const DescriptorPtr& relation : relations) {
+    if (!is_shared_relation(relation) || relation->version == 0) continue;
+    const DescriptorPtr current = co_await find_entry(get_catalog_key(*relation), Source::kCache);
+    if (current && current->oid == relation->oid) continue;
+    locks.release_locks(lock_count);
+    break;
+  }
+  co_return false;
 }
 
 void SessionCatalog::select_database(uint32_t oid, std::string name) {

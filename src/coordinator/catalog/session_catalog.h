@@ -75,7 +75,7 @@ class SessionCatalog : public CatalogStore {
   }
   // Takes ACCESS SHARE on `relations`, which were resolved after get_stamp returned `stamp`.
   // Returns false if they can have changed before they were locked. The caller must then resolve
-  // them again.
+  // them again. If one has lost its name, the locks of this call are released.
   Task<bool> lock_resolved_relations(std::span<const DescriptorPtr> relations, Stamp stamp);
   // Counts the lookups whose result no shard would find to be stale: those of entries other than
   // tables, and those that passed over a schema. Repeat them each time that a plan is used.
