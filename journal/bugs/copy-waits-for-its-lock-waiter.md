@@ -9,7 +9,6 @@ coordinator of 256 MiB. No release had this bug.
 
 **Fix:** The charge ends at most 2 s after the executor has received the line.
 
-**Cost:** A line that waits for longer is outside the budget. A client that stalls within a long line still delays other
-long lines by 30 s.
+**Cost:** A line that waits for longer is outside the budget.
 
 **Tests:** `test_copy_waits_for_its_lock_waiter`.

@@ -17,4 +17,4 @@ buffer, and read-ahead is limited in bytes. The peaks are now 195, 219 and 215 M
 **Cost:** With little free memory, such lines are loaded one at a time.
 
 **Tests:** `test_long_copy_lines_exhaust_coordinator_memory`. Its case of 15 MB, which exceeds the budget in some runs,
-is an expected failure. [Lines below 1 MiB](medium-copy-lines-exceed-budget.md) are also open.
+is an expected failure. [Lines below 1 MiB](medium-copy-lines-exceed-budget.md) have their own entry.

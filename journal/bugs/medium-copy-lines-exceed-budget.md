@@ -3,12 +3,18 @@
 **Found by:** An independent model run that reviewed the fixes of backups and `COPY`.
 
 **Symptom:** Lines of 1 MB take a coordinator of 256 MiB to 345 MiB with 12 statements (679 MiB in 0.2) and to 583 MiB
-with 40.
+with 40. Forty statements reach 391 MiB even with lines of 1 KB.
 
-**Cause:** By reading, lines and requests below 1 MiB have no charge, and each statement holds several of both.
+**Cause:** Lines and requests below 1 MiB had no charge, and each statement held several of both. Neither had the eight blocks that
+a statement converts ahead of the executor.
 
-**Attempt:** With `kMinLongLineSize` and `kMaxUnchargedChunkSize` at 512 KiB, the 40 statements peaked at 196 and 201 MiB in two
-runs. The change was left out, and the bug is open: no other test ran with it, lines below 512 KiB would still have no
-charge, and more statements could wait for a stalled client.
+**Fix:** Lines and requests are charged from 512 KiB on. A statement converts blocks ahead only if it obtains a charge for
+them. The 40 statements then peaked at 196 MiB with lines of 1 MB, and at 223 MiB with 1 KB.
 
-**Tests:** `test_medium_copy_lines_exceed_budget`, an expected failure.
+**Cost:** With little free memory, further concurrent statements convert one block at a time.
+
+**Still open:** Lines of 500 KB peak at 300 MiB, down from 447 MiB. An attempt with `kMaxUnchargedChunkSize` at 256 KiB reached 242 MiB.
+It was undone: every ordinary `COPY` without a charge would have a single request in flight, and would split the groups of rows
+that decide which error it reports.
+
+**Tests:** `test_medium_copy_lines_exceed_budget`. Its case of 500 KB is an expected failure.

@@ -23,7 +23,7 @@ namespace {
 // The blocks that are converted ahead of the executor.
 constexpr size_t kMaxQueuedBlockCount = 8;
 constexpr size_t kMaxQueuedByteCount = kMaxQueuedBlockCount * kBatchByteCount;
-constexpr size_t kMinLongLineSize = size_t{1} << 20;
+constexpr size_t kMinLongLineSize = size_t{512} << 10;
 // A line exists as input, as a record, unescaped and as values.
 constexpr size_t kCopyCountPerLine = 4;
 constexpr Duration kMaxLineMemoryDelay = 30s;
@@ -83,6 +83,9 @@ class ClientRowSource final : public RowSource {
       // Ending the batch lets the executor notice a cancellation, however long the line is.
       if (byte_count >= kBatchByteCount) co_return true;
       if (!try_charge_lines()) co_await wait_for_line_memory();
+      // A client that stalls within a long line must not delay the lines of other sessions.
+      const bool is_in_long_line = compute_line_charge() > 0;
+      if (is_in_long_line) start_release_timer();
       if (const std::optional<std::string_view> data = co_await session_.client.read_copy_data()) {
         reader_.append_input(*data);
         session_.progress.add_copied_data(0, data->size());
@@ -91,6 +94,9 @@ class ClientRowSource final : public RowSource {
         reader_.finish_input();
         is_input_finished_ = true;
       }
+      if (!is_in_long_line) continue;
+      session_.loop.event_loop.cancel_timer(std::exchange(release_timer_, 0));
+      if (!try_charge_lines()) co_await wait_for_line_memory();
     }
     const std::shared_ptr<RecordBlock> block = std::move(blocks_.front());
     blocks_.pop_front();
@@ -112,9 +118,16 @@ class ClientRowSource final : public RowSource {
     return !blocks_.empty() && blocks_.back()->get_byte_count() >= kMinLongLineSize;
   }
 
-  [[nodiscard]] bool is_queue_full() const {
+  // A queued block exists as records and as values. Three quarters of the pool remain for lines.
+  bool try_charge_queue() {
+    const SharedMemoryPool* pool = session_.loop.copy_line_pool;
+    return pool == nullptr ||
+           queue_charge_.try_grow_to(2 * kMaxQueuedByteCount, pool->capacity / 4 * 3);
+  }
+
+  bool is_queue_full() {
     return blocks_.size() >= kMaxQueuedBlockCount || queued_byte_count_ >= kMaxQueuedByteCount ||
-           has_queued_long_line();
+           has_queued_long_line() || (!blocks_.empty() && !try_charge_queue());
   }
 
   [[nodiscard]] size_t compute_line_charge() const {
@@ -153,8 +166,7 @@ class ClientRowSource final : public RowSource {
   Task<> wait_for_line_memory() {
     const SharedMemoryPool& pool = *session_.loop.copy_line_pool;
     if (!line_deadline_) line_deadline_ = session_.get_time() + kMaxLineMemoryDelay;
-    // The holder's client can be stalled, or wait for this one, so the line then proceeds
-    // uncharged.
+    // The holder's client can send arbitrarily slowly, so the line then proceeds uncharged.
     while (!try_charge_lines() && session_.get_time() < *line_deadline_) {
       const size_t unreserved_size = pool.get_unreserved_size();
       co_await session_.transaction.sleep_for(kLineMemoryPollInterval);
@@ -203,6 +215,8 @@ class ClientRowSource final : public RowSource {
   std::deque<std::shared_ptr<RecordBlock>> blocks_;
   size_t queued_byte_count_ = 0;
   std::optional<TimePoint> line_deadline_;
+  // Without it, no block is converted ahead of the executor.
+  PoolCharge queue_charge_{session_.loop.copy_line_pool};
   PoolCharge line_charge_{session_.loop.copy_line_pool};
   std::optional<PoolCharge> exclusive_charge_;
   TimerId release_timer_ = 0;

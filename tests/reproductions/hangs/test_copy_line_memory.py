@@ -62,11 +62,11 @@ def test_long_copy_lines_exhaust_coordinator_memory(cluster, line_size, creates_
     check_promise(peak_mib <= BUDGET_MIB, f"the peak is {peak_mib} MiB")
 
 
-@known_bug
 @pytest.mark.exclusive
-def test_medium_copy_lines_exceed_budget(cluster):
+@pytest.mark.parametrize("line_size", [1000, pytest.param(500_000, marks=known_bug), 1_000_000])
+def test_medium_copy_lines_exceed_budget(cluster, line_size):
     """MEM-1: 40 concurrent COPY statements with lines below 1 MiB stay within the budget."""
-    peak_mib = measure_copy_memory(cluster, 1_000_000, statement_count=40)
+    peak_mib = measure_copy_memory(cluster, line_size, statement_count=40)
     check_promise(peak_mib <= BUDGET_MIB, f"the peak is {peak_mib} MiB")
 
 

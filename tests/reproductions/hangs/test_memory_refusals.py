@@ -17,6 +17,7 @@ from reproductions.harness.wire_client import (
     extract_rows,
 )
 
+COPY_QUERY = encode_query("COPY t FROM STDIN")
 KEY_LIST = ",".join(map(str, range(40_000)))
 
 
@@ -85,19 +86,35 @@ def test_parallel_copies_stay_near_the_budget(start_cluster):
     assert peak_mib <= 320, name
 
 
-def test_stalled_copy_delays_another_copy_once(start_cluster):
-    cluster = start_cluster(memory_mib=256)
-    connection, holder = [cluster.open_wire_connection(timeout_seconds=80) for _ in range(2)]
+def start_stalled_copy(connection, holder):
     connection.run_query("CREATE TABLE t (id int PRIMARY KEY, v text)")
-    copy = encode_query("COPY t FROM STDIN")
-    holder.send_messages(copy, encode_message(b"d", b"9\t" + b"a" * 12_000_000))
+    holder.send_messages(COPY_QUERY, encode_message(b"d", b"9\t" + b"a" * 12_000_000))
     progress_query = "SELECT count(*) FROM pg_stat_progress_copy WHERE bytes_processed > 10000000"
     while connection.fetch_value(progress_query) == "0":
         time.sleep(0.05)
+
+
+def test_stalled_copy_delays_another_copy_once(start_cluster):
+    cluster = start_cluster(memory_mib=256)
+    connection, holder = [cluster.open_wire_connection(timeout_seconds=80) for _ in range(2)]
+    start_stalled_copy(connection, holder)
     lines = [encode_message(b"d", b"%d\t%s\n" % (key, b"a" * 6_000_000)) for key in range(4)]
     start_time = time.monotonic()
-    assert ("C", "COPY 4") in connection.exchange_messages(copy, *lines, encode_message(b"c"))
+    assert ("C", "COPY 4") in connection.exchange_messages(COPY_QUERY, *lines, encode_message(b"c"))
     assert time.monotonic() - start_time < 80
+
+
+def test_stalled_copy_releases_line_memory(start_cluster):
+    """A long line does not wait for the 30 s timeout, and the stalled COPY can continue."""
+    cluster = start_cluster(memory_mib=256)
+    connection, holder = [cluster.open_wire_connection(timeout_seconds=80) for _ in range(2)]
+    start_stalled_copy(connection, holder)
+    line = encode_message(b"d", b"1\t%s\n" % (b"a" * 6_000_000))
+    start_time = time.monotonic()
+    assert ("C", "COPY 1") in connection.exchange_messages(COPY_QUERY, line, encode_message(b"c"))
+    assert time.monotonic() - start_time < 28
+    messages = holder.exchange_messages(encode_message(b"d", b"a\n"), encode_message(b"c"))
+    assert ("C", "COPY 1") in messages
 
 
 def test_idle_sessions_release_large_plans(start_cluster):

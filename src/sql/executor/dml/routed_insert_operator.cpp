@@ -33,7 +33,7 @@ constexpr size_t kMaxChunksInFlight = 3;
 constexpr size_t kChunkChargeSize = 2 * kMaxChunksInFlight * kChunkByteCount;
 constexpr size_t kSmallChunkByteCount = size_t{256} << 10;
 // A COPY sends a chunk of this size at once if it is not charged, and waits for its response.
-constexpr size_t kMaxUnchargedChunkSize = 4 * kSmallChunkByteCount;
+constexpr size_t kMaxUnchargedChunkSize = 2 * kSmallChunkByteCount;
 // The next chunk can have thousands of inputs although the previous one had a single large one.
 constexpr size_t kMaxReservedInputSize = 4096;
 // Locking in input order costs up to one round trip for each row.
