@@ -17,8 +17,11 @@ migration.
 
 **Cost:** The revocation takes 2 s, and the holder gets 40001. PostgreSQL has neither effect.
 
-**Still open:** A role with `CREATE` is spared, so it can delay a revocation until its session is terminated. No fix was
-attempted. A shard does not record why it aborted a transaction, so the holder's error names `REVOKE` only as a possible cause.
+A role with `CREATE` was spared too, because it could own an uncommitted object. Sessions now report the owners of the permanent
+objects that they have changed, so only an actual owner is.
 
-**Tests:** tests/reproductions/security/test_blocked_revocations.py, in which `test_creator_of_temporary_view_blocks_revoke`
+**Still open:** The owner of a permanent object, even an uncommitted one, can delay a revocation until its session is
+terminated. A shard does not record why it aborted a transaction, so the holder's error names `REVOKE` only as a possible cause.
+
+**Tests:** tests/reproductions/security/test_blocked_revocations.py, in which `test_creator_of_permanent_view_blocks_revoke`
 is an expected failure.

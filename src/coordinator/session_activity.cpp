@@ -1,5 +1,6 @@
 #include "coordinator/session_activity.h"
 
+#include "coordinator/access_control/revocation_blockers.h"
 #include "coordinator/access_control/role_directory.h"
 #include "coordinator/catalog/invalidation.h"
 #include "coordinator/monitoring/lock_views.h"
@@ -133,6 +134,7 @@ void SessionActivity::describe_session(Response::Session& description) const {
   const RoleIdentity& role = session_.settings.get_login_role();
   description.set_role_oid(role.oid);
   description.set_role_name(role.name);
+  for (const uint32_t oid : list_changed_owners(session_)) description.add_changed_owner_oids(oid);
   description.set_database_oid(session_.catalog.get_database_oid());
   description.set_database_name(session_.catalog.get_database_name());
   description.set_application_name(session_.settings.get_setting("application_name"));

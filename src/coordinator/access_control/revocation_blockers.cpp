@@ -36,6 +36,11 @@ Task<std::set<TransactionId>> fetch_catalog_blockers(SessionContext& session) {
   co_return blocker_ids;
 }
 
+bool is_permanent_object(const RelationDescriptor& entry) {
+  return entry.persistence != RelationPersistence::kTemporary &&
+         !is_temporary_schema(entry.kind == RelationKind::kSchema ? entry.name : entry.schema);
+}
+
 // Returns the roles that can change other roles, or the privileges of a permanent object.
 Task<std::set<uint32_t>> list_administrators(SessionContext& session, const RoleDirectory& roles,
                                              uint32_t database_oid) {
@@ -48,24 +53,22 @@ Task<std::set<uint32_t>> list_administrators(SessionContext& session, const Role
   for (const uint32_t listed_oid : {0U, database_oid}) {
     const std::vector<DescriptorPtr> entries = co_await session.catalog.list_entries(listed_oid);
     for (const DescriptorPtr& entry : entries) {
-      if (entry->persistence == RelationPersistence::kTemporary ||
-          is_temporary_schema(entry->kind == RelationKind::kSchema ? entry->name : entry->schema))
-        continue;
+      if (!is_permanent_object(*entry)) continue;
       oids.insert(get_owner_oid(*entry));
       if (!entry->acl) continue;
-      // With CREATE, a role can own an object that it has not committed yet.
       for (const AclItem& item : *entry->acl) {
-        if (item.grant_options != 0 || (item.privileges & kCreatePrivilege) != 0)
-          oids.insert(item.grantee_oid);
+        if (item.grant_options != 0) oids.insert(item.grantee_oid);
       }
     }
   }
   co_return oids;
 }
 
+// `changed_owner_oids` is the result of list_changed_owners in the session of `role_oid`.
 Task<bool> is_administrator(SessionContext& session, const RoleDirectory& roles, uint32_t role_oid,
-                            uint32_t database_oid) {
-  const std::set<uint32_t> oids = co_await list_administrators(session, roles, database_oid);
+                            uint32_t database_oid, std::set<uint32_t> changed_owner_oids) {
+  std::set<uint32_t> oids = co_await list_administrators(session, roles, database_oid);
+  oids.merge(changed_owner_oids);
   co_return oids.contains(kPublicRoleOid) ||
       std::ranges::any_of(roles.list_memberships(role_oid, /*requires_inherit=*/false),
                           [&](uint32_t oid) { return oids.contains(oid); });
@@ -75,14 +78,18 @@ Task<> abort_blockers(SessionContext& session, const RoleDirectory& roles, const
                       const std::set<TransactionId>& blocker_ids) {
   if (!rights.has_rights_of(kSignalBackendRoleOid) &&
       !co_await is_administrator(session, roles, rights.get_role_oid(),
-                                 session.catalog.get_database_oid()))
+                                 session.catalog.get_database_oid(), list_changed_owners(session)))
     co_return;
   DistributedTransaction& transaction = session.transaction.get_distributed_transaction();
   const proto::SessionActivityResponse activity = co_await fetch_locking_sessions(session.loop);
   for (const auto& other : activity.sessions()) {
     for (const TransactionId id : other.transaction_ids()) {
       if (other.process_id() == 0 || !blocker_ids.contains(id)) continue;
-      if (co_await is_administrator(session, roles, other.role_oid(), other.database_oid())) break;
+      const std::set<uint32_t> owner_oids(other.changed_owner_oids().begin(),
+                                          other.changed_owner_oids().end());
+      if (co_await is_administrator(session, roles, other.role_oid(), other.database_oid(),
+                                    owner_oids))
+        break;
       if (co_await transaction.resolve_transaction(id, /*force_abort=*/true) !=
           TransactionStatus::kAborted)
         continue;
@@ -121,6 +128,14 @@ Task<> watch_blockers(SessionContext& session, const RoleDirectory& roles, const
 }
 
 }  // namespace
+
+std::set<uint32_t> list_changed_owners(const SessionContext& session) {
+  std::set<uint32_t> oids;
+  for (const auto& [key, entry] : session.catalog.get_changes()) {
+    if (entry && is_permanent_object(*entry)) oids.insert(get_owner_oid(*entry));
+  }
+  return oids;
+}
 
 Task<> run_revocation(SessionContext& session, Task<> command) {
   const auto roles = co_await session.access.load_roles();

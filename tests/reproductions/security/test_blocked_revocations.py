@@ -86,7 +86,6 @@ def test_revoke_without_privileges_aborts_nothing(start_cluster):
     check_equal(run_statement(client, "COMMIT"), "ok")
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_creator_of_temporary_view_blocks_revoke(start_cluster):
     """SEC-4: CREATE on a schema does not let a role delay a REVOKE on another role's table."""
@@ -97,3 +96,25 @@ def test_creator_of_temporary_view_blocks_revoke(start_cluster):
     superuser.execute("SET lock_timeout = '4s'")
     client.execute("BEGIN; CREATE TEMPORARY VIEW own_view AS TABLE cards")
     check_equal(run_statement(superuser, "REVOKE SELECT ON cards FROM client"), "ok")
+
+
+def revoke_beside_permanent_view(cluster):
+    """Returns the results of a REVOKE, and of the COMMIT of another role's first view."""
+    cluster.create_role("client")
+    superuser, client = cluster.open_connection(), cluster.open_role_connection("client")
+    superuser.execute("CREATE TABLE cards (id int); GRANT CREATE ON SCHEMA public TO client")
+    superuser.execute("SET lock_timeout = '4s'")
+    client.execute("BEGIN; CREATE VIEW own_view AS TABLE cards")
+    result = run_statement(superuser, "REVOKE SELECT ON cards FROM client")
+    return result, run_statement(client, "COMMIT")
+
+
+def test_revoke_spares_owner_of_uncommitted_view(start_cluster):
+    check_equal(revoke_beside_permanent_view(start_cluster())[1], "ok")
+
+
+@known_bug
+@pytest.mark.exclusive
+def test_creator_of_permanent_view_blocks_revoke(start_cluster):
+    """SEC-4: in PostgreSQL, CREATE VIEW takes no lock for which REVOKE waits."""
+    check_equal(revoke_beside_permanent_view(start_cluster())[0], "ok")
