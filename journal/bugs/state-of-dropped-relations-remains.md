@@ -12,7 +12,10 @@ unreachable coordinator would have returned the first value again.
 a commit, the coordinator lists all retired rows, and deletes them 25 s later. A caller that gets its row more than 20 s after
 it has found the sequence in the catalog starts again. A dump whose row is retired or gone records the position at its snapshot.
 
-**Still open, not attempted:** the row of a definition whose transaction rolled back, and the revocation count that a relation
+A transaction records the sequence ids that it allocates. At its end, the rows of those that a rollback has undone are deleted in
+the background.
+
+**Still open, not attempted:** the row of a definition whose commit failed or whose session ended before it, and the revocation count that a relation
 leaves on every shard if it is changed while a coordinator is unreachable. Without that count, shards would accept a revoked lock.
 
 **Cost:** Dropping a sequence writes to the shard of its row.

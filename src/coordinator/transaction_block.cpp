@@ -165,6 +165,7 @@ Task<> TransactionBlock::commit_transaction(bool is_chained) {
   session_.foreign_keys.end_transaction();
   session_.deferrable_keys.end_transaction();
   reset_state(BlockStatus::kIdle);
+  start_undone_state_removal(session_, /*is_commit=*/true);
   std::exception_ptr error;
   if (session_.transaction.has_started()) {
     try {
@@ -218,6 +219,7 @@ void TransactionBlock::abort_transaction(bool keeps_modes) {
   savepoints_.remove_all_savepoints();
   portals_.remove_all_portals();
   reset_state(BlockStatus::kIdle);
+  start_undone_state_removal(session_, /*is_commit=*/false);
   session_.transaction.abort_transaction();
   session_.foreign_keys.end_transaction();
   session_.deferrable_keys.end_transaction();

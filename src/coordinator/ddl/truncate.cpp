@@ -3,6 +3,7 @@
 #include "coordinator/ddl/table_storage.h"
 #include "coordinator/foreign_keys/key_ddl.h"
 #include "coordinator/locks/definition_locks.h"
+#include "coordinator/sequences/retired_states.h"
 #include "coordinator/sequences/sequence_ddl.h"
 #include "coordinator/sequences/sequence_functions.h"
 
@@ -29,6 +30,7 @@ Task<> truncate_tables(SessionContext& session, const ast::TruncateStatement& st
       co_await retire_sequence_state(session, *sequence);
       RelationDescriptor restarted = *sequence;
       assign_relation_id(session, restarted);
+      record_new_sequence_id(session, restarted.id);
       co_await session.catalog.replace_entry(*sequence, std::move(restarted));
     }
   }

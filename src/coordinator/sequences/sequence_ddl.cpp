@@ -6,6 +6,7 @@
 #include "coordinator/ddl/object_lookup.h"
 #include "coordinator/ddl/table_storage.h"
 #include "coordinator/locks/definition_locks.h"
+#include "coordinator/sequences/retired_states.h"
 #include "coordinator/sequences/sequence_functions.h"
 #include "coordinator/sequences/sequence_options.h"
 
@@ -84,6 +85,7 @@ Task<> change_sequence(SessionContext& session, DescriptorPtr entry,
     // The new definition has a state of its own, so that a rollback returns to the old one.
     const SequencePosition position = co_await retire_sequence_state(session, *entry);
     changed.id = session.loop.id_allocator.allocate_unique_id();
+    record_new_sequence_id(session, changed.id);
     co_await set_position(session, changed, options, position);
   }
   if (const ast::Option* owner = find_option(options, "owned_by")) {
@@ -95,6 +97,7 @@ Task<> change_sequence(SessionContext& session, DescriptorPtr entry,
 Task<> insert_sequence(SessionContext& session, RelationDescriptor entry,
                        std::span<const ast::Option> options) {
   const DescriptorPtr stored = co_await session.catalog.insert_entry(std::move(entry));
+  record_new_sequence_id(session, stored->id);
   co_await set_position(session, *stored, options, {get_sequence(*stored).start_value, false});
 }
 

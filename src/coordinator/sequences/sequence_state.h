@@ -47,6 +47,10 @@ struct SessionSequenceValues {
   uint64_t nextval_count = 0;
   // The next commit calls start_retired_state_removal.
   bool has_retired_state = false;
+  // The sequence ids that the transaction `defining_transaction_id` has allocated, and whether each
+  // can have a state row.
+  std::map<RelationId, bool> new_ids;
+  TransactionId defining_transaction_id = 0;
 
   // What the argument of the last nextval has resolved to, and the catalog's state then.
   struct ResolvedName {

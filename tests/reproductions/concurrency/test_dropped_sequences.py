@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from reproductions.harness.promises import check_promise, known_bug
+from reproductions.harness.promises import check_promise
 from sql_client import wait_until
 
 # With one shard, it counts the rows of the catalog and of all sequence states.
@@ -43,17 +43,25 @@ def test_dropped_sequence_leaves_no_row(start_cluster):
     assert session.fetch_value("SELECT nextval('kept')") == 2
 
 
-@known_bug
-@pytest.mark.exclusive
 def test_rolled_back_sequence_leaves_no_row(start_cluster):
+    """The rows of undone definitions are deleted, and no others."""
     session = start_cluster(workers=3, shards=1, coordinators=1).open_session()
+    session.run_query("CREATE TABLE items (id serial); INSERT INTO items DEFAULT VALUES")
     row_count = session.fetch_value(ROW_COUNT_QUERY)
     for _ in range(10):
         session.run_query("BEGIN; CREATE SEQUENCE ids; SELECT nextval('ids'); ROLLBACK")
+        session.run_query(
+            "BEGIN; TRUNCATE items RESTART IDENTITY; INSERT INTO items DEFAULT VALUES; ROLLBACK")
+        session.run_query(
+            "BEGIN; SAVEPOINT s; ALTER SEQUENCE items_id_seq RESTART 9; ROLLBACK TO s; COMMIT")
+    session.run_query(
+        """BEGIN; CREATE SEQUENCE ids; SELECT nextval('ids'); ALTER SEQUENCE ids RENAME TO kept;
+        SAVEPOINT s; ALTER SEQUENCE kept RESTART 9; ROLLBACK TO s; COMMIT AND CHAIN; ROLLBACK""")
     check_promise(
         wait_until(lambda: session.fetch_value(ROW_COUNT_QUERY) - row_count < 5, 60),
         "the rows remain",
     )
+    assert session.fetch_value("SELECT nextval('items_id_seq') = 2 AND nextval('kept') = 2")
 
 
 def test_sequence_removal_appears_as_client(start_cluster):
