@@ -316,6 +316,13 @@ Task<> resolve_portal_names(SessionContext& session, Portal& portal) {
 Task<> lock_query_tables(SessionContext& session, StatementCompiler& compiler,
                          PreparedStatement& query, bool locks_all) {
   TargetLocks target_locks(session, locks_all);
+  // A lock on a shard would give the reserved id to an EXPLAIN.
+  if (!locks_all &&
+      session.transaction.get_distributed_transaction().get_id_reservation().get_pending_id() !=
+          0) {
+    while (!co_await target_locks.wait_for_targets(query.compiled->relation_uses))
+      co_await compiler.refresh_statement(query);
+  }
   co_await lock_statement(session, compiler, query, target_locks);
 }
 
