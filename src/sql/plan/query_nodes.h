@@ -51,6 +51,9 @@ struct JoinNode : JoinDefinition {
   // The key sets select key ranges of the right input, which can therefore run for each chunk of
   // left rows. Otherwise it runs once.
   bool is_lookup = false;
+  // False if the right input must run only once, because another run can have other rows. Planner
+  // only.
+  bool allows_lookup = true;
 };
 
 struct VariableBinding {

@@ -73,7 +73,8 @@ class IndexPlanner {
     if (std::holds_alternative<GatherNode>(operation)) position.selects_shards = true;
     if (join != nullptr && join->kind == JoinKind::kFull) position.selects_shards = false;
     for (PlanNodePtr& input : node->inputs) plan_node(input, std::exchange(position, {}));
-    if (join != nullptr) join->is_lookup |= is_index_lookup(*node->inputs[1], *join);
+    if (join != nullptr && join->allows_lookup)
+      join->is_lookup |= is_index_lookup(*node->inputs[1], *join);
   }
 
  private:

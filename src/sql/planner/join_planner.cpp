@@ -312,13 +312,15 @@ class JoinPlanner {
     JoinedRows rows = join_member(
         std::move(left),
         {.kind = member.kind, .item = &lookup.item, .conditions = std::move(lookup.conditions)},
-        step, clause, columns);
+        step, clause, columns, /*is_batched_lateral=*/true);
     for (uint32_t& index : rows.columns) index -= lookup.item.has_column(index) ? offset : 0;
     return rows;
   }
 
+  // With `is_batched_lateral`, `member` replaces a subquery that runs again for each left row.
   JoinedRows join_member(JoinedRows left, JoinGraph::Member member, const JoinStep& step,
-                         const RowEstimate& clause, const ColumnSet& used_columns) {
+                         const RowEstimate& clause, const ColumnSet& used_columns,
+                         bool is_batched_lateral = false) {
     BoundFromItem& item = *member.item;
     if (!member.bindings.empty() && !keeps_lateral_order_ &&
         !has_one_row(left.pipeline.get_root())) {
@@ -363,7 +365,8 @@ class JoinPlanner {
                                                is_on_demand ? demand_ : RowDemand::kAllRows)
                            : plan_tree(item, std::move(filters), right_columns);
     if (member.bindings.empty()) {
-      node.is_lookup = is_lookup(right.pipeline.get_root(), node);
+      node.allows_lookup = is_batched_lateral || has_repeatable_rows(right.pipeline.get_root());
+      node.is_lookup = node.allows_lookup && is_lookup(right.pipeline.get_root(), node);
       return finish_join(std::move(node), std::move(left), std::move(right),
                          std::move(member.conditions), used_columns);
     }

@@ -50,7 +50,51 @@ bool ignores_input_order(const AggregateCall& call) {
   return absl::c_linear_search(kNames, call.function->name);
 }
 
+// The rounding of a sum of floats depends on the order too.
+bool is_order_independent(const AggregateFunction& function) {
+  const auto is_float = [](TypeId type) {
+    return type == TypeId::kFloat4 || type == TypeId::kFloat8;
+  };
+  return function.name == "min" || function.name == "max" ||
+         (!function.depends_on_order && absl::c_none_of(function.state_types, is_float));
+}
+
+// Whether the result of `call` is the same for every order of the peers in `window`.
+bool ignores_peer_order(const WindowNode& window, const WindowCall& call) {
+  using enum WindowFunction;
+  if (call.function != kAggregate)
+    return absl::c_linear_search(std::array{kRank, kDenseRank, kPercentRank, kCumeDist},
+                                 call.function);
+  return window.frame.mode != WindowFrame::Mode::kRows && is_order_independent(*call.aggregate);
+}
+
+bool is_order_independent(const PlanOperation& operation) {
+  if (const auto* window = std::get_if<WindowNode>(&operation)) {
+    return absl::c_all_of(
+        window->calls, [&](const WindowCall& call) { return ignores_peer_order(*window, call); });
+  }
+  const auto* grouping = std::get_if<AggregateNode>(&operation);
+  if (grouping == nullptr) return !std::holds_alternative<LimitNode>(operation);
+  return absl::c_all_of(grouping->aggregates, [](const AggregateCall& call) {
+    return call.function == nullptr || is_order_independent(*call.function);
+  });
+}
+
 }  // namespace
+
+bool has_repeatable_rows(const PlanNode& node) {
+  bool is_repeatable = is_order_independent(node.operation);
+  // DISTINCT ON keeps any one of the rows that tie.
+  if (const auto* distinct = std::get_if<DistinctNode>(&node.operation))
+    is_repeatable = distinct->keys.size() >= count_output_columns(node);
+  PlanOperation operation = node.operation;
+  for_each_expression(operation, [&](const ExpressionPtr& expression) {
+    is_repeatable &= expression->volatility != Volatility::kVolatile;
+  });
+  return is_repeatable && absl::c_all_of(node.inputs, [](const PlanNodePtr& input) {
+           return has_repeatable_rows(*input);
+         });
+}
 
 bool cannot_fail(const ExpressionPtr& expression) {
   using enum ExpressionKind;

@@ -18,4 +18,7 @@ bool is_unordered(const BoundSelect& select, const PlanningContext& context);
 bool can_reorder_rows(const BoundSelect& select, const BoundSource& source,
                       const PlanningContext& context);
 
+// Whether all runs of the tree `node` have the same rows, although the shards respond in any order.
+bool has_repeatable_rows(const PlanNode& node);
+
 }  // namespace tessera
