@@ -9,6 +9,6 @@
 
 **Fix:** That attempt is undone.
 
-**Cost:** The difference from PostgreSQL is back.
+**Cost:** The difference from PostgreSQL needed another fix.
 
 **Tests:** `test_old_interval_array_changes_value`.

@@ -16,6 +16,3 @@ aliases. Nothing new is stored, so views of release 0.2 are repaired too.
 **Cost:** Such a view is bound twice.
 
 **Tests:** `test_stored_records.py`.
-
-**Still open:** `(p).*` ignores the column aliases of `p` (`test_expanded_row_has_column_aliases`). Stored views can use
-the present names, so no fix was attempted.

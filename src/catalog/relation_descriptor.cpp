@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "catalog/interval_defaults.h"
 #include "catalog/relation_descriptor.pb.h"
 #include "common/sql_error.h"
 #include "types/defined_types.h"
@@ -399,6 +400,7 @@ RelationDescriptor decode_relation_descriptor(std::string_view bytes) {
   }
   if (!stored.missing_values().empty())
     descriptor.missing_values = decode_row(stored.missing_values());
+  for (ColumnDescriptor& column : descriptor.columns) add_default_interval_units(column);
   decode_entry_fields(stored, descriptor);
   decode_access_fields(stored, descriptor);
   descriptor.has_unbound_names =

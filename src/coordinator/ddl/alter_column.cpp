@@ -70,15 +70,10 @@ void convert_default(const RelationDescriptor& table, ColumnDescriptor& column, 
   // A literal has had the column's type.
   if (const ast::Expression literal = parse_stored_expression(table, text);
       literal.kind == ast::ExpressionKind::kString) {
-    // The modifier of an interval selects the literal's unit. An array in the output format has
-    // units, and the modifier does not round its elements until they are assigned.
-    const auto normalize_literal = [&](DataType literal_type) {
-      return format_value(parse_text_value(literal.text, literal_type, {}), literal_type.id);
-    };
-    if (column.type.id == TypeId::kInterval ||
-        (column.type.id == get_array_type(TypeId::kInterval) &&
-         normalize_literal(column.type.id) != literal.text)) {
-      text = fmt::format("'{}'", normalize_literal(column.type));
+    // The modifier of an interval selects the literal's unit.
+    if (column.type.id == TypeId::kInterval) {
+      text = fmt::format(
+          "'{}'", format_value(parse_text_value(literal.text, column.type, {}), column.type.id));
     }
     if (type.id != column.type.id) {
       text = fmt::format("CAST({} AS {})", text, format_stored_type(column.type.id));

@@ -24,6 +24,15 @@ const std::string* find_row_name(const Scope& scope, const ast::Expression& node
 std::vector<std::string> ExpressionBinder::list_operand_fields(const ast::Expression& node,
                                                                const Expression& record) {
   std::vector<std::string> names = list_field_names(state_, node, record.type.id);
+  // (alias).* has the column aliases, except in views, whose stored text and backups use the
+  // declared names.
+  if (is_field_expansion(node) && state_.view_recorder == nullptr &&
+      state_.expanding_views.empty()) {
+    if (const std::string* row_name = find_row_name(scope_, node.arguments[0])) {
+      const Scope::WholeRow row = scope_.resolve_whole_row(*row_name);
+      if (!row.is_scalar) std::ranges::transform(row.columns, names.begin(), &Scope::Column::name);
+    }
+  }
   RecordUse* use = find_recorded_use(state_, node);
   if (use == nullptr) return names;
   use->has_record_operand = true;

@@ -92,7 +92,6 @@ ExpressionPtr ExpressionBuilder::assign_leaf_type(const ExpressionPtr& leaf, Dat
   }
   if (leaf->value.is_null()) return make_constant({}, target);
   // The modifier is applied by a cast, except that it selects the unit of INTERVAL '1' HOUR.
-  // PostgreSQL does not do that for arrays, but the definitions and backups of 0.2 depend on it.
   const TypeId scalar_type = is_array_type(target.id) ? get_element_type(target.id) : target.id;
   const DataType type = scalar_type == TypeId::kInterval ? target : DataType(target.id);
   Value value = run_at_position(position, [&] {
@@ -126,7 +125,13 @@ ExpressionPtr ExpressionBuilder::try_coerce(ExpressionPtr operand, DataType targ
 ExpressionPtr ExpressionBuilder::apply_conversion(ExpressionPtr operand, DataType target,
                                                   CastContext context) {
   if (operand->type.id == TypeId::kUnknown && target.id != TypeId::kUnknown) {
-    operand = assign_leaf_type(operand, target.id == TypeId::kAny ? TypeId::kText : target);
+    // The modifier of an interval array selects a unit only in the casts of stored text. The parser
+    // removes it from the casts of other literals.
+    const bool ignores_modifier = context != CastContext::kExplicit && !operand->value.is_null() &&
+                                  target.typmod != kNoTypmod &&
+                                  target.id == get_array_type(TypeId::kInterval);
+    const DataType leaf_type = ignores_modifier ? DataType(target.id) : target;
+    operand = assign_leaf_type(operand, target.id == TypeId::kAny ? TypeId::kText : leaf_type);
   }
   if (operand->type == target) return operand;
   // Only an explicit cast has to remove a modifier, which the client can see.

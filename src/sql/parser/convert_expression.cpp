@@ -106,6 +106,19 @@ void expand_variadic_argument(ast::Expression& call) {
   }
 }
 
+// Makes '{90}'::interval minute[] read the literal as an interval[] first, as PostgreSQL does. In a
+// single cast, the modifier selects the unit, on which definitions and backups of 0.2 depend.
+void separate_interval_array_modifier(ast::Expression& cast) {
+  if (cast.arguments[0].kind != ast::ExpressionKind::kString || !cast.type->is_array ||
+      cast.type->name != "interval" || cast.type->modifiers.empty())
+    return;
+  const auto plain_type = std::make_shared<ast::TypeName>(*cast.type);
+  plain_type->modifiers.clear();
+  ast::Expression plain_cast = cast;
+  plain_cast.type = plain_type;
+  cast.arguments[0] = std::move(plain_cast);
+}
+
 }  // namespace
 
 std::string convert_collation(const List* qualified_name, int location) {
@@ -155,6 +168,8 @@ ast::Expression Converter::convert_expression(const void* node) {
       }
       auto result = convert_unary(Kind::kCast, cast.arg, cast.location);
       result.type = std::make_shared<ast::TypeName>(convert_type_name(*cast.typeName));
+      // The keyword INTERVAL gives a qualified name, and stored text has an unqualified one.
+      if (get_cells(cast.typeName->names).size() == 2) separate_interval_array_modifier(result);
       return result;
     }
     case T_BoolExpr: {

@@ -301,6 +301,14 @@ def test_deferred_violation_follows_last_result(database, open_postgres_connecti
 
 
 @known_bug
+def test_expanded_row_in_view_has_column_aliases(check_last_result):
+    check_last_result(
+        "CREATE VIEW expanded AS SELECT (item).* FROM items item (key)",
+        "SELECT max(key) FROM expanded",
+        expected=[(10,)],
+    )
+
+
 def test_expanded_row_has_column_aliases(check_last_result):
     check_last_result(
         "SELECT max(key) FROM (SELECT (item).* FROM items item (key)) expanded",

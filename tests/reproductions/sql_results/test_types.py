@@ -1,6 +1,6 @@
 """Casts, result types and output formats."""
 
-from reproductions.harness.promises import check_equal, known_bug
+from reproductions.harness.promises import check_equal
 
 
 def test_inet_concatenation_omits_prefix_length(check_sql_case):
@@ -38,7 +38,6 @@ def test_json_record_refuses_deeper_array(check_sql_case):
     check_sql_case()
 
 
-@known_bug
 def test_interval_array_literal_takes_unit(check_sql_case):
     """SQL-4: the fields of an interval array type do not select the unit of its literal."""
     check_sql_case()
@@ -56,5 +55,6 @@ def test_variadic_array_keeps_element_types(check_sql_case):
 
 def test_old_interval_array_changes_value(database):
     """BAK-2: a view in the form that a backup of release 0.2 has keeps its value."""
-    output = database.run_script("CREATE VIEW v AS SELECT CAST('{1}' AS interval hour[]); TABLE v")
+    output = database.run_script(
+        """CREATE VIEW v AS SELECT CAST('{1}' AS "interval"(1024)[]); TABLE v""")
     check_equal(output, "{01:00:00}")

@@ -30,6 +30,20 @@ TEST(RelationDescriptor, RoundTripsBothPlacements) {
   EXPECT_THAT(list_relation_shards(descriptor, 3), testing::ElementsAre(2));
 }
 
+TEST(RelationDescriptor, AddsUnitsToOldIntervalArrayDefaults) {
+  // INTERVAL HOUR, without a precision.
+  constexpr int32_t kHourTypmod = (1024 << 16) | 0xFFFF;
+  RelationDescriptor descriptor = make_orders_descriptor();
+  descriptor.columns[1].type = {get_array_type(TypeId::kInterval), kHourTypmod};
+  for (const auto& [stored_text, expected_text] :
+       {std::pair("'{1}'", "'{01:00:00}'"), {"'{00:00:01}'", "'{00:00:01}'"}}) {
+    descriptor.columns[1].default_expression = stored_text;
+    const RelationDescriptor decoded =
+        decode_relation_descriptor(encode_relation_descriptor(descriptor));
+    EXPECT_EQ(decoded.columns[1].default_expression, expected_text);
+  }
+}
+
 TEST(RelationDescriptor, RejectsInvalidRecords) {
   using Mutation = void (*)(proto::StoredRelation&);
   const std::pair<Mutation, std::string> test_cases[] = {
