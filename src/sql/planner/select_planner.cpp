@@ -114,6 +114,7 @@ class SelectPlanner {
     if (select_.where) pipeline_.filter_rows(select_.where, list_source_uses(select_));
     if (select_.grouping) plan_grouping(*select_.grouping);
     if (select_.having) pipeline_.filter_rows(select_.having, list_output_uses(select_));
+    if (!select_.windows.empty()) compute_volatile_window_keys();
     while (!select_.windows.empty()) plan_last_window();
     const bool postpones_outputs = can_postpone_outputs();
     if (!postpones_outputs) plan_set_returning_calls();
@@ -280,6 +281,31 @@ class SelectPlanner {
           "passing a sequence value or a setting between the select list and an argument "
           "of a window function with ORDER BY or PARTITION BY is not supported");
     }
+  }
+
+  // A volatile key has the value of the first equal output, and of the equal keys of all windows.
+  void compute_volatile_window_keys() {
+    ExpressionUses candidates = list_uses(select_.outputs);
+    for (WindowNode& window : select_.windows) {
+      if (window.calls.empty()) continue;
+      for (ExpressionPtr& key : window.partition_keys) candidates.push_back(&key);
+      for (SortKey& key : window.order_keys) candidates.push_back(&key.expression);
+    }
+    ExpressionUses later_uses = list_output_uses(select_);
+    ExpressionUses first_uses;
+    std::vector<std::pair<ExpressionPtr*, ExpressionPtr*>> repetitions;
+    for (ExpressionPtr* key : std::span(candidates).subspan(select_.outputs.size())) {
+      if ((*key)->volatility != Volatility::kVolatile) continue;
+      ExpressionPtr* first_use = *absl::c_find_if(candidates, [&](const ExpressionPtr* use) {
+        return are_expressions_equal(**use, **key);
+      });
+      if (first_use == key) continue;
+      if (std::erase(later_uses, first_use) > 0) first_uses.push_back(first_use);
+      std::erase(later_uses, key);
+      repetitions.emplace_back(key, first_use);
+    }
+    if (!first_uses.empty()) pipeline_.compute_uses(first_uses, later_uses);
+    for (const auto& [key, first_use] : repetitions) *key = *first_use;
   }
 
   void plan_last_window() {

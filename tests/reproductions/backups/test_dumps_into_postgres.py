@@ -4,7 +4,7 @@ import pytest
 
 from postgres_server import run_postgres_server
 from reproductions.harness.client_cluster import run_program, run_psql
-from reproductions.harness.promises import check_equal
+from reproductions.harness.promises import check_equal, known_bug
 
 
 @pytest.fixture
@@ -229,3 +229,16 @@ def test_pg_dump_makes_mixed_citext_list_case_sensitive(database, postgres_envir
     queries = [f"SELECT x, y, z, {text} AS result FROM a, b, c" for text in expressions]
     queries.append("SELECT x, max(a.email) IN ('EVE', max(c.email)) FROM a, c GROUP BY x")
     check_dumped_joins(queries, database, postgres_environment)
+
+
+@known_bug
+def test_pg_dump_makes_citext_check_case_sensitive(database, postgres_environment):
+    """BAK-6: IS DISTINCT FROM compares citext without case in a restored check."""
+    database.run_script("""
+        CREATE EXTENSION citext;
+        CREATE TABLE users (login citext CHECK (login IS DISTINCT FROM 'root'))""")
+    dump = run_program("pg_dump", environment=database.get_tool_environment())
+    run_psql(dump.stdout, postgres_environment)
+    script = "\\set VERBOSITY sqlstate\nINSERT INTO users VALUES ('ROOT')"
+    assert "23514" in database.run_script(script, check=False)
+    check_equal("23514" in run_psql(script, postgres_environment, check=False), True)

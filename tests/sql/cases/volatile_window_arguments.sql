@@ -24,6 +24,11 @@ SELECT count(DISTINCT value) FROM (SELECT first_value(gen_random_uuid()) OVER ()
 SELECT lead(nextval('counter')) OVER () FROM generate_series(1, 5) LIMIT 2;
 SELECT id, lead(nextval('counter')) OVER (ORDER BY id) FROM items LIMIT 2;
 SELECT lag(nextval('counter')) OVER (), lag(nextval('counter')) OVER () FROM generate_series(1, 3);
+-- A volatile key has the value of an equal output.
+SELECT -nextval('counter'), row_number() OVER (ORDER BY -nextval('counter')),
+    count(*) OVER (PARTITION BY -nextval('counter')) FROM items ORDER BY 2;
+SELECT array_agg(number ORDER BY value) FROM (SELECT random() + id % 1,
+    row_number() OVER (ORDER BY random() + id % 1), label FROM items) ranked (value, number);
 SELECT currval('counter');
 DROP TABLE items;
 DROP SEQUENCE counter;

@@ -1,0 +1,14 @@
+# Some dumped comparisons of citext respect case in PostgreSQL
+
+**Found by:** A model run that tested the limits that the manual lists for dumps.
+
+**Symptom:** After a dump is loaded into PostgreSQL, `CHECK (login IS DISTINCT FROM 'root')` accepts `ROOT`.
+
+**Cause:** That syntax cannot name its operator's schema, and a dump has an empty search path. PostgreSQL's own dump of
+this table does not name the operator either.
+
+**Fix:** None; the bug is open. Views print `lower()` around both operands. That text was tried as SQL for an index
+predicate: `ON CONFLICT` with the original predicate then finds no index, so a restore would break upserts. A rewrite of
+only checks, defaults and generated columns was not attempted, nor were the remaining forms in views.
+
+**Tests:** `test_pg_dump_makes_citext_check_case_sensitive`, an expected failure.
