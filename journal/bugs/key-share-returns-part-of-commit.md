@@ -8,15 +8,14 @@ returned the first new balance and the second old one. Release 0.2 does the same
 **Cause:** As in PostgreSQL, that mode returns a newer version only if its writer had the `UPDATE` lock. The worker
 inferred that lock from its own wait, and it waited only for the first row.
 
-**Fix:** A primary keeps the keys and commit timestamps of about 1,100 such writes. Older ones, spilled rows and
-commits of an earlier primary are not recorded, and still depend on the wait. A first fix used 128 hash buckets. An
-independent model run found that their collisions returned part of an ordinary commit.
+**Fix:** A primary keeps the keys and commit timestamps of about 1,100 such writes. For older ones, spilled rows and commits of an earlier
+primary, it keeps the timestamp up to which each relation's entries can be missing. A `FOR KEY SHARE` statement with an older snapshot runs again if
+a row has changed in a column that it reads. The check of a referenced key reads no such column.
 
-**Still open:** A commit of 2,000 such rows on one shard evicts its own entries (`test_key_share_returns_part_of_large_commit`, an
-expected failure). An attempt marked the relation's key history incomplete at each eviction, so that the statement runs again. That test
-passed, but a `READ COMMITTED` query of 9,000 rows `FOR UPDATE` then got 40001 if 2,000 other rows were deleted during its lock wait.
-It was discarded. A separate mark that only `FOR KEY SHARE` reads was not tried, nor was a fix for spills or earlier primaries.
+A first fix used 128 hash buckets. An independent model run found that their collisions returned part of an ordinary commit. Marking the history of
+key changes incomplete at each eviction was discarded too, because it gave 40001 to `FOR UPDATE` queries.
 
-**Cost:** Up to 192 KiB for each primary, and one more pass over a transaction's row locks.
+**Cost:** Up to 192 KiB for each primary, and one more pass over a transaction's row locks. A statement that must run again gets 40001 in a cursor
+or after it has returned rows.
 
-**Tests:** `test_key_share_returns_part_of_commit`, `test_key_share_ignores_writes_of_other_rows`.
+**Tests:** `test_key_share_returns_part_of_commit` and the other `test_key_share_` cases in `test_key_locks.py`.

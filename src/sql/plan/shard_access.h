@@ -70,6 +70,8 @@ struct LockedRow {
   // With kUpdated: the row's key, which is locked too, if an update has changed it.
   std::optional<std::string> new_key;
   std::string snapshot_value;
+  // With kUpdatedIfKeyChanged: a writer may have held kUpdateLock, which counts as a key change.
+  bool is_writer_lock_unknown = false;
 };
 
 // An UPDATE that can start from a row's provisional version: the write of a transaction that is

@@ -5,7 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from local_cluster import wait_until
-from reproductions.harness.promises import check_equal, check_promise, known_bug
+from reproductions.harness.placements import read_placements
+from reproductions.harness.promises import check_equal, check_promise
 from reproductions.harness.statements import get_sqlstate
 
 
@@ -79,7 +80,6 @@ def test_unchanged_key_does_not_wait_for_key_share(database, value):
     holder.execute("ROLLBACK")
 
 
-@known_bug
 def test_key_share_returns_part_of_large_commit(database):
     """P2: a query that waited for a commit of 2,000 rows sees all of its updates."""
     blocker, waiter, monitor = (database.open_connection() for _ in range(3))
@@ -90,4 +90,58 @@ def test_key_share_returns_part_of_large_commit(database):
         future = executor.submit(waiter.execute, "SELECT cents FROM accounts FOR KEY SHARE")
         wait_until(lambda: monitor.execute("TABLE tessera_lock_waits").fetchall())
         blocker.execute("COMMIT")
+        check_equal(set(future.result().fetchall()), {(11,)})
+
+
+def test_key_share_returns_part_of_spilled_commit(start_cluster):
+    """P2: a query that waited for a commit of spilled rows sees all of its updates."""
+    cluster = start_cluster(shards=1, workers=3, memory_mib=256)
+    blocker, waiter, monitor = (cluster.open_connection() for _ in range(3))
+    blocker.execute("CREATE TABLE accounts (id int PRIMARY KEY, cents int, note text)")
+    blocker.execute("INSERT INTO accounts SELECT generate_series(1, 800), 10")
+    blocker.execute("BEGIN; SELECT FROM accounts FOR UPDATE")
+    blocker.execute("UPDATE accounts SET cents = 11, note = repeat('x', 60000)")
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(waiter.execute, "SELECT cents FROM accounts FOR KEY SHARE")
+        wait_until(lambda: monitor.execute("TABLE tessera_lock_waits").fetchall())
+        blocker.execute("COMMIT")
+        check_equal(set(future.result().fetchall()), {(11,)})
+
+
+def test_key_share_of_unchanged_columns_needs_no_retry(database):
+    """A cursor cannot run again. A large DELETE does not fail it if it reads only keys."""
+    blocker, waiter, writer = (database.open_connection() for _ in range(3))
+    writer.execute("CREATE TABLE accounts (id int PRIMARY KEY, cents int)")
+    writer.execute("INSERT INTO accounts SELECT generate_series(1, 2000), 10")
+    blocker.execute("BEGIN; SELECT FROM accounts WHERE id = 1 FOR UPDATE")
+    waiter.execute("BEGIN; DECLARE ids CURSOR FOR SELECT id FROM accounts FOR KEY SHARE")
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(waiter.execute, "FETCH ALL ids")
+        wait_until(lambda: writer.execute("TABLE tessera_lock_waits").fetchall())
+        writer.execute("UPDATE accounts SET cents = 11 WHERE id = 2")
+        writer.execute("DELETE FROM accounts WHERE id > 2")
+        blocker.execute("ROLLBACK")
+        check_equal(future.result().fetchall(), [(1,), (2,)])
+    waiter.execute("ROLLBACK")
+
+
+def test_key_share_returns_part_of_commit_after_failover(start_cluster):
+    """P2: a query sees all updates of a commit, although one shard has a new primary since."""
+    cluster = start_cluster(shards=2, workers=3)
+    blocker, waiter, writer = (cluster.open_connection() for _ in range(3))
+    writer.execute("CREATE TABLE accounts (id int PRIMARY KEY, cents int)")
+    writer.execute("SELECT create_distributed_table('accounts', 'id')")
+    writer.execute("INSERT INTO accounts SELECT generate_series(1, 20), 10")
+    writer.execute("CREATE TABLE minimum_ids AS SELECT 0 AS id")
+    blocker.execute("BEGIN; SELECT FROM minimum_ids FOR UPDATE")
+    waiter.execute("SET statement_timeout = '60s'")
+    query = "SELECT cents FROM accounts WHERE id > (TABLE minimum_ids FOR UPDATE) FOR KEY SHARE"
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(waiter.execute, query)
+        wait_until(lambda: writer.execute("TABLE tessera_lock_waits").fetchall())
+        [(shard_id,)] = writer.execute("SELECT shard_id FROM tessera_lock_waits").fetchall()
+        writer.execute("SELECT FROM accounts FOR UPDATE; UPDATE accounts SET cents = 11")
+        cluster.kill_nodes(read_placements(writer)[1 - shard_id][0])
+        wait_until(lambda: get_sqlstate(writer, "TABLE accounts") == "00000")
+        blocker.execute("ROLLBACK")
         check_equal(set(future.result().fetchall()), {(11,)})

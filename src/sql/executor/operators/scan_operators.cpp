@@ -153,15 +153,22 @@ class SingleRowOperator final : public Operator {
 };
 
 // Replaces the states that depend on the relation's key columns.
-void resolve_key_share(const RelationDescriptor& relation, LockedRow& row) {
+void resolve_key_share(const ScanNode& scan, LockedRow& row) {
   using enum LockedRow::State;
   if (row.state != kConflictIfKeyChanged && row.state != kUpdatedIfKeyChanged) return;
-  const bool is_key_changed =
-      has_changed_key(relation, decode_stored_row(relation, row.snapshot_value),
-                      decode_stored_row(relation, row.value));
+  const auto old_row = decode_stored_row(*scan.relation, row.snapshot_value);
+  const auto new_row = decode_stored_row(*scan.relation, row.value);
+  const bool is_key_changed = has_changed_key(*scan.relation, old_row, new_row);
   if (is_key_changed && row.state == kConflictIfKeyChanged) {
     throw SqlError(SqlState::kSerializationFailure,
                    "could not serialize access due to concurrent update");
+  }
+  const auto is_changed = [&](uint32_t column) { return old_row[column] != new_row[column]; };
+  // The choice of the version matters only if the statement reads a column in which they differ.
+  if (row.is_writer_lock_unknown && !is_key_changed &&
+      (std::ranges::any_of(scan.filter_columns, is_changed) ||
+       std::ranges::any_of(scan.output_columns, is_changed))) {
+    throw make_recheck_error("The row to be locked may have been updated under FOR UPDATE.");
   }
   row.state = is_key_changed ? kUpdated : kUnchanged;
 }
@@ -203,7 +210,7 @@ class LockOperator final : public Operator {
         }
         throw;
       }
-      if (policy_.mode == kKeyShareLock) resolve_key_share(*scan_.relation, locked_row);
+      if (policy_.mode == kKeyShareLock) resolve_key_share(scan_, locked_row);
       bool is_matching = locked_row.state == LockedRow::State::kUnchanged;
       if (locked_row.state == LockedRow::State::kUpdated) {
         const auto step = [&] {

@@ -55,11 +55,14 @@ Task<LockedRow> RowRechecker::lock_row(ShardId shard_id, RelationId relation_id,
         history.is_complete_after(relation_id, context_.get_snapshot())))) {
     RowVersion seen =
         co_await context_.read_version(target, relation_id, key, context_.get_snapshot());
-    co_return LockedRow{.state = context_.is_repeatable_read()
-                                     ? LockedRow::State::kConflictIfKeyChanged
-                                     : LockedRow::State::kUpdatedIfKeyChanged,
-                        .value = std::move(*newest.value),
-                        .snapshot_value = std::move(seen.value).value_or("")};
+    co_return LockedRow{
+        .state = context_.is_repeatable_read() ? LockedRow::State::kConflictIfKeyChanged
+                                               : LockedRow::State::kUpdatedIfKeyChanged,
+        .value = std::move(*newest.value),
+        .snapshot_value = std::move(seen.value).value_or(""),
+        .is_writer_lock_unknown =
+            !context_.is_repeatable_read() &&
+            !history.knows_exclusive_writes_after(relation_id, context_.get_snapshot())};
   }
   if (context_.is_repeatable_read()) {
     throw SqlError(SqlState::kSerializationFailure,

@@ -108,6 +108,7 @@ ShardParticipant::ShardParticipant(ShardEnvironment& environment, ShardState& st
   key_changes_.mark_incomplete(state.get_key_change_timestamp());
   for (const auto& [relation_id, timestamp] : state.get_relation_key_changes())
     key_changes_.mark_relation_incomplete(relation_id, timestamp);
+  key_changes_.mark_exclusive_writes_unknown(state.get_max_timestamp());
   // In log order, so that each transaction follows its predecessors.
   absl::btree_multimap<Timestamp, TransactionId> ids;
   for (const auto& [id, prepared] : state.get_prepared_transactions())
@@ -510,6 +511,10 @@ void ShardParticipant::end_transaction(ShardTransaction& transaction,
       if (!entry.writes.empty() &&
           (entry.lock.get_modes(transaction) & get_mode_bit(kUpdateLock)) != 0)
         key_changes_.add_exclusive_write(row_id.first, row_id.second, *commit_timestamp);
+    }
+    if (transaction.spill) {
+      for (const auto& relation : transaction.locks.relations)
+        key_changes_.mark_exclusive_writes_unknown(relation.relation_id, *commit_timestamp);
     }
     for (auto& [id, tracker] : change_trackers_)
       tracker.record_commit(transaction, *commit_timestamp);

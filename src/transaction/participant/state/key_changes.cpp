@@ -81,6 +81,26 @@ void PendingKeyChanges::replay_operation(const Operation& operation) {
   }
 }
 
+void HistoryHorizons::raise_all_horizons(Timestamp timestamp) {
+  common_horizon_ = std::max(common_horizon_, timestamp);
+}
+
+void HistoryHorizons::raise_horizon(RelationId relation_id, Timestamp timestamp) {
+  Timestamp& horizon = relation_horizons_[relation_id];
+  horizon = std::max(horizon, timestamp);
+  if (relation_horizons_.size() <= kMaxIncompleteRelationCount) return;
+  const auto oldest = std::ranges::min_element(relation_horizons_, {},
+                                               [](const auto& entry) { return entry.second; });
+  raise_all_horizons(oldest->second);
+  relation_horizons_.erase(oldest);
+}
+
+Timestamp HistoryHorizons::get_horizon(RelationId relation_id) const {
+  const auto found = relation_horizons_.find(relation_id);
+  return found == relation_horizons_.end() ? common_horizon_
+                                           : std::max(common_horizon_, found->second);
+}
+
 size_t KeyChangeHistory::get_entry_size(const Changes::value_type& entry) {
   return kEntryOverheadSize + std::get<std::string>(entry.first).size() +
          (entry.second ? entry.second->size() : 0);
@@ -116,7 +136,9 @@ void KeyChangeHistory::add_exclusive_write(RelationId relation_id, std::string_v
   exclusive_writes_.push_back({relation_id, std::string(key), commit_timestamp});
   exclusive_write_byte_count_ += kEntryOverheadSize + key.size();
   while (exclusive_write_byte_count_ > kMaxHistorySize) {
-    exclusive_write_byte_count_ -= kEntryOverheadSize + exclusive_writes_.front().key.size();
+    const ExclusiveWrite& oldest = exclusive_writes_.front();
+    mark_exclusive_writes_unknown(oldest.relation_id, oldest.commit_timestamp);
+    exclusive_write_byte_count_ -= kEntryOverheadSize + oldest.key.size();
     exclusive_writes_.pop_front();
   }
 }
@@ -129,24 +151,29 @@ bool KeyChangeHistory::has_exclusive_write_after(RelationId relation_id, std::st
   });
 }
 
+void KeyChangeHistory::mark_exclusive_writes_unknown(Timestamp timestamp) {
+  exclusive_write_horizons_.raise_all_horizons(timestamp);
+}
+
+void KeyChangeHistory::mark_exclusive_writes_unknown(RelationId relation_id, Timestamp timestamp) {
+  exclusive_write_horizons_.raise_horizon(relation_id, timestamp);
+}
+
+bool KeyChangeHistory::knows_exclusive_writes_after(RelationId relation_id,
+                                                    Timestamp timestamp) const {
+  return timestamp >= exclusive_write_horizons_.get_horizon(relation_id);
+}
+
 void KeyChangeHistory::mark_incomplete(Timestamp timestamp) {
-  incomplete_timestamp_ = std::max(incomplete_timestamp_, timestamp);
+  change_horizons_.raise_all_horizons(timestamp);
 }
 
 void KeyChangeHistory::mark_relation_incomplete(RelationId relation_id, Timestamp timestamp) {
-  Timestamp& known = incomplete_relations_[relation_id];
-  known = std::max(known, timestamp);
-  if (incomplete_relations_.size() <= kMaxIncompleteRelationCount) return;
-  const auto oldest = std::ranges::min_element(incomplete_relations_, {},
-                                               [](const auto& entry) { return entry.second; });
-  mark_incomplete(oldest->second);
-  incomplete_relations_.erase(oldest);
+  change_horizons_.raise_horizon(relation_id, timestamp);
 }
 
 bool KeyChangeHistory::is_complete_after(RelationId relation_id, Timestamp timestamp) const {
-  const auto found = incomplete_relations_.find(relation_id);
-  return timestamp >= incomplete_timestamp_ &&
-         (found == incomplete_relations_.end() || timestamp >= found->second);
+  return timestamp >= change_horizons_.get_horizon(relation_id);
 }
 
 std::optional<KeyChangeHistory::Change> KeyChangeHistory::find_change(RelationId relation_id,

@@ -63,6 +63,19 @@ class PendingKeyChanges {
   size_t discarded_count_ = 0;
 };
 
+// For each relation, the timestamp at or below which a history can lack entries.
+class HistoryHorizons {
+ public:
+  void raise_all_horizons(Timestamp timestamp);
+  void raise_horizon(RelationId relation_id, Timestamp timestamp);
+  [[nodiscard]] Timestamp get_horizon(RelationId relation_id) const;
+
+ private:
+  Timestamp common_horizon_ = 0;
+  // Separate, so that the changes of one table fail no statement on another.
+  std::map<RelationId, Timestamp> relation_horizons_;
+};
+
 // The most recent committed key changes of one primary, in memory.
 class KeyChangeHistory {
  public:
@@ -84,7 +97,12 @@ class KeyChangeHistory {
   // For a row that was written under kUpdateLock, which FOR KEY SHARE treats like a key change.
   void add_exclusive_write(RelationId relation_id, std::string_view key,
                            Timestamp commit_timestamp);
-  // False if later writes have evicted the entry.
+  // These two declare that such writes at or below `timestamp` can be missing.
+  void mark_exclusive_writes_unknown(Timestamp timestamp);
+  void mark_exclusive_writes_unknown(RelationId relation_id, Timestamp timestamp);
+  [[nodiscard]] bool knows_exclusive_writes_after(RelationId relation_id,
+                                                  Timestamp timestamp) const;
+  // False if the entry is missing.
   [[nodiscard]] bool has_exclusive_write_after(RelationId relation_id, std::string_view key,
                                                Timestamp timestamp) const;
 
@@ -104,12 +122,11 @@ class KeyChangeHistory {
   // Oldest first.
   std::list<Changes::iterator> eviction_order_;
   size_t byte_count_ = 0;
-  Timestamp incomplete_timestamp_ = 0;
-  // The same for single relations, so that the changes of one table fail no statement on another.
-  std::map<RelationId, Timestamp> incomplete_relations_;
+  HistoryHorizons change_horizons_;
   // Oldest first.
   std::list<ExclusiveWrite> exclusive_writes_;
   size_t exclusive_write_byte_count_ = 0;
+  HistoryHorizons exclusive_write_horizons_;
 };
 
 }  // namespace tessera
