@@ -1,14 +1,15 @@
-# A failback restarts lock_timeout (open)
+# A failback restarted lock_timeout
 
 **Found by:** an independent model run that tested availability.
 
-**Symptom:** A statement waits for a table lock or an advisory lock while its shard fails back. With a `lock_timeout` of 10 s, it gets 55P03 after 16 s,
-against LOCK-1. This is a regression from the [migration of open transactions](open-transactions-prevent-failback.md).
+**Symptom:** A statement waited for a table lock or an advisory lock while its shard failed back. With a `lock_timeout` of 10 s, it got 55P03 after 16 s,
+against LOCK-1. This was a regression from the [migration of open transactions](open-transactions-prevent-failback.md).
 
-**Cause:** The migration interrupts the wait. `RequestStream::fill_request` sends the full timeout again, and `Locker::wait_for_lock` starts it anew.
+**Cause:** The migration interrupts the wait. `RequestStream::fill_request` sent the full timeout again, and `Locker::wait_for_lock` started it anew.
 
-**Fix:** None was attempted. Subtracting the elapsed time on the coordinator was considered and rejected: the timeout applies to each lock wait of a request,
-so later row lock waits would get 55P03 too early, as would requests that a drain has only delayed. The refusal should report the duration of the
-interrupted wait, and the next request should deduct it from that wait alone.
+**Fix:** The refusal names the lock and the duration of the wait. The repeated request returns both, and the primary deducts the duration from a wait for
+that lock alone. Subtracting the elapsed time on the coordinator would give 55P03 too early to the request's other waits, and to requests that a drain has only delayed.
 
-**Tests:** `test_failback_restarts_lock_timeout` is an expected failure.
+**Cost:** One more field in a repeated request, and a copy of the key for each lock wait. The time between the refusal and the next wait does not count.
+
+**Tests:** `test_failback_restarts_lock_timeout`.

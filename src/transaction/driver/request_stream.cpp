@@ -281,6 +281,7 @@ void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_othe
     locking.set_lock_group_id(session_.open_lock_group().id);
   }
   locking.set_lock_timeout_nanoseconds(options.lock_timeout.count());
+  for (const auto& wait : interrupted_waits_) *locking.add_interrupted_waits() = wait;
   locking.set_victim_rank(get_victim_rank());
   locking.set_holds_other_locks(holds_other_locks);
   if (retry_delay_count_ > 0)
@@ -566,6 +567,11 @@ Task<> RequestStream::handle_failure(Call& call, RpcStatus status, const SqlErro
     throw SqlError(error);
   }
   if (error.sqlstate == SqlState::kShardDraining) retry_pacer_.restart_timeout();
+  if (proto::InterruptedLockWait wait; error.sqlstate == SqlState::kShardDraining &&
+                                       !error.detail.empty() &&
+                                       wait.ParseFromString(error.detail)) {
+    interrupted_waits_.push_back(std::move(wait));
+  }
   if (!can_resend(call, status) || !co_await wait_before_retry(call) || !can_resend(call, status) ||
       (status == RpcStatus::kOutcomeUnknown && record_lost_read(call))) {
     throw make_unreachable_error(first_shard_id, error);

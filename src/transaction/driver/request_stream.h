@@ -118,6 +118,7 @@ class RequestStream final : public ShardStream {
   absl::InlinedVector<CallPointer, 1> calls_;
   // Those whose primary was replaced while it had this read.
   std::vector<ShardId> failed_shard_ids_;
+  std::vector<proto::InterruptedLockWait> interrupted_waits_;
   RetryPacer retry_pacer_;
   uint32_t retry_delay_count_ = 0;
 };

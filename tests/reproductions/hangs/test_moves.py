@@ -171,21 +171,28 @@ def test_row_lock_wait_prevents_failback(start_cluster):
     )
 
 
-@known_bug
 @pytest.mark.exclusive
-def test_failback_restarts_lock_timeout(start_cluster):
-    """LOCK-1: a table lock wait ends after lock_timeout, also during a failback."""
+@pytest.mark.parametrize(
+    "holding_statement, waiting_statement",
+    [
+        ("LOCK events IN EXCLUSIVE MODE", "INSERT INTO events VALUES (1)"),
+        ("SELECT pg_advisory_xact_lock(1)", "SELECT pg_advisory_lock(1)"),
+    ],
+    ids=["table", "advisory"],
+)
+def test_failback_restarts_lock_timeout(start_cluster, holding_statement, waiting_statement):
+    """LOCK-1: a lock wait ends after lock_timeout, also during a failback."""
     cluster = start_cluster(shards=1, workers=3, memory_mib=256)
     waiter, holder = (cluster.open_connection() for _ in range(2))
     waiter.execute("CREATE TABLE events (id int)")
     primary = read_placements(waiter)[0][0]
     cluster.kill_nodes(primary)
     assert wait_until(lambda: try_statement(waiter, "DELETE FROM events") is None, 30)
-    holder.execute("BEGIN; LOCK events IN EXCLUSIVE MODE")
+    holder.execute(f"BEGIN; {holding_statement}")
     waiter.execute("SET lock_timeout = '10s'; SET statement_timeout = '35s'")
     cluster.start_node(primary)
     start_time = time.monotonic()
-    sqlstate = try_statement(waiter, "INSERT INTO events VALUES (1)")
+    sqlstate = try_statement(waiter, waiting_statement)
     duration_seconds = time.monotonic() - start_time
     check_promise(
         sqlstate == "55P03" and duration_seconds < 12,

@@ -120,6 +120,27 @@ Task<> wait_for_finishing_holders(RequestContext& context, const RequestTarget& 
   }
 }
 
+// In these two functions, a default `row_id` stands for the lock of the request's relation.
+std::string encode_interrupted_wait(ShardId shard_id, const RowId& row_id, Duration duration) {
+  proto::InterruptedLockWait wait;
+  wait.set_shard_id(shard_id);
+  wait.set_row_relation_id(row_id.first);
+  wait.set_row_key(row_id.second);
+  wait.set_duration_nanoseconds(duration.count());
+  return wait.SerializeAsString();
+}
+
+Duration get_prior_wait_duration(const proto::ExecuteRequest& request, ShardId shard_id,
+                                 const RowId& row_id) {
+  Duration duration{};
+  for (const proto::InterruptedLockWait& wait : request.locking().interrupted_waits()) {
+    if (wait.shard_id() == shard_id && wait.row_relation_id() == row_id.first &&
+        wait.row_key() == row_id.second)
+      duration = Duration(wait.duration_nanoseconds());
+  }
+  return duration;
+}
+
 }  // namespace
 
 Task<> Locker::lock_relation(const RequestTarget& target) {
@@ -186,11 +207,25 @@ Task<bool> Locker::acquire_lock(const RequestTarget& target, Lock& lock, const R
       (context_.request.locking().holds_other_locks() || transaction.has_row_locks()) &&
       transaction.locks.find_relation_lock(context_.request.relation_id()) != nullptr;
   lock.enqueue_waiter(waiter);
-  co_await wait_for_lock(target, waiter);
+  const ShardId shard_id = target.primary->get_shard_id();
+  // The row's entry can be gone after a failed wait.
+  const RowId awaited_row_id = row_id != nullptr ? *row_id : RowId();
+  const Duration prior_duration =
+      get_prior_wait_duration(context_.request, shard_id, awaited_row_id);
+  try {
+    co_await wait_for_lock(target, waiter, prior_duration);
+  } catch (SqlError& error) {
+    if (error.sqlstate == SqlState::kShardDraining) {
+      const Duration duration = context_.environment.loop.get_time() - waiter.start_time;
+      error.detail = encode_interrupted_wait(shard_id, awaited_row_id, prior_duration + duration);
+    }
+    throw;
+  }
   co_return true;
 }
 
-Task<> Locker::wait_for_lock(const RequestTarget& target, LockWaiter& waiter) {
+Task<> Locker::wait_for_lock(const RequestTarget& target, LockWaiter& waiter,
+                             Duration prior_wait_duration) {
   ShardTransaction& transaction = *target.transaction;
   ++lock_wait_count_;
   waiter.victim_rank = context_.request.locking().victim_rank();
@@ -206,7 +241,8 @@ Task<> Locker::wait_for_lock(const RequestTarget& target, LockWaiter& waiter) {
   const TimePoint timeout_time =
       context_.request.locking().lock_timeout_nanoseconds() == 0
           ? TimePoint::max()
-          : start_time + Duration(context_.request.locking().lock_timeout_nanoseconds());
+          : start_time - prior_wait_duration +
+                Duration(context_.request.locking().lock_timeout_nanoseconds());
   // A transaction without row locks can only block DDL and LOCK TABLE, whose own probes find that
   // cycle.
   const bool sends_probes = context_.request.locking().holds_other_locks() ||

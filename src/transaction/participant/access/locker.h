@@ -19,8 +19,10 @@ class Locker {
   Task<bool> acquire_lock(const RequestTarget& target, Lock& lock, const RowId* row_id,
                           LockPolicy policy, absl::FunctionRef<void()> on_grant,
                           bool ignores_queue = false);
-  // `waiter` is in a queue. Returns when it has been granted.
-  Task<> wait_for_lock(const RequestTarget& target, LockWaiter& waiter);
+  // `waiter` is in a queue. Returns when it has been granted. `prior_wait_duration` counts toward
+  // lock_timeout.
+  Task<> wait_for_lock(const RequestTarget& target, LockWaiter& waiter,
+                       Duration prior_wait_duration = {});
   // Waits for `other` as for a lock, which deadlock detection and lock_timeout cover.
   Task<> wait_for_transaction_end(const RequestTarget& target, ShardTransactionPointer other);
   Task<RowEntry*> acquire_row_lock(const RequestTarget& target, RelationId relation_id,
