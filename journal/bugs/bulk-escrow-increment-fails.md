@@ -17,4 +17,5 @@ can store the snapshot's value.
 pending increment still take memory. So do changed rows under `SERIALIZABLE`, for which this was not attempted.
 
 **Tests:** `test_bulk_escrow_increment_fails_under_repeatable_read` and
-`test_increment_of_changed_rows_exceeds_memory`.
+`test_increment_of_changed_rows_exceeds_memory`. `test_serializable_increment_of_changed_rows_exceeds_memory` is an
+expected failure: it gets 53200, although its scan of changed rows would give 40001 at the commit.

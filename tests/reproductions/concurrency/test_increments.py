@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from reproductions.harness.promises import check_equal, check_promise
+from reproductions.harness.promises import check_equal, check_promise, known_bug
 from reproductions.harness.statements import get_sqlstate, receive_sqlstate, send_statement
 
 
@@ -31,15 +31,21 @@ def test_bulk_escrow_increment_fails_under_repeatable_read(start_cluster):
     )
 
 
-def start_increment_of_changed_rows(cluster, row_count):
-    """Returns a session that has added 10 to each row, after another session has added 1."""
+def begin_before_increment(cluster, row_count, isolation_level):
+    """Returns a session whose snapshot precedes another session's increment of each row by 1."""
     session, other = cluster.open_connection(), cluster.open_connection()
     session.execute(f"""
         CREATE TABLE balances (seller_id int PRIMARY KEY, balance_cents bigint, region int);
         ALTER TABLE balances ALTER COLUMN balance_cents SET (escrow = true);
         INSERT INTO balances SELECT generate_series(1, {row_count}), 0, 0""")
-    session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    session.execute(f"BEGIN ISOLATION LEVEL {isolation_level}; SELECT 1")
     other.execute(ESCROW_INCREMENT)
+    return session
+
+
+def start_increment_of_changed_rows(cluster, row_count):
+    """Returns a session that has added 10 to each row, after another session has added 1."""
+    session = begin_before_increment(cluster, row_count, "REPEATABLE READ")
     check_equal(get_sqlstate(session, f"{ESCROW_INCREMENT} * 10"), "00000")
     return session
 
@@ -71,6 +77,15 @@ def test_increment_of_changed_rows_exceeds_memory(start_cluster, row_count):
     check_equal(count_balances(session), {10: row_count - 2, 110: 2})
     session.execute("COMMIT")
     check_equal(count_balances(session), {11: row_count - 2, 111: 2})
+
+
+@known_bug
+@pytest.mark.exclusive
+def test_serializable_increment_of_changed_rows_exceeds_memory(start_cluster):
+    """MEM-2: a SERIALIZABLE increment of changed rows gets no 53200, which clients do not retry."""
+    session = begin_before_increment(start_cluster(memory_mib=256), 400000, "SERIALIZABLE")
+    sqlstate = get_sqlstate(session, f"{ESCROW_INCREMENT}; COMMIT")
+    check_promise(sqlstate in ("00000", "40001"), f"expected 00000 or 40001; got {sqlstate}")
 
 
 CONTENDER_COUNT = 8
