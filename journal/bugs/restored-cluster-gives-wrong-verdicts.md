@@ -15,9 +15,9 @@ Workers save each map that changes the bound. At first they did not, and a revie
 A first block that depends on the time would also cover `pg_restore`. It was not chosen because every id would
 then exceed 2^53, where JavaScript numbers lose precision.
 
-A random first block below 1,024 was built: `place_initial_shards` set `skipped_id_block` and `max_id_block` from the cluster id. With it,
-`test_new_cluster_gives_verdict_for_foreign_id`, an expected failure, passed. Two clusters would still share a block with a probability of
-about 1 in 1,024 for each block that they use. It changes every id of a new cluster, and was left out because the full test suite had not run with it.
+A random first block below 514 was built, with a random offset from which a cluster uses half of each block. With it,
+`test_new_cluster_gives_verdict_for_foreign_id`, an expected failure, passed. It was left out because the new ids change the simulation's schedule, and
+`Failover.HungDiskHasPriorityOverABrokenLink` then gets 08007 where it expects 40001. With the old ids, 2 of 30 seeds do so too.
 
 **Cost:** A restore needs a controller, and ids can exceed 2^53 from a cluster's second restore on. Lookups in the new
 cluster before the restore has begun are still wrong, and after `pg_restore` the operator must call
