@@ -113,7 +113,7 @@ Pipeline plan_locked_join(BoundSelect& select, LockPolicy policy, PlanningContex
   for (const ExpressionPtr& conjunct : conjuncts) {
     if (!join.uses_several_tables(conjunct)) {
       add_conjunct(conjunct, scan_condition);
-    } else if (is_movable(*conjunct)) {
+    } else if (is_movable(*conjunct) && conjunct->kind != ExpressionKind::kInSubquery) {
       add_conjunct(map_columns(conjunct), final_condition);
     } else {
       guarded_uses.push_back(conjunct);

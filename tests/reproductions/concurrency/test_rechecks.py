@@ -28,7 +28,27 @@ CHANGE_MANY_KEYS = (
 JOIN = "SELECT * FROM orders o JOIN payments p USING (id) WHERE p.cents <= o.cents"
 FEE = "(SELECT fee FROM fees WHERE fees.cents = orders.cents)"
 SEVERAL_MATCHES = "(VALUES (80), (10), (90), (20)) p (cents) WHERE o.cents >= p.cents"
+CHANGE_FEE = f"{CHANGE_ORDER}; UPDATE fees SET fee = 99 WHERE cents = 70"
+IN_FEES = "IN (SELECT cents FROM fees WHERE fee < 50)"
 CASES = {
+    "in_delete": (CHANGE_FEE, f"DELETE FROM orders WHERE cents {IN_FEES}"),
+    "in_update": (CHANGE_FEE, f"UPDATE orders SET cents = 1 WHERE id = 6 AND cents {IN_FEES}"),
+    "in_lock": (CHANGE_FEE, f"SELECT id FROM orders WHERE cents {IN_FEES} FOR UPDATE"),
+    "in_ordered_lock": (
+        CHANGE_FEE, f"SELECT id FROM orders WHERE cents {IN_FEES} ORDER BY id LIMIT 6 FOR SHARE"
+    ),
+    "in_join": (CHANGE_FEE, f"{JOIN} + 30 AND o.cents {IN_FEES} FOR UPDATE"),
+    "in_several_locked_tables": (
+        CHANGE_FEE, f"{JOIN} + 30 AND least(o.cents, p.cents) {IN_FEES} FOR UPDATE"
+    ),
+    "in_as_any": (
+        CHANGE_FEE, "DELETE FROM orders WHERE cents = ANY (SELECT cents FROM fees WHERE fee < 50)"
+    ),
+    "in_unchanged_operand": (
+        CHANGE_FEE, f"DELETE FROM orders WHERE greatest(cents, 100) {IN_FEES}"
+    ),
+    "in_disjunction": (CHANGE_FEE, f"DELETE FROM orders WHERE id = 1 OR cents {IN_FEES}"),
+    "in_negated": (CHANGE_FEE, f"DELETE FROM orders WHERE cents + 1 NOT {IN_FEES}"),
     "update_matches": (
         CHANGE_ORDER, f"UPDATE orders o SET cents = o.cents + 1 FROM {SEVERAL_MATCHES}"
     ),

@@ -173,6 +173,35 @@ void resolve_key_share(const ScanNode& scan, LockedRow& row) {
   row.state = is_key_changed ? kUpdated : kUnchanged;
 }
 
+// Appends the value of `x` for each conjunct `x IN (SELECT ...)` of `condition` that PostgreSQL
+// plans as a join.
+void append_join_operands(const ExpressionPtr& condition, std::span<const Value> row,
+                          ExecutionContext& context, Row& operands) {
+  if (!condition || !condition->contains_kind(ExpressionKind::kInSubquery)) return;
+  if (condition->kind == ExpressionKind::kAnd) {
+    for (const ExpressionPtr& child : condition->children)
+      append_join_operands(child, row, context, operands);
+  } else if (condition->kind == ExpressionKind::kInSubquery &&
+             condition->children[0]->volatility != Volatility::kVolatile) {
+    operands.push_back(evaluate_expression(*condition->children[0], row, context));
+  }
+}
+
+// Replaces the scanned version in `row` with `stored_row`. Returns whether that still matches. As
+// in a join, it must match the same row of an IN subquery: the concurrent transaction can have
+// changed the subquery's other rows too.
+bool recheck_updated_row(const ScanNode& scan, std::string_view stored_row, std::span<Value> row,
+                         std::span<const Value> scanned_row, ExecutionContext& context) {
+  if (!decode_matching_row(scan, scan.filter, stored_row, row, context)) return false;
+  if (!evaluate_condition(scan.recheck_guard, row, context))
+    throw make_recheck_error("A column that a subquery or an outer join uses has changed.");
+  Row old_operands;
+  Row new_operands;
+  append_join_operands(scan.filter, scanned_row, context, old_operands);
+  append_join_operands(scan.filter, row, context, new_operands);
+  return are_rows_equal(old_operands, new_operands);
+}
+
 // Implements READ COMMITTED: after a lock wait, the row's newest version replaces the scanned one
 // if it still passes the filter.
 class LockOperator final : public Operator {
@@ -213,10 +242,12 @@ class LockOperator final : public Operator {
       if (policy_.mode == kKeyShareLock) resolve_key_share(scan_, locked_row);
       bool is_matching = locked_row.state == LockedRow::State::kUnchanged;
       if (locked_row.state == LockedRow::State::kUpdated) {
+        // A copy, because `step` overwrites `row` and can run twice.
+        Row scanned_row;
+        if (scan_.filter && scan_.filter->contains_kind(ExpressionKind::kInSubquery))
+          scanned_row.assign(row.begin(), row.end());
         const auto step = [&] {
-          is_matching = decode_matching_row(scan_, scan_.filter, locked_row.value, row, context_);
-          if (is_matching && !evaluate_condition(scan_.recheck_guard, row, context_))
-            throw make_recheck_error("A column that a subquery or an outer join uses has changed.");
+          is_matching = recheck_updated_row(scan_, locked_row.value, row, scanned_row, context_);
         };
         co_await ComputationStep(context_, step);
       }
