@@ -179,6 +179,10 @@ Task<PreparedStatementPtr> StatementCompiler::compile_statement(
   compiled->is_cacheable = compiled->find_node<ast::ExecuteStatement>() == nullptr &&
                            compiled->find_node<ast::FetchStatement>() == nullptr;
   if (const ast::Statement* query = syntax == nullptr ? nullptr : find_query(*syntax)) {
+    // A transaction with a savepoint survives an error in binding, which must fix its snapshot too.
+    if (session_.transaction.has_savepoint() && !session_.settings.has_started_query() &&
+        session_.transaction.is_repeatable_read())
+      co_await session_.transaction.fix_snapshot();
     const uint64_t unchecked_count = session_.catalog.get_unchecked_lookup_count();
     const std::span<const uint32_t> type_oids =
         cache_key != nullptr ? cache_key->parameter_type_oids : std::span<const uint32_t>();

@@ -1,0 +1,58 @@
+"""Schedules of two sessions have the results that they have in PostgreSQL 15."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from local_cluster import wait_until
+from reproductions.harness.promises import check_equal, known_bug
+from reproductions.harness.statements import get_sqlstate
+
+SCHEMA = """
+    CREATE TABLE orders (id int PRIMARY KEY, code int UNIQUE, cents int);
+    CREATE TABLE payments (id int PRIMARY KEY, order_id int REFERENCES orders);
+    INSERT INTO orders VALUES (1, 1, 0)"""
+DISTRIBUTE = """
+    SELECT create_distributed_table('orders', 'id');
+    SELECT create_distributed_table('payments', 'id')"""
+UPDATE_ORDER = "UPDATE orders SET cents = 5 WHERE id = 1"
+
+
+@pytest.fixture(params=["postgres", "one_shard", "distributed"])
+def connections(request):
+    server = request.getfixturevalue("postgres" if request.param == "postgres" else "database")
+    with server.open_connection() as first, server.open_connection() as second:
+        first.execute(SCHEMA)
+        if request.param == "distributed":
+            first.execute(DISTRIBUTE)
+        yield first, second
+        first.execute("ROLLBACK")
+        second.execute("ROLLBACK")
+        first.execute("DROP TABLE payments, orders")
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+def test_failed_statement_fixes_no_snapshot(connections, is_prepared):
+    """SQL-1: a first query that fails in binding fixes the transaction's snapshot."""
+    writer, reader = connections
+    reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SAVEPOINT s")
+    with pytest.raises(psycopg.errors.UndefinedColumn):
+        reader.execute("SELECT missing FROM orders", prepare=is_prepared)
+    reader.execute("ROLLBACK TO s")
+    writer.execute(UPDATE_ORDER)
+    check_equal(reader.execute("SELECT cents FROM orders").fetchall(), [(0,)])
+
+
+@known_bug
+@pytest.mark.parametrize("connections", ["one_shard", "distributed"], indirect=True)
+def test_unique_violation_without_wait(connections):
+    """SQL-1: an INSERT waits for the writer of the row that has its secondary unique key."""
+    writer, inserter = connections
+    writer.execute(f"BEGIN; {UPDATE_ORDER}")
+    query = f"SELECT pg_blocking_pids({inserter.info.backend_pid})"
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(get_sqlstate, inserter, "INSERT INTO orders VALUES (7, 1, 0)")
+        wait_until(lambda: future.done() or writer.execute(query).fetchone()[0])
+        writer.execute("DELETE FROM orders WHERE id = 1; COMMIT")
+    check_equal(future.result(), "00000")
