@@ -32,6 +32,37 @@ def connections(request):
         first.execute("DROP TABLE payments, orders")
 
 
+@pytest.mark.parametrize(
+    "statement", ["SELECT FROM orders FOR KEY SHARE", "INSERT INTO payments VALUES (1, 1)"]
+)
+@pytest.mark.parametrize("write, expected", [
+    (f"SELECT FROM orders FOR UPDATE; {UPDATE_ORDER}", "40001"),
+    (f"SELECT FROM orders FOR NO KEY UPDATE; {UPDATE_ORDER}", "00000"),
+    (f"{UPDATE_ORDER}; SELECT FROM orders FOR UPDATE", "00000"),
+    ("SELECT FROM orders FOR UPDATE", "00000"),
+    ("UPDATE orders SET code = 1, cents = 5", "00000"),
+    ("INSERT INTO orders VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET cents = 5", "00000"),
+])
+def test_key_share_ignores_exclusive_update(connections, write, expected, statement):
+    """SQL-1: under REPEATABLE READ, an update under FOR UPDATE counts as a change of the key."""
+    writer, reader = connections
+    reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE orders")
+    writer.execute(write)
+    check_equal(get_sqlstate(reader, statement), expected)
+
+
+@pytest.mark.parametrize(
+    "connections", ["postgres", pytest.param("one_shard", marks=known_bug)], indirect=True
+)
+def test_key_share_ignores_evicted_update(connections):
+    """SQL-1: the same for each of 3,000 rows that one transaction updates under FOR UPDATE."""
+    writer, reader = connections
+    writer.execute("INSERT INTO orders SELECT generate_series(2, 3000)")
+    reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE payments")
+    writer.execute("SELECT FROM orders ORDER BY id FOR UPDATE; UPDATE orders SET cents = 5")
+    check_equal(get_sqlstate(reader, "SELECT FROM orders WHERE id = 1 FOR KEY SHARE"), "40001")
+
+
 @pytest.mark.parametrize("is_prepared", [False, True])
 def test_failed_statement_fixes_no_snapshot(connections, is_prepared):
     """SQL-1: a first query that fails in binding fixes the transaction's snapshot."""

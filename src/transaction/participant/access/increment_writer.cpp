@@ -74,7 +74,7 @@ Task<bool> IncrementWriter::increment_row(ShardId shard_id, RelationId relation_
     co_await locker_.acquire_lock(target, entry.lock, &row->first, {kEscrowLock}, record_lock);
     if (entry.is_writer(transaction)) {
       if (entry.writes.empty() || !context_.is_repeatable_read()) co_return false;
-      const auto& [command_id, value, snapshot_value] = entry.writes.back();
+      const auto& [command_id, precedes_update_lock, value, snapshot_value] = entry.writes.back();
       if (!value || !snapshot_value || command_id >= context_.request.command_id()) co_return false;
       co_return write_increment(target, row, *value, *snapshot_value, missing_values,
                                 decide_increment);

@@ -48,10 +48,11 @@ Task<LockedRow> RowRechecker::lock_row(ShardId shard_id, RelationId relation_id,
   // locks its rows in order to read their newest versions.
   if (policy.mode == kKeyShareLock && newest.value &&
       !history.find_change(relation_id, key, context_.get_snapshot()) &&
+      (relation_id < kFirstUserRelationId ||
+       !history.has_exclusive_write_after(relation_id, key, context_.get_snapshot())) &&
       (context_.is_repeatable_read() ||
        (locker_.get_wait_count() == prior_wait_count && !is_written &&
         relation_id >= kFirstUserRelationId &&
-        !history.has_exclusive_write_after(relation_id, key, context_.get_snapshot()) &&
         history.is_complete_after(relation_id, context_.get_snapshot())))) {
     RowVersion seen =
         co_await context_.read_version(target, relation_id, key, context_.get_snapshot());

@@ -236,6 +236,8 @@ void RowWriter::buffer_write(const RequestTarget& target, RowEntry& row, RowIdVi
     if (const auto& log = target.transaction->undo_log) log->changed_rows.push_back(&row);
   }
   row.writes.back().value = std::move(value);
+  row.writes.back().precedes_update_lock =
+      (row.lock.get_modes(*target.transaction) & get_mode_bit(kUpdateLock)) == 0;
 }
 
 }  // namespace tessera

@@ -24,6 +24,8 @@ struct RowEntry {
 
   struct Write {
     uint32_t command_id = 0;
+    // The writer did not hold kUpdateLock yet. False if unknown, as after a spill or a move.
+    bool precedes_update_lock = false;
     // Empty for a deletion.
     std::optional<std::string> value;
     // Set if `value` is an increment of a version after the writer's REPEATABLE READ snapshot: the

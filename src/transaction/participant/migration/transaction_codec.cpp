@@ -46,7 +46,7 @@ LockIndexes encode_locks(const ShardTransaction& transaction, SavedTransaction& 
     saved_row.set_lock_modes(entry.lock.get_modes(transaction));
     if (!entry.is_writer(transaction)) continue;
     saved_row.set_prior_deletion(static_cast<uint32_t>(entry.prior_deletion));
-    for (const auto& [command_id, value, snapshot_value] : entry.writes) {
+    for (const auto& [command_id, precedes_update_lock, value, snapshot_value] : entry.writes) {
       SavedTransaction::Write& saved_write = *saved_row.add_writes();
       saved_write.set_command_id(command_id);
       if (value) saved_write.set_value(*value);
@@ -75,7 +75,8 @@ std::vector<Lock*> restore_locks(const SavedTransaction& saved, ShardTransaction
     entry.prior_deletion = static_cast<RowEntry::Deletion>(saved_row.prior_deletion());
     for (const SavedTransaction::Write& write : saved_row.writes()) {
       entry.writes.push_back(
-          {write.command_id(), write.has_value() ? std::optional(write.value()) : std::nullopt});
+          {.command_id = write.command_id(),
+           .value = write.has_value() ? std::optional(write.value()) : std::nullopt});
       if (write.has_snapshot_value())
         entry.writes.back().snapshot_value = std::make_unique<std::string>(write.snapshot_value());
     }

@@ -108,7 +108,7 @@ void RowEviction::encode_row(size_t row_index, proto::SpilledRow& spilled_row) c
 
   if (!entry.is_writer(transaction_)) return;
   spilled_row.set_prior_deletion(static_cast<uint32_t>(entry.prior_deletion));
-  for (const auto& [command_id, value, snapshot_value] : entry.writes) {
+  for (const auto& [command_id, precedes_update_lock, value, snapshot_value] : entry.writes) {
     proto::SpilledRow::Write& write = *spilled_row.add_writes();
     write.set_level(find_level(transaction_, &UndoLog::Mark::savepoint_id, command_id));
     write.set_command_id(command_id);

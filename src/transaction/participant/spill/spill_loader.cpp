@@ -21,8 +21,8 @@ void restore_row(LockTable& locks, ShardTransaction& transaction, RowIdView row_
   if (!entry.is_writer(transaction)) return;
   entry.prior_deletion = static_cast<RowEntry::Deletion>(spilled_row.prior_deletion());
   for (const proto::SpilledRow::Write& write : spilled_row.writes()) {
-    entry.writes.push_back(
-        {write.command_id(), std::optional<std::string>(get_written_value(write))});
+    entry.writes.push_back({.command_id = write.command_id(),
+                            .value = std::optional<std::string>(get_written_value(write))});
     if (write.has_snapshot_value())
       entry.writes.back().snapshot_value = std::make_unique<std::string>(write.snapshot_value());
     const size_t byte_count =
