@@ -15,6 +15,8 @@ a row has changed in a column that it reads. The check of a referenced key reads
 A first fix used 128 hash buckets. An independent model run found that their collisions returned part of an ordinary commit. Marking the history of
 key changes incomplete at each eviction was discarded too, because it gave 40001 to `FOR UPDATE` queries.
 
+Deletions get no entry. At first a large `DELETE` evicted the others, which gave 40001 to a waiting cursor.
+
 **Cost:** Up to 192 KiB for each primary, and one more pass over a transaction's row locks. A statement that must run again gets 40001 in a cursor
 or after it has returned rows.
 

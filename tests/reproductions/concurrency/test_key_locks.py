@@ -120,6 +120,8 @@ def test_key_share_of_unchanged_columns_needs_no_retry(database):
         wait_until(lambda: writer.execute("TABLE tessera_lock_waits").fetchall())
         writer.execute("UPDATE accounts SET cents = 11 WHERE id = 2")
         writer.execute("DELETE FROM accounts WHERE id > 2")
+        # The read waits until the primary has applied the commit.
+        writer.execute("TABLE accounts")
         blocker.execute("ROLLBACK")
         check_equal(future.result().fetchall(), [(1,), (2,)])
     waiter.execute("ROLLBACK")
@@ -145,3 +147,27 @@ def test_key_share_returns_part_of_commit_after_failover(start_cluster):
         wait_until(lambda: get_sqlstate(writer, "TABLE accounts") == "00000")
         blocker.execute("ROLLBACK")
         check_equal(set(future.result().fetchall()), {(11,)})
+
+
+@pytest.mark.parametrize("statement", [
+    "COMMIT; BEGIN; SELECT FROM accounts WHERE id = 2 FOR UPDATE",
+    "COMMIT; BEGIN; DELETE FROM accounts WHERE id = 2",
+    "SELECT FROM accounts WHERE id = 2 FOR UPDATE; COMMIT",
+], ids=["other_lock", "undone_deletion", "later_lock"])
+def test_key_share_returns_half_of_transfer(database, statement):
+    """P2: an UPDATE lock that follows a transfer does not expose part of it to a waiting query."""
+    blocker, waiter, writer = (database.open_connection() for _ in range(3))
+    writer.execute("CREATE TABLE accounts (id int PRIMARY KEY, cents int)")
+    writer.execute("INSERT INTO accounts SELECT generate_series(1, 3), 100")
+    blocker.execute("BEGIN; SELECT FROM accounts WHERE id = 1 FOR UPDATE")
+    query = "SELECT cents FROM accounts ORDER BY id FOR KEY SHARE"
+    blocking_query = f"SELECT pg_backend_pid() = ANY (pg_blocking_pids({waiter.info.backend_pid}))"
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(waiter.execute, query)
+        wait_until(lambda: blocker.execute(blocking_query).fetchone()[0])
+        writer.execute("BEGIN; UPDATE accounts SET cents = cents + 20 * id - 50 WHERE id > 1")
+        writer.execute(statement)
+        blocker.execute("ROLLBACK")
+        wait_until(lambda: future.done() or writer.execute(blocking_query).fetchone()[0])
+        writer.execute("ROLLBACK")
+        check_equal(future.result().fetchall(), [(100,)] * 3)

@@ -44,6 +44,11 @@ Task<LockedRow> RowRechecker::lock_row(ShardId shard_id, RelationId relation_id,
   if (newest.value && newest.commit_timestamp <= seen_timestamp)
     co_return LockedRow{.state = unchanged_state};
   const KeyChangeHistory& history = target.primary->get_key_changes();
+  const bool knows_writer_locks =
+      history.knows_exclusive_writes_after(relation_id, context_.get_snapshot());
+  // The holder may have written nothing, so a wait counts only if the history can lack entries.
+  const bool infers_update_lock =
+      !knows_writer_locks && locker_.get_wait_count() != prior_wait_count;
   // As in PostgreSQL, an update that held kUpdateLock counts as a change of the key. The catalog
   // locks its rows in order to read their newest versions.
   if (policy.mode == kKeyShareLock && newest.value &&
@@ -51,8 +56,7 @@ Task<LockedRow> RowRechecker::lock_row(ShardId shard_id, RelationId relation_id,
       (relation_id < kFirstUserRelationId ||
        !history.has_exclusive_write_after(relation_id, key, context_.get_snapshot())) &&
       (context_.is_repeatable_read() ||
-       (locker_.get_wait_count() == prior_wait_count && !is_written &&
-        relation_id >= kFirstUserRelationId &&
+       (!infers_update_lock && !is_written && relation_id >= kFirstUserRelationId &&
         history.is_complete_after(relation_id, context_.get_snapshot())))) {
     RowVersion seen =
         co_await context_.read_version(target, relation_id, key, context_.get_snapshot());
@@ -61,9 +65,7 @@ Task<LockedRow> RowRechecker::lock_row(ShardId shard_id, RelationId relation_id,
                                                : LockedRow::State::kUpdatedIfKeyChanged,
         .value = std::move(*newest.value),
         .snapshot_value = std::move(seen.value).value_or(""),
-        .is_writer_lock_unknown =
-            !context_.is_repeatable_read() &&
-            !history.knows_exclusive_writes_after(relation_id, context_.get_snapshot())};
+        .is_writer_lock_unknown = !context_.is_repeatable_read() && !knows_writer_locks};
   }
   if (context_.is_repeatable_read()) {
     throw SqlError(SqlState::kSerializationFailure,

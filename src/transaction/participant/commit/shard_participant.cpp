@@ -508,7 +508,9 @@ void ShardParticipant::end_transaction(ShardTransaction& transaction,
     key_changes_.add_changes(transaction.writes.get_key_changes(), *commit_timestamp);
     for (const auto row : transaction.locks.rows) {
       const auto& [row_id, entry] = *row;
-      if (!entry.writes.empty() && !entry.writes.back().precedes_update_lock &&
+      // A deletion needs no entry: a later insertion of its key is a key change.
+      if (!entry.writes.empty() && entry.writes.back().value &&
+          !entry.writes.back().precedes_update_lock &&
           (entry.lock.get_modes(transaction) & get_mode_bit(kUpdateLock)) != 0)
         key_changes_.add_exclusive_write(row_id.first, row_id.second, *commit_timestamp);
     }
