@@ -41,6 +41,22 @@ Task<> validate_rows(SessionContext& session, QualifiedName table, const Foreign
   co_await statements.validate_table();
 }
 
+// Returns the lowest OID among the unique keys on `columns`, of which `table` must have one.
+uint32_t find_oldest_key_oid(const RelationDescriptor& table, std::span<const uint32_t> columns) {
+  const IndexDescriptor* index = find_unique_index(table, columns);
+  if (index == nullptr) return table.primary_key_oid;
+  return std::ranges::is_permutation(table.primary_key, columns)
+             ? std::min(index->oid, table.primary_key_oid)
+             : index->oid;
+}
+
+// Returns the OID of the oldest primary key or unique constraint that a foreign key to `columns`
+// can use, or 0.
+uint32_t find_oldest_constraint_oid(RelationDescriptor table, std::span<const uint32_t> columns) {
+  std::erase_if(table.indexes, [](const IndexDescriptor& index) { return !index.is_constraint; });
+  return is_unique_key(table, columns) ? find_oldest_key_oid(table, columns) : 0;
+}
+
 // Drops those keys to `table` that `depends_on_object` selects.
 Task<DescriptorPtr> drop_referencing_keys(
     SessionContext& session, DescriptorPtr table, std::string object, bool is_cascading,
@@ -74,13 +90,9 @@ Task<DescriptorPtr> add_foreign_key(SessionContext& session, DescriptorPtr table
   ForeignKey key = bind_foreign_key(syntax, *table, *referenced);
   key.oid = co_await session.catalog.allocate_oid();
   // As in PostgreSQL, a column list selects the matching key with the lowest OID.
-  const IndexDescriptor* index = find_unique_index(*referenced, key.referenced_columns);
-  key.index_oid = referenced->primary_key_oid;
-  if (index != nullptr && !syntax.referenced_columns.empty() &&
-      (index->oid < key.index_oid ||
-       !std::ranges::is_permutation(referenced->primary_key, key.referenced_columns))) {
-    key.index_oid = index->oid;
-  }
+  key.index_oid = syntax.referenced_columns.empty()
+                      ? referenced->primary_key_oid
+                      : find_oldest_key_oid(*referenced, key.referenced_columns);
   // PostgreSQL's lock order.
   co_await change_table(session, name,
                         [&](RelationDescriptor& changed) { changed.foreign_keys.push_back(key); });
@@ -159,6 +171,16 @@ Task<> revalidate_foreign_keys(SessionContext& session, DescriptorPtr table,
       if (side->oid != table->oid) co_await store_table_version(session, side, *side);
     }
     if (key.is_validated) co_await validate_rows(session, name, key);
+  }
+  // PostgreSQL creates the column's constraints again, then its other indexes, and then the foreign
+  // keys, each of which selects the lowest OID.
+  for (const ReferencingKey& referencing : table->referencing_keys) {
+    ForeignKey key = referencing.key;
+    if (!absl::c_linear_search(key.referenced_columns, column_index)) continue;
+    key.index_oid = find_oldest_constraint_oid(*table, key.referenced_columns);
+    if (key.index_oid == 0 || key.index_oid == referencing.key.index_oid) continue;
+    const DescriptorPtr owner = co_await lock_named_table(session, referencing.table);
+    co_await replace_foreign_key(session, owner, referencing.key.name, std::move(key));
   }
 }
 

@@ -26,6 +26,11 @@ def test_dropped_key_keeps_foreign_key(check_sql_case):
     check_sql_case()
 
 
+def test_type_change_keeps_foreign_key_on_old_index(check_sql_case):
+    """SQL-1, DDL-2: after ALTER COLUMN TYPE, a foreign key depends on the oldest constraint."""
+    check_sql_case()
+
+
 def test_single_use_of_view_subquery_becomes_join(database):
     """SQL-1: a view's EXISTS column that only WHERE uses does not run for each row."""
     connection = database.open_connection()
