@@ -12,7 +12,8 @@ foreign key's own table, that wait ranked as DDL and was never the victim.
 
 **Fix:** An update predicts generated keys too, an upsert predicts its key change from the unlocked row, and a
 volatile value for a key column takes the stronger lock. Both table statements use the undoable wait, which is a
-preferred victim once in a transaction with DDL. A value with `COALESCE` or `CASE` still starts with the weaker lock:
+preferred victim once in a transaction with DDL. For a value with `COALESCE` or `CASE`, the lock
+[depends on the row](conditional-key-value-deadlocks.md):
 an independent model run found that the stronger one gave 40P01 when the key stayed unchanged.
 
 **Cost:** An upsert that assigns a key column reads its conflicting row twice. `LOCK TABLE` in the modes from `SHARE`

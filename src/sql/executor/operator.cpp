@@ -90,7 +90,7 @@ class OperatorFactory {
   }
   OperatorPtr operator()(const LockNode& lock) {
     if (lock.policy.wait_policy == LockWaitPolicy::kNoWait) context_.access->limit_commit_waits();
-    return create_locked_input(lock.policy);
+    return create_locked_input(lock.policy, lock.key_change_condition);
   }
   OperatorPtr operator()(const UpdateNode& update) {
     if (update.escrow) {
@@ -181,8 +181,9 @@ class OperatorFactory {
  private:
   OperatorPtr create_input() { return create_operator(*node_.inputs[0], context_); }
 
-  OperatorPtr create_locked_input(LockPolicy policy) {
-    return create_lock_operator(get_scan(), policy, create_input(), context_);
+  OperatorPtr create_locked_input(LockPolicy policy, ExpressionPtr key_change_condition = nullptr) {
+    return create_lock_operator(get_scan(), policy, create_input(), context_,
+                                std::move(key_change_condition));
   }
 
   [[nodiscard]] const ScanNode& get_scan() const {

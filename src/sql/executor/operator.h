@@ -91,7 +91,8 @@ OperatorPtr create_scan_operator(const ScanNode& node, ExecutionContext& context
 // Outputs one row of a scan, which outlives it.
 OperatorPtr create_single_row_operator(std::span<const Value> row);
 OperatorPtr create_lock_operator(const ScanNode& scan, LockPolicy policy, OperatorPtr input,
-                                 ExecutionContext& context);
+                                 ExecutionContext& context,
+                                 ExpressionPtr key_change_condition = nullptr);
 
 // write_operators.cpp. The input has locked rows. If the node has `returning`, the output is the
 // rows to evaluate it on.

@@ -183,7 +183,8 @@ class FragmentDecoder {
       case Message::Operation::kLockRows:
         return LockNode{{decode_enum(message.lock_rows().mode(), kUpdateLock, "lock mode"),
                          decode_enum(message.lock_rows().wait_policy(), LockWaitPolicy::kSkipLocked,
-                                     "wait policy")}};
+                                     "wait policy")},
+                        find_expression(message.lock_rows().key_change_condition())};
       case Message::Operation::kUpdateRows:
         return decode_update(message.update_rows());
       case Message::Operation::kDeleteRows:

@@ -272,6 +272,7 @@ class FragmentEncoder {
     Message::Lock& lock = *operation.mutable_lock_rows();
     lock.set_mode(static_cast<uint32_t>(node.policy.mode));
     lock.set_wait_policy(static_cast<uint32_t>(node.policy.wait_policy));
+    lock.set_key_change_condition(encode_expression(node.key_change_condition));
     takes_locks_ = true;
   }
 

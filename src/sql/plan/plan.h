@@ -238,6 +238,9 @@ struct LimitNode {
 // requests them. A concurrently updated row is replaced and tested with the scan's filter again.
 struct LockNode {
   LockPolicy policy;
+  // If set and TRUE for a scanned row, kUpdateLock replaces `policy.mode`. An error counts as
+  // FALSE.
+  ExpressionPtr key_change_condition{};
 };
 
 // The three modifying nodes output `returning`, evaluated over the table's columns (of the new

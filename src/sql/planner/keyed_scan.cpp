@@ -94,17 +94,45 @@ ExpressionPtr KeyedScanBuilder::localize_expression(const ExpressionPtr& express
   });
 }
 
-PlanNodePtr KeyedScanBuilder::take_locking_fragment(LockPolicy policy, const ExpressionUses& uses) {
+PlanNodePtr KeyedScanBuilder::take_locking_fragment(const ExpressionPtr& key_change_condition,
+                                                    const ExpressionUses& uses) {
+  LockNode lock{{kNoKeyUpdateLock}};
+  if (key_change_condition) lock.key_change_condition = localize_columns(key_change_condition);
   ProjectNode projection;
   for (const ExpressionPtr& column : Pipeline::renumber_columns(uses)) {
     const bool is_stored = column->index < first_column_ + scan_.relation->columns.size();
     projection.expressions.push_back(is_stored ? localize_columns(column) : add_input(column));
   }
-  return make_plan_node(std::move(projection), make_plan_node(LockNode{policy}, take_scan()));
+  return make_plan_node(std::move(projection), make_plan_node(std::move(lock), take_scan()));
 }
 
-void KeyedScanBuilder::move_filter_to_guard() {
-  if (scan_.filter) add_conjunct(std::exchange(scan_.filter, nullptr), scan_.recheck_guard);
+const AggregateFunction* KeyedScanBuilder::find_bound_aggregate(size_t input_index) const {
+  const size_t identity_count = inputs_.size() - scan_.input_variables.size();
+  if (!scan_.filter || input_index < identity_count) return nullptr;
+  const auto is_input = [&](const Expression& node) {
+    return node.kind == ExpressionKind::kVariable &&
+           node.index == scan_.input_variables[input_index - identity_count];
+  };
+  size_t use_count = 0;
+  visit_expression(*scan_.filter, [&](const Expression& node) {
+    if (is_input(node)) ++use_count;
+  });
+  if (use_count != 1) return nullptr;
+  ExpressionList conjuncts;
+  append_conjuncts(scan_.filter, conjuncts);
+  for (const ExpressionPtr& conjunct : conjuncts) {
+    if (conjunct->kind != ExpressionKind::kCall) continue;
+    using enum ComparisonKind;
+    const ComparisonKind kind = conjunct->function->comparison.value_or(kEqual);
+    if (kind == kEqual || kind == kNotEqual) continue;
+    const bool is_left_operand = is_input(*conjunct->children[0]);
+    if (!is_left_operand && !is_input(*conjunct->children[1])) continue;
+    const bool is_lower_bound = is_left_operand == (kind == kLess || kind == kLessOrEqual);
+    for (const auto& function : get_aggregate_overloads(is_lower_bound ? "min" : "max")) {
+      if (function.result_type == inputs_[input_index]->type.id) return &function;
+    }
+  }
+  return nullptr;
 }
 
 void KeyedScanBuilder::guard_columns(const ExpressionPtr& expression) {

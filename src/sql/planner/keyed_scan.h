@@ -26,12 +26,15 @@ class KeyedScanBuilder {
   ExpressionPtr localize_expression(const ExpressionPtr& expression, bool changes_settings = false);
   // Requires the table's columns in `expression` to be unchanged when the row is locked.
   void guard_columns(const ExpressionPtr& expression);
-  // An updated row that no longer satisfies `where` then gives a recheck error.
-  void move_filter_to_guard();
+  // If the filter uses input `input_index` only as the bound of one inequality, returns the min or
+  // max that selects the least restrictive bound. Otherwise returns nullptr.
+  [[nodiscard]] const AggregateFunction* find_bound_aggregate(size_t input_index) const;
 
   // Returns a fragment that locks the rows and outputs the columns of their newest versions that
   // `uses` need, which then refer to those. The row identity stays that of the snapshot.
-  PlanNodePtr take_locking_fragment(LockPolicy policy, const ExpressionUses& uses);
+  // `key_change_condition` is that of the LockNode, over the FROM clause, and can be null.
+  PlanNodePtr take_locking_fragment(const ExpressionPtr& key_change_condition,
+                                    const ExpressionUses& uses);
 
   // The columns of the KeyedGather's input, over the FROM clause.
   ExpressionList& get_inputs() { return inputs_; }

@@ -6,11 +6,11 @@
 #include "sql/binder/table_definition.h"
 #include "sql/fragment/plan_finalizer.h"
 #include "sql/plan/plan_traversal.h"
-#include "sql/plan/reference_changes.h"
 #include "sql/plan/session_accesses.h"
 #include "sql/planner/access_paths.h"
 #include "sql/planner/disjunctions.h"
 #include "sql/planner/join_planner.h"
+#include "sql/planner/key_change_condition.h"
 #include "sql/planner/keyed_scan.h"
 #include "sql/planner/output_pullup.h"
 #include "sql/planner/query_estimates.h"
@@ -27,6 +27,28 @@ namespace {
 
 bool needs_keyed_scan(const ExpressionPtr& expression) {
   return expression && needs_coordinator(*expression);
+}
+
+// Among the matches that differ only in the bound of an inequality, keeps the least restrictive: if
+// a version of the row satisfies any of them, it satisfies that one. The inputs of `scan` then
+// refer to the result. Returns false if no input is such a bound.
+bool try_aggregate_matches(KeyedScanBuilder& scan, Pipeline& pipeline) {
+  ExpressionList& inputs = scan.get_inputs();
+  for (size_t bound_index = 0; bound_index < inputs.size(); ++bound_index) {
+    const AggregateFunction* function = scan.find_bound_aggregate(bound_index);
+    if (function == nullptr) continue;
+    AggregateNode grouping{
+        .aggregates = {{.function = function, .arguments = {inputs[bound_index]}}}};
+    for (size_t index = 0; index < inputs.size(); ++index) {
+      const size_t output_index =
+          index == bound_index ? inputs.size() - 1 : grouping.group_keys.size();
+      if (index != bound_index) grouping.group_keys.push_back(inputs[index]);
+      inputs[index] = make_column(output_index, inputs[index]->type);
+    }
+    pipeline.add_operator(std::move(grouping));
+    return true;
+  }
+  return false;
 }
 
 // Returns a tree that runs `modification`, an Update or a Delete, on the workers for the rows that
@@ -50,31 +72,23 @@ PlanNodePtr plan_modification(Statement& statement, Modification& modification,
   }
   KeyedScanBuilder scan(statement.relation, 0, statement.where, context);
   // The row's identity, and the values with which a worker evaluates the condition again.
-  ptrdiff_t match_input_count = std::ssize(scan.get_inputs());
+  const ptrdiff_t match_input_count = std::ssize(scan.get_inputs());
   SessionAccesses accesses;
   if (statement.where) accesses.add_calls(*statement.where);
   for (const Assignment& target : assignments) accesses.add_calls(*target.value);
-  const bool changes_key = absl::c_any_of(assignments, [&](const Assignment& target) {
-    // COALESCE and CASE can return the column's present value.
-    return target.value->volatility == Volatility::kVolatile &&
-           !target.value->contains_kind(ExpressionKind::kCoalesce) &&
-           !target.value->contains_kind(ExpressionKind::kCase) &&
-           is_locked_key_column(*statement.relation, target.column_index);
-  });
+  const std::vector<Assignment> original_assignments(assignments.begin(), assignments.end());
   for (Assignment& target : assignments)
     target.value = scan.localize_expression(target.value, accesses.changes_settings());
   for (ExpressionPtr& output : modification.returning) output = scan.localize_columns(output);
   BoundFromItem source{.source = BoundTable{statement.relation}};
   source.column_count = count_source_columns(source.source);
   const bool is_join = statement.from.has_value();
-  // The matches of a self-join can be quadratic in number. A DELETE without RETURNING can be
-  // repeated after a recheck error, so it needs only one match of each row.
+  // The matches of a self-join can be quadratic in number, and a DELETE without RETURNING has the
+  // same result with any of them.
   const auto* joined_table = is_join ? std::get_if<BoundTable>(&statement.from->source) : nullptr;
-  if (std::is_same_v<Modification, DeleteNode> && modification.returning.empty() &&
-      joined_table != nullptr && joined_table->relation->oid == statement.relation->oid) {
-    scan.move_filter_to_guard();
-    match_input_count = std::ssize(make_row_identity(*statement.relation, 0));
-  }
+  const bool is_self_join_delete = std::is_same_v<Modification, DeleteNode> &&
+                                   modification.returning.empty() && joined_table != nullptr &&
+                                   joined_table->relation->oid == statement.relation->oid;
   if (statement.from) source = join_items(std::move(source), std::move(*statement.from));
   // A session function such as nextval must be called under the row's lock.
   std::optional<KeyedScanBuilder> lock_scan;
@@ -83,15 +97,17 @@ PlanNodePtr plan_modification(Statement& statement, Modification& modification,
         return input->contains_kind(ExpressionKind::kSessionCall);
       })) {
     lock_scan.emplace(statement.relation, 0, statement.where, context);
-    lock_fragment = lock_scan->take_locking_fragment({changes_key ? kUpdateLock : kNoKeyUpdateLock},
-                                                     list_uses(scan.get_inputs()));
+    lock_fragment = lock_scan->take_locking_fragment(
+        make_key_change_condition(*statement.relation, original_assignments),
+        list_uses(scan.get_inputs()));
   }
   ExpressionList& inputs = (lock_scan ? *lock_scan : scan).get_inputs();
   Pipeline pipeline =
       plan_joins(std::move(source.source), statement.where, list_uses(inputs), context);
   // A row with several matches is modified once: a worker skips the rows that the statement has
   // written. After a concurrent update, a later match can be the first that still holds.
-  if (is_join)
+  const bool is_aggregated = is_self_join_delete && try_aggregate_matches(scan, pipeline);
+  if (is_join && !is_aggregated)
     pipeline.add_operator(
         DistinctNode{ExpressionList(inputs.begin(), inputs.begin() + match_input_count)});
   pipeline.project_rows(inputs);

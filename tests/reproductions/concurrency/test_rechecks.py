@@ -30,6 +30,9 @@ FEE = "(SELECT fee FROM fees WHERE fees.cents = orders.cents)"
 SEVERAL_MATCHES = "(VALUES (80), (10), (90), (20)) p (cents) WHERE o.cents >= p.cents"
 CHANGE_FEE = f"{CHANGE_ORDER}; UPDATE fees SET fee = 99 WHERE cents = 70"
 IN_FEES = "IN (SELECT cents FROM fees WHERE fee < 50)"
+CHANGE_AND_INSERT = f"{CHANGE_ORDER}; INSERT INTO orders VALUES (20, 100)"
+SELF_JOIN = "DELETE FROM orders o USING orders p WHERE"
+DELETE_DUPLICATES = f"{SELF_JOIN} o.id > p.id AND o.cents = p.cents"
 CASES = {
     "in_delete": (CHANGE_FEE, f"DELETE FROM orders WHERE cents {IN_FEES}"),
     "in_update": (CHANGE_FEE, f"UPDATE orders SET cents = 1 WHERE id = 6 AND cents {IN_FEES}"),
@@ -59,6 +62,18 @@ CASES = {
     "delete_self_join_matches": (
         CHANGE_ORDER,
         "DELETE FROM orders o USING orders p WHERE o.cents >= 100 - p.id * 20",
+    ),
+    "self_join_target_filter": (CHANGE_AND_INSERT, f"{SELF_JOIN} o.id > p.id AND o.cents = 100"),
+    "self_join_changed_column": (CHANGE_AND_INSERT, DELETE_DUPLICATES),
+    "self_join_session_change": (
+        CHANGE_ORDER, f"{DELETE_DUPLICATES} AND set_config('app.id', p.id::text, false) <> ''"
+    ),
+    "self_join_lower_bound": (CHANGE_AND_INSERT, f"{SELF_JOIN} o.cents - 69 >= p.id"),
+    "self_join_left_lower_bound": (CHANGE_AND_INSERT, f"{SELF_JOIN} p.id < o.cents - 68"),
+    "self_join_upper_bound": (CHANGE_AND_INSERT, f"{SELF_JOIN} 78 - o.cents <= p.id"),
+    "self_join_left_upper_bound": (CHANGE_AND_INSERT, f"{SELF_JOIN} p.id > 77 - o.cents"),
+    "self_join_two_bounds": (
+        CHANGE_AND_INSERT, f"{SELF_JOIN} p.id > o.cents / 10 - 7 AND p.id < o.cents / 10 - 2"
     ),
     "join": (CHANGE_BOTH, f"{JOIN} FOR UPDATE"),
     "join_mismatch": (CHANGE_ORDER, f"{JOIN} ORDER BY id LIMIT 6 FOR UPDATE"),

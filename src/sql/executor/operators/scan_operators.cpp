@@ -206,10 +206,11 @@ bool recheck_updated_row(const ScanNode& scan, std::string_view stored_row, std:
 // if it still passes the filter.
 class LockOperator final : public Operator {
  public:
-  LockOperator(const ScanNode& scan, LockPolicy policy, OperatorPtr input,
-               ExecutionContext& context, std::span<const Assignment> assignments = {})
+  LockOperator(const ScanNode& scan, LockNode lock, OperatorPtr input, ExecutionContext& context,
+               std::span<const Assignment> assignments = {})
       : scan_(scan),
-        policy_(policy),
+        policy_(lock.policy),
+        key_change_condition_(std::move(lock.key_change_condition)),
         assignments_(assignments),
         input_(std::move(input)),
         context_(context) {}
@@ -220,10 +221,9 @@ class LockOperator final : public Operator {
     for (size_t index = 0; index < batch.get_row_count(); ++index) {
       const std::span<Value> row = batch.get_row(index);
       LockPolicy policy = policy_;
-      if (!assignments_.empty()) {
+      if (!assignments_.empty() || key_change_condition_) {
         const auto step = [&] {
-          if (predict_key_change(*scan_.relation, assignments_, row, context_))
-            policy.mode = kUpdateLock;
+          if (needs_update_lock(row)) policy.mode = kUpdateLock;
         };
         co_await ComputationStep(context_, step);
       }
@@ -263,8 +263,19 @@ class LockOperator final : public Operator {
   }
 
  private:
+  bool needs_update_lock(std::span<const Value> row) {
+    if (!key_change_condition_)
+      return predict_key_change(*scan_.relation, assignments_, row, context_);
+    try {
+      return evaluate_condition(key_change_condition_, row, context_);
+    } catch (const SqlError&) {
+      return false;
+    }
+  }
+
   const ScanNode& scan_;
   LockPolicy policy_;
+  ExpressionPtr key_change_condition_;
   // Those of an update that assigns a key column, otherwise empty.
   std::span<const Assignment> assignments_;
   OperatorPtr input_;
@@ -282,15 +293,16 @@ OperatorPtr create_single_row_operator(std::span<const Value> row) {
 }
 
 OperatorPtr create_lock_operator(const ScanNode& scan, LockPolicy policy, OperatorPtr input,
-                                 ExecutionContext& context) {
-  return std::make_unique<LockOperator>(scan, policy, std::move(input), context);
+                                 ExecutionContext& context, ExpressionPtr key_change_condition) {
+  return std::make_unique<LockOperator>(scan, LockNode{policy, std::move(key_change_condition)},
+                                        std::move(input), context);
 }
 
 OperatorPtr create_update_lock_operator(const ScanNode& scan, const UpdateNode& update,
                                         OperatorPtr input, ExecutionContext& context) {
   std::span<const Assignment> assignments = update.assignments;
   if (!assigns_key_column(*scan.relation, assignments)) assignments = {};
-  return std::make_unique<LockOperator>(scan, LockPolicy{kNoKeyUpdateLock}, std::move(input),
+  return std::make_unique<LockOperator>(scan, LockNode{{kNoKeyUpdateLock}}, std::move(input),
                                         context, assignments);
 }
 
