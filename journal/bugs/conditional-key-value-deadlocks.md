@@ -10,10 +10,14 @@ a `nextval` for another column.
 weaker one for any value with `COALESCE` or `CASE`.
 
 **Fix:** The planner derives a condition without side effects that holds if a key's value differs or comes from a
-volatile call. The worker evaluates it for each row to choose the mode. A value or branch that a subquery selects, and
-a branch that a volatile condition selects, cannot be predicted and still start with the weaker lock.
+volatile call. The worker evaluates it for each row to choose the mode.
+
+**Open:** The prediction cannot evaluate a subquery or a volatile condition. If one of them decides whether the key
+changes, an `UPDATE` with a session function still starts with the weaker lock, as in release 0.2. The stronger lock
+for every volatile value was tried, and gave `40P01` when the key stayed unchanged.
 
 **Cost:** One more condition for each such row, and an optional field in plan fragments. A worker of release 0.2
 ignores the field and starts with the weaker lock.
 
-**Tests:** `test_conditional_key_value_deadlocks`, `test_preserved_key_takes_weaker_lock`.
+**Tests:** `test_conditional_key_value_deadlocks`, `test_preserved_key_takes_weaker_lock`, and the expected failure
+`test_unpredictable_key_value_deadlocks`.

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from local_cluster import wait_until
-from reproductions.harness.promises import check_equal
+from reproductions.harness.promises import check_equal, known_bug
 from reproductions.harness.statements import run_statement
 
 SCHEMA = """
@@ -48,12 +48,11 @@ def holder(database):
     return connection
 
 
-@pytest.mark.parametrize("case", CHANGING_ASSIGNMENTS)
-def test_conditional_key_value_deadlocks(database, holder, case):
-    """LOCK-4: an UPDATE that changes a key holds no weaker lock while it waits for KEY SHARE."""
+def check_key_update(database, holder, assignments):
+    """Checks that `holder` can update order 1 while an UPDATE with `assignments` waits for it."""
     writer = database.open_connection()
     query = f"SELECT pg_blocking_pids({writer.info.backend_pid})"
-    update = format_update(CHANGING_ASSIGNMENTS[case], 1)
+    update = format_update(assignments, 1)
     with ThreadPoolExecutor(1) as executor:
         future = executor.submit(run_statement, writer, update)
         try:
@@ -62,6 +61,19 @@ def test_conditional_key_value_deadlocks(database, holder, case):
         finally:
             holder.execute("COMMIT")
     check_equal([result, future.result()], ["ok", "ok"])
+
+
+@pytest.mark.parametrize("case", CHANGING_ASSIGNMENTS)
+def test_conditional_key_value_deadlocks(database, holder, case):
+    """LOCK-4: an UPDATE that changes a key holds no weaker lock while it waits for KEY SHARE."""
+    check_key_update(database, holder, CHANGING_ASSIGNMENTS[case])
+
+
+@known_bug
+def test_unpredictable_key_value_deadlocks(database, holder):
+    """LOCK-4: the same holds if a session function selects the branch that changes the key."""
+    assignments = "code = CASE WHEN nextval('codes') > 0 THEN 'new' ELSE code END"
+    check_key_update(database, holder, assignments)
 
 
 @pytest.mark.parametrize("case", PRESERVING_ASSIGNMENTS)
