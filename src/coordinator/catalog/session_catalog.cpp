@@ -90,6 +90,8 @@ Task<bool> SessionCatalog::lock_resolved_relations(std::span<const DescriptorPtr
   // name's new relation could otherwise deadlock with DDL on both.
   for (const DescriptorPtr& relation : relations) {
     if (!is_shared_relation(relation) || relation->version == 0) continue;
+    // A default or a view still needs its sequence under the new name.
+    if (relation->kind == RelationKind::kSequence) continue;
     const DescriptorPtr current = co_await find_entry(get_catalog_key(*relation), Source::kCache);
     if (current && current->oid == relation->oid) continue;
     locks.release_locks(lock_count);

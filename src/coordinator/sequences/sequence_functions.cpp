@@ -54,13 +54,32 @@ Task<Sequence> resolve_sequence(SessionContext& session, const ast::TableName& n
   co_return Sequence{relation, &*definition};
 }
 
+// Reads the whole catalog. Returns null if the entry has been dropped.
+Task<DescriptorPtr> find_entry_by_oid(SessionCatalog& catalog, uint32_t oid) {
+  const std::vector<DescriptorPtr> entries = co_await catalog.list_entries();
+  const auto entry = std::ranges::find(entries, oid, &RelationDescriptor::oid);
+  co_return entry != entries.end() ? *entry : nullptr;
+}
+
+// Like lock_resolved_relations, but throws kStalePlan if `relation` has been renamed. The plan has
+// the old name, whereas a default or a view follows its sequence.
+Task<bool> lock_sequence(SessionContext& session, DescriptorPtr relation,
+                         SessionCatalog::Stamp stamp) {
+  SessionCatalog& catalog = session.catalog;
+  if (co_await catalog.lock_resolved_relations({&relation, 1}, stamp)) co_return true;
+  const DescriptorPtr current =
+      co_await catalog.find_entry(get_catalog_key(*relation), Source::kCache);
+  if (current && current->oid == relation->oid) co_return false;
+  if (!co_await find_entry_by_oid(catalog, relation->oid)) co_return false;
+  throw SqlError(SqlState::kStalePlan, R"(sequence "{}" has been renamed)", relation->name);
+}
+
 // Also takes ACCESS SHARE, and returns the definition under that lock.
 Task<Sequence> open_sequence(SessionContext& session, const ast::TableName& name) {
   while (true) {
     const SessionCatalog::Stamp stamp = session.catalog.get_stamp();
     Sequence sequence = co_await resolve_sequence(session, name, Source::kCatalog);
-    if (co_await session.catalog.lock_resolved_relations({&sequence.relation, 1}, stamp))
-      co_return sequence;
+    if (co_await lock_sequence(session, sequence.relation, stamp)) co_return sequence;
   }
 }
 
@@ -249,7 +268,7 @@ Task<int64_t> advance_sequence(SessionContext& session, std::string_view text,
   while (true) {
     const Sequence sequence = co_await resolve_sequence(session, name, Source::kCache);
     check_writable(session, *sequence.relation, "nextval()");
-    if (!co_await session.catalog.lock_resolved_relations({&sequence.relation, 1}, stamp))
+    if (!co_await lock_sequence(session, sequence.relation, stamp))
       co_return co_await advance_sequence(session, text, checks);
     if (checks != SequenceChecks::kNone)
       co_await session.access.require_privilege(sequence.relation,
@@ -304,9 +323,7 @@ Task<int64_t> get_last_sequence_value(SessionContext& session) {
     DescriptorPtr relation = co_await session.catalog.find_relation(name);
     if (!relation || relation->oid != values.last_oid) {
       // It has been renamed or dropped.
-      const std::vector<DescriptorPtr> entries = co_await session.catalog.list_entries();
-      const auto entry = std::ranges::find(entries, values.last_oid, &RelationDescriptor::oid);
-      relation = entry != entries.end() ? *entry : nullptr;
+      relation = co_await find_entry_by_oid(session.catalog, values.last_oid);
     }
     if (relation) {
       co_await session.access.require_privilege(relation, kReadPrivileges);
