@@ -1,5 +1,6 @@
 // The Gather of a Scan whose shards a global index selects.
 
+#include <algorithm>
 #include <utility>
 
 #include "sql/executor/computation_step.h"
@@ -18,12 +19,30 @@ bool is_row_driven(const PlanNode& node) {
          (node.inputs.empty() || (node.inputs.size() == 1 && is_row_driven(*node.inputs[0])));
 }
 
+bool is_volatile(const ExpressionPtr& expression) {
+  return expression && expression->volatility == Volatility::kVolatile;
+}
+
+// Whether the row-driven fragment `node` can run again after an empty result: it takes no locks,
+// and no volatile expression can have removed its row.
+bool can_retry_fragment(const PlanNode& node) {
+  const PlanOperation& operation = node.operation;
+  if (const auto* scan = std::get_if<ScanNode>(&operation)) return !is_volatile(scan->filter);
+  const auto* limit = std::get_if<LimitNode>(&operation);
+  return (std::holds_alternative<ProjectNode>(operation) ||
+          std::holds_alternative<SortNode>(operation) ||
+          std::holds_alternative<DistinctNode>(operation) ||
+          (limit != nullptr && !is_volatile(limit->count) && !is_volatile(limit->offset))) &&
+         can_retry_fragment(*node.inputs[0]);
+}
+
 // The entries and the rows must be read at one snapshot, which takes a round to all shards, because
 // the shard of a row is not known before its entry has been read.
 //
 // The lookup of one unique key first tries without that round, with a snapshot on each of the two
 // shards. No entry means no row at the first snapshot, and a row that is found is the only one at
-// the second. Only an entry without a matching row is ambiguous: the row can have moved.
+// the second. Only an entry without a matching row is ambiguous: the row can have moved. A
+// fragment that must run only once first verifies the entry at a snapshot of those two shards.
 class GlobalLookupOperator final : public Operator {
  public:
   GlobalLookupOperator(const PlanNode& node, ExecutionContext& context)
@@ -56,8 +75,19 @@ class GlobalLookupOperator final : public Operator {
         scan_.shard_lookup->index.descriptor.has_unique_entries() && is_row_driven(node_)) {
       std::vector<ShardInput> shards = co_await look_up_shards(*lookups, context_);
       if (shards.empty()) co_return false;
-      send_request(std::move(shards));
-      if (co_await read_results()) co_return true;
+      if (can_retry_fragment(*node_.inputs[0])) {
+        send_request(std::move(shards));
+        if (co_await read_results()) co_return true;
+      } else {
+        const ShardId row_shard_id = shards.front().shard_id;
+        co_await acquire_lookup_snapshot(lookups->front().entry_shard, row_shard_id);
+        shards = co_await look_up_shards(*lookups, context_);
+        if (shards.empty()) co_return false;
+        if (shards.front().shard_id == row_shard_id) {
+          send_request(std::move(shards));
+          co_return true;
+        }
+      }
     }
     ShardList all_shard_ids;
     co_await ComputationStep(context_, [&] { all_shard_ids = select_shards(scan_, context_); });
@@ -74,6 +104,12 @@ class GlobalLookupOperator final : public Operator {
       co_await lock_scanned_rows_in_order(node_, shards, context_);
     send_request(std::move(shards));
     co_return true;
+  }
+
+  Task<> acquire_lookup_snapshot(ShardId entry_shard_id, ShardId row_shard_id) {
+    ShardList shard_ids{std::min(entry_shard_id, row_shard_id)};
+    if (entry_shard_id != row_shard_id) shard_ids.push_back(std::max(entry_shard_id, row_shard_id));
+    co_await acquire_statement_snapshot(shard_ids, context_);
   }
 
   void send_request(std::vector<ShardInput> shards) {
