@@ -1,13 +1,15 @@
-# `WHERE EXISTS` lost the order of its source
+# `WHERE EXISTS` loses the order of its source
 
 **Found by:** An independent model run that tested query plans.
 
-**Symptom:** Over `unnest` or a sorted view, `ARRAY(...)` was shuffled and `LIMIT` returned other rows than in PostgreSQL.
+**Symptom:** Over `unnest` or a sorted view, `ARRAY(...)` is shuffled and `LIMIT` returns other rows than in PostgreSQL.
+The query has no outer `ORDER BY`.
 
-**Cause:** A semi-join output its matches in the order of its right input, and could start with the subquery.
+**Cause:** A semi-join outputs its matches in the order of its right input, and can start with the subquery.
 
-**Fix:** It outputs the matched left rows at the end of each pass, and the subquery is not first if the source has an order.
+**Fix:** None; the bug is open. An attempt output the matched left rows at the end of each pass, and did not start with the
+subquery if the source had an order. It was undone, because [`LIMIT` waited for the whole pass](semi-join-ignores-limit.md)
+and [`UNION ALL` lost its key lookups](exists-scans-union-all.md). Outputting the matched prefix during the pass would not
+suffice: one unmatched left row delays all later ones.
 
-**Cost:** The first row waits for the whole pass. A join that spills still reorders its rows, as in PostgreSQL.
-
-**Tests:** tests/sql/cases/semi_join_order.sql.
+**Tests:** `test_exists_loses_source_order`, an expected failure.

@@ -239,9 +239,8 @@ class JoinOrderSearch {
   [[nodiscard]] bool can_start(const Relation& relation) const {
     const JoinGraph::Member& member = *relation.member;
     if (goal_.first_item != nullptr) return member.item == goal_.first_item;
-    return member.kind == JoinKind::kInner
-               ? member.required_columns.empty()
-               : !goal_.keeps_source_order && can_start_with_semi_join(member);
+    return member.kind == JoinKind::kInner ? member.required_columns.empty()
+                                           : can_start_with_semi_join(member);
   }
 
   // Returns the table that has all columns of the goal's order, if joining its rows chunk by chunk

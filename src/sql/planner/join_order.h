@@ -17,8 +17,6 @@ struct JoinGoal {
   bool allows_broadcasts = false;
   // If not null, the member that must be first.
   const BoundFromItem* first_item = nullptr;
-  // The rows of FROM have an order, so the subquery of a semi-join must not be first.
-  bool keeps_source_order = false;
 };
 
 struct JoinStep {

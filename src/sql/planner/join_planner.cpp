@@ -424,7 +424,6 @@ Pipeline plan_query_joins(BoundSelect& select, const ExpressionUses& uses, Plann
   while (const auto* join = std::get_if<std::unique_ptr<BoundJoin>>(first_source))
     first_source = &(*join)->left.source;
   const bool keeps_lateral_order = !can_reorder_rows(select, *first_source, context);
-  goal.keeps_source_order = keeps_lateral_order;
   Pipeline pipeline =
       JoinPlanner(context, source_demand, keeps_lateral_order)
           .plan_source(std::move(select.source), std::exchange(select.where, nullptr), uses, goal);

@@ -304,6 +304,7 @@ class SelectPlanner {
       std::erase(later_uses, key);
       repetitions.emplace_back(key, first_use);
     }
+    for (const WindowNode& window : select_.windows) reject_dependent_arguments(window, first_uses);
     if (!first_uses.empty()) pipeline_.compute_uses(first_uses, later_uses);
     for (const auto& [key, first_use] : repetitions) *key = *first_use;
   }

@@ -1,6 +1,6 @@
 #include "sql/planner/volatile_window_arguments.h"
 
-#include <algorithm>
+#include <absl/algorithm/container.h>
 
 namespace tessera {
 namespace {
@@ -8,17 +8,35 @@ namespace {
 // The index of the default among the arguments of lag and lead.
 constexpr size_t kDefaultIndex = 2;
 
+// Whether `call` returns the value or default of a selected row, and one of them is volatile.
+bool has_volatile_result(const WindowCall& call) {
+  const auto is_volatile = [&](size_t index) {
+    return index < call.arguments.size() &&
+           call.arguments[index]->volatility == Volatility::kVolatile;
+  };
+  return call.function >= WindowFunction::kLag && (is_volatile(0) || is_volatile(kDefaultIndex));
+}
+
+// Whether the operands of `call` that are always evaluated before the window are immutable.
+bool has_immutable_inputs(const WindowCall& call) {
+  for (size_t index = 0; index < call.arguments.size(); ++index) {
+    if (has_volatile_result(call) && (index == 0 || index == kDefaultIndex)) continue;
+    if (call.arguments[index]->volatility != Volatility::kImmutable) return false;
+  }
+  return call.filter == nullptr || call.filter->volatility == Volatility::kImmutable;
+}
+
 }  // namespace
 
 VolatileWindowArguments::VolatileWindowArguments(WindowNode& window) {
+  // Postponing only some arguments would change the order of calls that can depend on each other.
+  if (!absl::c_all_of(window.calls, has_immutable_inputs)) return;
   for (uint32_t index = 0; index < window.calls.size(); ++index) {
-    if (window.calls[index].function < WindowFunction::kLag) continue;
+    if (!has_volatile_result(window.calls[index])) continue;
     ExpressionList& arguments = window.calls[index].arguments;
     const bool has_default = arguments.size() > kDefaultIndex;
     const ExpressionPtr default_value =
         has_default ? arguments[kDefaultIndex] : make_constant({}, arguments[0]->type);
-    if (std::max(arguments[0]->volatility, default_value->volatility) != Volatility::kVolatile)
-      continue;
     arguments_[index] = {arguments[0], default_value};
     arguments[0] = make_constant(Value::from_bool(true), TypeId::kBool);
     if (has_default)

@@ -261,6 +261,49 @@ def test_volatile_window_argument_runs_for_each_use(check_last_result):
     )
 
 
+def test_window_arguments_keep_call_order(check_last_result):
+    check_last_result(
+        """SELECT last_value(nextval('counter')) OVER w, max(currval('counter')) OVER w
+           FROM generate_series(1, 3) n WINDOW w AS (ORDER BY n)""",
+        expected=[(1, 1), (2, 2), (3, 3)],
+    )
+
+
+def test_window_argument_reads_preceding_setting(check_last_result):
+    check_last_result(
+        """SELECT last_value(set_config('a.b', n::text, false)) OVER w,
+             last_value(current_setting('a.b', true)) OVER w
+           FROM generate_series(1, 2) n WINDOW w AS (ORDER BY n)""",
+        expected=[("1", "1"), ("2", "2")],
+    )
+
+
+def test_window_argument_depends_on_shared_key(database):
+    """SQL-1: the query is rejected, since its sums would differ from PostgreSQL's."""
+    query = """
+        SELECT nextval('counter'), sum(currval('counter')) OVER (ORDER BY nextval('counter'))
+        FROM generate_series(1, 4)"""
+    check_equal(run_statements(database.open_connection, [query]), "0A000")
+
+
+@known_bug
+def test_volatile_argument_beside_volatile_aggregate(check_last_result):
+    check_last_result(
+        """SELECT first_value(nextval('counter')) OVER (), count(random()) OVER ()
+           FROM generate_series(1, 2)""",
+        expected=[(1, 2), (2, 2)],
+    )
+
+
+@known_bug
+def test_window_argument_shares_volatile_key(check_last_result):
+    check_last_result(
+        """SELECT nextval('counter'), lag(nextval('counter')) OVER (ORDER BY nextval('counter'))
+           FROM generate_series(1, 3)""",
+        expected=[(1, None), (2, 1), (3, 2)],
+    )
+
+
 @known_bug
 def test_volatile_argument_runs_for_each_frame(check_last_result):
     check_last_result(

@@ -125,7 +125,7 @@ class JoinOperator final : public Operator {
     if (build_ == nullptr) co_await start_pass(max_row_count);
     if (partition_rows_) co_return true;
     if (probe_ != nullptr) co_await probe_table(batch, max_row_count);
-    if (probe_ != nullptr || !append_remaining_rows(batch, max_row_count)) co_return true;
+    if (probe_ != nullptr || !append_unmatched_rows(batch, max_row_count)) co_return true;
     const bool has_more = is_left_indexed() && !left_.has_ended();
     build_ = nullptr;
     restricted_right_.reset();
@@ -135,11 +135,6 @@ class JoinOperator final : public Operator {
 
  private:
   [[nodiscard]] bool is_left_indexed() const { return build_ == &left_; }
-
-  // A semi-join keeps the order of its left rows by outputting them at the end of their pass.
-  [[nodiscard]] bool postpones_matches() const {
-    return join_.kind == JoinKind::kSemi && is_left_indexed();
-  }
 
   // Must precede every use of a right input, because two can be open.
   void enable_key_sets(bool is_enabled) {
@@ -272,7 +267,7 @@ class JoinOperator final : public Operator {
     co_await table_.index_rows(build_->get_rows(), is_left_indexed() ? left_keys_ : right_keys_);
     is_matched_.assign(build_->get_row_count(), false);
     matched_count_ = 0;
-    next_remaining_index_ = 0;
+    next_unmatched_index_ = 0;
     if (!is_left_indexed()) {
       probe_ = &left_;
     } else if (whole_right_ && !is_lookup_) {
@@ -331,8 +326,7 @@ class JoinOperator final : public Operator {
       has_match_ = true;
       matched_count_ += is_matched_[index] ? 0 : 1;
       is_matched_[index] = true;
-      if (join_.kind != JoinKind::kAnti && !postpones_matches())
-        pairing_.append_pair(left, right, batch);
+      if (join_.kind != JoinKind::kAnti) pairing_.append_pair(left, right, batch);
       if (is_existence_test && is_left_probed) candidate_ = JoinHashTable::kNoRow;
     }
     if (probe_->is_exhausted() ||
@@ -347,12 +341,12 @@ class JoinOperator final : public Operator {
   }
 
   // Returns true once all indexed rows have been examined.
-  bool append_remaining_rows(RowBatch& batch, size_t max_row_count) {
-    if (!postpones_matches() && !pairing_.outputs_unmatched_row(is_left_indexed())) return true;
-    for (; next_remaining_index_ < is_matched_.size(); ++next_remaining_index_) {
-      if (is_matched_[next_remaining_index_] != postpones_matches()) continue;
+  bool append_unmatched_rows(RowBatch& batch, size_t max_row_count) {
+    if (!pairing_.outputs_unmatched_row(is_left_indexed())) return true;
+    for (; next_unmatched_index_ < is_matched_.size(); ++next_unmatched_index_) {
+      if (is_matched_[next_unmatched_index_]) continue;
       if (pairing_.is_batch_full(batch, max_row_count)) return false;
-      append_single_row(build_->get_rows().get_row(next_remaining_index_), is_left_indexed(),
+      append_single_row(build_->get_rows().get_row(next_unmatched_index_), is_left_indexed(),
                         batch);
     }
     return true;
@@ -388,7 +382,7 @@ class JoinOperator final : public Operator {
   JoinHashTable table_;
   std::vector<bool> is_matched_;
   size_t matched_count_ = 0;
-  size_t next_remaining_index_ = 0;
+  size_t next_unmatched_index_ = 0;
 
   // The current row of `probe_`.
   Row probe_key_;
