@@ -67,6 +67,15 @@ DataType get_literal_type(DataType column_type) {
   return {type, has_unit ? column_type.typmod : kNoTypmod};
 }
 
+// Whether the literal in `argument`, a sequence function's, is resolved in each call, as in
+// nextval('name'::text).
+bool is_late_bound_name(const ast::Expression& argument) {
+  if (argument.kind != Syntax::kCast) return false;
+  const ast::Expression& operand = argument.arguments[0];
+  return operand.kind == Syntax::kString ? argument.type->name != "regclass"
+                                         : is_late_bound_name(operand);
+}
+
 class Deparser {
  public:
   Deparser(const BindingContext& context, const RelationDescriptor& table,
@@ -235,6 +244,8 @@ class Deparser {
     const std::string name = quote_identifier(call.text);
     if (const std::string* sequence = find_sequence_argument(call);
         call.arguments.size() == 1 && sequence != nullptr) {
+      if (is_late_bound_name(call.arguments[0]))
+        return {fmt::format("{}({})", name, print_as(call.arguments[0], TypeId::kRegclass).text)};
       return {
           fmt::format("{}({}::regclass)", name, quote_string(options_.format_relation(*sequence)))};
     }
