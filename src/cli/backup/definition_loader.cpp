@@ -42,11 +42,22 @@ void create_view_in_two_steps(SqlConnection& connection, const ScriptStatement& 
 }  // namespace
 
 std::optional<QueryError> DefinitionLoader::try_statement(const ScriptStatement& statement) {
+  // A view of a subquery would not be updatable.
+  if (const auto view = unwrap_view_definition(statement); view && !try_statement(*view))
+    return std::nullopt;
   std::optional<QueryError> error = session_.try_transaction([&](SqlConnection& connection) {
     if (!statement.grantor.empty()) return run_as_grantor(connection, statement);
     connection.run_single_statement(statement.text);
   });
-  if (!error || !statement.text.starts_with("CREATE VIEW ")) return error;
+  if (!error) return error;
+  // The limits of an identity's sequence can exceed the type of its column. The end of the script
+  // sets the type of such a sequence.
+  if (const auto parts = split_identity_definition(statement); !parts.empty()) {
+    return session_.try_transaction([&](SqlConnection& connection) {
+      for (const ScriptStatement& part : parts) connection.run_single_statement(part.text);
+    });
+  }
+  if (!statement.text.starts_with("CREATE VIEW ")) return error;
   return session_.try_transaction(
       [&](SqlConnection& connection) { create_view_in_two_steps(connection, statement); });
 }

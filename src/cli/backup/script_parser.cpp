@@ -148,4 +148,40 @@ std::vector<ScriptStatement> split_table_definition(const ScriptStatement& state
   return statements;
 }
 
+// The options are: SEQUENCE NAME schema.name [LOGGED | UNLOGGED] START WITH ...
+std::vector<ScriptStatement> split_identity_definition(const ScriptStatement& statement) {
+  const TokenList tokens(statement.text);
+  const size_t end = tokens.get_count();
+  const size_t index = tokens.find_token(0, end, {"IDENTITY"});
+  if (!tokens.has_tokens(index, {"IDENTITY", "(", "SEQUENCE", "NAME"})) return {};
+  const size_t name_start = index + 4;
+  const size_t name_end = name_start + 3;
+  const size_t options_start = tokens.find_token(name_end, end, {"START"});
+  if (options_start == end) return {};
+  return {
+      {tokens.get_text(0, options_start) + ')'},
+      {fmt::format("ALTER SEQUENCE {} AS bigint {} RESTART", tokens.get_text(name_start, name_end),
+                   tokens.get_text(options_start, end - 1))}};
+}
+
+// A `*` in the user's own query is printed as a list of columns.
+std::optional<ScriptStatement> unwrap_view_definition(const ScriptStatement& statement) {
+  if (!statement.text.starts_with("CREATE VIEW ") &&
+      !statement.text.starts_with("CREATE OR REPLACE VIEW "))
+    return std::nullopt;
+  const TokenList tokens(statement.text);
+  const size_t end = tokens.get_count();
+  const size_t name_end = tokens.find_token(0, end, {"WITH", "AS"});
+  const size_t options_end = tokens.find_token(name_end, end, {"AS"});
+  if (!tokens.has_tokens(options_end, {"AS", "SELECT", "*", "FROM", "("})) return std::nullopt;
+  const size_t query_start = options_end + 5;
+  const size_t query_end = tokens.find_token(query_start, end, {")"});
+  if (!tokens.has_tokens(query_end, {")", tokens.get_token(name_end - 1), "("}) ||
+      tokens.find_token(query_end + 3, end, {")"}) != end - 1)
+    return std::nullopt;
+  return ScriptStatement{fmt::format(
+      "{} {} {} AS {}", tokens.get_text(0, name_end), tokens.get_text(query_end + 2, end),
+      tokens.get_text(name_end, options_end), tokens.get_text(query_start, query_end))};
+}
+
 }  // namespace tessera::backup

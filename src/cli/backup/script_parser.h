@@ -1,6 +1,7 @@
 #pragma once
 
 #include <initializer_list>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -51,5 +52,11 @@ std::string find_granted_schema(const ScriptStatement& statement);
 // `keeps_generation` is set.
 std::vector<ScriptStatement> split_table_definition(const ScriptStatement& statement,
                                                     bool keeps_generation);
+// Divides an ADD GENERATED AS IDENTITY into one without the numeric options and an ALTER SEQUENCE
+// that sets them, with the type bigint. Returns nothing for other statements.
+std::vector<ScriptStatement> split_identity_definition(const ScriptStatement& statement);
+// Converts `CREATE VIEW v AS SELECT * FROM (query) v(columns)`, in which pg_get_viewdef has added
+// the subquery, to `CREATE VIEW v (columns) AS query`. Returns nothing for other statements.
+std::optional<ScriptStatement> unwrap_view_definition(const ScriptStatement& statement);
 
 }  // namespace tessera::backup

@@ -8,6 +8,7 @@
 #include "coordinator/system_catalogs/portable_query.h"
 #include "coordinator/system_catalogs/record_use_printer.h"
 #include "sql/binder/deparser.h"
+#include "sql/binder/expression_binder.h"
 #include "sql/binder/select_binder.h"
 #include "sql/binder/type_binder.h"
 #include "sql/binder/view_binder.h"
@@ -243,6 +244,53 @@ bool has_result_names(const BindingContext& context, const RelationDescriptor& v
   }
 }
 
+std::vector<ResultColumn> bind_result_columns(const BindingContext& context,
+                                              const ast::SelectStatement& query) {
+  StatementState state(context);
+  state.adds_presence_markers = true;
+  return bind_select(state, query, nullptr).columns;
+}
+
+// Returns `text`, the query of `view`, with the names of the view's columns as output aliases,
+// which keep it updatable. Returns nothing unless it selects from one relation, without grouping,
+// and has one item for each column.
+std::optional<std::string> add_output_aliases(const BindingContext& context,
+                                              const RelationDescriptor& view,
+                                              const std::string& text) {
+  using enum ast::ExpressionKind;
+  ast::SelectStatement query = parse_view_query({.view_query = text});
+  const auto* table =
+      query.from.size() == 1 ? std::get_if<ast::TableName>(&query.from[0].source) : nullptr;
+  if (table == nullptr || !query.group_by.empty() || !query.distinct_on.empty() ||
+      query.items.size() != view.columns.size())
+    return std::nullopt;
+  try {
+    const std::vector<ResultColumn> outputs = bind_result_columns(context, query);
+    for (size_t index = 0; index < query.items.size(); ++index) {
+      auto& [expression, alias] = query.items[index];
+      if (expression.kind == kStar || is_field_expansion(expression)) return std::nullopt;
+      const std::string& name = view.columns[index].name;
+      alias = expression.kind == kColumn && expression.text == name ? "" : name;
+    }
+    // An unqualified sort key refers to an output if one has that name, and otherwise to an input.
+    for (ast::SortItem& item : query.order_by) {
+      ast::Expression& key = item.expression;
+      if (key.kind != kColumn || !key.qualifier.empty()) continue;
+      const auto output = std::ranges::find(outputs, key.text, &ResultColumn::name);
+      if (output != outputs.end()) {
+        key.text = view.columns[output - outputs.begin()].name;
+      } else if (view.find_column(key.text)) {
+        key.qualifier = query.from[0].alias.empty() ? table->name : query.from[0].alias;
+      }
+    }
+    // This fails if a key that got a qualifier was a whole-row reference.
+    bind_result_columns(context, query);
+  } catch (const SqlError&) {
+    return std::nullopt;
+  }
+  return remove_unneeded_quotes(format_query(query, {}));
+}
+
 }  // namespace
 
 std::string format_view(const CatalogReader& catalog, const RelationObject& view) {
@@ -254,12 +302,13 @@ std::string format_view(const CatalogReader& catalog, const RelationObject& view
       view.descriptor->has_unbound_names
           ? upgrade_entry(context, catalog.get_objects().get_entries(), *view.descriptor)
           : *view.descriptor;
-  const std::string query = format_portable_query(
-      catalog, context,
-      hide_added_columns(catalog, context, descriptor,
-                         QueryPrinter(catalog, descriptor).print_query(context)));
-  if (has_result_names(context, descriptor)) return fmt::format(" {};", query);
-  // The definition must name the columns, which CREATE VIEW or ALTER VIEW has renamed.
+  const std::string text = hide_added_columns(
+      catalog, context, descriptor, QueryPrinter(catalog, descriptor).print_query(context));
+  // The definition must name the columns, which CREATE VIEW or ALTER VIEW can have renamed.
+  const std::optional<std::string> named_text =
+      has_result_names(context, descriptor) ? text : add_output_aliases(context, descriptor, text);
+  const std::string query = format_portable_query(catalog, context, named_text.value_or(text));
+  if (named_text) return fmt::format(" {};", query);
   std::vector<std::string> names;
   names.reserve(descriptor.columns.size());
   for (const ColumnDescriptor& column : descriptor.columns)
