@@ -50,13 +50,21 @@ bool ignores_input_order(const AggregateCall& call) {
   return absl::c_linear_search(kNames, call.function->name);
 }
 
+// Whether it is irrelevant which of several equal values of `expression` an operator keeps.
+bool has_identical_ties(const ExpressionPtr& expression) {
+  const DataType type = expression->type;
+  return has_unique_representation(type.id) ||
+         ((type.id == TypeId::kNumeric || type.id == TypeId::kBpchar) && type.typmod != kNoTypmod);
+}
+
 // The rounding of a sum of floats depends on the order too.
-bool is_order_independent(const AggregateFunction& function) {
+bool is_order_independent(const AggregateFunction& function, const ExpressionList& arguments) {
+  if (function.name == "min" || function.name == "max")
+    return absl::c_all_of(arguments, has_identical_ties);
   const auto is_float = [](TypeId type) {
     return type == TypeId::kFloat4 || type == TypeId::kFloat8;
   };
-  return function.name == "min" || function.name == "max" ||
-         (!function.depends_on_order && absl::c_none_of(function.state_types, is_float));
+  return !function.depends_on_order && absl::c_none_of(function.state_types, is_float);
 }
 
 // Whether the result of `call` is the same for every order of the peers in `window`.
@@ -65,7 +73,8 @@ bool ignores_peer_order(const WindowNode& window, const WindowCall& call) {
   if (call.function != kAggregate)
     return absl::c_linear_search(std::array{kRank, kDenseRank, kPercentRank, kCumeDist},
                                  call.function);
-  return window.frame.mode != WindowFrame::Mode::kRows && is_order_independent(*call.aggregate);
+  return window.frame.mode != WindowFrame::Mode::kRows &&
+         is_order_independent(*call.aggregate, call.arguments);
 }
 
 bool is_order_independent(const PlanOperation& operation) {
@@ -75,24 +84,36 @@ bool is_order_independent(const PlanOperation& operation) {
   }
   const auto* grouping = std::get_if<AggregateNode>(&operation);
   if (grouping == nullptr) return !std::holds_alternative<LimitNode>(operation);
+  if (!absl::c_all_of(grouping->group_keys, has_identical_ties)) return false;
   return absl::c_all_of(grouping->aggregates, [](const AggregateCall& call) {
-    return call.function == nullptr || is_order_independent(*call.function);
+    return call.function == nullptr || is_order_independent(*call.function, call.arguments);
   });
 }
 
 }  // namespace
 
-bool has_repeatable_rows(const PlanNode& node) {
+bool has_unique_representation(TypeId type) {
+  const ValueKind kind = get_value_kind(type);
+  return kind == ValueKind::kBool || kind == ValueKind::kInteger || kind == ValueKind::kString;
+}
+
+bool has_repeatable_rows(const PlanNode& node, const PlanningContext& context) {
   bool is_repeatable = is_order_independent(node.operation);
   // DISTINCT ON keeps any one of the rows that tie.
-  if (const auto* distinct = std::get_if<DistinctNode>(&node.operation))
-    is_repeatable = distinct->keys.size() >= count_output_columns(node);
+  if (const auto* distinct = std::get_if<DistinctNode>(&node.operation)) {
+    is_repeatable = distinct->keys.size() >= count_output_columns(node) &&
+                    absl::c_all_of(distinct->keys, has_identical_ties);
+  }
   PlanOperation operation = node.operation;
   for_each_expression(operation, [&](const ExpressionPtr& expression) {
     is_repeatable &= expression->volatility != Volatility::kVolatile;
+    visit_expression(*expression, [&](const Expression& operand) {
+      if (operand.kind == ExpressionKind::kSubplan)
+        is_repeatable &= !context.subqueries[operand.index].is_volatile;
+    });
   });
-  return is_repeatable && absl::c_all_of(node.inputs, [](const PlanNodePtr& input) {
-           return has_repeatable_rows(*input);
+  return is_repeatable && absl::c_all_of(node.inputs, [&](const PlanNodePtr& input) {
+           return has_repeatable_rows(*input, context);
          });
 }
 

@@ -19,6 +19,9 @@ bool can_reorder_rows(const BoundSelect& select, const BoundSource& source,
                       const PlanningContext& context);
 
 // Whether all runs of the tree `node` have the same rows, although the shards respond in any order.
-bool has_repeatable_rows(const PlanNode& node);
+bool has_repeatable_rows(const PlanNode& node, const PlanningContext& context);
+
+// Whether equal values of `type` are identical, unlike 1.0 and 1.00.
+bool has_unique_representation(TypeId type);
 
 }  // namespace tessera

@@ -181,10 +181,8 @@ class VariableSearch {
 bool can_distinguish_equal_values(const ExpressionPtr& condition) {
   ColumnSet columns;
   collect_columns(condition, columns);
-  return absl::c_any_of(columns, [](const auto& entry) {
-    const ValueKind kind = get_value_kind(entry.second->type.id);
-    return kind != ValueKind::kBool && kind != ValueKind::kInteger && kind != ValueKind::kString;
-  });
+  return absl::c_any_of(
+      columns, [](const auto& entry) { return !has_unique_representation(entry.second->type.id); });
 }
 
 const Expression& remove_negation(const Expression& condition) {

@@ -11,12 +11,17 @@ SCHEMA = """
     INSERT INTO addresses SELECT n, n / 10, 1 FROM generate_series(1, 200000) n;
     ANALYZE"""
 WINDOW = "customer, id, row_number() OVER (PARTITION BY customer ORDER BY {}) FROM addresses"
+VARYING_SCALE = "round(1, id % 10)"
 SUBQUERIES = [
     WINDOW.format("priority"),
     WINDOW.format("random()"),
     "customer, min(random()), 1 FROM addresses GROUP BY 1",
     "customer, string_agg(id::text, ','), 1 FROM addresses GROUP BY 1",
     "customer, sum(id), 1 FROM addresses WHERE id % 2 = 0 OR random() < 0.5 GROUP BY 1",
+    "id, (SELECT random() + id), 1 FROM addresses",
+    f"customer, max({VARYING_SCALE}), 1 FROM addresses GROUP BY 1",
+    f"customer, {VARYING_SCALE}, 1 FROM addresses GROUP BY 1, 2",
+    f"DISTINCT customer, {VARYING_SCALE}, 1 FROM addresses",
 ]
 
 
@@ -26,7 +31,7 @@ def test_join_reevaluates_subquery(database):
     connection = database.open_connection()
     for subquery in SUBQUERIES:
         query = f"""
-            SELECT count(DISTINCT (s.customer, value))
+            SELECT count(DISTINCT (s.customer, value::text))
             FROM orders o LEFT JOIN (SELECT {subquery}) s (customer, value, row_number)
             ON s.customer = o.customer AND row_number = 1"""
         check_equal((subquery, connection.execute(query).fetchone()[0]), (subquery, 100))

@@ -1,6 +1,6 @@
 """Casts, result types and output formats."""
 
-from reproductions.harness.promises import check_equal
+from reproductions.harness.promises import check_equal, known_bug
 
 
 def test_inet_concatenation_omits_prefix_length(check_sql_case):
@@ -58,3 +58,15 @@ def test_old_interval_array_changes_value(database):
     output = database.run_script(
         """CREATE VIEW v AS SELECT CAST('{1}' AS "interval"(1024)[]); TABLE v""")
     check_equal(output, "{01:00:00}")
+
+
+@known_bug
+def test_upsert_misses_old_interval_array_index(database):
+    """DDL-6: ON CONFLICT finds an index of release 0.2 by the predicate that created it."""
+    database.run_script("""
+        CREATE TABLE jobs (id int, delay interval);
+        CREATE UNIQUE INDEX ON jobs (id) WHERE delay = ANY(CAST('{1}' AS "interval"(1024)[]))""")
+    upsert = """
+        INSERT INTO jobs VALUES (3, '1h') ON CONFLICT (id) WHERE delay = ANY('{1}'::interval hour[])
+        DO NOTHING RETURNING id"""
+    check_equal(database.run_script(upsert, check=False), "3")

@@ -1,0 +1,13 @@
+# A view of 0.2 with an aggregate in an `IN` list fails
+
+**Found by:** An independent model run that tested upgrades from release 0.2.
+
+**Symptom:** After an upgrade, a view with `'1.5' IN (max(a::numeric), 2, 3)` gives `22P02`, and `tessera restore` of a later
+backup fails for it. PostgreSQL rejects that text too.
+
+**Cause:** The aggregate [no longer contributes to the list's common type](citext-aggregate-in-mixed-list.md), so the
+literal is read as an integer.
+
+**Fix:** None; the bug is open, and no fix was attempted. Undoing that change would replace this error with wrong answers.
+
+**Tests:** None. Only release 0.2 can create the view.
