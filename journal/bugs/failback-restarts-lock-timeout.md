@@ -13,3 +13,6 @@ that lock alone. Subtracting the elapsed time on the coordinator would give 55P0
 **Cost:** One more field in a repeated request, and a copy of the key for each lock wait. The time between the refusal and the next wait does not count.
 
 **Tests:** `test_failback_restarts_lock_timeout`.
+
+**Still open:** An independent model run that tested the fix found that `CREATE INDEX CONCURRENTLY` waits for a transaction instead of a lock,
+so nothing is deducted there (the `concurrent_index` case). No fix was attempted.

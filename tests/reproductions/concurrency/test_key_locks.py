@@ -6,7 +6,7 @@ import pytest
 
 from local_cluster import wait_until
 from reproductions.harness.placements import read_placements
-from reproductions.harness.promises import check_equal, check_promise
+from reproductions.harness.promises import check_equal, check_promise, intermittent_bug
 from reproductions.harness.statements import get_sqlstate
 
 
@@ -171,3 +171,26 @@ def test_key_share_returns_half_of_transfer(database, statement):
         wait_until(lambda: future.done() or writer.execute(blocking_query).fetchone()[0])
         writer.execute("ROLLBACK")
         check_equal(future.result().fetchall(), [(100,)] * 3)
+
+
+@pytest.mark.parametrize("locked_row_count", [0, pytest.param(4000, marks=intermittent_bug)])
+def test_ordered_key_share_fails_after_large_commit(start_cluster, locked_row_count):
+    """ISO-1: a large update of other rows gives a READ COMMITTED query no 40001."""
+    cluster = start_cluster(shards=2, workers=3)
+    blocker, waiter, writer = (cluster.open_connection() for _ in range(3))
+    writer.execute("CREATE TABLE accounts (id int PRIMARY KEY, cents int)")
+    writer.execute("SELECT create_distributed_table('accounts', 'id')")
+    writer.execute("INSERT INTO accounts SELECT generate_series(1, 5000), 10")
+    blocker.execute("BEGIN; SELECT FROM accounts WHERE id = 200 FOR UPDATE")
+    query = "SELECT * FROM accounts WHERE id <= 300 ORDER BY id FOR KEY SHARE"
+    condition = f"id > {5000 - locked_row_count}"
+    with ThreadPoolExecutor(1) as executor, blocker:
+        future = executor.submit(get_sqlstate, waiter, query)
+        wait_until(lambda: writer.execute("TABLE tessera_lock_waits").fetchall())
+        writer.execute("UPDATE accounts SET cents = 11 WHERE id = 300")
+        writer.execute(
+            f"""SELECT FROM accounts WHERE {condition} FOR UPDATE;
+            UPDATE accounts SET cents = 12 WHERE {condition}"""
+        )
+        blocker.execute("ROLLBACK")
+        check_equal(future.result(), "00000")

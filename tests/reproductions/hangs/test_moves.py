@@ -7,7 +7,7 @@ import time
 import pytest
 
 from reproductions.harness.placements import read_placements
-from reproductions.harness.promises import check_promise, known_bug
+from reproductions.harness.promises import check_promise, intermittent_bug, known_bug
 from reproductions.harness.statements import load_random_rows, try_statement
 from sql_client import start_thread, wait_until
 
@@ -177,8 +177,13 @@ def test_row_lock_wait_prevents_failback(start_cluster):
     [
         ("LOCK events IN EXCLUSIVE MODE", "INSERT INTO events VALUES (1)"),
         ("SELECT pg_advisory_xact_lock(1)", "SELECT pg_advisory_lock(1)"),
+        pytest.param(
+            "INSERT INTO events VALUES (1)",
+            "CREATE INDEX CONCURRENTLY ON events (id)",
+            marks=intermittent_bug,
+        ),
     ],
-    ids=["table", "advisory"],
+    ids=["table", "advisory", "concurrent_index"],
 )
 def test_failback_restarts_lock_timeout(start_cluster, holding_statement, waiting_statement):
     """LOCK-1: a lock wait ends after lock_timeout, also during a failback."""
