@@ -8,6 +8,8 @@ backup fails for it. PostgreSQL rejects that text too.
 **Cause:** The aggregate [no longer contributes to the list's common type](citext-aggregate-in-mixed-list.md), so the
 literal is read as an integer.
 
-**Fix:** None; the bug is open, and no fix was attempted. Undoing that change would replace this error with wrong answers.
+**Fix:** If PostgreSQL's rule refuses the list, its aggregates contribute to the common type, as in 0.2.
 
-**Tests:** None. Only release 0.2 can create the view.
+**Cost:** Tessera accepts such a list where PostgreSQL gives an error.
+
+**Tests:** `test_list_literal_needs_type_of_aggregate`.

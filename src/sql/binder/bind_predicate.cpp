@@ -51,10 +51,14 @@ ExpressionList list_call_operands(const ClauseRules& rules, const Expression& no
   return operands;
 }
 
+bool uses_columns_directly(const Expression& root) {
+  return root.contains_kind(ExpressionKind::kColumn) ||
+         root.contains_kind(ExpressionKind::kSubplan);
+}
+
 // Includes the columns in the operands of aggregates and window functions.
 bool uses_columns(const ClauseRules& rules, const Expression& root) {
-  bool has_column =
-      root.contains_kind(ExpressionKind::kColumn) || root.contains_kind(ExpressionKind::kSubplan);
+  bool has_column = uses_columns_directly(root);
   if (has_column || root.is_row_independent()) return has_column;
   visit_expression(root, [&](const Expression& node) {
     for (const ExpressionPtr& operand : list_call_operands(rules, node))
@@ -205,28 +209,49 @@ ExpressionPtr ExpressionBinder::bind_between(const ast::Expression& expression) 
 // one, and every other element with its own operator.
 ExpressionPtr ExpressionBinder::bind_in_list(const ast::Expression& expression) {
   const Operand value = bind_operand(expression.arguments[0]);
-  ExpressionList constant_elements;
-  std::vector<Operand> other_elements;
-  for (const ast::Expression& argument : std::span(expression.arguments).subspan(1)) {
-    Operand element = bind_operand(argument);
-    if (value.is_row || element.is_row || uses_columns(rules_, *element.fields[0])) {
-      if (state_.view_recorder != nullptr && state_.expanding_views.empty())
-        state_.view_recorder->separate_list_elements.emplace(argument.position, argument.kind);
-      other_elements.push_back(std::move(element));
-    } else {
-      constant_elements.push_back(std::move(element.fields[0]));
+  const auto arguments = std::span(expression.arguments).subspan(1);
+  std::vector<Operand> elements;
+  elements.reserve(arguments.size());
+  for (const ast::Expression& argument : arguments) elements.push_back(bind_operand(argument));
+  bool has_separated_call = false;
+  const auto build_test = [&](bool separates_calls) {
+    ExpressionList constant_elements;
+    std::vector<size_t> other_indexes;
+    for (size_t index = 0; index < elements.size(); ++index) {
+      const Operand& element = elements[index];
+      if (value.is_row || element.is_row || uses_columns_directly(*element.fields[0])) {
+        other_indexes.push_back(index);
+      } else if (separates_calls && uses_columns(rules_, *element.fields[0])) {
+        has_separated_call = true;
+        other_indexes.push_back(index);
+      } else {
+        constant_elements.push_back(element.fields[0]);
+      }
     }
+    ExpressionList tests;
+    if (ExpressionPtr list_test = try_build_in_list(value.fields[0], constant_elements)) {
+      tests.push_back(std::move(list_test));
+      constant_elements.clear();
+    }
+    for (const size_t index : other_indexes)
+      tests.push_back(compare_operands("=", value, elements[index]));
+    for (const ExpressionPtr& element : constant_elements)
+      tests.push_back(compare_operands("=", value, {{element}}));
+    if (state_.view_recorder != nullptr && state_.expanding_views.empty()) {
+      for (const size_t index : other_indexes) {
+        state_.view_recorder->separate_list_elements.emplace(arguments[index].position,
+                                                             arguments[index].kind);
+      }
+    }
+    return negate_if(expression.is_negated, make_connective(ExpressionKind::kOr, std::move(tests)));
+  };
+  try {
+    return build_test(/*separates_calls=*/true);
+  } catch (const SqlError&) {
+    // A view of release 0.2 can have a literal that is valid only in the type of such a call.
+    if (!has_separated_call) throw;
+    return build_test(/*separates_calls=*/false);
   }
-  ExpressionList tests;
-  if (ExpressionPtr list_test = try_build_in_list(value.fields[0], constant_elements)) {
-    tests.push_back(std::move(list_test));
-  } else {
-    for (ExpressionPtr& element : constant_elements)
-      other_elements.push_back({{std::move(element)}});
-  }
-  for (const Operand& element : other_elements)
-    tests.push_back(compare_operands("=", value, element));
-  return negate_if(expression.is_negated, make_connective(ExpressionKind::kOr, std::move(tests)));
 }
 
 ExpressionPtr ExpressionBinder::try_build_in_list(const ExpressionPtr& value,

@@ -435,3 +435,14 @@ def test_citext_aggregate_in_mixed_list(check_last_result):
         "SELECT max(login) IN ('JOE', max(alias)) FROM users",
         expected=[(True,)],
     )
+
+
+@pytest.mark.parametrize("condition", ["'1.5' IN (max(n), 2, 3)", "2 IN ('1.5', max(n + 0.5))"])
+def test_list_literal_needs_type_of_aggregate(database, condition):
+    """DDL-6: a view that release 0.2 has accepted can be restored and read."""
+    script = f"""
+        CREATE TABLE amounts (n numeric);
+        INSERT INTO amounts VALUES (1.5);
+        CREATE VIEW matches AS SELECT {condition} AS is_found FROM amounts;
+        TABLE matches"""
+    check_equal(database.run_script(script, check=False), "t")
