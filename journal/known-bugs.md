@@ -82,4 +82,5 @@ None of these has an expected-failure test.
 | An error or a wait | A `SERIALIZABLE` commit waits for a reader in doubt; two DDL statements on one table, or upserts through a global index, can deadlock |
 | An error or a wait | A move's target that applies entries more slowly than they are written never catches up |
 | An error or a wait | Two fault runs on a loaded machine had lock waits of 6 to 7 s after their last fault |
-| A crash or an error | Two [failures with AddressSanitizer](bugs/reproductions-fail-with-sanitizers.md) did not recur. `test_grow_drain_and_remove_under_writes` got 40001 or 08007 in 9 of 156 runs on an overloaded machine |
+| A crash or an error | Two [failures with AddressSanitizer](bugs/reproductions-fail-with-sanitizers.md) did not recur. `Failover.HungDiskHasPriorityOverABrokenLink` gets 08007 instead of 40001 with 2 of 30 seeds |
+| A changed definition | A restore changed the result type of an upgraded view with `nullif` of mixed date types, and made a check of 0.2 with `COALESCE(t.*)` `NOT VALID`. A view with renamed columns and an unexpanded `*` can be read-only after `pg_dump` |
