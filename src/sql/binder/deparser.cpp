@@ -72,8 +72,9 @@ DataType get_literal_type(DataType column_type) {
 bool is_late_bound_name(const ast::Expression& argument) {
   if (argument.kind != Syntax::kCast) return false;
   const ast::Expression& operand = argument.arguments[0];
-  return operand.kind == Syntax::kString ? argument.type->name != "regclass"
-                                         : is_late_bound_name(operand);
+  return operand.kind == Syntax::kString
+             ? argument.type->name != "regclass" && argument.type->name != "unknown"
+             : is_late_bound_name(operand);
 }
 
 class Deparser {

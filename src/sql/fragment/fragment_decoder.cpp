@@ -133,6 +133,8 @@ class FragmentDecoder {
       case ExpressionKind::kSubquery:
       case ExpressionKind::kInSubquery:
         check_field(node.index < program_.subquery_count(), "subquery index");
+        if (std::string_view bytes = message.value(); !bytes.empty())
+          node.value = decode_value(bytes);
         break;
       case ExpressionKind::kCall:
       case ExpressionKind::kArrayComparison:

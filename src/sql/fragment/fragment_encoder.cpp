@@ -96,6 +96,7 @@ class FragmentEncoder {
       case ExpressionKind::kSubquery:
       case ExpressionKind::kInSubquery:
         message.set_index(subqueries_.map_index(node.index));
+        if (!node.value.is_null()) encode_value(node.value, *message.mutable_value());
         break;
       case ExpressionKind::kCall:
       case ExpressionKind::kArrayComparison:

@@ -113,6 +113,11 @@ const AggregateFunction* KeyedScanBuilder::find_bound_aggregate(size_t input_ind
     return node.kind == ExpressionKind::kVariable &&
            node.index == scan_.input_variables[input_index - identity_count];
   };
+  const auto is_bound = [&](const Expression& node) {
+    const bool is_text_cast = node.kind == ExpressionKind::kCast && node.type.id == TypeId::kText &&
+                              node.children[0]->type.id == TypeId::kVarchar;
+    return is_input(is_text_cast ? *node.children[0] : node);
+  };
   size_t use_count = 0;
   visit_expression(*scan_.filter, [&](const Expression& node) {
     if (is_input(node)) ++use_count;
@@ -125,11 +130,13 @@ const AggregateFunction* KeyedScanBuilder::find_bound_aggregate(size_t input_ind
     using enum ComparisonKind;
     const ComparisonKind kind = conjunct->function->comparison.value_or(kEqual);
     if (kind == kEqual || kind == kNotEqual) continue;
-    const bool is_left_operand = is_input(*conjunct->children[0]);
-    if (!is_left_operand && !is_input(*conjunct->children[1])) continue;
+    const bool is_left_operand = is_bound(*conjunct->children[0]);
+    if (!is_left_operand && !is_bound(*conjunct->children[1])) continue;
     const bool is_lower_bound = is_left_operand == (kind == kLess || kind == kLessOrEqual);
     for (const auto& function : get_aggregate_overloads(is_lower_bound ? "min" : "max")) {
-      if (function.result_type == inputs_[input_index]->type.id) return &function;
+      const TypeId type = inputs_[input_index]->type.id;
+      if (function.result_type == (type == TypeId::kVarchar ? TypeId::kText : type))
+        return &function;
     }
   }
   return nullptr;

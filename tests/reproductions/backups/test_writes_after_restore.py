@@ -35,6 +35,15 @@ def check_restored_writes(start_cluster, tmp_path):
     return check_writes
 
 
+def test_restore_loses_default_with_unknown_cast(check_restored_writes):
+    """BAK-2: a sequence name with a cast to unknown is bound like a plain literal."""
+    definitions = """
+        CREATE SEQUENCE numbers;
+        CREATE TABLE invoices (id bigint DEFAULT nextval('public.numbers'::unknown));"""
+    script = "INSERT INTO invoices DEFAULT VALUES RETURNING id"
+    check_restored_writes(definitions, script, restore_backup)
+
+
 @pytest.mark.parametrize("copy_database", [restore_backup, load_dump])
 def test_restore_loses_late_bound_default(check_restored_writes, copy_database):
     """BAK-2, BAK-6, DDL-6: a restored nextval('name'::text) resolves the name in each call."""

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from local_cluster import wait_until
-from reproductions.harness.promises import check_equal
+from reproductions.harness.promises import check_equal, known_bug
 from reproductions.harness.statements import get_sqlstate
 
 SCHEMA = """
@@ -49,6 +49,15 @@ CASES = {
     ),
     "in_unchanged_operand": (
         CHANGE_FEE, f"DELETE FROM orders WHERE greatest(cents, 100) {IN_FEES}"
+    ),
+    "in_union_all": (
+        CHANGE_ORDER,
+        "UPDATE orders SET cents = 1 WHERE cents IN (SELECT cents FROM fees UNION ALL SELECT 5)",
+    ),
+    "in_derived_column": (
+        CHANGE_ORDER,
+        f"SELECT id FROM (SELECT id, cents {IN_FEES} AS is_found FROM orders) o"
+        " WHERE id = 6 AND is_found FOR UPDATE",
     ),
     "in_disjunction": (CHANGE_FEE, f"DELETE FROM orders WHERE id = 1 OR cents {IN_FEES}"),
     "in_negated": (CHANGE_FEE, f"DELETE FROM orders WHERE cents + 1 NOT {IN_FEES}"),
@@ -125,6 +134,16 @@ def test_result_after_lock_wait(database, postgres, case, distribution):
     """ISO-1, SQL-1: no row is lost or changed twice, and there is no 40001."""
     expected = run_after_wait(postgres, SCHEMA, *CASES[case])
     check_equal(run_after_wait(database, f"{SCHEMA}; {distribution}", *CASES[case]), expected)
+
+
+@known_bug
+def test_any_recheck_matches_other_row(database, postgres):
+    """SQL-1: an updated row does not match a subquery row that the same commit has removed."""
+    statement = "DELETE FROM orders WHERE cents <= ANY (SELECT cents FROM fees)"
+    setup = f"{SCHEMA}; UPDATE orders SET cents = 70"
+    write = "UPDATE orders SET cents = 100 WHERE id = 6; DELETE FROM fees WHERE cents = 100"
+    expected = run_after_wait(postgres, setup, write, statement)
+    check_equal(run_after_wait(database, setup, write, statement), expected)
 
 
 @pytest.mark.parametrize("condition", ["id = 1", "id <= 4"])

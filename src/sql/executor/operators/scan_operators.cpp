@@ -173,18 +173,24 @@ void resolve_key_share(const ScanNode& scan, LockedRow& row) {
   row.state = is_key_changed ? kUpdated : kUnchanged;
 }
 
-// Appends the value of `x` for each conjunct `x IN (SELECT ...)` of `condition` that PostgreSQL
-// plans as a join.
-void append_join_operands(const ExpressionPtr& condition, std::span<const Value> row,
-                          ExecutionContext& context, Row& operands) {
-  if (!condition || !condition->contains_kind(ExpressionKind::kInSubquery)) return;
+// Whether `x` is equal in both rows for each conjunct `x IN (SELECT ...)` of `condition`. If it
+// differs in one that PostgreSQL may not plan as a join, the statement must run again.
+bool has_equal_join_operands(const ExpressionPtr& condition, std::span<const Value> old_row,
+                             std::span<const Value> new_row, ExecutionContext& context) {
+  if (!condition || !condition->contains_kind(ExpressionKind::kInSubquery)) return true;
   if (condition->kind == ExpressionKind::kAnd) {
-    for (const ExpressionPtr& child : condition->children)
-      append_join_operands(child, row, context, operands);
-  } else if (condition->kind == ExpressionKind::kInSubquery &&
-             condition->children[0]->volatility != Volatility::kVolatile) {
-    operands.push_back(evaluate_expression(*condition->children[0], row, context));
+    return std::ranges::all_of(condition->children, [&](const ExpressionPtr& child) {
+      return has_equal_join_operands(child, old_row, new_row, context);
+    });
   }
+  if (condition->kind != ExpressionKind::kInSubquery) return true;
+  const Expression& operand = *condition->children[0];
+  if (operand.volatility == Volatility::kVolatile ||
+      are_rows_equal(Row{evaluate_expression(operand, old_row, context)},
+                     Row{evaluate_expression(operand, new_row, context)}))
+    return true;
+  if (condition->value.is_true()) throw make_recheck_error("The operand of an IN has changed.");
+  return false;
 }
 
 // Replaces the scanned version in `row` with `stored_row`. Returns whether that still matches. As
@@ -195,11 +201,7 @@ bool recheck_updated_row(const ScanNode& scan, std::string_view stored_row, std:
   if (!decode_matching_row(scan, scan.filter, stored_row, row, context)) return false;
   if (!evaluate_condition(scan.recheck_guard, row, context))
     throw make_recheck_error("A column that a subquery or an outer join uses has changed.");
-  Row old_operands;
-  Row new_operands;
-  append_join_operands(scan.filter, scanned_row, context, old_operands);
-  append_join_operands(scan.filter, row, context, new_operands);
-  return are_rows_equal(old_operands, new_operands);
+  return has_equal_join_operands(scan.filter, scanned_row, row, context);
 }
 
 // Implements READ COMMITTED: after a lock wait, the row's newest version replaces the scanned one

@@ -227,7 +227,6 @@ Task<bool> Locker::acquire_lock(const RequestTarget& target, Lock& lock, const R
 Task<> Locker::wait_for_lock(const RequestTarget& target, LockWaiter& waiter,
                              Duration prior_wait_duration) {
   ShardTransaction& transaction = *target.transaction;
-  ++lock_wait_count_;
   waiter.victim_rank = context_.request.locking().victim_rank();
   transaction.requests.waiters.push_back(&waiter);
   deadlock_detector_.add_waiter(waiter);
@@ -318,7 +317,6 @@ Task<> Locker::wait_for_transaction_lock(const RequestTarget& target, ShardTrans
     wait_id = waiter.wait_id;
     co_return;
   }
-  ++lock_wait_count_;
   std::vector<ShardTransactionPointer> transactions{other};
   co_await context_.wait_until_ended(target, std::move(transactions));
 }

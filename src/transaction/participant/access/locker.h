@@ -34,7 +34,6 @@ class Locker {
                                     LockPolicy policy);
   // Tells the shard's HotRowSet that the request is about to lock `row`.
   void record_contention(const RequestTarget& target, RowTable::iterator row);
-  [[nodiscard]] uint64_t get_wait_count() const { return lock_wait_count_; }
 
  private:
   // Returns when `other` has ended, or has released spilled locks. Calls that continue one wait
@@ -45,7 +44,6 @@ class Locker {
   RequestContext& context_;
   DeadlockDetector& deadlock_detector_;
   ProvisionalReader& provisional_;
-  uint64_t lock_wait_count_ = 0;
   // Set while NOWAIT or SKIP LOCKED waits for a speculation window.
   TimePoint window_wait_deadline_ = TimePoint::max();
 };

@@ -8,7 +8,6 @@ Task<LockedRow> RowRechecker::lock_row(ShardId shard_id, RelationId relation_id,
                                        std::string_view key, LockPolicy policy) {
   const RequestTarget& target = context_.get_target(shard_id);
   const bool accepts_provisional_version = provisional_.accepts_versions(policy.mode);
-  const uint64_t prior_wait_count = locker_.get_wait_count();
   const RowEntry* row = co_await locker_.acquire_row_lock(target, relation_id, key, policy,
                                                           accepts_provisional_version);
   if (row == nullptr) co_return LockedRow{.state = LockedRow::State::kSkipped};
@@ -46,18 +45,14 @@ Task<LockedRow> RowRechecker::lock_row(ShardId shard_id, RelationId relation_id,
   const KeyChangeHistory& history = target.primary->get_key_changes();
   const bool knows_writer_locks =
       history.knows_exclusive_writes_after(relation_id, context_.get_snapshot());
-  // The holder may have written nothing, so a wait counts only if the history can lack entries.
-  const bool infers_update_lock =
-      !knows_writer_locks && locker_.get_wait_count() != prior_wait_count;
   // As in PostgreSQL, an update that held kUpdateLock counts as a change of the key. The catalog
   // locks its rows in order to read their newest versions.
   if (policy.mode == kKeyShareLock && newest.value &&
       !history.find_change(relation_id, key, context_.get_snapshot()) &&
       (relation_id < kFirstUserRelationId ||
-       !history.has_exclusive_write_after(relation_id, key, context_.get_snapshot())) &&
-      (context_.is_repeatable_read() ||
-       (!infers_update_lock && !is_written && relation_id >= kFirstUserRelationId &&
-        history.is_complete_after(relation_id, context_.get_snapshot())))) {
+       (history.is_complete_after(relation_id, context_.get_snapshot()) &&
+        !history.has_exclusive_write_after(relation_id, key, context_.get_snapshot()))) &&
+      (context_.is_repeatable_read() || (!is_written && relation_id >= kFirstUserRelationId))) {
     RowVersion seen =
         co_await context_.read_version(target, relation_id, key, context_.get_snapshot());
     co_return LockedRow{
