@@ -21,3 +21,5 @@ ignores the field and starts with the weaker lock.
 
 **Tests:** `test_conditional_key_value_deadlocks`, `test_preserved_key_takes_weaker_lock`, and the expected failure
 `test_unpredictable_key_value_deadlocks`.
+
+Generated keys, and changes between equal values such as 1.0 and 1.00, are open too: `test_unpredicted_key_change_deadlocks` is an expected failure.

@@ -10,3 +10,5 @@ transaction saw a later commit, which PostgreSQL hides. Its snapshot was consist
 **Fix:** With a savepoint, the first query takes it before. Without one, the error ends the transaction.
 
 **Tests:** `test_failed_statement_fixes_no_snapshot`.
+
+Since the fix, a first query under a savepoint gets 40001 if it waits for a `TRUNCATE`, which ISO-9 permits.

@@ -9,9 +9,8 @@ one. PostgreSQL returns both old ones.
 **Cause:** The worker took any lock wait as proof of a write under the `UPDATE` lock. It also tested a writer's lock
 mode at the commit instead of at the write.
 
-**Fix:** A wait counts only if the history of such writes can lack entries. A write records whether it precedes the lock.
+**Fix:** A wait proves nothing: if the history of such writes can lack entries, the statement runs again. A write records whether it precedes the lock.
 
-**Still open:** From the code, not reproduced: both inferences remain after an eviction from that history, a spill or a
-change of primary.
+A first fix still counted the wait after an eviction, and another model run reproduced the wrong sum there.
 
-**Tests:** `test_key_share_returns_half_of_transfer`.
+**Tests:** `test_key_share_returns_half_of_transfer`, `test_key_share_returns_half_of_transfer_after_eviction`.
