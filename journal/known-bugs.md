@@ -81,6 +81,6 @@ None of these has an expected-failure test.
 |---|---|
 | An error or a wait | A `SERIALIZABLE` commit waits for a reader in doubt; two DDL statements on one table, or upserts through a global index, can deadlock |
 | An error or a wait | A move's target that applies entries more slowly than they are written never catches up |
-| An error or a wait | Two fault runs on a loaded machine had lock waits of 6 to 7 s after their last fault |
+| An error or a wait | Two fault runs on a loaded machine had lock waits of 6 to 7 s after their last fault. In one recorded history, a `VACUUM` exceeded the client's timeout |
 | A crash or an error | Two [failures with AddressSanitizer](bugs/reproductions-fail-with-sanitizers.md) did not recur. `Failover.HungDiskHasPriorityOverABrokenLink` gets 08007 instead of 40001 with 2 of 30 seeds |
 | A changed definition | A restore changed the result type of an upgraded view with `nullif` of mixed date types, and made a check of 0.2 with `COALESCE(t.*)` `NOT VALID`. A view with renamed columns and an unexpanded `*` can be read-only after `pg_dump` |

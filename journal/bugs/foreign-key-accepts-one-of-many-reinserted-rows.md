@@ -12,3 +12,6 @@
 and its locks do not conflict with `KEY SHARE`.
 
 **Tests:** `test_foreign_key_accepts_one_of_many_reinserted_rows`; the open case is an expected failure.
+
+**Cost:** Another model run got that needless 40001 after 700 key changes, and after one key change and a shard move.
+`test_foreign_key_fails_after_unrelated_key_changes` is an expected failure.

@@ -10,3 +10,7 @@ that is a column of a derived table. This was a regression of [an earlier fix](i
 **Fix:** The binder marks those that may not be joins. If their operand has changed, the statement runs again, or gives 40001 if it cannot.
 
 **Tests:** The cases `in_union_all` and `in_derived_column` of `test_result_after_lock_wait`.
+
+**Still open:** Another model run found that the binder's rule is not PostgreSQL's. A nested `UNION ALL` still skips the row. An `IN` in `JOIN ... ON`, or with a volatile,
+locking or limited `UNION ALL` subquery, now runs again where PostgreSQL skips the row, which gives a serial result or 40001. The fix stays, because
+41 of that run's 124 cases differ with it and 60 without. `test_in_recheck_has_other_join_rule` is an expected failure.

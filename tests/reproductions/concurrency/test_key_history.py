@@ -73,3 +73,14 @@ def test_unchanged_key_has_other_lock_mode(connections, statement, expected):
     reader.execute(TAKE_SNAPSHOT)
     writer.execute(statement)
     check_equal(run_statement(reader, INSERT_PAYMENT), expected)
+
+
+@known_bug
+def test_foreign_key_fails_after_unrelated_key_changes(connections):
+    """SQL-1: key changes of other orders give a payment no 40001."""
+    writer, reader, _ = connections
+    reader.execute(TAKE_SNAPSHOT)
+    writer.execute("UPDATE orders SET cents = 2 WHERE id = 9")
+    writer.execute("UPDATE orders SET id = -id WHERE id > 1000")
+    writer.execute("SELECT FROM orders WHERE id = -3000 FOR SHARE")
+    check_equal(run_statement(reader, INSERT_PAYMENT), "ok")

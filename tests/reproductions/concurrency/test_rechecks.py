@@ -137,6 +137,23 @@ def test_result_after_lock_wait(database, postgres, case, distribution):
 
 
 @known_bug
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE orders SET cents = 1"
+        " WHERE cents IN (SELECT * FROM (SELECT cents FROM fees UNION ALL SELECT 5) u)",
+        "UPDATE orders SET cents = 1 WHERE cents IN (SELECT cents FROM fees WHERE random() < 2)",
+    ],
+    ids=["nested_union_all", "volatile"],
+)
+def test_in_recheck_has_other_join_rule(database, postgres, statement):
+    """SQL-1: a row whose IN operand has changed is skipped exactly if PostgreSQL skips it."""
+    expected = run_after_wait(postgres, SCHEMA, CHANGE_ORDER, statement)
+    actual = run_after_wait(database, f"{SCHEMA}; {DISTRIBUTE}", CHANGE_ORDER, statement)
+    check_equal(actual, expected)
+
+
+@known_bug
 def test_any_recheck_matches_other_row(database, postgres):
     """SQL-1: an updated row does not match a subquery row that the same commit has removed."""
     statement = "DELETE FROM orders WHERE cents <= ANY (SELECT cents FROM fees)"
