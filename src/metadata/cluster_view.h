@@ -11,7 +11,7 @@
 
 namespace tessera {
 
-// See coordinator/membership_lease.h. The difference covers the drift of monotonic clocks.
+// See coordinator/state/membership_lease.h. The difference covers the drift of monotonic clocks.
 inline constexpr Duration kMembershipLeaseDuration = 2s;
 inline constexpr Duration kDepartureGracePeriod = 3s;
 

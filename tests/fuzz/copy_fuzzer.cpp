@@ -1,7 +1,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "common/check.h"
-#include "coordinator/copy/copy_parser.h"
+#include "coordinator/commands/copy/copy_parser.h"
 
 namespace tessera {
 namespace {

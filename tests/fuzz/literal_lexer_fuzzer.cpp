@@ -1,5 +1,5 @@
 #include "common/check.h"
-#include "coordinator/literals/literal_lexer.h"
+#include "coordinator/session/literals/literal_lexer.h"
 
 // Checks that a shape has one parameter for each literal, and no literals left to extract.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {

@@ -4,7 +4,7 @@
 
 #include "cli/backup/client_program.h"
 #include "cli/backup/script_parser.h"
-#include "coordinator/setting_definitions.h"
+#include "coordinator/state/setting_definitions.h"
 #include "sql/functions/quoting.h"
 
 namespace tessera::backup {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "coordinator/catalog/invalidation.pb.h"
+#include "coordinator/schema/catalog/invalidation.pb.h"
 #include "simulation/cluster/scenario_cluster.h"
 #include "transaction/messages.pb.h"
 

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "coordinator/locks/advisory_locks.h"
+#include "coordinator/routines/advisory_locks.h"
 #include "simulation/cluster/scenario_cluster.h"
 #include "types/distribution.h"
 

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "coordinator/catalog/descriptor_cache.h"
-#include "coordinator/plan_cache.h"
+#include "coordinator/execution/plan_cache.h"
+#include "coordinator/schema/catalog/descriptor_cache.h"
 
 namespace tessera {
 namespace {

@@ -2,8 +2,8 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
-#include "coordinator/copy/copy_formatter.h"
-#include "coordinator/copy/copy_parser.h"
+#include "coordinator/commands/copy/copy_formatter.h"
+#include "coordinator/commands/copy/copy_parser.h"
 
 namespace tessera {
 namespace {

@@ -1,4 +1,4 @@
-#include "coordinator/literals/literal_lexer.h"
+#include "coordinator/session/literals/literal_lexer.h"
 
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>

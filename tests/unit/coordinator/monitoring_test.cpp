@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "coordinator/monitoring/statement_statistics.h"
-#include "coordinator/monitoring/transaction_history.h"
+#include "coordinator/introspection/monitoring/statement_statistics.h"
+#include "coordinator/introspection/monitoring/transaction_history.h"
 
 namespace tessera {
 namespace {

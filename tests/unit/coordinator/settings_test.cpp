@@ -1,4 +1,4 @@
-#include "coordinator/settings.h"
+#include "coordinator/state/settings.h"
 
 #include <gtest/gtest.h>
 

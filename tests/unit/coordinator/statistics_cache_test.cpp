@@ -1,4 +1,4 @@
-#include "coordinator/statistics/statistics_cache.h"
+#include "coordinator/schema/statistics/statistics_cache.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,224 @@
+#include "coordinator/commands/ddl/alter_table.h"
+
+#include "coordinator/commands/ddl/key_ddl.h"
+#include "coordinator/commands/ddl/object_lookup.h"
+#include "coordinator/commands/ddl/sequence_ddl.h"
+#include "coordinator/commands/ddl/table_alteration.h"
+#include "coordinator/commands/ddl/table_options.h"
+#include "coordinator/schema/catalog/stored_sql.h"
+#include "coordinator/state/session_computation.h"
+#include "sql/binder/scope.h"
+#include "sql/binder/table_definition.h"
+#include "sql/parser/parser.h"
+#include "sql/plan/stored_text.h"
+
+namespace tessera {
+namespace {
+
+using Kind = ast::AlterAction::Kind;
+
+// `kind` is kSetLogged or kSetUnlogged.
+void set_persistence(Kind kind, RelationDescriptor& relation) {
+  if (relation.persistence == RelationPersistence::kTemporary) {
+    throw SqlError(SqlState::kInvalidTableDefinition,
+                   R"(cannot change logged status of table "{}" because it is temporary)",
+                   relation.name);
+  }
+  relation.persistence =
+      kind == Kind::kSetLogged ? RelationPersistence::kPermanent : RelationPersistence::kUnlogged;
+}
+
+Task<> alter_other_object(SessionContext& session, DescriptorPtr entry,
+                          std::span<const ast::AlterAction> actions) {
+  RelationDescriptor changed = *entry;
+  for (const ast::AlterAction& action : actions) {
+    const bool is_option = action.kind == Kind::kSetOptions || action.kind == Kind::kResetOptions;
+    const bool is_default = action.kind == Kind::kSetDefault || action.kind == Kind::kDropDefault;
+    const bool is_view = entry->kind == RelationKind::kView;
+    if (action.kind == Kind::kSetOwner) continue;
+    if (is_option && is_view) {
+      apply_relation_options(action.options, action.kind == Kind::kResetOptions, changed);
+    } else if (entry->sequence &&
+               (action.kind == Kind::kSetLogged || action.kind == Kind::kSetUnlogged)) {
+      set_persistence(action.kind, changed);
+    } else {
+      const bool is_valid =
+          (is_default && is_view) || (entry->kind == RelationKind::kIndex && is_option);
+      throw SqlError(is_valid ? SqlState::kFeatureNotSupported : SqlState::kWrongObjectType,
+                     "this ALTER action cannot be performed on {}", describe_entry(*entry));
+    }
+  }
+  if (changed != *entry) co_await session.catalog.replace_entry(*entry, std::move(changed));
+}
+
+bool uses_whole_row(const IndexDescriptor& index) {
+  return mentions_whole_row(index.predicate) ||
+         std::ranges::any_of(index.keys, mentions_whole_row, &IndexKey::expression);
+}
+
+}  // namespace
+
+Task<> alter_object(SessionContext& session, const ast::AlterStatement& statement) {
+  DescriptorPtr entry = co_await lock_object(session, statement.object, /*requires_kind=*/false);
+  if (!entry) co_return;
+  if (entry->kind != RelationKind::kTable) {
+    co_return co_await alter_other_object(session, std::move(entry), statement.actions);
+  }
+  co_await alter_table(session, std::move(entry), statement.actions);
+}
+
+Task<> alter_table(SessionContext& session, DescriptorPtr table,
+                   std::span<const ast::AlterAction> actions) {
+  session.foreign_keys.get_deferred_checks().reject_pending_checks(*table, "ALTER TABLE");
+  TableAlteration alteration(session, std::move(table));
+  co_await alteration.run_actions(actions);
+}
+
+Task<> TableAlteration::run_actions(std::span<const ast::AlterAction> actions) {
+  for (size_t index = 0; index < actions.size(); ++index) {
+    const Kind kind = actions[index].kind;
+    co_await run_action(actions[index]);
+    if (index + 1 < actions.size() && actions[index + 1].kind == kind) continue;
+    // An expression over several columns can be valid only once all have their new types.
+    if (kind == Kind::kAlterType) {
+      co_await run_binding(session_, [&](const BindingContext& context) {
+        validate_stored_expressions(context, table_);
+      });
+    }
+    // The values of new and converted columns must not depend on later actions.
+    if (kind == Kind::kAlterType || kind == Kind::kAddColumn) co_await store_changes();
+    for (const ast::TableConstraints* constraints : std::exchange(column_constraints_, {})) {
+      co_await add_constraints(*constraints);
+    }
+  }
+  co_await store_changes();
+}
+
+Task<> TableAlteration::run_action(const ast::AlterAction& action) {
+  switch (action.kind) {
+    case Kind::kDropConstraint:
+      co_return co_await drop_constraint(action);
+    case Kind::kDropColumn:
+      co_return co_await drop_column(action);
+    case Kind::kDropDefault:
+    case Kind::kSetDefault:
+      co_return co_await change_default(action);
+    case Kind::kDropNotNull:
+      co_return drop_not_null(get_column_index(action.name));
+    case Kind::kDropExpression:
+      co_return drop_expression(action);
+    case Kind::kAlterType:
+      co_return co_await change_column_type(action);
+    case Kind::kAddColumn:
+      co_return co_await add_column(action);
+    case Kind::kSetNotNull:
+      co_return set_not_null(get_column_index(action.name));
+    case Kind::kAddIdentity:
+      co_return co_await add_identity(action);
+    case Kind::kAddConstraint:
+      co_return co_await add_constraints(action.constraints);
+    case Kind::kDropIdentity:
+    case Kind::kSetIdentity:
+      co_return co_await change_identity(action);
+    case Kind::kSetColumnOptions:
+    case Kind::kResetColumnOptions:
+    case Kind::kTuneColumn: {
+      const uint32_t index = get_column_index(action.name);
+      for (const ast::Option& option : action.options) {
+        apply_column_option(option, action.kind == Kind::kResetColumnOptions, index, table_);
+      }
+      co_return;
+    }
+    case Kind::kValidateConstraint:
+    case Kind::kAlterConstraint:
+      co_return co_await change_constraint(action);
+    case Kind::kSetOptions:
+    case Kind::kResetOptions:
+      co_return apply_relation_options(action.options, action.kind == Kind::kResetOptions, table_);
+    case Kind::kSetLogged:
+    case Kind::kSetUnlogged:
+      co_return co_await change_persistence(action.kind);
+    case Kind::kSetOwner:
+      // change_owner runs it after the other actions.
+      co_return;
+  }
+}
+
+Task<> TableAlteration::change_persistence(Kind kind) {
+  const RelationPersistence old_persistence = table_.persistence;
+  set_persistence(kind, table_);
+  if (table_.persistence == old_persistence) co_return;
+  // A logged table cannot reference an unlogged one.
+  std::vector<QualifiedName> linked_tables;
+  if (kind == Kind::kSetLogged) {
+    for (const ForeignKey& key : table_.foreign_keys) linked_tables.push_back(key.referenced_table);
+  } else {
+    for (const ReferencingKey& key : table_.referencing_keys) linked_tables.push_back(key.table);
+  }
+  std::erase(linked_tables, table_.get_qualified_name());
+  for (const QualifiedName& name : linked_tables) {
+    const DescriptorPtr linked_table =
+        co_await session_.catalog.lock_entry(session_.catalog.make_key(name));
+    if (!linked_table || linked_table->persistence != old_persistence) continue;
+    throw SqlError(
+        SqlState::kInvalidTableDefinition,
+        R"(cannot change logged status of table "{}" because of a foreign key with table "{}")",
+        table_.name, name.name);
+  }
+  const std::vector<DescriptorPtr> sequences = co_await lock_owned_sequences(session_, table_);
+  for (const DescriptorPtr& sequence : sequences) {
+    RelationDescriptor changed = *sequence;
+    set_persistence(kind, changed);
+    co_await session_.catalog.replace_entry(*sequence, std::move(changed));
+  }
+}
+
+Task<> TableAlteration::store_changes() {
+  // The entries of an index on the whole row change with the set of columns.
+  needs_rewrite_ |=
+      std::ranges::any_of(table_.indexes, uses_whole_row) &&
+      !std::ranges::equal(table_.columns, stored_->columns, {}, &ColumnDescriptor::is_dropped,
+                          &ColumnDescriptor::is_dropped);
+  if (std::exchange(needs_rewrite_, false)) {
+    stored_ = co_await rewrite_table(session_, stored_, table_, "rewriting",
+                                     std::exchange(new_values_, {}));
+    co_await session_.deferrable_keys.verify_table_keys(stored_);
+  } else if (table_ != *stored_) {
+    stored_ = co_await store_table_version(session_, stored_, table_);
+  }
+  if (!std::ranges::all_of(row_tests_, &RowTest::is_enforced))
+    co_await lock_table_rows(session_, *stored_, "validating the rows of");
+  for (const RowTest& test : std::exchange(row_tests_, {})) co_await test_rows(test);
+  for (const uint32_t index : std::exchange(retyped_columns_, {})) {
+    co_await revalidate_foreign_keys(session_, stored_, index);
+    co_await reload_table();
+  }
+  table_ = *stored_;
+}
+
+Task<> TableAlteration::reload_table() {
+  stored_ = co_await session_.catalog.lock_entry(get_catalog_key(*stored_));
+  table_ = *stored_;
+}
+
+Task<> TableAlteration::test_rows(const RowTest& test) {
+  const std::string query =
+      fmt::format("SELECT FROM {}.{} WHERE {} LIMIT 1", format_name(stored_->schema),
+                  format_name(stored_->name), test.condition);
+  std::vector<DescriptorPtr> tables{stored_};
+  const auto plan = co_await plan_definition_query(session_, query, std::move(tables));
+  if (!co_await session_.transaction.run_plan(plan, {}, IsolationLevel::kReadCommitted)) co_return;
+  SqlError error = test.error;
+  error.schema_name = stored_->schema;
+  error.table_name = stored_->name;
+  throw error;
+}
+
+uint32_t TableAlteration::get_column_index(const std::string& name) const {
+  if (const std::optional<uint32_t> index = table_.find_column(name)) return *index;
+  if (is_system_column_name(name))
+    throw SqlError(SqlState::kFeatureNotSupported, R"(cannot alter system column "{}")", name);
+  throw make_undefined_column_error(table_, name);
+}
+
+}  // namespace tessera

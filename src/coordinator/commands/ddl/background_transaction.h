@@ -1,0 +1,15 @@
+#pragma once
+
+#include <functional>
+#include <string_view>
+
+#include "coordinator/state/session_context.h"
+
+namespace tessera {
+
+// Runs `work` as the transaction of a new session, and repeats that with exponential backoff until
+// it succeeds. `action` is a string literal for the log.
+Task<> run_in_background(LoopContext& loop, uint32_t database_oid, std::string_view action,
+                         std::function<Task<>(SessionContext&)> work);
+
+}  // namespace tessera

@@ -1,0 +1,127 @@
+#include "coordinator/commands/ddl/drop.h"
+
+#include <set>
+#include "coordinator/commands/ddl/enums.h"
+#include "coordinator/commands/ddl/key_ddl.h"
+#include "coordinator/commands/ddl/object_lookup.h"
+#include "coordinator/commands/ddl/sequence_ddl.h"
+#include "coordinator/commands/ddl/table_storage.h"
+#include "coordinator/routines/sequences/sequence_functions.h"
+#include "coordinator/schema/locks/definition_locks.h"
+#include "sql/functions/quoting.h"
+#include "sql/plan/stored_text.h"
+
+namespace tessera {
+namespace {
+
+// The locked entries that one statement drops, without duplicates.
+class DropList {
+ public:
+  DropList(SessionContext& session, DropCascade& cascade) : session_(session), cascade_(cascade) {}
+
+  // Returns false if the entry is in the list already, or no longer exists.
+  Task<bool> add_entry(CatalogKey key) {
+    if (keys_.contains(key)) co_return false;
+    DescriptorPtr entry = co_await session_.catalog.lock_entry(key);
+    if (!entry) co_return false;
+    keys_.insert(std::move(key));
+    entries_.push_back(std::move(entry));
+    co_return true;
+  }
+
+  // Adds what the entries contain or own, and the views that name them, transitively.
+  Task<> add_dependents() {
+    for (size_t index = 0; index < entries_.size(); ++index) {  // NOLINT(modernize-loop-convert)
+      const DescriptorPtr entry = entries_[index];
+      std::vector<DescriptorPtr> dependents = co_await find_dependent_views(session_, *entry);
+      if (entry->kind == RelationKind::kEnum)
+        dependents = co_await lock_enum_views(session_, *entry);
+      if (entry->kind == RelationKind::kSchema) {
+        dependents = co_await lock_schema_contents(session_, *entry);
+        for (const auto& [extension_name, oid] : entry->options)
+          cascade_.add_dependent("extension " + extension_name, describe_entry(*entry));
+      }
+      for (const DescriptorPtr& dependent : dependents) {
+        if (!co_await add_entry(get_catalog_key(*dependent))) continue;
+        cascade_.add_dependent(describe_entry(*dependent), describe_entry(*entry));
+      }
+      const std::vector<DescriptorPtr> sequences = co_await lock_owned_sequences(session_, *entry);
+      for (const DescriptorPtr& sequence : sequences)
+        co_await add_entry(get_catalog_key(*sequence));
+    }
+  }
+
+  Task<> delete_entries() {
+    for (DescriptorPtr& entry : entries_) entry = co_await exclude_table_readers(session_, entry);
+    co_await drop_table_foreign_keys(session_, entries_, cascade_.is_cascading());
+    // Sequences and enums are last, because only the tables that remain depend on them.
+    std::ranges::partition(entries_, [](const DescriptorPtr& entry) {
+      return !entry->sequence && entry->kind != RelationKind::kEnum;
+    });
+    for (const DescriptorPtr& listed : entries_) {
+      // Dropping a foreign key has changed its tables.
+      const DescriptorPtr entry = co_await session_.catalog.lock_entry(get_catalog_key(*listed));
+      if (entry->kind == RelationKind::kView) co_await remove_dependencies(session_, *entry);
+      if (entry->kind == RelationKind::kEnum) co_await drop_enum_uses(session_, *entry, cascade_);
+      if (entry->sequence) co_await update_sequence_owner(session_, *entry, nullptr);
+      if (entry->sequence) co_await free_sequence_state(session_, *entry);
+      if (entry->kind == RelationKind::kTable) co_await drop_from_shards(session_, *entry);
+      co_await session_.catalog.delete_entry(*entry);
+    }
+    for (const DescriptorPtr& entry : entries_)
+      co_await drop_dependent_defaults(session_, *entry, std::nullopt, describe_entry(*entry),
+                                       cascade_);
+  }
+
+ private:
+  SessionContext& session_;
+  DropCascade& cascade_;
+  std::set<CatalogKey> keys_;
+  std::vector<DescriptorPtr> entries_;
+};
+
+}  // namespace
+
+Task<> drop_objects(SessionContext& session, const ast::DropStatement& statement) {
+  std::vector<DescriptorPtr> entries;
+  for (const ast::ObjectName& object : statement.objects) {
+    try {
+      DescriptorPtr entry = co_await lock_object(session, object, /*requires_kind=*/true);
+      if (entry) entries.push_back(std::move(entry));
+    } catch (SqlError& error) {
+      if (error.sqlstate == SqlState::kUndefinedTable) {
+        error.message =
+            fmt::format(R"({} "{}" does not exist)",
+                        get_kind_name(convert_object_kind(object.kind)), object.name.name);
+      }
+      throw;
+    }
+  }
+  DropCascade cascade(statement.is_cascading);
+  co_await drop_entries(session, std::move(entries), cascade);
+  cascade.send_notice(session);
+}
+
+Task<> drop_entries(SessionContext& session, std::vector<DescriptorPtr> entries,
+                    DropCascade& cascade) {
+  DropList list(session, cascade);
+  for (const DescriptorPtr& entry : entries) co_await list.add_entry(get_catalog_key(*entry));
+  co_await list.add_dependents();
+  co_await list.delete_entries();
+}
+
+Task<> drop_index_dependents(SessionContext& session, DescriptorPtr table, uint32_t index_oid,
+                             std::string index_name, bool is_cascading) {
+  const std::string object = "index " + quote_identifier(index_name);
+  DropCascade cascade(is_cascading);
+  std::vector<DescriptorPtr> views = co_await find_dependent_views(session, *table);
+  std::erase_if(views, [&](const DescriptorPtr& view) {
+    return !mentions_object(view->view_query, index_oid);
+  });
+  for (const DescriptorPtr& view : views) cascade.add_dependent(describe_entry(*view), object);
+  co_await drop_entries(session, std::move(views), cascade);
+  co_await drop_dependent_defaults(session, *table, index_oid, object, cascade);
+  cascade.send_notice(session);
+}
+
+}  // namespace tessera

@@ -1,0 +1,261 @@
+#include "coordinator/commands/ddl/key_ddl.h"
+
+#include <absl/algorithm/container.h>
+#include <absl/functional/function_ref.h>
+
+#include <set>
+
+#include "catalog/table_indexes.h"
+#include "common/check.h"
+#include "coordinator/commands/ddl/table_storage.h"
+#include "coordinator/events/foreign_keys/key_definition.h"
+#include "coordinator/events/foreign_keys/key_statements.h"
+
+namespace tessera {
+namespace {
+
+QualifiedName get_name(const RelationDescriptor& table) { return {table.schema, table.name}; }
+
+Task<DescriptorPtr> lock_named_table(SessionContext& session, const QualifiedName& name) {
+  DescriptorPtr table = co_await session.catalog.lock_entry(session.catalog.make_key(name));
+  if (!table) throw make_undefined_table_error(make_table_name(name));
+  co_return table;
+}
+
+Task<DescriptorPtr> change_table(SessionContext& session, QualifiedName name,
+                                 absl::FunctionRef<void(RelationDescriptor&)> apply_change) {
+  const DescriptorPtr table = co_await lock_named_table(session, name);
+  RelationDescriptor changed = *table;
+  apply_change(changed);
+  if (changed == *table) co_return table;
+  co_return co_await store_table_version(session, table, std::move(changed));
+}
+
+void reject_pending_checks(SessionContext& session, const RelationDescriptor& table,
+                           std::string_view command) {
+  session.foreign_keys.get_deferred_checks().reject_pending_checks(table, command);
+}
+
+Task<> validate_rows(SessionContext& session, QualifiedName table, const ForeignKey& key) {
+  KeyStatements statements(session, std::move(table), key, {});
+  co_await statements.validate_table();
+}
+
+// Returns the lowest OID among the unique keys on `columns`, of which `table` must have one.
+uint32_t find_oldest_key_oid(const RelationDescriptor& table, std::span<const uint32_t> columns) {
+  const IndexDescriptor* index = find_unique_index(table, columns);
+  if (index == nullptr) return table.primary_key_oid;
+  return std::ranges::is_permutation(table.primary_key, columns)
+             ? std::min(index->oid, table.primary_key_oid)
+             : index->oid;
+}
+
+// Returns the OID of the oldest primary key or unique constraint that a foreign key to `columns`
+// can use, or 0.
+uint32_t find_oldest_constraint_oid(RelationDescriptor table, std::span<const uint32_t> columns) {
+  std::erase_if(table.indexes, [](const IndexDescriptor& index) { return !index.is_constraint; });
+  return is_unique_key(table, columns) ? find_oldest_key_oid(table, columns) : 0;
+}
+
+// Drops those keys to `table` that `depends_on_object` selects.
+Task<DescriptorPtr> drop_referencing_keys(
+    SessionContext& session, DescriptorPtr table, std::string object, bool is_cascading,
+    absl::FunctionRef<bool(const ReferencingKey&)> depends_on_object) {
+  DescriptorPtr newest = table;
+  for (const ReferencingKey& referencing : table->referencing_keys) {
+    if (!depends_on_object(referencing)) continue;
+    const std::string constraint =
+        fmt::format("constraint {} on table {}", referencing.key.name, referencing.table.name);
+    if (!is_cascading) {
+      throw SqlError(SqlState::kDependentObjectsStillExist,
+                     "cannot drop {} because other objects depend on it", object)
+          .with_detail(fmt::format("{} depends on {}", constraint, object))
+          .with_hint("Use DROP ... CASCADE to drop the dependent objects too.");
+    }
+    session.send_notice(NoticeSeverity::kNotice,
+                        {SqlState::kSuccessfulCompletion, "drop cascades to {}", constraint});
+    const DescriptorPtr owner = co_await lock_named_table(session, referencing.table);
+    co_await replace_foreign_key(session, owner, referencing.key.name, std::nullopt);
+    newest = co_await lock_named_table(session, get_name(*table));
+  }
+  co_return newest;
+}
+
+}  // namespace
+
+Task<DescriptorPtr> add_foreign_key(SessionContext& session, DescriptorPtr table,
+                                    const ast::ForeignKeyConstraint& syntax) {
+  const QualifiedName name = get_name(*table);
+  const DescriptorPtr referenced = co_await lock_existing_table(session, syntax.referenced_table);
+  ForeignKey key = bind_foreign_key(syntax, *table, *referenced);
+  key.oid = co_await session.catalog.allocate_oid();
+  // As in PostgreSQL, a column list selects the matching key with the lowest OID.
+  key.index_oid = syntax.referenced_columns.empty()
+                      ? referenced->primary_key_oid
+                      : find_oldest_key_oid(*referenced, key.referenced_columns);
+  // PostgreSQL's lock order.
+  co_await change_table(session, name,
+                        [&](RelationDescriptor& changed) { changed.foreign_keys.push_back(key); });
+  co_await change_table(session, key.referenced_table, [&](RelationDescriptor& changed) {
+    changed.referencing_keys.push_back({name, key});
+  });
+  if (key.is_validated) co_await validate_rows(session, name, key);
+  co_return co_await lock_named_table(session, name);
+}
+
+Task<DescriptorPtr> replace_foreign_key(SessionContext& session, DescriptorPtr table,
+                                        std::string name, std::optional<ForeignKey> key) {
+  const QualifiedName table_name = get_name(*table);
+  const ForeignKey* old_key = find_foreign_key(*table, name);
+  TESSERA_CHECK(old_key != nullptr, "table {} has no foreign key {}", table->name, name);
+  co_await change_table(session, old_key->referenced_table, [&](RelationDescriptor& changed) {
+    reject_pending_checks(session, changed, "ALTER TABLE");
+    const auto copy = absl::c_find_if(changed.referencing_keys, [&](const ReferencingKey& other) {
+      return other.table == table_name && other.key.name == name;
+    });
+    TESSERA_CHECK(copy != changed.referencing_keys.end(), "table {} has no copy of foreign key {}",
+                  changed.name, name);
+    if (key) {
+      copy->key = *key;
+    } else {
+      changed.referencing_keys.erase(copy);
+    }
+  });
+  DescriptorPtr result =
+      co_await change_table(session, table_name, [&](RelationDescriptor& changed) {
+        const auto stored = std::ranges::find(changed.foreign_keys, name, &ForeignKey::name);
+        if (key) {
+          *stored = *key;
+        } else {
+          changed.foreign_keys.erase(stored);
+        }
+      });
+  if (key && key->is_validated && !old_key->is_validated)
+    co_await validate_rows(session, table_name, *key);
+  co_return result;
+}
+
+Task<DescriptorPtr> rename_in_foreign_keys(SessionContext& session, DescriptorPtr table,
+                                           QualifiedName old_name) {
+  const QualifiedName new_name = get_name(*table);
+  std::set<QualifiedName> related_tables;
+  for (const ForeignKey& key : table->foreign_keys) related_tables.insert(key.referenced_table);
+  for (const ReferencingKey& key : table->referencing_keys) related_tables.insert(key.table);
+  related_tables.erase(old_name);
+  const auto replace_names = [&](RelationDescriptor& changed) {
+    replace_key_table_name(changed, old_name, new_name);
+  };
+  session.foreign_keys.get_deferred_checks().follow_rename(old_name, new_name);
+  for (const QualifiedName& name : related_tables)
+    co_await change_table(session, name, replace_names);
+  co_return co_await change_table(session, new_name, replace_names);
+}
+
+Task<> revalidate_foreign_keys(SessionContext& session, DescriptorPtr table,
+                               uint32_t column_index) {
+  std::vector<ReferencingKey> keys;
+  for (const ForeignKey& key : table->foreign_keys) {
+    if (absl::c_linear_search(key.columns, column_index)) keys.push_back({get_name(*table), key});
+  }
+  for (const ReferencingKey& referencing : table->referencing_keys) {
+    if (absl::c_linear_search(referencing.key.referenced_columns, column_index))
+      keys.push_back(referencing);
+  }
+  for (const auto& [name, key] : keys) {
+    const DescriptorPtr owner = co_await lock_named_table(session, name);
+    const DescriptorPtr referenced = co_await lock_named_table(session, key.referenced_table);
+    check_key_types(key, *owner, *referenced);
+    for (const DescriptorPtr& side : {owner, referenced}) {
+      reject_pending_checks(session, *side, "ALTER TABLE");
+      // A new version waits for the transactions whose checks have yet to run.
+      if (side->oid != table->oid) co_await store_table_version(session, side, *side);
+    }
+    if (key.is_validated) co_await validate_rows(session, name, key);
+  }
+  // PostgreSQL creates the column's constraints again, then its other indexes, and then the foreign
+  // keys, each of which selects the lowest OID.
+  for (const ReferencingKey& referencing : table->referencing_keys) {
+    ForeignKey key = referencing.key;
+    if (!absl::c_linear_search(key.referenced_columns, column_index)) continue;
+    key.index_oid = find_oldest_constraint_oid(*table, key.referenced_columns);
+    if (key.index_oid == 0 || key.index_oid == referencing.key.index_oid) continue;
+    const DescriptorPtr owner = co_await lock_named_table(session, referencing.table);
+    co_await replace_foreign_key(session, owner, referencing.key.name, std::move(key));
+  }
+}
+
+Task<DescriptorPtr> drop_column_foreign_keys(SessionContext& session, DescriptorPtr table,
+                                             uint32_t column_index, bool is_cascading) {
+  DescriptorPtr newest = table;
+  for (const ForeignKey& key : table->foreign_keys) {
+    if (absl::c_linear_search(key.columns, column_index)) {
+      newest = co_await replace_foreign_key(session, newest, key.name, std::nullopt);
+    }
+  }
+  co_return co_await drop_referencing_keys(
+      session, newest,
+      fmt::format("column {} of table {}", table->columns[column_index].name, table->name),
+      is_cascading, [&](const ReferencingKey& referencing) {
+        return absl::c_linear_search(referencing.key.referenced_columns, column_index);
+      });
+}
+
+Task<DescriptorPtr> drop_unindexed_foreign_keys(SessionContext& session, DescriptorPtr table,
+                                                uint32_t index_oid, std::string object,
+                                                bool is_cascading) {
+  co_return co_await drop_referencing_keys(
+      session, table, std::move(object), is_cascading, [&](const ReferencingKey& referencing) {
+        return (index_oid != 0 && referencing.key.index_oid == index_oid) ||
+               !is_unique_key(*table, referencing.key.referenced_columns);
+      });
+}
+
+Task<> drop_table_foreign_keys(SessionContext& session, std::span<const DescriptorPtr> relations,
+                               bool is_cascading) {
+  std::set<QualifiedName> names;
+  for (const DescriptorPtr& relation : relations) {
+    reject_pending_checks(session, *relation, "DROP TABLE");
+    if (relation->foreign_keys.empty() && relation->referencing_keys.empty()) continue;
+    names.insert(get_name(*relation));
+  }
+  for (const QualifiedName& name : names) {
+    const DescriptorPtr table = co_await lock_named_table(session, name);
+    co_await drop_referencing_keys(
+        session, table, "table " + name.name, is_cascading,
+        [&](const ReferencingKey& referencing) { return !names.contains(referencing.table); });
+    for (const ForeignKey& key : table->foreign_keys) {
+      if (names.contains(key.referenced_table)) continue;
+      co_await change_table(session, key.referenced_table, [&](RelationDescriptor& changed) {
+        std::erase_if(changed.referencing_keys,
+                      [&](const auto& copy) { return copy.table == name; });
+      });
+    }
+  }
+}
+
+Task<> add_truncated_tables(SessionContext& session, std::vector<DescriptorPtr>& tables,
+                            bool is_cascading) {
+  std::set<QualifiedName> names;
+  std::erase_if(tables,
+                [&](const DescriptorPtr& table) { return !names.insert(get_name(*table)).second; });
+  for (size_t index = 0; index < tables.size(); ++index) {
+    const DescriptorPtr table = tables[index];
+    reject_pending_checks(session, *table, "TRUNCATE");
+    for (const ReferencingKey& referencing : table->referencing_keys) {
+      const std::string& name = referencing.table.name;
+      if (!names.insert(referencing.table).second) continue;
+      if (!is_cascading) {
+        throw SqlError(SqlState::kFeatureNotSupported,
+                       "cannot truncate a table referenced in a foreign key constraint")
+            .with_detail(fmt::format(R"(Table "{}" references "{}".)", name, table->name))
+            .with_hint(fmt::format(
+                R"(Truncate table "{}" at the same time, or use TRUNCATE ... CASCADE.)", name));
+      }
+      session.send_notice(NoticeSeverity::kNotice, {SqlState::kSuccessfulCompletion,
+                                                    R"(truncate cascades to table "{}")", name});
+      tables.push_back(co_await lock_named_table(session, referencing.table));
+    }
+  }
+}
+
+}  // namespace tessera

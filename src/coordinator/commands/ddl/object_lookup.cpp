@@ -1,0 +1,86 @@
+#include "coordinator/commands/ddl/object_lookup.h"
+
+namespace tessera {
+namespace {
+
+SqlError make_undefined_object_error(const ast::ObjectName& object) {
+  const std::string& name = object.name.name;
+  switch (object.kind) {
+    case ast::ObjectKind::kSchema:
+      return make_undefined_schema_error(name);
+    case ast::ObjectKind::kDatabase:
+      return {SqlState::kInvalidCatalogName, R"(database "{}" does not exist)", name};
+    case ast::ObjectKind::kType:
+      return {SqlState::kUndefinedObject, R"(type "{}" does not exist)", name};
+    default:
+      return make_undefined_table_error(object.name);
+  }
+}
+
+}  // namespace
+
+Task<DescriptorPtr> lock_named_entry(SessionCatalog& catalog, const ast::ObjectName& object) {
+  CatalogKey key{.name = object.name.name};
+  if (object.kind == ast::ObjectKind::kSchema) {
+    if (is_system_schema(key.name)) {
+      throw SqlError(SqlState::kInsufficientPrivilege,
+                     R"(permission denied: "{}" is a system schema)", key.name);
+    }
+    key.database_oid = catalog.get_database_oid();
+  } else if (object.kind == ast::ObjectKind::kType) {
+    co_return co_await catalog.lock_type(object.name);
+  } else if (object.kind != ast::ObjectKind::kDatabase) {
+    co_return co_await catalog.lock_relation(object.name);
+  }
+  co_return co_await catalog.lock_namespace(std::move(key));
+}
+
+std::string_view get_kind_name(RelationKind kind) {
+  constexpr std::string_view kNames[] = {"table", "sequence", "view",    "index",
+                                         "type",  "schema",   "database"};
+  return kNames[static_cast<size_t>(kind)];
+}
+
+RelationKind convert_object_kind(ast::ObjectKind kind) {
+  using enum RelationKind;
+  constexpr RelationKind kKinds[] = {kTable, kSequence, kView, kIndex, kEnum, kSchema, kDatabase};
+  return kKinds[static_cast<size_t>(kind)];
+}
+
+std::string describe_entry(const RelationDescriptor& entry) {
+  return fmt::format("{} {}", get_kind_name(entry.kind), quote_identifier(entry.name));
+}
+
+Task<DescriptorPtr> lock_object(SessionContext& session, const ast::ObjectName& object,
+                                bool requires_kind) {
+  DescriptorPtr entry = co_await lock_named_entry(session.catalog, object);
+  if (!entry) {
+    if (!object.if_exists) {
+      co_await session.catalog.check_schema(object.name);
+      throw make_undefined_object_error(object);
+    }
+    SqlError notice = make_undefined_object_error(object);
+    notice.sqlstate = SqlState::kSuccessfulCompletion;
+    send_skip_notice(session, std::move(notice));
+    co_return nullptr;
+  }
+  const RelationKind kind = convert_object_kind(object.kind);
+  if (entry->kind != kind && (requires_kind || kind != RelationKind::kTable)) {
+    throw SqlError(SqlState::kWrongObjectType, R"("{}" is not {} {})", entry->name,
+                   kind == RelationKind::kIndex ? "an" : "a", get_kind_name(kind));
+  }
+  co_return entry;
+}
+
+Task<DescriptorPtr> lock_index_table(SessionContext& session, const RelationDescriptor& index) {
+  CatalogKey key{index.database_oid, index.schema, index.index_table};
+  if (DescriptorPtr table = co_await session.catalog.lock_entry(std::move(key))) co_return table;
+  throw make_undefined_table_error({.schema = index.schema, .name = index.name});
+}
+
+void send_skip_notice(SessionContext& session, SqlError error) {
+  error.message += ", skipping";
+  session.send_notice(NoticeSeverity::kNotice, error);
+}
+
+}  // namespace tessera

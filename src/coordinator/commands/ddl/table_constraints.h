@@ -1,0 +1,17 @@
+#pragma once
+
+#include "coordinator/state/session_context.h"
+
+// The constraints of CREATE TABLE and of ALTER TABLE ... ADD.
+namespace tessera {
+
+// Makes the generated name of a new primary key of `table` unique in its schema.
+Task<> name_primary_key(SessionContext& session, const ast::TableConstraints& constraints,
+                        RelationDescriptor& table);
+
+// Adds the constraints that involve other relations to a locked and stored table, and returns its
+// new descriptor.
+Task<DescriptorPtr> add_enforcing_constraints(SessionContext& session, DescriptorPtr table,
+                                              const ast::TableConstraints& constraints);
+
+}  // namespace tessera

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <string_view>
+
+#include "coordinator/state/session_context.h"
+
+// Changes of a table on its shards. Each function runs in the session's transaction, and waits for
+// the transactions that use the table. The caller has locked the table's catalog entry, which
+// orders DDL on one name.
+namespace tessera {
+
+// Like SessionCatalog::lock_table, but throws 42P01 or 3F000 instead of returning null.
+Task<DescriptorPtr> lock_existing_table(SessionContext& session, const ast::TableName& name);
+
+// Plans `text`, a statement that DDL has composed, over `tables`.
+Task<std::shared_ptr<const StatementPlan>> plan_definition_query(SessionContext& session,
+                                                                 std::string text,
+                                                                 std::vector<DescriptorPtr> tables);
+
+// Gives `relation` and its indexes new ids and the first version.
+void assign_relation_id(SessionContext& session, RelationDescriptor& relation);
+// These four change nothing in the catalog. The first changes one relation on the shards of
+// `table`, and the next two include its indexes.
+Task<> change_table_storage(SessionContext& session, const RelationDescriptor& table,
+                            RelationChange change);
+Task<> create_on_shards(SessionContext& session, const RelationDescriptor& relation);
+Task<> drop_from_shards(SessionContext& session, const RelationDescriptor& relation);
+// Throws 0A000, naming `action`, if the transaction's snapshot could miss rows of `table`.
+void require_latest_rows(const SessionContext& session, const RelationDescriptor& table,
+                         std::string_view action);
+// Calls that, and excludes all other writers from the table, so that later statements of this
+// transaction see its final rows.
+Task<> lock_table_rows(SessionContext& session, const RelationDescriptor& table,
+                       std::string_view action, LockMode mode = LockMode::kAccessExclusive);
+// Takes the same lock, for a caller that reads no rows.
+Task<> lock_on_shards(SessionContext& session, const RelationDescriptor& table);
+Task<> lock_on_shards(SessionContext& session, const RelationDescriptor& table, LockPolicy policy);
+// The two parts of that function, for a lock that needs only one request.
+ShardRequest make_lock_request(const SessionContext& session, const RelationDescriptor& table,
+                               LockPolicy policy);
+Task<> run_lock_request(SessionContext& session, ShardRequest request);
+
+// Makes `changed` the next version of `table`, on its shards and in the catalog, and returns it.
+// The stored rows stay as they are. A change of only options, index names and the validity of
+// constraints keeps the version, and takes kOnlineChangeLock. Adding only indexes and foreign keys
+// takes kWriteBlockingChangeLock.
+Task<DescriptorPtr> store_table_version(SessionContext& session, DescriptorPtr table,
+                                        RelationDescriptor changed);
+// Gives `table` a new version with the same definition, under SHARE UPDATE EXCLUSIVE.
+Task<> invalidate_table_plans(SessionContext& session, DescriptorPtr table);
+
+// By column index, SQL expressions over the old row.
+using ColumnValues = std::map<uint32_t, std::string>;
+// Replaces `table` by a new relation with the definition `changed` and the same rows, and returns
+// it. Columns that `table` lacks get their defaults. `action` is for errors.
+Task<DescriptorPtr> rewrite_table(SessionContext& session, DescriptorPtr table,
+                                  RelationDescriptor changed, std::string_view action,
+                                  ColumnValues new_values = {});
+// Replaces `table` by a new relation without rows.
+Task<DescriptorPtr> replace_with_empty_table(SessionContext& session, DescriptorPtr table);
+
+}  // namespace tessera

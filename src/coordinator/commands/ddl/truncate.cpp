@@ -1,0 +1,39 @@
+#include "coordinator/commands/ddl/truncate.h"
+
+#include "coordinator/commands/ddl/key_ddl.h"
+#include "coordinator/commands/ddl/sequence_ddl.h"
+#include "coordinator/commands/ddl/table_storage.h"
+#include "coordinator/routines/sequences/retired_states.h"
+#include "coordinator/routines/sequences/sequence_functions.h"
+#include "coordinator/schema/locks/definition_locks.h"
+
+namespace tessera {
+
+Task<> truncate_tables(SessionContext& session, const ast::TruncateStatement& statement) {
+  session.transaction.check_writable("TRUNCATE TABLE");
+  std::vector<DescriptorPtr> tables;
+  for (const ast::TableName& name : statement.tables) {
+    tables.push_back(co_await lock_existing_table(session, name));
+  }
+  co_await add_truncated_tables(session, tables, statement.is_cascading);
+  for (DescriptorPtr& table : tables) {
+    co_await session.access.require_privilege(table, kTruncatePrivilege);
+    if (statement.is_cascading) table = co_await exclude_table_readers(session, table);
+    co_await replace_with_empty_table(session, table);
+    if (!statement.restarts_identity) continue;
+    if (!table->owned_sequences.empty())
+      (co_await session.access.load_rights()).require_ownership(*table);
+    // A new id has no state yet, and a rollback returns to the old one.
+    const std::vector<DescriptorPtr> sequences = co_await lock_owned_sequences(session, *table);
+    for (const DescriptorPtr& locked_sequence : sequences) {
+      const DescriptorPtr sequence = co_await exclude_table_readers(session, locked_sequence);
+      co_await retire_sequence_state(session, *sequence);
+      RelationDescriptor restarted = *sequence;
+      assign_relation_id(session, restarted);
+      record_new_sequence_id(session, restarted.id);
+      co_await session.catalog.replace_entry(*sequence, std::move(restarted));
+    }
+  }
+}
+
+}  // namespace tessera

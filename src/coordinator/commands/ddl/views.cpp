@@ -1,0 +1,101 @@
+#include "coordinator/commands/ddl/views.h"
+
+#include "coordinator/commands/ddl/create_table.h"
+#include "coordinator/commands/ddl/dependencies.h"
+#include "coordinator/commands/ddl/table_options.h"
+#include "coordinator/schema/locks/definition_locks.h"
+#include "coordinator/state/session_computation.h"
+#include "sql/binder/view_binder.h"
+#include "types/record_type_scope.h"
+
+namespace tessera {
+namespace {
+
+void check_replacement(const RelationDescriptor& old_view, const RelationDescriptor& view) {
+  if (old_view.kind != RelationKind::kView) {
+    throw SqlError(SqlState::kWrongObjectType, R"("{}" is not a view)", view.name);
+  }
+  if (view.columns.size() < old_view.columns.size()) {
+    throw SqlError(SqlState::kInvalidTableDefinition, "cannot drop columns from view");
+  }
+  for (size_t index = 0; index < old_view.columns.size(); ++index) {
+    const ColumnDescriptor& old_column = old_view.columns[index];
+    const ColumnDescriptor& column = view.columns[index];
+    if (column.name != old_column.name) {
+      throw SqlError(SqlState::kInvalidTableDefinition,
+                     R"(cannot change name of view column "{}" to "{}")", old_column.name,
+                     column.name);
+    }
+    if (has_ascii_letters(column.type.collation) != has_ascii_letters(old_column.type.collation) &&
+        column.type == old_column.type) {
+      throw SqlError(SqlState::kInvalidTableDefinition,
+                     R"(cannot change collation of view column "{}")", column.name);
+    }
+    if (column.type != old_column.type) {
+      throw SqlError(SqlState::kInvalidTableDefinition,
+                     R"(cannot change data type of view column "{}" from {} to {})", column.name,
+                     format_type_name(old_column.type), format_type_name(column.type));
+    }
+  }
+}
+
+Task<> replace_view(SessionContext& session, DescriptorPtr entry, RelationDescriptor view) {
+  (co_await session.access.load_rights()).require_ownership(*entry);
+  check_replacement(*entry, view);
+  entry = co_await exclude_table_readers(session, entry);
+  const RelationDescriptor& old_view = *entry;
+  RelationDescriptor changed = old_view;
+  changed.columns.insert(changed.columns.end(), view.columns.begin() + std::ssize(old_view.columns),
+                         view.columns.end());
+  changed.view_query = std::move(view.view_query);
+  changed.view_sources = std::move(view.view_sources);
+  changed.references = std::move(view.references);
+  changed.has_unbound_names = false;
+  changed.options = std::move(view.options);
+  co_await session.catalog.replace_entry(old_view, std::move(changed));
+  co_await remove_dependencies(session, old_view);
+}
+
+}  // namespace
+
+Task<> create_view(SessionContext& session, const ast::CreateViewStatement& statement) {
+  // The locks keep the columns that the query uses until the view is recorded as a dependent.
+  bool is_temporary = statement.is_temporary;
+  for (const ast::TableName& name : statement.query->referenced_tables) {
+    if (name.is_type) continue;
+    if (!co_await session.catalog.find_relation(name, SessionCatalog::Source::kCatalog)) continue;
+    const DescriptorPtr source = co_await session.catalog.lock_relation(name);
+    is_temporary |= source && source->persistence == RelationPersistence::kTemporary;
+  }
+  co_await session.catalog.lock_definition_types(statement.query->referenced_tables);
+  const std::vector<DescriptorPtr> tables = co_await session.catalog.find_tables(
+      statement.query->referenced_tables, SessionCatalog::Source::kCatalog);
+  RelationDescriptor view = co_await prepare_relation(session, statement.view, RelationKind::kView,
+                                                      is_temporary ? 't' : 'p');
+  co_await run_binding(
+      session,
+      [&](const BindingContext& context) {
+        // The view stores its query as text, and none of its columns is a record.
+        RecordTypeReferences record_types;
+        const RecordTypeScope type_scope(&record_types);
+        bind_view_definition(*statement.query, statement.column_names, context, view);
+      },
+      tables);
+  co_await resolve_relation_placeholders(session, view);
+  apply_relation_options(statement.options, /*is_reset=*/false, view);
+  if (is_temporary && !statement.is_temporary) {
+    session.send_notice(
+        NoticeSeverity::kNotice,
+        {SqlState::kSuccessfulCompletion, R"(view "{}" will be a temporary view)", view.name});
+  }
+  DescriptorPtr old_view;
+  if (statement.is_replacing) old_view = co_await session.catalog.lock_entry(get_catalog_key(view));
+  if (old_view) {
+    co_await replace_view(session, old_view, view);
+  } else {
+    co_await session.catalog.insert_entry(view);
+  }
+  co_await add_dependencies(session, view);
+}
+
+}  // namespace tessera

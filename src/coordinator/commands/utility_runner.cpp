@@ -1,0 +1,304 @@
+#include "coordinator/commands/utility_runner.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "coordinator/commands/ddl/definition_runner.h"
+#include "coordinator/commands/ddl/temporary_tables.h"
+#include "coordinator/commands/explain_runner.h"
+#include "coordinator/commands/roles/command_authorization.h"
+#include "coordinator/commands/table_locks.h"
+#include "coordinator/commands/vacuum_runner.h"
+#include "coordinator/execution/buffered_rows.h"
+#include "coordinator/execution/query_runner.h"
+#include "coordinator/schema/access_control/query_authorization.h"
+#include "coordinator/schema/locks/definition_locks.h"
+#include "coordinator/state/session_computation.h"
+#include "coordinator/state/session_identity.h"
+#include "coordinator/state/shared_snapshots.h"
+#include "sql/binder/type_binder.h"
+
+namespace tessera {
+
+Task<std::string_view> UtilityRunner::run_command(const CompiledStatement& compiled,
+                                                  const Row& parameters) {
+  if (const auto* set = compiled.find_node<ast::SetStatement>())
+    co_return co_await change_settings(*set);
+  if (const auto* set = compiled.find_node<ast::SetTransactionStatement>()) {
+    if (!set->is_session_default) block_.warn_outside_block("SET TRANSACTION");
+    session_.settings.apply_statement(*set);
+    if (set->snapshot_id) co_await import_snapshot(session_, *set->snapshot_id);
+    co_return "SET";
+  }
+  const SessionCatalog::CommandScope scope(session_.catalog);
+  co_await lock_owned_tables(session_, *compiled.syntax);
+  co_await authorize_command(session_, *compiled.syntax);
+  co_await lock_altered_tables(session_, *compiled.syntax);
+  if (const auto tag = co_await run_definition(session_, block_, compiled, parameters))
+    co_return *tag;
+  if (const auto* set = compiled.find_node<ast::SetConstraintsStatement>()) {
+    block_.warn_outside_block("SET CONSTRAINTS");
+    co_await session_.foreign_keys.set_constraints(*set);
+    co_return "SET CONSTRAINTS";
+  }
+  if (const auto* lock = compiled.find_node<ast::LockTableStatement>()) {
+    block_.reject_outside_block("LOCK TABLE");
+    co_await lock_tables(session_, *lock);
+    // A name can have led to another table after a wait. An error releases the locks.
+    co_await authorize_command(session_, *compiled.syntax);
+    co_return "LOCK TABLE";
+  }
+  if (compiled.find_node<ast::UnlistenStatement>() != nullptr) co_return "UNLISTEN";
+  if (const auto* close = compiled.find_node<ast::CloseStatement>()) co_return close_cursor(*close);
+  if (const auto* prepare = compiled.find_node<ast::PrepareStatement>()) {
+    if (!block_.has_single_statement()) co_await session_.transaction.fix_snapshot();
+    co_await prepare_statement(compiled, *prepare);
+    co_return "PREPARE";
+  }
+  if (const auto* deallocate = compiled.find_node<ast::DeallocateStatement>()) {
+    co_return deallocate_statement(*deallocate);
+  }
+  if (const auto* discard = compiled.find_node<ast::DiscardStatement>()) {
+    const std::string_view tag = discard_state(*discard);
+    using enum ast::DiscardStatement::Target;
+    if (discard->target == kAll) co_await session_.advisory_locks.release_session_locks();
+    if (discard->target == kAll || discard->target == kTemporary)
+      co_await discard_temporary_relations(session_);
+    co_return tag;
+  }
+  const auto* vacuum = compiled.find_node<ast::VacuumStatement>();
+  TESSERA_CHECK(vacuum != nullptr, "statement kind {} is not a command",
+                compiled.syntax->node.index());
+  co_await run_vacuum(session_, block_, *vacuum);
+  co_return vacuum->is_vacuum ? "VACUUM" : "ANALYZE";
+}
+
+Task<> UtilityRunner::prepare_portal(Portal& portal) {
+  const std::shared_ptr<const CompiledStatement> compiled = portal.statement->compiled;
+  if (const auto* execute = compiled->find_node<ast::ExecuteStatement>()) {
+    co_await bind_execute_statement(portal, *execute);
+  } else if (const auto* fetch = compiled->find_node<ast::FetchStatement>()) {
+    const Cursor& cursor = session_.cursors.get_cursor(fetch->name);
+    check_result_unchanged(*compiled,
+                           {.returns_rows = true, .result_columns = cursor.get_columns()});
+    portal.execution = co_await move_cursor(*fetch);
+    portal.has_started = true;
+  } else if (const auto* show = compiled->find_node<ast::ShowStatement>()) {
+    portal.execution = std::make_unique<BufferedRows>(show_settings(*show));
+    portal.has_started = true;
+  } else if (compiled->find_node<ast::ExplainStatement>() != nullptr) {
+    portal.execution = std::make_unique<BufferedRows>(co_await explain_statement(portal));
+    portal.has_started = true;
+  }
+}
+
+Task<> UtilityRunner::declare_cursor(Portal& portal, const ast::DeclareCursorStatement& statement) {
+  if (!statement.is_holdable) block_.reject_outside_block("DECLARE CURSOR");
+  const StatementPlan& plan = *portal.statement->compiled->plan;
+  if (std::ranges::any_of(plan.ctes, &CtePlan::is_modifying) ||
+      (statement.is_holdable && plan.takes_locks)) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "DECLARE CURSOR must not contain data-modifying statements in WITH, or FOR "
+                   "UPDATE together with WITH HOLD");
+  }
+  session_.cursors.check_name_is_unused(statement.name);
+  const SettingValues& settings = session_.settings.get_values();
+  auto file =
+      session_.loop.spill_storage->create_file(create_spill_quota(settings.temp_file_limit));
+  auto cursor = std::make_shared<Cursor>(
+      statement, std::make_shared<RowSpool>(std::move(file), settings.work_memory));
+  cursor->source = std::make_shared<Portal>(
+      Portal{.statement = std::make_shared<PreparedStatement>(*portal.statement),
+             .parameters = portal.parameters,
+             .cursor = cursor.get()});
+  portals_.attach_to_savepoint(*cursor->source);
+  if (plan.takes_locks) {
+    // FETCH locks the rows, and skips those that the transaction has changed by then.
+    co_await acquire_portal_view(session_, compiler_, *cursor->source);
+    cursor->set_columns(cursor->source->statement->compiled->plan->result_columns);
+  } else {
+    // The first rows fix the snapshot. A plan that cannot be suspended would buffer the others.
+    const bool reads_all = statement.is_holdable || !can_suspend_plan(plan);
+    co_await fill_cursor(*cursor, reads_all ? kNoRowLimit : 1);
+  }
+  portals_.attach_to_savepoint(portal);
+  session_.cursors.add_cursor(statement, std::move(cursor), portal.savepoint_number);
+}
+
+Task<> UtilityRunner::fill_cursor(Cursor& cursor, size_t row_count) {
+  if (cursor.has_failed) {
+    throw SqlError(SqlState::kObjectNotInPrerequisiteState, "cursor cannot be run after its error");
+  }
+  if (!cursor.source || row_count == 0) co_return;
+  cursor.has_failed = true;
+  const std::shared_ptr<Portal> source = std::move(cursor.source);
+  co_await run_query(session_, compiler_, *source, row_count, /*is_last_statement=*/false);
+  if (source->execution) cursor.source = source;
+  cursor.has_failed = false;
+}
+
+Task<uint64_t> UtilityRunner::move_portal(const ast::FetchStatement& fetch) {
+  const std::shared_ptr<Portal> portal = portals_.get_portal(fetch.name);
+  const CompiledStatement& compiled = *portal->statement->compiled;
+  if (fetch.kind != ast::FetchStatement::Kind::kScan || fetch.count <= 0 ||
+      !compiled.returns_rows || !compiled.syntax->is_plannable()) {
+    throw SqlError(
+        SqlState::kFeatureNotSupported,
+        R"(MOVE in protocol-level portal "{}" is supported only forward and for a query)",
+        fetch.name);
+  }
+  const bool is_first_run = !portal->has_started;
+  portal->discards_rows = true;
+  try {
+    const QueryProgress progress =
+        co_await run_query(session_, compiler_, *portal, fetch.count, /*is_last_statement=*/false);
+    portal->discards_rows = false;
+    if (is_first_run) portals_.record_first_run(*portal);
+    co_return progress.row_count;
+  } catch (const SqlError&) {
+    portals_.remove_portal(fetch.name);
+    throw;
+  }
+}
+
+Task<std::unique_ptr<StatementExecution>> UtilityRunner::move_cursor(
+    const ast::FetchStatement& fetch) {
+  if (fetch.is_move && session_.cursors.find_cursor(fetch.name) == nullptr &&
+      portals_.has_named_portal(fetch.name))
+    co_return std::make_unique<SkippedRows>(co_await move_portal(fetch));
+  Cursor& cursor = session_.cursors.get_cursor(fetch.name);
+  if (cursor.source && !cursor.source->has_started &&
+      !can_suspend_plan(*cursor.source->statement->compiled->plan)) {
+    // This FETCH locks all rows, so a rollback that releases the locks must close the cursor.
+    portals_.attach_to_savepoint(*cursor.source);
+    session_.cursors.attach_to_savepoint(fetch.name, cursor.source->savepoint_number);
+  }
+  co_await fill_cursor(cursor, cursor.count_missing_rows(fetch));
+  co_return cursor.move_position(fetch);
+}
+
+std::string_view UtilityRunner::close_cursor(const ast::CloseStatement& statement) {
+  if (!statement.name) {
+    portals_.remove_all_portals();
+    session_.cursors.remove_all_cursors();
+    return "CLOSE CURSOR ALL";
+  }
+  // Throws if it does not exist.
+  std::ignore = session_.cursors.get_cursor(*statement.name);
+  session_.cursors.remove_cursor(*statement.name);
+  return "CLOSE CURSOR";
+}
+
+Task<> UtilityRunner::bind_execute_statement(Portal& portal,
+                                             const ast::ExecuteStatement& statement) {
+  PreparedStatementPtr target = compiler_.get_statement(statement.name);
+  if (target->is_evicted) co_await compiler_.restore_statement(*target);
+  if (target->compiled->syntax == nullptr || !target->compiled->syntax->is_plannable()) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "EXECUTE of a utility statement is not supported");
+  }
+  check_result_unchanged(*portal.statement->compiled, *target->compiled);
+  // The arguments can have new labels of an enum.
+  if (!compiler_.is_current(*target)) co_await compiler_.refresh_statement(*target);
+  // The arguments can call functions, but not functions that run statements of their own.
+  session_.statement_uses_tables = true;
+  std::shared_ptr<const StatementPlan> plan;
+  co_await run_binding(session_, [&](const BindingContext& context) {
+    plan = plan_execute_arguments(statement, target->compiled->parameter_types, context);
+  });
+  std::optional<Row> arguments = co_await session_.transaction.run_plan(plan);
+  portal.parameters = std::move(arguments).value_or(Row());
+  portal.statement = std::move(target);
+}
+
+Task<std::vector<Row>> UtilityRunner::explain_statement(const Portal& portal) {
+  const std::shared_ptr<const CompiledStatement> compiled = portal.statement->compiled;
+  const auto& statement = *compiled->find_node<ast::ExplainStatement>();
+  if (!block_.has_single_statement()) co_await session_.transaction.fix_snapshot();
+  Portal target{.statement = portal.statement, .parameters = portal.parameters};
+  if (const auto* execute = std::get_if<ast::ExecuteStatement>(&statement.statement->node)) {
+    target.statement = compiler_.get_statement(execute->name);
+    co_await bind_execute_statement(target, *execute);
+  }
+  co_return co_await run_explain(session_, compiler_, statement, target);
+}
+
+std::vector<Row> UtilityRunner::show_settings(const ast::ShowStatement& statement) const {
+  const auto get_value = [&](std::string_view name) {
+    return Value::from_string(session_.settings.get_setting(name));
+  };
+  if (statement.name != "all") return {Row{get_value(statement.name)}};
+  std::vector<Row> rows;
+  for (const SettingDefinition& definition : get_setting_definitions()) {
+    rows.push_back({Value::from_string(definition.name), get_value(definition.name),
+                    Value::from_string(definition.description)});
+  }
+  return rows;
+}
+
+Task<std::string_view> UtilityRunner::change_settings(const ast::SetStatement& statement) {
+  using enum ast::SetStatement::Kind;
+  if (statement.is_local) block_.warn_outside_block("SET LOCAL");
+  if (is_role_setting(statement.name)) {
+    std::optional<std::string> value;
+    if (statement.kind == kSetValue) value = absl::StrJoin(statement.values, ", ");
+    co_await change_role_setting(session_, statement.name, value, statement.is_local);
+  } else {
+    co_await authorize_setting(session_, statement.name);
+    session_.settings.apply_statement(statement);
+  }
+  // Some pools send it instead of DISCARD ALL, to keep the prepared statements.
+  if (statement.kind == kResetAll) session_.transaction.get_id_reservation().cancel_reservation();
+  co_return statement.kind == kReset || statement.kind == kResetAll ? "RESET" : "SET";
+}
+
+Task<> UtilityRunner::prepare_statement(const CompiledStatement& compiled,
+                                        const ast::PrepareStatement& statement) {
+  std::vector<DataType> parameter_types;
+  parameter_types.reserve(statement.parameter_types.size());
+  const std::vector<DescriptorPtr> entries =
+      co_await session_.catalog.find_tables(compiled.syntax->referenced_tables);
+  // As in PostgreSQL, a parameter has no type modifier.
+  for (const ast::TypeName& type : statement.parameter_types) {
+    parameter_types.emplace_back(bind_type(type, session_.create_binding_context(entries)).id);
+  }
+  compiler_.add_statement(
+      statement.name, co_await compiler_.compile_statement(
+                          compiled.source, statement.statement.get(), std::move(parameter_types),
+                          ParameterPolicy::kInferUndeclared));
+}
+
+std::string_view UtilityRunner::deallocate_statement(const ast::DeallocateStatement& statement) {
+  if (!statement.name) {
+    compiler_.remove_named_statements();
+    return "DEALLOCATE ALL";
+  }
+  if (!compiler_.remove_statement(*statement.name)) {
+    throw make_undefined_statement_error(*statement.name);
+  }
+  return "DEALLOCATE";
+}
+
+// A plan never depends on statistics.
+std::string_view UtilityRunner::discard_state(const ast::DiscardStatement& statement) {
+  using enum ast::DiscardStatement::Target;
+  if (statement.target == kPlans) return "DISCARD PLANS";
+  if (statement.target == kSequences) {
+    session_.sequence_values = {};
+    return "DISCARD SEQUENCES";
+  }
+  if (statement.target == kTemporary) return "DISCARD TEMP";
+  block_.reject_inside_block("DISCARD ALL");
+  portals_.remove_all_portals();
+  session_.cursors.remove_all_cursors();
+  compiler_.remove_named_statements();
+  session_.settings.reset_all_settings();
+  session_.transaction.get_id_reservation().cancel_reservation();
+  session_.sequence_values = {};
+  return "DISCARD ALL";
+}
+
+}  // namespace tessera

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <string_view>
+
+#include "coordinator/session/portal.h"
+#include "coordinator/state/transaction_block.h"
+
+namespace tessera {
+
+// Runs the statements that have no plan of their own, other than transaction control and COPY.
+class UtilityRunner {
+ public:
+  UtilityRunner(SessionContext& session, StatementCompiler& compiler, TransactionBlock& block,
+                PortalTable& portals)
+      : session_(session), compiler_(compiler), block_(block), portals_(portals) {}
+
+  // Runs a statement that returns no rows, and returns its command tag.
+  Task<std::string_view> run_command(const CompiledStatement& compiled, const Row& parameters);
+  // For SHOW, EXPLAIN and FETCH, computes the rows and starts `portal` with them. For EXECUTE,
+  // replaces the portal's statement by the prepared one. Does nothing for other statements.
+  Task<> prepare_portal(Portal& portal);
+  // Runs the query of `portal`, whose statement is `statement`, into a new cursor.
+  Task<> declare_cursor(Portal& portal, const ast::DeclareCursorStatement& statement);
+  // Runs FETCH or MOVE, and returns the rows that it passes.
+  Task<std::unique_ptr<StatementExecution>> move_cursor(const ast::FetchStatement& fetch);
+
+ private:
+  // Reads `row_count` more rows of the cursor's query, or all that remain.
+  Task<> fill_cursor(Cursor& cursor, size_t row_count);
+  // Runs MOVE on a portal of the protocol, and returns the number of rows that it passes.
+  Task<uint64_t> move_portal(const ast::FetchStatement& fetch);
+  Task<> bind_execute_statement(Portal& portal, const ast::ExecuteStatement& statement);
+  Task<std::vector<Row>> explain_statement(const Portal& portal);
+  [[nodiscard]] std::vector<Row> show_settings(const ast::ShowStatement& statement) const;
+  Task<std::string_view> change_settings(const ast::SetStatement& statement);
+  Task<> prepare_statement(const CompiledStatement& compiled,
+                           const ast::PrepareStatement& statement);
+  std::string_view deallocate_statement(const ast::DeallocateStatement& statement);
+  std::string_view close_cursor(const ast::CloseStatement& statement);
+  std::string_view discard_state(const ast::DiscardStatement& statement);
+
+  SessionContext& session_;
+  StatementCompiler& compiler_;
+  TransactionBlock& block_;
+  PortalTable& portals_;
+};
+
+}  // namespace tessera

@@ -1,9 +1,0 @@
-#pragma once
-
-#include "coordinator/session_context.h"
-
-namespace tessera {
-
-Task<> truncate_tables(SessionContext& session, const ast::TruncateStatement& statement);
-
-}  // namespace tessera

@@ -1,0 +1,114 @@
+#include "coordinator/events/foreign_keys/deferred_checks.h"
+
+#include <algorithm>
+
+#include "sql/executor/dml/pending_keys.h"
+#include "sql/executor/statement_execution.h"
+
+namespace tessera {
+
+QualifiedName get_referencing_table(const ReferenceChange& change) {
+  const RelationDescriptor& relation = *change.relation;
+  if (change.kind == ReferenceChange::Kind::kReferencingWrite)
+    return {relation.schema, relation.name};
+  return relation.referencing_keys[change.key_index].table;
+}
+
+void replace_key_table_name(RelationDescriptor& table, const QualifiedName& old_name,
+                            const QualifiedName& new_name) {
+  const auto replace_name = [&](QualifiedName& name) {
+    if (name == old_name) name = new_name;
+  };
+  for (ForeignKey& key : table.foreign_keys) replace_name(key.referenced_table);
+  for (auto& [owner, key] : table.referencing_keys) {
+    replace_name(owner);
+    replace_name(key.referenced_table);
+  }
+}
+
+bool DeferredChecks::is_deferred(const ReferenceChange& change) const {
+  return is_deferred(change.get_key().oid, change.get_key().timing);
+}
+
+bool DeferredChecks::is_deferred(uint32_t oid, ConstraintTiming timing) const {
+  if (timing == ConstraintTiming::kNotDeferrable) return false;
+  if (const auto mode = modes_.by_oid.find(oid); mode != modes_.by_oid.end()) return mode->second;
+  return modes_.for_all.value_or(timing == ConstraintTiming::kDeferred);
+}
+
+void DeferredChecks::reject_pending_checks(const RelationDescriptor& table,
+                                           std::string_view command) const {
+  if (std::ranges::any_of(checks_, [&](const Check& check) {
+        return !check.is_taken && check.change.relation->oid == table.oid;
+      })) {
+    throw SqlError(SqlState::kObjectInUse,
+                   R"(cannot {} "{}" because it has pending trigger events)", command, table.name)
+        .with_hint("Run SET CONSTRAINTS ALL IMMEDIATE first.");
+  }
+}
+
+void DeferredChecks::add_check(ReferenceChange change) {
+  const size_t byte_count = get_memory_size() + sizeof(Check) + tessera::get_memory_size(change);
+  if (byte_count > kDefaultStatementMemoryLimit) {
+    throw SqlError(SqlState::kOutOfMemory, "out of memory")
+        .with_detail(fmt::format("The transaction has deferred checks of more than {} bytes.",
+                                 kDefaultStatementMemoryLimit))
+        .with_hint("Run SET CONSTRAINTS ALL IMMEDIATE first, or use several transactions.");
+  }
+  checks_.push_back({.change = std::move(change), .total_byte_count = byte_count});
+}
+
+void DeferredChecks::follow_rename(const QualifiedName& old_name, const QualifiedName& new_name) {
+  // By the id and the version of the original.
+  std::map<std::pair<RelationId, uint64_t>, std::shared_ptr<RelationDescriptor>> copies;
+  for (size_t index = 0; index < checks_.size(); ++index) {
+    if (checks_[index].is_taken) continue;
+    auto& relation = checks_[index].change.relation;
+    auto& copy = copies[{relation->id, relation->version}];
+    if (!copy) {
+      copy = std::make_shared<RelationDescriptor>(*relation);
+      replace_key_table_name(*copy, old_name, new_name);
+      if (copy->get_qualified_name() == old_name) {
+        copy->schema = new_name.schema;
+        copy->name = new_name.name;
+      }
+    }
+    if (*copy != *relation) replaced_relations_.emplace_back(index, std::exchange(relation, copy));
+  }
+}
+
+std::vector<ReferenceChange> DeferredChecks::take_immediate_checks() {
+  std::vector<ReferenceChange> merged;
+  for (size_t index = 0; index < checks_.size(); ++index) {
+    const ReferenceChange& change = checks_[index].change;
+    if (checks_[index].is_taken || is_deferred(change)) continue;
+    checks_[index].is_taken = true;
+    taken_indexes_.push_back(index);
+    const auto same = std::ranges::find_if(merged, [&](const ReferenceChange& other) {
+      return other.relation->id == change.relation->id && other.kind == change.kind &&
+             other.relation->version == change.relation->version &&
+             other.key_index == change.key_index;
+    });
+    if (same == merged.end()) {
+      merged.push_back(change);
+    } else {
+      same->values.insert(change.values.begin(), change.values.end());
+      std::ranges::copy(change.spilled_values, std::back_inserter(same->spilled_values));
+    }
+  }
+  return merged;
+}
+
+void DeferredChecks::restore_mark(const Mark& mark) {
+  for (; taken_indexes_.size() > mark.taken_count; taken_indexes_.pop_back()) {
+    checks_[taken_indexes_.back()].is_taken = false;
+  }
+  for (; replaced_relations_.size() > mark.replaced_count; replaced_relations_.pop_back()) {
+    auto& [index, relation] = replaced_relations_.back();
+    checks_[index].change.relation = std::move(relation);
+  }
+  checks_.resize(mark.check_count);
+  modes_ = mark.modes;
+}
+
+}  // namespace tessera

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "coordinator/schema/catalog/descriptor_cache.h"
+#include "sql/plan/plan.h"
+#include "transaction/distributed_transaction.h"
+
+namespace tessera {
+
+struct SessionContext;
+
+// The ordinary SQL statements that enforce one foreign key. Each handles thousands of values, which
+// start with the key's columns.
+class KeyStatements {
+ public:
+  // `key` belongs to `table`, and outlives this object. `value_types` are those of each value.
+  KeyStatements(SessionContext& session, QualifiedName table, const ForeignKey& key,
+                std::vector<DataType> value_types);
+
+  // Locks the referenced row of each value FOR KEY SHARE, and returns the values that have none.
+  Task<std::vector<Row>> lock_referenced_rows(std::span<const Row> values, IsolationLevel level);
+  // Returns the plan of lock_referenced_rows for one value, with SKIP LOCKED. Returns null if it
+  // would need several requests or newer descriptors.
+  Task<std::shared_ptr<const StatementPlan>> plan_lock_attempt();
+  // Returns a value that a committed row or one of this transaction references, or null.
+  Task<const Row*> find_referenced_value(std::span<const Row> values,
+                                         IsolationLevel level = IsolationLevel::kReadCommitted);
+  // Returns a value that a row of the table has, where NULL equals NULL, or null.
+  Task<const Row*> find_stored_value(std::span<const Row> values);
+  // Whether a row that the transaction has written has `value`. With a NULL, any row counts.
+  Task<bool> has_written_row(const Row& value);
+  // Runs CASCADE, SET NULL or SET DEFAULT. For an update, each value ends with the new columns.
+  // With `has_old_snapshot`, throws 40001 if the action would miss a newer row.
+  Task<> run_action(std::span<const Row> values, bool is_update, bool has_old_snapshot);
+  // Throws 23503 if any row of the table violates the key.
+  Task<> validate_table();
+
+  // The errors (23503) for a value of the referencing and of the referenced table, which one of the
+  // statements above has returned.
+  [[nodiscard]] SqlError make_missing_row_error(const Row& value) const;
+  [[nodiscard]] SqlError make_referenced_row_error(const Row& value) const;
+
+  // Returns how many of `values` the first statement takes.
+  [[nodiscard]] size_t get_chunk_size(std::span<const Row> values) const;
+
+ private:
+  enum class Kind : uint8_t {
+    kLockReferenced,
+    kFindReferencing,
+    kFindStored,
+    kLockReferencing,
+    // The same, but skips the rows that the transaction has written.
+    kLockUnwritten,
+    kDeleteAction,
+    kUpdateAction,
+    kValidate,
+  };
+
+  // How a statement receives its values.
+  enum class Form : uint8_t {
+    // One value, with a parameter for each column.
+    kSingle,
+    // An array for each column. A key with one column is compared with ANY, in one pass.
+    kSet,
+    // The same arrays as a table, which tells the index of each value that has a row.
+    kJoin,
+  };
+
+  // Returns the indexes of the values that the statements return.
+  Task<std::vector<size_t>> run_for_values(Kind kind, std::span<const Row> values,
+                                           std::optional<IsolationLevel> level);
+  Task<std::vector<Row>> run_statement(Kind kind, Form form, Row parameters,
+                                       std::optional<IsolationLevel> level);
+  Task<> load_tables(bool bypasses_cache);
+  // DDL since load_tables can have given the names in a statement to other tables or columns.
+  [[nodiscard]] bool are_loaded_versions(std::span<const DescriptorPtr> relations) const;
+  [[nodiscard]] std::string format_statement(Kind kind, Form form) const;
+  [[nodiscard]] std::string format_action(bool is_update, Form form) const;
+  [[nodiscard]] std::string format_validation() const;
+  [[nodiscard]] std::string format_key_table() const;
+  static std::string format_operand(size_t index, Form form);
+  [[nodiscard]] std::string format_match(const RelationDescriptor& table,
+                                         std::span<const uint32_t> columns, Form form,
+                                         std::string_view comparison = "=") const;
+  [[nodiscard]] TypeId get_referenced_type(size_t index) const;
+  [[nodiscard]] std::string format_key(const RelationDescriptor& relation,
+                                       std::span<const uint32_t> columns, const Row& value) const;
+
+  SessionContext& session_;
+  QualifiedName table_name_;
+  const ForeignKey& key_;
+  std::vector<DataType> value_types_;
+  DescriptorPtr table_;
+  DescriptorPtr referenced_table_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,132 @@
+#include "coordinator/execution/speculation/transaction_speculation.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+#include "coordinator/state/session_transaction.h"
+
+namespace tessera {
+
+bool TransactionSpeculation::allows_speculation(const StatementPlan& plan) const {
+  return plan.speculation.role == SpeculationRole::kIncrement &&
+         !transaction_.is_repeatable_read() && !transaction_.has_savepoint() &&
+         policy_.allows_speculation(plan.speculation.statement_hash);
+}
+
+void TransactionSpeculation::record_results(const std::shared_ptr<const StatementPlan>& plan,
+                                            const Row& parameters, const RowBatch& batch) {
+  if (transaction_.get_distributed_transaction().count_speculative_increments() ==
+      increments_.size()) {
+    return;
+  }
+  // The row arrives in the response that reports the increment.
+  increments_.push_back({plan, parameters});
+  if (batch.get_row_count() > 0) {
+    increments_.back().returned_row.emplace(batch.get_row(0).begin(), batch.get_row(0).end());
+  }
+}
+
+void TransactionSpeculation::record_locked_write(const StatementPlan& plan) {
+  if (writes_.empty() && plan.speculation.role != SpeculationRole::kIncrement) return;
+  writes_.push_back(
+      {plan.speculation, plan.relations[0]->id, plan.command == CommandKind::kInsert});
+}
+
+Task<> TransactionSpeculation::require_exclusive_locks() {
+  for (const LockedWrite& write : writes_) {
+    if (write.traits.role != SpeculationRole::kIncrement) continue;
+    // The transaction would wait for the row while it holds locks that it has taken afterwards.
+    if (&write != &writes_.back()) policy_.record_error_risk(write.traits.statement_hash);
+    policy_.record_revalidation(write.traits.statement_hash);
+  }
+  writes_.clear();
+  if (increments_.empty()) co_return;
+  try {
+    co_await revalidate_increments();
+  } catch (const SqlError& error) {
+    if (error.sqlstate == SqlState::kDeadlockDetected) record_error();
+    throw;
+  }
+  increments_.clear();
+}
+
+Task<> TransactionSpeculation::revalidate_increments() {
+  transaction_.begin_statement();
+  co_await transaction_.get_distributed_transaction().withdraw_speculative_increments();
+  for (const SpeculativeIncrement& increment : increments_) {
+    if (co_await repeat_statement(increment)) continue;
+    record_error();
+    throw SqlError(SqlState::kSerializationFailure,
+                   "could not serialize access due to concurrent update")
+        .with_detail(fmt::format(R"(The result of an earlier UPDATE of table "{}" has changed.)",
+                                 increment.plan->relations[0]->name))
+        .with_hint("The transaction did not commit and can be retried.");
+  }
+}
+
+Task<bool> TransactionSpeculation::repeat_statement(const SpeculativeIncrement& increment) {
+  const auto execution = transaction_.start_plan(increment.plan, increment.parameters);
+  try {
+    const std::optional<Row> returned_row = co_await read_first_row(*execution);
+    co_return execution->get_affected_row_count() == 1 && returned_row == increment.returned_row;
+  } catch (const SqlError& error) {
+    // Classes 22 and 23 are data exceptions and constraint violations.
+    const std::string code(format_sqlstate(error.sqlstate));
+    if (!code.starts_with("22") && !code.starts_with("23")) throw;
+  }
+  co_return false;
+}
+
+// A cycle that the exclusive lock would have prevented has a member that waits while it holds a
+// lock that it has taken after the increment.
+void TransactionSpeculation::record_deadlock() {
+  if (writes_.size() > 1) record_error();
+}
+
+void TransactionSpeculation::record_error() {
+  for (const SpeculativeIncrement& increment : increments_) {
+    policy_.record_error(increment.plan->speculation.statement_hash);
+  }
+}
+
+// An application that changes several rows of a table after an increment can rely on that
+// increment, instead of a lock order, to prevent deadlocks. A loop over the increment's own
+// statement does not.
+void TransactionSpeculation::record_commit() {
+  struct LaterChanges {
+    RelationId relation_id = 0;
+    // 0 unless all are the same increment.
+    uint64_t statement_hash = 0;
+    bool has_several_rows = false;
+  };
+  absl::InlinedVector<LaterChanges, 4> tables;
+  for (auto write = writes_.rbegin(); write != writes_.rend(); ++write) {
+    const uint64_t hash = write->traits.statement_hash;
+    if (write->traits.role == SpeculationRole::kIncrement) {
+      if (std::ranges::any_of(tables, [hash](const LaterChanges& table) {
+            return table.has_several_rows && table.statement_hash != hash;
+          })) {
+        policy_.record_error_risk(hash);
+      } else {
+        policy_.record_commit(hash);
+      }
+    }
+    if (write->is_insert) continue;
+    auto* table = std::ranges::find(tables, write->relation_id, &LaterChanges::relation_id);
+    if (table == tables.end()) {
+      tables.push_back({write->relation_id, hash});
+    } else {
+      table->has_several_rows = true;
+      if (table->statement_hash != hash) table->statement_hash = 0;
+    }
+  }
+}
+
+void TransactionSpeculation::end_transaction(bool is_commit) {
+  if (is_commit) record_commit();
+  increments_.clear();
+  writes_.clear();
+}
+
+}  // namespace tessera

@@ -1,0 +1,188 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "coordinator/introspection/system_catalogs/system_table.h"
+#include "coordinator/schema/access_control/acl.h"
+#include "coordinator/schema/catalog/descriptor_cache.h"
+
+namespace tessera {
+
+inline constexpr uint32_t kSystemSchemaOid = 11;
+
+// The OIDs of the catalogs that pg_depend and pg_description refer to.
+inline constexpr uint32_t kTypeCatalogOid = 1247;
+inline constexpr uint32_t kRelationCatalogOid = 1259;
+inline constexpr uint32_t kDefaultCatalogOid = 2604;
+inline constexpr uint32_t kConstraintCatalogOid = 2606;
+inline constexpr uint32_t kSchemaCatalogOid = 2615;
+inline constexpr uint32_t kRuleCatalogOid = 2618;
+inline constexpr uint32_t kExtensionCatalogOid = 3079;
+
+struct SchemaObject {
+  uint32_t oid = 0;
+  std::string_view name;
+  // Null for a system schema.
+  const RelationDescriptor* descriptor = nullptr;
+
+  [[nodiscard]] uint32_t get_owner_oid() const {
+    return descriptor == nullptr ? kBootstrapRoleOid : tessera::get_owner_oid(*descriptor);
+  }
+};
+
+// A row of pg_class.
+struct RelationObject {
+  // The characters are those of pg_class.relkind.
+  enum class Kind : char { kTable = 'r', kIndex = 'i', kSequence = 'S', kView = 'v' };
+
+  uint32_t oid = 0;
+  std::string_view name;
+  const SchemaObject* schema = nullptr;
+  Kind kind = Kind::kTable;
+  // For an index, that of its table.
+  const RelationDescriptor* descriptor = nullptr;
+  // Set for an index, which can be a primary key.
+  const IndexDescriptor* index = nullptr;
+
+  [[nodiscard]] bool is_system() const { return schema->descriptor == nullptr; }
+  [[nodiscard]] bool is_primary_key() const { return oid == descriptor->primary_key_oid; }
+  [[nodiscard]] bool has_rows() const { return kind == Kind::kTable || kind == Kind::kView; }
+  [[nodiscard]] bool has_indexes() const {
+    return !descriptor->primary_key.empty() || !descriptor->indexes.empty();
+  }
+  // PostgreSQL implements foreign keys with triggers, and psql shows none without this flag.
+  [[nodiscard]] bool has_triggers() const {
+    return !descriptor->foreign_keys.empty() || !descriptor->referencing_keys.empty();
+  }
+  // For a view: pg_rewrite.oid.
+  [[nodiscard]] uint32_t get_rule_oid() const { return oid + 1; }
+  // The size of the descriptor's `columns` without tableoid.
+  [[nodiscard]] uint32_t count_columns() const {
+    return descriptor->columns.size() - (is_system() && kind == Kind::kTable ? 1 : 0);
+  }
+};
+
+struct ConstraintObject {
+  // The characters are those of pg_constraint.contype.
+  enum class Kind : char { kCheck = 'c', kForeignKey = 'f', kPrimaryKey = 'p', kUnique = 'u' };
+
+  uint32_t oid = 0;
+  std::string_view name;
+  Kind kind = Kind::kCheck;
+  const RelationObject* table = nullptr;
+  // The index of a key, or the one that a foreign key references.
+  const RelationObject* index = nullptr;
+  const CheckConstraint* check = nullptr;
+  const ForeignKey* foreign_key = nullptr;
+  const RelationObject* referenced_table = nullptr;
+
+  [[nodiscard]] ConstraintTiming get_timing() const {
+    if (kind == Kind::kUnique) return index->index->timing;
+    return foreign_key == nullptr ? ConstraintTiming::kNotDeferrable : foreign_key->timing;
+  }
+};
+
+// A column's DEFAULT or GENERATED expression.
+struct DefaultObject {
+  uint32_t oid = 0;
+  const RelationObject* table = nullptr;
+  uint32_t column_index = 0;
+};
+
+struct TypeObject {
+  uint32_t oid = 0;
+  std::string_view name;
+  const SchemaObject* schema = nullptr;
+  TypeId id = TypeId::kNone;
+  // Set for an enum, but not for its array.
+  const RelationDescriptor* descriptor = nullptr;
+};
+
+struct CachedRows {
+  // Null until a statement has needed all rows.
+  std::shared_ptr<const SystemRows> rows;
+  // How often the rows of only a few relations have been written instead.
+  int partial_write_count = 0;
+  // For SystemTable::shows_statistics: StatisticsCache::get_sample_count before `rows` were
+  // written.
+  uint64_t sample_count = 0;
+};
+
+// Objects with stable addresses, in the order of their OIDs.
+template <typename Object>
+using ObjectMap = std::map<uint32_t, Object>;
+
+template <typename Object>
+const Object* find_object(const ObjectMap<Object>& objects, int64_t oid) {
+  const auto entry = objects.find(oid);
+  return entry == objects.end() ? nullptr : &entry->second;
+}
+
+// The objects of one database at one time, built-in ones included, as PostgreSQL's catalogs divide
+// them. Lookups return null if there is no such object. Only `cached_rows` changes.
+class CatalogSnapshot {
+ public:
+  // `entries` are all entries of the database.
+  explicit CatalogSnapshot(std::vector<DescriptorPtr> entries);
+  CatalogSnapshot(const CatalogSnapshot&) = delete;
+  CatalogSnapshot& operator=(const CatalogSnapshot&) = delete;
+
+  [[nodiscard]] const std::vector<DescriptorPtr>& get_entries() const { return entries_; }
+  [[nodiscard]] std::span<const DescriptorPtr> get_enum_entries() const { return enum_entries_; }
+  [[nodiscard]] const SchemaObject* find_schema(std::string_view name) const;
+  [[nodiscard]] const RelationObject* find_relation(std::string_view schema,
+                                                    std::string_view name) const;
+  [[nodiscard]] const TypeObject* find_type(std::string_view schema, std::string_view name) const;
+  // Returns the sequence of a serial or identity column.
+  [[nodiscard]] const RelationObject* find_identity_sequence(const RelationObject& table,
+                                                             std::string_view column_name) const;
+
+  ObjectMap<SchemaObject> schemas;
+  ObjectMap<RelationObject> relations;
+  ObjectMap<ConstraintObject> constraints;
+  ObjectMap<TypeObject> types;
+  std::vector<DefaultObject> defaults;
+  // By table, SessionCatalog::get_scope_id and revision of the roles.
+  mutable absl::flat_hash_map<std::tuple<RelationId, uint64_t, uint64_t>, CachedRows> cached_rows;
+
+ private:
+  using NameKey = std::pair<std::string_view, std::string_view>;
+
+  void add_schema(SchemaObject schema);
+  const RelationObject& add_relation(RelationObject relation);
+  void add_type(TypeId id, const SchemaObject* schema, const RelationDescriptor* descriptor);
+  void add_entry(const DescriptorPtr& entry);
+  void add_table(const RelationObject& table);
+  void add_index(const RelationObject& table, const IndexDescriptor& index);
+  void add_foreign_key(const RelationObject& table, const ForeignKey& key);
+
+  std::vector<DescriptorPtr> entries_;
+  std::vector<DescriptorPtr> enum_entries_;
+  std::deque<IndexDescriptor> primary_keys_;
+  absl::flat_hash_map<std::string_view, const SchemaObject*> schemas_by_name_;
+  absl::flat_hash_map<NameKey, const RelationObject*> relations_by_name_;
+  absl::flat_hash_map<NameKey, const TypeObject*> types_by_name_;
+  absl::flat_hash_set<uint32_t> default_oids_;
+};
+
+// Returns an OID for part `number` of the object `owner_oid`, which has none of its own, and adds
+// it to `used_oids`. It depends on the other objects only if their hashes collide.
+uint32_t derive_oid(uint32_t owner_oid, uint64_t number, absl::flat_hash_set<uint32_t>& used_oids);
+
+// PostgreSQL does not show the nextval call of an identity column.
+inline bool has_visible_default(const ColumnDescriptor& column) {
+  return !column.default_expression.empty() && !column.is_dropped &&
+         column.identity == ColumnIdentity::kNone;
+}
+
+// Returns the columns of those keys of `index` that are not expressions.
+std::vector<uint32_t> list_key_columns(const IndexDescriptor& index);
+
+}  // namespace tessera

@@ -1,0 +1,218 @@
+// The catalogs that refer to objects of any kind. pg_dump orders its output by pg_depend.
+
+#include "coordinator/introspection/system_catalogs/object_definitions.h"
+#include "coordinator/schema/catalog/stored_sql.h"
+#include "sql/binder/view_binder.h"
+#include "sql/parser/ast_schema_change.h"
+#include "sql/parser/parser.h"
+#include "sql/plan/speculative_update.h"
+#include "sql/plan/stored_text.h"
+
+namespace tessera {
+namespace {
+
+// The values of pg_depend.deptype.
+constexpr char kNormal = 'n';
+constexpr char kAutomatic = 'a';
+constexpr char kInternal = 'i';
+
+struct ObjectAddress {
+  uint32_t catalog_oid = 0;
+  uint32_t oid = 0;
+  uint32_t column_number = 0;
+};
+
+ObjectAddress get_address(const RelationObject& relation) {
+  return {kRelationCatalogOid, relation.oid};
+}
+
+class DependencyWriter {
+ public:
+  DependencyWriter(const CatalogReader& catalog, SystemRows& rows)
+      : catalog_(catalog), objects_(catalog.get_objects()), rows_(rows) {}
+
+  void write_dependencies() {
+    for (const auto& [oid, type] : objects_.types) {
+      if (type.descriptor == nullptr) continue;
+      const ObjectAddress address{kTypeCatalogOid, oid};
+      add_row(address, {kSchemaCatalogOid, type.schema->oid}, kNormal);
+      add_row({kTypeCatalogOid, get_type_oid(get_array_type(type.id))}, address, kInternal);
+    }
+    for (const auto& [oid, relation] : objects_.relations) {
+      if (!relation.is_system()) add_relation(relation);
+    }
+    for (const auto& [oid, constraint] : objects_.constraints) add_constraint(constraint);
+    for (const auto& [oid, table, column] : objects_.defaults) {
+      const ColumnDescriptor& definition = table->descriptor->columns[column];
+      const ObjectAddress address{kDefaultCatalogOid, oid};
+      add_columns(address, table->oid, {column}, definition.is_generated ? kInternal : kAutomatic);
+      add_named_objects(address, *table->descriptor, definition.default_expression);
+    }
+  }
+
+ private:
+  void add_row(ObjectAddress dependent, ObjectAddress referenced, char kind) {
+    rows_.add_values({dependent.catalog_oid, dependent.oid, dependent.column_number,
+                      referenced.catalog_oid, referenced.oid, referenced.column_number, kind});
+  }
+
+  // Without `columns`, the dependency is on the whole relation.
+  void add_columns(ObjectAddress dependent, uint32_t relation_oid,
+                   const std::vector<uint32_t>& columns, char kind) {
+    if (columns.empty()) add_row(dependent, {kRelationCatalogOid, relation_oid}, kind);
+    for (const uint32_t column : columns) {
+      add_row(dependent, {kRelationCatalogOid, relation_oid, column + 1}, kind);
+    }
+  }
+
+  void add_named_objects(ObjectAddress dependent, const RelationDescriptor& owner,
+                         std::string_view text) {
+    for (const RelationObject* relation : list_named_relations(catalog_, owner, text))
+      add_row(dependent, get_address(*relation), kNormal);
+    for (const ObjectReference& reference : owner.references) {
+      if (reference.enum_type != TypeId::kNone && mentions_object(text, reference.oid))
+        add_row(dependent, {kTypeCatalogOid, reference.oid}, kNormal);
+    }
+  }
+
+  void add_relation(const RelationObject& relation) {
+    const RelationDescriptor& descriptor = *relation.descriptor;
+    if (const IndexDescriptor* index = relation.index) {
+      if (index->is_constraint) {
+        add_row(get_address(relation), {kConstraintCatalogOid, relation.oid + 1}, kInternal);
+      } else {
+        add_columns(get_address(relation), descriptor.oid, list_key_columns(*index), kAutomatic);
+      }
+      return;
+    }
+    add_row(get_address(relation), {kSchemaCatalogOid, relation.schema->oid}, kNormal);
+    if (relation.kind == RelationObject::Kind::kView) add_view(relation);
+    for (uint32_t index = 0; index < descriptor.columns.size(); ++index) {
+      const ColumnDescriptor& column = descriptor.columns[index];
+      if (column.is_dropped) continue;
+      if (is_defined_type(column.type.id)) {
+        add_row({kRelationCatalogOid, relation.oid, index + 1},
+                {kTypeCatalogOid, get_type_oid(column.type.id)}, kNormal);
+      }
+    }
+    for (const std::string& name : descriptor.owned_sequences) {
+      const RelationObject* owned = objects_.find_relation(relation.schema->name, name);
+      if (owned == nullptr) continue;
+      const std::optional<SequenceDefinition>& sequence = owned->descriptor->sequence;
+      if (!sequence || sequence->owner_table != descriptor.name) continue;
+      if (const std::optional<uint32_t> index = descriptor.find_column(sequence->owner_column)) {
+        add_columns(get_address(*owned), relation.oid, {*index},
+                    is_identity_sequence(descriptor, *owned->descriptor) ? kInternal : kAutomatic);
+      }
+    }
+  }
+
+  void add_view(const RelationObject& view) {
+    const ObjectAddress rule{kRuleCatalogOid, view.get_rule_oid()};
+    add_row(rule, get_address(view), kInternal);
+    add_named_objects(rule, *view.descriptor, view.descriptor->view_query);
+    BindingContext context = catalog_.create_binding_context();
+    context.tables = objects_.get_entries();
+    for (const ViewSource& source : view.descriptor->view_sources) {
+      const auto* table = objects_.find_relation(source.relation.schema, source.relation.name);
+      if (table == nullptr) continue;
+      add_columns(rule, table->oid, source.used_columns, kNormal);
+      if (depends_on_primary_key(context, *view.descriptor, *table->descriptor)) {
+        add_row(rule, {kConstraintCatalogOid, table->descriptor->primary_key_oid + 1}, kNormal);
+      }
+    }
+  }
+
+  void add_constraint(const ConstraintObject& constraint) {
+    const ObjectAddress address{kConstraintCatalogOid, constraint.oid};
+    add_columns(address, constraint.table->oid, list_constraint_columns(constraint), kAutomatic);
+    if (constraint.check != nullptr)
+      add_named_objects(address, *constraint.table->descriptor, constraint.check->expression);
+    if (constraint.foreign_key == nullptr) return;
+    add_columns(address, constraint.referenced_table->oid,
+                constraint.foreign_key->referenced_columns, kNormal);
+    if (constraint.index != nullptr) add_row(address, get_address(*constraint.index), kNormal);
+  }
+
+  const CatalogReader& catalog_;
+  const CatalogSnapshot& objects_;
+  SystemRows& rows_;
+};
+
+void write_dependencies(const CatalogReader& catalog, SystemRows& rows) {
+  DependencyWriter(catalog, rows).write_dependencies();
+}
+
+void write_descriptions(const CatalogReader& catalog, SystemRows& rows) {
+  const CatalogSnapshot& objects = catalog.get_objects();
+  for (const DescriptorPtr& entry : objects.get_entries()) {
+    const bool is_schema = entry->kind == RelationKind::kSchema;
+    for (const auto& [oid, comment] : entry->comments) {
+      const uint32_t catalog_oid = is_schema && oid == entry->oid      ? kSchemaCatalogOid
+                                   : is_schema                         ? kExtensionCatalogOid
+                                   : objects.types.contains(oid)       ? kTypeCatalogOid
+                                   : objects.constraints.contains(oid) ? kConstraintCatalogOid
+                                                                       : kRelationCatalogOid;
+      rows.add_values({oid, catalog_oid, 0, comment});
+    }
+    if (is_schema && entry->name == "public" && !entry->comments.contains(entry->oid)) {
+      rows.add_values({entry->oid, kSchemaCatalogOid, 0, "standard public schema"});
+    }
+    for (size_t index = 0; index < entry->columns.size(); ++index) {
+      const ColumnDescriptor& column = entry->columns[index];
+      if (column.comment.empty() || column.is_dropped) continue;
+      rows.add_values({entry->oid, kRelationCatalogOid, index + 1, column.comment});
+    }
+  }
+}
+
+template <bool kHasNames>
+void write_labels(const CatalogReader& catalog, SystemRows& rows) {
+  using enum ast::LabelStatement::Property;
+  for (const auto& [oid, table] : catalog.get_objects().relations) {
+    if (table.kind != RelationObject::Kind::kTable || table.is_system()) continue;
+    const RelationDescriptor* entry = table.descriptor;
+    const auto add_label = [&](size_t column_number, ast::LabelStatement::Property property) {
+      rows.add_values({oid, kRelationCatalogOid, column_number});
+      rows.set_fields({{"provider", ast::kLabelProvider},
+                       {"label", ast::kLabels[static_cast<size_t>(property)]}});
+      if (!kHasNames) return;
+      std::string name = catalog.format_relation(table);
+      if (column_number != 0) name += '.' + entry->columns[column_number - 1].name;
+      rows.set_fields({{"objtype", column_number == 0 ? "table" : "column"},
+                       {"objnamespace", table.schema->oid},
+                       {"objname", name}});
+    };
+    if (entry->placement.is_reference) add_label(0, kReferenceTable);
+    if (has_speculation_option(*entry)) add_label(0, kSpeculativeTable);
+    if (entry->is_hash_distributed())
+      add_label(entry->placement.distribution_column + 1, kDistributionColumn);
+    for (size_t index = 0; index < entry->columns.size(); ++index) {
+      const ColumnDescriptor& column = entry->columns[index];
+      if (column.is_escrow && !column.is_dropped && !entry->is_key_column(index))
+        add_label(index + 1, kEscrowColumn);
+    }
+  }
+}
+
+}  // namespace
+
+void add_dependency_catalogs(SystemTableList& list) {
+  list.add_catalog(
+      2608, "pg_depend",
+      "classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4, "
+      "deptype char",
+      write_dependencies);
+  list.add_catalog(2609, "pg_description",
+                   "objoid oid, classoid oid, objsubid int4, description text", write_descriptions);
+  list.add_catalog(3596, "pg_seclabel",
+                   "objoid oid, classoid oid, objsubid int4, provider text, label text",
+                   write_labels<false>);
+  list.add_view(
+      kSystemSchemaName, "pg_seclabels",
+      "objoid oid, classoid oid, objsubid int4, objtype text, objnamespace oid, objname text, "
+      "provider text, label text",
+      write_labels<true>);
+}
+
+}  // namespace tessera

@@ -1,0 +1,49 @@
+#include "coordinator/introspection/system_catalogs/dump_consistency.h"
+
+#include "sql/plan/stored_text.h"
+
+namespace tessera {
+namespace {
+
+bool is_same_column(const ColumnDescriptor& left, const ColumnDescriptor& right) {
+  if (left.is_dropped || right.is_dropped) return left.is_dropped == right.is_dropped;
+  return left.name == right.name && get_type_oid(left.type.id) == get_type_oid(right.type.id);
+}
+
+bool has_same_rows(const CatalogSnapshot& objects, const RelationDescriptor& table,
+                   bool allows_added_columns) {
+  const RelationObject* old_table = objects.find_relation(table.schema, table.name);
+  if (old_table == nullptr || old_table->oid != table.oid) return false;
+  const std::vector<ColumnDescriptor>& old_columns = old_table->descriptor->columns;
+  const auto [old_end, end] = std::ranges::mismatch(old_columns, table.columns, is_same_column);
+  return old_end == old_columns.end() && (allows_added_columns || end == table.columns.end());
+}
+
+}  // namespace
+
+Task<std::vector<ResultColumn>> resolve_dumped_columns(SessionContext& session,
+                                                       const CompiledStatement& compiled) {
+  session.transaction.begin_statement();
+  const auto catalog = co_await session.system_catalog.load_transaction_catalog();
+  const auto* copy = compiled.find_node<ast::CopyStatement>();
+  const bool has_column_list = copy != nullptr && !copy->columns.empty();
+  for (const DescriptorPtr& table : compiled.relations) {
+    if (table->kind != RelationKind::kTable ||
+        has_same_rows(*catalog->objects, *table, has_column_list)) {
+      continue;
+    }
+    throw SqlError(SqlState::kSerializationFailure,
+                   R"(could not serialize access: table "{}" was altered after the snapshot)",
+                   table->name);
+  }
+  std::vector<ResultColumn> columns = compiled.plan->result_columns;
+  for (ResultColumn& column : columns) {
+    if (find_base_enum(column.type.id) == TypeId::kNone) continue;
+    // A stored label is the same position in all versions of its enum.
+    if (const auto* type = find_object(catalog->objects->types, get_type_oid(column.type.id)))
+      column.type = type->id;
+  }
+  co_return columns;
+}
+
+}  // namespace tessera

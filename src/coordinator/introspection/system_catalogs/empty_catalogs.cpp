@@ -1,0 +1,144 @@
+// The catalogs of the kinds of object that do not exist here. Clients query them nevertheless.
+
+#include "coordinator/introspection/system_catalogs/system_table.h"
+
+namespace tessera {
+
+void add_empty_catalogs(SystemTableList& list) {
+  list.add_catalog(
+      2600, "pg_aggregate",
+      "aggfnoid regproc, aggkind char, aggnumdirectargs int2, aggtransfn regproc, "
+      "aggfinalfn regproc, aggcombinefn regproc, aggserialfn regproc, aggdeserialfn regproc, "
+      "aggmtransfn regproc, aggminvtransfn regproc, aggmfinalfn regproc, aggfinalextra bool, "
+      "aggmfinalextra bool, aggfinalmodify char, aggmfinalmodify char, aggsortop oid, "
+      "aggtranstype oid, aggtransspace int4, aggmtranstype oid, aggmtransspace int4, "
+      "agginitval text, aggminitval text");
+  list.add_catalog(
+      2602, "pg_amop",
+      "oid oid, amopfamily oid, amoplefttype oid, amoprighttype oid, amopstrategy int2, "
+      "amoppurpose char, amopopr oid, amopmethod oid, amopsortfamily oid");
+  list.add_catalog(
+      2603, "pg_amproc",
+      "oid oid, amprocfamily oid, amproclefttype oid, amprocrighttype oid, amprocnum int2, "
+      "amproc regproc");
+  list.add_catalog(
+      2605, "pg_cast",
+      "oid oid, castsource oid, casttarget oid, castfunc oid, castcontext char, castmethod char");
+  list.add_catalog(2607, "pg_conversion",
+                   "oid oid, conname name, connamespace oid, conowner oid, conforencoding int4, "
+                   "contoencoding int4, conproc regproc, condefault bool");
+  list.add_catalog(
+      826, "pg_default_acl",
+      "oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype char, defaclacl _aclitem");
+  list.add_catalog(
+      3466, "pg_event_trigger",
+      "oid oid, evtname name, evtevent name, evtowner oid, evtfoid oid, evtenabled char, "
+      "evttags _text");
+  list.add_catalog(
+      2328, "pg_foreign_data_wrapper",
+      "oid oid, fdwname name, fdwowner oid, fdwhandler oid, fdwvalidator oid, fdwacl _aclitem, "
+      "fdwoptions _text");
+  list.add_catalog(
+      1417, "pg_foreign_server",
+      "oid oid, srvname name, srvowner oid, srvfdw oid, srvtype text, srvversion text, "
+      "srvacl _aclitem, srvoptions _text");
+  list.add_catalog(3118, "pg_foreign_table", "ftrelid oid, ftserver oid, ftoptions _text");
+  list.add_catalog(2611, "pg_inherits",
+                   "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool");
+  list.add_catalog(3394, "pg_init_privs",
+                   "objoid oid, classoid oid, objsubid int4, privtype char, initprivs _aclitem");
+  list.add_catalog(2613, "pg_largeobject", "loid oid, pageno int4, data bytea");
+  list.add_catalog(2995, "pg_largeobject_metadata", "oid oid, lomowner oid, lomacl _aclitem");
+  list.add_catalog(2753, "pg_opfamily",
+                   "oid oid, opfmethod oid, opfname name, opfnamespace oid, opfowner oid");
+  list.add_catalog(
+      3350, "pg_partitioned_table",
+      "partrelid oid, partstrat char, partnatts int2, partdefid oid, partattrs int2vector, "
+      "partclass oidvector, partcollation oidvector, partexprs pg_node_tree");
+  list.add_catalog(
+      3256, "pg_policy",
+      "oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles _oid, "
+      "polqual pg_node_tree, polwithcheck pg_node_tree");
+  list.add_catalog(
+      6104, "pg_publication",
+      "oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool, "
+      "pubdelete bool, pubtruncate bool, pubviaroot bool");
+  list.add_catalog(6237, "pg_publication_namespace", "oid oid, pnpubid oid, pnnspid oid");
+  list.add_catalog(6106, "pg_publication_rel",
+                   "oid oid, prpubid oid, prrelid oid, prqual pg_node_tree, prattrs int2vector");
+  list.add_catalog(
+      3541, "pg_range",
+      "rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid, rngsubopc oid, "
+      "rngcanonical regproc, rngsubdiff regproc");
+  list.add_catalog(1214, "pg_shdepend",
+                   "dbid oid, classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, "
+                   "deptype char");
+  list.add_catalog(3592, "pg_shseclabel", "objoid oid, classoid oid, provider text, label text");
+  list.add_catalog(
+      3381, "pg_statistic_ext",
+      "oid oid, stxrelid oid, stxname name, stxnamespace oid, stxowner oid, stxstattarget int4, "
+      "stxkeys int2vector, stxkind _char, stxexprs pg_node_tree");
+  list.add_catalog(
+      6100, "pg_subscription",
+      "oid oid, subdbid oid, subskiplsn text, subname name, subowner oid, subenabled bool, "
+      "subbinary bool, substream bool, subtwophasestate char, subdisableonerr bool, "
+      "subconninfo text, subslotname name, subsynccommit text, subpublications _text");
+  list.add_catalog(6102, "pg_subscription_rel",
+                   "srsubid oid, srrelid oid, srsubstate char, srsublsn text");
+  list.add_catalog(3576, "pg_transform",
+                   "oid oid, trftype oid, trflang oid, trffromsql regproc, trftosql regproc");
+  list.add_catalog(
+      2620, "pg_trigger",
+      "oid oid, tgrelid oid, tgparentid oid, tgname name, tgfoid oid, tgtype int2, "
+      "tgenabled char, tgisinternal bool, tgconstrrelid oid, tgconstrindid oid, "
+      "tgconstraint oid, tgdeferrable bool, tginitdeferred bool, tgnargs int2, "
+      "tgattr int2vector, tgargs bytea, tgqual pg_node_tree, tgoldtable name, tgnewtable name");
+  list.add_catalog(3602, "pg_ts_config",
+                   "oid oid, cfgname name, cfgnamespace oid, cfgowner oid, cfgparser oid");
+  list.add_catalog(3600, "pg_ts_dict",
+                   "oid oid, dictname name, dictnamespace oid, dictowner oid, dicttemplate oid, "
+                   "dictinitoption text");
+  list.add_catalog(3601, "pg_ts_parser",
+                   "oid oid, prsname name, prsnamespace oid, prsstart regproc, prstoken regproc, "
+                   "prsend regproc, prsheadline regproc, prslextype regproc");
+  list.add_catalog(
+      3764, "pg_ts_template",
+      "oid oid, tmplname name, tmplnamespace oid, tmplinit regproc, tmpllexize regproc");
+  list.add_catalog(1418, "pg_user_mapping", "oid oid, umuser oid, umserver oid, umoptions _text");
+  list.add_view(
+      kSystemSchemaName, "pg_matviews",
+      "schemaname name, matviewname name, matviewowner name, tablespace name, hasindexes bool, "
+      "ispopulated bool, definition text");
+  list.add_view(kSystemSchemaName, "pg_policies",
+                "schemaname name, tablename name, policyname name, permissive text, roles _name, "
+                "cmd text, qual text, with_check text");
+  list.add_view(kSystemSchemaName, "pg_prepared_xacts",
+                "transaction xid, gid text, prepared timestamptz, owner name, database name");
+  list.add_view(kSystemSchemaName, "pg_publication_tables",
+                "pubname name, schemaname name, tablename name, attnames _name, rowfilter text");
+  list.add_view(kSystemSchemaName, "pg_rules",
+                "schemaname name, tablename name, rulename name, definition text");
+  list.add_view(kSystemSchemaName, "pg_user_mappings",
+                "umid oid, srvid oid, srvname name, umuser oid, usename name, umoptions _text");
+  list.add_catalog(6243, "pg_parameter_acl", "oid oid, parname text, paracl _aclitem");
+  list.add_view(
+      kInformationSchemaName, "domains",
+      "domain_catalog name, domain_schema name, domain_name name, data_type varchar, "
+      "character_maximum_length int4, character_octet_length int4, character_set_catalog name, "
+      "character_set_schema name, character_set_name name, collation_catalog name, "
+      "collation_schema name, collation_name name, numeric_precision int4, "
+      "numeric_precision_radix int4, numeric_scale int4, datetime_precision int4, "
+      "interval_type varchar, interval_precision int4, domain_default varchar, "
+      "udt_catalog name, udt_schema name, udt_name name, scope_catalog name, scope_schema name, "
+      "scope_name name, maximum_cardinality int4, dtd_identifier name");
+  list.add_view(
+      kInformationSchemaName, "triggers",
+      "trigger_catalog name, trigger_schema name, trigger_name name, "
+      "event_manipulation varchar, event_object_catalog name, event_object_schema name, "
+      "event_object_table name, action_order int4, action_condition varchar, "
+      "action_statement varchar, action_orientation varchar, action_timing varchar, "
+      "action_reference_old_table name, action_reference_new_table name, "
+      "action_reference_old_row name, action_reference_new_row name, created timestamptz");
+}
+
+}  // namespace tessera

@@ -1,0 +1,59 @@
+#include "coordinator/introspection/system_catalogs/operator_classes.h"
+
+namespace tessera {
+namespace {
+
+using enum TypeId;
+
+// Built-in objects have OIDs below 16384, and those of functions end before this one.
+constexpr uint32_t kFirstClassOid = 15000;
+
+struct OperatorClass {
+  std::string name;
+  TypeId type = kNone;
+  bool is_default = true;
+};
+
+const std::vector<OperatorClass>& get_operator_classes() {
+  static const std::vector<OperatorClass> kClasses = [] {
+    std::vector<OperatorClass> classes = {{"array_ops", kAnyArray}, {"enum_ops", kAnyEnum}};
+    for (const TypeInfo& type : get_all_types()) {
+      if (!is_column_type(type.id) || !is_comparable_type(type.id) || is_array_type(type.id))
+        continue;
+      const bool is_varchar = type.id == kVarchar;
+      classes.push_back(
+          {fmt::format("{}_ops", type.name), is_varchar ? kText : type.id, !is_varchar});
+      if (is_varchar || type.id == kText || type.id == kBpchar || type.id == kCitext)
+        classes.push_back({fmt::format("{}_pattern_ops", type.name), classes.back().type, false});
+    }
+    return classes;
+  }();
+  return kClasses;
+}
+
+}  // namespace
+
+uint32_t get_operator_class_oid(const IndexKey& key, TypeId type) {
+  const TypeId class_type = is_array_type(type)  ? kAnyArray
+                            : is_enum_type(type) ? kAnyEnum
+                            : type == kVarchar   ? kText
+                                                 : type;
+  const std::vector<OperatorClass>& classes = get_operator_classes();
+  const auto match = std::ranges::find_if(classes, [&](const OperatorClass& candidate) {
+    return key.operator_class.empty() ? candidate.is_default && candidate.type == class_type
+                                      : candidate.name == key.operator_class;
+  });
+  return match == classes.end() ? 0 : kFirstClassOid + (match - classes.begin());
+}
+
+void write_operator_classes(const CatalogReader& /*catalog*/, SystemRows& rows) {
+  uint32_t oid = kFirstClassOid;
+  for (const auto& [name, type, is_default] : get_operator_classes()) {
+    rows.add_row({{"oid", oid++},
+                  {"opcname", name},
+                  {"opcintype", get_type_oid(type)},
+                  {"opcdefault", is_default}});
+  }
+}
+
+}  // namespace tessera

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "coordinator/introspection/system_catalogs/catalog_reader.h"
+
+// pg_opclass, with the B-tree classes that an index key can have.
+namespace tessera {
+
+// Returns the OID of the class of an index key with values of `type`.
+uint32_t get_operator_class_oid(const IndexKey& key, TypeId type);
+void write_operator_classes(const CatalogReader& catalog, SystemRows& rows);
+
+}  // namespace tessera

@@ -1,0 +1,225 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+
+#include "coordinator/introspection/system_catalogs/catalog_functions.h"
+#include "coordinator/introspection/system_catalogs/oid_aliases.h"
+#include "coordinator/schema/access_control/role_directory.h"
+#include "coordinator/state/session_context.h"
+#include "sql/functions/quoting.h"
+#include "types/array.h"
+
+namespace tessera {
+namespace {
+
+using enum TypeId;
+
+struct PrivilegeFunction {
+  std::string_view name;
+  // How the object is named.
+  TypeId alias_type;
+  // Each is surrounded by spaces.
+  std::string_view privileges;
+  bool has_column = false;
+};
+
+constexpr std::string_view kColumnPrivileges = " SELECT INSERT UPDATE REFERENCES ";
+constexpr PrivilegeFunction kFunctions[] = {
+    {"has_table_privilege", kRegclass, " SELECT INSERT UPDATE DELETE TRUNCATE REFERENCES TRIGGER "},
+    {"has_any_column_privilege", kRegclass, kColumnPrivileges},
+    {"has_column_privilege", kRegclass, kColumnPrivileges, true},
+    {"has_sequence_privilege", kRegclass, " USAGE SELECT UPDATE "},
+    {"has_schema_privilege", kRegnamespace, " CREATE USAGE "},
+    {"has_type_privilege", kRegtype, " USAGE "},
+    {"has_function_privilege", kRegprocedure, " EXECUTE "},
+    {"has_database_privilege", kNone, " CREATE CONNECT TEMPORARY TEMP "},
+    {"pg_has_role", kRegrole, " MEMBER USAGE "},
+};
+
+const PrivilegeFunction& get_privilege_function(const CatalogCall& call) {
+  return *std::ranges::find(kFunctions, call.function.name, &PrivilegeFunction::name);
+}
+
+struct RequestedPrivilege {
+  std::string name;
+  bool needs_grant_option = false;
+};
+
+// Parses the last argument of `call`.
+std::vector<RequestedPrivilege> parse_privileges(const CatalogCall& call) {
+  const std::string_view valid_names = get_privilege_function(call).privileges;
+  const std::string text = absl::AsciiStrToUpper(std::string(call.arguments.back().get_string()));
+  std::vector<RequestedPrivilege> privileges;
+  for (auto word : absl::StrSplit(text, ',')) {
+    word = absl::StripAsciiWhitespace(word);
+    const bool needs_grant_option =
+        absl::ConsumeSuffix(&word, " WITH GRANT OPTION") ||
+        (call.function.name == "pg_has_role" && absl::ConsumeSuffix(&word, " WITH ADMIN OPTION"));
+    const std::string name(word);
+    if (valid_names.find(' ' + name + ' ') == std::string_view::npos) {
+      throw SqlError(SqlState::kInvalidParameterValue, R"(unrecognized privilege type: "{}")",
+                     name);
+    }
+    privileges.push_back({name, needs_grant_option});
+  }
+  return privileges;
+}
+
+// Returns the rights of the role in the first argument, unless that is at `object_index`.
+RoleRights compute_rights(const CatalogCall& call, size_t object_index) {
+  const CatalogReader& catalog = call.catalog;
+  if (object_index == 0) return catalog.compute_rights(catalog.get_current_role_oid());
+  if (call.function.argument_types[0] == kOid)
+    return catalog.compute_rights(call.get_object_oid(0, kRegrole));
+  const std::string_view name = call.arguments[0].get_string();
+  return catalog.compute_rights(name == "public" ? kPublicRoleOid
+                                                 : catalog.get_roles().get_role(name).oid());
+}
+
+bool has_any_privilege(const RoleRights& rights, const RelationDescriptor& entry,
+                       std::span<const RequestedPrivilege> requests) {
+  return std::ranges::any_of(requests, [&](const RequestedPrivilege& request) {
+    const Privileges privilege = find_privilege(request.name);
+    return (privilege &
+            (request.needs_grant_option ? rights.choose_grantor(entry, privilege).privileges
+                                        : rights.get_privileges(entry))) != 0;
+  });
+}
+
+bool has_role(const RoleDirectory& roles, const RoleRights& rights, uint32_t role_oid,
+              std::span<const RequestedPrivilege> requests) {
+  return rights.is_superuser() || std::ranges::any_of(requests, [&](const auto& request) {
+           if (request.needs_grant_option)
+             return roles.has_admin_option(rights.get_role_oid(), role_oid);
+           return rights.has_rights_of(role_oid) ||
+                  (request.name == "MEMBER" && roles.is_member(rights.get_role_oid(), role_oid));
+         });
+}
+
+// Returns 0 for an unknown OID, and throws for an unknown name.
+uint32_t find_object_oid(const CatalogCall& call, size_t index, TypeId alias_type) {
+  const bool is_identifier = call.function.argument_types[index] != kOid &&
+                             (alias_type == kRegrole || alias_type == kRegnamespace);
+  const uint32_t oid = is_identifier
+                           ? parse_object_name(call.catalog, alias_type,
+                                               quote_identifier(call.arguments[index].get_string()))
+                           : call.get_object_oid(index, alias_type);
+  return format_object_name(call.catalog, alias_type, oid).empty() ? 0 : oid;
+}
+
+// The same for the column that follows the relation at `index`.
+bool has_column(const CatalogCall& call, size_t index) {
+  const RelationObject& table =
+      call.catalog.get_objects().relations.at(call.get_object_oid(index, kRegclass));
+  const Value& column = call.arguments[index + 1];
+  if (call.function.argument_types[index + 1] == kInt2) {
+    const int64_t number = column.get_integer();
+    return number >= 1 && number <= table.count_columns() &&
+           !table.descriptor->columns[number - 1].is_dropped;
+  }
+  if (table.descriptor->find_column(column.get_string())) return true;
+  throw SqlError(SqlState::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)",
+                 column.get_string(), table.name);
+}
+
+// The arguments are [role,] object, [column,] privileges.
+SystemValue test_privilege(const CatalogCall& call) {
+  const PrivilegeFunction& function = get_privilege_function(call);
+  const size_t object_index = call.arguments.size() - (function.has_column ? 3 : 2);
+  const RoleRights rights = compute_rights(call, object_index);
+  const uint32_t oid = find_object_oid(call, object_index, function.alias_type);
+  const std::vector<RequestedPrivilege> requests = parse_privileges(call);
+  if (oid == 0 || (function.has_column && !has_column(call, object_index))) return {};
+  if (function.alias_type == kRegrole)
+    return has_role(call.catalog.get_roles(), rights, oid, requests);
+  const CatalogSnapshot& objects = call.catalog.get_objects();
+  const RelationDescriptor* entry = nullptr;
+  if (function.alias_type == kRegclass) entry = objects.relations.at(oid).descriptor;
+  if (function.alias_type == kRegnamespace) entry = objects.schemas.at(oid).descriptor;
+  if (entry != nullptr) return has_any_privilege(rights, *entry, requests);
+  // Every role can use the types, the functions and the system schemas.
+  return rights.is_superuser() || std::ranges::any_of(requests, [](const auto& request) {
+           return !request.needs_grant_option && request.name != "CREATE";
+         });
+}
+
+Task<Value> test_database_privilege(SessionContext& session, CatalogCall call) {
+  const size_t object_index = call.arguments.size() - 2;
+  const RoleRights rights = compute_rights(call, object_index);
+  const Value& object = call.arguments[object_index];
+  const bool is_oid = call.function.argument_types[object_index] == kOid;
+  const std::vector<DescriptorPtr> databases = co_await session.catalog.list_entries(0);
+  for (const DescriptorPtr& database : databases) {
+    if (is_oid ? database->oid != object.get_integer() : database->name != object.get_string())
+      continue;
+    co_return Value::from_bool(has_any_privilege(rights, *database, parse_privileges(call)));
+  }
+  if (is_oid) co_return Value();
+  throw SqlError(SqlState::kInvalidCatalogName, R"(database "{}" does not exist)",
+                 object.get_string());
+}
+
+// The arguments are a letter for the kind of object, and its owner.
+SystemValue get_default_privileges(const CatalogCall& call) {
+  struct DefaultPrivileges {
+    std::string_view kind;
+    std::string_view for_owner;
+    std::string_view for_public;
+  };
+  constexpr DefaultPrivileges kDefaults[] = {
+      {"c", "", ""},   {"d", "CTc", "Tc"}, {"f", "X", "X"}, {"F", "U", ""},       {"l", "U", "U"},
+      {"L", "rw", ""}, {"n", "UC", ""},    {"p", "sA", ""}, {"r", "arwdDxt", ""}, {"s", "rwU", ""},
+      {"S", "U", ""},  {"t", "C", ""},     {"T", "U", "U"}};
+  const std::string_view kind = call.arguments[0].get_string();
+  const auto* entry = std::ranges::find(kDefaults, kind, &DefaultPrivileges::kind);
+  if (entry == std::end(kDefaults)) {
+    throw SqlError(SqlState::kInvalidParameterValue, "unrecognized object type abbreviation: {}",
+                   kind);
+  }
+  const std::string owner =
+      format_object_name(call.catalog, kRegrole, call.get_object_oid(1, kRegrole));
+  Row items;
+  for (const auto& [grantee, letters] :
+       {std::pair<std::string_view, std::string_view>("", entry->for_public),
+        {owner, entry->for_owner}}) {
+    if (letters.empty()) continue;
+    items.push_back(Value::from_string(fmt::format("{}={}/{}", grantee, letters, owner)));
+  }
+  return make_array(items);
+}
+
+void add_overloads(CatalogFunctionList& list, const PrivilegeFunction& function,
+                   std::vector<TypeId> types) {
+  const auto add_overload = [&] {
+    if (function.alias_type == kNone) {
+      list.add_waiting_function(std::string(function.name), types, kBool, test_database_privilege);
+    } else {
+      list.add_function(std::string(function.name), types, kBool, test_privilege);
+    }
+  };
+  types.push_back(kText);
+  add_overload();
+  types.insert(types.begin(), kNone);
+  for (const TypeId role_type : {kName, kOid}) {
+    types[0] = role_type;
+    add_overload();
+  }
+}
+
+}  // namespace
+
+void add_privilege_functions(CatalogFunctionList& list) {
+  for (const PrivilegeFunction& function : kFunctions) {
+    for (const TypeId object_type : {kText, kOid}) {
+      if (function.has_column) {
+        add_overloads(list, function, {object_type, kText});
+        add_overloads(list, function, {object_type, kInt2});
+      } else {
+        add_overloads(list, function, {object_type});
+      }
+    }
+  }
+  list.add_function("acldefault", {kChar, kOid}, kAclitemArray, get_default_privileges);
+}
+
+}  // namespace tessera

@@ -1,0 +1,173 @@
+// The catalogs of types and functions.
+
+#include <absl/strings/ascii.h>
+
+#include "coordinator/introspection/system_catalogs/catalog_reader.h"
+#include "coordinator/introspection/system_catalogs/function_list.h"
+#include "coordinator/introspection/system_catalogs/type_properties.h"
+#include "sql/functions/registry.h"
+#include "types/array.h"
+#include "types/defined_types.h"
+#include "types/oid_alias.h"
+
+namespace tessera {
+namespace {
+
+Value make_io_function(const TypeInfo& type, std::string_view suffix) {
+  const std::string name = get_io_function_name(type, suffix);
+  return make_oid_alias(find_function_objects(name).front()->oid, name);
+}
+
+char get_type_kind(const TypeInfo& type) {
+  if (type.category == TypeCategory::kEnum) return 'e';
+  return type.category == TypeCategory::kPseudo || type.id == TypeId::kUnknown ? 'p' : 'b';
+}
+
+void write_types(const CatalogReader& catalog, SystemRows& rows) {
+  for (const auto& [oid, object] : catalog.get_objects().types) {
+    const TypeInfo& type = get_type_info(object.id);
+    const TypeProperties properties = get_type_properties(type);
+    rows.add_row(
+        {{"oid", oid},
+         {"typname", object.name},
+         {"typnamespace", object.schema->oid},
+         {"typowner",
+          object.descriptor == nullptr ? kBootstrapRoleOid : get_owner_oid(*object.descriptor)},
+         {"typlen", type.length},
+         {"typbyval", properties.is_passed_by_value},
+         {"typtype", get_type_kind(type)},
+         {"typcategory", static_cast<char>(type.category)},
+         {"typispreferred", type.is_preferred},
+         {"typdelim", ','},
+         {"typelem", get_type_oid(type.id == TypeId::kName ? TypeId::kChar : type.element_type)},
+         {"typarray", get_type_oid(type.array_type)},
+         {"typinput", make_io_function(type, "in")},
+         {"typoutput", make_io_function(type, "out")},
+         {"typreceive", make_io_function(type, "recv")},
+         {"typsend", make_io_function(type, "send")},
+         {"typalign", properties.alignment},
+         {"typstorage", properties.storage},
+         {"typcollation", properties.collation_oid}});
+  }
+  // No value has this type, but tools look it up.
+  rows.add_row({{"oid", 2281},
+                {"typname", "internal"},
+                {"typnamespace", 11},
+                {"typlen", 8},
+                {"typtype", 'p'},
+                {"typcategory", 'P'},
+                {"typdelim", ','},
+                {"typalign", 'd'},
+                {"typstorage", 'p'}});
+}
+
+void write_enum_labels(const CatalogReader& catalog, SystemRows& rows) {
+  absl::flat_hash_set<uint32_t> used_oids;
+  for (const auto& [oid, type] : catalog.get_objects().types) {
+    if (type.descriptor == nullptr) continue;
+    const std::vector<EnumLabel>& labels = get_enum_definition(type.id).labels;
+    std::vector<uint32_t> label_oids;
+    label_oids.reserve(labels.size());
+    for (const EnumLabel& label : labels)
+      label_oids.push_back(derive_oid(oid, label.position, used_oids));
+    // Clients written for old versions of PostgreSQL order the labels by OID.
+    std::ranges::sort(label_oids);
+    for (size_t index = 0; index < labels.size(); ++index) {
+      rows.add_values({label_oids[index], oid, static_cast<double>(index + 1), labels[index].name});
+    }
+  }
+}
+
+void write_collations(const CatalogReader& /*catalog*/, SystemRows& rows) {
+  rows.add_row({{"oid", kDefaultCollationOid}, {"collname", "default"}, {"collprovider", 'd'}});
+  for (const auto& [oid, name] : {std::pair(kCCollationOid, "C"), {kCCollationOid + 1, "POSIX"}}) {
+    rows.add_row({{"oid", oid}, {"collname", name}, {"collcollate", name}, {"collctype", name}});
+  }
+}
+
+void write_functions(const CatalogReader& /*catalog*/, SystemRows& rows) {
+  constexpr std::string_view kVolatilityCodes = "isv";
+  for (const auto& [oid, function] : get_function_objects()) {
+    const FunctionSignature& signature = function.signature;
+    Row types;
+    for (const TypeId type : signature.argument_types) {
+      types.push_back(Value::from_integer(get_type_oid(type)));
+    }
+    rows.add_row({{"oid", oid},
+                  {"proname", signature.name},
+                  {"provariadic", signature.is_variadic ? types.back().get_integer() : 0},
+                  {"prokind", function.is_aggregate ? 'a' : 'f'},
+                  {"proisstrict", function.is_strict},
+                  {"provolatile", kVolatilityCodes[static_cast<size_t>(function.volatility)]},
+                  {"pronargs", types.size()},
+                  {"prorettype", get_type_oid(signature.result_type)},
+                  {"proargtypes", make_array(types, 0)},
+                  {"prosrc", signature.name}});
+  }
+}
+
+void write_operators(const CatalogReader& /*catalog*/, SystemRows& rows) {
+  // Below the OIDs of user-defined objects, which pg_dump would export.
+  uint32_t oid = 8000;
+  for (const ScalarFunction& function : get_all_functions()) {
+    if (absl::ascii_isalpha(function.name[0]) || function.name[0] == '_') continue;
+    const bool is_binary = function.argument_types.size() == 2;
+    rows.add_row({{"oid", ++oid},
+                  {"oprname", function.name},
+                  {"oprkind", is_binary ? 'b' : 'l'},
+                  {"oprleft", is_binary ? get_type_oid(function.argument_types[0]) : 0},
+                  {"oprright", get_type_oid(function.argument_types.back())},
+                  {"oprresult", get_type_oid(function.result_type)}});
+  }
+}
+
+void write_languages(const CatalogReader& /*catalog*/, SystemRows& rows) {
+  rows.add_values({12, "internal", kBootstrapRoleOid});
+}
+
+}  // namespace
+
+void add_type_catalogs(SystemTableList& list) {
+  list.add_catalog(
+      1247, "pg_type",
+      "oid oid, typname name, typnamespace oid, typowner oid=10, typlen int2, typbyval bool, "
+      "typtype char, typcategory char, typispreferred bool, typisdefined bool=t, typdelim char, "
+      "typrelid oid, typsubscript regproc, typelem oid, typarray oid, typinput regproc, "
+      "typoutput regproc, typreceive regproc, typsend regproc, typmodin regproc, "
+      "typmodout regproc, typanalyze regproc, typalign char, typstorage char, typnotnull bool, "
+      "typbasetype oid, typtypmod int4=-1, typndims int4, typcollation oid, "
+      "typdefaultbin pg_node_tree, typdefault text, typacl _aclitem",
+      write_types);
+  list.add_catalog(3501, "pg_enum", "oid oid, enumtypid oid, enumsortorder float4, enumlabel name",
+                   write_enum_labels);
+  list.add_catalog(
+      3456, "pg_collation",
+      "oid oid, collname name, collnamespace oid=11, collowner oid=10, collprovider char=c, "
+      "collisdeterministic bool=t, collencoding int4=-1, collcollate text, collctype text, "
+      "colliculocale text, collversion text",
+      write_collations);
+  list.add_catalog(
+      1255, "pg_proc",
+      "oid oid, proname name, pronamespace oid=11, proowner oid=10, prolang oid=12, "
+      "procost float4=1, prorows float4, provariadic oid, prosupport regproc, prokind char, "
+      "prosecdef bool, proleakproof bool, proisstrict bool, proretset bool, provolatile char, "
+      "proparallel char=s, pronargs int2, pronargdefaults int2, prorettype oid, "
+      "proargtypes oidvector, proallargtypes _oid, proargmodes _char, proargnames _text, "
+      "proargdefaults pg_node_tree, protrftypes _oid, prosrc text, probin text, "
+      "prosqlbody pg_node_tree, proconfig _text, proacl _aclitem",
+      write_functions);
+  list.add_catalog(
+      2617, "pg_operator",
+      "oid oid, oprname name, oprnamespace oid=11, oprowner oid=10, oprkind char, oprcanmerge "
+      "bool, "
+      "oprcanhash bool, oprleft oid, oprright oid, oprresult oid, oprcom oid, oprnegate oid, "
+      "oprcode regproc, oprrest regproc, oprjoin regproc",
+      write_operators);
+  list.add_catalog(
+      2612, "pg_language",
+      "oid oid, lanname name, lanowner oid, lanispl bool, lanpltrusted bool, lanplcallfoid oid, "
+      "laninline oid, lanvalidator oid, lanacl _aclitem",
+      write_languages);
+}
+
+}  // namespace tessera

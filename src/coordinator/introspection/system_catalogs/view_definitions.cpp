@@ -1,0 +1,337 @@
+// Prints the query of a view so that it has its stored meaning in the current catalog.
+
+#include <fmt/ranges.h>
+
+#include "coordinator/commands/ddl/catalog_upgrade.h"
+#include "coordinator/introspection/system_catalogs/object_definitions.h"
+#include "coordinator/introspection/system_catalogs/portable_query.h"
+#include "coordinator/introspection/system_catalogs/record_use_printer.h"
+#include "coordinator/schema/catalog/session_catalog.h"
+#include "sql/binder/deparser.h"
+#include "sql/binder/expression_binder.h"
+#include "sql/binder/select_binder.h"
+#include "sql/binder/type_binder.h"
+#include "sql/binder/view_binder.h"
+#include "sql/functions/quoting.h"
+#include "sql/parser/parser.h"
+
+namespace tessera {
+namespace {
+
+// Returns an empty string unless `cast` gives a literal the type of an interval array with a
+// modifier, which does not select the unit of its elements in PostgreSQL.
+std::string add_interval_units(const ast::Expression& cast) {
+  if (cast.arguments[0].kind != ast::ExpressionKind::kString || cast.type->modifiers.empty())
+    return "";
+  const DataType type = bind_type(*cast.type);
+  if (type.id != get_array_type(TypeId::kInterval)) return "";
+  ast::Expression result = cast;
+  std::string& text = result.arguments[0].text;
+  text = format_value(parse_text_value(text, type, {}), type.id);
+  return format_expression(result);
+}
+
+// Gives each FROM item the current name of its source, and aliases where the local names differ.
+class QueryPrinter {
+ public:
+  QueryPrinter(const CatalogReader& catalog, const RelationDescriptor& view)
+      : catalog_(catalog),
+        view_(view),
+        query_(
+            parse_view_query({.view_query = expand_definition(catalog, view, view.view_query)})) {
+    format_query(query_, {.replace_expression = [&](const ast::Expression& node) {
+                   if (get_column_schema(node).empty()) plain_qualifiers_.insert(node.qualifier);
+                   return std::string();
+                 }});
+  }
+
+  std::string print_query(const BindingContext& context) {
+    FormatHooks hooks{.change_table = std::bind_front(&QueryPrinter::change_table, this)};
+    const RecordUsePrinter records(context, view_, query_, hooks);
+    hooks.replace_expression = [&](const ast::Expression& node) {
+      const std::string text = records.replace_expression(node);
+      return text.empty() ? replace_node(node) : text;
+    };
+    hooks.replace_item = std::bind_front(&RecordUsePrinter::replace_item, &records);
+    hooks.change_function = std::bind_front(&RecordUsePrinter::change_function, &records);
+    return remove_unneeded_quotes(format_query(query_, hooks));
+  }
+
+ private:
+  [[nodiscard]] const ViewSource* find_source(std::string_view schema,
+                                              const std::string& name) const {
+    const auto source = std::ranges::find(
+        view_.view_sources, QualifiedName{std::string(schema), name}, &ViewSource::local_name);
+    return source == view_.view_sources.end() ? nullptr : &*source;
+  }
+
+  [[nodiscard]] bool contains_text(const std::string& text) const {
+    return view_.view_query.find(text) != std::string::npos;
+  }
+
+  // Returns the aliases that give the columns of `source` the names that they have with
+  // `stored_aliases`. A later column gets a unique one if it could capture a reference or extend a
+  // NATURAL JOIN.
+  std::vector<std::string> compute_column_aliases(const ViewSource& source,
+                                                  std::span<const std::string> stored_aliases) {
+    const RelationObject* relation =
+        catalog_.get_objects().find_relation(source.relation.schema, source.relation.name);
+    if (relation == nullptr || relation->descriptor->sequence)
+      return {stored_aliases.begin(), stored_aliases.end()};
+    const RelationDescriptor& table = *relation->descriptor;
+    std::vector<std::string> aliases;
+    size_t required_count = 0;
+    for (uint32_t index = 0; index < table.columns.size(); ++index) {
+      const ColumnDescriptor& column = table.columns[index];
+      std::string name = index < source.local_column_names.size() ? source.local_column_names[index]
+                         : column.is_dropped                      ? ""
+                                                                  : column.name;
+      if (!name.empty() && !stored_aliases.empty()) {
+        name = stored_aliases.front();
+        stored_aliases = stored_aliases.subspan(1);
+      }
+      if (column.is_dropped) continue;
+      if (index >= source.column_count &&
+          (contains_text(" NATURAL ") || contains_text(format_name(name)) ||
+           std::ranges::count(aliases, name) > 0)) {
+        while (table.find_column(name) || contains_text(format_name(name)))
+          name = fmt::format("unused_column_{}", ++alias_count_);
+      }
+      aliases.push_back(name);
+      if (name != column.name) required_count = aliases.size();
+    }
+    aliases.resize(required_count);
+    return aliases;
+  }
+
+  // Returns the alias for a FROM item that has none, or an empty string if it needs none.
+  std::string choose_alias(const ViewSource& source) {
+    const std::string& name = source.local_name.name;
+    const auto is_homonym = [&](const ViewSource& other) {
+      return &other != &source && other.local_name.name == name;
+    };
+    const int alias_count = alias_count_;
+    const bool has_column_aliases = !compute_column_aliases(source, {}).empty();
+    alias_count_ = alias_count;
+    if (source.relation.name == name && !has_column_aliases) return "";
+    // Only tables without aliases can share a name.
+    return std::ranges::any_of(view_.view_sources, is_homonym) && !plain_qualifiers_.contains(name)
+               ? fmt::format("{}_{}", name, &source - view_.view_sources.data() + 1)
+               : name;
+  }
+
+  void change_table(ast::FromItem& item) {
+    auto& name = std::get<ast::TableName>(item.source);
+    const ViewSource* source = find_source(name.schema, name.name);
+    if (source == nullptr) return;
+    name = make_table_name(source->relation);
+    if (item.alias.empty()) item.alias = choose_alias(*source);
+    item.column_aliases = compute_column_aliases(*source, item.column_aliases);
+  }
+
+  std::string replace_node(const ast::Expression& node) {
+    return node.kind == ast::ExpressionKind::kCast ? add_interval_units(node)
+                                                   : replace_qualifier(node);
+  }
+
+  std::string replace_qualifier(const ast::Expression& node) {
+    const ViewSource* source = find_source(get_column_schema(node), node.qualifier);
+    if (source == nullptr) return "";
+    ast::Expression reference = node;
+    reference.arguments[0].text = source->relation.schema;
+    // A reference with a schema cannot refer to an alias.
+    if (const std::string alias = choose_alias(*source); !alias.empty()) {
+      reference.arguments.clear();
+      reference.qualifier = alias;
+    }
+    return format_expression(reference);
+  }
+
+  const CatalogReader& catalog_;
+  const RelationDescriptor& view_;
+  const ast::SelectStatement query_;
+  // The qualifiers that the query uses without a schema.
+  std::set<std::string> plain_qualifiers_;
+  int alias_count_ = 0;
+};
+
+// Returns the tables that `query` can have whole-row references to.
+std::set<QualifiedName> list_whole_row_tables(const ast::SelectStatement& query) {
+  std::set<std::string> names;
+  const auto add_name = [&](const ast::Expression& node) {
+    if (node.kind == ast::ExpressionKind::kStar) names.insert(node.qualifier);
+    if (node.kind == ast::ExpressionKind::kColumn && node.qualifier.empty())
+      names.insert(node.text);
+    return std::string();
+  };
+  format_query(query, {.replace_expression = add_name});
+  std::set<QualifiedName> tables;
+  const auto add_table = [&](const ast::FromItem& item) {
+    const auto& name = std::get<ast::TableName>(item.source);
+    if (names.contains(item.alias.empty() ? name.name : item.alias))
+      tables.insert({name.schema, name.name});
+  };
+  format_query(query, {.change_table = add_table});
+  return tables;
+}
+
+// Returns `text`, the query of `view`, with a subquery for each source whose later columns would
+// get a join's column alias, or be part of a `*` that ambiguous names have kept from being
+// expanded.
+std::string hide_added_columns(const CatalogReader& catalog, const BindingContext& context,
+                               const RelationDescriptor& view, const std::string& text) {
+  const ast::SelectStatement query = parse_view_query({.view_query = text});
+  ViewRecorder recorder;
+  StatementState state(context);
+  state.view_recorder = &recorder;
+  state.adds_presence_markers = true;
+  try {
+    bind_select(state, query, nullptr);
+  } catch (const SqlError& error) {
+    // An added column gives these errors in a set operation, after its use has been recorded.
+    if (error.sqlstate != SqlState::kSyntaxError && error.sqlstate != SqlState::kDatatypeMismatch)
+      return text;
+  }
+  // A whole row includes added columns.
+  const std::set<QualifiedName> whole_row_tables = list_whole_row_tables(query);
+  // The formatter visits the table of a new subquery next.
+  bool is_in_new_subquery = false;
+  const auto add_subquery = [&](ast::FromItem& item) {
+    if (std::exchange(is_in_new_subquery, false)) return;
+    const auto& table_name = std::get<ast::TableName>(item.source);
+    const QualifiedName name{table_name.schema, table_name.name};
+    const auto source = std::ranges::find(view.view_sources, name, &ViewSource::relation);
+    const RelationObject* relation = catalog.get_objects().find_relation(name.schema, name.name);
+    if (source == view.view_sources.end() || relation == nullptr) return;
+    const std::vector<ColumnDescriptor>& columns = relation->descriptor->columns;
+    const std::deque<bool>& uses = recorder.sources[name].column_uses;
+    std::vector<std::string> visible_names;
+    bool uses_added_column = false;
+    for (size_t index = 0; index < std::min(columns.size(), uses.size()); ++index) {
+      if (index >= source->column_count) {
+        uses_added_column |= recorder.star_uses.contains(&uses[index]) ||
+                             (uses[index] && !whole_row_tables.contains(name));
+      } else if (!columns[index].is_dropped) {
+        visible_names.push_back(format_name(columns[index].name));
+      }
+    }
+    if (!uses_added_column) return;
+    if (item.alias.empty()) item.alias = name.name;
+    item.column_aliases.resize(std::min(item.column_aliases.size(), visible_names.size()));
+    item.source = std::make_shared<const ast::SelectStatement>(parse_view_query(
+        {.view_query = fmt::format("SELECT {} FROM {}", fmt::join(visible_names, ", "),
+                                   format_qualified_name(name))}));
+    is_in_new_subquery = true;
+  };
+  return remove_unneeded_quotes(format_query(query, {.change_table = add_subquery}));
+}
+
+// Whether the query of `view` is known to give its columns their names. That of a view in a cycle,
+// or from an earlier release, need not bind.
+bool has_result_names(const BindingContext& context, const RelationDescriptor& view) {
+  StatementState state(context);
+  state.adds_presence_markers = true;
+  try {
+    return std::ranges::equal(expand_view(state, view).columns, view.columns, {},
+                              &ResultColumn::name, &ColumnDescriptor::name);
+  } catch (const SqlError&) {
+    const auto get_name = [](const ast::SelectItem& item) {
+      const bool is_column = item.expression.kind == ast::ExpressionKind::kColumn;
+      return item.alias.empty() && is_column ? item.expression.text : item.alias;
+    };
+    return std::ranges::equal(parse_view_query(view).items, view.columns, {}, get_name,
+                              &ColumnDescriptor::name);
+  }
+}
+
+std::vector<ResultColumn> bind_result_columns(const BindingContext& context,
+                                              const ast::SelectStatement& query) {
+  StatementState state(context);
+  state.adds_presence_markers = true;
+  return bind_select(state, query, nullptr).columns;
+}
+
+// Returns `text`, the query of `view`, with the names of the view's columns as output aliases,
+// which keep it updatable. Returns nothing unless it selects from one relation, without grouping,
+// and has one item for each column.
+std::optional<std::string> add_output_aliases(const BindingContext& context,
+                                              const RelationDescriptor& view,
+                                              const std::string& text) {
+  using enum ast::ExpressionKind;
+  ast::SelectStatement query = parse_view_query({.view_query = text});
+  const auto* table =
+      query.from.size() == 1 ? std::get_if<ast::TableName>(&query.from[0].source) : nullptr;
+  if (table == nullptr || !query.group_by.empty() || !query.distinct_on.empty() ||
+      query.items.size() != view.columns.size())
+    return std::nullopt;
+  try {
+    const std::vector<ResultColumn> outputs = bind_result_columns(context, query);
+    for (size_t index = 0; index < query.items.size(); ++index) {
+      auto& [expression, alias] = query.items[index];
+      if (expression.kind == kStar || is_field_expansion(expression)) return std::nullopt;
+      const std::string& name = view.columns[index].name;
+      alias = expression.kind == kColumn && expression.text == name ? "" : name;
+    }
+    // An unqualified sort key refers to an output if one has that name, and otherwise to an input.
+    for (ast::SortItem& item : query.order_by) {
+      ast::Expression& key = item.expression;
+      if (key.kind != kColumn || !key.qualifier.empty()) continue;
+      const auto output = std::ranges::find(outputs, key.text, &ResultColumn::name);
+      if (output != outputs.end()) {
+        key.text = view.columns[output - outputs.begin()].name;
+      } else if (view.find_column(key.text)) {
+        key.qualifier = query.from[0].alias.empty() ? table->name : query.from[0].alias;
+      }
+    }
+    // This fails if a key that got a qualifier was a whole-row reference.
+    bind_result_columns(context, query);
+  } catch (const SqlError&) {
+    return std::nullopt;
+  }
+  return remove_unneeded_quotes(format_query(query, {}));
+}
+
+}  // namespace
+
+std::string format_view(const CatalogReader& catalog, const RelationObject& view) {
+  BindingContext context = catalog.create_binding_context();
+  const std::vector<DescriptorPtr> entries = list_queryable_entries(catalog);
+  context.tables = entries;
+  // The literals of an unbound view would depend on the search path.
+  const RelationDescriptor descriptor =
+      view.descriptor->has_unbound_names
+          ? upgrade_entry(context, catalog.get_objects().get_entries(), *view.descriptor)
+          : *view.descriptor;
+  const std::string text = hide_added_columns(
+      catalog, context, descriptor, QueryPrinter(catalog, descriptor).print_query(context));
+  // The definition must name the columns, which CREATE VIEW or ALTER VIEW can have renamed.
+  const std::optional<std::string> named_text =
+      has_result_names(context, descriptor) ? text : add_output_aliases(context, descriptor, text);
+  const std::string query = format_portable_query(catalog, context, named_text.value_or(text));
+  if (named_text) return fmt::format(" {};", query);
+  std::vector<std::string> names;
+  names.reserve(descriptor.columns.size());
+  for (const ColumnDescriptor& column : descriptor.columns)
+    names.push_back(quote_identifier(column.name));
+  return fmt::format(" SELECT * FROM ({}) {}({});", query, quote_identifier(view.name),
+                     fmt::join(names, ", "));
+}
+
+std::vector<DescriptorPtr> list_queryable_entries(const CatalogReader& catalog) {
+  std::vector<DescriptorPtr> entries = catalog.get_objects().get_entries();
+  const auto is_view = [&](const QualifiedName& name) {
+    const RelationObject* relation = catalog.get_objects().find_relation(name.schema, name.name);
+    return relation != nullptr && relation->descriptor->kind == RelationKind::kView;
+  };
+  for (DescriptorPtr& entry : entries) {
+    if (!entry->sequence || std::ranges::none_of(entry->dependents, is_view)) continue;
+    const auto view = std::make_shared<RelationDescriptor>(*entry);
+    view->columns = list_attributes(catalog, catalog.get_objects().relations.at(entry->oid));
+    view->kind = RelationKind::kView;
+    view->view_query = "SELECT NULL::int8, NULL::int8, NULL::bool";
+    entry = view;
+  }
+  return entries;
+}
+
+}  // namespace tessera

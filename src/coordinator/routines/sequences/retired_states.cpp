@@ -1,0 +1,83 @@
+#include "coordinator/routines/sequences/retired_states.h"
+
+#include "coordinator/commands/ddl/background_transaction.h"
+
+namespace tessera {
+namespace {
+
+// The margin covers the drift of monotonic clocks.
+constexpr Duration kRemovalDelay = kMaxSequenceLookupAge * 5 / 4;
+
+constexpr std::string_view kRemovalAction = "remove the states of dropped sequences";
+
+Task<> read_retired_ids(SessionContext& session, std::vector<Row>& ids) {
+  const auto& plans = session.loop.catalog_plans;
+  ids = co_await session.transaction.read_rows_separately(plans.select_retired_sequences, {});
+}
+
+// Each row has its own transaction, so that concurrent removals cannot deadlock.
+Task<> remove_retired_states(SessionContext& session, const std::vector<Row>& ids) {
+  const auto& plans = session.loop.catalog_plans;
+  for (const Row& id : ids)
+    co_await session.transaction.run_plan_separately(plans.delete_sequence_state, id);
+}
+
+Task<> run_removals(LoopContext& loop) {
+  while (const uint64_t request_count = loop.sequence_removal_request_count) {
+    std::vector<Row> ids;
+    co_await run_in_background(
+        loop, kInitialDatabaseOid, kRemovalAction,
+        [&ids](SessionContext& session) { return read_retired_ids(session, ids); });
+    // No session exists during the delay, because pg_stat_activity would list it.
+    co_await loop.event_loop.sleep_for(kRemovalDelay);
+    co_await run_in_background(
+        loop, kInitialDatabaseOid, kRemovalAction,
+        [&ids](SessionContext& session) { return remove_retired_states(session, ids); });
+    loop.sequence_removal_request_count -= request_count;
+  }
+}
+
+// Returns 0 if there is none, or if its commit has begun.
+TransactionId get_open_transaction_id(SessionContext& session) {
+  const DistributedTransaction& transaction = session.transaction.get_distributed_transaction();
+  const bool is_open = transaction.has_transaction_id() && !transaction.is_committing() &&
+                       transaction.get_committed_id() == 0;
+  return is_open ? transaction.list_transaction_ids().front() : 0;
+}
+
+}  // namespace
+
+void start_retired_state_removal(LoopContext& loop) {
+  if (++loop.sequence_removal_request_count == 1) loop.event_loop.spawn_task(run_removals(loop));
+}
+
+void record_new_sequence_id(SessionContext& session, RelationId id) {
+  SessionSequenceValues& values = session.sequence_values;
+  const TransactionId transaction_id = get_open_transaction_id(session);
+  if (std::exchange(values.defining_transaction_id, transaction_id) != transaction_id)
+    values.new_ids.clear();
+  if (transaction_id != 0) values.new_ids.emplace(id, false);
+}
+
+void start_undone_state_removal(SessionContext& session, bool is_commit) {
+  SessionSequenceValues& values = session.sequence_values;
+  if (values.new_ids.empty()) return;
+  std::map<RelationId, bool> new_ids = std::exchange(values.new_ids, {});
+  // A statement can have committed a transaction of its own.
+  if (values.defining_transaction_id != get_open_transaction_id(session)) return;
+  for (const auto& [key, entry] : session.catalog.get_changes()) {
+    if (is_commit && entry) new_ids.erase(entry->id);
+  }
+  std::vector<Row> ids;
+  for (const auto& [id, has_state] : new_ids) {
+    if (has_state) ids.push_back({Value::from_integer(static_cast<int64_t>(id))});
+  }
+  if (ids.empty()) return;
+  session.loop.event_loop.spawn_task(
+      run_in_background(session.loop, kInitialDatabaseOid, kRemovalAction,
+                        [ids = std::move(ids)](SessionContext& background) {
+                          return remove_retired_states(background, ids);
+                        }));
+}
+
+}  // namespace tessera

@@ -1,0 +1,134 @@
+#include "coordinator/schema/access_control/query_authorization.h"
+
+namespace tessera {
+namespace {
+
+Task<DescriptorPtr> find_cached_entry(SessionContext& session, const QualifiedName& name) {
+  return session.catalog.find_entry(session.catalog.make_key(name), CatalogStore::Source::kCache);
+}
+
+// A plan outlives changes of privileges, so those in its own descriptors can be outdated.
+Task<DescriptorPtr> load_current_entry(SessionContext& session, const RelationDescriptor& planned) {
+  if (planned.version == 0) co_return get_system_table(planned).descriptor;
+  DescriptorPtr entry = co_await find_cached_entry(session, planned.get_qualified_name());
+  if (entry && entry->oid == planned.oid) co_return entry;
+  throw SqlError(SqlState::kStalePlan, R"(relation "{}" has been dropped or renamed)",
+                 planned.name);
+}
+
+Privileges get_required_privileges(const RelationUse& use) {
+  if (use.view_column_reads && std::ranges::count(*use.view_column_reads, true) == 0) return 0;
+  const bool reads_column = use.column_reads && std::ranges::count(*use.column_reads, true) > 0;
+  return use.privileges | (reads_column ? kSelectPrivilege : 0);
+}
+
+bool has_row_values(const SqlError& error) {
+  constexpr SqlState kStates[] = {SqlState::kNotNullViolation, SqlState::kCheckViolation,
+                                  SqlState::kUniqueViolation, SqlState::kForeignKeyViolation};
+  return std::ranges::count(kStates, error.sqlstate) > 0;
+}
+
+}  // namespace
+
+bool has_view_option(const RelationDescriptor& view, const std::string& name) {
+  const auto option = view.options.find(name);
+  return option != view.options.end() && parse_boolean_word(option->second) == true;
+}
+
+Task<bool> authorize_relation_uses(SessionContext& session, std::span<const RelationUse> uses) {
+  if (uses.empty()) co_return true;
+  const RoleRights caller = co_await session.access.load_rights();
+  bool can_read_targets = true;
+  for (const RelationUse& use : uses) {
+    // A view has its owner's privileges even for a superuser.
+    if (caller.is_superuser() && use.view == nullptr) continue;
+    const DescriptorPtr relation = co_await load_current_entry(session, *use.relation);
+    RoleRights rights = caller;
+    if (use.view == nullptr) {
+      if (relation->version != 0)
+        co_await session.access.require_schema_privilege(relation->schema, kUsagePrivilege);
+    } else if (!has_view_option(*use.view, "security_invoker")) {
+      const DescriptorPtr view = co_await load_current_entry(session, *use.view);
+      rights = co_await session.access.load_rights(get_owner_oid(*view));
+    }
+    if (use.is_unread) continue;
+    const Privileges required = get_required_privileges(use);
+    for (const Privileges privilege :
+         {kSelectPrivilege, kInsertPrivilege, kUpdatePrivilege, kDeletePrivilege}) {
+      if ((required & privilege) != 0) rights.require_privilege(*relation, privilege);
+    }
+    // The planner can evaluate the caller's conditions on rows that a view excludes.
+    if (has_view_option(*relation, "security_barrier") &&
+        !caller.has_rights_of(get_owner_oid(*relation))) {
+      throw SqlError(
+          SqlState::kFeatureNotSupported,
+          R"(security_barrier of view "{}" is not supported for other roles than its owner)",
+          relation->name);
+    }
+    if (required != kSelectPrivilege && (caller.get_privileges(*relation) & kSelectPrivilege) == 0)
+      can_read_targets = false;
+  }
+  co_return can_read_targets;
+}
+
+Task<> authorize_qualified_names(SessionContext& session, const ast::Statement& statement) {
+  for (const ast::TableName& name : statement.referenced_tables) {
+    if (!name.schema.empty())
+      co_await session.access.require_schema_privilege(name.schema, kUsagePrivilege);
+  }
+}
+
+Task<> authorize_statement(SessionContext& session,
+                           std::shared_ptr<const CompiledStatement> compiled) {
+  CompiledStatement::Authorization result{session.settings.get_current_role().oid};
+  if (session.catalog.get_generation() != 0)
+    result.cache_generation = session.loop.descriptor_cache.get_generation();
+  co_await authorize_qualified_names(session, *compiled->syntax);
+  result.can_read_targets = co_await authorize_relation_uses(session, compiled->relation_uses);
+  compiled->authorization = result;
+}
+
+Task<> authorize_referential_action(SessionContext& session, QualifiedName table_name,
+                                    Privileges privilege) {
+  const DescriptorPtr table = co_await find_cached_entry(session, table_name);
+  // The action itself reports a missing table.
+  if (!table || get_owner_oid(*table) == kBootstrapRoleOid) co_return;
+  const RoleRights rights = co_await session.access.load_rights(get_owner_oid(*table));
+  if (!is_temporary_schema(table->schema)) {
+    const QualifiedName schema_name{"", table->schema};
+    const DescriptorPtr schema = co_await find_cached_entry(session, schema_name);
+    if (schema) rights.require_privilege(*schema, kUsagePrivilege);
+  }
+  rights.require_privilege(*table, kSelectPrivilege);
+  rights.require_privilege(*table, privilege);
+}
+
+void hide_row_values(const SessionContext& session, const CompiledStatement& compiled,
+                     SqlError& error) {
+  const uint32_t role_oid = session.settings.get_current_role().oid;
+  if (role_oid == kBootstrapRoleOid ||
+      (compiled.authorization.role_oid == role_oid && compiled.authorization.can_read_targets))
+    return;
+  if (has_row_values(error)) error.detail.clear();
+}
+
+Task<> run_hiding_row_values(SessionContext& session, Task<> task) {
+  std::unique_ptr<SqlError> violation;
+  try {
+    co_await std::move(task);
+    co_return;
+  } catch (SqlError& error) {
+    if (!has_row_values(error)) throw;
+    violation = std::make_unique<SqlError>(std::move(error));
+  }
+  const RoleRights rights = co_await session.access.load_rights();
+  if (!rights.is_superuser()) {
+    const QualifiedName name{violation->schema_name, violation->table_name};
+    const DescriptorPtr table = co_await find_cached_entry(session, name);
+    if (!table || (rights.get_privileges(*table) & kSelectPrivilege) == 0)
+      violation->detail.clear();
+  }
+  throw SqlError(std::move(*violation));
+}
+
+}  // namespace tessera

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <algorithm>
+#include <span>
+
+#include "coordinator/execution/compiled_statement.h"
+#include "coordinator/state/session_context.h"
+
+// Checks the current role's privileges for reading and writing rows. The functions throw 42501.
+namespace tessera {
+
+// Whether `compiled` can run without authorize_statement.
+inline bool is_statement_authorized(const SessionContext& session,
+                                    const CompiledStatement& compiled) {
+  const uint32_t role_oid = session.settings.get_current_role().oid;
+  const auto is_in_view = [](const RelationUse& use) { return use.view != nullptr; };
+  return (role_oid == kBootstrapRoleOid &&
+          std::ranges::none_of(compiled.relation_uses, is_in_view)) ||
+         (compiled.authorization.role_oid == role_oid &&
+          compiled.authorization.cache_generation ==
+              session.loop.descriptor_cache.get_generation() &&
+          session.catalog.get_generation() != 0 &&
+          session.get_time() < session.loop.role_cache.refresh_time);
+}
+Task<> authorize_statement(SessionContext& session,
+                           std::shared_ptr<const CompiledStatement> compiled);
+
+// Requires USAGE on the schemas that qualify the names of relations and types in `statement`.
+Task<> authorize_qualified_names(SessionContext& session, const ast::Statement& statement);
+
+// Returns whether the role may also read every relation that is written.
+Task<bool> authorize_relation_uses(SessionContext& session, std::span<const RelationUse> uses);
+
+// A referential action needs the owner of its table to have SELECT, `privilege`, and USAGE on the
+// schema.
+Task<> authorize_referential_action(SessionContext& session, QualifiedName table_name,
+                                    Privileges privilege);
+
+// Removes the values of rows that the role may not read from an error of `compiled`.
+void hide_row_values(const SessionContext& session, const CompiledStatement& compiled,
+                     SqlError& error);
+// Does the same for an error of `task`, whose writes or checks belong to no compiled statement.
+Task<> run_hiding_row_values(SessionContext& session, Task<> task);
+
+// Whether the boolean option `name` is on.
+bool has_view_option(const RelationDescriptor& view, const std::string& name);
+
+}  // namespace tessera

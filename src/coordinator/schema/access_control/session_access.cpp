@@ -1,0 +1,199 @@
+#include "coordinator/schema/access_control/session_access.h"
+
+#include "coordinator/schema/access_control/role_directory.h"
+#include "coordinator/schema/catalog/invalidation.h"
+#include "coordinator/schema/locks/lock_announcements.h"
+#include "coordinator/state/session_context.h"
+#include "sql/parser/ast_access_control.h"
+
+namespace tessera {
+namespace {
+
+constexpr Duration kRevisionLifetime = 1s;
+
+CatalogKey make_roles_key() { return {kRoleListDatabaseOid, "pg_catalog", "roles"}; }
+
+}  // namespace
+
+std::shared_ptr<const RoleDirectory> SessionAccess::decode_roles(const DescriptorPtr& entry) {
+  RoleCache& cache = session_.loop.role_cache;
+  if (!cache.roles || cache.entry != entry) {
+    cache.roles = std::make_shared<RoleDirectory>(entry ? entry->encoded_roles : "",
+                                                  session_.loop.options.user);
+    cache.entry = entry;
+  }
+  return cache.roles;
+}
+
+Task<> SessionAccess::verify_revision() {
+  RoleCache& cache = session_.loop.role_cache;
+  const TimePoint start_time = session_.get_time();
+  cache.refresh_time = cache.expiry_time;
+  co_await fetch_lock_announcements(session_.loop, session_.transaction);
+  std::optional<uint64_t> announcement_count;
+  if (!can_be_announced(session_.loop, kRoleListOid)) announcement_count = cache.announcement_count;
+  const DescriptorPtr entry =
+      co_await session_.catalog.find_entry(make_roles_key(), CatalogStore::Source::kCatalog);
+  const uint64_t revision = decode_roles(entry)->get_list().revision();
+  if (std::exchange(cache.verified_revision, revision) != revision)
+    session_.loop.descriptor_cache.invalidate_all_keys();
+  cache.refresh_time = start_time + kRevisionLifetime / 2;
+  cache.expiry_time = start_time + kRevisionLifetime;
+  cache.verified_announcement_count = announcement_count;
+  cache.verified_revocation_count = entry ? entry->lock_revocation_count : 0;
+}
+
+Task<bool> SessionAccess::confirm_revision() {
+  LoopContext& loop = session_.loop;
+  RoleCache& cache = loop.role_cache;
+  if (cache.verified_announcement_count != cache.announcement_count) co_return false;
+  const TimePoint start_time = session_.get_time();
+  if (start_time < cache.confirmation_expiry_time) co_return true;
+  const ClusterMap& map = loop.cluster_view.get_map();
+  ShardId shard_id = 0;
+  while (shard_id < map.shards.size() && !has_live_majority(map, shard_id)) ++shard_id;
+  if (shard_id == map.shards.size()) co_return false;
+  // The lock keeps the request from waiting for a change whose home shard is unavailable.
+  const auto transaction = loop.transaction_driver->create_transaction();
+  transaction->begin_statement({});
+  const auto stream = transaction->start_request(
+      {.shards = {{.shard_id = shard_id}},
+       .relation = {make_revocation_relation_id(kRoleListOid), cache.verified_revocation_count},
+       .takes_locks = true,
+       .relation_lock = {LockMode::kAccessShare, LockWaitPolicy::kNoWait}});
+  try {
+    std::string batch;
+    co_await stream->read_batch(batch);
+  } catch (const SqlError&) {
+    co_return false;
+  }
+  cache.confirmation_expiry_time = start_time + kRevisionLifetime;
+  co_return cache.verified_announcement_count == cache.announcement_count;
+}
+
+Task<std::shared_ptr<const RoleDirectory>> SessionAccess::load_roles() {
+  const RoleCache& cache = session_.loop.role_cache;
+  const bool has_ended_announcement =
+      cache.verified_announcement_count != cache.announcement_count &&
+      !can_be_announced(session_.loop, kRoleListOid);
+  if (session_.get_time() >= cache.refresh_time || has_ended_announcement) {
+    // The outage of the catalog's shard can become known only during the verification.
+    std::exception_ptr failure;
+    while (!is_extended_by_outage(session_.loop, cache.expiry_time) ||
+           !co_await confirm_revision()) {
+      if (failure) std::rethrow_exception(failure);
+      try {
+        co_await verify_revision();
+        break;
+      } catch (const SqlError& error) {
+        if (error.sqlstate != SqlState::kSerializationFailure) throw;
+        failure = std::current_exception();
+      }
+    }
+  }
+  co_return decode_roles(
+      co_await session_.catalog.find_entry(make_roles_key(), CatalogStore::Source::kCache));
+}
+
+Task<RoleRights> SessionAccess::load_rights() {
+  return load_rights(session_.settings.get_current_role().oid);
+}
+
+Task<RoleRights> SessionAccess::load_rights(uint32_t role_oid) {
+  if (role_oid == kBootstrapRoleOid) co_return RoleRights();
+  const auto roles = co_await load_roles();
+  const DescriptorPtr database = co_await load_database();
+  co_return RoleRights(*roles, role_oid, get_owner_oid(*database));
+}
+
+Task<DescriptorPtr> SessionAccess::load_database() {
+  const CatalogKey key{.name = session_.catalog.get_database_name()};
+  DescriptorPtr database = co_await session_.catalog.find_entry(key, CatalogStore::Source::kCache);
+  if (database) co_return database;
+  throw SqlError(SqlState::kInvalidCatalogName, R"(database "{}" does not exist)", key.name);
+}
+
+Task<> SessionAccess::require_privilege(DescriptorPtr entry, Privileges privileges) {
+  (co_await load_rights()).require_privilege(*entry, privileges);
+}
+
+Task<bool> SessionAccess::has_schema_privilege(std::string schema, Privileges privilege) {
+  const RoleRights rights = co_await load_rights();
+  if (rights.is_superuser()) co_return true;
+  if (is_system_schema(schema)) co_return privilege == kUsagePrivilege;
+  if (is_temporary_schema(schema)) {
+    if (privilege == kUsagePrivilege) co_return true;
+    co_return (rights.get_privileges(*co_await load_database()) & kTemporaryPrivilege) != 0;
+  }
+  const CatalogKey key = session_.catalog.make_key({"", std::move(schema)});
+  const DescriptorPtr entry =
+      co_await session_.catalog.find_entry(key, CatalogStore::Source::kCache);
+  co_return !entry || (rights.get_privileges(*entry) & privilege) != 0;
+}
+
+Task<> SessionAccess::require_schema_privilege(std::string schema, Privileges privilege) {
+  if (privilege == kCreatePrivilege &&
+      session_.settings.get_current_role().oid != kBootstrapRoleOid) {
+    // A dropped role keeps the privileges of PUBLIC, but must not become an owner.
+    const auto roles = co_await load_roles();
+    std::ignore = resolve_role(*roles, "");
+  }
+  if (co_await has_schema_privilege(schema, privilege)) co_return;
+  if (is_temporary_schema(schema)) {
+    throw SqlError(SqlState::kInsufficientPrivilege,
+                   R"(permission denied to create temporary tables in database "{}")",
+                   session_.catalog.get_database_name());
+  }
+  throw SqlError(SqlState::kInsufficientPrivilege, "permission denied for schema {}", schema);
+}
+
+Task<std::shared_ptr<const RoleDirectory>> SessionAccess::lock_roles() {
+  DescriptorPtr entry = co_await session_.catalog.lock_entry(make_roles_key());
+  if (!entry) {
+    // An absent entry has no lock, so its first writers queue on that of the first database.
+    const CatalogKey database_key{.name = session_.loop.options.database};
+    co_await session_.catalog.lock_entry(database_key);
+    entry = co_await session_.catalog.lock_entry(make_roles_key());
+  }
+  co_return decode_roles(entry);
+}
+
+Task<> SessionAccess::store_roles(proto::RoleList list) {
+  const CatalogKey key = make_roles_key();
+  const DescriptorPtr old_entry = co_await session_.catalog.lock_entry(key);
+  RelationDescriptor entry{.name = key.name,
+                           .schema = key.schema,
+                           .kind = RelationKind::kRoleList,
+                           .database_oid = key.database_oid};
+  if (old_entry) entry = *old_entry;
+  AccessShareLocks& locks = session_.access_share_locks;
+  if (co_await locks.announce_lock(kRoleListOid) == AnnouncementResult::kIncomplete) {
+    entry.lock_revocation_count =
+        co_await locks.revoke_locks(kRoleListOid, entry.lock_revocation_count);
+  }
+  list.set_revision(session_.loop.id_allocator.allocate_unique_id());
+  entry.encoded_roles = list.SerializeAsString();
+  if (old_entry) {
+    co_await session_.catalog.replace_entry(*old_entry, std::move(entry));
+  } else {
+    co_await session_.catalog.insert_entry(std::move(entry));
+  }
+}
+
+Task<> SessionAccess::replace_privileges(const RelationDescriptor& old_entry,
+                                         RelationDescriptor entry) {
+  const auto roles = co_await lock_roles();
+  if (!session_.catalog.get_changes().contains(make_roles_key()))
+    co_await store_roles(roles->get_list());
+  co_await session_.catalog.replace_entry(old_entry, std::move(entry));
+}
+
+uint32_t SessionAccess::resolve_role(const RoleDirectory& roles, std::string_view role) const {
+  if (!role.empty() && role != ast::kSessionUserRole) return roles.get_role(role).oid();
+  const RoleIdentity& identity = role.empty() ? session_.settings.get_current_role()
+                                              : session_.settings.get_values().session_role;
+  if (roles.find_role(identity.oid) == nullptr) throw make_undefined_role_error(identity.name);
+  return identity.oid;
+}
+
+}  // namespace tessera

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+
+#include "coordinator/schema/access_control/acl.h"
+#include "coordinator/schema/catalog/descriptor_cache.h"
+
+namespace tessera {
+
+struct SessionContext;
+namespace proto {
+class RoleList;
+}
+
+// One session's view of the roles.
+class SessionAccess {
+ public:
+  explicit SessionAccess(SessionContext& session) : session_(session) {}
+
+  Task<std::shared_ptr<const RoleDirectory>> load_roles();
+  // Returns the rights of the current role. For the bootstrap role, that needs no shard.
+  Task<RoleRights> load_rights();
+  Task<RoleRights> load_rights(uint32_t role_oid);
+  // Returns the entry of the session's database. Throws 3D000.
+  Task<DescriptorPtr> load_database();
+  // Throws 42501 unless the current role has one of `privileges`.
+  Task<> require_privilege(DescriptorPtr entry, Privileges privileges);
+  // A schema that does not exist permits everything.
+  Task<bool> has_schema_privilege(std::string schema, Privileges privilege);
+  Task<> require_schema_privilege(std::string schema, Privileges privilege);
+
+  // Keeps other transactions from changing roles and privileges, and returns the newest roles.
+  Task<std::shared_ptr<const RoleDirectory>> lock_roles();
+  // Call lock_roles first.
+  Task<> store_roles(proto::RoleList list);
+  // Like CatalogStore::replace_entry, for a new owner or access control list.
+  Task<> replace_privileges(const RelationDescriptor& old_entry, RelationDescriptor entry);
+  // Returns the OID of a role of the syntax tree. Throws 42704, also for "public".
+  [[nodiscard]] uint32_t resolve_role(const RoleDirectory& roles, std::string_view role) const;
+
+ private:
+  // See RoleCache.
+  Task<> verify_revision();
+  // Returns false unless the verified revision is current, although the catalog is unavailable.
+  Task<bool> confirm_revision();
+  std::shared_ptr<const RoleDirectory> decode_roles(const DescriptorPtr& entry);
+
+  SessionContext& session_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,83 @@
+#include "coordinator/schema/catalog/cache_prefetch.h"
+
+#include "coordinator/commands/indexes/index_upgrade.h"
+#include "coordinator/state/session_context.h"
+#include "pgwire/null_client.h"
+#include "transaction/time_slice.h"
+
+namespace tessera {
+namespace {
+
+constexpr Duration kMinPrefetchInterval = 500ms;
+constexpr Duration kMaxPrefetchInterval = 60s;
+// During continuous DDL, prefetching takes at most 1 / kIntervalFactor of the time.
+constexpr int kIntervalFactor = 25;
+
+Task<std::vector<Row>> read_catalog_rows(SessionContext& session, uint32_t database_oid) {
+  return session.transaction.read_rows_separately(session.loop.catalog_plans.select_rows,
+                                                  {Value::from_integer(database_oid)});
+}
+
+// Also starts upgrade_indexes if necessary, unless the database is in `upgraded_oids`.
+Task<> prefetch_database(SessionContext& session, uint32_t database_oid, uint64_t generation,
+                         std::set<uint32_t>& upgraded_oids) {
+  const TimePoint read_time = session.get_time();
+  const std::vector<Row> rows = co_await read_catalog_rows(session, database_oid);
+  const TimePoint load_time = session.get_time();
+  TimeSlice time_slice(session.loop.event_loop);
+  for (const Row& row : rows) {
+    co_await time_slice.yield_if_expired();
+    const auto entry =
+        std::make_shared<RelationDescriptor>(decode_relation_descriptor(row[0].get_string()));
+    if (entry->kind != RelationKind::kTable ||
+        entry->persistence == RelationPersistence::kTemporary) {
+      continue;
+    }
+    if (needs_index_upgrade(*entry) && upgraded_oids.insert(database_oid).second)
+      session.loop.event_loop.spawn_task(upgrade_indexes(session.loop, database_oid));
+    session.loop.descriptor_cache.export_entry(get_catalog_key(*entry),
+                                               {entry, read_time, load_time}, generation);
+  }
+  // The default search_path starts with this schema. Its absence must be read after the tables.
+  CatalogKey user_schema_key{.database_oid = database_oid, .name = session.loop.options.user};
+  co_await session.catalog.find_entry(std::move(user_schema_key), CatalogStore::Source::kCatalog);
+}
+
+// Returns false if the catalog could not be read.
+Task<bool> try_prefetch_databases(LoopContext& loop, uint64_t generation,
+                                  std::set<uint32_t>& upgraded_oids) {
+  NullClient client;
+  try {
+    SessionContext session(loop, {}, client);
+    const std::vector<Row> database_rows = co_await read_catalog_rows(session, 0);
+    if (!database_rows.empty()) co_await session.catalog.verify_initial_database_name();
+    for (const Row& row : database_rows) {
+      const uint32_t database_oid = decode_relation_descriptor(row[0].get_string()).oid;
+      co_await prefetch_database(session, database_oid, generation, upgraded_oids);
+    }
+  } catch (const SqlError&) {
+    co_return false;
+  }
+  co_return true;
+}
+
+}  // namespace
+
+Task<> prefetch_descriptors(LoopContext& loop) {
+  EventLoop& event_loop = loop.event_loop;
+  uint64_t prefetched_generation = 0;
+  std::set<uint32_t> upgraded_oids;
+  Duration interval = kMinPrefetchInterval;
+  while (true) {
+    co_await event_loop.sleep_for(std::exchange(interval, kMinPrefetchInterval));
+    const uint64_t generation = loop.descriptor_cache.get_shared_generation();
+    if (generation == prefetched_generation || !loop.cluster_view.has_map()) continue;
+    const TimePoint start_time = event_loop.get_time();
+    if (!co_await try_prefetch_databases(loop, generation, upgraded_oids)) continue;
+    prefetched_generation = generation;
+    interval = std::clamp(kIntervalFactor * (event_loop.get_time() - start_time),
+                          kMinPrefetchInterval, kMaxPrefetchInterval);
+  }
+}
+
+}  // namespace tessera

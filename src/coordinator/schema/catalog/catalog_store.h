@@ -1,0 +1,171 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "coordinator/schema/catalog/descriptor_cache.h"
+#include "coordinator/state/session_transaction.h"
+
+namespace tessera {
+
+class AccessShareLocks;
+
+// The database that a cluster starts with. It cannot be dropped or renamed.
+inline constexpr uint32_t kInitialDatabaseOid = 16384;
+// No database has this OID, so no name of a statement resolves to the entry of the roles.
+inline constexpr uint32_t kRoleListDatabaseOid = 1;
+
+// The schema of one session's temporary relations.
+struct TemporarySchema {
+  // Empty until the first one is created. The entry can be absent after a rollback.
+  std::string name;
+  // A superset of the names in it, so that other names need no lookup there.
+  std::set<std::string> used_names;
+  // ON COMMIT DROP and DELETE ROWS, by the OID of the table and each name that it has had.
+  std::map<std::pair<uint32_t, std::string>, ast::CreateTableStatement::CommitAction>
+      commit_actions;
+};
+
+// One session's view of the catalog's rows: the committed ones, whatever the transaction's snapshot
+// is, with the transaction's own changes. Those never enter the loop's cache.
+class CatalogStore {
+ public:
+  enum class Source : uint8_t { kCache, kCatalog };
+  // Null for a deleted entry.
+  using Changes = std::map<CatalogKey, DescriptorPtr>;
+
+  CatalogStore(LoopContext& loop, SessionTransaction& transaction, AccessShareLocks& table_locks)
+      : loop_(loop), transaction_(transaction), table_locks_(table_locks) {}
+
+  // Both return null if there is no such entry. One that was cached before `min_read_time`, or
+  // before the end of the transaction's last wait for a table lock, is read again.
+  Task<DescriptorPtr> find_entry(CatalogKey key, Source source,
+                                 TimePoint min_read_time = TimePoint::min());
+  // Locks the entry until the transaction ends, and returns its newest version. Also takes ACCESS
+  // SHARE on a relation.
+  Task<DescriptorPtr> lock_entry(CatalogKey key);
+  // Waits for the transactions that have locked the entry, and returns its newest version. It keeps
+  // no new lock.
+  Task<DescriptorPtr> wait_for_entry(CatalogKey key);
+  // Locks the entry, or returns false if another transaction has, or if there is none.
+  Task<bool> try_lock_entry(CatalogKey key);
+  // Keeps others from deleting or renaming the entry until the transaction ends. Returns false if
+  // there is none.
+  Task<bool> retain_entry(CatalogKey key);
+  // Returns the entries of a database, or with 0 the databases, ordered by schema and name.
+  Task<std::vector<DescriptorPtr>> list_entries(uint32_t database_oid);
+  // Locks and returns those that satisfy `predicate`, including any that are renamed meanwhile. The
+  // caller holds a lock that keeps other entries from starting to satisfy it.
+  Task<std::vector<DescriptorPtr>> lock_entries(
+      uint32_t database_oid, absl::FunctionRef<bool(const RelationDescriptor&)> predicate);
+
+  // Returns a hash of the committed entries of a database, which takes less time than listing them.
+  Task<Value> fetch_digest(uint32_t database_oid);
+  // Like list_entries and fetch_digest, with SessionTransaction::read_rows_at_snapshot.
+  Task<std::vector<DescriptorPtr>> list_snapshot_entries(uint32_t database_oid);
+  Task<Value> fetch_snapshot_digest(uint32_t database_oid);
+
+  // These three also assign the OIDs that are 0, and keep the kIndex entries of a table equal to
+  // its indexes. They throw 42P07 if a name is in use, and change nothing on the table's shards.
+  // Gives `entry` an id and version 1 if it has no id.
+  Task<DescriptorPtr> insert_entry(RelationDescriptor entry);
+  // `old_entry` is locked. The schema and the name can change. Assigns a new version to every kind
+  // of entry but a table.
+  Task<DescriptorPtr> replace_entry(const RelationDescriptor& old_entry, RelationDescriptor entry);
+  Task<> delete_entry(const RelationDescriptor& entry);
+
+  // Returns a version that no entry has had, even in a transaction that was rolled back.
+  uint64_t allocate_version();
+  // Returns an OID that the cluster has never used. See kOidStride.
+  Task<uint32_t> allocate_oid();
+  // Sessions select the first database without the catalog. Throws 55000 if they do so by a wrong
+  // name. The catalog must not be empty.
+  Task<> verify_initial_database_name();
+
+  [[nodiscard]] const TemporarySchema& get_temporary_schema() const { return temporary_schema_; }
+  TemporarySchema& get_temporary_schema() { return temporary_schema_; }
+
+  [[nodiscard]] bool has_changes() const { return !changes_.empty(); }
+  // Whether DDL of this transaction could not reach a coordinator.
+  [[nodiscard]] bool has_revoked_locks() const { return has_revoked_locks_ && has_changes(); }
+  [[nodiscard]] bool has_changed_entry(const RelationDescriptor& entry) const {
+    return changes_.contains(get_catalog_key(entry));
+  }
+  // The relations that this transaction has created on their shards.
+  void record_created_relation(RelationId id) { created_ids_.insert(id); }
+  [[nodiscard]] bool has_created_relation(RelationId id) const { return created_ids_.contains(id); }
+  // Returns false if the transaction has recorded `id` before.
+  bool record_locked_relation(RelationId id) { return locked_ids_.insert(id).second; }
+  // Returns the names that relations and types have received since the last call.
+  std::vector<QualifiedName> take_new_names() { return std::exchange(new_names_, {}); }
+  // For savepoints.
+  [[nodiscard]] const Changes& get_changes() const { return changes_; }
+  void restore_changes(const Changes& changes) {
+    changes_ = changes;
+    new_names_.clear();
+    ++change_count_;
+  }
+  // Both end the transaction's changes. Call publish_changes if it may have committed.
+  void discard_changes() {
+    change_count_ += changes_.size();
+    changes_.clear();
+    new_names_.clear();
+    has_revoked_locks_ = false;
+    has_unchecked_changes_ = false;
+    created_ids_.clear();
+    locked_ids_.clear();
+  }
+  Task<> publish_changes();
+  // Returns the keys of the changed entries that other sessions can have cached.
+  [[nodiscard]] std::vector<CatalogKey> list_changed_keys() const;
+
+ protected:
+  [[nodiscard]] LoopContext& get_loop() const { return loop_; }
+  [[nodiscard]] AccessShareLocks& get_table_locks() const { return table_locks_; }
+  // Whether take_new_names would return the name of `entry`.
+  [[nodiscard]] bool has_new_name(const RelationDescriptor& entry) const {
+    return std::ranges::count(new_names_, entry.get_qualified_name()) > 0;
+  }
+  // Increases whenever the session's own changes do, or are undone.
+  [[nodiscard]] uint64_t get_change_count() const { return change_count_; }
+
+ private:
+  // Creates the first databases and schema, unless a coordinator has done so.
+  Task<> initialize_catalog();
+  Task<DescriptorPtr> lock_row(const CatalogKey& key);
+  // Throws 40001 if an enum has changed since `entry` was bound.
+  Task<> lock_used_enums(const RelationDescriptor& entry);
+  Task<> assign_oids(RelationDescriptor& entry);
+  void record_name_changes(const RelationDescriptor* old_entry,
+                           const RelationDescriptor* new_entry);
+  void record_temporary_name(const RelationDescriptor& entry);
+  // Throws 54000 if the change would take the large entries beyond their share of the budget.
+  Task<> check_entry_growth(const RelationDescriptor* old_entry,
+                            const RelationDescriptor& new_entry);
+  // Changes the rows from those of `old_entry` to those of `new_entry`. Either can be null.
+  Task<> write_rows(const RelationDescriptor* old_entry, DescriptorPtr new_entry);
+
+  LoopContext& loop_;
+  SessionTransaction& transaction_;
+  AccessShareLocks& table_locks_;
+  Changes changes_;
+  std::vector<QualifiedName> new_names_;
+  // A loop that misses one of the changes would not learn of it from a shard.
+  bool has_unchecked_changes_ = false;
+  bool has_revoked_locks_ = false;
+  uint64_t change_count_ = 0;
+  TemporarySchema temporary_schema_;
+  std::set<RelationId> created_ids_;
+  std::set<RelationId> locked_ids_;
+};
+
+// Returns the entry of the schema that a new database has.
+RelationDescriptor make_public_schema(uint32_t database_oid);
+
+SqlError make_duplicate_table_error(std::string_view name);
+SqlError make_duplicate_entry_error(const RelationDescriptor& entry);
+
+}  // namespace tessera

@@ -1,0 +1,109 @@
+#include "coordinator/schema/catalog/descriptor_cache.h"
+
+namespace tessera {
+namespace {
+
+// A full cache is emptied, which bounds the entries for names that do not exist.
+constexpr size_t kMaxEntryCount = size_t{1} << 17;
+
+// Privileges, options and the validity of constraints change without a table's version.
+bool is_same_definition(const DescriptorPtr& left, const DescriptorPtr& right) {
+  return left == right || (left && right && *left == *right);
+}
+
+}  // namespace
+
+bool is_same_version(const DescriptorPtr& left, const DescriptorPtr& right) {
+  if (left == right) return true;
+  return left && right && left->get_relation_version() == right->get_relation_version() &&
+         left->primary_key_name == right->primary_key_name &&
+         std::ranges::equal(left->foreign_keys, right->foreign_keys, {}, &ForeignKey::is_validated,
+                            &ForeignKey::is_validated) &&
+         std::ranges::equal(left->indexes, right->indexes, {}, &IndexDescriptor::name,
+                            &IndexDescriptor::name);
+}
+
+const DescriptorCache::Entry* DescriptorCache::find_entry(const CatalogKey& key) const {
+  const auto entry = entries_.find(key);
+  return entry == entries_.end() || entry->second.reset_count != get_reset_count() ? nullptr
+                                                                                   : &entry->second;
+}
+
+void DescriptorCache::store_entry(const CatalogKey& key, Entry entry, uint64_t generation) {
+  entry.reset_count = get_reset_count();
+  const bool is_recent = generation == generation_ + entry.reset_count;
+  if (const auto cached = entries_.find(key); cached != entries_.end()) {
+    if (cached->second.reset_count == entry.reset_count &&
+        is_same_definition(cached->second.descriptor, entry.descriptor)) {
+      cached->second.read_time = std::max(cached->second.read_time, entry.read_time);
+      return;
+    }
+    erase_entry(key);
+  }
+  if (entries_.size() == kMaxEntryCount) {
+    entries_.clear();
+    ++generation_;
+  }
+  if (is_recent) entries_[key] = std::move(entry);
+}
+
+void DescriptorCache::erase_entry(const CatalogKey& key) {
+  entries_.erase(key);
+  ++generation_;
+}
+
+void DescriptorCache::invalidate_key(const CatalogKey& key) {
+  erase_entry(key);
+  if (shared_ == nullptr) return;
+  const std::scoped_lock lock(shared_->mutex);
+  shared_->cache.invalidate_key(key);
+}
+
+void DescriptorCache::invalidate_all_keys() {
+  entries_.clear();
+  ++generation_;
+  if (shared_ == nullptr) return;
+  const std::scoped_lock lock(shared_->mutex);
+  shared_->cache.invalidate_all_keys();
+}
+
+void DescriptorCache::invalidate_descriptor(const DescriptorPtr& descriptor) {
+  const CatalogKey key = get_catalog_key(*descriptor);
+  const Entry* entry = find_entry(key);
+  if (entry != nullptr && is_same_version(entry->descriptor, descriptor)) erase_entry(key);
+  if (shared_ == nullptr) return;
+  const std::scoped_lock lock(shared_->mutex);
+  shared_->cache.invalidate_descriptor(descriptor);
+}
+
+uint64_t DescriptorCache::get_shared_generation() const {
+  const std::scoped_lock lock(shared_->mutex);
+  return shared_->cache.get_generation();
+}
+
+void DescriptorCache::export_entry(const CatalogKey& key, Entry entry, uint64_t shared_generation) {
+  const std::scoped_lock lock(shared_->mutex);
+  shared_->cache.store_entry(key, std::move(entry), shared_generation);
+}
+
+void DescriptorCache::import_entry(const CatalogKey& key) {
+  const std::scoped_lock lock(shared_->mutex);
+  const Entry* shared_entry = shared_->cache.find_entry(key);
+  if (shared_entry == nullptr) return;
+  Entry entry = *shared_entry;
+  // Loops must not contend for a reference count.
+  if (entry.descriptor) entry.descriptor = std::make_shared<RelationDescriptor>(*entry.descriptor);
+  store_entry(key, std::move(entry), get_generation());
+}
+
+void DescriptorCache::record_lost_invalidation(uint64_t id, TimePoint read_time) {
+  const std::scoped_lock lock(shared_->mutex);
+  if (read_time < get_verification_time()) return;
+  if (std::exchange(shared_->lost_invalidation_id, id) != id) {
+    shared_->cache.invalidate_all_keys();
+    ++shared_->reset_count;
+  }
+  shared_->verification_time = read_time;
+}
+
+}  // namespace tessera

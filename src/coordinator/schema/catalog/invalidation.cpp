@@ -1,0 +1,126 @@
+#include "coordinator/schema/catalog/invalidation.h"
+
+#include "coordinator/coordinator_loops.h"
+#include "coordinator/schema/catalog/invalidation.pb.h"
+#include "coordinator/state/session_context.h"
+#include "runtime/task_group.h"
+
+namespace tessera {
+namespace {
+
+constexpr ShardId kCatalogShardId = 0;
+// The time in which the failure of the catalog's workers reaches the map.
+constexpr Duration kMaxOutageDetectionDelay = 5s;
+
+void update_outage_start_time(LoopContext& loop) {
+  std::optional<TimePoint>& start_time = loop.catalog_state.outage_start_time;
+  if (has_live_majority(loop.cluster_view.get_map(), kCatalogShardId)) {
+    start_time.reset();
+  } else if (!start_time) {
+    start_time = loop.event_loop.get_time();
+  }
+}
+
+Task<> send_invalidation(EventLoop& loop, CoordinatorLoop recipient,
+                         const proto::InvalidateTablesRequest& request, bool waits_for_expiry,
+                         size_t& unacknowledged_count) {
+  ++unacknowledged_count;
+  if (!recipient.is_alive && !waits_for_expiry) co_return recipient.peer->send_message(request);
+  const TimePoint expiry_time = loop.get_time() + kUncheckedEntryLifetime;
+  const auto result = co_await recipient.peer->call_method<proto::InvalidateTablesResponse>(
+      request, kUncheckedEntryLifetime);
+  if (result.status == RpcStatus::kOk) --unacknowledged_count;
+  if (result.status != RpcStatus::kOk && waits_for_expiry && loop.get_time() < expiry_time)
+    co_await loop.sleep_for(expiry_time - loop.get_time());
+}
+
+Task<> add_session_count(RpcPeer& peer, const proto::CountSessionsRequest& request,
+                         uint64_t& total_count) {
+  const auto result =
+      co_await peer.call_method<proto::CountSessionsResponse>(request, kUncheckedEntryLifetime);
+  total_count += result.response.session_count();
+}
+
+}  // namespace
+
+Task<> call_coordinators(RpcNode& rpc_node, const ClusterView& cluster_view,
+                         absl::FunctionRef<Task<>(RpcPeer&)> call) {
+  TaskGroup calls(rpc_node.get_loop());
+  for (const CoordinatorLoop& recipient : list_coordinator_loops(rpc_node, cluster_view)) {
+    if (recipient.is_alive) calls.start_task(call(*recipient.peer));
+  }
+  co_await calls.wait_for_tasks();
+}
+
+bool is_extended_by_outage(const LoopContext& loop, TimePoint expiry_time) {
+  const std::optional<TimePoint>& start_time = loop.catalog_state.outage_start_time;
+  return start_time && expiry_time >= *start_time - kMaxOutageDetectionDelay;
+}
+
+void register_catalog_handlers(LoopContext& loop) {
+  loop.cluster_view.add_listener([&loop] { update_outage_start_time(loop); });
+  RpcNode& rpc_node = loop.rpc_node;
+  DescriptorCache& cache = loop.descriptor_cache;
+  rpc_node.register_handler<proto::CountSessionsRequest>(
+      [&](const proto::CountSessionsRequest& request, RpcCaller caller) {
+        proto::CountSessionsResponse response;
+        for (SessionActivity* activity : loop.sessions) {
+          if (activity->get_session().catalog.get_database_oid() != request.database_oid())
+            continue;
+          response.set_session_count(response.session_count() + 1);
+          if (request.terminates() && activity->terminate_session) activity->terminate_session();
+        }
+        rpc_node.send_response(caller, response);
+      });
+  rpc_node.register_handler<proto::InvalidateTablesRequest>(
+      [&](const proto::InvalidateTablesRequest& request, RpcCaller caller) {
+        apply_invalidation(request, cache);
+        rpc_node.send_response(caller, proto::InvalidateTablesResponse());
+      });
+}
+
+proto::InvalidateTablesRequest encode_invalidation(std::span<const CatalogKey> keys) {
+  proto::InvalidateTablesRequest request;
+  for (const CatalogKey& key : keys) {
+    auto& encoded_key = *request.add_keys();
+    encoded_key.set_database_oid(key.database_oid);
+    encoded_key.set_schema(key.schema);
+    encoded_key.set_name(key.name);
+  }
+  return request;
+}
+
+void apply_invalidation(const proto::InvalidateTablesRequest& request, DescriptorCache& cache) {
+  for (const auto& key : request.keys())
+    cache.invalidate_key({key.database_oid(), key.schema(), key.name()});
+}
+
+Task<bool> broadcast_invalidation(RpcNode& rpc_node, const ClusterView& cluster_view,
+                                  std::vector<CatalogKey> keys, bool waits_for_expiry) {
+  const proto::InvalidateTablesRequest request = encode_invalidation(keys);
+  size_t unacknowledged_count = 0;
+  TaskGroup calls(rpc_node.get_loop());
+  for (const CoordinatorLoop& recipient : list_coordinator_loops(rpc_node, cluster_view)) {
+    calls.start_task(send_invalidation(rpc_node.get_loop(), recipient, request, waits_for_expiry,
+                                       unacknowledged_count));
+  }
+  const bool has_unlisted_recipient = cluster_view.has_departing_coordinator();
+  if (has_unlisted_recipient && waits_for_expiry)
+    co_await rpc_node.get_loop().sleep_for(kUncheckedEntryLifetime);
+  co_await calls.wait_for_tasks();
+  co_return unacknowledged_count == 0 && !has_unlisted_recipient;
+}
+
+Task<uint64_t> count_database_sessions(RpcNode& rpc_node, const ClusterView& cluster_view,
+                                       uint32_t database_oid, bool terminates) {
+  proto::CountSessionsRequest request;
+  request.set_terminates(terminates);
+  request.set_database_oid(database_oid);
+  uint64_t total_count = 0;
+  co_await call_coordinators(rpc_node, cluster_view, [&](RpcPeer& peer) {
+    return add_session_count(peer, request, total_count);
+  });
+  co_return total_count;
+}
+
+}  // namespace tessera

@@ -1,0 +1,99 @@
+#include "coordinator/schema/catalog/stored_sql.h"
+
+#include "coordinator/schema/catalog/session_catalog.h"
+#include "sql/binder/deparser.h"
+#include "sql/binder/index_definition.h"
+#include "sql/binder/stored_expressions.h"
+#include "sql/binder/stored_text_writer.h"
+#include "sql/parser/parser.h"
+#include "sql/plan/stored_text.h"
+#include "types/defined_types.h"
+
+namespace tessera {
+
+std::vector<DescriptorPtr> list_enum_entries(const RelationDescriptor& table) {
+  std::vector<DescriptorPtr> entries;
+  for (const TypeId type : list_used_enums(table)) {
+    const auto entry = std::make_shared<RelationDescriptor>();
+    entry->kind = RelationKind::kEnum;
+    entry->schema = get_enum_definition(type).schema;
+    entry->name = get_enum_definition(type).name;
+    entry->enum_type = type;
+    entries.push_back(entry);
+  }
+  return entries;
+}
+
+std::string format_stored_type(DataType type) {
+  const bool is_array = is_array_type(type.id);
+  const TypeId scalar_type = is_array ? get_element_type(type.id) : type.id;
+  const std::string suffix = is_array ? "[]" : "";
+  if (is_enum_type(scalar_type)) {
+    const EnumDefinition& definition = get_enum_definition(scalar_type);
+    return format_name(definition.schema) + '.' + format_name(definition.name) + suffix;
+  }
+  // The SQL name `character` implies the length 1.
+  if (scalar_type == TypeId::kBpchar && type.typmod == kNoTypmod) return "bpchar" + suffix;
+  return format_type_name(type);
+}
+
+ast::Expression parse_named_expression(const RelationDescriptor& table, std::string_view text) {
+  return parse_expression(expand_stored_text(table, text, [&](uint32_t oid) {
+    if (oid == table.oid) return format_qualified_name(table.get_qualified_name());
+    const auto reference = std::ranges::find(table.references, oid, &ObjectReference::oid);
+    // The entry of an index is its table's.
+    return reference == table.references.end() || reference->is_index
+               ? ""
+               : format_qualified_name(reference->entry);
+  }));
+}
+
+void rebind_conditions(RelationDescriptor& table, const RelationDescriptor& old_table,
+                       const BindingContext& context,
+                       absl::FunctionRef<std::string(const std::string&)> convert) {
+  const auto rebind_text = [&](std::string& text, auto bind) {
+    const std::string converted = text.empty() ? "" : convert(text);
+    if (converted.empty()) return;
+    const ast::Expression expression = parse_expression(converted);
+    StatementState state(context);
+    bind(state, old_table, expression);
+    StoredTextWriter writer(state);
+    text = writer.write_expression(expression, old_table);
+    writer.add_references(table);
+  };
+  for (CheckConstraint& check : table.check_constraints) rebind_text(check.expression, bind_check);
+  for (IndexDescriptor& index : table.indexes) {
+    for (IndexKey& key : index.keys) {
+      rebind_text(key.expression, bind_index_key);
+      key.expression = remove_unneeded_quotes(key.expression);
+    }
+    rebind_text(index.predicate, bind_index_predicate);
+  }
+}
+
+void add_explicit_casts(RelationDescriptor& table, const RelationDescriptor& old_table,
+                        uint32_t column_index, BindingContext context) {
+  // Stored literals must not depend on DateStyle or TimeZone.
+  context.format_context = {};
+  const std::vector<DescriptorPtr> enums = list_enum_entries(old_table);
+  context.tables = enums;
+  const DeparseOptions options{.format_type = format_stored_type};
+  rebind_conditions(table, old_table, context, [&](const std::string& text) {
+    if (!mentions_column(text, column_index)) return std::string();
+    return deparse_expression(context, old_table, expand_stored_text(old_table, text), options)
+        .text;
+  });
+}
+
+bool is_identity_sequence(const RelationDescriptor& table, const RelationDescriptor& sequence) {
+  if (!sequence.sequence) return false;
+  const std::optional<uint32_t> index = table.find_column(sequence.sequence->owner_column);
+  if (!index || table.columns[*index].identity == ColumnIdentity::kNone) return false;
+  const std::string& text = table.columns[*index].default_expression;
+  if (!table.has_unbound_names) return mentions_object(text, sequence.oid);
+  const ast::Expression call = parse_stored_expression(table, text);
+  const std::string* name = find_sequence_argument(call);
+  return name != nullptr && parse_table_name(*name).name == sequence.name;
+}
+
+}  // namespace tessera

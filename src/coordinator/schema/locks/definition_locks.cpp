@@ -1,0 +1,231 @@
+#include "coordinator/schema/locks/definition_locks.h"
+
+#include "coordinator/commands/ddl/dependencies.h"
+#include "coordinator/commands/ddl/table_storage.h"
+#include "coordinator/schema/access_control/role_directory.h"
+#include "coordinator/schema/locks/writer_locks.h"
+#include "sql/parser/ast_schema_change.h"
+
+namespace tessera {
+namespace {
+
+using Source = SessionCatalog::Source;
+
+template <typename Node>
+const Node* find_change(const ast::Statement& statement) {
+  const auto* change = std::get_if<ast::SchemaChangeStatement>(&statement.node);
+  return change == nullptr ? nullptr : std::get_if<Node>(&change->change->node);
+}
+
+bool needs_access_exclusive(const ast::AlterAction& action) {
+  using enum ast::AlterAction::Kind;
+  constexpr ast::AlterAction::Kind kWeakerKinds[] = {kSetColumnOptions, kResetColumnOptions,
+                                                     kTuneColumn,       kValidateConstraint,
+                                                     kSetOptions,       kResetOptions};
+  if (action.kind == kAddConstraint) return action.constraints.foreign_keys.empty();
+  return std::ranges::count(kWeakerKinds, action.kind) == 0;
+}
+
+std::vector<ast::TableName> list_altered_relations(const ast::Statement& statement) {
+  if (const auto* truncate = std::get_if<ast::TruncateStatement>(&statement.node))
+    return truncate->tables;
+  std::span<const ast::ObjectName> objects;
+  if (const auto* drop = find_change<ast::DropStatement>(statement)) {
+    objects = drop->objects;
+  } else if (const auto* sequence = find_change<ast::AlterSequenceStatement>(statement)) {
+    objects = {&sequence->object, 1};
+  } else if (const auto* rename = find_change<ast::RenameStatement>(statement)) {
+    objects = {&rename->object, 1};
+  } else if (const auto* alter = find_change<ast::AlterStatement>(statement);
+             alter != nullptr && std::ranges::any_of(alter->actions, needs_access_exclusive)) {
+    objects = {&alter->object, 1};
+  }
+  std::vector<ast::TableName> names;
+  for (const ast::ObjectName& object : objects) {
+    if (object.kind == ast::ObjectKind::kTable || object.kind == ast::ObjectKind::kView ||
+        object.kind == ast::ObjectKind::kSequence)
+      names.push_back(object.name);
+  }
+  return names;
+}
+
+// Returns the shared relations on which `statement` needs ACCESS EXCLUSIVE, without the dependents
+// of other relations.
+Task<std::vector<DescriptorPtr>> find_altered_relations(SessionCatalog& catalog,
+                                                        const ast::Statement& statement) {
+  std::vector<DescriptorPtr> relations;
+  for (const ast::TableName& name : list_altered_relations(statement))
+    relations.push_back(co_await catalog.find_relation(name, Source::kCatalog));
+  if (const auto* drop = std::get_if<ast::DropIndexStatement>(&statement.node);
+      drop != nullptr && !drop->is_concurrent) {
+    for (const ast::TableName& name : drop->indexes)
+      relations.push_back(co_await find_lock_target(catalog, name));
+  }
+  if (const auto* view = find_change<ast::CreateViewStatement>(statement);
+      view != nullptr && view->is_replacing) {
+    const DescriptorPtr old_view = co_await catalog.find_relation(view->view, Source::kCatalog);
+    if (old_view && old_view->kind == RelationKind::kView) relations.push_back(old_view);
+  }
+  if (const auto* drop = find_change<ast::DropStatement>(statement);
+      drop != nullptr && drop->is_cascading &&
+      drop->objects.front().kind == ast::ObjectKind::kSchema) {
+    std::vector<DescriptorPtr> entries = co_await catalog.list_entries();
+    std::erase_if(entries, [&](const DescriptorPtr& entry) {
+      return std::ranges::none_of(drop->objects, [&](const ast::ObjectName& object) {
+        return object.name.name == entry->schema;
+      });
+    });
+    // A query locks its views, then its tables, then its sequences.
+    std::ranges::sort(entries, {}, [](const DescriptorPtr& entry) {
+      return std::tuple(entry->kind != RelationKind::kView, entry->kind != RelationKind::kTable,
+                        entry->oid);
+    });
+    relations = std::move(entries);
+  }
+  std::erase_if(relations, std::not_fn(is_shared_relation));
+  co_return relations;
+}
+
+// As in PostgreSQL, replacing a view locks its tables first. DDL on one of them can need the view.
+Task<> lock_view_sources(SessionContext& session, const ast::CreateViewStatement& statement,
+                         const RelationDescriptor& old_view) {
+  std::vector<ast::TableName> names = statement.query->referenced_tables;
+  names.push_back(statement.view);
+  const std::vector<DescriptorPtr> sources =
+      co_await session.catalog.find_tables(names, Source::kCatalog);
+  for (const DescriptorPtr& source : sources) {
+    if (is_shared_relation(source) && source->oid != old_view.oid)
+      co_await session.access_share_locks.lock_table(*source);
+  }
+}
+
+// Returns false if `table` can still have readers, whose locks must be revoked.
+Task<bool> wait_for_readers(SessionContext& session, const RelationDescriptor& table,
+                            LockWaitPolicy wait_policy = LockWaitPolicy::kWait) {
+  co_await session.access_share_locks.announce_lock(table.oid);
+  co_return co_await session.access_share_locks.exclude_other_sessions(table, wait_policy);
+}
+
+// Locks `views`, and replaces each by the view that has its name now, or by null unless `rights`
+// own one. Returns false if that is another view, or if kNoWait has found a conflicting lock.
+Task<bool> try_lock_views(SessionContext& session, const RoleRights& rights,
+                          std::span<DescriptorPtr> views, LockWaitPolicy wait_policy) {
+  for (DescriptorPtr& view : views) {
+    if (!view) continue;
+    try {
+      co_await wait_for_readers(session, *view, wait_policy);
+    } catch (const SqlError& error) {
+      if (wait_policy == LockWaitPolicy::kWait || error.sqlstate != SqlState::kLockNotAvailable)
+        throw;
+      co_return false;
+    }
+    const uint32_t locked_oid = view->oid;
+    view = co_await session.catalog.find_entry(get_catalog_key(*view), Source::kCatalog);
+    if (!view || view->kind != RelationKind::kView || !rights.has_rights_of(get_owner_oid(*view))) {
+      view = nullptr;
+    } else if (view->oid != locked_oid) {
+      co_return false;
+    }
+  }
+  co_return true;
+}
+
+// Takes ACCESS SHARE on the relations that `views` name, and returns the first for which it would
+// have to wait, or null.
+Task<DescriptorPtr> try_lock_sources(SessionContext& session,
+                                     std::span<const DescriptorPtr> views) {
+  SessionCatalog& catalog = session.catalog;
+  for (const DescriptorPtr& view : views) {
+    if (!view) continue;
+    for (const QualifiedName& name : list_used_relations(*view)) {
+      const DescriptorPtr source =
+          co_await catalog.find_entry(catalog.make_key(name), Source::kCatalog);
+      if (!is_shared_relation(source)) continue;
+      if (!co_await session.access_share_locks.request_lock(*source, LockWaitPolicy::kNoWait))
+        co_return source;
+    }
+  }
+  co_return nullptr;
+}
+
+// Dropping or renaming a view changes the entries of its sources, and renaming a source changes the
+// view's. No view is therefore held during a wait for a source. No source is held during a wait for
+// a view either, because the view's holder can go on to alter that source.
+Task<> lock_views_and_sources(SessionContext& session, const RoleRights& rights,
+                              std::span<DescriptorPtr> views) {
+  DistributedTransaction& transaction = session.transaction.get_distributed_transaction();
+  const size_t initial_lock_count = session.access_share_locks.get_lock_count();
+  for (LockWaitPolicy wait_policy = LockWaitPolicy::kWait;;) {
+    const uint32_t savepoint_id = transaction.get_savepoint_id();
+    DescriptorPtr locked_source;
+    if (co_await try_lock_views(session, rights, views, wait_policy)) {
+      locked_source = co_await try_lock_sources(session, views);
+      if (!locked_source) co_return;
+    }
+    transaction.start_rollback(savepoint_id);
+    co_await transaction.finish_rollback();
+    session.access_share_locks.release_locks(initial_lock_count);
+    wait_policy = locked_source ? LockWaitPolicy::kNoWait : LockWaitPolicy::kWait;
+    if (locked_source) co_await session.access_share_locks.lock_table(*locked_source);
+  }
+}
+
+}  // namespace
+
+Task<> lock_owned_tables(SessionContext& session, const ast::Statement& statement) {
+  if (session.settings.get_transaction_modes().is_read_only) co_return;
+  SessionCatalog& catalog = session.catalog;
+  co_await lock_indexed_tables(session, statement);
+  std::vector<DescriptorPtr> relations = co_await find_altered_relations(catalog, statement);
+  if (relations.empty()) co_return;
+  const RoleRights rights = co_await session.access.load_rights();
+  std::erase_if(relations, [&](const DescriptorPtr& relation) {
+    return !rights.has_rights_of(get_owner_oid(*relation));
+  });
+  if (const auto* view = find_change<ast::CreateViewStatement>(statement);
+      view != nullptr && !relations.empty())
+    co_await lock_view_sources(session, *view, *relations.front());
+  if (relations.size() > 1) {
+    std::vector<uint32_t> oids(relations.size());
+    std::ranges::transform(relations, oids.begin(), &RelationDescriptor::oid);
+    co_await session.access_share_locks.announce_locks(std::move(oids));
+  }
+  if ((find_change<ast::DropStatement>(statement) != nullptr ||
+       find_change<ast::RenameStatement>(statement) != nullptr) &&
+      std::ranges::all_of(relations, [](const DescriptorPtr& relation) {
+        return relation->kind == RelationKind::kView;
+      })) {
+    co_return co_await lock_views_and_sources(session, rights, relations);
+  }
+  for (const DescriptorPtr& relation : relations) {
+    std::optional<SessionProgress::Scope> progress;
+    if (relation->kind == RelationKind::kTable &&
+        find_change<ast::AlterStatement>(statement) != nullptr)
+      progress.emplace(session.progress, "ALTER TABLE", relation.get());
+    session.progress.start_phase("waiting for writers");
+    co_await wait_for_readers(session, *relation);
+  }
+}
+
+Task<> lock_altered_tables(SessionContext& session, const ast::Statement& statement) {
+  if (session.settings.get_transaction_modes().is_read_only) co_return;
+  for (const ast::TableName& name : list_altered_relations(statement)) {
+    const DescriptorPtr relation = co_await session.catalog.find_relation(name, Source::kCatalog);
+    // The statement reports a name that is not that of a table.
+    if (!is_shared_relation(relation)) continue;
+    co_await wait_for_readers(session, *relation);
+    co_await exclude_table_readers(session, co_await session.catalog.lock_relation(name));
+  }
+}
+
+Task<DescriptorPtr> exclude_table_readers(SessionContext& session, DescriptorPtr table) {
+  if (!is_shared_relation(table) || co_await wait_for_readers(session, *table)) co_return table;
+  RelationDescriptor changed = *table;
+  changed.lock_revocation_count =
+      co_await session.access_share_locks.revoke_locks(table->oid, table->lock_revocation_count);
+  co_return co_await (table->kind == RelationKind::kTable
+                          ? store_table_version(session, table, std::move(changed))
+                          : session.catalog.replace_entry(*table, std::move(changed)));
+}
+
+}  // namespace tessera

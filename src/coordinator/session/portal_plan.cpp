@@ -1,0 +1,82 @@
+#include "coordinator/session/portal_plan.h"
+
+#include <algorithm>
+
+namespace tessera {
+namespace {
+
+// Returns null if `table` has been dropped, or renamed by another transaction.
+Task<DescriptorPtr> find_current_table(SessionCatalog& catalog, const RelationDescriptor& table) {
+  const auto is_same_table = [&](const DescriptorPtr& entry) {
+    return entry && entry->kind == RelationKind::kTable && entry->oid == table.oid;
+  };
+  const DescriptorPtr entry =
+      co_await catalog.find_entry(get_catalog_key(table), SessionCatalog::Source::kCache);
+  if (is_same_table(entry)) co_return entry;
+  for (const auto& [key, changed_entry] : catalog.get_changes()) {
+    if (is_same_table(changed_entry)) co_return changed_entry;
+  }
+  co_return nullptr;
+}
+
+// Whether `declared` describes the rows that the portal's view has in the storage of `current`.
+bool is_definition_usable(const SessionCatalog& catalog, const RelationDescriptor& declared,
+                          const RelationDescriptor& current) {
+  // The portal's table lock excludes a later change of the columns by another transaction.
+  return current.id == declared.id && current.placement == declared.placement &&
+         current.primary_key == declared.primary_key &&
+         current.primary_key_index_id == declared.primary_key_index_id &&
+         current.lock_revocation_count == declared.lock_revocation_count &&
+         (catalog.has_changed_entry(declared) || current.columns == declared.columns);
+}
+
+// Returns `declared` with the version of `current`, and with the indexes that are valid in both. A
+// later index has no entries in the portal's view.
+DescriptorPtr merge_definitions(const RelationDescriptor& declared,
+                                const RelationDescriptor& current) {
+  const auto merged = std::make_shared<RelationDescriptor>(declared);
+  merged->version = current.version;
+  std::erase_if(merged->indexes, [&](const IndexDescriptor& index) {
+    const auto found = std::ranges::find(current.indexes, index.id, &IndexDescriptor::id);
+    return index.state != IndexState::kValid || found == current.indexes.end() ||
+           found->state != IndexState::kValid;
+  });
+  return merged;
+}
+
+}  // namespace
+
+void reject_changed_relations(const SessionCatalog& catalog, const CompiledStatement& declared) {
+  for (const DescriptorPtr& relation : declared.relations) {
+    if (!catalog.has_changed_entry(*relation)) continue;
+    throw SqlError(SqlState::kObjectInUse,
+                   R"(relation "{}" was dropped, truncated or altered while a cursor was using it)",
+                   relation->name);
+  }
+}
+
+Task<bool> try_refresh_portal_plan(SessionContext& session, StatementCompiler& compiler,
+                                   Portal& portal, bool locks_on_demand) {
+  PreparedStatement& statement = *portal.statement;
+  const std::shared_ptr<const CompiledStatement> declared = statement.compiled;
+  if (!session.access_share_locks.try_lock_tables(declared->locked_relations))
+    co_await session.access_share_locks.lock_tables(declared->locked_relations);
+  std::vector<DescriptorPtr> relations = declared->relations;
+  for (DescriptorPtr& relation : relations) {
+    if (relation->kind != RelationKind::kTable || relation->version == 0) continue;
+    const DescriptorPtr current = co_await find_current_table(session.catalog, *relation);
+    if (!current || !is_definition_usable(session.catalog, *relation, *current)) {
+      reject_changed_relations(session.catalog, *declared);
+      co_return false;
+    }
+    if (current->version != relation->version) relation = merge_definitions(*relation, *current);
+  }
+  locks_on_demand |= declared->locks_on_demand;
+  if (relations != declared->relations || locks_on_demand != declared->locks_on_demand) {
+    statement.compiled = co_await compiler.compile_with_relations(
+        *declared, std::move(relations), *portal.view_settings, locks_on_demand);
+  }
+  co_return true;
+}
+
+}  // namespace tessera

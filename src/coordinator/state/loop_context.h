@@ -1,0 +1,96 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+
+#include "coordinator/coordinator.h"
+#include "coordinator/execution/plan_cache.h"
+#include "coordinator/execution/speculation/speculation_policy.h"
+#include "coordinator/introspection/monitoring/statement_recorder.h"
+#include "coordinator/introspection/monitoring/transaction_history.h"
+#include "coordinator/routines/sequences/sequence_state.h"
+#include "coordinator/schema/access_control/role_cache.h"
+#include "coordinator/schema/catalog/catalog_plans.h"
+#include "coordinator/schema/catalog/descriptor_cache.h"
+#include "coordinator/schema/catalog/name_scope.h"
+#include "coordinator/session/row_encoder.h"
+#include "coordinator/state/setting_definitions.h"
+#include "sql/binder/stored_expressions.h"
+#include "sql/executor/spill/spill_storage.h"
+#include "transaction/distributed_transaction.h"
+
+namespace tessera {
+
+class CatalogSnapshot;
+class SessionActivity;
+class StatisticsCache;
+
+struct CatalogState {
+  // The catalog's initial rows are known to have been inserted.
+  bool is_initialized = false;
+  // CoordinatorOptions::database is known to be the stored name of the first database.
+  bool is_database_name_verified = false;
+  // The OIDs that the loop has reserved.
+  uint32_t next_oid = 0;
+  uint32_t end_oid = 0;
+  // The entries of recent listings, by their encoding.
+  absl::flat_hash_map<std::string, DescriptorPtr> listed_entries;
+  NameScopeRegistry name_scopes;
+  // The OIDs of the databases that are known to have no entry with `has_unbound_names`.
+  std::set<uint32_t> upgraded_databases;
+  // When the map showed that the catalog's shard had lost its majority. Empty while it has one.
+  std::optional<TimePoint> outage_start_time;
+  // For wait_for_invalidation_poll: the cache's verification time when this loop last found it too
+  // old, and the end of the wait that began then.
+  std::optional<TimePoint> expired_verification_time;
+  TimePoint poll_deadline;
+  WaitQueue poll_waiters;
+};
+
+// What the sessions of one coordinator event loop share. Not thread-safe.
+struct LoopContext {
+  const CoordinatorOptions& options;
+  EventLoop& event_loop;
+  RpcNode& rpc_node;
+  ClusterView& cluster_view;
+  UniqueIdAllocator& id_allocator;
+  std::unique_ptr<TransactionDriver> transaction_driver;
+  std::shared_ptr<const SettingValues> default_settings;
+  // Shared by the loops of the process.
+  StatisticsCache& statistics_cache;
+  CatalogPlans catalog_plans{};
+  CatalogState catalog_state{};
+  DescriptorCache descriptor_cache{};
+  // By database OID: a result of CatalogStore::fetch_digest, and the snapshot of those entries.
+  std::map<uint32_t, std::pair<Value, std::shared_ptr<const CatalogSnapshot>>> catalog_snapshots{};
+  RoleCache role_cache{};
+  PlanCache plan_cache{PlanCache::kDefaultCapacity};
+  StoredExpressionCache stored_expression_cache{};
+  // The calls of start_retired_state_removal whose removal has not ended.
+  uint64_t sequence_removal_request_count = 0;
+  RowEncoder row_encoder{};
+  SpeculationPolicy speculation_policy{};
+  SequenceRanges sequence_ranges{};
+  // By table OID, the transactions that have announced ACCESS EXCLUSIVE: see AccessShareLocks.
+  std::map<uint32_t, std::set<TransactionId>> lock_announcements{};
+  // False while `lock_announcements` can lack those that precede this process's start.
+  bool has_fetched_lock_announcements = false;
+  std::list<SessionActivity*> sessions{};
+  StatementRecorder statement_recorder{};
+  TransactionHistory transaction_history{};
+  std::unique_ptr<SpillStorage> spill_storage{};
+  // For the long lines of COPY FROM, which wait for it. Shared by the loops of the process.
+  SharedMemoryPool* copy_line_pool = nullptr;
+  // Limits the part of get_memory_pool that the prepared statements of idle sessions hold.
+  SharedMemoryPool* idle_statement_pool = nullptr;
+
+  // Null if the node has no memory budget.
+  [[nodiscard]] SharedMemoryPool* get_memory_pool() const {
+    return spill_storage ? spill_storage->get_memory_pool() : nullptr;
+  }
+};
+
+}  // namespace tessera

@@ -1,0 +1,56 @@
+#include "coordinator/state/session_context.h"
+
+#include "coordinator/routines/session_functions.h"
+
+namespace tessera {
+
+SessionContext::SessionContext(LoopContext& loop_context, const SessionStartup& startup,
+                               SessionClient& session_client)
+    : loop(loop_context),
+      client(session_client),
+      process_id(startup.process_id),
+      settings(loop.default_settings, startup.parameters),
+      transaction(loop, settings, *this, client),
+      catalog(loop, settings, transaction, access, access_share_locks) {}
+
+void SessionContext::send_notice(NoticeSeverity severity, const SqlError& notice) {
+  const SettingValues& values = settings.get_values();
+  if (severity == NoticeSeverity::kWarning ? values.sends_warnings : values.sends_notices) {
+    client.send_notice(severity, notice);
+  }
+}
+
+BindingContext SessionContext::create_binding_context(
+    std::span<const DescriptorPtr> tables, std::vector<RelationUse>* relation_uses) const {
+  return {.tables = tables.empty() ? catalog.get_definition_types() : tables,
+          .virtual_tables = get_system_tables().descriptors,
+          .session_functions = get_session_functions(),
+          .format_context = transaction.get_format_context(),
+          .stored_expression_cache = &loop.stored_expression_cache,
+          .search_path = catalog.get_search_path(),
+          .relation_uses = relation_uses};
+}
+
+Task<Value> SessionContext::call_function(const SessionFunction& function,
+                                          std::span<const Value> arguments) {
+  if (!is_repeatable_function(function)) ++irreversible_call_count_;
+  if (!client.is_output_full()) return call_session_function(*this, function, arguments);
+  // Each call can add a notice.
+  return [](Task<> flush, auto call) -> Task<Value> {
+    co_await flush;
+    co_return co_await call();
+  }(client.flush_output(), [this, &function, arguments] {
+           return call_session_function(*this, function, arguments);
+         });
+}
+
+void SessionContext::update_format_context(FormatContext& context) const {
+  context = transaction.get_format_context();
+}
+
+std::optional<Value> SessionContext::try_call_function(const SessionFunction& function,
+                                                       std::span<const Value> arguments) {
+  return try_call_session_function(*this, function, arguments);
+}
+
+}  // namespace tessera

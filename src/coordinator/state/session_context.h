@@ -1,0 +1,96 @@
+#pragma once
+
+#include <memory>
+
+#include "coordinator/commands/copy/copy_ordinals.h"
+#include "coordinator/events/deferrable_keys.h"
+#include "coordinator/events/foreign_keys/enforcement.h"
+#include "coordinator/introspection/session_activity.h"
+#include "coordinator/introspection/system_catalogs/session_system_catalog.h"
+#include "coordinator/routines/advisory_locks.h"
+#include "coordinator/schema/access_control/session_access.h"
+#include "coordinator/schema/catalog/session_catalog.h"
+#include "coordinator/schema/locks/access_share_locks.h"
+#include "coordinator/session/cursor.h"
+#include "coordinator/state/loop_context.h"
+#include "coordinator/state/session_progress.h"
+#include "coordinator/state/session_transaction.h"
+#include "coordinator/state/settings.h"
+#include "sql/binder/binding_context.h"
+
+namespace tessera {
+
+class PortalTable;
+class TargetLocks;
+class PortalNames;
+
+// The state of one session that statements work with.
+struct SessionContext final : SessionServices {
+  SessionContext(LoopContext& loop_context, const SessionStartup& startup,
+                 SessionClient& session_client);
+
+  // Sends `notice` unless client_min_messages suppresses it.
+  void send_notice(NoticeSeverity severity, const SqlError& notice);
+  // The result refers to `tables`.
+  [[nodiscard]] BindingContext create_binding_context(
+      std::span<const DescriptorPtr> tables,
+      std::vector<RelationUse>* relation_uses = nullptr) const;
+
+  [[nodiscard]] TimePoint get_time() const override { return loop.event_loop.get_time(); }
+  // Counts the calls of functions whose effects the undo of a statement does not remove.
+  [[nodiscard]] uint64_t get_irreversible_call_count() const { return irreversible_call_count_; }
+
+  LoopContext& loop;
+  SessionClient& client;
+  const int32_t process_id;
+  SessionSettings settings;
+  SessionTransaction transaction;
+  SessionAccess access{*this};
+  SessionCatalog catalog;
+  SessionSystemCatalog system_catalog{*this};
+  SessionActivity activity{*this};
+  SessionProgress progress;
+  CursorTable cursors;
+  // Null in a session that has no client.
+  const PortalTable* portals = nullptr;
+  ForeignKeyEnforcer foreign_keys{*this};
+  AdvisoryLocks advisory_locks{transaction, settings};
+  AccessShareLocks access_share_locks{loop, transaction, settings};
+  // Those of the running statement, or null.
+  TargetLocks* target_locks = nullptr;
+  const PortalNames* portal_names = nullptr;
+  DeferrableKeys deferrable_keys{*this};
+  SessionSequenceValues sequence_values;
+  // Keeps the text of the last schema change's command tag.
+  std::string command_tag;
+  // Set by COPY FROM for its plan.
+  std::unique_ptr<RowSource> copy_source;
+  CopyOrdinals* copy_ordinals = nullptr;
+  // Whether the running statement reads or writes a stored table.
+  bool statement_uses_tables = false;
+
+ private:
+  // Only the executor calls these, through SessionServices.
+  Task<Value> call_function(const SessionFunction& function,
+                            std::span<const Value> arguments) override;
+  void update_format_context(FormatContext& context) const override;
+  std::optional<Value> try_call_function(const SessionFunction& function,
+                                         std::span<const Value> arguments) override;
+  std::unique_ptr<RowSource> open_virtual_table(const RelationDescriptor& relation,
+                                                std::vector<ColumnLookup> lookups) override {
+    return system_catalog.open_table(relation, std::move(lookups));
+  }
+  std::unique_ptr<RowSource> open_copy_source() override { return std::move(copy_source); }
+  int64_t take_copy_ordinal() override { return copy_ordinals->take_ordinal(); }
+  Task<> enforce_deferrable_keys(std::span<const DescriptorPtr> tables,
+                                 std::string_view operations) override {
+    return deferrable_keys.enforce_keys(tables, operations);
+  }
+  Task<> enforce_foreign_keys(std::vector<ReferenceChange> changes) override {
+    return foreign_keys.enforce_changes(std::move(changes));
+  }
+
+  uint64_t irreversible_call_count_ = 0;
+};
+
+}  // namespace tessera

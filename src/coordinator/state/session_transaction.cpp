@@ -1,0 +1,263 @@
+#include "coordinator/state/session_transaction.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "types/time_zone.h"
+
+namespace tessera {
+
+Task<std::optional<Row>> read_first_row(StatementExecution& execution) {
+  std::optional<Row> first_row;
+  RowBatch batch;
+  for (bool has_more = true; has_more;) {
+    has_more = co_await execution.read_rows(batch, kNoRowLimit);
+    if (!first_row && batch.get_row_count() > 0) {
+      first_row.emplace(batch.get_row(0).begin(), batch.get_row(0).end());
+    }
+  }
+  co_return first_row;
+}
+
+Task<std::vector<Row>> read_all_rows(StatementExecution& execution) {
+  std::vector<Row> rows;
+  RowBatch batch;
+  for (bool has_more = true; has_more;) {
+    has_more = co_await execution.read_rows(batch, kNoRowLimit);
+    for (size_t index = 0; index < batch.get_row_count(); ++index) {
+      rows.emplace_back(batch.get_row(index).begin(), batch.get_row(index).end());
+    }
+  }
+  co_return rows;
+}
+
+SessionTransaction::StatementScope::StatementScope(SessionTransaction& owner) : owner_(owner) {
+  owner.is_in_statement_ = true;
+  ++owner.statement_number_;
+  const Duration timeout = owner.settings_.get_values().statement_timeout;
+  if (timeout == Duration::zero()) return;
+  EventLoop& loop = owner.loop_.event_loop;
+  timer_id_ = loop.start_timer(loop.get_time() + timeout, [this] {
+    timer_id_ = 0;
+    owner_.cancel_statement(
+        {SqlState::kQueryCanceled, "canceling statement due to statement timeout"});
+  });
+}
+
+SessionTransaction::StatementScope::~StatementScope() {
+  if (timer_id_ != 0) owner_.loop_.event_loop.cancel_timer(timer_id_);
+  owner_.is_in_statement_ = false;
+  owner_.get_id_reservation().end_client_statement();
+  owner_.has_lowered_isolation_level_ = false;
+  if (!owner_.cancellation_) return;
+  owner_.client_.set_interruption(nullptr);
+  owner_.cancellation_.reset();
+}
+
+SessionTransaction::SessionTransaction(LoopContext& loop, SessionSettings& settings,
+                                       SessionServices& services, SessionClient& client)
+    : loop_(loop),
+      settings_(settings),
+      services_(services),
+      client_(client),
+      transaction_(loop.transaction_driver->create_transaction()) {}
+
+void SessionTransaction::update_timestamps() {
+  statement_timestamp_ =
+      convert_unix_nanoseconds_to_timestamp(static_cast<int64_t>(loop_.event_loop.get_wall_time()));
+  if (!transaction_timestamp_) transaction_timestamp_ = statement_timestamp_;
+}
+
+FormatContext SessionTransaction::get_format_context() const {
+  const SettingValues& values = settings_.get_values();
+  return {.time_zone = values.time_zone,
+          .transaction_timestamp = transaction_timestamp_.value_or(statement_timestamp_),
+          .extra_float_digits = values.extra_float_digits,
+          .styles = values.styles,
+          .zone_abbreviation = values.zone_abbreviation};
+}
+
+FunctionContext SessionTransaction::create_function_context() {
+  EventLoop& loop = loop_.event_loop;
+  FunctionContext context{
+      get_format_context(), statement_timestamp_, {loop.generate_random(), loop.generate_random()}};
+  context.event_loop = &loop;
+  return context;
+}
+
+void SessionTransaction::check_writable(std::string_view command) const {
+  if (settings_.get_transaction_modes().is_read_only) {
+    throw SqlError(SqlState::kReadOnlySqlTransaction,
+                   "cannot execute {} in a read-only transaction", command);
+  }
+  if (!transaction_->get_id_reservation().allows_write()) {
+    throw SqlError(
+        SqlState::kObjectNotInPrerequisiteState,
+        "cannot execute {} after tessera_next_xact_id in a transaction that already has an id",
+        command)
+        .with_hint("Use pg_current_xact_id() to get the id of the open transaction.");
+  }
+}
+
+IsolationLevel SessionTransaction::get_isolation_level() const {
+  if (has_lowered_isolation_level_) return IsolationLevel::kReadCommitted;
+  const auto level = settings_.get_transaction_modes().isolation_level;
+  if (level == ast::IsolationLevel::kSerializable) return IsolationLevel::kSerializable;
+  return level == ast::IsolationLevel::kRepeatableRead ? IsolationLevel::kRepeatableRead
+                                                       : IsolationLevel::kReadCommitted;
+}
+
+void SessionTransaction::begin_statement(bool is_last_statement,
+                                         std::optional<IsolationLevel> level) {
+  begin_statement(is_last_statement, level.value_or(get_isolation_level()),
+                  settings_.get_values().lock_timeout);
+}
+
+void SessionTransaction::begin_statement_without_waits() {
+  begin_statement(/*is_last_statement=*/false, get_isolation_level(), /*lock_timeout=*/1ns);
+}
+
+void SessionTransaction::begin_statement(bool is_last_statement, IsolationLevel level,
+                                         Duration lock_timeout) {
+  throw_if_canceled();
+  has_started_ = true;
+  settings_.mark_query_started();
+  transaction_->begin_statement(
+      {.isolation_level = level,
+       .is_last_statement = is_last_statement,
+       .lock_timeout = lock_timeout,
+       .savepoint_id = savepoint_id_,
+       .allows_parallel_commit = settings_.get_values().allows_parallel_commit});
+}
+
+Task<> SessionTransaction::fix_snapshot() {
+  begin_statement();
+  if (is_repeatable_read()) co_await transaction_->acquire_snapshot({}, {});
+}
+
+std::unique_ptr<StatementExecution> SessionTransaction::start_plan(
+    std::shared_ptr<const StatementPlan> plan, Row parameters, bool is_last_statement,
+    std::optional<IsolationLevel> level) {
+  // A session function can fail, or run further statements, after the plan's last request.
+  // An INSERT has called all of its functions before that.
+  begin_statement(
+      is_last_statement && (!plan->has_session_calls || plan->command == CommandKind::kInsert),
+      level);
+  return start_execution(std::move(plan), std::move(parameters), *transaction_);
+}
+
+std::unique_ptr<StatementExecution> SessionTransaction::start_execution(
+    std::shared_ptr<const StatementPlan> plan, Row parameters, ShardDispatcher& dispatcher,
+    bool allows_whole_statement) {
+  return start_statement(std::move(plan), std::move(parameters), create_function_context(),
+                         dispatcher, services_,
+                         {.allows_whole_statement = allows_whole_statement,
+                          .work_memory = settings_.get_values().work_memory,
+                          .spill_storage = loop_.spill_storage.get(),
+                          .temp_file_limit = settings_.get_values().temp_file_limit});
+}
+
+Task<std::optional<Row>> SessionTransaction::run_plan(std::shared_ptr<const StatementPlan> plan,
+                                                      Row parameters,
+                                                      std::optional<IsolationLevel> level) {
+  const auto execution =
+      start_plan(std::move(plan), std::move(parameters), /*is_last_statement=*/false, level);
+  co_return co_await read_first_row(*execution);
+}
+
+Task<std::optional<Row>> SessionTransaction::run_plan_separately(
+    std::shared_ptr<const StatementPlan> plan, Row parameters) {
+  std::vector<Row> rows = co_await read_rows_separately(std::move(plan), std::move(parameters));
+  co_return rows.empty() ? std::nullopt : std::optional(std::move(rows.front()));
+}
+
+Task<std::vector<Row>> SessionTransaction::read_rows_at_snapshot(
+    std::shared_ptr<const StatementPlan> plan, Row parameters) {
+  co_await transaction_->acquire_snapshot({}, {});
+  // SERIALIZABLE does not validate the reads of a separate transaction.
+  if (const Timestamp snapshot = transaction_->get_shareable_snapshot(); snapshot != 0)
+    co_return co_await read_rows_separately(std::move(plan), std::move(parameters), snapshot);
+  // Only this transaction knows the shards that its snapshot does not cover.
+  const auto execution = start_execution(std::move(plan), std::move(parameters), *transaction_,
+                                         /*allows_whole_statement=*/false);
+  co_return co_await read_all_rows(*execution);
+}
+
+Task<std::vector<Row>> SessionTransaction::read_rows_separately(
+    std::shared_ptr<const StatementPlan> plan, Row parameters, Timestamp snapshot) {
+  throw_if_canceled();
+  separate_transaction_ = loop_.transaction_driver->create_transaction();
+  const absl::Cleanup destroy_transaction = [this] { separate_transaction_.reset(); };
+  // No deadlock probe knows that the session's transaction waits for this one.
+  constexpr Duration kMaxLockWait = 30s;
+  const Duration lock_timeout = settings_.get_values().lock_timeout;
+  if (snapshot != 0) separate_transaction_->adopt_snapshot(snapshot);
+  separate_transaction_->begin_statement(
+      {.isolation_level =
+           snapshot != 0 ? IsolationLevel::kRepeatableRead : IsolationLevel::kReadCommitted,
+       .is_last_statement = true,
+       .lock_timeout =
+           lock_timeout > Duration::zero() ? std::min(lock_timeout, kMaxLockWait) : kMaxLockWait});
+  std::vector<Row> rows;
+  try {
+    auto execution = start_statement(std::move(plan), std::move(parameters),
+                                     create_function_context(), *separate_transaction_, services_);
+    rows = co_await read_all_rows(*execution);
+    execution.reset();
+    co_await separate_transaction_->commit_transaction();
+  } catch (const SqlError& error) {
+    // The unknown outcome is not that of the client's transaction.
+    if (error.sqlstate != SqlState::kTransactionResolutionUnknown) throw;
+    throw SqlError(SqlState::kSerializationFailure,
+                   "could not change a sequence or the catalog: its shard lost its primary")
+        .with_hint("The transaction did not commit and can be retried.");
+  }
+  co_return rows;
+}
+
+Task<> SessionTransaction::commit_transaction() {
+  speculation_.end_transaction(/*is_commit=*/true);
+  transaction_timestamp_.reset();
+  has_started_ = false;
+  return transaction_->commit_transaction();
+}
+
+void SessionTransaction::abort_transaction() {
+  speculation_.end_transaction(/*is_commit=*/false);
+  transaction_timestamp_.reset();
+  has_started_ = false;
+  transaction_->abort_transaction();
+}
+
+void SessionTransaction::cancel_statement(SqlError error) {
+  if (!is_in_statement_ || cancellation_) return;
+  cancellation_ = std::make_unique<SqlError>(std::move(error));
+  if (has_started_) transaction_->cancel_statement(*cancellation_);
+  if (separate_transaction_) separate_transaction_->cancel_statement(*cancellation_);
+  client_.set_interruption(cancellation_.get());
+  canceled_.notify_all();
+}
+
+Task<> SessionTransaction::sleep_for(Duration duration) {
+  throw_if_canceled();
+  co_await canceled_.wait_for_notification(loop_.event_loop,
+                                           loop_.event_loop.get_time() + duration);
+  throw_if_canceled();
+}
+
+Task<> SessionTransaction::wait_on_queue(WaitQueue& queue) {
+  constexpr Duration kCancellationPollInterval = 10ms;
+  co_await queue.wait_for_notification(loop_.event_loop,
+                                       loop_.event_loop.get_time() + kCancellationPollInterval);
+  throw_if_canceled();
+}
+
+Task<> SessionTransaction::yield_thread() {
+  co_await loop_.event_loop.yield_thread();
+  throw_if_canceled();
+}
+
+void SessionTransaction::throw_if_canceled() const {
+  if (cancellation_) throw SqlError(*cancellation_);
+}
+
+}  // namespace tessera

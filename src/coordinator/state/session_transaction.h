@@ -1,0 +1,150 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "coordinator/execution/speculation/transaction_speculation.h"
+#include "coordinator/state/loop_context.h"
+#include "coordinator/state/settings.h"
+#include "pgwire/session.h"
+#include "runtime/wait_queue.h"
+#include "sql/executor/statement_execution.h"
+
+namespace tessera {
+
+// Runs `execution` to its end and returns its first row, if any.
+Task<std::optional<Row>> read_first_row(StatementExecution& execution);
+Task<std::vector<Row>> read_all_rows(StatementExecution& execution);
+
+// Runs the plans of one session in its current transaction, and cancels them.
+class SessionTransaction {
+ public:
+  // Spans the work for one client statement, which can consist of several plans. Cancellation and
+  // statement_timeout only have an effect while a scope exists.
+  class [[nodiscard]] StatementScope {
+   public:
+    explicit StatementScope(SessionTransaction& owner);
+    StatementScope(const StatementScope&) = delete;
+    StatementScope& operator=(const StatementScope&) = delete;
+    ~StatementScope();
+
+   private:
+    SessionTransaction& owner_;
+    TimerId timer_id_ = 0;
+  };
+
+  SessionTransaction(LoopContext& loop, SessionSettings& settings, SessionServices& services,
+                     SessionClient& client);
+
+  // Reads the clock for statement_timestamp(), and for now() if this is a transaction's first call.
+  void update_timestamps();
+  [[nodiscard]] FormatContext get_format_context() const;
+  [[nodiscard]] int64_t get_statement_timestamp() const { return statement_timestamp_; }
+  // Counts the StatementScopes.
+  [[nodiscard]] uint64_t get_statement_number() const { return statement_number_; }
+  // Whether the transaction has started a plan.
+  [[nodiscard]] bool has_started() const { return has_started_; }
+  [[nodiscard]] IsolationLevel get_isolation_level() const;
+  // Runs the rest of the client statement under READ COMMITTED.
+  void lower_isolation_level() { has_lowered_isolation_level_ = true; }
+  // Whether all statements share one snapshot.
+  [[nodiscard]] bool is_repeatable_read() const {
+    return get_isolation_level() != IsolationLevel::kReadCommitted;
+  }
+  // Throws 25006, naming `command`, in a read-only transaction, and 55000 unless
+  // IdReservation::allows_write.
+  void check_writable(std::string_view command) const;
+  DistributedTransaction& get_distributed_transaction() { return *transaction_; }
+  IdReservation& get_id_reservation() { return transaction_->get_id_reservation(); }
+  TransactionSpeculation& get_speculation() { return speculation_; }
+
+  // Sets the innermost savepoint for later statements; 0 means none.
+  void set_savepoint_id(uint32_t savepoint_id) { savepoint_id_ = savepoint_id; }
+  [[nodiscard]] bool has_savepoint() const { return savepoint_id_ != 0; }
+  // Calls DistributedTransaction::begin_statement, or throws if the client statement is canceled.
+  // `level` replaces the transaction's isolation level.
+  void begin_statement(bool is_last_statement = false,
+                       std::optional<IsolationLevel> level = std::nullopt);
+  // The same for a statement that gets 55P03 instead of waiting for a lock.
+  void begin_statement_without_waits();
+  // Begins a statement, and takes the transaction's snapshot if all of its statements share one.
+  Task<> fix_snapshot();
+  // Begins a statement that runs `plan`.
+  std::unique_ptr<StatementExecution> start_plan(
+      std::shared_ptr<const StatementPlan> plan, Row parameters, bool is_last_statement = false,
+      std::optional<IsolationLevel> level = std::nullopt);
+  // Runs `plan` in the current statement, with its requests going through `dispatcher`.
+  // `allows_whole_statement` is as in ExecutionOptions.
+  std::unique_ptr<StatementExecution> start_execution(std::shared_ptr<const StatementPlan> plan,
+                                                      Row parameters, ShardDispatcher& dispatcher,
+                                                      bool allows_whole_statement = true);
+  // Runs `plan` to its end and returns its first row, if any.
+  Task<std::optional<Row>> run_plan(std::shared_ptr<const StatementPlan> plan, Row parameters = {},
+                                    std::optional<IsolationLevel> level = std::nullopt);
+  // Like run_plan, but in a separate transaction that sees all committed data.
+  Task<std::optional<Row>> run_plan_separately(std::shared_ptr<const StatementPlan> plan,
+                                               Row parameters);
+  // The same, but returns all rows. It reads at `snapshot` unless that is 0.
+  Task<std::vector<Row>> read_rows_separately(std::shared_ptr<const StatementPlan> plan,
+                                              Row parameters, Timestamp snapshot = 0);
+  // Runs the query `plan` within the current statement, at the snapshot of its REPEATABLE READ or
+  // SERIALIZABLE transaction. The transaction must not have written the plan's tables.
+  Task<std::vector<Row>> read_rows_at_snapshot(std::shared_ptr<const StatementPlan> plan,
+                                               Row parameters);
+
+  // Runs `task`. Its constraint violation can come from a transaction that has taken over a lost
+  // lock of this one, and is then replaced by 40001.
+  template <typename Result>
+  Task<Result> verify_violations(Task<Result> task) {
+    std::exception_ptr violation;
+    try {
+      co_return co_await std::move(task);
+    } catch (const SqlError& error) {
+      if (!format_sqlstate(error.sqlstate).starts_with("23")) throw;
+      violation = std::current_exception();
+    }
+    co_await transaction_->verify_participants();
+    std::rethrow_exception(violation);
+  }
+
+  // Both end the transaction, also when they throw. Its executions must have been destroyed.
+  Task<> commit_transaction();
+  void abort_transaction();
+
+  void cancel_statement(SqlError error);
+  // Throws if the client statement is canceled before `duration` has passed.
+  Task<> sleep_for(Duration duration);
+  // Returns after a notification of `queue` or a short timeout. Throws if the statement is
+  // canceled.
+  Task<> wait_on_queue(WaitQueue& queue);
+  // Lets other sessions run, and throws if the client statement is canceled by then.
+  Task<> yield_thread();
+
+  void throw_if_canceled() const;
+  [[nodiscard]] bool is_canceled() const { return cancellation_ != nullptr; }
+  [[nodiscard]] const SessionSettings& get_settings() const { return settings_; }
+
+ private:
+  void begin_statement(bool is_last_statement, IsolationLevel level, Duration lock_timeout);
+  FunctionContext create_function_context();
+
+  LoopContext& loop_;
+  SessionSettings& settings_;
+  SessionServices& services_;
+  SessionClient& client_;
+  std::unique_ptr<DistributedTransaction> transaction_;
+  TransactionSpeculation speculation_{*this, loop_.speculation_policy};
+  // Not null while run_plan_separately runs.
+  std::unique_ptr<DistributedTransaction> separate_transaction_;
+  bool has_started_ = false;
+  uint32_t savepoint_id_ = 0;
+  std::optional<int64_t> transaction_timestamp_;
+  int64_t statement_timestamp_ = 0;
+  bool is_in_statement_ = false;
+  bool has_lowered_isolation_level_ = false;
+  uint64_t statement_number_ = 0;
+  std::unique_ptr<SqlError> cancellation_;
+  WaitQueue canceled_;
+};
+
+}  // namespace tessera
