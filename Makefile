@@ -22,6 +22,8 @@ JOBS ?= $(shell nproc)
 CLUSTER_JOBS ?= $(shell echo $$(($(JOBS) / 5)))
 # OFF omits ThinLTO and the execution profile, for a quicker edit-build cycle.
 OPTIMIZE ?= ON
+# What `make build-dev` builds.
+TARGETS ?= tessera
 FUZZ_SECONDS ?= 15
 # A simulation seed takes about 15 times as long under the sanitizers.
 SANITIZER_SEED_COUNT ?= 10
@@ -40,7 +42,7 @@ TYPED_PYTHON_FILES = $(filter bench/%,$(PYTHON_FILES)) tests/simulation/mutation
 PROFILE_DIRECTORY := build/instrumented/profiles
 CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error
 
-.PHONY: build build-tests build-asan build-tsan deb demo packages test test-asan test-tsan fuzz \
+.PHONY: build build-dev build-tests build-asan build-tsan deb demo packages test test-asan test-tsan fuzz \
   test-exclusive test-mutations lint format clean execution-profile
 .NOTPARALLEL:
 
@@ -51,6 +53,11 @@ build:
 
 build-tests: build
 	cmake --build build/release --parallel $(JOBS) --target all benchmarks
+
+build-dev:
+	@scripts/install-packages $(BUILD_PACKAGES) $(RUN_PACKAGES)
+	cmake --preset dev --log-level=WARNING
+	cmake --build build/dev --parallel $(JOBS) --target $(TARGETS)
 
 build-asan:
 	@scripts/install-packages $(BUILD_PACKAGES) $(RUN_PACKAGES) $(SANITIZER_PACKAGES)
@@ -128,4 +135,4 @@ format:
 	@clang-format-19 -i $(CXX_FILES)
 
 clean:
-	cmake -E rm -rf build/release build/instrumented build/asan build/tsan
+	cmake -E rm -rf build/release build/dev build/instrumented build/asan build/tsan

@@ -1,3 +1,23 @@
+# Off by default because it hides missing includes. The `dev` preset turns it on
+# (journal/edit-cycle.md).
+option(TESSERA_PRECOMPILE "Parse the common library headers only once" OFF)
+if(TESSERA_PRECOMPILE)
+  # Without timestamps in the precompiled header, copies of the tree share the compiler cache.
+  add_compile_options("SHELL:-Xclang -fno-pch-timestamp")
+  file(CONFIGURE OUTPUT precompiled.cpp CONTENT "")
+  add_library(tessera_precompiled OBJECT ${PROJECT_BINARY_DIR}/precompiled.cpp)
+  target_link_libraries(tessera_precompiled PRIVATE fmt::fmt spdlog::spdlog)
+  file(STRINGS ${CMAKE_CURRENT_LIST_DIR}/precompiled.h headers REGEX "^#include")
+  list(TRANSFORM headers REPLACE "#include " "")
+  target_precompile_headers(tessera_precompiled PRIVATE ${headers})
+endif()
+
+function(use_precompiled_headers target)
+  if(TESSERA_PRECOMPILE)
+    target_precompile_headers(${target} REUSE_FROM tessera_precompiled)
+  endif()
+endfunction()
+
 # Defines the static library tessera_<name> from the .cpp and .proto files below `directory`.
 # The remaining arguments are its dependencies.
 function(add_tessera_library name directory)
@@ -20,6 +40,7 @@ function(add_tessera_library name directory)
     return()
   endif()
   add_library(tessera_${name} STATIC ${sources})
+  use_precompiled_headers(tessera_${name})
   target_include_directories(tessera_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_include_directories(tessera_${name} SYSTEM PUBLIC ${output_directory})
   target_link_libraries(tessera_${name} PUBLIC ${ARGN})
@@ -38,6 +59,7 @@ function(add_tessera_test name directory)
     message(FATAL_ERROR "${name}_test: the directory ${directory} has no .cpp file")
   endif()
   add_executable(${name}_test ${sources})
+  use_precompiled_headers(${name}_test)
   target_link_libraries(${name}_test PRIVATE
     ${test_UNPARSED_ARGUMENTS} tessera_test_main rapidcheck)
   math(EXPR last_index "${test_PARTS} - 1")
