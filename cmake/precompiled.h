@@ -1,5 +1,4 @@
 // The library headers that most source files include. The `dev` preset parses them only once.
-#pragma once
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/btree_map.h>

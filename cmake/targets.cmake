@@ -2,19 +2,24 @@
 # (journal/edit-cycle.md).
 option(TESSERA_PRECOMPILE "Parse the common library headers only once" OFF)
 if(TESSERA_PRECOMPILE)
-  # Without timestamps in the precompiled header, copies of the tree share the compiler cache.
-  add_compile_options("SHELL:-Xclang -fno-pch-timestamp")
-  file(CONFIGURE OUTPUT precompiled.cpp CONTENT "")
-  add_library(tessera_precompiled OBJECT ${PROJECT_BINARY_DIR}/precompiled.cpp)
-  target_link_libraries(tessera_precompiled PRIVATE fmt::fmt spdlog::spdlog)
-  file(STRINGS ${CMAKE_CURRENT_LIST_DIR}/precompiled.h headers REGEX "^#include")
-  list(TRANSFORM headers REPLACE "#include " "")
-  target_precompile_headers(tessera_precompiled PRIVATE ${headers})
+  # target_precompile_headers stores absolute paths in its output. A header that is read from the
+  # standard input in / has none, so copies of the tree share the compiler cache.
+  separate_arguments(precompile_flags UNIX_COMMAND ${CMAKE_CXX_FLAGS_RELEASE})
+  add_custom_command(OUTPUT precompiled.pch
+    COMMAND ${CMAKE_CXX_COMPILER} ${precompile_flags} -std=gnu++20 -fpch-instantiate-templates
+      "-D$<JOIN:$<TARGET_PROPERTY:spdlog::spdlog,INTERFACE_COMPILE_DEFINITIONS>,;-D>"
+      -Xclang -fno-pch-timestamp -x c++-header -o ${PROJECT_BINARY_DIR}/precompiled.pch -
+      < ${CMAKE_CURRENT_LIST_DIR}/precompiled.h
+    DEPENDS ${CMAKE_CURRENT_LIST_DIR}/precompiled.h
+    WORKING_DIRECTORY /
+    COMMAND_EXPAND_LISTS)
+  add_custom_target(precompiled_headers DEPENDS precompiled.pch)
 endif()
 
 function(use_precompiled_headers target)
   if(TESSERA_PRECOMPILE)
-    target_precompile_headers(${target} REUSE_FROM tessera_precompiled)
+    target_compile_options(${target} PRIVATE -include-pch precompiled.pch)
+    add_dependencies(${target} precompiled_headers)
   endif()
 endfunction()
 
