@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import run_tessera, wait_until
+from local_cluster import lock_port, run_tessera, wait_until
 from psql_script import run_script
 
 DIRECTORY = Path(__file__).parent / "released_data"
@@ -17,6 +17,13 @@ ARCHIVED_PORT = 9700
 TESSERA_ONLY_LINE = re.compile(r"^.*\\g /dev/null$", re.MULTILINE)
 CHECKS = (DIRECTORY / "checks.sql").read_text()
 ROLE_CHECKS = (DIRECTORY / "role_checks.sql").read_text()
+DEFINITION_CHECKS = (DIRECTORY / "definition_checks.sql").read_text()
+
+
+@pytest.fixture(autouse=True)
+def lock_archived_port():
+    with lock_port(ARCHIVED_PORT):
+        yield
 
 
 @pytest.fixture(scope="module")
@@ -24,10 +31,11 @@ def expected_outputs(postgres):
     """PostgreSQL's output by script."""
     run_script("CREATE DATABASE released", postgres.get_environment())
     environment = {**postgres.get_environment(), "PGDATABASE": "released"}
-    for name in ("schema.sql", "roles.sql", "last_writes.sql"):
+    for name in ("schema.sql", "roles.sql", "definitions.sql", "last_writes.sql"):
         output = run_script(TESSERA_ONLY_LINE.sub("", (DIRECTORY / name).read_text()), environment)
         assert not [line for line in output if "ERROR" in line]
-    outputs = {script: run_script(script, environment) for script in (ROLE_CHECKS, CHECKS)}
+    outputs = {script: run_script(script, environment)
+               for script in (ROLE_CHECKS, CHECKS, DEFINITION_CHECKS)}
     run_script("DROP DATABASE released; DROP ROLE released_lead, released_clerk",
                postgres.get_environment())
     return outputs
@@ -48,15 +56,23 @@ def assert_roles(cluster, expected_outputs):
         assert connection.execute("SELECT count(*) FROM currencies").fetchone() == (2,)
 
 
+def assert_contents(cluster, expected_outputs, archive_path):
+    version = tuple(map(int, archive_path.name.split(".")[:2]))
+    environment = cluster.get_environment()
+    if version >= (0, 2):
+        assert_roles(cluster, expected_outputs)
+    assert run_script(CHECKS, environment) == expected_outputs[CHECKS]
+    if version >= (0, 3):
+        assert run_script(DEFINITION_CHECKS, environment) == expected_outputs[DEFINITION_CHECKS]
+
+
 @pytest.mark.parametrize("path", sorted(DIRECTORY.glob("*.tar.xz")), ids=lambda path: path.name)
 def test_released_data_directory_opens(create_cluster, expected_outputs, path):
     cluster = start_archived_cluster(create_cluster, path)
     # The second start reads what the first one has migrated.
     cluster.kill_nodes()
     cluster.start_nodes()
-    if path.name != "0.1.tar.xz":
-        assert_roles(cluster, expected_outputs)
-    assert run_script(CHECKS, cluster.get_environment()) == expected_outputs[CHECKS]
+    assert_contents(cluster, expected_outputs, path)
 
 
 @pytest.mark.parametrize("path", sorted(DIRECTORY.glob("backups/*")), ids=lambda path: path.name)
@@ -66,8 +82,7 @@ def test_released_backup_restores(cluster, expected_outputs, path, tmp_path):
     run_tessera("restore", "--verify-only", tmp_path / "full")
     run_tessera("restore", tmp_path / "incremental", env=environment)
     run_script((DIRECTORY / "last_writes.sql").read_text(), environment)
-    assert_roles(cluster, expected_outputs)
-    assert run_script(CHECKS, environment) == expected_outputs[CHECKS]
+    assert_contents(cluster, expected_outputs, path)
 
 
 def test_outdated_objects_are_usable_and_restorable(create_cluster, tmp_path):

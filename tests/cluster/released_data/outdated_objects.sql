@@ -1,4 +1,4 @@
--- Objects that 0.2 stores, and that later releases refuse or compute differently.
+-- Objects that only the archive of 0.2 contains, because later releases refuse or compute them differently.
 CREATE DATABASE released_outdated;
 CREATE DATABASE "released
 line break" OWNER released_lead;
