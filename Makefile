@@ -35,8 +35,8 @@ THREADED_TESTS := runtime_test rpc_test metadata_test pgwire_test
 
 CXX_FILES = $(shell find src tests bench -name '*.cpp' -o -name '*.h')
 TIDY_FILES ?= $(CXX_FILES)
-SHELL_FILES = $(shell grep -rlE '^.!/usr/bin/env bash' .ci scripts workload bench packaging tests/cluster \
-  tests/reproductions)
+SHELL_FILES = $(shell grep -rlE '^.!/usr/bin/env bash' .ci scripts workload bench packaging \
+  tests/integration)
 PYTHON_FILES = $(shell find tests bench -name '*.py' -not -path '*/node_modules/*')
 TYPED_PYTHON_FILES = $(filter bench/%,$(PYTHON_FILES)) tests/simulation/mutations/mutation_check.py
 PROFILE_DIRECTORY := build/instrumented/profiles
@@ -81,7 +81,7 @@ execution-profile:
 	cmake --preset instrumented --log-level=WARNING
 	cmake --build build/instrumented --parallel $(JOBS) --target tessera
 	cmake -E rm -rf $(PROFILE_DIRECTORY)
-	bench/cluster/record_profile.py
+	bench/run workloads/record_profile
 	cd $(PROFILE_DIRECTORY) && llvm-profdata-19 merge --sparse --output=tessera.profdata *.profraw
 	tar --create --xz --file=cmake/execution_profile.tar.xz -C $(PROFILE_DIRECTORY) tessera.profdata
 
@@ -125,7 +125,8 @@ lint: build
 	@clang-format-19 --dry-run --Werror $(CXX_FILES)
 	shellcheck $(SHELL_FILES)
 	flake8 $(PYTHON_FILES)
-	MYPYPATH=tests mypy --ignore-missing-imports --follow-imports=silent $(TYPED_PYTHON_FILES)
+	MYPYPATH=bench:tests mypy --explicit-package-bases --ignore-missing-imports \
+	  --follow-imports=silent $(TYPED_PYTHON_FILES)
 	@echo $(filter %.cpp,$(filter $(TIDY_FILES),$(CXX_FILES))) | \
 	  xargs --no-run-if-empty --max-procs=$(JOBS) --max-args=1 \
 	  clang-tidy-19 -p build/release --quiet --extra-arg=-fno-caret-diagnostics

@@ -30,4 +30,4 @@ statement with the role and the cache's generation. The bootstrap role then pays
 other roles a few and a clock read; [tls.md](tls.md#measurements) has the figures, from before the
 clock read was added.
 
-`tests/cluster/access_control.sql` compares about 240 statements with PostgreSQL 15.
+`tests/integration/security/access_control.sql` compares about 240 statements with PostgreSQL 15.

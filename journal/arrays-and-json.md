@@ -1,7 +1,7 @@
 # Arrays, JSON, enums and records
 
 The constraint: `Value` stays 24 bytes, `DataType` 8, and no existing type gets slower. Timings are
-from `bench/sql/arrays_and_json.py` on a machine with a load average of 50 to 100, so only large ratios
+from `bench/run sql/arrays_and_json` on a machine with a load average of 50 to 100, so only large ratios
 mean anything.
 
 ## Types that are not built in

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The targets are twice the better peer on 5 million orders. The first run of `bench/sql/bulk_operations.py`
+The targets are twice the better peer on 5 million orders. The first run of `bench/run sql/bulk_operations`
 missed all of them. "Busy" figures are from a 32-core machine at a load average of 13 before and 70 after,
 so they understate the gains. [benchmarks.md](../docs/performance.md) has those from an idle one.
 

@@ -137,7 +137,7 @@ already has, got 40P01. Options that were reasoned about and not built:
 Chosen: the deadlock detector already identifies exactly the writers that DDL waits for, also through
 other transactions. The first round of locks is tentative, such a writer overtakes it, and a second
 round confirms. It costs DDL one round trip and writers nothing. Six sessions of two-shard transfers
-run through 30 schema changes without an error (`tests/cluster/test_schema_changes.py`).
+run through 30 schema changes without an error (`tests/integration/schema_changes/test_schema_changes.py`).
 
 Distributing an empty table over 2,048 shards takes 16 to 33 ms and needed no work: there is one
 request per worker loop, and one log sync covers all shards of a worker.

@@ -1,7 +1,7 @@
 # Why failovers and handovers were slow under load
 
 A handover took a few milliseconds per shard, yet SIGTERM raised the p99 to 371 ms. The figures are from
-`bench/cluster/latency_events.py` on 16 cores at about 75,000 transactions/s, one run each, with the CPU
+`bench/run failures/latency_events` on 16 cores at about 75,000 transactions/s, one run each, with the CPU
 time of every thread sampled beside it.
 
 ## The cause

@@ -6,7 +6,7 @@ On 16 cores, a local cluster kept 13 busy at 10,000 transactions/s, because all 
 address of `cluster env` reached one coordinator, so its clients had 3 of the 6 coordinator loops and
 failed with that process. A surviving coordinator could not use the cores of a dead one.
 
-Figures are from `bench/cluster/mix_cpu.py` with 200,000 buyers and uniform keys. Each is one run of 4 s
+Figures are from `bench/run marketplace/mix_cpu` with 200,000 buyers and uniform keys. Each is one run of 4 s
 unless stated. One unchanged binary took 131, 124 and 88 µs per transaction at the peak within six
 minutes, so only large differences count.
 

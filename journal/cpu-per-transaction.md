@@ -7,7 +7,7 @@ The uniform mix ran 60,000 to 67,500 transactions/s on 16 cores. The target is 1
 
 ## How it was measured
 
-`bench/cluster/mix_cpu.py " -c 512 -j 6 --uniform"` on an otherwise idle family 25 EPYC virtual machine, with
+`bench/run marketplace/mix_cpu " -c 512 -j 6 --uniform"` on an otherwise idle family 25 EPYC virtual machine, with
 the servers on 16 cores. Runs last 8 s unless stated, and start right after the load. **Most cells are
 one run**, and equal builds differed by up to 6%, so smaller differences mean little. The machine has
 no performance counters; profiles use the timer.

@@ -56,7 +56,7 @@ the snapshot.
 
 An otherwise idle 32-core AMD EPYC virtual machine. A default cluster (4 workers, 2 coordinators,
 2,048 shards, 3 replicas) on 16 cores, and `tessera bench` with 128 clients on the others. 200,000
-buyers, 1,000,000 listings, 100,000 sellers. `bench/cluster/escrow.sh -c 128 -j 8 -T 5 --warmup 1` ran three
+buyers, 1,000,000 listings, 100,000 sellers. `bench/locks/escrow.sh -c 128 -j 8 -T 5 --warmup 1` ran three
 times on a fresh cluster, and alternates the two modes. All audits were exact.
 
 | Load | tps without | tps with escrow | Ratio of medians | p99 without, with (ms) |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-`bench/cluster/latency_events.py` showed a slowest transaction of 1.5 to 2.0 s after a kill, and 3.0
+`bench/run failures/latency_events` showed a slowest transaction of 1.5 to 2.0 s after a kill, and 3.0
 to 3.5 s after a pause. A worker that was cut off from the coordinators only, was slow, or had a hung
 disk never lost its primaries. The path of the slowest transaction had these waits:
 

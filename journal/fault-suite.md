@@ -78,7 +78,7 @@ power loss, and had no shard moves at that time. It did not find the four bugs t
 
 ## Recovery times
 
-`bench/cluster/fault_targets.py --repeats 2 --load-seconds 10`: 4 workers, 2,048 shards, the default data size
+`bench/run failures/fault_targets --repeats 2 --load-seconds 10`: 4 workers, 2,048 shards, the default data size
 and 64 closed-loop clients, which ran at 5,000 to 28,000 tps before the faults. Every audit was exact.
 
 | Fault | Until | Runs | Target |

@@ -91,7 +91,7 @@ for an idle coordinator, and is what would limit a larger cluster.
 
 ## The history check with hundreds of processes
 
-`bench/cluster/many_processes.py` has not completed it. With 300 workers, `ShardMover.restore_placement` timed
+`bench/run failures/many_processes` has not completed it. With 300 workers, `ShardMover.restore_placement` timed
 out after the first fault in three runs, the last on 32 otherwise idle cores. There the moves were slow and
 not stuck: about two finished per second, each within 10 s, at a load average of 400. The mix beside them had an
 exact audit, but ran only 746 of the offered 1,000 transactions/s (414 on 8 cores). A profile of 4 s was mostly

@@ -37,7 +37,7 @@ repeats with one snapshot.
 
 ## Local against global
 
-`bench/sql/indexes.py --rows 2000000`, one client, medians of 3. Tessera had 3 workers of 2 threads, 3
+`bench/run sql/indexes --rows 2000000`, one client, medians of 3. Tessera had 3 workers of 2 threads, 3
 replicas, 2,048 shards and 512 MiB of cache each. PostgreSQL 15 ran on the same machine, which other
 work loaded heavily (load average above 100), so only large ratios mean anything. Each non-unique value
 has 5 rows. Builds include the time until the shards have applied the commit.

@@ -18,7 +18,7 @@ rows again. An external sort finds out whether that happens, and only then are t
 
 ## Measurements
 
-`bench/cluster/large_statements.py` with two workers and a coordinator of 256 MiB each, no replicas and 64 shards. Rows have 800
+`bench/run maintenance/large_statements` with two workers and a coordinator of 256 MiB each, no replicas and 64 shards. Rows have 800
 bytes that compress very well, so 10 million are ten times the memory. These are single runs at a load average of 60 to 500. The
 workers' CPU time includes the scan that checks the result, and the merges and compactions until then.
 
@@ -63,7 +63,7 @@ The event loop now only finds the ends of lines, and blocks of 1,024 lines are s
 pool. The loop converts a block itself if no thread has started it, so a small `COPY` changes no thread, and a full pool delays nothing.
 Converting on the workers was rejected, because routing and defaults need the converted values first.
 
-Two alternating runs of `bench/cluster/maintenance.py` with 5 million orders, on the same loaded machine. The second
+Two alternating runs of `bench/run maintenance/operations` with 5 million orders, on the same loaded machine. The second
 build also has other changes of the same day.
 
 | | Before | After |

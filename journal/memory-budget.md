@@ -21,7 +21,7 @@ consecutive statements that each fitted, because the first one's second phase st
 The pause exposed an older defect: when one request of a statement failed, its concurrent requests
 reported 40001, and that could reach the client first.
 
-**The fixed part is 96 MiB.** With 64 MiB, tests/cluster/test_memory_budget.py peaked at 231 to 240 of
+**The fixed part is 96 MiB.** With 64 MiB, tests/integration/resources/test_worker_memory.py peaked at 231 to 240 of
 256 MiB; now, with transactions scaled to the smaller share, at 197 to 209. jemalloc returns freed
 pages after 1 s instead of 10 s.
 
@@ -35,7 +35,7 @@ node's log. In two runs on a full tmpfs, all six workers exited with the cause.
 
 ## Ten times the budget
 
-`bench/cluster/large_data.py --workers 3 --threads 1 --memory-mib 256 --seconds 90 --interval 5`, once, on a
+`bench/run marketplace/large_data --workers 3 --threads 1 --memory-mib 256 --seconds 90 --interval 5`, once, on a
 machine with a load average above 100, so throughput and latency say little.
 
 | | |

@@ -28,7 +28,7 @@ Only these designs were built. The alternatives were reasoned about and not meas
 
 ## Measurements
 
-`bench/sql/query_plans.py`, medians of 3 alternating runs, in ms unless stated. Tessera had 3 workers of 2
+`bench/run sql/query_plans`, medians of 3 alternating runs, in ms unless stated. Tessera had 3 workers of 2
 threads and 2,048 shards, with the orders distributed by `id`. The machine had a load average near 100 on
 32 cores, so only large ratios mean anything.
 

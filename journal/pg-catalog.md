@@ -46,7 +46,7 @@ Wrong guesses:
 ## Speed
 
 1,000 tables of 10 columns, on a machine with a load average of 40 to 60, so only large differences
-count. The last row is from `bench/sql/catalog_queries.py`, and the others from psql's `\timing`.
+count. The last row is from `bench/run sql/catalog_queries`, and the others from psql's `\timing`.
 
 | Change | Query | Before | After |
 |---|---|---|---|

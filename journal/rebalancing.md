@@ -67,7 +67,7 @@ and took 22 s instead of 17 s. Both runs shared 32 cores with a load average nea
 
 ## Growing from 4 to 8 workers
 
-`bench/cluster/rebalance.py --load-seconds 90`: the default data size, 2,048 shards, 2 loops per node, and 64
+`bench/run moves/rebalance --load-seconds 90`: the default data size, 2,048 shards, 2 loops per node, and 64
 clients in a closed loop. All nodes shared one disk, and 32 cores with other work at a load average of
 29 to 36. The deviation is that of the worst worker in the worst of the six dimensions, 20 s after the
 rebalance. No run had a client error, and every audit was exact.

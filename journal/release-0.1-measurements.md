@@ -15,10 +15,10 @@ workload/, which fits in memory. It runs on 16 cores of a 32-core AMD EPYC virtu
 
 ### The marketplace mix
 
-`bench/cluster/mix_targets.py --seconds 8` starts a cluster, warms it up, and runs each load and then PostgreSQL.
+`bench/run marketplace/mix_targets --seconds 8` starts a cluster, warms it up, and runs each load and then PostgreSQL.
 Cells list three such runs. The host was overloaded during the second: the virtual CPUs waited 320 s
 for it, against 32 s and 3 s. Runs this short may contain no compaction; a separate run of 60 s with
-uniform keys reached 118,281 transactions/s at a p99 of 17 ms. One separate run of `bench/cluster/mix_cpu.py` with skewed
+uniform keys reached 118,281 transactions/s at a p99 of 17 ms. One separate run of `bench/run marketplace/mix_cpu` with skewed
 keys and 96 clients reached 68,350, which the runs here do not reproduce.
 
 Every throughput target requires a p99 under 20 ms. Ratios and verdicts use medians. **These ratios to Citus
@@ -39,13 +39,13 @@ replicas: 11,358 transactions/s with uniform keys, 10,381 with skewed keys, and 
 | Uniform keys, continuous moves | 512 | 76,020 / 60,149 / 80,140 | 26 / 39 / 29 | 90% of the rate without | **Missed:** 63 / 60 / 70% |
 
 
-Each line is one run. `gnuplot bench/cluster/latency_plot.gnuplot` draws the plot, and contains its figures.
+Each line is one run. `gnuplot bench/failures/latency_plot.gnuplot` draws the plot, and contains its figures.
 
 #### PostgreSQL and the baseline
 
 PostgreSQL 15 is one node without a replica, on the same cores, with `fsync` on, 16 GB of `shared_buffers`
 and a `max_wal_size` of 12 GB. The commit in `bench/BASELINE` alternated with the runs above, through
-`TESSERA_BINARY=PATH bench/cluster/mix_targets.py --seconds 8 --sections mix --uniform-clients 320 --skewed-clients 32`.
+`TESSERA_BINARY=PATH bench/run marketplace/mix_targets --seconds 8 --sections mix --uniform-clients 320 --skewed-clients 32`.
 The client counts of both come from earlier measurements.
 
 | Server | Keys | Clients | Transactions/s | p99, ms | Checkout's p99, ms | Tessera's ratio |
@@ -75,16 +75,16 @@ These are separate runs of 2.5 to 6 s, on slightly earlier builds.
 
 | Load | Command | Target | Result |
 |---|---|---|---|
-| 2,048 clients instead of 512 | `bench/cluster/overload.py` | 80% of the throughput | 86 to 98%, p99 72 to 84 ms. The admission limit was 64; today's 256 is unmeasured |
+| 2,048 clients instead of 512 | `bench/run marketplace/overload` | 80% of the throughput | 86 to 98%, p99 72 to 84 ms. The admission limit was 64; today's 256 is unmeasured |
 | 1,000 waiters for one row | The same | Other rows keep their p99 | 14 to 15 ms with and without |
 | Each write asks for its id | `tessera bench run --request-ids` | At most 25% below `placeholder` | `routed` -11 to +4%, `unrouted` -17 to -21% |
-| A sell-out | `bench/cluster/sell_out.py` | Stops at zero | Exactly zero, with and without escrow |
+| A sell-out | `bench/run locks/sell_out` | Stops at zero | Exactly zero, with and without escrow |
 | 10,000 idle connections | `bench/cluster/idle_connections.py` | Under 500 MB | The coordinator grows from 49 to 103 MB |
 
 ### Roofline
 
 CPU per transaction of the uniform mix, all replicas included. The roofline multiplies operation counts
-by unit costs, three of which are estimates. `bench/cluster/mix_cpu.py " -c 512 -j 6 --uniform"` measures the total,
+by unit costs, three of which are estimates. `bench/run marketplace/mix_cpu " -c 512 -j 6 --uniform"` measures the total,
 and a profile divides it approximately. The journal has the derivation.
 
 | Component | Roofline, µs | Measured, µs |
@@ -123,7 +123,7 @@ to 1.7, and 4.3 to 5.7.
 
 ### Bulk operations
 
-`bench/sql/bulk_operations.py` on 5 million orders, with the servers on 16 cores of an idle machine. The
+`bench/run sql/bulk_operations` on 5 million orders, with the servers on 16 cores of an idle machine. The
 figures are from three new clusters: one load and the median of five queries on each. The peers have no
 replicas, and were measured earlier on the same kind of machine, so the ratios are rough. The script takes
 several connection strings to time servers alternately.
@@ -136,7 +136,7 @@ several connection strings to time servers alternately.
 | `GROUP BY`, 1 million groups, ms | 910, 1,068, 864 | 3,000 (PostgreSQL) | 2.8 to 3.5 |
 | The same by the distribution column, ms | 151, 153, 149 | | |
 
-`bench/cluster/mix_variants.sh -c 320 -j 12 -T 4` on the same clusters ran the uniform mix at 30,000
+`bench/marketplace/mix_variants.sh -c 320 -j 12 -T 4` on the same clusters ran the uniform mix at 30,000
 transactions/s while one client repeated a `GROUP BY` over all orders without a pause:
 
 | | p50, ms | p99, ms |
@@ -149,7 +149,7 @@ should raise the p99 by less than 2x; it did in two of the three runs.
 
 ### Recovery
 
-`bench/cluster/fault_targets.py --repeats 3 --load-seconds 16`, with the cluster and the skewed mix on 8 cores.
+`bench/run failures/fault_targets --repeats 3 --load-seconds 16`, with the cluster and the skewed mix on 8 cores.
 This section's figures predate the parallel commit.
 
 | Fault | Until | Time |
@@ -162,7 +162,7 @@ This section's figures predate the parallel commit.
 The last one includes replaying the log. It took 5.2 s in a run with one event loop per worker.
 
 A deadlock of 2 to 5 transactions on different shards is broken in a median of 5 to 6 ms, and at most
-13 ms in 400 cycles (`bench/cluster/deadlock_latency.py`, the same machine).
+13 ms in 400 cycles (`bench/run locks/deadlock_latency`, the same machine).
 
 moves.md has the figures for shard moves.
 
@@ -247,7 +247,7 @@ coordinators keep a connection to every worker, so their cost is linear.
 
 ### Hundreds of processes on one machine
 
-`bench/cluster/many_processes.py` starts 300 workers and 8 coordinators in 1.6 to 3.7 s on 32 cores. Idle, all
+`bench/run failures/many_processes` starts 300 workers and 8 coordinators in 1.6 to 3.7 s on 32 cores. Idle, all
 processes together use 1.3 to 1.9 cores, and a worker at most 38 MB (up to 70 MB after a load). On 8 cores, 500
 workers are ready in 10 to 14 s and idle on 2.9 cores.
 
@@ -257,7 +257,7 @@ moving the shards back between two faults exceeds its timeout of 120 s.
 
 ### Data larger than memory
 
-`bench/cluster/large_data.py` ran the uniform mix for 30 minutes on one 8-core machine, with 25.6 million orders on
+`bench/run marketplace/large_data` ran the uniform mix for 30 minutes on one 8-core machine, with 25.6 million orders on
 3 workers of 512 MiB each. The script evicts the table files from the page cache.
 
 | Measure | Result |
@@ -275,7 +275,7 @@ memory budget; a larger one fails with 53200.
 
 ## Shard moves
 
-`bench/cluster/shard_move.py` starts a cluster of 4 workers and 2,048 shards on one machine, for each
+`bench/run moves/shard_move` starts a cluster of 4 workers and 2,048 shards on one machine, for each
 scenario. It needs pgbench and about 25 GB of disk.
 
 `hot-shard` loads one shard with incompressible rows. While 64 connections offer it 8,000 inserts and
@@ -300,9 +300,9 @@ not been repeated without that limit.
 With one move after another, the marketplace mix should keep 90% of its throughput. At peak load it does
 not: see benchmarks.md. With 64 clients and skewed keys, an earlier
 build kept a median of 94% of 23,000 transactions/s, and 83 to 99% in seven pairs of runs
-(`bench/cluster/shard_move.py --scenarios main-job --seconds 10 --repeats 7`).
+(`bench/run moves/shard_move --scenarios main-job --seconds 10 --repeats 7`).
 
-`bench/cluster/rebalance.py --load-seconds 130` grows a cluster from 4 to 8 workers under the skewed mix. In one
+`bench/run moves/rebalance --load-seconds 130` grows a cluster from 4 to 8 workers under the skewed mix. In one
 run of release 0.1, with the cluster and the load on the same 16 cores, 2,048 moves took 81 s, with no error and an
 exact audit. Every worker ended within 5.5% of the
 mean in shard count, bytes and load; the target is 10%. The mix ran 35,724 transactions/s before, 21,757

@@ -6,7 +6,7 @@ clients on 16 to 31. Every figure is from one run, and every audit was exact.
 
 ## Events
 
-`bench/cluster/latency_events.py --events NAME` offers 60% of the rate that the new cluster reached in
+`bench/run failures/latency_events --events NAME` offers 60% of the rate that the new cluster reached in
 5 s, for 8 s (`add_worker`: 40,000/s for 24 s). **The host was overloaded during the first eight rows:**
 the virtual CPUs waited 136 s for it in 238 s, against 1 s in 224 s for the next seven. It is not known
 which of the eight were affected.
@@ -36,7 +36,7 @@ threads are busy. No timeline was recorded to confirm this.
 
 ## Variants, escrow and faults
 
-`bench/cluster/mix_targets.py --sections variants escrow faults`, with runs of 7 s:
+`bench/run marketplace/mix_targets --sections variants escrow faults`, with runs of 7 s:
 
 | Load | Clients | Transactions/s | p50, ms | p99, ms | Checkout's p99, ms |
 |---|---|---|---|---|---|
@@ -58,7 +58,7 @@ only 42% of the highest uniform rate above.
 
 ## Overload and a sell-out
 
-`bench/cluster/overload.py --threads=6 --warmup=2 --duration=7`, directly after `tessera bench load`.
+`bench/run marketplace/overload --threads=6 --warmup=2 --duration=7`, directly after `tessera bench load`.
 No transaction was retried. The waiters halved the rate and tripled the p99 in this run.
 
 | Clients | Transactions/s | p99, ms |
@@ -67,11 +67,11 @@ No transaction was retried. The waiters halved the rate and tripled the p99 in t
 | 2,048 | 153,361 | 49.9 |
 | 512, beside 1,000 waiters for one row | 59,219 | 69.1 |
 
-`bench/cluster/sell_out.py` sold exactly its 10,000 tickets, in 10.7 s without escrow and 11.1 s with it.
+`bench/run locks/sell_out` sold exactly its 10,000 tickets, in 10.7 s without escrow and 11.1 s with it.
 
 ## CPU per transaction
 
-`bench/cluster/mix_cpu.py FLAGS...` ran these in order on one cluster, for 15 s each. The virtual CPUs
+`bench/run marketplace/mix_cpu FLAGS...` ran these in order on one cluster, for 15 s each. The virtual CPUs
 waited 13 s in 177 s. The parts are the coordinators' loops, the workers' loops, the log threads and the others.
 
 | Flags | Transactions/s | p50, ms | p99, ms | CPU, µs | Parts, µs | Queued, µs | Switches | Cores |
@@ -91,7 +91,7 @@ uniform keys and 133,758 with skewed keys.
 
 ## Bulk operations and backups
 
-`bench/sql/bulk_operations.py`, with 5 million orders, one load and five runs of each query:
+`bench/run sql/bulk_operations`, with 5 million orders, one load and five runs of each query:
 
 | Operation | Median | Range |
 |---|---|---|
@@ -118,7 +118,7 @@ Every figure is from one run unless it says otherwise, and every audit was exact
 
 ### Events
 
-`bench/cluster/latency_events.py --buyers 200000 --output DIRECTORY --events NAME`. The files in
+`bench/run failures/latency_events --buyers 200000 --output DIRECTORY --events NAME`. The files in
 bench/results/latency are the timelines of these runs.
 
 | Event | Offered tps | Served | p99, ms | Slowest, ms | Retried, unknown, failed | |
@@ -154,7 +154,7 @@ The long run served 100,000 transactions/s in each 10 s. The p99 of its 3,720 in
 
 ### Maintenance beside the mix
 
-`bench/cluster/interference.py --buyers 200000 --workloads NAME...`, in this order on one cluster:
+`bench/run maintenance/interference --buyers 200000 --workloads NAME...`, in this order on one cluster:
 
 | Beside 95491 tps | Served | p50, ms | p99, ms | Retried | Running | Queued | |
 |---|---|---|---|---|---|---|---|
@@ -180,7 +180,7 @@ committed after the mix had ended, so their durations are lower bounds.
 
 ### Other loads
 
-`bench/cluster/mix_targets.py --sections variants escrow`:
+`bench/run marketplace/mix_targets --sections variants escrow`:
 
 ```
 warm-up: 159662 tps, p50 2.2, p99 12.7, checkout 16.8
@@ -196,19 +196,19 @@ escrow one listing: 35925 tps, p50 5.2, p99 10.1, checkout 10.1
 All but the warm-up are 4 to 21% below the single runs of 7b685c9. The builds did not alternate on one machine, so
 this neither shows nor excludes a regression.
 
-`bench/cluster/maintenance.py --operations copy --settle-seconds 1`, three loads of 5 million rows:
+`bench/run maintenance/operations --operations copy --settle-seconds 1`, three loads of 5 million rows:
 
 ```
 copy: 5.60 5.78 5.82 s (0.6+4.6+0.6+6.5 us/row)
 ```
 
-`bench/cluster/mix_cpu.py --buyers 200000 --seconds 12 " -c 512 -j 6 --uniform --rate 10000"`:
+`bench/run marketplace/mix_cpu --buyers 200000 --seconds 12 " -c 512 -j 6 --uniform --rate 10000"`:
 
 ```
 9971 tps, p50 1.1, p99 4.1 ms, 465 us (137+197+100+31), queued 275, 10.86 switches, 4.6 cores
 ```
 
-`bench/cluster/overload.py --threads=6 --warmup=2 --duration=7`, directly after `tessera bench load`:
+`bench/run marketplace/overload --threads=6 --warmup=2 --duration=7`, directly after `tessera bench load`:
 
 ```
 512 clients: 168629 tps, p99 12.2 ms, 0 retries

@@ -70,7 +70,7 @@ tries the table, with a row limit in proportion to the work that it has wasted.
 
 At 60% of the peak, one heavy statement raised the mix's p99 from under 10 ms to 1.0 s, and 40 to 4.4 s.
 Two instruments found the causes, because they do not depend on an idle machine: each thread's time on a core
-and in a run queue (`bench/cluster/interference.py`), and a temporary log of the loop iterations that used over
+and in a run queue (`bench/run maintenance/interference`), and a temporary log of the loop iterations that used over
 0.7 ms of CPU, joined by time with `perf` samples.
 
 | Cause | Evidence | Change |
@@ -113,7 +113,7 @@ one shard would be paced only by its primary, whose lag falls while the clients 
 
 ### The target lag
 
-`bench/cluster/interference.py --seconds 4 --rows 400000 --buyers 300000` on an idle machine with 16 server cores,
+`bench/run maintenance/interference --seconds 4 --rows 400000 --buyers 300000` on an idle machine with 16 server cores,
 without ThinLTO, at 60% of the peak (79,000 to 89,000 transactions/s). Each cell is the p99 in ms of one run, and a
 second figure is from a second cluster. At least 99% of the mix was served, without a retry.
 

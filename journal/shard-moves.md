@@ -138,7 +138,7 @@ An earlier series with 4 files gave 129%, 93%, 93% and 80%. Its first baseline r
 load, whose compactions were 16 s of CPU time in the same run of the profile. The benchmark now
 discards one run.
 
-One run of `bench/cluster/rebalance.py --load-seconds 90` on those 16 cores made 2,048 moves in 32 s. It had
+One run of `bench/run moves/rebalance --load-seconds 90` on those 16 cores made 2,048 moves in 32 s. It had
 22,046 transactions/s before, 9,618 during and 18,971 after, so other work on the machine was not the
 cause of that loss. It was not profiled, and fewer concurrent moves were not tried.
 

@@ -1,6 +1,6 @@
 # The side-by-side runs
 
-The first ratios came from `bench/cluster/side_by_side.py --seconds 10` with the shipped binary of 2501f7f, on a
+The first ratios came from `bench/run marketplace/side_by_side --seconds 10` with the shipped binary of 2501f7f, on a
 family 26 EPYC machine that ran nothing else. All four servers were up, and took turns. Release 0.1 was the fourth.
 
 | Keys | Tessera, thousands/s | 0.1, thousands/s | 0.1's p99, ms | Ratio |

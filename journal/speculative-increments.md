@@ -55,7 +55,7 @@ With 32 clients, speculation gives 1,753 checkouts/s at 3 ms, so the clients are
 100,000 tps needs 1,260.
 
 On an idle 32-core AMD EPYC virtual machine, with the servers on 16 cores, 200,000 buyers and 512
-clients, `bench/cluster/mix_cpu.py` ran these four loads of 5 s in this order. The builds before and after
+clients, `bench/run marketplace/mix_cpu` ran these four loads of 5 s in this order. The builds before and after
 alternated three times. Every audit was exact.
 
 | Load | Before, tps | After, tps | p99 before, after (ms) |

@@ -83,7 +83,7 @@ relation first, and its primaries append the rows as `LOAD` entries.
 - Under `REPEATABLE READ` the rows get the transaction's snapshot as their timestamp, which removed that exception.
 - The price: the transaction is open on every target shard, so a move of any of them waits for it or aborts it.
 
-`bench/cluster/maintenance.py` on an idle machine: 16 cores, 4 workers, 3 replicas, 2,048 shards, without
+`bench/run maintenance/operations` on an idle machine: 16 cores, 4 workers, 3 replicas, 2,048 shards, without
 link-time optimization. These are the lowest, median and highest of 3 runs, in seconds.
 
 | 300,000 orders | Batch transactions | Loads |

@@ -3,7 +3,7 @@
 ## Problem
 
 The planner ranked tables and indexes by the form of their conditions alone. Twenty ordinary queries
-(`bench/sql/application_queries.py`, written before any of this work) showed the price: `status = 'done'` matched 96% of the
+(`bench/run sql/application_queries`, written before any of this work) showed the price: `status = 'done'` matched 96% of the
 orders and still beat the index of the `ORDER BY`, and a join started from it instead of one e-mail address.
 
 ## Where statistics live

@@ -29,7 +29,7 @@ the coordinator always offers TLS, and `cluster env` exports `PGSSLMODE=disable`
 
 ## Measurements
 
-`bench/cluster/mix_cpu.py` ran four small clusters side by side on the same three cores of a busy
+`bench/run marketplace/mix_cpu` ran four small clusters side by side on the same three cores of a busy
 machine, with 64 clients each, three times for 6 s. The totals vary by 20% with the other load, so they
 cannot resolve 3%. The ratio of the coordinators' CPU time to that of the workers' loops is steadier.
 

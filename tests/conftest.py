@@ -6,9 +6,9 @@ from contextlib import contextmanager
 
 import pytest
 
-from client_database import ClientDatabase
-from local_cluster import ClusterFactory, LocalCluster
-from postgres_server import PostgresServer, run_postgres_server
+from harness.client_database import ClientDatabase
+from harness.local_cluster import ClusterFactory, LocalCluster
+from harness.postgres_server import PostgresServer, run_postgres_server
 
 LOG_EXCERPT_LINE_COUNT = 15
 

@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Times ordinary queries of a web shop on one or more PostgreSQL-protocol servers.
 
 The servers alternate in each repetition and must return the same rows. The large tables are
@@ -11,7 +10,7 @@ from contextlib import suppress
 
 import psycopg
 
-from query_plans import measure_query, print_results
+from sql.query_plans import measure_query, print_results
 
 TABLES = """
 DROP TABLE IF EXISTS regions, categories, products, customers, orders, items, payments, reviews;

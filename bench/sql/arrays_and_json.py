@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Times queries on arrays, JSON and formatting functions on PostgreSQL-protocol servers.
 
 The servers alternate in each repetition and must return the same results. The table typed_rows is

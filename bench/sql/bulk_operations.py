@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Times COPY and reports over the workload's orders on one or more PostgreSQL-protocol servers.
 
 The servers alternate in each repetition, and every result is checked. The table is distributed on

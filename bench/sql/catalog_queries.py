@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Times catalog queries on a database with many tables. It connects as the PG* variables say, so
 the same command measures PostgreSQL. The database must be empty, or left by an earlier run."""
 

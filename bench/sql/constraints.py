@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Times foreign keys, reference table joins, SERIALIZABLE and advisory locks with one client.
 
 The servers alternate in each repetition. Tables are distributed on a server that can do that.

@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Times index builds, lookups and indexed writes on one or more PostgreSQL-protocol servers.
 
 The servers alternate in each repetition, and the results of the queries are checked. The table

@@ -1,4 +1,3 @@
-#!/usr/bin/python3
 """Times queries that need few of a table's rows on one or more PostgreSQL-protocol servers.
 
 The servers alternate in each repetition and must return the same rows. The tables are distributed

@@ -11,4 +11,4 @@ do not count. A worker that has not reported to this leader still does.
 
 **Cost:** None.
 
-**Tests:** `test_abandon_accepts_last_replica` in tests/reproductions.
+**Tests:** `test_abandon_accepts_last_replica` in tests/integration/recovery/test_operator_runbooks.py.

@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Tests:** `test_abandonment_waits_for_removed_worker` in tests/reproductions.
+**Tests:** `test_abandonment_waits_for_removed_worker` in tests/integration/recovery/test_outdated_node_records.py.

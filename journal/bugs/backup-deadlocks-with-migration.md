@@ -15,5 +15,5 @@ queued behind the exporter's own `LOCK TABLE`.
 **Cost:** `pg_dump --snapshot` no longer blocks `create_distributed_table` unless the exporter does; it gets 40001
 instead.
 
-**Test:** `test_migration_does_not_deadlock_with_the_sessions_of_a_backup` in `tests/cluster/test_backup.py`, and
-`test_backup_deadlocks_with_migration` in `tests/reproductions/backups`.
+**Test:** `test_migration_does_not_deadlock_with_the_sessions_of_a_backup` in `tests/integration/backups/test_backup.py`, and
+`test_backup_deadlocks_with_migration` in `tests/integration`.

@@ -13,4 +13,4 @@ again after 72000, or if a database is dropped.
 
 **Cost:** Such an attempt delays shard moves like any long transaction.
 
-**Test:** `test_backup_succeeds_beside_repeated_rewrites` in `tests/cluster/test_backup.py`.
+**Test:** `test_backup_succeeds_beside_repeated_rewrites` in `tests/integration/backups/test_backup.py`.

@@ -11,4 +11,4 @@ is also the only thing that 0.1 can open again.
 
 **Cost:** None.
 
-**Test:** `test_backup_before_upgrade_loses_distribution` in `tests/reproductions/backups/test_upgrades.py`.
+**Test:** `test_backup_before_upgrade_loses_distribution` in `tests/integration/upgrades/test_upgrades.py`.

@@ -9,4 +9,4 @@ backup exited with 0 without its rows.
 
 **Fix:** The single snapshot of [backup-roles-script.md](backup-roles-script.md) also lists the databases.
 
-**Test:** `test_backup_omits_renamed_database` in tests/reproductions/backups/test_backup_completion.py.
+**Test:** `test_backup_omits_renamed_database` in tests/integration/backups/test_backup_completion.py.

@@ -15,5 +15,5 @@ and sends each statement through the extended protocol, which accepts only one. 
 **Cost:** Backups have format version 2, which 0.2 cannot restore. A script that 0.2 has already damaged cannot be
 repaired: it is refused if a quote stays open, which a crafted name can avoid.
 
-**Test:** `test_restore_keeps_unusual_objects` in `tests/cluster/test_restore.py`, and
-`test_backup_ignores_changes_that_do_not_wait_for_it` in `tests/cluster/test_backup.py`.
+**Test:** `test_restore_keeps_unusual_objects` in `tests/integration/backups/test_restore.py`, and
+`test_backup_ignores_changes_that_do_not_wait_for_it` in `tests/integration/backups/test_backup.py`.

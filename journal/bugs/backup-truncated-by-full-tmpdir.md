@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** `test_backup_needs_no_temporary_directory` in `tests/cluster/test_backup.py`.
+**Test:** `test_backup_needs_no_temporary_directory` in `tests/integration/backups/test_backup.py`.

@@ -21,5 +21,5 @@ Four runs after the removal of that rule passed.
 
 **Cost:** An event loop that computes without end fails over after 15 s instead of 1.5 s.
 
-**Tests:** `test_large_key_on_a_busy_machine_causes_failover` in tests/reproductions;
+**Tests:** `test_large_key_on_a_busy_machine_causes_failover` in tests/integration/failover/test_expensive_reads.py;
 `RpcSocket.WaitsForAComputingLoop` and `RpcSocket.TimesOutOnABlockedLoop`.

@@ -17,5 +17,5 @@ a read-write transaction use the latest catalog, as in PostgreSQL.
 **Cost:** Two more reads of shard 0 in each such transaction that uses a catalog. A dump gets 40001 if a table was
 renamed or altered between its snapshot and its lock.
 
-**Test:** `tests/regression/test_catalog_snapshots.py`, and `test_backup_ignores_changes_that_do_not_wait_for_it` in
-`tests/cluster/test_backup.py`.
+**Test:** `tests/integration/snapshots/test_catalog_snapshots.py`, and `test_backup_ignores_changes_that_do_not_wait_for_it` in
+`tests/integration/backups/test_backup.py`.

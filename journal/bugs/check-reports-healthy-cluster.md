@@ -12,5 +12,5 @@ The comparison waits while one is catching up, and gives 40001 if it makes no pr
 
 **Cost:** One more field in a message. A check that keeps failing with 40001 takes 20 s.
 
-**Test:** `test_check_fails_on_dropped_table` in `tests/reproductions/backups`, and
+**Test:** `test_check_fails_on_dropped_table` in `tests/integration/backups/test_tools_beside_drops.py`, and
 `ConsistencyCheck.DoesNotReportALaggingReplicaAsDifferent`.

@@ -13,4 +13,4 @@ last error of each worker that the command has started.
 
 **Cost:** None.
 
-**Tests:** `test_start_names_lost_replicas` in tests/cluster/test_cluster_command.py.
+**Tests:** `test_start_names_lost_replicas` in tests/integration/deployment/test_cluster_command.py.

@@ -13,4 +13,4 @@ So the period starts only after shard 0 and every coordinator in the map have an
 **Cost:** `EXPIRE` entries have a new field. A barrier lasts up to two retention periods, and longer after a change of the
 primary or while a coordinator is down and not removed. Within that time, only the rate of lookups bounds their number.
 
-**Tests:** tests/reproductions/hangs/test_fence_expiry.py.
+**Tests:** tests/integration/commits/test_fence_expiry.py.

@@ -12,4 +12,4 @@ large value committed and gave 08007.
 **Cost:** That memory is outside the budget, for one row per session. A text that expands further, such
 as that of a huge `numeric` array, can still give 08007.
 
-**Tests:** `test_committed_result_is_not_refused` in tests/reproductions/hangs/test_memory_refusals.py.
+**Tests:** `test_committed_result_is_not_refused` in tests/integration/resources/test_memory_refusals.py.

@@ -10,4 +10,4 @@ Found by an independent model run that reviewed the code.
 
 **Cost.** None.
 
-**Test.** `test_insert_with_two_foreign_keys_fails_instead_of_waiting` in tests/reproductions/concurrency/test_increments.py.
+**Test.** `test_insert_with_two_foreign_keys_fails_instead_of_waiting` in tests/integration/hot_rows/test_increments.py.

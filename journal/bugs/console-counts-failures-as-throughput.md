@@ -8,4 +8,4 @@
 
 **Fix:** `tessera_throughput.failed_count` counts those that an error ended, and the console shows them separately.
 
-**Tests:** `test_throughput_distinguishes_failed_transactions` in tests/reproductions/console.
+**Tests:** `test_throughput_distinguishes_failed_transactions` in tests/integration/monitoring/test_stale_console.py.

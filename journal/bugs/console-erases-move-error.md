@@ -8,4 +8,4 @@
 
 **Fix:** Errors have a list of their own, and stay until they are dismissed.
 
-**Tests:** `test_move_error_survives_refresh` in tests/reproductions/console.
+**Tests:** `test_move_error_survives_refresh` in tests/integration/monitoring/test_stale_console.py.

@@ -8,4 +8,4 @@
 
 **Fix:** They are marked as not current while the list of moves, which needs the leading controller, fails.
 
-**Tests:** `test_node_health_without_controllers` in tests/reproductions/console.
+**Tests:** `test_node_health_without_controllers` in tests/integration/monitoring/test_stale_console.py.

@@ -8,4 +8,4 @@
 
 **Fix:** staleness.js maps each section to the statements that it depends on. A hidden page is marked too.
 
-**Tests:** `test_hot_shards_are_marked_stale` in tests/reproductions/console.
+**Tests:** `test_hot_shards_are_marked_stale` in tests/integration/monitoring/test_stale_console.py.

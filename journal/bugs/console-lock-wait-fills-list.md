@@ -8,4 +8,4 @@
 
 **Fix:** It has the oldest wait of each transaction, and the number of its others.
 
-**Tests:** `test_multi_shard_lock_wait_leaves_other_waits_visible` in tests/reproductions/console.
+**Tests:** `test_multi_shard_lock_wait_leaves_other_waits_visible` in tests/integration/monitoring/test_stale_console.py.

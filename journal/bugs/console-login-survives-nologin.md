@@ -11,4 +11,4 @@ extended.
 
 **Cost:** One further field in a stored role.
 
-**Tests:** `test_console_login_*` in tests/reproductions/security/test_roles.py.
+**Tests:** `test_console_login_*` in tests/integration/security/test_roles.py.

@@ -8,4 +8,4 @@
 
 **Fix:** It is truncated, and its tooltip has the whole name.
 
-**Tests:** `test_long_table_name_leaves_hot_keys_readable` in tests/reproductions/console.
+**Tests:** `test_long_table_name_leaves_hot_keys_readable` in tests/integration/monitoring/test_stale_console.py.

@@ -9,4 +9,4 @@
 **Fix:** `tessera_throughput.is_complete` marks such seconds. The throughput, statements, hot shards and keys,
 prepared transactions and lock waits say "Incomplete" while a coordinator or shard is missing.
 
-**Tests:** `test_throughput_history_after_coordinator_restart` in tests/reproductions/console.
+**Tests:** `test_throughput_history_after_coordinator_restart` in tests/integration/monitoring/test_stale_console.py.

@@ -14,4 +14,4 @@
 | The throughput looks healthy while nothing commits | Failed transactions are counted, and the page does not say so |
 | One statement's lock wait hides all later ones | The list has 8 rows, and a wait takes one for each shard |
 
-**Tests:** The expected failures in tests/reproductions/console/test_stale_console.py.
+**Tests:** The expected failures in tests/integration/monitoring/test_stale_console.py.

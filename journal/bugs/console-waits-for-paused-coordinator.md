@@ -9,4 +9,4 @@
 **Fix:** Requests end after 7 s. A logout clears the token and the page first.
 
 **Tests:** `test_paused_coordinator_marks_panels_stale` and `test_logout_with_paused_coordinator` in
-tests/reproductions/console.
+tests/integration/monitoring/test_stale_console.py.

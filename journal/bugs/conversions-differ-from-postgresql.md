@@ -18,4 +18,4 @@ symbols.
 are updated.
 
 **Tests:** tests/sql/cases/mixed_type_results.sql, tests/sql/cases/citext.sql, tests/sql/test_unicode_text.py and
-tests/reproductions/sql_results/test_types.py.
+tests/integration/queries/test_types.py.

@@ -11,4 +11,4 @@ coordinator.
 
 **Cost:** Such a coordinator exits until it gets a reachable address.
 
-**Tests:** `test_default_listen_address_disables_table_locks` in tests/reproductions.
+**Tests:** `test_default_listen_address_disables_table_locks` in tests/integration/recovery/test_outdated_node_records.py.

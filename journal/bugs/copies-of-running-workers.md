@@ -24,5 +24,5 @@ loses two disks of one shard, which the assumptions of the promises exclude.
 
 **Cost:** If two of three directories are copied after a crash, the shard refuses until one marker is deleted.
 
-**Tests:** tests/reproductions/lost_data/test_copied_directories.py, in which
+**Tests:** tests/integration/recovery/test_copied_directories.py, in which
 `test_block_images_of_running_workers_lose_commits` is an expected failure.

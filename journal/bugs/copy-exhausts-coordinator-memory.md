@@ -13,5 +13,5 @@ it, because a restore must load any stored row.
 
 **Cost:** Concurrent lines of tens of megabytes take turns.
 
-**Tests:** tests/regression/test_statement_limits.py;
-`test_copy_padding_exhausts_coordinator_memory` in tests/reproductions.
+**Tests:** tests/integration/resources/test_statement_limits.py;
+`test_copy_padding_exhausts_coordinator_memory` in tests/integration/resources/test_memory_budget.py.

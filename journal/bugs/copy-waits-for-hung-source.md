@@ -11,4 +11,4 @@ at every new epoch would restart healthy copies.
 
 **Cost:** None.
 
-**Tests:** `test_copy_waits_for_hung_source` in tests/reproductions.
+**Tests:** `test_copy_waits_for_hung_source` in tests/integration/moves/test_copies_beside_hung_disks.py.

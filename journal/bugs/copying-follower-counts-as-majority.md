@@ -10,4 +10,4 @@
 
 **Cost:** Reads get 40001 too until the copy ends.
 
-**Tests:** `test_commit_hangs_while_follower_copies` in tests/reproductions.
+**Tests:** `test_commit_hangs_while_follower_copies` in tests/integration/moves/test_copying_replicas.py.

@@ -12,4 +12,4 @@ workers of one shard still wait.
 
 **Cost:** None.
 
-**Tests:** `test_corrupt_worker_blocks_restart` in tests/reproductions.
+**Tests:** `test_corrupt_worker_blocks_restart` in tests/integration/storage/test_damaged_restarts.py.

@@ -12,4 +12,4 @@ same.
 snapshot. Each later run follows the sequences by OID, and a dropped one gives 42P01. An argument of type `text` is
 still resolved in each call, as in PostgreSQL, unless the same query also has that name as an untyped literal.
 
-**Tests:** tests/reproductions/concurrency/test_cursor_names.py.
+**Tests:** tests/integration/schema_changes/test_cursor_names.py.

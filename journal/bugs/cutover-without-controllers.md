@@ -10,4 +10,4 @@
 
 **Cost:** One request per heartbeat while no controller answers.
 
-**Tests:** `test_lost_controllers_stall_cutover` in tests/reproductions.
+**Tests:** `test_lost_controllers_stall_cutover` in tests/integration/failover/test_partitions.py.

@@ -11,4 +11,4 @@ an uncommitted addition. If the source restarts first, the target must return or
 
 **Cost:** The shard refuses for the 10 s until the rollback.
 
-**Tests:** `test_dead_move_target_disables_single_replica` in tests/reproductions.
+**Tests:** `test_dead_move_target_disables_single_replica` in tests/integration/moves/test_move_completion.py.

@@ -14,4 +14,4 @@ coordinator acknowledges its own request on behalf of the other.
 **Cost:** A node with remote controllers needs `--listen`.
 
 **Test:** `test_default_listen_address_disables_table_locks` in
-tests/reproductions/lost_data/test_outdated_node_records.py.
+tests/integration/recovery/test_outdated_node_records.py.

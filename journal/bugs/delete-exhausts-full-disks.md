@@ -34,4 +34,4 @@ as large as the keys of the biggest table and its indexes, which was not built. 
 expected failure.
 
 **Tests:** `test_compaction_without_space_is_canceled` and
-`test_delete_that_exceeds_the_free_space_is_refused` in tests/cluster/test_disk_space.py.
+`test_delete_that_exceeds_the_free_space_is_refused` in tests/integration/storage/test_disk_space.py.

@@ -15,4 +15,4 @@ and its open transaction read the row a second time. There were three ways.
 A map that changes a node has up to 2 KiB more.
 
 **Tests:** `test_successor_with_same_address_ignores_lease`, `test_former_replicas_renew_lease` and
-`test_restored_etcd_readmits_removed_coordinator` in tests/reproductions/lost_data/test_departed_coordinators.py.
+`test_restored_etcd_readmits_removed_coordinator` in tests/integration/recovery/test_departed_coordinators.py.

@@ -11,4 +11,4 @@ fail moves at every short suspicion.
 
 **Cost:** None.
 
-**Tests:** `test_drain_waits_for_hung_target` in tests/reproductions.
+**Tests:** `test_drain_waits_for_hung_target` in tests/integration/moves/test_copies_beside_hung_disks.py.

@@ -10,4 +10,4 @@
 
 **Cost:** One further round trip to the coordinators.
 
-**Tests:** `test_drop_database_force_terminates_superuser` in tests/reproductions/security/test_ownership.py.
+**Tests:** `test_drop_database_force_terminates_superuser` in tests/integration/security/test_ownership.py.

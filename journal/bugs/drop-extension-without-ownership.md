@@ -10,4 +10,4 @@
 
 **Cost:** Existing extensions belong to the bootstrap superuser, as `pg_extension` has always shown.
 
-**Tests:** The two tests of extensions in tests/reproductions/security/test_ownership.py.
+**Tests:** The two tests of extensions in tests/integration/security/test_ownership.py.

@@ -21,4 +21,4 @@ PostgreSQL. Rewriting them would repeat a volatile operand, or needs a name that
 depends on all columns of a join that has become a subquery.
 
 **Test:** `test_extension_objects_keep_their_meaning_in_postgres` in `tests/clients/test_pg_dump.py`, and
-`tests/reproductions/backups/test_dumps_into_postgres.py`.
+`tests/integration/backups/test_dumps_into_postgres.py`.

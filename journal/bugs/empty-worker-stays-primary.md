@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Tests:** `test_empty_worker_appointed_primary` in tests/reproductions.
+**Tests:** `test_empty_worker_appointed_primary` in tests/integration/moves/test_copying_replicas.py.

@@ -11,4 +11,4 @@ lack it, and `must_save_delta` does not save a map in which only that flag has c
 
 **Fix:** Shards of older releases get the flag, and workers save a change of it ([two-empty-workers](two-empty-workers.md)).
 
-**Tests:** `test_empty_workers_serve_after_*` in tests/reproductions/lost_data/test_lost_majorities.py.
+**Tests:** `test_empty_workers_serve_after_*` in tests/integration/recovery/test_lost_majorities.py.

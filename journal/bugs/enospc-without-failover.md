@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Tests:** `test_enospc_without_failover` in tests/reproductions.
+**Tests:** `test_enospc_without_failover` in tests/integration/failover/test_disk_failovers.py.

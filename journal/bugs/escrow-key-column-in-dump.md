@@ -11,4 +11,4 @@ stored.
 
 **Cost:** None.
 
-**Test:** `test_restore_keeps_unusual_objects` in `tests/cluster/test_restore.py`.
+**Test:** `test_restore_keeps_unusual_objects` in `tests/integration/backups/test_restore.py`.

@@ -12,4 +12,4 @@ names. The session does not notice that its schema is gone.
 **Fix:** The controller [recovers the node records](restore-reverts-node-records.md), and `is_abandoned` compares the
 incarnation with the map's version. A replaced process [exits](removed-coordinator-keeps-serving.md).
 
-**Test:** `test_etcd_loss_drops_live_temporary_tables` in tests/reproductions/lost_data/test_outdated_node_records.py.
+**Test:** `test_etcd_loss_drops_live_temporary_tables` in tests/integration/recovery/test_outdated_node_records.py.

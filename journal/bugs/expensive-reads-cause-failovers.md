@@ -12,4 +12,4 @@ ones. A loop that waits while low-priority computations run counts as busy.
 
 **Cost:** A loop that hangs during such a computation fails over after 15 s.
 
-**Tests:** `test_expensive_reads_cause_failovers` in tests/reproductions.
+**Tests:** `test_expensive_reads_cause_failovers` in tests/integration/failover/test_expensive_reads.py.

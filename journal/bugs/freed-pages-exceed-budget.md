@@ -12,4 +12,4 @@ peaked at 217 MiB.
 
 **Cost:** 5 to 50 reads of /proc per second, and more page faults near the budget.
 
-**Tests:** `test_bulk_changes_exceed_worker_memory` in tests/reproductions.
+**Tests:** `test_bulk_changes_exceed_worker_memory` in tests/integration/resources/test_memory_budget.py.

@@ -13,4 +13,4 @@ follows a jump at once either. Workers observe the highest clock of 2 s ago. A s
 **Cost:** A clock that is ahead also reaches workers without shards.
 
 **Tests:** `ControllerTest.HorizonTrailsAJumpOfAllClocks` and
-tests/reproductions/hangs/test_garbage_collection.py.
+tests/integration/storage/test_garbage_collection.py.

@@ -9,4 +9,4 @@ Three, which form no group, failed after 0.3 s.
 
 **Fix:** No group forms under a `statement_timeout` ([group-shares-statement-timeout](group-shares-statement-timeout.md)).
 
-**Test:** `test_grouped_inserts_ignore_statement_timeout` in tests/reproductions/concurrency/test_pipeline_timeout.py.
+**Test:** `test_grouped_inserts_ignore_statement_timeout` in tests/integration/protocol/test_pipeline_timeout.py.

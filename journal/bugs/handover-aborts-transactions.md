@@ -10,4 +10,4 @@
 
 **Cost:** Writers can pause for 1.8 s during a handover, instead of 1 s.
 
-**Tests:** `test_rolling_restart_aborts_short_transactions` in tests/reproductions.
+**Tests:** `test_rolling_restart_aborts_short_transactions` in tests/integration/deployment/test_rolling_restarts.py.

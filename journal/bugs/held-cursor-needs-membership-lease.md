@@ -11,4 +11,4 @@ row.
 
 **Cost:** None.
 
-**Tests:** `test_held_cursor_needs_membership_lease` in tests/reproductions.
+**Tests:** `test_held_cursor_needs_membership_lease` in tests/integration/recovery/test_membership_leases.py.

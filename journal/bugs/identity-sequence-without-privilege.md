@@ -9,4 +9,4 @@
 **Fix:** The binder gives an identity column an overload of `nextval` that no statement can name. Only that one skips
 the check.
 
-**Tests:** The two tests of identity sequences in tests/reproductions/security/test_privileges.py.
+**Tests:** The two tests of identity sequences in tests/integration/security/test_privileges.py.

@@ -13,4 +13,4 @@ descriptors.
 
 **Cost:** Above that limit, a node must repeat its connection attempt.
 
-**Tests:** The tests of idle connections and partial requests in tests/reproductions/security/test_shared_resources.py.
+**Tests:** The tests of idle connections and partial requests in tests/integration/security/test_shared_resources.py.

@@ -15,4 +15,4 @@ types and interpretation of literals.
 **Cost:** Such a statement is compiled for each use. A text above 4 MiB stays charged.
 
 **Tests:** `test_idle_sessions_release_large_plans` and `test_evicted_statement_keeps_its_meaning` in
-tests/reproductions/hangs/test_memory_refusals.py.
+tests/integration/resources/test_memory_refusals.py.

@@ -14,4 +14,4 @@ locked the name's new sequence, and the replanned statement held that lock while
 **Open:** The same load still gives 0 to 8 deadlocks in 3 s. The likely cause is a swap that commits before the statement's first call.
 
 **Tests:** `test_waiter_keeps_renamed_sequence` and `test_insert_beside_sequence_swap_deadlocks`
-in tests/reproductions/concurrency/test_concurrent_renames.py.
+in tests/integration/schema_changes/test_concurrent_renames.py.

@@ -10,5 +10,5 @@
 
 **Cost:** Such a scan reads a wider range.
 
-**Tests:** tests/regression/test_statement_limits.py; `test_key_ranges_exhaust_worker_memory` in
-tests/reproductions.
+**Tests:** tests/integration/resources/test_statement_limits.py; `test_key_ranges_exhaust_worker_memory` in
+tests/integration/resources/test_memory_budget.py.

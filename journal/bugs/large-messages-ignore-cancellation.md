@@ -13,5 +13,5 @@ A cancel request during a large Bind or the parsing of a large Query was lost.
 **Cost:** `statement_timeout` now applies to these steps.
 
 **Tests:** `test_large_bind_and_parsing_obey_statement_timeout` in
-tests/reproductions/hangs/test_memory_refusals.py. The withdrawal of queued work has no automated
+tests/integration/resources/test_memory_refusals.py. The withdrawal of queued work has no automated
 test: the one that was tried also passed without the fix. The original case now returns after 0.5 s.

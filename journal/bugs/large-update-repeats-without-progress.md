@@ -9,4 +9,4 @@ s.
 
 **Fix:** After five attempts that took over 2 s, the statement gives 40001, as release 0.2 did at once.
 
-**Tests:** `test_slow_repetitions_end` in tests/reproductions/concurrency/test_rechecks.py.
+**Tests:** `test_slow_repetitions_end` in tests/integration/locks/test_rechecks.py.

@@ -10,4 +10,4 @@
 
 **Cost:** Such a `LOCK` parses the view's query.
 
-**Tests:** `test_lock_of_catalog_view_requires_superuser_owner` in tests/regression.
+**Tests:** `test_lock_of_catalog_view_requires_superuser_owner` in tests/integration/locks/test_lock_wait_results.py.

@@ -10,4 +10,4 @@
 **Fix:** None; the bug is open, and no fix was attempted. It must undo the locks on the shards as well as `ACCESS SHARE`.
 
 **Test:** The expected failure `test_lock_table_keeps_renamed_table`
-in tests/reproductions/concurrency/test_concurrent_renames.py.
+in tests/integration/schema_changes/test_concurrent_renames.py.

@@ -14,4 +14,4 @@ one table, and already had the results of PostgreSQL.
 
 **Cost:** Such conjuncts are evaluated twice for each locked row.
 
-**Tests:** `test_result_after_lock_wait` in tests/reproductions/concurrency/test_rechecks.py.
+**Tests:** `test_result_after_lock_wait` in tests/integration/locks/test_rechecks.py.

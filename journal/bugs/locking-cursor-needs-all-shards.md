@@ -10,4 +10,4 @@ Found by an independent model run that tested the commit protocol.
 
 **Cost.** None.
 
-**Test.** `test_locking_cursor_needs_unrelated_shards` in tests/reproductions/hangs/test_missing_replicas.py.
+**Test.** `test_locking_cursor_needs_unrelated_shards` in tests/integration/failover/test_missing_replicas.py.

@@ -13,5 +13,5 @@ Over the budget, the entries that no receiver of a copy needs are dropped first.
 
 **Cost:** Disk space for the writes during a copy. A target that applies entries more slowly than such clients write them still does not catch up.
 
-**Tests:** `test_move_never_converges_under_batches` in tests/reproductions, `Move.SpillsTheBacklogOfWritersThatCannotBeSlowed` and
+**Tests:** `test_move_never_converges_under_batches` in tests/integration/moves/test_move_completion.py, `Move.SpillsTheBacklogOfWritersThatCannotBeSlowed` and
 `Move.DropsTheEntriesForADeadMemberBeforeThoseForItsTarget`.

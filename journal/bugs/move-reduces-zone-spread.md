@@ -10,4 +10,4 @@
 
 **Cost:** The old primary can stay a follower.
 
-**Tests:** `test_move_reduces_zone_spread` in tests/reproductions.
+**Tests:** `test_move_reduces_zone_spread` in tests/integration/moves/test_move_completion.py.

@@ -10,4 +10,4 @@
 
 **Cost:** The shard can have one replica between that move and the replacement.
 
-**Tests:** `test_move_blocks_replacement_after_abandon` in tests/reproductions.
+**Tests:** `test_move_blocks_replacement_after_abandon` in tests/integration/recovery/test_operator_runbooks.py.

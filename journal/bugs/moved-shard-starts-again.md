@@ -15,4 +15,4 @@ vote, because their membership leads to the shard, and a primary's map is often 
 **Cost:** None beyond that of the confirmation.
 
 **Tests:** `RestoredMetadata.*FormerReplica*`, `OutdatedMap.RemovedReplicaRefusesAnOlderPlacement` and
-tests/reproductions/lost_data/test_stale_placements.py.
+tests/integration/recovery/test_stale_placements.py.

@@ -19,4 +19,4 @@ in plans, which was not attempted.
 
 **Tests:** `test_nextval_waits_for_sequence_rename` and `test_setval_waits_for_sequence_swap`, and the expected failures
 `test_sequence_rename_before_first_nextval` and `test_nextval_literal_follows_name`,
-in tests/reproductions/concurrency/test_concurrent_renames.py.
+in tests/integration/schema_changes/test_concurrent_renames.py.

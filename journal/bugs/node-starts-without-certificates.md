@@ -14,4 +14,4 @@ environment variable as a given flag.
 **Cost:** Nodes on loopback without certificates need one of the two flags.
 
 **Tests:** `test_node_refuses_to_start_without_certificates` and
-`test_configuration_file_overrides_the_insecure_variable` in tests/cluster/test_tls.py.
+`test_configuration_file_overrides_the_insecure_variable` in tests/integration/security/test_tls.py.

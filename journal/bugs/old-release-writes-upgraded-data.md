@@ -13,4 +13,4 @@ them. Both earlier versions still open.
 
 **Cost:** A rollback needs the backup from before the upgrade, as the manual says.
 
-**Tests:** `test_old_release_refuses_current_data` in tests/reproductions/backups.
+**Tests:** `test_old_release_refuses_current_data` in tests/integration/upgrades/test_upgrades.py.

@@ -23,5 +23,5 @@ objects that they have changed, so only an actual owner is.
 **Still open:** The owner of a permanent object, even an uncommitted one, can delay a revocation until its session is
 terminated. A shard does not record why it aborted a transaction, so the holder's error names `REVOKE` only as a possible cause.
 
-**Tests:** tests/reproductions/security/test_blocked_revocations.py, in which `test_creator_of_permanent_view_blocks_revoke`
+**Tests:** tests/integration/security/test_blocked_revocations.py, in which `test_creator_of_permanent_view_blocks_revoke`
 is an expected failure.

@@ -24,5 +24,5 @@ shard with a majority of old directories now refuses even if the rest has every 
 `LostMember.PausedLeaderForgetsACleanStop` expected it to serve, and now returns a latest disk first. While a worker is down,
 the map version rises every 2 s under load. The metadata has new optional fields, and the heartbeat protocol is at version 3.
 
-**Tests:** `test_original_directories_lose_later_commits` in tests/reproductions/lost_data/test_lost_majorities.py, and
+**Tests:** `test_original_directories_lose_later_commits` in tests/integration/recovery/test_lost_majorities.py, and
 `OutdatedDirectory.*` in the simulation, with mutations.

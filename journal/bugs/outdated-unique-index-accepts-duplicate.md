@@ -13,4 +13,4 @@ indexes are rebuilt before the others, and a failed rebuild no longer doubles th
 
 **Cost:** Until the rebuild, insertions and key changes in that table fail. Deletions and other updates work.
 
-**Test:** `test_outdated_unique_index_accepts_duplicate` in `tests/reproductions/backups/test_outdated_expressions.py`.
+**Test:** `test_outdated_unique_index_accepts_duplicate` in `tests/integration/upgrades/test_outdated_expressions.py`.

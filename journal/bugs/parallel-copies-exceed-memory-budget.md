@@ -12,4 +12,4 @@ requests of 256 KiB.
 **Cost:** More requests while memory is low. The small requests and the queued input are not charged.
 
 **Tests:** `test_parallel_copies_stay_near_the_budget` in
-tests/reproductions/hangs/test_memory_refusals.py.
+tests/integration/resources/test_memory_refusals.py.

@@ -11,4 +11,4 @@ holds the referencing table, and waits for the referenced one in its foreign key
 **Fix:** None; the bug is open, and no fix was attempted. It needs another lock order for renames, or foreign keys that store OIDs.
 
 **Test:** The expected failure `test_child_insert_deadlocks_with_parent_rename`
-in tests/reproductions/concurrency/test_concurrent_renames.py.
+in tests/integration/schema_changes/test_concurrent_renames.py.

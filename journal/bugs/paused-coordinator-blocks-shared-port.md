@@ -13,5 +13,5 @@ half of the connections. A BPF program of one instruction (`SO_ATTACH_REUSEPORT_
 
 **Cost:** Up to 1 ms for each new connection to that port.
 
-**Tests:** `test_paused_coordinator_blocks_shared_port` in tests/reproductions, and `test_paused_coordinator_gets_no_new_connection`.
+**Tests:** `test_paused_coordinator_blocks_shared_port` in tests/integration/deployment/test_local_clusters.py, and `test_paused_coordinator_gets_no_new_connection`.
 `test_restart_beside_paused_coordinator_blocks_shared_port` and `test_shared_port_after_restarts_beside_paused_coordinator` cover the second socket.

@@ -10,4 +10,4 @@ Found by an independent model run that tested clients.
 
 **Cost.** One snapshot round of all shards for such a portal, and none for a Bind that its Execute follows.
 
-**Tests.** `test_asyncpg_cursor_sees_later_writes` and `test_portal_ignores_*` in tests/reproductions/concurrency.
+**Tests.** `test_asyncpg_cursor_sees_later_writes` and `test_portal_ignores_*` in tests/integration/snapshots/test_snapshots.py.

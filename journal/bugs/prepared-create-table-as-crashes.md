@@ -9,4 +9,4 @@ a statement was compiled without its source.
 
 **Fix:** It has the source of its statement.
 
-**Tests:** `test_create_table_as_takes_parameters` in tests/cluster, and tests/isolation/test_lock_waits.py.
+**Tests:** `test_create_table_as_takes_parameters` in tests/integration/schema_changes/test_schema_changes.py, and tests/isolation/test_lock_waits.py.

@@ -11,4 +11,4 @@
 **Fix:** An index build releases its shard locks if other DDL has the catalog row, and waits for that first.
 
 **Test:** `test_queued_ddl_statements_deadlock` in
-tests/reproductions/concurrency/test_lock_queues.py.
+tests/integration/locks/test_lock_queues.py.

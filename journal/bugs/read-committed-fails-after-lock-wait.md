@@ -15,4 +15,4 @@ row or forgotten key change after a one-shard statement has written other rows w
 **Cost:** A repeated statement can leave a gap in a sequence. A locking query with such a subquery or join returns
 its first row only after its last lock.
 
-**Tests:** tests/reproductions/concurrency/test_rechecks.py, `test_read_committed_rechecks_correlated_subquery`.
+**Tests:** tests/integration/locks/test_rechecks.py, `test_read_committed_rechecks_correlated_subquery`.

@@ -16,4 +16,4 @@ A refused Query or unnamed Parse closes the unnamed statement.
 **Cost:** None.
 
 **Tests:** `test_refused_query_gets_one_error` and `test_refused_parse_closes_the_unnamed_statement` in
-tests/reproductions/hangs/test_memory_refusals.py.
+tests/integration/resources/test_memory_refusals.py.

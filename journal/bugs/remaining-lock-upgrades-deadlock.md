@@ -19,4 +19,4 @@ an independent model run found that the stronger one gave 40P01 when the key sta
 **Cost:** An upsert that assigns a key column reads its conflicting row twice. `LOCK TABLE` in the modes from `SHARE`
 to `EXCLUSIVE`, and `CREATE TABLE` for each foreign key, take further round trips.
 
-**Tests:** `test_lock_wait_ends_without_error` in tests/reproductions/concurrency.
+**Tests:** `test_lock_wait_ends_without_error` in tests/integration/locks/test_lock_upgrades.py.

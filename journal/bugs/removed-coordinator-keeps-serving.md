@@ -13,4 +13,4 @@ meanwhile is stopped by its [membership lease](resumed-coordinator-runs-statemen
 **Cost:** Removing a coordinator, or starting it at another address, takes 1.5 s longer.
 
 **Tests:** `test_removed_coordinator_keeps_serving` and `test_replaced_coordinator_ignores_table_locks` in
-tests/reproductions.
+tests/integration.

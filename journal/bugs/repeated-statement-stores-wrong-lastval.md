@@ -9,4 +9,4 @@ or a deadlock had the same gap.
 
 **Fix:** Every attempt starts with the session's values from before the statement.
 
-**Tests:** `test_repeated_statement_keeps_lastval` in tests/reproductions/concurrency/test_rechecks.py.
+**Tests:** `test_repeated_statement_keeps_lastval` in tests/integration/locks/test_rechecks.py.

@@ -13,4 +13,4 @@ old process sees its successor in the maps of the workers, but keeps serving.
 [recovers the node records](restore-reverts-node-records.md).
 
 **Test:** `test_replaced_coordinator_ignores_table_locks` in
-tests/reproductions/lost_data/test_outdated_node_records.py.
+tests/integration/recovery/test_outdated_node_records.py.

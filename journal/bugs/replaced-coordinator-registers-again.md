@@ -12,4 +12,4 @@ The successor's record had overwritten the exit request.
 
 **Cost:** Such a process exits and must be started again.
 
-**Tests:** `test_replaced_coordinator_exits_after_successor_fails` in tests/reproductions.
+**Tests:** `test_replaced_coordinator_exits_after_successor_fails` in tests/integration/recovery/test_departed_coordinators.py.

@@ -10,4 +10,4 @@ Found by an independent model run that tested the core.
 
 **Cost.** Such a `COPY` inserts its rows, which is slower than a load. After the transaction has dropped, truncated or rewritten the table, the fetch gives 55006; PostgreSQL gives 55006 for that DDL. A started `FOR UPDATE` cursor gives 55006 after any own change of its table, also after a rename, which PostgreSQL allows.
 
-**Tests.** `test_replanned_cursor_loses_rows`, `test_replanned_portal_keeps_its_time_zone` and `test_large_copy_keeps_the_table_of_a_portal` in tests/reproductions/concurrency/test_portals.py; tests/regression/test_locking_cursors.py.
+**Tests.** `test_replanned_cursor_loses_rows`, `test_replanned_portal_keeps_its_time_zone` and `test_large_copy_keeps_the_table_of_a_portal` in tests/integration/protocol/test_portals.py; tests/integration/locks/test_locking_cursors.py.

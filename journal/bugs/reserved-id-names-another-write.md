@@ -17,4 +17,4 @@ with nothing that identifies its client. The guide now prescribes a transaction 
 
 **Cost.** A program that reserves an id inside a transaction and then writes in it gets that id, or 55000, at once.
 
-**Test.** `tests/cluster/test_reserved_ids.py`.
+**Test.** `tests/integration/commits/test_reserved_ids.py`.

@@ -23,5 +23,5 @@ instead of an empty disk. The silent controller had published a failover, and a 
 P7 and REP-7 cover that run, and the running nodes observe in it what they observe after a plain outage. The change also left
 the reproduction unavailable in its one run, and was removed. That case, `stops_controller`, is an expected failure.
 
-**Tests:** `test_restarted_follower_waits_after_etcd_restart` in tests/reproductions/lost_data/test_lost_majorities.py,
+**Tests:** `test_restarted_follower_waits_after_etcd_restart` in tests/integration/recovery/test_lost_majorities.py,
 `LostMember.RestartedFollowerRestoresTheMajorityAfterAMetadataOutage` and `PausedLeader.InheritsNoConfirmationAfterARestore`.

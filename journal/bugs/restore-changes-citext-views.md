@@ -13,4 +13,4 @@ operands are then rewritten as citext.
 elements only on the right of `ANY` or `ALL`. An expression that mixes citext and text is
 [split into its comparisons](dump-changes-meaning-in-postgresql.md) or keeps its form.
 
-**Test:** `test_restore_changes_citext_views` in `tests/reproductions/backups/test_restored_citext_views.py`.
+**Test:** `test_restore_changes_citext_views` in `tests/integration/backups/test_restored_citext_views.py`.

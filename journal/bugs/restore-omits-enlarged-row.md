@@ -12,7 +12,7 @@ same holds for a superuser who loads `pg_dump`'s output.
 
 **Cost:** As before the backup, an `UPDATE` must shrink such a row.
 
-**Tests:** `test_restore_keeps_row_that_add_column_has_enlarged` in tests/cluster/test_restore.py. For dumps,
+**Tests:** `test_restore_keeps_row_that_add_column_has_enlarged` in tests/integration/backups/test_restore.py. For dumps,
 `test_pg_dump_loads_into_tessera`.
 
 The limit was [raised later](restore-omits-row-enlarged-twice.md).

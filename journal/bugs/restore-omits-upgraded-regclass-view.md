@@ -10,4 +10,4 @@ empty `search_path`.
 
 **Fix:** `format_view` prints such a view from a copy that `upgrade_entry` has bound, as the first DDL would.
 
-**Test:** `test_restore_omits_upgraded_regclass_view` in `tests/reproductions/backups/test_outdated_expressions.py`.
+**Test:** `test_restore_omits_upgraded_regclass_view` in `tests/integration/upgrades/test_outdated_expressions.py`.

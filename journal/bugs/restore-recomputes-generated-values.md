@@ -14,4 +14,4 @@ Only a superuser can load them. The values are still computed for a backup of a 
 
 **Cost:** Backups grow by the size of the generated values.
 
-**Test:** `test_restore_recomputes_generated_values` in `tests/reproductions/backups/test_outdated_expressions.py`.
+**Test:** `test_restore_recomputes_generated_values` in `tests/integration/upgrades/test_outdated_expressions.py`.

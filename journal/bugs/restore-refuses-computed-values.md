@@ -16,5 +16,5 @@ text was refused or changed.
 **Cost:** A superuser's `COPY` with `check_function_bodies` off, as in `pg_dump`'s output, also accepts such an
 offset. PostgreSQL does not load it.
 
-**Tests:** `test_restore_refuses_computed_values` in `tests/reproductions/backups/test_restored_definitions.py`,
+**Tests:** `test_restore_refuses_computed_values` in `tests/integration/backups/test_restored_definitions.py`,
 and `test_unpaired_surrogate_in_json`. For dumps, `test_pg_dump_loads_into_tessera`.

@@ -17,4 +17,4 @@ knows of is [another bug](replaced-worker-and-uninformed-replica.md).
 **Cost:** An old disk can bring back the record of a removed node, as a dead one.
 
 **Tests:** `*.RestoredMetadataDoesNot*` and `RestoredMetadata.KeepsACoordinatorThatHasNotReported` in the
-simulation, and tests/reproductions/lost_data/test_outdated_node_records.py.
+simulation, and tests/integration/recovery/test_outdated_node_records.py.

@@ -14,4 +14,4 @@ grant's transaction. What still fails is named, and the exit status is 1.
 
 **Cost:** Three more round trips for each statement.
 
-**Test:** `tests/cluster/test_restore.py`.
+**Test:** `tests/integration/backups/test_restore.py`.

@@ -11,4 +11,4 @@ workers were cut off from the controllers. A count gave 0 for 20.
 
 **Cost:** While a shard runs on a minority, a restart of that worker in a later term needs another `abandon`.
 
-**Tests:** `test_restored_survivor_confirms_alone` in tests/reproductions.
+**Tests:** `test_restored_survivor_confirms_alone` in tests/integration/recovery/test_lost_majorities.py.

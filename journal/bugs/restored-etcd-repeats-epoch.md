@@ -23,4 +23,4 @@ majority; the missing one must return or be abandoned. Log records, checkpoints 
 optional fields. The heartbeat and replication protocols are at version 2.
 
 **Tests:** `RestoredMetadata.*` and `OutdatedMap.*` in the simulation, with mutations, and
-tests/reproductions/lost_data/test_restored_etcd.py.
+tests/integration/recovery/test_restored_etcd.py.

@@ -9,4 +9,4 @@
 **Fix:** The restore drops the placeholder and the views on it. The reported view of 0.2, with `nullif` of a date
 and a timestamptz, is still refused: its column now has PostgreSQL's type.
 
-**Tests:** `test_refused_view_leaves_no_placeholder` in tests/reproductions/backups.
+**Tests:** `test_refused_view_leaves_no_placeholder` in tests/integration/upgrades/test_upgrades.py.

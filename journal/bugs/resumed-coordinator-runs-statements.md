@@ -15,5 +15,5 @@ the pause.
 **Cost:** One round trip for the first statement of an event loop that was idle for 2 s, and a request per second and
 loop to the replicas of one shard under load. `LOCK TABLE` waits up to 3 s after a removal.
 
-**Tests:** tests/reproductions/lost_data/test_departed_coordinators.py, and
+**Tests:** tests/integration/recovery/test_departed_coordinators.py, and
 `MembershipLease.IsRequiredByRunningStatementsAndCommits`.

@@ -43,7 +43,7 @@ lease, and only for the time in which the leader key had no other writer and los
 survives. This rests on reasoning: the test's case `paused_coordinator` passed in its one run.
 A paused leader has the same effect if the backup of etcd ends
 exactly with its last write. To those nodes, either is a stall with one machine down, after which
-tests/reproductions/hangs/test_resumed_workers.py demands service. The first fix had no such evidence, and blocked in those cases.
+tests/integration/failover/test_resumed_workers.py demands service. The first fix had no such evidence, and blocked in those cases.
 
 **Cost:** New coordinators and new primaries wait until a missing replica returns or is abandoned if all of these hold:
 
@@ -57,4 +57,4 @@ and all rows after that replica's return.
 `test_replaced_worker_and_uninformed_replica_lose_commits` looks the same to the resumed workers, which give 40001
 until the third is back. Its case `pause` demands an answer and is an expected failure; `pause_durability_only` accepts 40001.
 Its case `partition`, in which no worker is paused, still demands an answer without the third.
-tests/reproductions/hangs/test_resumed_workers.py has a test for each kind of evidence.
+tests/integration/failover/test_resumed_workers.py has a test for each kind of evidence.

@@ -13,4 +13,4 @@ listed values.
 
 **Cost:** None.
 
-**Test:** `test_returned_lastval_ignores_values_order` in tests/reproductions/sql_results/test_session_call_order.py.
+**Test:** `test_returned_lastval_ignores_values_order` in tests/integration/queries/test_session_call_order.py.

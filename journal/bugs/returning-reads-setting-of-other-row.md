@@ -13,4 +13,4 @@ row by row where the plan shows a dependency. A first version searched only some
 **Cost:** Such a statement needs a request for each row.
 
 **Tests:** `test_returning_reads_setting_of_other_row` and `test_returning_reads_setting_of_other_joined_row` in
-tests/reproductions/sql_results/test_session_call_order.py.
+tests/integration/queries/test_session_call_order.py.

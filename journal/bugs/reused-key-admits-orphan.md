@@ -12,4 +12,4 @@ returned both rows, and a check of several values took the row count for proof t
 
 **Cost:** So does a reference to the new row. The repeated transaction succeeds.
 
-**Tests:** tests/reproductions/concurrency/test_reused_parent_keys.py.
+**Tests:** tests/integration/keys/test_reused_parent_keys.py.

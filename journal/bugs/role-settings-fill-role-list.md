@@ -12,4 +12,4 @@ verifier's salt had no limit either.
 **Cost:** Larger values give 54000.
 
 **Tests:** `test_role_settings_fill_role_list` and `test_self_service_changes_have_size_limits` in
-tests/reproductions/security/test_shared_resources.py.
+tests/integration/security/test_shared_resources.py.

@@ -11,4 +11,4 @@ still lower it.
 
 **Cost:** None.
 
-**Tests:** `test_role_cannot_raise_its_temp_file_limit` in tests/regression.
+**Tests:** `test_role_cannot_raise_its_temp_file_limit` in tests/integration/resources/test_statement_limits.py.

@@ -10,4 +10,4 @@ Found by an independent model run that tested the core.
 
 **Cost.** None.
 
-**Tests.** `test_rollback_to_closes_earlier_portal` and `test_portal_returns_no_row_whose_lock_was_rolled_back` in tests/reproductions/concurrency/test_portals.py.
+**Tests.** `test_rollback_to_closes_earlier_portal` and `test_portal_returns_no_row_whose_lock_was_rolled_back` in tests/integration/protocol/test_portals.py.

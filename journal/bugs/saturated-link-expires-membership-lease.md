@@ -11,4 +11,4 @@ saturated the coordinator's link. Release 0.2 gives no error.
 
 **Cost:** That wait, and afterwards up to one more socket per event loop and worker.
 
-**Tests:** `test_saturated_link_expires_membership_lease` in tests/reproductions.
+**Tests:** `test_saturated_link_expires_membership_lease` in tests/integration/recovery/test_membership_leases.py.

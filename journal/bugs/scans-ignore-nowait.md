@@ -10,4 +10,4 @@ Found by an independent model run that reviewed the code.
 
 **Cost.** A statement whose probe waits for 200 ms has all shards as participants.
 
-**Test.** `test_shard_probe_ignores_nowait_and_lock_timeout` in tests/reproductions/concurrency/test_nowait.py.
+**Test.** `test_shard_probe_ignores_nowait_and_lock_timeout` in tests/integration/locks/test_nowait.py.

@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** `test_schema_cannot_take_the_name_of_one_that_backups_omit` in `tests/cluster/test_backup.py`.
+**Test:** `test_schema_cannot_take_the_name_of_one_that_backups_omit` in `tests/integration/backups/test_backup.py`.

@@ -10,4 +10,4 @@ and executes the statement. Every attempt gets 40001. Release 0.2 and PostgreSQL
 **Fix:** That check is skipped if the session has changed its `search_path` or role since the Parse.
 
 **Test:** `test_search_path_change_fails_prepared_statement` in
-tests/reproductions/concurrency/test_parse_messages.py.
+tests/integration/protocol/test_parse_messages.py.

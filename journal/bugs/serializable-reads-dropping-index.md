@@ -20,4 +20,4 @@ rewrite or index an existing table.
 
 **Cost:** Such a reader gets 40001 from the first step on, instead of from the last.
 
-**Tests:** tests/reproductions/concurrency/test_serializable_index_drops.py.
+**Tests:** tests/integration/snapshots/test_serializable_index_drops.py.

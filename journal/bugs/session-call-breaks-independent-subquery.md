@@ -19,4 +19,4 @@ deferred comparison includes its untyped operand, so that it matches its copy in
 uses that of the first conflicting row, which only a worker knows.
 
 **Tests:** `test_session_call_breaks_independent_subquery` and `test_set_config_refuses_deferred_subqueries` in
-tests/reproductions/sql_results/test_session_call_order.py, and tests/sql/cases/setting_dependent_clauses.sql.
+tests/integration/queries/test_session_call_order.py, and tests/sql/cases/setting_dependent_clauses.sql.

@@ -12,4 +12,4 @@ and are charged. Settings and large definitions have limits (docs/operations/mem
 
 **Cost:** A change of a definition that grows beyond a multiple of 64 KiB scans the catalog.
 
-**Tests:** `test_memory_budget.py` and `test_expanding_statements.py` in tests/reproductions.
+**Tests:** `test_memory_budget.py` and `test_expanding_statements.py` in tests/integration.

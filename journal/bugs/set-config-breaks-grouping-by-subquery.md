@@ -13,4 +13,4 @@ same text are equal. The copies are still not shared, because a `set_config` can
 
 **Cost:** None.
 
-**Test:** `test_set_config_breaks_grouping_by_subquery` in tests/reproductions/sql_results/test_session_call_order.py.
+**Test:** `test_set_config_breaks_grouping_by_subquery` in tests/integration/queries/test_session_call_order.py.

@@ -11,4 +11,4 @@ returned a chunk's rows.
 
 **Cost:** The chunks of `INSERT ... SELECT`, up to 24 MiB for each statement, are not charged to the budget.
 
-**Tests:** `test_small_chunks_deadlock_upserts` in tests/reproductions/concurrency.
+**Tests:** `test_small_chunks_deadlock_upserts` in tests/integration/resources/test_large_upserts.py.

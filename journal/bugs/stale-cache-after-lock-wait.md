@@ -17,6 +17,6 @@ was rejected from the code: it costs a broadcast, and fails when that message is
 **Cost:** A transaction that has waited reads each catalog entry once more, and does not use the plan cache.
 
 **Tests:** `TableLock.WaiterSeesAReplacedViewBeforeItsInvalidation`, `tests/isolation/test_lock_waits.py`,
-`tests/regression/test_lock_wait_results.py`, and the reproductions `insert_through_replaced_view_is_lost`,
+`tests/integration/locks/test_lock_wait_results.py`, and the reproductions `insert_through_replaced_view_is_lost`,
 `select_after_view_lock_sees_partial_migration`, `insert_after_lock_wait_writes_to_shadowed_table` and
 `insert_after_identity_restart_uses_old_range`.

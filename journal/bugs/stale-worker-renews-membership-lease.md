@@ -15,4 +15,4 @@ once they have seen that no shard has a majority of workers with an older map.
 **Cost:** A coordinator gets 40001 if it reaches no shard's majority while the controllers are down too. A removed
 coordinator counts as unreachable for as long as a majority of some shard's workers has been unreachable since the removal.
 
-**Tests:** `test_stale_worker_renews_membership_lease` in tests/reproductions, and `MembershipLease.*`.
+**Tests:** `test_stale_worker_renews_membership_lease` in tests/integration/recovery/test_membership_leases.py, and `MembershipLease.*`.

@@ -12,4 +12,4 @@ client has sent nothing for 2 s gives up its charge, and obtains it again when d
 **Cost:** Until then those lines are not charged. A client that sends a few bytes every second still causes one wait of 30 s.
 
 **Tests:** `test_stalled_copy_delays_another_copy_once` and `test_stalled_copy_releases_line_memory` in
-tests/reproductions/hangs/test_memory_refusals.py.
+tests/integration/resources/test_memory_refusals.py.

@@ -8,4 +8,4 @@
 
 **Fix:** It omits a default that the line replaces.
 
-**Tests:** `test_flags_replace_the_defaults` in tests/cluster/test_start_nodes.py.
+**Tests:** `test_flags_replace_the_defaults` in tests/integration/deployment/test_start_nodes.py.

@@ -20,4 +20,4 @@ leaves on every shard if it is changed while a coordinator is unreachable. Witho
 
 **Cost:** Dropping a sequence writes to the shard of its row.
 
-**Tests:** tests/reproductions/concurrency/test_dropped_sequences.py. SQL cannot observe a revocation count.
+**Tests:** tests/integration/schema_changes/test_dropped_sequences.py. SQL cannot observe a revocation count.

@@ -14,4 +14,4 @@ call is interrupted only where it checks, as `LIKE` does.
 
 **Cost:** Each call of `pg_get_expr` or `pg_get_*def` suspends its statement.
 
-**Tests:** tests/regression/test_statement_limits.py; `test_event_loops.py` in tests/reproductions.
+**Tests:** tests/integration/resources/test_statement_limits.py; `test_event_loops.py` in tests/integration.

@@ -15,5 +15,5 @@ The plan cache weighs the measured size.
 
 **Cost:** Such statements get 53200. Each token and function call pays for one check.
 
-**Tests:** tests/regression/test_statement_limits.py; `test_memory_budget.py` and
-`test_expanding_statements.py` in tests/reproductions.
+**Tests:** tests/integration/resources/test_statement_limits.py; `test_memory_budget.py` and
+`test_expanding_statements.py` in tests/integration.

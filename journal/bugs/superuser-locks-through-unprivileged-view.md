@@ -8,4 +8,4 @@
 
 **Fix:** `LOCK TABLE` is authorized for every role.
 
-**Tests:** `test_superuser_locks_through_unprivileged_view` in tests/reproductions/security.
+**Tests:** `test_superuser_locks_through_unprivileged_view` in tests/integration/security/test_privileges.py.

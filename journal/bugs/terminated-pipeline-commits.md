@@ -10,4 +10,4 @@ Found by an independent model run that tested clients.
 
 **Cost.** None.
 
-**Test.** `test_terminated_session_keeps_locks_and_commits` in tests/reproductions/concurrency/test_pipelines.py.
+**Test.** `test_terminated_session_keeps_locks_and_commits` in tests/integration/protocol/test_pipelines.py.

@@ -10,4 +10,4 @@ Found by an independent model run that tested the core.
 
 **Cost.** None.
 
-**Tests.** `test_termination_hides_commit` in tests/reproductions/concurrency/test_pipelines.py.
+**Tests.** `test_termination_hides_commit` in tests/integration/protocol/test_pipelines.py.

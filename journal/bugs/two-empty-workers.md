@@ -20,4 +20,4 @@ flag missing after an upgrade, and from saved maps; older shards now get it, and
 cluster writes each shard record once more.
 
 **Tests:** `LostMember.EmptyMajority*`, `LostMember.EmptyReplicasDoNotStartANewShard` and
-tests/reproductions/lost_data/test_empty_workers.py.
+tests/integration/recovery/test_empty_workers.py.

@@ -11,4 +11,4 @@ to both waiters. Release 0.2 and PostgreSQL complete all three transactions.
 **Fix:** A mode stays tentative through further tentative requests for the same table.
 
 **Test:** `test_two_share_requests_deadlock_with_writer` in
-tests/reproductions/concurrency/test_lock_queues.py.
+tests/integration/locks/test_lock_queues.py.

@@ -12,4 +12,4 @@ the busy replicas of a hot shard. One coordinator suffices after 5 s.
 **Cost:** One broken link moves the primaries of a healthy worker.
 
 **Tests:** `test_two_hung_disks_block_failover` and `test_one_coordinator_loses_worker` in
-tests/reproductions.
+tests/integration.

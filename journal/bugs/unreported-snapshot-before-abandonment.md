@@ -15,5 +15,5 @@ dead one would block the abandonment.
 
 **Cost:** Such a snapshot gets 40001 on every shard.
 
-**Tests:** `test_snapshot_sees_commit_after_abandonment` in tests/reproductions/lost_data/test_lost_majorities.py, and
+**Tests:** `test_snapshot_sees_commit_after_abandonment` in tests/integration/recovery/test_lost_majorities.py, and
 `LostMember.UnreportedSnapshotFromBeforeAnAbandonmentFails`.

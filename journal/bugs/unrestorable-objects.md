@@ -16,4 +16,4 @@ itself. Definitions that do not bind are printed from their stored text.
 
 **Cost:** A row with more text than that limit is still refused; the restore names it and loads all others.
 
-**Test:** `test_restore_keeps_unusual_objects` in `tests/cluster/test_restore.py`.
+**Test:** `test_restore_keeps_unusual_objects` in `tests/integration/backups/test_restore.py`.

@@ -17,6 +17,6 @@ No write is lost or doubled. PostgreSQL gives neither error.
 so there is nothing to verify. The effect is unconfirmed: the unchanged binary gave no 08007 in about 8,400 updates, nor in a later run.
 As in PostgreSQL, a statement releases its new locks if one of the relations has lost its name.
 
-**Tests:** tests/reproductions/concurrency/test_table_swaps.py. `test_waiter_releases_renamed_table` fails without the fix. The load
+**Tests:** tests/integration/schema_changes/test_table_swaps.py. `test_waiter_releases_renamed_table` fails without the fix. The load
 of the first report gave no error in 7,800 updates with the fix, but on three cores also none in 6,400 without it, so
 another cause is possible.

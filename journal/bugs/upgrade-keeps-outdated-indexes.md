@@ -16,5 +16,5 @@ expressions now divide such a match as PostgreSQL does, by trying each combinati
 captured still give 0A000, so a unique index, check or generated column from 0.1 with such a pattern must be redefined.
 Stored generated values are not recomputed, because that would change users' data unasked.
 
-**Test:** `tests/reproductions/backups/test_upgrades.py`, `test_outdated_objects_are_usable_and_restorable` in
-`tests/cluster/test_released_data.py`, and `tests/sql/test_regular_expression_groups.py`.
+**Test:** `tests/integration/upgrades/test_upgrades.py`, `test_outdated_objects_are_usable_and_restorable` in
+`tests/integration/upgrades/test_released_data.py`, and `tests/sql/test_regular_expression_groups.py`.

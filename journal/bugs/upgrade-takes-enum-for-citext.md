@@ -12,4 +12,4 @@ DDL.
 
 **Cost:** None.
 
-**Test:** `test_upgrade_takes_enum_for_citext` in `tests/reproductions/backups/test_upgrades.py`.
+**Test:** `test_upgrade_takes_enum_for_citext` in `tests/integration/upgrades/test_upgrades.py`.

@@ -11,4 +11,4 @@ count too. A `SELECT ... FOR UPDATE` that sends no locking request remains a rea
 
 **Cost:** Such a statement logs a commit.
 
-**Tests:** tests/reproductions/concurrency/test_writes_without_matches.py.
+**Tests:** tests/integration/commits/test_writes_without_matches.py.

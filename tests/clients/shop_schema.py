@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from client_database import ClientDatabase
+from harness.client_database import ClientDatabase
 
 CLIENTS_DIRECTORY = Path(__file__).parent
 

@@ -9,7 +9,8 @@ from typing import Any
 import psycopg
 import pytest
 
-from local_cluster import LocalCluster, wait_until
+from harness.concurrency import wait_until
+from harness.local_cluster import LocalCluster
 
 SOCKET_TIMEOUT_SECONDS = 60
 PROTOCOL_VERSION = 3 << 16

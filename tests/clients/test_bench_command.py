@@ -10,8 +10,10 @@ from typing import Any
 import psycopg
 import pytest
 
-from local_cluster import reserve_ports, run_tessera, wait_until
-from postgres_server import PostgresServer
+from harness.concurrency import wait_until
+from harness.ports import reserve_ports
+from harness.postgres_server import PostgresServer
+from harness.programs import run_tessera
 
 Report = dict[str, Any]
 

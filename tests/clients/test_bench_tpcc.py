@@ -5,8 +5,8 @@ from typing import Any
 
 import pytest
 
-from client_database import ClientDatabase
-from local_cluster import run_tessera
+from harness.client_database import ClientDatabase
+from harness.programs import run_tessera
 
 
 def load_tables(database: ClientDatabase) -> None:

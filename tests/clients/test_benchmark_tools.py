@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from client_database import ClientDatabase
+from harness.client_database import ClientDatabase
 
 SYSBENCH_ROW_COUNT = 500
 SYSBENCH_SCRIPTS = [

@@ -2,7 +2,7 @@
 
 import pytest
 
-from client_database import ClientDatabase
+from harness.client_database import ClientDatabase
 
 TABLE = """CREATE TABLE t (
     i int, b bigint, n numeric(8, 2), f real, s text, v varchar(9), c char(2), "Flag" bool, d date,

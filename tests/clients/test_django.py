@@ -2,7 +2,7 @@
 
 import sys
 
-from client_database import ClientDatabase, assert_equal_output
+from harness.client_database import ClientDatabase, assert_equal_output
 from shop_schema import CLIENTS_DIRECTORY
 
 

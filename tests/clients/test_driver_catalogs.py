@@ -15,7 +15,7 @@ from psycopg.types import TypeInfo
 from psycopg.types.enum import EnumInfo, register_enum
 from psycopg.types.json import Jsonb
 
-from client_database import ClientDatabase
+from harness.client_database import ClientDatabase
 from shop_schema import load_shop_schema
 
 OrderStatus = enum.Enum("OrderStatus", ["new", "paid", "shipped"])

@@ -15,7 +15,7 @@ import psycopg2
 import psycopg2.extras
 import pytest
 
-from local_cluster import LocalCluster
+from harness.local_cluster import LocalCluster
 
 COLUMN_VALUES = {
     "boolean": True,

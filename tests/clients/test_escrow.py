@@ -9,7 +9,9 @@ from decimal import Decimal
 import psycopg
 import pytest
 
-from local_cluster import REPOSITORY_ROOT, LocalCluster, run_tessera, wait_until
+from harness.concurrency import wait_until
+from harness.local_cluster import LocalCluster
+from harness.programs import REPOSITORY_ROOT, run_tessera
 
 WORKLOAD_DIRECTORY = REPOSITORY_ROOT / "workload"
 SIZES = {"buyers": 500, "listings": 20, "sellers": 10}

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from local_cluster import wait_until
+from harness.concurrency import wait_until
 
 
 @pytest.fixture(scope="module")

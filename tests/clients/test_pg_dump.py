@@ -6,8 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from client_database import ClientDatabase, assert_equal_output
-from psql_script import run_script
+from harness.client_database import ClientDatabase, assert_equal_output
+from harness.psql_script import run_script
 from shop_schema import CLIENTS_DIRECTORY, load_shop_schema
 
 CONTENT_QUERIES = """

@@ -4,8 +4,8 @@ from collections.abc import Iterator
 
 import pytest
 
-from client_database import ClientDatabase
-from pgbouncer import run_pgbouncer
+from harness.client_database import ClientDatabase
+from harness.pgbouncer import run_pgbouncer
 
 TRANSFER_SCRIPT = r"""
 \set source random(1, 50)

@@ -5,7 +5,7 @@ from typing import Any
 import psycopg
 import pytest
 
-from client_database import ClientDatabase
+from harness.client_database import ClientDatabase
 
 
 def fetch_results(cursor: psycopg.Cursor[Any]) -> list[Any]:

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from client_database import ClientDatabase, assert_equal_output
+from harness.client_database import ClientDatabase, assert_equal_output
 from shop_schema import load_shop_schema
 
 DESCRIBE_COMMANDS = r"""

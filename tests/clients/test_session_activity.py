@@ -5,7 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from local_cluster import LocalCluster, wait_until
+from harness.concurrency import wait_until
+from harness.local_cluster import LocalCluster
 
 
 def test_lists_cancels_and_terminates_sessions(shared_cluster: LocalCluster) -> None:

@@ -11,7 +11,7 @@ import sqlalchemy as sa
 from sqlalchemy import orm
 from sqlalchemy.dialects import postgresql
 
-from client_database import ClientDatabase, assert_equal_output
+from harness.client_database import ClientDatabase, assert_equal_output
 from shop_schema import load_shop_schema
 
 Base: Any = orm.declarative_base()

@@ -8,7 +8,7 @@ import asyncpg
 import psycopg
 import pytest
 
-from local_cluster import LocalCluster
+from harness.local_cluster import LocalCluster
 
 SESSION_COUNT = 8
 

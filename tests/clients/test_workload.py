@@ -6,7 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import REPOSITORY_ROOT, LocalCluster
+from harness.local_cluster import LocalCluster
+from harness.programs import REPOSITORY_ROOT
 
 WORKLOAD_DIRECTORY = REPOSITORY_ROOT / "workload"
 SIZES = {"buyers": 2000, "listings": 500, "sellers": 50}

@@ -13,10 +13,12 @@ from functools import partial
 from pathlib import Path
 
 from faults.history import RECOVERY_TIMEOUT_SECONDS, Fault
-from faults.namespace_cluster import NamespaceCluster
 from faults.shard_mover import ShardMover
-from faults.slow_nodes import hang_disk, throttle_process
-from local_cluster import LocalCluster, run_tessera, wait_until
+from harness.concurrency import wait_until
+from harness.local_cluster import LocalCluster
+from harness.namespace_cluster import NamespaceCluster
+from harness.programs import run_tessera
+from harness.slow_nodes import hang_disk, throttle_process
 
 MAX_OVERLAP_SECONDS = 2.5
 # Enough for a failover or a catch-up, and for commits after it.

@@ -18,22 +18,16 @@ from psycopg.conninfo import make_conninfo
 from faults.availability_checker import LEASE_EXPIRY_SECONDS, has_recovered, is_expectation_met
 from faults.checker import check_history, format_report
 from faults.history import (
-    RECOVERY_TIMEOUT_SECONDS,
-    Fault,
-    History,
-    Statement,
-    Transaction,
-    Violation,
-    parse_record,
-    read_history,
-    write_record,
+    RECOVERY_TIMEOUT_SECONDS, Fault, History, Statement, Transaction, Violation, parse_record,
+    read_history, write_record,
 )
 from faults.injector import FaultInjector
 from faults.maintenance_checker import MAINTENANCE_FAULTS, check_maintenance
-from faults.namespace_cluster import NamespaceCluster
 from faults.side.load import SideLoad
-from faults.slow_nodes import enable_hung_disks
-from local_cluster import REPOSITORY_ROOT, LocalCluster
+from harness.local_cluster import LocalCluster
+from harness.namespace_cluster import NamespaceCluster
+from harness.programs import REPOSITORY_ROOT
+from harness.slow_nodes import enable_hung_disks
 
 PROCESS_FAULTS = [
     f"{action}:{target}"

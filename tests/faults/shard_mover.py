@@ -5,8 +5,9 @@ import subprocess
 import threading
 from concurrent.futures import Future, ThreadPoolExecutor
 
-from faults.namespace_cluster import NamespaceCluster
-from local_cluster import LocalCluster, wait_until
+from harness.concurrency import wait_until
+from harness.local_cluster import LocalCluster
+from harness.namespace_cluster import NamespaceCluster
 
 CLIENT_COUNT = 4
 STATEMENT_TIMEOUT_SECONDS = 10

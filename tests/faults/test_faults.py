@@ -8,11 +8,12 @@ from pathlib import Path
 
 from faults.checker import count_sqlstates, format_report
 from faults.history import COMMITTED, read_history
-from faults.namespace_cluster import NamespaceCluster
 from faults.runner import FaultRunner, run_cluster
-from faults.slow_nodes import enable_hung_disks, hang_disk
-from local_cluster import LocalCluster, wait_until
-from seeds import list_seeds
+from harness.concurrency import wait_until
+from harness.local_cluster import LocalCluster
+from harness.namespace_cluster import NamespaceCluster
+from harness.seeds import list_seeds
+from harness.slow_nodes import enable_hung_disks, hang_disk
 
 SEED = list_seeds().start
 

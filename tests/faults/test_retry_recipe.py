@@ -13,9 +13,11 @@ import pytest
 from psycopg.conninfo import make_conninfo
 
 from faults.injector import is_process_paused
-from faults.relay import Relay
-from local_cluster import REPOSITORY_ROOT, LocalCluster, wait_until
-from pgbouncer import run_pgbouncer
+from harness.concurrency import wait_until
+from harness.local_cluster import LocalCluster
+from harness.pgbouncer import run_pgbouncer
+from harness.programs import REPOSITORY_ROOT
+from harness.relay import Relay
 
 ROW_COUNT = 8
 TIMEOUT_SECONDS = 3

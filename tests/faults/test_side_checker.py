@@ -13,7 +13,8 @@ from faults.history import ABORTED, History, Statement
 from faults.runner import run_cluster
 from faults.side import workload
 from faults.side.checker import check_side_history, find_committed, read_side_history
-from local_cluster import REPOSITORY_ROOT, LocalCluster
+from harness.local_cluster import LocalCluster
+from harness.programs import REPOSITORY_ROOT
 
 
 @pytest.fixture(scope="module", name="recorded_history")

@@ -9,7 +9,8 @@ import pytest
 from client_session import (
     CREATE_ITEMS, DISTRIBUTE_ITEMS, LOAD_ITEMS, RESULT_TIMEOUT_SECONDS, Session,
 )
-from local_cluster import LocalCluster, wait_until
+from harness.concurrency import wait_until
+from harness.local_cluster import LocalCluster
 
 BEGIN_SERIALIZABLE = "BEGIN ISOLATION LEVEL SERIALIZABLE"
 UPDATE_ROW = "UPDATE items SET value = value + 1 WHERE owner = {} AND id = 1"

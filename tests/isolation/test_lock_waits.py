@@ -24,9 +24,10 @@ import psycopg
 import pytest
 
 from client_session import RESULT_TIMEOUT_SECONDS
-from local_cluster import ClusterFactory, wait_until
-from postgres_server import PostgresServer
-from seeds import list_seeds
+from harness.concurrency import wait_until
+from harness.local_cluster import ClusterFactory
+from harness.postgres_server import PostgresServer
+from harness.seeds import list_seeds
 
 Connection = psycopg.Connection[Any]
 

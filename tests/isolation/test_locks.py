@@ -9,7 +9,8 @@ import pytest
 from client_session import (
     CREATE_ITEMS, DISTRIBUTE_ITEMS, LOAD_ITEMS, RESULT_TIMEOUT_SECONDS, Result, Session,
 )
-from local_cluster import LocalCluster, wait_until
+from harness.concurrency import wait_until
+from harness.local_cluster import LocalCluster
 
 SessionFactory = Callable[[], Session]
 # Several milliseconds of work for each row.

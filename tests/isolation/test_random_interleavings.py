@@ -12,9 +12,9 @@ import psycopg
 import pytest
 
 from client_session import CREATE_ITEMS, DISTRIBUTE_ITEMS, LOAD_ITEMS, Session
-from local_cluster import LocalCluster
-from postgres_server import PostgresServer
-from seeds import list_seeds
+from harness.local_cluster import LocalCluster
+from harness.postgres_server import PostgresServer
+from harness.seeds import list_seeds
 from test_scenarios import CLUSTER_WAITER_QUERY, POSTGRES_WAITER_QUERY, run_scenario
 
 SEEDS = list_seeds(15)

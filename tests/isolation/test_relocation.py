@@ -7,7 +7,8 @@ import psycopg
 from client_session import (
     CREATE_ITEMS, DISTRIBUTE_ITEMS, LOAD_ITEMS, RESULT_TIMEOUT_SECONDS, Session,
 )
-from local_cluster import LocalCluster, wait_until
+from harness.concurrency import wait_until
+from harness.local_cluster import LocalCluster
 
 
 def test_waiter_rechecks_the_moved_row(shared_cluster: LocalCluster) -> None:

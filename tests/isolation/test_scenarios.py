@@ -23,8 +23,9 @@ import pytest
 from client_session import (
     CREATE_ITEMS, DISTRIBUTE_ITEMS, LOAD_ITEMS, RESULT_TIMEOUT_SECONDS, Result, Session,
 )
-from local_cluster import LocalCluster, wait_until
-from postgres_server import PostgresServer
+from harness.concurrency import wait_until
+from harness.local_cluster import LocalCluster
+from harness.postgres_server import PostgresServer
 
 STEP_PATTERN = re.compile(r"(\w)(?: (waits|resumes|cancels|disconnects))?(?:: (.+))?")
 FINAL_STEP = "z: SELECT * FROM items ORDER BY 1, 2"

@@ -11,8 +11,9 @@ from contextlib import suppress
 
 import psycopg
 
-from local_cluster import run_tessera, wait_until
-from psql_script import run_script
+from harness.concurrency import wait_until
+from harness.programs import run_tessera
+from harness.psql_script import run_script
 from test_random_schema_changes import generate_statement
 from test_sql_cases import CASE_PATHS
 

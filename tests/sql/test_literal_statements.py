@@ -5,8 +5,8 @@ from typing import Any
 import psycopg
 import pytest
 
-from local_cluster import LocalCluster
-from postgres_server import PostgresServer
+from harness.local_cluster import LocalCluster
+from harness.postgres_server import PostgresServer
 
 Connection = psycopg.Connection[Any]
 SETUP = """

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from local_cluster import LocalCluster
+from harness.local_cluster import LocalCluster
 
 # It is false, and takes about a second where `size` is 30,000.
 MATCH = "repeat('a', 3 * size) LIKE '%' || repeat('a', size) || 'b%'"

@@ -6,8 +6,8 @@ from typing import Any
 
 import pytest
 
-from local_cluster import LocalCluster
-from postgres_server import PostgresServer
+from harness.local_cluster import LocalCluster
+from harness.postgres_server import PostgresServer
 from test_random_queries import Cursor, open_cursor
 
 SCHEMA = """

@@ -10,10 +10,10 @@ from contextlib import closing
 
 import pytest
 
-from local_cluster import LocalCluster
-from postgres_server import PostgresServer
+from harness.local_cluster import LocalCluster
+from harness.postgres_server import PostgresServer
 from query_generator import Statement
-from seeds import list_seeds
+from harness.seeds import list_seeds
 from test_random_queries import Cursor, compare_statement, open_cursor
 
 SEEDS = list_seeds(280)

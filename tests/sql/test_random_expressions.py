@@ -9,9 +9,9 @@ import psycopg
 from expression_generator import ExpressionGenerator
 from psycopg import pq
 
-from local_cluster import LocalCluster
-from postgres_server import PostgresServer
-from seeds import list_seeds
+from harness.local_cluster import LocalCluster
+from harness.postgres_server import PostgresServer
+from harness.seeds import list_seeds
 
 EXPRESSION_COUNT = 4000
 Connection = psycopg.Connection[Any]

@@ -9,9 +9,9 @@ from typing import Any
 import psycopg
 import pytest
 
-from local_cluster import LocalCluster
-from postgres_server import PostgresServer
-from seeds import list_seeds
+from harness.local_cluster import LocalCluster
+from harness.postgres_server import PostgresServer
+from harness.seeds import list_seeds
 
 STATEMENT_COUNT = 60
 TABLES = ["keyed_a", "keyed_b", "keyed_c"]

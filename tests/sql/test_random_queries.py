@@ -11,11 +11,11 @@ from typing import Any
 import psycopg2
 import pytest
 
-from local_cluster import LocalCluster
-from postgres_server import PostgresServer
+from harness.local_cluster import LocalCluster
+from harness.postgres_server import PostgresServer
 from query_generator import QueryGenerator, Statement
 from schema_generator import DISTRIBUTIONS, TABLE_NAMES, VIEW_NAMES, generate_schema
-from seeds import list_seeds
+from harness.seeds import list_seeds
 
 SEEDS = list_seeds(600)
 QUERY_COUNT = len(SEEDS)

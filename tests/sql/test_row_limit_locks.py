@@ -6,8 +6,8 @@ from typing import Any
 import asyncpg
 import pytest
 
-from local_cluster import LocalCluster
-from postgres_server import PostgresServer
+from harness.local_cluster import LocalCluster
+from harness.postgres_server import PostgresServer
 
 ROW_COUNT = 200
 SCHEMA = f"""

@@ -7,9 +7,9 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import LocalCluster
-from postgres_server import PostgresServer
-from psql_script import run_script
+from harness.local_cluster import LocalCluster
+from harness.postgres_server import PostgresServer
+from harness.psql_script import run_script
 
 CASE_PATHS = sorted((Path(__file__).parent / "cases").glob("*.sql"))
 DISTRIBUTION_LINE = re.compile(

@@ -9,9 +9,9 @@ from collections import Counter
 
 import psycopg
 
-from local_cluster import LocalCluster
+from harness.local_cluster import LocalCluster
 from schema_generator import generate_schema
-from seeds import list_seeds
+from harness.seeds import list_seeds
 
 SEEDS = list_seeds(300)
 QUERY_COUNT = len(SEEDS)

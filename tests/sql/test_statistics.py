@@ -6,7 +6,8 @@ from typing import Any
 import psycopg
 import pytest
 
-from local_cluster import LocalCluster, wait_until
+from harness.concurrency import wait_until
+from harness.local_cluster import LocalCluster
 
 Connection = psycopg.Connection[Any]
 ROW_COUNT = 60_000

@@ -14,7 +14,8 @@ from faults.history import COMMITTED, Transaction, Violation, write_record
 from faults.side.checker import check_side_history, find_committed, read_side_history
 from faults.side.client import PipelineClient, SharedHistoryWriter
 from faults.side.workload import FINAL_READS
-from local_cluster import TESSERA_BINARY, LocalCluster, run_tessera
+from harness.local_cluster import LocalCluster
+from harness.programs import TESSERA_BINARY, run_tessera
 
 if TYPE_CHECKING:
     from faults.runner import FaultRunner

@@ -21,7 +21,7 @@ from psycopg.conninfo import conninfo_to_dict
 from faults.history import COMMITTED, RECOVERY_TIMEOUT_SECONDS, Statement
 from faults.side.client import PipelineClient, SharedHistoryWriter
 from faults.side.workload import FINAL_READS, TABLES, SideWorkload, list_setup_statements
-from local_cluster import TESSERA_BINARY
+from harness.programs import TESSERA_BINARY
 
 BACKUP_INTERVAL_SECONDS = 15
 LIBPQ_VARIABLES = {

@@ -1,0 +1,1 @@
+"""The clusters, clients and fault injectors that tests and benchmarks share."""

@@ -1,0 +1,1 @@
+"""Tests of each feature on real processes; see README.md."""

@@ -1,0 +1,1 @@
+"""Atomic commits, transaction ids and their verdicts."""

@@ -1,0 +1,1 @@
+"""Statements while nodes crash, hang or are partitioned."""

@@ -1,0 +1,1 @@
+"""Unique keys and foreign keys beside concurrent writes."""

@@ -1,0 +1,1 @@
+"""Row and table locks, and results after a lock wait."""

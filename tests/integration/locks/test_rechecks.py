@@ -1,0 +1,252 @@
+"""After a lock wait, a READ COMMITTED statement has the result that it has in PostgreSQL."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.concurrency import wait_until
+from harness.promises import check_equal, known_bug
+from harness.statements import get_sqlstate
+
+SCHEMA = """
+    CREATE TABLE orders (id int PRIMARY KEY, cents int);
+    CREATE TABLE payments (id int PRIMARY KEY, cents int);
+    CREATE TABLE fees (cents int PRIMARY KEY, fee int);
+    INSERT INTO orders SELECT generate_series(1, 8), 100;
+    INSERT INTO payments TABLE orders;
+    INSERT INTO fees VALUES (70, 7), (100, 10)"""
+DISTRIBUTE = """
+    SELECT create_distributed_table('orders', 'id');
+    SELECT create_distributed_table('payments', 'id')"""
+CHANGE_ORDER = "UPDATE orders SET cents = 70 WHERE id = 6"
+CHANGE_BOTH = f"{CHANGE_ORDER}; UPDATE payments SET cents = 70 WHERE id = 6"
+CHANGE_KEY = "UPDATE orders SET id = 106 WHERE id = 6"
+CHANGE_MANY_KEYS = (
+    "INSERT INTO orders SELECT generate_series(1000, 1999), 0; COMMIT; BEGIN;"
+    f"UPDATE orders SET id = id + 1000 WHERE id >= 1000; {CHANGE_ORDER}"
+)
+JOIN = "SELECT * FROM orders o JOIN payments p USING (id) WHERE p.cents <= o.cents"
+FEE = "(SELECT fee FROM fees WHERE fees.cents = orders.cents)"
+SEVERAL_MATCHES = "(VALUES (80), (10), (90), (20)) p (cents) WHERE o.cents >= p.cents"
+CHANGE_FEE = f"{CHANGE_ORDER}; UPDATE fees SET fee = 99 WHERE cents = 70"
+IN_FEES = "IN (SELECT cents FROM fees WHERE fee < 50)"
+CHANGE_AND_INSERT = f"{CHANGE_ORDER}; INSERT INTO orders VALUES (20, 100)"
+SELF_JOIN = "DELETE FROM orders o USING orders p WHERE"
+DELETE_DUPLICATES = f"{SELF_JOIN} o.id > p.id AND o.cents = p.cents"
+CASES = {
+    "in_delete": (CHANGE_FEE, f"DELETE FROM orders WHERE cents {IN_FEES}"),
+    "in_update": (CHANGE_FEE, f"UPDATE orders SET cents = 1 WHERE id = 6 AND cents {IN_FEES}"),
+    "in_lock": (CHANGE_FEE, f"SELECT id FROM orders WHERE cents {IN_FEES} FOR UPDATE"),
+    "in_ordered_lock": (
+        CHANGE_FEE, f"SELECT id FROM orders WHERE cents {IN_FEES} ORDER BY id LIMIT 6 FOR SHARE"
+    ),
+    "in_join": (CHANGE_FEE, f"{JOIN} + 30 AND o.cents {IN_FEES} FOR UPDATE"),
+    "in_several_locked_tables": (
+        CHANGE_FEE, f"{JOIN} + 30 AND least(o.cents, p.cents) {IN_FEES} FOR UPDATE"
+    ),
+    "in_as_any": (
+        CHANGE_FEE, "DELETE FROM orders WHERE cents = ANY (SELECT cents FROM fees WHERE fee < 50)"
+    ),
+    "in_unchanged_operand": (
+        CHANGE_FEE, f"DELETE FROM orders WHERE greatest(cents, 100) {IN_FEES}"
+    ),
+    "in_union_all": (
+        CHANGE_ORDER,
+        "UPDATE orders SET cents = 1 WHERE cents IN (SELECT cents FROM fees UNION ALL SELECT 5)",
+    ),
+    "in_derived_column": (
+        CHANGE_ORDER,
+        f"SELECT id FROM (SELECT id, cents {IN_FEES} AS is_found FROM orders) o"
+        " WHERE id = 6 AND is_found FOR UPDATE",
+    ),
+    "in_disjunction": (CHANGE_FEE, f"DELETE FROM orders WHERE id = 1 OR cents {IN_FEES}"),
+    "in_negated": (CHANGE_FEE, f"DELETE FROM orders WHERE cents + 1 NOT {IN_FEES}"),
+    "update_matches": (
+        CHANGE_ORDER, f"UPDATE orders o SET cents = o.cents + 1 FROM {SEVERAL_MATCHES}"
+    ),
+    "update_key_matches": (
+        CHANGE_ORDER, f"UPDATE orders o SET id = id + 100 FROM {SEVERAL_MATCHES}"
+    ),
+    "delete_matches": (CHANGE_ORDER, f"DELETE FROM orders o USING {SEVERAL_MATCHES}"),
+    "delete_self_join_matches": (
+        CHANGE_ORDER,
+        "DELETE FROM orders o USING orders p WHERE o.cents >= 100 - p.id * 20",
+    ),
+    "self_join_target_filter": (CHANGE_AND_INSERT, f"{SELF_JOIN} o.id > p.id AND o.cents = 100"),
+    "self_join_changed_column": (CHANGE_AND_INSERT, DELETE_DUPLICATES),
+    "self_join_session_change": (
+        CHANGE_ORDER, f"{DELETE_DUPLICATES} AND set_config('app.id', p.id::text, false) <> ''"
+    ),
+    "self_join_lower_bound": (CHANGE_AND_INSERT, f"{SELF_JOIN} o.cents - 69 >= p.id"),
+    "self_join_left_lower_bound": (CHANGE_AND_INSERT, f"{SELF_JOIN} p.id < o.cents - 68"),
+    "self_join_upper_bound": (CHANGE_AND_INSERT, f"{SELF_JOIN} 78 - o.cents <= p.id"),
+    "self_join_left_upper_bound": (CHANGE_AND_INSERT, f"{SELF_JOIN} p.id > 77 - o.cents"),
+    "self_join_two_bounds": (
+        CHANGE_AND_INSERT, f"{SELF_JOIN} p.id > o.cents / 10 - 7 AND p.id < o.cents / 10 - 2"
+    ),
+    "join": (CHANGE_BOTH, f"{JOIN} FOR UPDATE"),
+    "join_mismatch": (CHANGE_ORDER, f"{JOIN} ORDER BY id LIMIT 6 FOR UPDATE"),
+    "join_of_one_table": (CHANGE_BOTH, f"{JOIN} FOR UPDATE OF o"),
+    "volatile_join": (CHANGE_BOTH, f"{JOIN} + random() FOR SHARE"),
+    "subquery": (CHANGE_BOTH, f"SELECT id FROM ({JOIN} FOR UPDATE) locked"),
+    "update_from": (
+        CHANGE_BOTH,
+        "UPDATE orders o SET cents = 0 FROM payments p WHERE p.id = o.id AND p.cents <= o.cents",
+    ),
+    "delete_using": (
+        CHANGE_BOTH,
+        "DELETE FROM orders o USING payments p WHERE p.id = o.id AND p.cents <= o.cents",
+    ),
+    "assigned_subquery": (CHANGE_ORDER, f"UPDATE orders SET cents = cents + {FEE} RETURNING *"),
+    "deletion": (CHANGE_ORDER, f"DELETE FROM orders WHERE {FEE} = 10"),
+    "outer_join": (
+        CHANGE_ORDER,
+        "SELECT * FROM orders LEFT JOIN fees ON fee = 10 AND orders.cents = fees.cents"
+        " ORDER BY id FOR UPDATE OF orders",
+    ),
+    "moved_row": (CHANGE_KEY, "UPDATE orders SET cents = cents + 1"),
+    "moved_row_by_key": (CHANGE_KEY, "UPDATE orders SET cents = cents + 1 WHERE id = 6"),
+    "many_key_changes": (CHANGE_MANY_KEYS, "UPDATE orders SET cents = cents + 1 WHERE id = 6"),
+}
+
+
+def run_after_wait(server, setup, write, statement):
+    """Returns the rows of `statement`, which waits for `write`, and then those of the table."""
+    with server.open_connection() as blocker, server.open_connection() as waiter:
+        blocker.execute(setup)
+        query = f"SELECT pg_blocking_pids({waiter.info.backend_pid})"
+        with ThreadPoolExecutor() as executor:
+            blocker.execute(f"BEGIN; {write}")
+            future = executor.submit(waiter.execute, statement)
+            try:
+                wait_until(lambda: future.done() or blocker.execute(query).fetchone()[0])
+            finally:
+                blocker.execute("COMMIT")
+        table_rows = blocker.execute("TABLE orders ORDER BY id").fetchall()
+        blocker.execute("DROP TABLE orders, payments, fees CASCADE")
+        cursor = future.result()
+        return sorted(cursor.fetchall()) if cursor.description else cursor.rowcount, table_rows
+
+
+@pytest.mark.parametrize("distribution", ["", DISTRIBUTE], ids=["one_shard", "distributed"])
+@pytest.mark.parametrize("case", CASES)
+def test_result_after_lock_wait(database, postgres, case, distribution):
+    """ISO-1, SQL-1: no row is lost or changed twice, and there is no 40001."""
+    expected = run_after_wait(postgres, SCHEMA, *CASES[case])
+    check_equal(run_after_wait(database, f"{SCHEMA}; {distribution}", *CASES[case]), expected)
+
+
+@known_bug
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE orders SET cents = 1"
+        " WHERE cents IN (SELECT * FROM (SELECT cents FROM fees UNION ALL SELECT 5) u)",
+        "UPDATE orders SET cents = 1 WHERE cents IN (SELECT cents FROM fees WHERE random() < 2)",
+    ],
+    ids=["nested_union_all", "volatile"],
+)
+def test_in_recheck_has_other_join_rule(database, postgres, statement):
+    """SQL-1: a row whose IN operand has changed is skipped exactly if PostgreSQL skips it."""
+    expected = run_after_wait(postgres, SCHEMA, CHANGE_ORDER, statement)
+    actual = run_after_wait(database, f"{SCHEMA}; {DISTRIBUTE}", CHANGE_ORDER, statement)
+    check_equal(actual, expected)
+
+
+@known_bug
+def test_any_recheck_matches_other_row(database, postgres):
+    """SQL-1: an updated row does not match a subquery row that the same commit has removed."""
+    statement = "DELETE FROM orders WHERE cents <= ANY (SELECT cents FROM fees)"
+    setup = f"{SCHEMA}; UPDATE orders SET cents = 70"
+    write = "UPDATE orders SET cents = 100 WHERE id = 6; DELETE FROM fees WHERE cents = 100"
+    expected = run_after_wait(postgres, setup, write, statement)
+    check_equal(run_after_wait(database, setup, write, statement), expected)
+
+
+@pytest.mark.parametrize("condition", ["id = 1", "id <= 4"])
+def test_repeated_statements_do_not_starve(database, condition):
+    """ISO-1: concurrent increments through a correlated subquery all succeed, exactly once."""
+    session_count, update_count = 4, 20
+    statement = f"""
+        UPDATE orders SET cents = (SELECT orders.cents + count(*) FROM fees WHERE fee = 7)
+        WHERE {condition}"""
+
+    def run_updates(connection):
+        for _ in range(update_count):
+            connection.execute(statement)
+
+    connections = [database.open_connection() for _ in range(session_count)]
+    connections[0].execute(f"{SCHEMA}; {DISTRIBUTE}")
+    with ThreadPoolExecutor(session_count) as executor:
+        list(executor.map(run_updates, connections))
+    rows = connections[0].execute(f"SELECT DISTINCT cents FROM orders WHERE {condition}").fetchall()
+    check_equal(rows, [(100 + session_count * update_count,)])
+
+
+def test_rollback_releases_locks_of_all_attempts(database):
+    """ROLLBACK TO releases the locks that a repeated statement has kept from its first attempt."""
+    blocker, waiter = database.open_session(), database.open_session()
+    blocker.run_query(f"{SCHEMA}; {DISTRIBUTE}")
+    blocker.run_query(f"BEGIN; {CHANGE_ORDER}")
+    future = waiter.start_blocked_query(f"BEGIN; SAVEPOINT s; UPDATE orders SET cents = {FEE}")
+    blocker.run_query("COMMIT")
+    check_equal(future.result(), "UPDATE 8")
+    waiter.run_query("ROLLBACK TO s")
+    check_equal(len(blocker.run_query("SELECT id FROM orders FOR UPDATE SKIP LOCKED")), 8)
+
+
+def test_repeated_statement_keeps_lastval(database):
+    """SQL-1: the nextval of an undone attempt changes neither lastval nor currval."""
+    blocker, waiter = database.open_session(), database.open_session()
+    blocker.run_query(f"{SCHEMA}; CREATE TABLE lines (order_id int, previous_id int, id serial)")
+    blocker.run_query("CREATE SEQUENCE order_ids START 500")
+    waiter.run_query("SELECT nextval('lines_id_seq'); SELECT nextval('order_ids')")
+    blocker.run_query(f"BEGIN; {CHANGE_ORDER}")
+    future = waiter.start_blocked_query(f"""
+        WITH line AS (INSERT INTO lines VALUES (lastval(), currval('lines_id_seq')) RETURNING id)
+        UPDATE orders SET cents = {FEE} + line.id FROM line WHERE orders.id = 6""")
+    blocker.run_query("COMMIT")
+    check_equal(future.result(), "UPDATE 1")
+    check_equal(waiter.run_query("SELECT order_id, previous_id FROM lines"), [(500, 1)])
+
+
+def test_slow_repetitions_end(database):
+    """A statement whose every attempt is slow and meets another changed row gives 40001."""
+    waiter, *blockers = (database.open_connection() for _ in range(9))
+    waiter.execute(SCHEMA)
+    for order_id, blocker in enumerate(blockers, 1):
+        blocker.execute(f"BEGIN; UPDATE orders SET cents = 70 WHERE id = {order_id}")
+    query = f"SELECT pg_backend_pid() = ANY (pg_blocking_pids({waiter.info.backend_pid}))"
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(get_sqlstate, waiter, f"UPDATE orders SET cents = {FEE}")
+        for blocker in blockers:
+            wait_until(lambda: future.done() or blocker.execute(query).fetchone()[0])
+            blocker.execute("SELECT pg_sleep(0.6); COMMIT")
+    check_equal(future.result(), "40001")
+
+
+def test_repeated_statement_breaks_lock_order(database):
+    """LOCK-4: two queries that lock rows in key order do not deadlock."""
+    blocker, first, second = (database.open_session() for _ in range(3))
+    blocker.run_query(SCHEMA)
+    blocker.run_query(f"BEGIN; {CHANGE_ORDER}")
+    query = "SELECT id FROM orders WHERE {} > 0 ORDER BY id FOR UPDATE"
+    futures = [first.start_blocked_query(query.format(FEE))]
+    second.run_query("INSERT INTO orders VALUES (0, 100)")
+    futures.append(second.start_blocked_query(query.format("cents")))
+    blocker.run_query("COMMIT")
+    check_equal([future.result() for future in futures].count("ERROR 40P01"), 0)
+
+
+def test_recheck_guard_ignores_equal_values(database):
+    """ISO-1: a waiting update does not restore a value that equals the committed one."""
+    holder, waiter = database.open_session(), database.open_session()
+    holder.run_query(f"{SCHEMA}; ALTER TABLE orders ADD validity interval DEFAULT '1 mon'")
+    holder.run_query("BEGIN; UPDATE orders SET validity = '30 days'")
+    future = waiter.start_blocked_query(
+        f"UPDATE orders SET validity = CASE WHEN {FEE} > 0 THEN validity END")
+    holder.run_query("COMMIT")
+    future.result()
+    with database.open_connection() as connection:
+        rows = connection.execute("SELECT DISTINCT validity::text FROM orders").fetchall()
+    check_equal(rows, [("30 days",)])

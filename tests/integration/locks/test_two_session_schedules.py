@@ -1,0 +1,89 @@
+"""Schedules of two sessions have the results that they have in PostgreSQL 15."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from harness.concurrency import wait_until
+from harness.promises import check_equal, known_bug
+from harness.statements import get_sqlstate
+
+SCHEMA = """
+    CREATE TABLE orders (id int PRIMARY KEY, code int UNIQUE, cents int);
+    CREATE TABLE payments (id int PRIMARY KEY, order_id int REFERENCES orders);
+    INSERT INTO orders VALUES (1, 1, 0)"""
+DISTRIBUTE = """
+    SELECT create_distributed_table('orders', 'id');
+    SELECT create_distributed_table('payments', 'id')"""
+UPDATE_ORDER = "UPDATE orders SET cents = 5 WHERE id = 1"
+
+
+@pytest.fixture(params=["postgres", "one_shard", "distributed"])
+def connections(request):
+    server = request.getfixturevalue("postgres" if request.param == "postgres" else "database")
+    with server.open_connection() as first, server.open_connection() as second:
+        first.execute(SCHEMA)
+        if request.param == "distributed":
+            first.execute(DISTRIBUTE)
+        yield first, second
+        first.execute("ROLLBACK")
+        second.execute("ROLLBACK")
+        first.execute("DROP TABLE payments, orders")
+
+
+@pytest.mark.parametrize(
+    "statement", ["SELECT FROM orders FOR KEY SHARE", "INSERT INTO payments VALUES (1, 1)"]
+)
+@pytest.mark.parametrize("write, expected", [
+    (f"SELECT FROM orders FOR UPDATE; {UPDATE_ORDER}", "40001"),
+    (f"SELECT FROM orders FOR NO KEY UPDATE; {UPDATE_ORDER}", "00000"),
+    (f"{UPDATE_ORDER}; SELECT FROM orders FOR UPDATE", "00000"),
+    ("SELECT FROM orders FOR UPDATE", "00000"),
+    ("UPDATE orders SET code = 1, cents = 5", "00000"),
+    ("INSERT INTO orders VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET cents = 5", "00000"),
+])
+def test_key_share_ignores_exclusive_update(connections, write, expected, statement):
+    """SQL-1: under REPEATABLE READ, an update under FOR UPDATE counts as a change of the key."""
+    writer, reader = connections
+    reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE orders")
+    writer.execute(write)
+    check_equal(get_sqlstate(reader, statement), expected)
+
+
+@pytest.mark.parametrize(
+    "connections", ["postgres", pytest.param("one_shard", marks=known_bug)], indirect=True
+)
+def test_key_share_ignores_evicted_update(connections):
+    """SQL-1: the same for each of 3,000 rows that one transaction updates under FOR UPDATE."""
+    writer, reader = connections
+    writer.execute("INSERT INTO orders SELECT generate_series(2, 3000)")
+    reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE payments")
+    writer.execute("SELECT FROM orders ORDER BY id FOR UPDATE; UPDATE orders SET cents = 5")
+    check_equal(get_sqlstate(reader, "SELECT FROM orders WHERE id = 1 FOR KEY SHARE"), "40001")
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+def test_failed_statement_fixes_no_snapshot(connections, is_prepared):
+    """SQL-1: a first query that fails in binding fixes the transaction's snapshot."""
+    writer, reader = connections
+    reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SAVEPOINT s")
+    with pytest.raises(psycopg.errors.UndefinedColumn):
+        reader.execute("SELECT missing FROM orders", prepare=is_prepared)
+    reader.execute("ROLLBACK TO s")
+    writer.execute(UPDATE_ORDER)
+    check_equal(reader.execute("SELECT cents FROM orders").fetchall(), [(0,)])
+
+
+@known_bug
+@pytest.mark.parametrize("connections", ["one_shard", "distributed"], indirect=True)
+def test_unique_violation_without_wait(connections):
+    """SQL-1: an INSERT waits for the writer of the row that has its secondary unique key."""
+    writer, inserter = connections
+    writer.execute(f"BEGIN; {UPDATE_ORDER}")
+    query = f"SELECT pg_blocking_pids({inserter.info.backend_pid})"
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(get_sqlstate, inserter, "INSERT INTO orders VALUES (7, 1, 0)")
+        wait_until(lambda: future.done() or writer.execute(query).fetchone()[0])
+        writer.execute("DELETE FROM orders WHERE id = 1; COMMIT")
+    check_equal(future.result(), "00000")

@@ -1,0 +1,1 @@
+"""Shard moves and copies of replicas."""

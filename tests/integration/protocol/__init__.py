@@ -1,0 +1,1 @@
+"""Portals, parameters and pipelines of the extended protocol."""

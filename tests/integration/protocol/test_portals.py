@@ -1,0 +1,127 @@
+"""A portal or FOR UPDATE cursor that starts after other statements keeps its meaning."""
+
+import pytest
+
+from harness.promises import check_equal
+from harness.wire_client import (
+    SYNC, SqlError, encode_bind, encode_execute, encode_message, encode_parse, encode_query,
+    extract_rows,
+)
+
+CREATE_ITEMS = """
+    CREATE TABLE items (id int PRIMARY KEY, code int, price int, tax int);
+    INSERT INTO items SELECT id, id, id, -id FROM generate_series(1, 200) id"""
+CREATE_INDEX = "CREATE INDEX by_code ON items (code)"
+PRICE_QUERY = "SELECT price FROM items WHERE code = 5"
+# The setup, and the statements of the same and of another session before the first fetch.
+CHANGES = {
+    "own_create_index": ("", CREATE_INDEX, ""),
+    "own_reindex": (CREATE_INDEX, "REINDEX TABLE items", ""),
+    "own_drop_index": (CREATE_INDEX, "DROP INDEX by_code", ""),
+    "own_rename_column": (
+        "", "ALTER TABLE items RENAME price TO cost; ALTER TABLE items RENAME tax TO price", ""
+    ),
+    "own_replace_column": ("", "ALTER TABLE items DROP price, ADD price int DEFAULT 7", ""),
+    "own_rename_table": ("", "ALTER TABLE items RENAME TO goods; CREATE TABLE items ()", ""),
+    "other_create_index": ("", "", CREATE_INDEX),
+    "other_concurrent_reindex": (CREATE_INDEX, "", "REINDEX INDEX CONCURRENTLY by_code"),
+    "search_path": ("", "SET LOCAL search_path = pg_catalog", CREATE_INDEX),
+    "role": ("", "CREATE ROLE portal_guest; SET LOCAL ROLE portal_guest", ""),
+}
+
+
+def bind_portal(session, query, name="reader"):
+    extract_rows(session.exchange_messages(encode_parse(query), encode_bind(portal=name), SYNC))
+
+
+def fetch_rows(session, row_limit, name="reader"):
+    return extract_rows(session.exchange_messages(encode_execute(name, row_limit), SYNC))
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_replanned_cursor_loses_rows(database, change):
+    """ISO-5, IDX-1: the first fetch returns the rows of DECLARE or Bind."""
+    setup, own_statements, other_statement = CHANGES[change]
+    session, other = database.open_wire_connection(0), database.open_wire_connection(1)
+    session.run_query(f"{CREATE_ITEMS}; {setup}")
+    session.run_query("BEGIN")
+    # The table lock of FOR UPDATE would block the other session.
+    if not other_statement:
+        session.run_query(f"DECLARE prices CURSOR FOR {PRICE_QUERY} FOR UPDATE")
+        bind_portal(session, f"{PRICE_QUERY} FOR UPDATE", "locker")
+    bind_portal(session, PRICE_QUERY)
+    session.run_query(own_statements)
+    other.run_query(other_statement)
+    check_equal(fetch_rows(session, 10), [("5",)])
+    if not other_statement:
+        check_equal(fetch_rows(session, 10, "locker"), [("5",)])
+        check_equal(session.run_query("FETCH ALL prices"), [("5",)])
+    session.run_query("ROLLBACK")
+
+
+def test_replanned_portal_keeps_its_time_zone(database):
+    """PRO-4: a new plan interprets literals with the settings of Bind."""
+    session = database.open_wire_connection()
+    session.run_query(f"{CREATE_ITEMS}; SET timezone = 'UTC'")
+    session.run_query("BEGIN")
+    bind_portal(session, f"{PRICE_QUERY} AND to_timestamp(price) = '1970-01-01 00:00:05'")
+    session.run_query("SET timezone = 'Asia/Tokyo'; ALTER TABLE items ADD note text")
+    check_equal(fetch_rows(session, 0), [("5",)])
+
+
+def test_large_copy_keeps_the_table_of_a_portal(database):
+    """PRO-4: COPY into a new table does not fail a portal that was bound before it."""
+    session = database.open_wire_connection()
+    session.run_query("BEGIN; CREATE TABLE events (id int)")
+    bind_portal(session, "SELECT count(*) FROM events")
+    data = encode_message(b"d", b"1\n" * 70000) + encode_message(b"c")
+    extract_rows(session.exchange_messages(encode_query("COPY events FROM STDIN"), data))
+    check_equal(fetch_rows(session, 0), [("0",)])
+
+
+@pytest.mark.parametrize("query", [
+    "SELECT id FROM items ORDER BY id",
+    "SELECT id FROM items ORDER BY id FOR UPDATE",
+    "SELECT id FROM items JOIN items other USING (id) ORDER BY id",
+    "SELECT generate_series(1, 9)",
+])
+def test_rollback_to_closes_earlier_portal(database, query):
+    """PRO-1, TX-11: a portal belongs to the savepoint of its Bind, not of its first Execute."""
+    session = database.open_wire_connection()
+    session.run_query(f"{CREATE_ITEMS}; COMMIT; BEGIN")
+    bind_portal(session, query)
+    session.run_query("SAVEPOINT batch")
+    assert fetch_rows(session, 2) == [("1",), ("2",)]
+    session.run_query("ROLLBACK TO batch")
+    check_equal(fetch_rows(session, 2), [("3",), ("4",)])
+
+
+def test_portal_returns_no_row_whose_lock_was_rolled_back(database):
+    """ISO-5: a rollback closes a portal whose first Execute has locked all rows."""
+    session = database.open_wire_connection()
+    session.run_query(f"{CREATE_ITEMS}; COMMIT; BEGIN")
+    bind_portal(session, "SELECT id FROM (TABLE items FOR UPDATE) locked ORDER BY id")
+    session.run_query("SAVEPOINT batch")
+    assert fetch_rows(session, 1) == [("1",)]
+    session.run_query("ROLLBACK TO batch")
+    with pytest.raises(SqlError, match="34000"):
+        fetch_rows(session, 1)
+
+
+def test_failover_fails_partly_fetched_portal(start_cluster):
+    """REP-18: a read continues after the first failover of its shard."""
+    cluster = start_cluster()
+    session = cluster.open_wire_connection()
+    session.run_query("""
+        CREATE TABLE notes (owner int, body text);
+        SELECT create_distributed_table('notes', 'owner');
+        INSERT INTO notes SELECT 1, repeat('x', 1000) FROM generate_series(1, 8000)""")
+    primary_name = session.fetch_value("""
+        SELECT primary_worker FROM tessera_shards
+        WHERE shard_id = get_shard_id_for_distribution_column('notes', 1)""")
+    session.run_query("BEGIN")
+    bind_portal(session, "SELECT body FROM notes")
+    assert len(fetch_rows(session, 1)) == 1
+    cluster.kill_nodes(primary_name)
+    messages = session.exchange_messages(encode_execute("reader"), SYNC)
+    check_equal(messages[-2], ("C", "SELECT 7999"))

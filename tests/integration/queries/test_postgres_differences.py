@@ -1,0 +1,448 @@
+"""Documented differences from PostgreSQL 15, which also verifies each expected result."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from harness.concurrency import wait_until
+from harness.promises import check_equal, known_bug
+
+SCHEMA = """
+    CREATE TABLE items (id int PRIMARY KEY, quantity int CHECK (quantity >= 0));
+    INSERT INTO items SELECT generate_series(1, 10), 1;
+    CREATE SEQUENCE counter;
+    CREATE TYPE order_state AS ENUM ('open')"""
+START_SNAPSHOT = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM items"
+LOCK_ROW = "BEGIN; SELECT * FROM items WHERE id = 1 FOR UPDATE"
+RENAME_PREPARED_LABEL = (
+    "PREPARE get_state AS SELECT 'open'::order_state FROM items LIMIT 1",
+    "ALTER TYPE order_state RENAME VALUE 'open' TO 'new'",
+)
+
+
+class InOtherSession(str):
+    """A statement for the second connection."""
+
+
+def run_statements(open_connection, statements):
+    """Returns the rows or the SQLSTATE of the last statement. All others must succeed."""
+    with open_connection() as connection, open_connection() as other_connection:
+        for statement in (SCHEMA, *statements[:-1]):
+            is_other = isinstance(statement, InOtherSession)
+            (other_connection if is_other else connection).execute(statement)
+        try:
+            cursor = connection.execute(statements[-1])
+            while cursor.nextset():
+                pass
+            return cursor.fetchall() if cursor.description else []
+        except psycopg.Error as error:
+            assert error.sqlstate, error
+            return error.sqlstate
+        finally:
+            connection.rollback()
+
+
+def update_after_lock_wait(open_connection):
+    """Returns the error, if any, of an UPDATE whose subquery uses a concurrently changed column."""
+    statement = """
+        UPDATE items SET quantity = quantity + 1
+        WHERE id = 1 AND (SELECT count(*) FROM items other WHERE other.id > items.quantity) > 0"""
+    with open_connection() as blocker, open_connection() as waiter:
+        blocker.execute(SCHEMA)
+        query = f"SELECT pg_blocking_pids({waiter.info.backend_pid})"
+        with ThreadPoolExecutor() as executor, blocker.transaction():
+            blocker.execute("UPDATE items SET quantity = 2 WHERE id = 1")
+            update = executor.submit(waiter.execute, statement)
+            wait_until(lambda: blocker.execute(query).fetchone()[0], timeout_seconds=20)
+        return update.exception()
+
+
+@pytest.fixture
+def open_postgres_connection(postgres):
+    """A function that connects to a new database of PostgreSQL."""
+    with postgres.open_connection() as admin:
+        admin.execute("CREATE DATABASE differences")
+        yield lambda: postgres.open_connection(dbname="differences")
+        admin.execute("DROP DATABASE differences WITH (FORCE)")
+
+
+@pytest.fixture
+def check_last_result(database, open_postgres_connection):
+    def check_result(*statements, expected):
+        assert run_statements(open_postgres_connection, statements) == expected
+        check_equal(run_statements(database.open_connection, statements), expected)
+
+    return check_result
+
+
+def test_window_above_nextval_subquery(check_last_result):
+    check_last_result(
+        "SELECT row_number() OVER (), value"
+        " FROM (SELECT nextval('counter') AS value FROM items) numbered LIMIT 1",
+        "SELECT last_value <= 2 FROM counter",
+        expected=[(True,)],
+    )
+
+
+def test_set_returning_function_above_locking_subquery(check_last_result):
+    check_last_result(
+        InOtherSession(
+            "BEGIN; SELECT id, generate_series(1, 2)"
+            " FROM (SELECT id FROM items ORDER BY id FOR UPDATE) locked LIMIT 3"
+        ),
+        "SELECT count(*) FROM (SELECT id FROM items FOR UPDATE SKIP LOCKED) unlocked",
+        expected=[(8,)],
+    )
+
+
+def test_date_beyond_timestamp_range(check_last_result):
+    check_last_result(
+        """SELECT due IN (SELECT now()), due IN (now(), now()), due > ALL (ARRAY[localtimestamp]),
+            due = ANY ('{infinity}'::timestamp[]), due IS DISTINCT FROM localtimestamp
+        FROM (SELECT date '300000-01-01' + id FROM items WHERE id = 1) dates (due)""",
+        expected=[(False, False, True, False, True)],
+    )
+
+
+@known_bug
+def test_enum_label_before_commit(check_last_result):
+    check_last_result(
+        "BEGIN; ALTER TYPE order_state ADD VALUE 'paid'",
+        "SELECT 'paid'::order_state",
+        expected="55P04",
+    )
+
+
+@known_bug
+def test_mixed_explicit_collations(check_last_result):
+    check_last_result(
+        """SELECT 'a' COLLATE "C" < 'b' COLLATE "POSIX" """,
+        expected="42P21",
+    )
+
+
+@known_bug
+def test_trunc_of_unknown_literal(check_last_result):
+    check_last_result(
+        "SELECT trunc('1.5')",
+        expected="42725",
+    )
+
+
+@known_bug
+def test_constant_division_by_zero_in_untaken_branch(check_last_result):
+    check_last_result(
+        "SELECT CASE WHEN id > 0 THEN 1 ELSE 1 / 0 END FROM items",
+        expected="22012",
+    )
+
+
+@known_bug
+def test_repeatable_read_of_table_created_after_snapshot(check_last_result):
+    check_last_result(
+        START_SNAPSHOT,
+        InOtherSession("CREATE TABLE orders (id int PRIMARY KEY)"),
+        "SELECT * FROM orders",
+        expected=[],
+    )
+
+
+@known_bug
+def test_repeatable_read_locks_reinserted_key(check_last_result):
+    check_last_result(
+        START_SNAPSHOT,
+        InOtherSession("DELETE FROM items WHERE id = 1"),
+        "INSERT INTO items VALUES (1, 5)",
+        "SELECT id FROM items WHERE id = 1 AND quantity = 5 FOR UPDATE",
+        expected=[(1,)],
+    )
+
+
+def test_duplicate_insert_ignores_row_lock(check_last_result):
+    check_last_result(
+        InOtherSession(LOCK_ROW),
+        "SET lock_timeout = '1s'",
+        "INSERT INTO items VALUES (1, 1)",
+        expected="23505",
+    )
+
+
+@known_bug
+def test_check_violation_ignores_row_lock(check_last_result):
+    check_last_result(
+        InOtherSession(LOCK_ROW),
+        "SET lock_timeout = '1s'",
+        "UPDATE items SET quantity = -1 WHERE id = 1",
+        expected="23514",
+    )
+
+
+def test_function_style_enum_cast_in_definition(database, open_postgres_connection):
+    """SQL-2: as in a query, the unsupported cast is not reported as an undefined function."""
+    statements = [
+        "CREATE TABLE orders (id int PRIMARY KEY, state order_state DEFAULT order_state('open'))"
+    ]
+    assert run_statements(open_postgres_connection, statements) == []
+    check_equal(run_statements(database.open_connection, statements), "0A000")
+
+
+@pytest.mark.parametrize("query", ["SELECT 1, 3", "SELECT * FROM (SELECT 1, 3) s", "VALUES (1, 3)"])
+def test_row_comparison_with_subquery(database, open_postgres_connection, query):
+    """SQL-2: the unsupported comparison is not reported as a syntax error."""
+    statements = [f"SELECT (1, 2) < ({query})"]
+    assert run_statements(open_postgres_connection, statements) == [(True,)]
+    check_equal(run_statements(database.open_connection, statements), "0A000")
+
+
+def test_arbiter_predicate_with_parameter(check_last_result):
+    check_last_result(
+        "CREATE UNIQUE INDEX ON items (quantity) WHERE id = 1",
+        "PREPARE upsert (int) AS INSERT INTO items VALUES (11, 1)"
+        " ON CONFLICT (quantity) WHERE id = $1 DO NOTHING; EXECUTE upsert (1)",
+        expected=[],
+    )
+
+
+def test_error_in_row_that_cursor_never_fetches(check_last_result):
+    check_last_result(
+        "BEGIN; DECLARE quotients CURSOR FOR SELECT 1 / (2 - id) FROM items;"
+        "FETCH 1 FROM quotients",
+        expected=[(1,)],
+    )
+
+
+@known_bug
+def test_error_in_row_of_union_that_cursor_never_fetches(check_last_result):
+    check_last_result(
+        "BEGIN; DECLARE quotients CURSOR FOR SELECT 1 / (2 - id) FROM items UNION ALL SELECT 1;"
+        "FETCH 1 FROM quotients",
+        expected=[(1,)],
+    )
+
+
+def test_rename_with_deferred_checks(check_last_result):
+    check_last_result(
+        "CREATE TABLE orders (id int PRIMARY KEY REFERENCES items INITIALLY DEFERRED)",
+        "BEGIN; INSERT INTO orders VALUES (1)",
+        "ALTER TABLE orders RENAME TO purchases",
+        expected=[],
+    )
+
+
+def test_unpaired_surrogate_in_json(check_last_result):
+    check_last_result(
+        r"""SELECT json_typeof('"\ud800"'::json)""",
+        expected=[("string",)],
+    )
+
+
+def test_read_committed_rechecks_correlated_subquery(database, open_postgres_connection):
+    """After a lock wait, an UPDATE evaluates its condition on the row's new version."""
+    assert update_after_lock_wait(open_postgres_connection) is None
+    check_equal(update_after_lock_wait(database.open_connection), None)
+
+
+def test_replanned_enum_literal_follows_label(check_last_result):
+    """PostgreSQL reads the literal again once anything, such as ANALYZE, invalidates the plan."""
+    check_last_result(
+        *RENAME_PREPARED_LABEL, "ANALYZE items", "EXECUTE get_state", expected="22P02")
+
+
+@known_bug
+def test_cached_enum_literal_ignores_label(check_last_result):
+    check_last_result(*RENAME_PREPARED_LABEL, "EXECUTE get_state", expected=[("new",)])
+
+
+def test_volatile_window_argument_runs_for_each_use(check_last_result):
+    check_last_result(
+        "SELECT first_value(nextval('counter')) OVER () FROM generate_series(1, 2)",
+        expected=[(1,), (2,)],
+    )
+
+
+def test_window_arguments_keep_call_order(check_last_result):
+    check_last_result(
+        """SELECT last_value(nextval('counter')) OVER w, max(currval('counter')) OVER w
+           FROM generate_series(1, 3) n WINDOW w AS (ORDER BY n)""",
+        expected=[(1, 1), (2, 2), (3, 3)],
+    )
+
+
+def test_window_argument_reads_preceding_setting(check_last_result):
+    check_last_result(
+        """SELECT last_value(set_config('a.b', n::text, false)) OVER w,
+             last_value(current_setting('a.b', true)) OVER w
+           FROM generate_series(1, 2) n WINDOW w AS (ORDER BY n)""",
+        expected=[("1", "1"), ("2", "2")],
+    )
+
+
+def test_window_argument_depends_on_shared_key(database):
+    """SQL-1: the query is rejected, since its sums would differ from PostgreSQL's."""
+    query = """
+        SELECT nextval('counter'), sum(currval('counter')) OVER (ORDER BY nextval('counter'))
+        FROM generate_series(1, 4)"""
+    check_equal(run_statements(database.open_connection, [query]), "0A000")
+
+
+@known_bug
+def test_volatile_argument_beside_volatile_aggregate(check_last_result):
+    check_last_result(
+        """SELECT first_value(nextval('counter')) OVER (), count(random()) OVER ()
+           FROM generate_series(1, 2)""",
+        expected=[(1, 2), (2, 2)],
+    )
+
+
+@known_bug
+def test_window_argument_shares_volatile_key(check_last_result):
+    check_last_result(
+        """SELECT nextval('counter'), lag(nextval('counter')) OVER (ORDER BY nextval('counter'))
+           FROM generate_series(1, 3)""",
+        expected=[(1, None), (2, 1), (3, 2)],
+    )
+
+
+@known_bug
+def test_volatile_argument_runs_for_each_frame(check_last_result):
+    check_last_result(
+        "SELECT min(nextval('counter')) OVER (ROWS 1 PRECEDING) FROM generate_series(1, 3)",
+        expected=[(1,), (1,), (3,)],
+    )
+
+
+def test_slice_evaluates_upper_bound_first(check_last_result):
+    check_last_result(
+        "SELECT (ARRAY[1, 2])[nextval('counter'):nextval('counter')]",
+        expected=[([],)],
+    )
+
+
+def list_pipeline_statuses(open_connection):
+    """Returns the statuses before Sync of a pipeline whose INSERT violates a deferred key."""
+    with open_connection() as connection:
+        connection.execute(SCHEMA)
+        connection.execute("CREATE TABLE orders (id int REFERENCES items INITIALLY DEFERRED)")
+        client = connection.pgconn
+        client.enter_pipeline_mode()
+        client.send_query_params(b"INSERT INTO orders VALUES (0)", [])
+        client.pipeline_sync()
+        statuses = []
+        while "PIPELINE_SYNC" not in statuses:
+            assert client.status == psycopg.pq.ConnStatus.OK
+            if result := client.get_result():
+                statuses.append(psycopg.pq.ExecStatus(result.status).name)
+        client.exit_pipeline_mode()
+        return statuses[:-1]
+
+
+def test_deferred_violation_follows_last_result(database, open_postgres_connection):
+    expected = ["COMMAND_OK", "FATAL_ERROR"]
+    assert list_pipeline_statuses(open_postgres_connection) == expected
+    check_equal(list_pipeline_statuses(database.open_connection), expected)
+
+
+@known_bug
+def test_expanded_row_in_view_has_column_aliases(check_last_result):
+    check_last_result(
+        "CREATE VIEW expanded AS SELECT (item).* FROM items item (key)",
+        "SELECT max(key) FROM expanded",
+        expected=[(10,)],
+    )
+
+
+def test_expanded_row_has_column_aliases(check_last_result):
+    check_last_result(
+        "SELECT max(key) FROM (SELECT (item).* FROM items item (key)) expanded",
+        expected=[(10,)],
+    )
+
+
+def test_unused_with_query_needs_no_privilege(check_last_result):
+    check_last_result(
+        "BEGIN; CREATE ROLE guest; SET ROLE guest",
+        "WITH unused AS (TABLE items) SELECT 1",
+        expected=[(1,)],
+    )
+
+
+@pytest.mark.parametrize("statement", [
+    "WITH unused AS (TABLE items) TABLE items",
+    "WITH a AS (TABLE items), b AS (TABLE a), unused AS (TABLE a) TABLE b",
+    "WITH a AS (TABLE items) SELECT (SELECT max(id) FROM a)",
+    "WITH unused AS (SELECT (SELECT max(id) FROM items)) SELECT (SELECT max(id) FROM items)",
+    "WITH unused AS (DELETE FROM items RETURNING id) SELECT 1",
+])
+def test_executed_with_query_needs_privilege(check_last_result, statement):
+    check_last_result("BEGIN; CREATE ROLE guest; SET ROLE guest", statement, expected="42501")
+
+
+@known_bug
+def test_subquery_of_unused_with_query_needs_no_privilege(check_last_result):
+    check_last_result(
+        "BEGIN; CREATE ROLE guest; SET ROLE guest",
+        "WITH unused AS (SELECT (SELECT max(id) FROM items)) SELECT 1",
+        expected=[(1,)],
+    )
+
+
+def test_regtype_needs_schema_usage(check_last_result):
+    check_last_result(
+        "BEGIN; CREATE ROLE guest; REVOKE USAGE ON SCHEMA public FROM PUBLIC; SET ROLE guest",
+        "SELECT 'order_state'::regtype",
+        expected="42704",
+    )
+
+
+def test_primary_key_using_index_keeps_foreign_key(check_last_result):
+    check_last_result(
+        "CREATE TABLE parents (code int); CREATE UNIQUE INDEX old_key ON parents (code)",
+        "CREATE TABLE children (code int REFERENCES parents (code))",
+        "CREATE UNIQUE INDEX new_key ON parents (code)",
+        "REINDEX INDEX CONCURRENTLY old_key",
+        "ALTER TABLE parents ADD CONSTRAINT parents_key PRIMARY KEY USING INDEX old_key",
+        "ALTER TABLE parents DROP CONSTRAINT parents_key",
+        expected="2BP01",
+    )
+
+
+def test_primary_key_using_index_keeps_oid(check_last_result):
+    check_last_result(
+        "CREATE TABLE parents (code int); CREATE UNIQUE INDEX old_key ON parents (code)",
+        "COMMENT ON INDEX old_key IS 'codes'",
+        "CREATE TABLE saved AS SELECT 'old_key'::regclass::oid AS index_oid",
+        "ALTER TABLE parents ADD PRIMARY KEY USING INDEX old_key",
+        "SELECT index_oid::regclass::text, obj_description(index_oid, 'pg_class') FROM saved",
+        expected=[("old_key", "codes")],
+    )
+
+
+def test_concurrent_drop_of_referenced_index(check_last_result):
+    check_last_result(
+        "CREATE TABLE parents (code int); CREATE UNIQUE INDEX old_key ON parents (code)",
+        "CREATE TABLE children (code int REFERENCES parents (code))",
+        "CREATE UNIQUE INDEX new_key ON parents (code)",
+        "DROP INDEX CONCURRENTLY old_key",
+        expected="2BP01",
+    )
+
+
+def test_citext_aggregate_in_mixed_list(check_last_result):
+    check_last_result(
+        "CREATE EXTENSION citext; CREATE TABLE users (login citext, alias text)",
+        "INSERT INTO users VALUES ('joe', 'ann')",
+        "SELECT max(login) IN ('JOE', max(alias)) FROM users",
+        expected=[(True,)],
+    )
+
+
+@pytest.mark.parametrize("condition", ["'1.5' IN (max(n), 2, 3)", "2 IN ('1.5', max(n + 0.5))"])
+def test_list_literal_needs_type_of_aggregate(database, condition):
+    """DDL-6: a view that release 0.2 has accepted can be restored and read."""
+    script = f"""
+        CREATE TABLE amounts (n numeric);
+        INSERT INTO amounts VALUES (1.5);
+        CREATE VIEW matches AS SELECT {condition} AS is_found FROM amounts;
+        TABLE matches"""
+    check_equal(database.run_script(script, check=False), "t")

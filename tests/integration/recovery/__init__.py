@@ -1,0 +1,1 @@
+"""Nodes and etcd members that return empty, outdated or replaced."""

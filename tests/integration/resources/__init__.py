@@ -1,0 +1,1 @@
+"""Memory budgets, large statements and fairness between sessions."""

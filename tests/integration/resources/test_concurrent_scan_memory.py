@@ -1,0 +1,30 @@
+"""The memory of workers that serve the scans of very many sessions."""
+
+import re
+from pathlib import Path
+
+import pytest
+
+from harness.promises import check_promise, intermittent_bug
+from harness.wire_client import SYNC, encode_statement
+
+
+@intermittent_bug
+@pytest.mark.exclusive
+def test_concurrent_scans_exceed_worker_budget(start_cluster):
+    """MEM-1: 600 partly fetched scans keep each worker within its budget."""
+    cluster = start_cluster(workers=3, shards=16, memory_mib=256)
+    cluster.open_connection().execute(
+        """CREATE TABLE orders (id int PRIMARY KEY, note text);
+        SELECT create_distributed_table('orders', 'id');
+        INSERT INTO orders SELECT generate_series(1, 30000), repeat('x', 200)"""
+    )
+    connections = [cluster.open_wire_connection(timeout_seconds=80) for _ in range(600)]
+    scan = encode_statement("TABLE orders", portal="scan", row_limit=10)
+    for connection in connections:
+        connection.send_messages(scan, SYNC)
+    for connection in connections:
+        connection.exchange_messages()
+    status = Path(f"/proc/{cluster.get_pids()['worker-1']}/status").read_text()
+    peak_mib = int(re.search(r"VmHWM:\s+(\d+)", status)[1]) // 1024
+    check_promise(peak_mib <= 256, f"the peak is {peak_mib} MiB")

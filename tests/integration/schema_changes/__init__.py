@@ -1,0 +1,1 @@
+"""DDL, stored definitions, and statements beside DDL."""

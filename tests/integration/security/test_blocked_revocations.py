@@ -1,0 +1,120 @@
+"""A role without privileges cannot delay a REVOKE."""
+
+import psycopg
+import pytest
+
+from harness.promises import check_equal, known_bug
+from harness.statements import get_sqlstate, run_statement, send_statement
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "CREATE TEMPORARY VIEW own_view AS TABLE cards",
+        "ALTER ROLE CURRENT_USER SET work_mem = 100",
+        "CREATE TEMPORARY TABLE own (id int); COMMIT; BEGIN; GRANT SELECT ON own TO PUBLIC",
+    ],
+    ids=["view", "setting", "grant"],
+)
+def test_open_transaction_blocks_revoke(start_cluster, statement):
+    """SEC-4: in PostgreSQL, none of these statements takes a lock for which REVOKE waits."""
+    cluster = start_cluster()
+    cluster.create_role("client")
+    superuser, client = cluster.open_connection(), cluster.open_role_connection("client")
+    superuser.execute("CREATE TABLE cards (id int); CREATE ROLE analyst")
+    superuser.execute("GRANT SELECT ON cards TO analyst; SET lock_timeout = '10s'")
+    client.execute(f"BEGIN; {statement}")
+    check_equal(run_statement(superuser, "REVOKE SELECT ON cards FROM analyst"), "ok")
+    with pytest.raises(psycopg.OperationalError, match="aborted"):
+        client.execute("COMMIT")
+
+
+def test_revoke_waits_for_owner(start_cluster):
+    """A REVOKE does not terminate the open transaction of a role that owns a table."""
+    cluster = start_cluster()
+    cluster.create_role("client")
+    superuser, client = cluster.open_connection(), cluster.open_role_connection("client")
+    superuser.execute("CREATE TABLE cards (id int); ALTER TABLE cards OWNER TO client")
+    superuser.execute("SET lock_timeout = '4s'")
+    client.execute("BEGIN; GRANT SELECT ON cards TO PUBLIC")
+    check_equal(get_sqlstate(superuser, "REVOKE SELECT ON cards FROM PUBLIC"), "55P03")
+    check_equal(run_statement(client, "COMMIT"), "ok")
+
+
+def test_role_change_waits_for_database_creator(start_cluster):
+    cluster = start_cluster()
+    cluster.create_role("client")
+    superuser, client = cluster.open_connection(), cluster.open_role_connection("client")
+    superuser.execute("CREATE ROLE analyst; ALTER ROLE client CREATEDB; SET lock_timeout = '4s'")
+    client.execute("BEGIN; ALTER ROLE CURRENT_USER SET work_mem = 100")
+    check_equal(get_sqlstate(superuser, "ALTER ROLE analyst NOLOGIN"), "55P03")
+
+
+def test_open_transaction_blocks_revoke_of_owner(start_cluster):
+    """SEC-4: an owner that cannot signal sessions revokes a privilege beside a temporary view."""
+    cluster = start_cluster()
+    cluster.create_role("client")
+    owner, client = cluster.open_connection(), cluster.open_role_connection("client")
+    owner.execute("CREATE ROLE issuer; CREATE TABLE cards (id int)")
+    owner.execute("ALTER TABLE cards OWNER TO issuer; SET ROLE issuer; SET lock_timeout = '4s'")
+    client.execute("BEGIN; CREATE TEMPORARY VIEW own_view AS TABLE cards")
+    check_equal(run_statement(owner, "REVOKE SELECT ON cards FROM client"), "ok")
+    check_equal(get_sqlstate(client, "COMMIT"), "40001")
+
+
+def test_running_statement_blocks_revoke(start_cluster):
+    """SEC-4: a transaction also loses its catalog locks while it runs a statement."""
+    cluster = start_cluster()
+    cluster.create_role("client")
+    superuser, client = cluster.open_connection(), cluster.open_role_connection("client")
+    superuser.execute("CREATE TABLE cards (id int); SET lock_timeout = '10s'")
+    client.execute("BEGIN; SELECT pg_advisory_xact_lock(1); CREATE TEMP VIEW own AS TABLE cards")
+    send_statement(client, "SELECT pg_sleep(60)")
+    check_equal(run_statement(superuser, "REVOKE SELECT ON cards FROM client"), "ok")
+    client.cancel()
+
+
+def test_revoke_without_privileges_aborts_nothing(start_cluster):
+    """SEC-11: a role that administers nothing cannot abort another role's transaction."""
+    cluster = start_cluster()
+    for role in ("client", "guest"):
+        cluster.create_role(role)
+    client, guest = (cluster.open_role_connection(role) for role in ("client", "guest"))
+    guest.execute("CREATE TEMPORARY TABLE own (id int); SET lock_timeout = '3s'")
+    client.execute("BEGIN; ALTER ROLE CURRENT_USER SET work_mem = 100")
+    run_statement(guest, "REVOKE SELECT ON own FROM client")
+    check_equal(run_statement(client, "COMMIT"), "ok")
+
+
+@pytest.mark.exclusive
+def test_creator_of_temporary_view_blocks_revoke(start_cluster):
+    """SEC-4: CREATE on a schema does not let a role delay a REVOKE on another role's table."""
+    cluster = start_cluster()
+    cluster.create_role("client")
+    superuser, client = cluster.open_connection(), cluster.open_role_connection("client")
+    superuser.execute("CREATE TABLE cards (id int); GRANT CREATE ON SCHEMA public TO client")
+    superuser.execute("SET lock_timeout = '4s'")
+    client.execute("BEGIN; CREATE TEMPORARY VIEW own_view AS TABLE cards")
+    check_equal(run_statement(superuser, "REVOKE SELECT ON cards FROM client"), "ok")
+
+
+def revoke_beside_permanent_view(cluster):
+    """Returns the results of a REVOKE, and of the COMMIT of another role's first view."""
+    cluster.create_role("client")
+    superuser, client = cluster.open_connection(), cluster.open_role_connection("client")
+    superuser.execute("CREATE TABLE cards (id int); GRANT CREATE ON SCHEMA public TO client")
+    superuser.execute("SET lock_timeout = '4s'")
+    client.execute("BEGIN; CREATE VIEW own_view AS TABLE cards")
+    result = run_statement(superuser, "REVOKE SELECT ON cards FROM client")
+    return result, run_statement(client, "COMMIT")
+
+
+def test_revoke_spares_owner_of_uncommitted_view(start_cluster):
+    check_equal(revoke_beside_permanent_view(start_cluster())[1], "ok")
+
+
+@known_bug
+@pytest.mark.exclusive
+def test_creator_of_permanent_view_blocks_revoke(start_cluster):
+    """SEC-4: in PostgreSQL, CREATE VIEW takes no lock for which REVOKE waits."""
+    check_equal(revoke_beside_permanent_view(start_cluster())[0], "ok")

@@ -1,0 +1,41 @@
+"""Privileges that one session can compare with those of PostgreSQL."""
+
+from harness.promises import check_equal
+
+
+def test_cascade_ignores_owner_privileges(check_sql_case):
+    """SEC-4: a referential action needs the privileges of its table's owner."""
+    check_sql_case()
+
+
+def test_drop_owned_revokes_other_grants(check_sql_case):
+    """SEC-4: DROP OWNED keeps the grants that its caller cannot revoke."""
+    check_sql_case()
+
+
+def test_reassign_owned_skips_creation_privileges(check_sql_case):
+    """SEC-4: REASSIGN OWNED checks schemas and databases like OWNER TO."""
+    check_sql_case()
+
+
+def test_write_through_view_requires_select(check_sql_case):
+    """SEC-10: a write through a view needs SELECT only if it reads a column."""
+    check_sql_case()
+
+
+def test_revoke_ignores_inherited_grant_option(check_sql_case):
+    """SEC-4: REVOKE keeps the grants of a role that still inherits their grant option."""
+    check_sql_case()
+
+
+def test_revoke_removes_option_granted_to_own_group(database):
+    """SEC-4: a role cannot keep a revoked privilege by granting it to its own group."""
+    connection = database.open_connection()
+    with connection.transaction(force_rollback=True):
+        connection.execute("""
+            CREATE ROLE clerks; CREATE ROLE clerk IN ROLE clerks; CREATE TABLE payments (id int);
+            GRANT SELECT ON payments TO clerk WITH GRANT OPTION;
+            SET ROLE clerk; GRANT SELECT ON payments TO clerks WITH GRANT OPTION; RESET ROLE;
+            REVOKE SELECT ON payments FROM clerk CASCADE""")
+        cursor = connection.execute("SELECT has_table_privilege('clerk', 'payments', 'SELECT')")
+        check_equal(cursor.fetchall(), [(False,)])

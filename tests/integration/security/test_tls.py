@@ -1,0 +1,200 @@
+"""TLS for clients, between nodes and to etcd, on the loopback ports of the test's own cluster."""
+
+import json
+import os
+import socket
+import ssl
+import stat
+import struct
+import time
+import urllib.request
+from contextlib import closing, suppress
+from pathlib import Path
+
+import pytest
+
+from harness.certificates import create_certificates
+from harness.local_cluster import LocalCluster
+from harness.programs import run_tessera
+from harness.relay import Relay
+
+SSL_REQUEST = struct.pack("!IHH", 8, 1234, 5679)
+HANDSHAKE_RECORD_PREFIX = b"\x16\x03\x03"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    cluster = LocalCluster(tmp_path_factory.mktemp("tls"), workers=3, shards=8, threads=1)
+    cluster.start_nodes()
+    yield cluster
+    cluster.stop_nodes()
+
+
+@pytest.fixture(scope="module")
+def foreign_tls_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("foreign")
+    create_certificates(directory, ["localhost"])
+    return directory / "localhost"
+
+
+def run_admin_command(cluster, command, ports, *flags):
+    return run_tessera(
+        "admin", command, f"--cluster-name={cluster.read_cluster_name()}", *flags,
+        "--controllers=" + ",".join(f"127.0.0.1:{port}" for port in ports), check=False)
+
+
+def wait_for_controllers(cluster, ports, *flags):
+    return run_admin_command(cluster, "wait", ports, *flags)
+
+
+def test_client_verifies_the_certificate_and_transfers_large_values(cluster):
+    with cluster.open_connection(
+        sslmode="verify-full", sslrootcert=cluster.tls_directory / "ca.crt"
+    ) as connection:
+        assert connection.pgconn.ssl_in_use
+        text = os.urandom(8 << 20).hex()
+        assert connection.execute("SELECT %s::text", [text]).fetchall() == [(text,)]
+        assert len(connection.execute("SELECT generate_series(1, 300000)").fetchall()) == 300000
+
+
+def test_plaintext_after_ssl_request_is_refused(cluster):
+    with socket.create_connection(("127.0.0.1", cluster.port), timeout=30) as client:
+        client.sendall(SSL_REQUEST + b"plaintext")
+        assert b"unencrypted data after SSL request" in client.makefile("rb").read()
+
+
+def test_malformed_handshakes_close_only_their_connections(cluster):
+    pids = cluster.get_pids()
+    for role in ("coordinator", "worker", "controller"):
+        port = cluster.get_nodes(role)[0]["port"]
+        with socket.create_connection(("127.0.0.1", port), timeout=30) as client:
+            if role == "coordinator":
+                client.sendall(SSL_REQUEST)
+                assert client.recv(1) == b"S"
+            client.sendall(b"not a TLS record")
+            with suppress(ConnectionResetError):
+                assert len(client.makefile("rb").read()) <= 7  # At most one alert.
+    assert cluster.get_pids() == pids
+
+
+def test_node_accepts_only_certificates_of_its_cluster(cluster, foreign_tls_directory):
+    ports = [node["port"] for node in cluster.get_nodes("controller")]
+    result = wait_for_controllers(cluster, ports, f"--tls-dir={cluster.tls_directory}")
+    assert result.returncode == 0
+    for flags in ([], [f"--tls-dir={foreign_tls_directory}"]):
+        assert wait_for_controllers(cluster, ports, "--timeout=1", *flags).returncode == 1
+
+
+@pytest.mark.parametrize("identity", ["own", "foreign", "none"])
+def test_worker_and_etcd_check_the_certificate_of_a_client(
+    cluster, foreign_tls_directory, identity
+):
+    context = ssl.create_default_context(cafile=cluster.tls_directory / "ca.crt")
+    directory = {"own": cluster.tls_directory, "foreign": foreign_tls_directory}.get(identity)
+    if directory is not None:
+        context.load_cert_chain(directory / "node.crt", directory / "node.key")
+
+    def is_accepted(port, request):
+        connection = socket.create_connection(("127.0.0.1", port), timeout=30)
+        with suppress(ssl.SSLError, ConnectionError):
+            with context.wrap_socket(connection, server_hostname="localhost") as client:
+                client.sendall(request)
+                return client.recv(1) != b""
+        return False
+
+    nodes = json.loads((cluster.directory / "cluster.json").read_text())["nodes"]
+    member = next(node for node in nodes if node["role"] == "etcd")
+    results = [is_accepted(member[port], b"GET /version HTTP/1.1\r\nHost: localhost\r\n\r\n")
+               for port in ("etcd_client_port", "internal_port")]
+    results.append(is_accepted(cluster.get_node("worker-1")["port"], b""))
+    assert results == [identity == "own"] * 3
+
+
+def test_health_port_of_etcd_serves_no_keys(cluster):
+    url = f"http://127.0.0.1:{cluster.get_node('etcd-1')['http_port']}/v3/kv/range"
+    with pytest.raises(urllib.error.HTTPError, match="404"):
+        urllib.request.urlopen(url, b'{"key": "AA==", "range_end": "AA=="}')
+
+
+def test_handshake_that_exceeds_the_connect_timeout_is_resumed(cluster):
+    def delay_server_hello(data):
+        if data.startswith(HANDSHAKE_RECORD_PREFIX):
+            time.sleep(1.5)
+        return data
+
+    first, second = (("127.0.0.1", node["port"]) for node in cluster.get_nodes("controller"))
+    with closing(Relay(first)) as first_relay, closing(Relay(second)) as second_relay:
+        first_relay.replies.filter_data = second_relay.replies.filter_data = delay_server_hello
+        result = run_admin_command(cluster, "moves", [first_relay.port, second_relay.port],
+                                   f"--tls-dir={cluster.tls_directory}")
+    assert result.returncode == 0
+
+
+def test_relayed_loopback_connection_stays_encrypted(cluster):
+    transcript = bytearray()
+
+    def record_data(data):
+        transcript.extend(data)
+        return data
+
+    first, second = (("127.0.0.1", node["port"]) for node in cluster.get_nodes("controller"))
+    with closing(Relay(first)) as first_relay, closing(Relay(second)) as second_relay:
+        first_relay.requests.filter_data = second_relay.requests.filter_data = record_data
+        result = wait_for_controllers(
+            cluster, [first_relay.port, second_relay.port], f"--tls-dir={cluster.tls_directory}")
+    assert result.returncode == 0
+    assert transcript and cluster.read_cluster_name().encode() not in transcript
+
+
+def test_secrets_are_private(cluster):
+    password = (cluster.directory / "password").read_text().strip()
+    keys = list(cluster.directory.glob("tls/**/*.key"))
+    assert [stat.S_IMODE(path.stat().st_mode) for path in keys] == [0o600] * 2
+    for name, pid in cluster.get_pids().items():
+        assert password not in Path(f"/proc/{pid}/cmdline").read_text() + cluster.read_log(name)
+
+
+@pytest.mark.parametrize("role, flag", [
+    ("worker", "--listen=0.0.0.0:1"), ("worker", "--listen=127.0.0.1:1"),
+    ("coordinator", "--sql-listen=0.0.0.0:1"), ("coordinator", "--shared-sql-listen=0.0.0.0:1"),
+])
+def test_node_refuses_to_start_without_certificates(role, flag):
+    # A required flag is missing too, so the node opens no socket even if the check is absent.
+    result = run_tessera(role, "--name=a", flag, check=False)
+    assert result.returncode == 1
+    assert "--tls-dir is required" in result.stderr
+
+
+@pytest.mark.parametrize("variable, contents, missing_flag", [
+    ("1", "", "--data-dir"), ("0", "", "--tls-dir"),
+    ("1", "insecure = false", "--tls-dir"), ("0", "insecure = true", "--data-dir"),
+])
+def test_configuration_file_overrides_the_insecure_variable(
+    tmp_path, monkeypatch, variable, contents, missing_flag
+):
+    monkeypatch.setenv("TESSERA_INSECURE", variable)
+    (tmp_path / "node.toml").write_text(contents)
+    result = run_tessera("worker", "--name=a", "--config", tmp_path / "node.toml", check=False)
+    assert f"{missing_flag} is required" in result.stderr
+
+
+def test_bad_tls_directory_is_named(tmp_path, foreign_tls_directory):
+    create_certificates(tmp_path, ["localhost"])
+    directory = tmp_path / "localhost"
+
+    def read_error():
+        return run_tessera("worker", "--name=a", f"--tls-dir={directory}", check=False).stderr
+
+    (directory / "node.key").chmod(0o644)
+    assert 'node.key" is accessible to other users' in read_error()
+    (directory / "ca.crt").write_text((foreign_tls_directory / "ca.crt").read_text())
+    assert "could not verify" in read_error()
+    (directory / "node.key").unlink()
+    assert 'node.key": No such file' in read_error()
+
+
+@pytest.mark.parametrize("host", ["../outside", "10.0.0", "a b", "localhost,"])
+def test_certificates_command_refuses_an_invalid_host(tmp_path, host):
+    result = run_tessera("certificates", f"--output-dir={tmp_path}", host, check=False)
+    assert "expected an IP address or a DNS name" in result.stderr
+    assert list(tmp_path.iterdir()) == []

@@ -1,0 +1,1 @@
+"""Corrupt files, I/O errors, full disks and garbage collection."""

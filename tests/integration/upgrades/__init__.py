@@ -1,0 +1,1 @@
+"""The data directories and backups of earlier releases."""

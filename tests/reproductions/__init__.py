@@ -1,1 +1,0 @@
-"""Reproductions of reported bugs on real processes; see README.md."""

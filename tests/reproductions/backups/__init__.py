@@ -1,1 +1,0 @@
-"""Backups, dumps, restores and upgrades."""

@@ -1,1 +1,0 @@
-"""Results beside other sessions, schema changes and skewed clocks."""

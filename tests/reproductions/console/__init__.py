@@ -1,1 +1,0 @@
-"""The console shows the current state of the cluster, or says that it cannot."""

@@ -1,1 +1,0 @@
-"""No client or single fault crashes a node or stops a shard."""

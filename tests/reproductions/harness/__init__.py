@@ -1,1 +1,0 @@
-"""Clusters, clients, faults and checks that the reproductions share."""

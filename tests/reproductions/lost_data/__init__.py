@@ -1,1 +1,0 @@
-"""Acknowledged commits stay, and every verdict is true."""

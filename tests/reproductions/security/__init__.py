@@ -1,1 +1,0 @@
-"""Privileges, and access without a login."""

@@ -1,1 +1,0 @@
-"""PostgreSQL's results in one session without faults."""
