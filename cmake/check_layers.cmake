@@ -1,6 +1,7 @@
 # Fails if a file in src/ includes a header of a layer that is listed after its own.
 set(layers common runtime rpc types catalog metadata
-           sql/parser sql/functions sql/plan sql/binder sql/fragment sql/executor sql/planner
+           sql/parser sql/procedural
+           sql/functions sql/plan sql/binder sql/fragment sql/executor sql/planner
            storage replication transaction pgwire worker coordinator console controller cli)
 set(later_layers ${layers})
 foreach(layer IN LISTS layers)

@@ -2,7 +2,15 @@
 
 #include <dlfcn.h>
 
+#include <utility>
+
 #include "common/allocation_tracking.h"
+
+namespace {
+thread_local int pending_mode_token = 0;
+}
+
+void tessera::set_grammar_mode_token(int token) noexcept { pending_mode_token = token; }
 
 bool tessera::try_check_allocations(size_t expected_byte_count) noexcept {
   try {
@@ -22,6 +30,10 @@ extern "C" {
 int base_yylex(void* value, int* location, void* scanner) {
   static const auto kLibraryFunction =
       reinterpret_cast<decltype(&base_yylex)>(dlsym(RTLD_NEXT, "base_yylex"));
+  if (pending_mode_token != 0) {
+    *location = 0;
+    return std::exchange(pending_mode_token, 0);
+  }
   const int token = kLibraryFunction(value, location, scanner);
   if (!tessera::try_check_allocations()) scanner_yyerror("out of memory", scanner);
   return token;

@@ -23,6 +23,16 @@ std::vector<ast::Statement> parse_statements(std::string_view text);
 // Parses a result of format_expression. Throws SqlError.
 ast::Expression parse_expression(std::string_view text);
 
+// Parses an expression of PL/pgSQL, which is a SELECT without that keyword. Errors are reported as
+// by parse_statements.
+ast::Statement parse_procedural_expression(std::string_view text);
+
+// Throws SqlError.
+ast::TypeName parse_type_name(std::string_view text);
+
+// Returns the SQLSTATE for a `message` of the grammar or the lexer.
+SqlState classify_grammar_error(std::string_view message);
+
 // Changes to a syntax tree that are made while it is formatted. Each function can be empty.
 struct FormatHooks {
   // Returns the text that replaces a node, or an empty string to keep it.

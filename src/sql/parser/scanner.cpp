@@ -12,7 +12,8 @@ ScannedText scan_text(const std::string& text) {
   const PgQueryScanResult scan = pg_query_scan(text.c_str());
   const absl::Cleanup free_scan = [&] { pg_query_free_scan_result(scan); };
   if (scan.error != nullptr) {
-    return {.error_offset = std::max(get_byte_position(text, scan.error->cursorpos), 1) - 1};
+    return {.error_offset = std::max(get_byte_position(text, scan.error->cursorpos), 1) - 1,
+            .error_message = scan.error->message};
   }
   PgQuery__ScanResult* result = pg_query__scan_result__unpack(
       nullptr, scan.pbuf.len, reinterpret_cast<const uint8_t*>(scan.pbuf.data));
@@ -23,7 +24,8 @@ ScannedText scan_text(const std::string& text) {
   for (const PgQuery__ScanToken* token : std::span(result->tokens, result->n_tokens)) {
     scanned.tokens.push_back({token->token, static_cast<size_t>(token->start),
                               static_cast<size_t>(token->end),
-                              token->keyword_kind == PG_QUERY__KEYWORD_KIND__RESERVED_KEYWORD});
+                              token->keyword_kind == PG_QUERY__KEYWORD_KIND__RESERVED_KEYWORD,
+                              token->keyword_kind != PG_QUERY__KEYWORD_KIND__NO_KEYWORD});
   }
   return scanned;
 }

@@ -14,6 +14,7 @@ struct SqlToken {
   size_t start = 0;
   size_t end = 0;
   bool is_reserved_keyword = false;
+  bool is_keyword = false;
 
   [[nodiscard]] bool is_comment() const {
     return kind == PG_QUERY__TOKEN__SQL_COMMENT || kind == PG_QUERY__TOKEN__C_COMMENT;
@@ -25,7 +26,11 @@ struct ScannedText {
   std::vector<SqlToken> tokens;
   // The byte offset of a lexical error.
   std::optional<size_t> error_offset;
+  std::string error_message;
 };
+
+// The memory of scan_text, which cannot be interrupted.
+inline constexpr size_t kScanBytesPerTextByte = 64;
 
 // Runs PostgreSQL's lexer. Thread-safe.
 ScannedText scan_text(const std::string& text);
