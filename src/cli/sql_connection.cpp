@@ -75,7 +75,8 @@ bench::ResultHandle SqlConnection::check_result(PGresult* result) {
   bench::ResultHandle handle(result);
   if (PQresultStatus(result) == PGRES_FATAL_ERROR) {
     throw QueryError(bench::get_statement_error(connection_.get(), result),
-                     PQresultErrorField(result, PG_DIAG_MESSAGE_DETAIL));
+                     PQresultErrorField(result, PG_DIAG_MESSAGE_DETAIL),
+                     PQresultErrorField(result, PG_DIAG_SOURCE_FUNCTION));
   }
   return handle;
 }

@@ -17,13 +17,16 @@ inline constexpr const char* kUserRelationCondition =
     "('pg_catalog'::regnamespace, 'information_schema'::regnamespace)";
 
 struct QueryError : std::runtime_error {
-  QueryError(const bench::StatementError& error, const char* error_detail)
+  QueryError(const bench::StatementError& error, const char* error_detail,
+             const char* error_routine = nullptr)
       : std::runtime_error(error_detail == nullptr ? error.message
                                                    : error.message + "; " + error_detail),
         kind(error.get_kind()),
-        sqlstate(error.sqlstate) {}
+        sqlstate(error.sqlstate),
+        routine(error_routine == nullptr ? "" : error_routine) {}
   bench::ErrorKind kind;
   std::string sqlstate;
+  std::string routine;
 };
 
 // Returns a connection string for `database`. The PG* variables supply everything else, and also

@@ -3,9 +3,11 @@
 #include <fmt/core.h>
 
 #include <exception>
+#include <optional>
 #include <string>
 #include <utility>
 
+#include "common/error_cause.h"
 #include "common/sql_state.h"
 
 namespace tessera {
@@ -25,9 +27,14 @@ struct SqlError : std::exception {
     hint = std::move(text);
     return std::move(*this);
   }
+  SqlError&& with_cause(ErrorCause error_cause) && {
+    cause = error_cause;
+    return std::move(*this);
+  }
   [[nodiscard]] const char* what() const noexcept override { return message.c_str(); }
 
   SqlState sqlstate;
+  ErrorCause cause = ErrorCause::kNone;
   std::string message;
   std::string detail;
   std::string hint;
@@ -39,6 +46,10 @@ struct SqlError : std::exception {
   std::string routine;
   // One-based byte offset in the statement text, or 0.
   int position = 0;
+  // Its meaning depends on `cause`.
+  std::string cause_data;
+  // Identifies the inserted row that has caused the error: see sql/executor/dml/row_errors.h.
+  std::optional<int64_t> row_ordinal;
 };
 
 }  // namespace tessera

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "rpc/busy_peer_tracker.h"
-#include "rpc/receive_timeout.h"
 #include "rpc/shared_link_pool.h"
 
 namespace tessera {
@@ -18,13 +17,17 @@ constexpr int kMaxReadsPerIteration = 8;
 constexpr size_t kMaxIdleBufferCapacity = size_t{256} << 10;
 constexpr std::string_view kClosedByPeer = "connection closed by the other side";
 
+ConnectionError make_receive_timeout_error() {
+  return {"nothing received within the timeout", ErrorCause::kReceiveTimeout};
+}
+
 }  // namespace
 
 void RpcConnection::start_outgoing(std::string address, const proto::RpcHandshake& handshake,
                                    Duration delay, SharedLinkPool* link_pool) {
   address_ = std::move(address);
   // Nothing closes a connection that has no stream, so this object outlives both callbacks.
-  auto handle_connected = [this, handshake](std::unique_ptr<Stream> stream, std::string error) {
+  auto handle_connected = [this, handshake](std::unique_ptr<Stream> stream, ConnectionError error) {
     if (!stream) return close_connection(std::move(error));
     send_handshake(std::move(stream), handshake);
   };
@@ -42,7 +45,7 @@ void RpcConnection::send_handshake(std::unique_ptr<Stream> stream, proto::RpcHan
   if (offered_memory_) handshake.set_shared_memory_offer(offered_memory_->get_offer());
   if (!write_first_frame(FrameType::kHandshake, &handshake)) return;
   handshake_timer_id_ = loop_.start_timer(loop_.get_time() + kRpcConnectTimeout,
-                                          [this] { close_connection("handshake timed out"); });
+                                          [this] { close_connection({"handshake timed out"}); });
 }
 
 void RpcConnection::start_incoming(std::unique_ptr<Stream> stream,
@@ -63,7 +66,7 @@ bool RpcConnection::write_first_frame(FrameType type, const RpcMessage* payload)
   append_frame(frame, {.type = type}, payload);
   // The empty send buffer of a new connection has space for the whole frame.
   if (!frame.write_to_stream(*stream_) || !frame.is_empty()) {
-    close_connection(std::string(kClosedByPeer));
+    close_connection({std::string(kClosedByPeer)});
   }
   return !is_closed_;
 }
@@ -127,7 +130,7 @@ void RpcConnection::schedule_receive_timeout() {
   receive_timer_id_ =
       loop_.start_timer(receive_time_ + kRpcReceiveTimeout, [this, receive_time = receive_time_] {
         if (receive_time_ == receive_time && has_receive_timeout_expired(kRpcReceiveTimeout + 1ns))
-          close_connection(std::string(kReceiveTimeoutReason));
+          close_connection(make_receive_timeout_error());
       });
 }
 
@@ -135,7 +138,7 @@ void RpcConnection::check_keepalive() {
   if (!is_established_ || is_closed_ || (!uses_keepalives_ && pending_calls_.empty())) return;
   const Duration silent_duration = ++silent_interval_count_ * kRpcKeepaliveInterval;
   if (has_receive_timeout_expired(silent_duration))
-    return close_connection(std::string(kReceiveTimeoutReason));
+    return close_connection(make_receive_timeout_error());
   if (!uses_keepalives_) return;
   if (!is_incoming_ && silent_duration == kRpcReceiveTimeout) schedule_receive_timeout();
   if (!is_incoming_ && pending_calls_.empty() &&
@@ -149,7 +152,7 @@ void RpcConnection::check_keepalive() {
 }
 
 void RpcConnection::abandon_requests() {
-  const std::string reason = "its requests were abandoned";
+  const ConnectionError reason{"its requests were abandoned"};
   if (stream_ != nullptr || is_closed_) return close_connection(reason);
   // An attempt to connect cannot be canceled, so it continues for later requests.
   output_.consume_bytes(output_.get_size());
@@ -162,7 +165,7 @@ void RpcConnection::send_idle_query() {
                [this, request_count = sent_request_count_ + 1](RpcStatus status, std::string_view,
                                                                std::unique_ptr<SqlError>) {
                  if (status == RpcStatus::kOk && sent_request_count_ == request_count) {
-                   close_connection("it was idle");
+                   close_connection({"it was idle"});
                  }
                });
 }
@@ -171,7 +174,7 @@ void RpcConnection::handle_readable() {
   const std::span<char> buffer = owner_.get_read_buffer();
   for (int read_count = 0; read_count < kMaxReadsPerIteration; ++read_count) {
     const IoResult result = stream_->read_bytes(buffer);
-    if (result.is_closed) return close_connection(std::string(kClosedByPeer));
+    if (result.is_closed) return close_connection({std::string(kClosedByPeer)});
     if (result.byte_count == 0) return;
     silent_interval_count_ = 0;
     if (!is_incoming_) receive_time_ = loop_.get_time();
@@ -203,7 +206,7 @@ size_t RpcConnection::handle_frames(std::string_view input) {
     if (status == FrameParseStatus::kIncomplete) break;
     if (status == FrameParseStatus::kMalformed || !handle_frame(frame)) {
       spdlog::warn("closing RPC connection {} after a malformed frame", id_);
-      close_connection("malformed RPC frame");
+      close_connection({"malformed RPC frame"});
     }
   }
   return input_size - input.size();
@@ -226,7 +229,7 @@ bool RpcConnection::handle_frame(const Frame& frame) {
     case FrameType::kKeepalive:
       return true;
     case FrameType::kAbort:
-      close_connection("the other side could not send a message");
+      close_connection({"the other side could not send a message"});
       return true;
     default:
       return false;
@@ -245,7 +248,7 @@ bool RpcConnection::handle_handshake_reply(const Frame& frame) {
   }
   if (frame.header.type != FrameType::kError) return false;
   const std::unique_ptr<SqlError> error = parse_error_payload(frame.payload);
-  if (error) close_connection(error->message);
+  if (error) close_connection({error->message});
   return error != nullptr;
 }
 
@@ -270,7 +273,7 @@ void RpcConnection::flush_output() {
   is_flush_scheduled_ = false;
   if (is_closed_) return;
   const size_t queued_byte_count = output_.get_size();
-  if (!output_.write_to_stream(*stream_)) return close_connection(std::string(kClosedByPeer));
+  if (!output_.write_to_stream(*stream_)) return close_connection({std::string(kClosedByPeer)});
   has_written_in_interval_ = true;
   if (was_last_write_partial_ && output_.get_size() < queued_byte_count)
     drain_time_ = loop_.get_time();
@@ -278,7 +281,7 @@ void RpcConnection::flush_output() {
   output_.release_memory(kMaxIdleBufferCapacity);
 }
 
-void RpcConnection::close_connection(std::string reason) {
+void RpcConnection::close_connection(ConnectionError reason) {
   if (std::exchange(is_closed_, true)) return;
   stream_.reset();
   loop_.cancel_timer(handshake_timer_id_);
@@ -291,14 +294,15 @@ void RpcConnection::close_connection(std::string reason) {
   });
 }
 
-void RpcConnection::fail_pending_calls(const std::string& reason) {
+void RpcConnection::fail_pending_calls(const ConnectionError& reason) {
   std::vector<uint64_t> request_ids;
   request_ids.reserve(pending_calls_.size());
   for (const auto& [request_id, call] : pending_calls_) request_ids.push_back(request_id);
   std::sort(request_ids.begin(), request_ids.end());
-  const SqlError error(SqlState::kConnectionFailure, "{} {}: {}",
-                       is_established_ ? "lost the connection to" : "could not connect to",
-                       address_, reason);
+  SqlError error(SqlState::kConnectionFailure, "{} {}: {}",
+                 is_established_ ? "lost the connection to" : "could not connect to", address_,
+                 reason.message);
+  error.cause = reason.cause;
   for (const uint64_t request_id : request_ids) {
     finish_call(request_id, is_established_ ? RpcStatus::kOutcomeUnknown : RpcStatus::kNotDelivered,
                 {}, std::make_unique<SqlError>(error));

@@ -106,8 +106,8 @@ class RpcConnection : private StreamObserver {
   void schedule_flush();
   void flush_output();
   // Closes the stream now. Pending calls fail, and the object is destroyed, in a deferred callback.
-  void close_connection(std::string reason);
-  void fail_pending_calls(const std::string& reason);
+  void close_connection(ConnectionError reason);
+  void fail_pending_calls(const ConnectionError& reason);
 
   RpcConnectionOwner& owner_;
   EventLoop& loop_;

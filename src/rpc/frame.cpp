@@ -86,6 +86,9 @@ void append_error_frame(ByteQueue& output, uint64_t request_id, const SqlError& 
   message.set_constraint_name(error.constraint_name);
   message.set_routine(error.routine);
   message.set_position(error.position);
+  message.set_cause(static_cast<uint32_t>(error.cause));
+  message.set_cause_data(error.cause_data);
+  if (error.row_ordinal) message.set_row_ordinal(*error.row_ordinal);
   if (!append_frame(output, {.type = FrameType::kError, .request_id = request_id}, &message)) {
     append_error_frame(output, request_id,
                        SqlError(error.sqlstate, "{}", make_message_size_error(message).message));
@@ -106,6 +109,9 @@ std::unique_ptr<SqlError> parse_error_payload(std::string_view payload) {
   error->constraint_name = message.constraint_name();
   error->routine = message.routine();
   error->position = message.position();
+  error->cause = static_cast<ErrorCause>(message.cause());
+  error->cause_data = message.cause_data();
+  if (message.has_row_ordinal()) error->row_ordinal = message.row_ordinal();
   return error;
 }
 

@@ -99,7 +99,7 @@ void SharedLink::start_outgoing(std::string address) {
   loop_.post_callback([self = shared_from_this(), address = std::move(address)] {
     self->loop_.get_network().connect_stream(
         address, kRpcConnectTimeout,
-        [self](std::unique_ptr<Stream> stream, const std::string& error) {
+        [self](std::unique_ptr<Stream> stream, const ConnectionError& error) {
           if (!stream) return self->close_link(error);
           self->attach_stream(std::move(stream));
         });
@@ -112,7 +112,7 @@ void SharedLink::start_incoming(std::unique_ptr<Stream> stream, std::string inpu
         self->is_incoming_ = true;
         self->input_.append_bytes(input);
         self->attach_stream(std::move(stream));
-        if (!self->handle_input()) self->close_link("malformed frame");
+        if (!self->handle_input()) self->close_link({"malformed frame"});
       });
 }
 
@@ -151,7 +151,7 @@ void SharedLink::complete_open(PendingOpen open) {
   const uint64_t channel_id = next_channel_id_++;
   open.loop->post_callback(
       [callback = std::move(open.callback), stream = add_channel(channel_id)]() mutable {
-        callback(std::move(stream), "");
+        callback(std::move(stream), {});
       });
   channels_[channel_id]->needs_open_frame = true;
 }
@@ -206,12 +206,12 @@ void SharedLink::handle_readable() {
     std::unique_lock stream_lock(stream_mutex_);
     const IoResult result = stream_->read_bytes(buffer);
     stream_lock.unlock();
-    if (result.is_closed) return close_link(kClosedByPeer);
+    if (result.is_closed) return close_link({kClosedByPeer});
     if (result.byte_count == 0) return input_.release_memory(kMaxIdleBufferCapacity);
     input_.append_bytes({buffer.data(), result.byte_count});
     if (!handle_input()) {
       spdlog::warn("closing a shared RPC connection after a malformed frame");
-      return close_link("malformed frame");
+      return close_link({"malformed frame"});
     }
   }
   loop_.post_callback([self = shared_from_this()] { self->handle_readable(); });
@@ -307,7 +307,7 @@ void SharedLink::flush_output() {
     }
     if (!output_.write_to_stream(*stream_)) {
       stream_lock.unlock();
-      return close_link(kClosedByPeer);
+      return close_link({kClosedByPeer});
     }
     if (!output_.is_empty()) {
       is_awaiting_writable_ = true;
@@ -371,12 +371,12 @@ void SharedLink::append_chunk(const ChannelPointer& channel) {
 // left. It counts expirations, so that a stall of this process is one interval.
 void SharedLink::schedule_receive_timeout() {
   receive_timer_id_ = loop_.start_timer(loop_.get_time() + kRpcReceiveTimeout, [this] {
-    if (++silent_interval_count_ > 2) return close_link("nothing received");
+    if (++silent_interval_count_ > 2) return close_link({"nothing received"});
     schedule_receive_timeout();
   });
 }
 
-void SharedLink::close_link(const std::string& reason) {
+void SharedLink::close_link(const ConnectionError& reason) {
   const std::shared_ptr<SharedLink> self = shared_from_this();
   stop_link();
   owner_.remove_link(*this);

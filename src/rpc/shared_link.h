@@ -86,7 +86,7 @@ class SharedLink : public std::enable_shared_from_this<SharedLink>, private Stre
   std::optional<TimePoint> finish_flush();
   void append_chunk(const ChannelPointer& channel);
   void schedule_receive_timeout();
-  void close_link(const std::string& reason);
+  void close_link(const ConnectionError& reason);
 
   SharedLinkOwner& owner_;
   EventLoop& loop_;

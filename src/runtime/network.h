@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 
+#include "common/error_cause.h"
 #include "runtime/event_loop.h"
 
 namespace tessera {
@@ -58,12 +59,18 @@ class Listener {
   virtual ~Listener() = default;
 };
 
+// Why a connection could not be opened, or has closed.
+struct ConnectionError {
+  std::string message;
+  ErrorCause cause = ErrorCause::kNone;
+};
+
 // The network as seen from one event loop, where all callbacks run. Addresses are "host:port".
 class Network {
  public:
   using AcceptCallback = absl::AnyInvocable<void(std::unique_ptr<Stream>)>;
   // Receives a stream, or null and the cause of the failure.
-  using ConnectCallback = absl::AnyInvocable<void(std::unique_ptr<Stream>, std::string error)>;
+  using ConnectCallback = absl::AnyInvocable<void(std::unique_ptr<Stream>, ConnectionError)>;
 
   virtual ~Network() = default;
   // Throws std::runtime_error, naming `address` and the cause, if it cannot be bound. `callback`

@@ -219,10 +219,11 @@ class ConnectAttempt : public std::enable_shared_from_this<ConnectAttempt> {
       ::fcntl(descriptor, F_SETFD, FD_CLOEXEC);
       stream = std::make_unique<TcpStream>(descriptor);
     }
+    ConnectionError failure{error ? error.message() : ""};
+    if (error == boost::asio::error::connection_refused)
+      failure.cause = ErrorCause::kConnectionRefused;
     loop_.post_callback([callback = std::move(callback), stream = std::move(stream),
-                         cause = error ? error.message() : ""]() mutable {
-      callback(std::move(stream), std::move(cause));
-    });
+                         failure]() mutable { callback(std::move(stream), std::move(failure)); });
   }
 
   EpollLoop& loop_;
@@ -253,7 +254,7 @@ class TcpNetwork : public Network {
     } catch (const std::runtime_error& error) {
       return loop_.post_callback(
           [callback = std::move(callback), cause = std::string(error.what())]() mutable {
-            callback(nullptr, cause);
+            callback(nullptr, {cause});
           });
     }
     boost::asio::post(context_, [this, parsed, timeout, callback = std::move(callback)]() mutable {

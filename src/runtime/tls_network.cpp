@@ -20,7 +20,10 @@ constexpr Duration kAcceptTimeout = 5s;
 // A refused node retries many times per second.
 constexpr Duration kFailureLogInterval = 5s;
 constexpr size_t kReadSize = 4096;
-constexpr const char* kTimeoutError = "TLS handshake timed out";
+
+ConnectionError make_timeout_error() {
+  return {"TLS handshake timed out", ErrorCause::kHandshakeTimeout};
+}
 
 class TlsNetwork : public Network {
  public:
@@ -104,7 +107,7 @@ class TlsNetwork::Handshake : public std::enable_shared_from_this<Handshake>,
   void close_if_idle() {
     const std::shared_ptr<Handshake> self = shared_from_this();
     transfer_records();
-    if (idle_entry_) finish_handshake("too many unfinished TLS handshakes");
+    if (idle_entry_) finish_handshake({"too many unfinished TLS handshakes"});
   }
 
   void resume_handshake(Duration timeout, ConnectCallback callback) {
@@ -131,11 +134,11 @@ class TlsNetwork::Handshake : public std::enable_shared_from_this<Handshake>,
   void handle_timeout() {
     if (is_step_running_) return;
     if (is_server() || !callback_ || network_.loop_.get_time() >= resume_deadline_) {
-      return finish_handshake(kTimeoutError);
+      return finish_handshake(make_timeout_error());
     }
     suspension_entry_ = network_.suspended_handshakes_.emplace(server_address_, this);
     restart_timer(resume_deadline_);
-    std::exchange(callback_, nullptr)(nullptr, kTimeoutError);
+    std::exchange(callback_, nullptr)(nullptr, make_timeout_error());
   }
 
   void end_suspension() {
@@ -153,14 +156,14 @@ class TlsNetwork::Handshake : public std::enable_shared_from_this<Handshake>,
     const bool is_open = output_.write_to_stream(*stream_);
     if (!error_.empty()) {
       network_.log_failure(is_server() ? "a connecting process" : server_address_, error_);
-      return finish_handshake("TLS handshake failed: " + error_);
+      return finish_handshake({"TLS handshake failed: " + error_});
     }
     if (is_open && !output_.is_empty()) return;
-    if (is_open && is_complete_) return finish_handshake("");
+    if (is_open && is_complete_) return finish_handshake({});
     std::array<char, kReadSize> buffer;
     const IoResult result = stream_->read_bytes(buffer);
     if (!is_open || result.is_closed) {
-      return finish_handshake("connection closed during the TLS handshake");
+      return finish_handshake({"connection closed during the TLS handshake"});
     }
     if (result.byte_count == 0) return;
     erase_idle_entry();
@@ -205,14 +208,14 @@ class TlsNetwork::Handshake : public std::enable_shared_from_this<Handshake>,
     }
   }
 
-  void finish_handshake(std::string error) {
+  void finish_handshake(ConnectionError error) {
     const std::shared_ptr<Handshake> self = shared_from_this();
     network_.loop_.cancel_timer(timer_id_);
     end_suspension();
     erase_idle_entry();
     if (is_server()) --network_.server_handshake_count_;
     ConnectCallback callback = std::exchange(callback_, nullptr);
-    if (!error.empty()) {
+    if (!error.message.empty()) {
       stream_.reset();
       if (callback) callback(nullptr, std::move(error));
       return;
@@ -222,7 +225,7 @@ class TlsNetwork::Handshake : public std::enable_shared_from_this<Handshake>,
     unsigned size = 0;
     SSL_get0_alpn_selected(session_.get(), &common_loopback_id, &size);
     if (size == 0) stream_ = create_tls_stream(std::move(stream_), std::move(session_));
-    callback(std::move(stream_), "");
+    callback(std::move(stream_), {});
   }
 
   TlsNetwork& network_;
@@ -257,7 +260,8 @@ std::unique_ptr<Listener> TlsNetwork::create_listener(const std::string& address
   auto listener = std::make_unique<TlsListener>();
   listener->callback = std::make_shared<AcceptCallback>(std::move(callback));
   const auto deliver_stream = [weak_callback = std::weak_ptr(listener->callback)](
-                                  std::unique_ptr<Stream> stream, const std::string& /*error*/) {
+                                  std::unique_ptr<Stream> stream,
+                                  const ConnectionError& /*error*/) {
     const std::shared_ptr<AcceptCallback> accept_stream = weak_callback.lock();
     if (stream && accept_stream) (*accept_stream)(std::move(stream));
   };
@@ -286,21 +290,21 @@ void TlsNetwork::connect_stream(const std::string& address, Duration timeout,
   if (entry == suspended_handshakes_.end()) {
     return open_connection(address, timeout, std::move(callback));
   }
-  entry->second->resume_handshake(timeout,
-                                  [this, address, timeout, callback = std::move(callback)](
-                                      std::unique_ptr<Stream> stream, std::string error) mutable {
-                                    if (stream || error == kTimeoutError)
-                                      return callback(std::move(stream), std::move(error));
-                                    // The server may have restarted since the earlier attempt.
-                                    open_connection(address, timeout, std::move(callback));
-                                  });
+  entry->second->resume_handshake(
+      timeout, [this, address, timeout, callback = std::move(callback)](
+                   std::unique_ptr<Stream> stream, ConnectionError error) mutable {
+        if (stream || error.cause == ErrorCause::kHandshakeTimeout)
+          return callback(std::move(stream), std::move(error));
+        // The server may have restarted since the earlier attempt.
+        open_connection(address, timeout, std::move(callback));
+      });
 }
 
 void TlsNetwork::open_connection(const std::string& address, Duration timeout,
                                  ConnectCallback callback) {
   transport_->connect_stream(address, timeout,
                              [this, address, timeout, callback = std::move(callback)](
-                                 std::unique_ptr<Stream> stream, std::string error) mutable {
+                                 std::unique_ptr<Stream> stream, ConnectionError error) mutable {
                                if (!stream) return callback(nullptr, std::move(error));
                                std::make_shared<Handshake>(*this, std::move(stream), address,
                                                            std::move(callback))

@@ -11,6 +11,7 @@
 #include "transaction/id_reservation.h"
 #include "transaction/lock_revocation.h"
 #include "transaction/messages.pb.h"
+#include "transaction/undo_reason.h"
 
 namespace tessera {
 
@@ -65,12 +66,11 @@ class DistributedTransaction : public ShardDispatcher {
   virtual void begin_statement(const StatementOptions& options) = 0;
   // Precedes a statement that the caller can run again. Returns a savepoint id for its undo.
   virtual uint32_t begin_attempt() = 0;
-  // For a statement that has failed with `cause`, and whose streams have been destroyed.
+  // For a statement that has failed, and whose streams have been destroyed.
   // `savepoint_id` is the result of begin_attempt. Returns true once every shard has acknowledged
   // the undo of its writes and locks, so that it can run again. Returns false if it cannot be
-  // undone or would fail again. Throws like finish_rollback. The `cause` 40001 stands for a recheck
-  // error, after which the locks stay, so that the same rows cannot change again.
-  virtual Task<bool> try_undo_statement(uint32_t savepoint_id, SqlState cause) = 0;
+  // undone or would fail again. Throws like finish_rollback.
+  virtual Task<bool> try_undo_statement(uint32_t savepoint_id, UndoReason reason) = 0;
   // Returns the transaction's id if a request of its last statement has committed it, otherwise 0.
   [[nodiscard]] virtual TransactionId get_committed_id() const = 0;
   // Makes the statement's current and later operations throw `error`, unless it commits first.

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "common/recheck_error.h"
 #include "rpc/frame.h"
 #include "transaction/participant/access/advisory_locks.h"
 #include "transaction/participant/access/savepoints.h"
@@ -127,7 +126,7 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
   const bool is_redirected = failure && failure->sqlstate == SqlState::kShardDraining;
   const bool has_partial_effect =
       failure && stream.has_started_program &&
-      (!is_recheck_error(*failure) || execution.get_context().has_written());
+      (failure->cause != ErrorCause::kChangedRow || execution.get_context().has_written());
   if (request.has_locking()) {
     for (const RequestTarget& target : execution.get_context().get_targets()) {
       const ShardTransactionPointer& transaction = target.transaction;

@@ -1,6 +1,5 @@
 #include "cli/backup/backup.h"
 
-#include <absl/strings/match.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/file.h>
@@ -17,6 +16,7 @@
 #include "cli/local_files.h"
 #include "cli/parallel_jobs.h"
 #include "cli/sql_connection.h"
+#include "common/error_cause.h"
 #include "runtime/posix_file_system.h"
 
 namespace tessera::backup {
@@ -37,7 +37,8 @@ struct TableChangeError : std::runtime_error {
 
 // A rewritten or altered table gives this 40001 in every attempt at the same snapshot.
 bool is_outdated_snapshot_error(const std::runtime_error& error) {
-  return absl::StrContains(error.what(), "after the snapshot");
+  const auto* query_error = dynamic_cast<const QueryError*>(&error);
+  return query_error != nullptr && query_error->routine == kOutdatedSnapshotRoutine;
 }
 
 // Whether COPY has INCLUDE_GENERATED, which release 0.2 lacks. Only the first call asks the server.
@@ -357,13 +358,12 @@ void save_cluster(const BackupOptions& options, const Manifest& base, LockMethod
 }
 
 bool is_transient(const std::runtime_error& error) {
-  // A dropped database or relation, and an expired snapshot.
-  constexpr std::string_view kTransientStates[] = {"3D000", "42P01", "72000"};
-  // The last condition means that the exporting session has ended, or did not respond.
+  // A dropped database or relation, an expired snapshot, and a snapshot whose exporting session
+  // has ended or did not respond.
+  constexpr std::string_view kTransientStates[] = {"3D000", "42P01", "72000", "22023"};
   if (const auto* query_error = dynamic_cast<const QueryError*>(&error)) {
     return query_error->kind != bench::ErrorKind::kUnexpected ||
-           std::ranges::count(kTransientStates, query_error->sqlstate) > 0 ||
-           absl::StrContains(error.what(), "invalid snapshot identifier");
+           std::ranges::count(kTransientStates, query_error->sqlstate) > 0;
   }
   return dynamic_cast<const TableChangeError*>(&error) != nullptr ||
          dynamic_cast<const ProgramFailure*>(&error) != nullptr;

@@ -168,7 +168,7 @@ Task<LockAttemptResult> try_lock_as_victim(SessionContext& session, const Relati
       throw;
     failure = std::make_unique<SqlError>(std::move(error));
   }
-  if (!co_await transaction.try_undo_statement(savepoint_id, failure->sqlstate))
+  if (!co_await transaction.try_undo_statement(savepoint_id, get_undo_reason(*failure)))
     throw SqlError(std::move(*failure));
   if (failure->sqlstate == SqlState::kStalePlan) co_return LockAttemptResult::kNeedsLookup;
   if (!session.access_share_locks.has_transferred_lock(kept_lock_count))

@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "common/prefetch.h"
-#include "common/recheck_error.h"
 #include "coordinator/commands/copy/compact_enum_array.h"
 #include "coordinator/commands/copy/copy_formatter.h"
 #include "coordinator/commands/copy/single_shard_dispatcher.h"
@@ -495,7 +494,7 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
       co_return progress;
     } catch (SqlError& error) {
       hide_row_values(session, *statement.compiled, error);
-      const bool needs_new_snapshot = is_recheck_error(error) && !portal.view &&
+      const bool needs_new_snapshot = error.cause == ErrorCause::kChangedRow && !portal.view &&
                                       !speculation.has_increments() && try_count_recheck_error();
       if ((error.sqlstate != SqlState::kStalePlan &&
            error.sqlstate != SqlState::kDeadlockDetected && !needs_new_snapshot) ||
@@ -515,9 +514,9 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
         !starts_plan || writer.get_row_count() > 0 ||
         session.get_irreversible_call_count() != irreversible_call_count;
     const uint32_t undone_savepoint_id = kept_savepoint_id != 0 ? kept_savepoint_id : savepoint_id;
-    kept_savepoint_id = is_recheck_error(*failure) ? undone_savepoint_id : 0;
+    kept_savepoint_id = failure->cause == ErrorCause::kChangedRow ? undone_savepoint_id : 0;
     if (has_visible_effect || stale_plan_count >= kMaxPlanAttemptCount ||
-        !co_await transaction.try_undo_statement(undone_savepoint_id, failure->sqlstate)) {
+        !co_await transaction.try_undo_statement(undone_savepoint_id, get_undo_reason(*failure))) {
       if (failure->sqlstate == SqlState::kDeadlockDetected) speculation.record_deadlock();
       throw SqlError(std::move(*failure));
     }

@@ -28,7 +28,7 @@ constexpr size_t kMinCancelableTextSize = size_t{16} << 10;
 
 // Replaces internal SQLSTATEs, and converts the position from bytes of `text` to characters.
 void translate_error(SqlError& error, std::string_view text) {
-  if (find_row_ordinal(error)) error.context.clear();
+  if (error.cause == ErrorCause::kOutdatedSnapshot) error.routine = kOutdatedSnapshotRoutine;
   if (error.sqlstate == SqlState::kStalePlan) {
     error =
         SqlError(SqlState::kSerializationFailure,

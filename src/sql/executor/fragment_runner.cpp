@@ -107,7 +107,7 @@ class FragmentExecution final : public ProgramExecution {
         try {
           has_more_input_ = co_await root_->read_batch(rows_, kBatchRowCount);
         } catch (const SqlError& error) {
-          if (context_.global_entry_changes.empty() || !find_row_ordinal(error)) throw;
+          if (context_.global_entry_changes.empty() || !error.row_ordinal) throw;
           row_error_ = std::current_exception();
           rows_.truncate_rows(0);
           break;

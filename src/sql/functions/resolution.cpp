@@ -135,9 +135,13 @@ std::vector<TypeId> assume_known_type(std::span<const TypeId> arguments) {
   const std::string cause =
       is_ambiguous ? fmt::format("Could not choose a best candidate {}.", kind)
                    : fmt::format("No {} matches the given name and argument types.", kind);
-  throw SqlError(is_ambiguous ? SqlState::kAmbiguousFunction : SqlState::kUndefinedFunction, "{}",
-                 message)
-      .with_hint(cause + " You might need to add explicit type casts.");
+  SqlError error(is_ambiguous ? SqlState::kAmbiguousFunction : SqlState::kUndefinedFunction, "{}",
+                 message);
+  if (!is_ambiguous && !is_operator && arguments.size() == 1) {
+    error.cause = ErrorCause::kUndefinedUnaryFunction;
+    error.cause_data = name;
+  }
+  throw std::move(error).with_hint(cause + " You might need to add explicit type casts.");
 }
 
 Candidate select_candidate(std::string_view name, std::vector<Candidate> candidates,

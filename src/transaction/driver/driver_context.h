@@ -3,7 +3,6 @@
 #include <absl/container/btree_set.h>
 
 #include "metadata/cluster_client.h"
-#include "rpc/receive_timeout.h"
 #include "transaction/driver/snapshot_validity.h"
 
 namespace tessera {
@@ -26,7 +25,7 @@ Duration get_unreachable_duration(const RpcResult<Response>& result, Duration wa
   constexpr Duration kMaxConnectDuration = 1100ms;
   if (result.status == RpcStatus::kNotDelivered)
     return std::min(wait_duration, kMaxConnectDuration);
-  if (!result.error || !is_receive_timeout(*result.error)) return Duration::zero();
+  if (!result.error || result.error->cause != ErrorCause::kReceiveTimeout) return Duration::zero();
   return std::min(wait_duration, kRpcReceiveTimeout);
 }
 

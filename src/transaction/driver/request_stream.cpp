@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/prefetch.h"
-#include "common/recheck_error.h"
 #include "transaction/driver/commit_protocol.h"
 #include "transaction/driver/read_check.h"
 #include "transaction/driver/snapshot_round.h"
@@ -554,7 +553,7 @@ Task<> RequestStream::handle_failure(Call& call, RpcStatus status, const SqlErro
   session_.throw_if_canceled();
   if (status == RpcStatus::kRemoteError && !is_refusal(error)) {
     if (is_unmarked_ && !call.has_received_batch &&
-        (error.sqlstate == SqlState::kStalePlan || is_recheck_error(error))) {
+        (error.sqlstate == SqlState::kStalePlan || error.cause == ErrorCause::kChangedRow)) {
       session_.transaction.retry_policy.record_unmarked_failure();
     }
     // Deferrable keys are checked below the transaction's isolation level.
@@ -567,9 +566,8 @@ Task<> RequestStream::handle_failure(Call& call, RpcStatus status, const SqlErro
     throw SqlError(error);
   }
   if (error.sqlstate == SqlState::kShardDraining) retry_pacer_.restart_timeout();
-  if (proto::InterruptedLockWait wait; error.sqlstate == SqlState::kShardDraining &&
-                                       !error.detail.empty() &&
-                                       wait.ParseFromString(error.detail)) {
+  if (proto::InterruptedLockWait wait;
+      error.cause == ErrorCause::kInterruptedLockWait && wait.ParseFromString(error.cause_data)) {
     interrupted_waits_.push_back(std::move(wait));
   }
   if (!can_resend(call, status) || !co_await wait_before_retry(call) || !can_resend(call, status) ||

@@ -5,7 +5,7 @@
 #include <utility>
 #include <vector>
 
-#include "common/sql_state.h"
+#include "transaction/undo_reason.h"
 
 namespace tessera {
 
@@ -64,10 +64,9 @@ class RetryPolicy {
   [[nodiscard]] bool is_attempt_unordered() const {
     return attempt_command_id_ != 0 && unordered_command_id_ >= attempt_command_id_;
   }
-  [[nodiscard]] bool allows_retry(uint32_t savepoint_id, SqlState cause) const {
+  [[nodiscard]] bool allows_retry(uint32_t savepoint_id, UndoReason reason) const {
     if (unmarked_command_id_ >= savepoint_id) return false;
-    if (cause != SqlState::kDeadlockDetected)
-      return cause == SqlState::kStalePlan || cause == SqlState::kSerializationFailure;
+    if (reason != UndoReason::kDeadlock) return true;
     return !has_persistent_cycle_ &&
            (unordered_command_id_ >= savepoint_id || follows_deadlock(savepoint_id) ||
             recheck_retry_command_id_ >= savepoint_id);

@@ -26,7 +26,8 @@ bool SnapshotValidity::try_use_snapshot(const ClusterMap& map, Timestamp snapsho
 void SnapshotValidity::check_snapshot(const ClusterMap& map, Timestamp snapshot) {
   if (try_use_snapshot(map, snapshot)) return;
   throw SqlError(SqlState::kSerializationFailure,
-                 "could not serialize access: a worker was abandoned after the snapshot was taken");
+                 "could not serialize access: a worker was abandoned after the snapshot was taken")
+      .with_cause(ErrorCause::kOutdatedSnapshot);
 }
 
 void SnapshotValidity::record_abandonments(const ClusterMap& map) {

@@ -65,20 +65,20 @@ class SessionTransaction final : public DistributedTransaction {
     return session_.transaction.retry_policy.follows_deadlock(session_.command_id);
   }
 
-  Task<bool> try_undo_statement(uint32_t savepoint_id, SqlState cause) override {
+  Task<bool> try_undo_statement(uint32_t savepoint_id, UndoReason reason) override {
     TransactionRecord& transaction = session_.transaction;
-    if (transaction.is_committed || !transaction.retry_policy.allows_retry(savepoint_id, cause)) {
+    if (transaction.is_committed || !transaction.retry_policy.allows_retry(savepoint_id, reason)) {
       co_return false;
     }
-    send_rollback(savepoint_id, /*keeps_locks=*/cause == SqlState::kSerializationFailure);
-    if (cause == SqlState::kSerializationFailure) {
+    send_rollback(savepoint_id, /*keeps_locks=*/reason == UndoReason::kChangedRow);
+    if (reason == UndoReason::kChangedRow) {
       // The locks stay, so a wait that outlasts this undo proves no persistent cycle.
       co_await wait_for_rollback();
       transaction.retry_policy.record_recheck_retry(get_savepoint_id());
       co_return true;
     }
     co_await finish_rollback();
-    if (cause == SqlState::kDeadlockDetected) {
+    if (reason == UndoReason::kDeadlock) {
       transaction.retry_policy.record_deadlock_retry(get_savepoint_id());
     }
     co_return true;

@@ -154,9 +154,10 @@ void SimulatedNetwork::connect_stream(SimulatedLoop& loop, std::string address, 
   const TimePoint attempt_time = std::min(deadline, loop.get_time() + 2 * generate_latency());
   loop.start_timer(attempt_time, [this, &loop, address = std::move(address), deadline, attempt_time,
                                   callback = std::move(callback)]() mutable {
-    if (attempt_time == deadline) return callback(nullptr, "Connection timed out");
+    if (attempt_time == deadline) return callback(nullptr, {"Connection timed out"});
     const auto listener = listeners_.find(address);
-    if (listener == listeners_.end()) return callback(nullptr, "Connection refused");
+    if (listener == listeners_.end())
+      return callback(nullptr, {"Connection refused", ErrorCause::kConnectionRefused});
     const SimulatedProcess& target = listener->second->loop.get_process();
     if (is_blocked(loop.get_process(), target) || is_blocked(target, loop.get_process())) {
       loop.start_timer(std::min(deadline, loop.get_time() + kConnectRetryInterval),
@@ -164,9 +165,9 @@ void SimulatedNetwork::connect_stream(SimulatedLoop& loop, std::string address, 
                          connect_stream(loop, std::move(address), deadline, std::move(callback));
                        });
     } else if (listener->second->is_open) {
-      callback(establish_connection(loop, listener->second), "");
+      callback(establish_connection(loop, listener->second), {});
     } else {
-      callback(nullptr, "Connection refused");
+      callback(nullptr, {"Connection refused", ErrorCause::kConnectionRefused});
     }
   });
 }

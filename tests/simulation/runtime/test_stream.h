@@ -18,8 +18,8 @@ class TestStream : private StreamObserver {
   TestStream(Simulator& simulator, SimulatedProcess& process, const std::string& address) {
     EventLoop& loop = process.get_loop(0);
     loop.get_network().connect_stream(
-        address, 1s, [&](std::unique_ptr<Stream> stream, const std::string& error) {
-          TESSERA_CHECK(stream != nullptr, "could not connect to {}: {}", address, error);
+        address, 1s, [&](std::unique_ptr<Stream> stream, const ConnectionError& error) {
+          TESSERA_CHECK(stream != nullptr, "could not connect to {}: {}", address, error.message);
           stream_ = std::move(stream);
           stream_->attach_to_loop(loop, *this);
         });

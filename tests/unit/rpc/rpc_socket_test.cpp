@@ -83,6 +83,7 @@ TEST(RpcSocket, ReportsBusyPortAndRefusedConnection) {
   runtime->run_loops();
   ASSERT_EQ(result.status, RpcStatus::kNotDelivered);
   EXPECT_THAT(result.error->message, testing::HasSubstr("Connection refused"));
+  EXPECT_EQ(result.error->cause, ErrorCause::kConnectionRefused);
 }
 
 // Returns the status of a call whose handler repeats `step` for longer than kRpcReceiveTimeout.

@@ -99,8 +99,8 @@ class DriverTest : public testing::Test {
     accept_request(shard_id);
     ASSERT_EQ(poll_outcome(write), "ok");
   }
-  Outcome start_undo(SqlState cause = SqlState::kStalePlan) {
-    return start_task(transaction_->try_undo_statement(savepoint_id_, cause));
+  Outcome start_undo(UndoReason reason = UndoReason::kDiscardedAttempt) {
+    return start_task(transaction_->try_undo_statement(savepoint_id_, reason));
   }
   // Shard 1 rejects the plan of a write whose response from shard 0 is outstanding.
   void fail_write_halfway() {
@@ -181,7 +181,7 @@ TEST_F(DriverTest, DeadlockOfASingleShardStatementIsNotRetried) {
   const Outcome write = start_write({0});
   take_call(0).send_error(SqlState::kDeadlockDetected);
   ASSERT_EQ(poll_outcome(write), "40P01");
-  EXPECT_EQ(poll_outcome(start_undo(SqlState::kDeadlockDetected)), "false");
+  EXPECT_EQ(poll_outcome(start_undo(UndoReason::kDeadlock)), "false");
 }
 
 TEST_F(DriverTest, RefusedWriteIsSentAgain) {

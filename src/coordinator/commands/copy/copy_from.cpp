@@ -72,7 +72,7 @@ class ClientRowSource final : public RowSource {
   Task<bool> read_rows(RowBatch& batch) override {
     if (failure_) {
       SqlError error = failure_->error;
-      attach_row_ordinal(error, failure_->ordinal);
+      error.row_ordinal = failure_->ordinal;
       throw error;
     }
     // The executor has now sent or charged the rows of the previous call.
@@ -276,8 +276,8 @@ Task<uint64_t> copy_from_client(SessionContext& session, const ast::CopyStatemen
   try {
     co_return co_await insert_copy_rows(session, statement, copy, input);
   } catch (SqlError& error) {
-    if (const std::optional<int64_t> ordinal = find_row_ordinal(error)) {
-      error.context = input.describe_row(*ordinal);
+    if (error.row_ordinal) {
+      error.context = input.describe_row(*error.row_ordinal);
     } else if (error.context.empty() && error.sqlstate != SqlState::kForeignKeyViolation) {
       error.context = "COPY " + copy.relation->name;
     }

@@ -1,7 +1,5 @@
 #include "coordinator/commands/ddl/enums.h"
 
-#include <re2/re2.h>
-
 #include <numeric>
 
 #include "coordinator/commands/ddl/alter_table.h"
@@ -151,12 +149,8 @@ Task<> drop_enum_expressions(SessionContext& session, DescriptorPtr table,
 }  // namespace
 
 Task<> reject_enum_call(SessionCatalog& catalog, const SqlError& failure) {
-  static const RE2 kUnaryCallMessage(R"(function ([^(]+)\([^,]+\) does not exist)");
-  ast::TableName name;
-  if (failure.sqlstate != SqlState::kUndefinedFunction ||
-      !RE2::FullMatch(failure.message, kUnaryCallMessage, &name.name)) {
-    co_return;
-  }
+  if (failure.cause != ErrorCause::kUndefinedUnaryFunction) co_return;
+  const ast::TableName name{.name = failure.cause_data};
   if (!co_await catalog.find_type(name)) co_return;
   SqlError error(SqlState::kFeatureNotSupported,
                  R"(a function-style cast to enum "{}" is not supported)", name.name);

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "catalog/table_indexes.h"
-#include "common/window_lock_error.h"
 #include "coordinator/events/foreign_keys/key_definition.h"
 #include "coordinator/events/foreign_keys/key_statements.h"
 #include "coordinator/schema/access_control/query_authorization.h"
@@ -62,7 +61,7 @@ Task<> count_locked_row(SessionTransaction& transaction, std::shared_ptr<const S
   } catch (const SqlError& error) {
     // SKIP LOCKED waits for a speculating transaction. The ordinary check repeats a failed wait.
     if (error.sqlstate != SqlState::kStalePlan && error.sqlstate != SqlState::kDeadlockDetected &&
-        !is_window_lock_error(error))
+        error.cause != ErrorCause::kSpeculativeLock)
       throw;
   }
 }
@@ -294,7 +293,8 @@ Task<> ForeignKeyEnforcer::try_concurrent_checks() {
   co_await tasks.wait_for_tasks();
   if (found_count == checks.size()) {
     for (; change_count > 0; --change_count) queued_changes_.pop_front();
-  } else if (!co_await distributed.try_undo_statement(savepoint_id, SqlState::kStalePlan)) {
+  } else if (!co_await distributed.try_undo_statement(savepoint_id,
+                                                      UndoReason::kDiscardedAttempt)) {
     throw SqlError(SqlState::kInternalError, "could not undo {} foreign key checks", checks.size());
   }
 }

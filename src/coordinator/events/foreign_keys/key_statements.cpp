@@ -240,7 +240,8 @@ Task<std::vector<Row>> KeyStatements::run_statement(Kind kind, Form form, Row pa
     for (const DescriptorPtr& relation : plan->relations) {
       session_.loop.descriptor_cache.invalidate_descriptor(relation);
     }
-    if (!co_await transaction.try_undo_statement(savepoint_id, SqlState::kStalePlan)) break;
+    if (!co_await transaction.try_undo_statement(savepoint_id, UndoReason::kDiscardedAttempt))
+      break;
   }
   throw make_changed_table_error(key_);
 }

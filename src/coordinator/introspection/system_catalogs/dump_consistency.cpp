@@ -34,7 +34,8 @@ Task<std::vector<ResultColumn>> resolve_dumped_columns(SessionContext& session,
     }
     throw SqlError(SqlState::kSerializationFailure,
                    R"(could not serialize access: table "{}" was altered after the snapshot)",
-                   table->name);
+                   table->name)
+        .with_cause(ErrorCause::kOutdatedSnapshot);
   }
   std::vector<ResultColumn> columns = compiled.plan->result_columns;
   for (ResultColumn& column : columns) {

@@ -172,7 +172,8 @@ Task<std::shared_ptr<const TransactionCatalog>> SessionSystemCatalog::load_trans
     throw SqlError(
         SqlState::kSerializationFailure,
         R"(could not serialize access: database "{}" was created or renamed after the snapshot)",
-        store.get_database_name());
+        store.get_database_name())
+        .with_cause(ErrorCause::kOutdatedSnapshot);
   }
   catalog->database = *database;
   const std::vector<DescriptorPtr> role_lists =

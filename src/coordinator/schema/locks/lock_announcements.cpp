@@ -142,8 +142,7 @@ Task<> transfer_locks(LoopContext& loop, LockAnnouncement announcement, RpcCalle
 
 // A timeout proves nothing. A refused connection alone could come from a firewall.
 bool has_exited(const CoordinatorLoop& recipient, const SqlError& error) {
-  return !recipient.is_alive &&
-         error.message.ends_with(std::make_error_code(std::errc::connection_refused).message());
+  return !recipient.is_alive && error.cause == ErrorCause::kConnectionRefused;
 }
 
 // Sends one announcement to the loops that have yet to acknowledge it.

@@ -97,7 +97,7 @@ class GroupRun {
                                 std::move_iterator(members_.end()));
     }
     members_.clear();
-    if (!co_await transaction_.try_undo_statement(*savepoint_id, SqlState::kStalePlan)) {
+    if (!co_await transaction_.try_undo_statement(*savepoint_id, UndoReason::kDiscardedAttempt)) {
       throw SqlError(SqlState::kSerializationFailure,
                      "could not undo the statements of a pipeline");
     }

@@ -154,7 +154,7 @@ class RoutedInsertOperator final : public Operator {
         if (must_write_entries()) co_await write_global_entries(context_);
         // An error without an ordinal follows all rows, and record_error throws it.
         if (input_error_ && streams_.empty() &&
-            (!first_error_.has_error() || find_row_ordinal(*input_error_)))
+            (!first_error_.has_error() || input_error_->row_ordinal))
           first_error_.record_error(*input_error_);
         first_error_.throw_if_failed();
       }

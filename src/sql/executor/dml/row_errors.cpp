@@ -6,7 +6,6 @@
 namespace tessera {
 namespace {
 
-constexpr std::string_view kContextPrefix = "input row ";
 constexpr uint64_t kMaxGroupDistance = (uint64_t{1} << (62 - kRowPositionBitCount)) - 1;
 
 class ErrorCollectingStream final : public ShardStream {
@@ -36,22 +35,13 @@ int64_t make_row_ordinal(uint64_t position, uint64_t group_position) {
   return static_cast<int64_t>(distance << kRowPositionBitCount | position);
 }
 
-void attach_row_ordinal(SqlError& error, int64_t ordinal) {
-  error.context = fmt::format("{}{}", kContextPrefix, ordinal);
-}
-
-std::optional<int64_t> find_row_ordinal(const SqlError& error) {
-  if (!error.context.starts_with(kContextPrefix)) return std::nullopt;
-  return std::stoll(error.context.substr(kContextPrefix.size()));
-}
-
 bool is_caused_by_row(const SqlError& error) {
   const std::string code = format_sqlstate(error.sqlstate);
   return code.starts_with("22") || code.starts_with("23") || code.starts_with("54");
 }
 
 void FirstRowError::record_error(SqlError error) {
-  const std::optional<int64_t> ordinal = find_row_ordinal(error);
+  const std::optional<int64_t> ordinal = error.row_ordinal;
   if (!ordinal || !is_caused_by_row(error)) throw error;
   const Rank rank{get_group_position(*ordinal), error.sqlstate == SqlState::kUniqueViolation,
                   get_row_position(*ordinal)};

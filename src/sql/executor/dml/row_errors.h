@@ -8,7 +8,7 @@
 #include "sql/executor/shard_dispatcher.h"
 
 // Shards insert their rows concurrently, but the client must get the error that PostgreSQL meets
-// first. So each inserted row has an *ordinal*, and its error carries that as its context.
+// first. So each inserted row has an *ordinal*, and its error has SqlError::row_ordinal.
 //
 // An ordinal consists of the row's position in the input, and its distance from the first row of
 // its *group*. PostgreSQL checks the unique keys of a group after everything else in that group. In
@@ -26,8 +26,6 @@ inline uint64_t get_group_position(int64_t ordinal) {
   return get_row_position(ordinal) - (ordinal >> kRowPositionBitCount);
 }
 
-void attach_row_ordinal(SqlError& error, int64_t ordinal);
-std::optional<int64_t> find_row_ordinal(const SqlError& error);
 // False for errors such as a deadlock or a timeout, which can also arise while a row is written.
 bool is_caused_by_row(const SqlError& error);
 

@@ -77,7 +77,7 @@ class InsertOperator final : public Operator {
             co_await index_writer_.insert_entries(shard_id_, key_, row_, ordinal_);
         }
       } catch (SqlError& error) {
-        attach_row_ordinal(error, ordinal_);
+        error.row_ordinal = ordinal_;
         first_error_.record_error(std::move(error));
         continue;
       }

@@ -101,7 +101,7 @@ class GlobalEntriesOperator final : public Operator {
   [[nodiscard]] SqlError make_violation_error(const GlobalEntryOperation& operation) const {
     SqlError error = make_unique_violation_error(*node_.relation, node_.index, operation.values,
                                                  context_.functions);
-    if (operation.ordinal >= 0) attach_row_ordinal(error, operation.ordinal);
+    if (operation.ordinal >= 0) error.row_ordinal = operation.ordinal;
     return error;
   }
 

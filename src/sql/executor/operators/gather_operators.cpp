@@ -6,7 +6,6 @@
 #include <limits>
 #include <utility>
 
-#include "common/window_lock_error.h"
 #include "sql/executor/computation_step.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/operators/batch_sizer.h"
@@ -107,7 +106,9 @@ class GatherOperator final : public Operator {
         decoder_.decode_rows(rows, std::numeric_limits<size_t>::max());
       }
     } catch (const SqlError& error) {
-      if (error.sqlstate != SqlState::kLockNotAvailable && !is_window_lock_error(error)) throw;
+      if (error.sqlstate != SqlState::kLockNotAvailable &&
+          error.cause != ErrorCause::kSpeculativeLock)
+        throw;
       // A commit is in doubt. Only the locking request has the wait policy and lock_timeout.
       co_return shards;
     }

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "common/check.h"
-#include "common/window_lock_error.h"
+#include "common/speculative_lock_error.h"
 #include "transaction/participant/early_release/provisional_versions.h"
 #include "transaction/participant/spill/spill_loader.h"
 
@@ -217,7 +217,9 @@ Task<bool> Locker::acquire_lock(const RequestTarget& target, Lock& lock, const R
   } catch (SqlError& error) {
     if (error.sqlstate == SqlState::kShardDraining) {
       const Duration duration = context_.environment.loop.get_time() - waiter.start_time;
-      error.detail = encode_interrupted_wait(shard_id, awaited_row_id, prior_duration + duration);
+      error.cause = ErrorCause::kInterruptedLockWait;
+      error.cause_data =
+          encode_interrupted_wait(shard_id, awaited_row_id, prior_duration + duration);
     }
     throw;
   }
@@ -273,7 +275,7 @@ Task<> Locker::wait_for_lock(const RequestTarget& target, LockWaiter& waiter,
       throw SqlError(SqlState::kLockNotAvailable, "canceling statement due to lock timeout");
     }
     if (now >= window_wait_deadline_) {
-      throw make_window_lock_error();
+      throw make_speculative_lock_error();
     }
     if (now >= probe_time) {
       deadlock_detector_.start_probe(waiter);
@@ -323,7 +325,7 @@ Task<> Locker::wait_for_transaction_lock(const RequestTarget& target, ShardTrans
 
 Task<bool> Locker::wait_for_spilled_locks(const RequestTarget& target, RowIdView row_id,
                                           LockPolicy policy) {
-  const TimePoint window_deadline = context_.environment.loop.get_time() + kMaxWindowWait;
+  const TimePoint window_deadline = context_.environment.loop.get_time() + kMaxSpeculativeLockWait;
   TransactionId blocker_id = 0;
   uint64_t wait_id = 0;
   while (true) {
@@ -344,7 +346,8 @@ Task<bool> Locker::wait_for_spilled_locks(const RequestTarget& target, RowIdView
       continue;
     }
     if (policy.wait_policy != LockWaitPolicy::kWait && conflict->is_window_lock) {
-      if (context_.environment.loop.get_time() >= window_deadline) throw make_window_lock_error();
+      if (context_.environment.loop.get_time() >= window_deadline)
+        throw make_speculative_lock_error();
       co_await context_.wait_for_transaction(target, *conflict->owner, window_deadline);
       continue;
     }
@@ -395,7 +398,7 @@ Task<RowEntry*> Locker::acquire_row_lock(const RequestTarget& target, RelationId
   const absl::Cleanup clear_deadline = [this] { window_wait_deadline_ = TimePoint::max(); };
   if (policy.wait_policy != LockWaitPolicy::kWait && is_locked_in_window(row->second)) {
     policy.wait_policy = LockWaitPolicy::kWait;
-    window_wait_deadline_ = context_.environment.loop.get_time() + kMaxWindowWait;
+    window_wait_deadline_ = context_.environment.loop.get_time() + kMaxSpeculativeLockWait;
   }
   // Stronger modes have higher bits.
   if (context_.request.locking().has_speculative_increments() &&

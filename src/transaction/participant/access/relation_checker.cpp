@@ -50,7 +50,8 @@ std::optional<SqlError> RelationChecker::find_version_error(const RequestTarget&
                context_.get_snapshot() < relation.creation_timestamp) {
       error = SqlError(SqlState::kSerializationFailure,
                        "could not serialize access: a table or index was created or rewritten "
-                       "after the snapshot");
+                       "after the snapshot")
+                  .with_cause(ErrorCause::kOutdatedSnapshot);
     }
   };
   check_version(context_.request.relation_id(), context_.request.relation_version());

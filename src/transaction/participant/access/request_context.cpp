@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
-#include "common/window_lock_error.h"
+#include "common/speculative_lock_error.h"
 
 namespace tessera {
 namespace {
@@ -146,7 +146,7 @@ Task<> RequestContext::wait_until_ended(const RequestTarget& target,
       timeout == Duration::zero()
           ? TimePoint::max()
           : environment.loop.get_time() + std::max(timeout, kMinCommitWaitTimeout);
-  const TimePoint window_deadline = environment.loop.get_time() + kMaxWindowWait;
+  const TimePoint window_deadline = environment.loop.get_time() + kMaxSpeculativeLockWait;
   for (const ShardTransactionPointer& transaction : transactions) {
     while (!transaction->commit.has_ended()) {
       // The client of a large transaction can know its outcome long before that is applied.
@@ -157,7 +157,7 @@ Task<> RequestContext::wait_until_ended(const RequestTarget& target,
       }
       // 55P03 would reveal the speculation, as in Locker::acquire_row_lock.
       if (is_nowait_ && transaction->requests.has_window_locks) {
-        if (environment.loop.get_time() >= window_deadline) throw make_window_lock_error();
+        if (environment.loop.get_time() >= window_deadline) throw make_speculative_lock_error();
         co_await wait_for_transaction(target, *transaction, window_deadline);
         continue;
       }
