@@ -7,9 +7,8 @@ The query has no outer `ORDER BY`.
 
 **Cause:** A semi-join outputs its matches in the order of its right input, and can start with the subquery.
 
-**Fix:** None; the bug is open. An attempt output the matched left rows at the end of each pass, and did not start with the
+**Fix:** Joins [keep the order of their left input](../evaluation-order.md) where it has one. An earlier attempt output the matched left rows at the end of each pass, and did not start with the
 subquery if the source had an order. It was undone, because [`LIMIT` waited for the whole pass](semi-join-ignores-limit.md)
-and [`UNION ALL` lost its key lookups](exists-scans-union-all.md). Outputting the matched prefix during the pass would not
-suffice: one unmatched left row delays all later ones.
+and [`UNION ALL` lost its key lookups](exists-scans-union-all.md).
 
-**Tests:** `test_exists_loses_source_order`, an expected failure.
+**Tests:** `test_exists_keeps_source_order`.

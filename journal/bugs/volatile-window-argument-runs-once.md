@@ -13,9 +13,6 @@ projection evaluates the volatile argument.
 
 **Tests:** `test_volatile_window_argument_runs_for_each_use`, tests/sql/cases/volatile_window_arguments.sql.
 
-**Still open:** PostgreSQL evaluates the argument of an aggregate again for each frame whose start has moved
-(`test_volatile_argument_runs_for_each_frame`). A projection cannot do that, because it has one evaluation for each result,
-and the window operator cannot wait for a session function. No other fix was attempted.
-The bug also remains in a window with another stable or volatile operand that runs before the sort
-(`test_volatile_argument_beside_volatile_aggregate`). There, the fix
-[changed the order of calls](window-arguments-change-call-order.md) and was undone.
+**Replaced:** That fix left aggregates over moving frames wrong, and windows with other volatile operands. The window operator
+[now evaluates the arguments itself](../evaluation-order.md) (`test_volatile_argument_runs_for_each_frame`,
+`test_volatile_argument_beside_volatile_aggregate`).

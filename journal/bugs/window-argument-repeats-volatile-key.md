@@ -7,7 +7,7 @@ A second equal output gets its own value too, and two shared keys run in key ord
 
 **Cause:** `compute_volatile_window_keys` shares a key only with equal keys and the first equal output.
 
-**Fix:** None; the bug is open, and no fix was attempted. It needs the replacement of equal subexpressions in all
-arguments and outputs.
+**Fix:** One projection computes the distinct volatile keys, and their columns replace all equal subexpressions
+([evaluation-order](../evaluation-order.md)).
 
-**Tests:** `test_window_argument_shares_volatile_key`, an expected failure.
+**Tests:** `test_window_argument_shares_volatile_key`.

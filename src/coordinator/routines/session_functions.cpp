@@ -393,6 +393,13 @@ Task<Value> call_catalog_function(Call call) {
   co_return result;
 }
 
+StateAccess get_builtin_state_access(std::string_view name) {
+  if (name == "currval" || name == "lastval") return StateAccess::kReadsSequence;
+  if (name == "nextval") return StateAccess::kAdvancesSequence;
+  if (name == "setval") return StateAccess::kSetsSequence;
+  return name == "set_config" ? StateAccess::kChangesSetting : StateAccess::kNone;
+}
+
 // SessionFunction::id is an index in both vectors.
 class FunctionTable {
  public:
@@ -414,6 +421,7 @@ class FunctionTable {
     definition.argument_types = std::move(argument_types);
     definition.result_type = result_type;
     definition.volatility = volatility;
+    definition.state_access = get_builtin_state_access(definition.name);
     definition.id = implementations.size();
     implementations.push_back(implementation);
     return definition;

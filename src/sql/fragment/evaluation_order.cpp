@@ -25,6 +25,11 @@ bool is_returning_buffer(const PlanNode& node) {
   return std::holds_alternative<SortNode>(node.operation) && is_modification(*node.inputs[0]);
 }
 
+// Whether a call of either side can read what the other side changes.
+bool can_exchange_state(const SessionAccesses& left, const SessionAccesses& right) {
+  return left.reads_from(right) || right.reads_from(left);
+}
+
 class EvaluationOrder {
  public:
   explicit EvaluationOrder(StatementPlan& plan) : plan_(plan), cte_readers_(plan.ctes.size()) {}
@@ -88,24 +93,33 @@ class EvaluationOrder {
 
   // `readers` are the calls that PostgreSQL runs between two rows of `node`.
   void mark_tree(PlanNodePtr& node, SessionAccesses readers) {
-    const SessionAccesses& accesses = collect_tree_accesses(*node);
+    const SessionAccesses accesses = collect_tree_accesses(*node);
     changes_settings_ |= accesses.changes_settings();
-    const bool has_dependency = readers.reads_from(accesses) || accesses.reads_from(readers);
+    const bool has_dependency = can_exchange_state(readers, accesses);
     if (has_dependency && is_returning_buffer(*node)) node = std::move(node->inputs[0]);
-    // A modification needs a request for each row, which the mere order of two nextval calls does
-    // not justify. `readers` lacks the calls that have become subqueries, which can read settings.
-    const bool writes_rows =
-        is_modification(*node) || std::holds_alternative<RelocateNode>(node->operation);
-    node->is_row_by_row = has_dependency || has_dependent_conflict_action(*node) ||
-                          (!writes_rows && (accesses.changes_settings() ||
-                                            accesses.shares_written_sequence(readers)));
+    // A modification needs a request for each row, so it stays batched unless a call can observe
+    // the batch.
+    if (is_modification(*node)) {
+      node->is_row_by_row =
+          has_dependency || accesses.changes_tables() || has_dependent_conflict_action(*node);
+    } else if (std::holds_alternative<RelocateNode>(node->operation)) {
+      node->is_row_by_row = has_dependency;
+    } else {
+      node->is_row_by_row = has_dependency || accesses.has_unbatchable_effects() ||
+                            (accesses.has_side_effects() && readers.has_side_effects());
+    }
     if (const auto* scan = std::get_if<CteScanNode>(&node->operation))
       cte_readers_[scan->cte_index].add_accesses(readers);
     if (reads_all_input_first(*node)) readers = {};
     readers.add_accesses(collect_node_accesses(*node));
     if (auto* join = std::get_if<JoinNode>(&node->operation);
-        join != nullptr && join->kind != JoinKind::kFull)
-      join->reads_left_on_demand |= readers.reads_from(collect_tree_accesses(*node->inputs[0]));
+        join != nullptr && join->kind != JoinKind::kFull) {
+      // Reading on demand can cost a lookup for each row. The planner requests it below a LIMIT.
+      const SessionAccesses& left = collect_tree_accesses(*node->inputs[0]);
+      join->reads_left_on_demand |=
+          readers.reads_from(left) ||
+          (readers.has_unbatchable_effects() && left.has_unbatchable_effects());
+    }
     for (size_t index = node->inputs.size(); index-- > 0;) {
       mark_tree(node->inputs[index], readers);
       if (std::holds_alternative<LateralJoinNode>(node->operation))

@@ -5,8 +5,8 @@
 namespace tessera {
 
 // PostgreSQL passes each row through the whole plan before it computes the next one. Sets
-// PlanNode::is_row_by_row where a batch would change the result of a session call, as between a
-// nextval and a currval above it.
+// PlanNode::is_row_by_row on each node whose rows come from a call with side effects. A tree whose
+// only such call is nextval keeps its batches, unless a call above it can observe them.
 void enforce_evaluation_order(StatementPlan& plan);
 
 }  // namespace tessera

@@ -279,6 +279,7 @@ class FragmentDecoder {
     node.condition = find_expression(join.condition());
     node.output_columns.assign(join.output_columns().begin(), join.output_columns().end());
     node.is_lookup = join.is_lookup();
+    node.keeps_left_order = join.keeps_left_order();
     for (const Message::JoinKey& key : join.keys()) {
       node.keys.push_back(
           {.left = get_expression(key.left()), .right = get_expression(key.right())});

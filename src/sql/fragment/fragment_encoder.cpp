@@ -214,6 +214,7 @@ class FragmentEncoder {
     join.set_condition(encode_expression(node.condition));
     join.mutable_output_columns()->Assign(node.output_columns.begin(), node.output_columns.end());
     join.set_is_lookup(node.is_lookup);
+    join.set_keeps_left_order(node.keeps_left_order);
   }
 
   void encode_operation(const FilterNode& node, Message::Operation& operation) {

@@ -48,6 +48,20 @@ std::optional<RelationId> find_nowait_relation(const PlanNode& node) {
   return std::nullopt;
 }
 
+// Whether the operator of `operation` can suspend while it evaluates its member `expression`.
+bool can_await(PlanOperation& operation, const ExpressionPtr& expression) {
+  if (const JoinDefinition* join = find_join(operation)) return &expression == &join->condition;
+  if (const auto* window = std::get_if<WindowNode>(&operation)) {
+    const auto is_part_of = [&](const FrameBound& bound) {
+      return &expression == &bound.offset || &expression == &bound.range_limit;
+    };
+    return !is_part_of(window->frame.start) && !is_part_of(window->frame.end);
+  }
+  return std::holds_alternative<ValuesNode>(operation) ||
+         std::holds_alternative<FilterNode>(operation) ||
+         std::holds_alternative<ProjectNode>(operation);
+}
+
 class PlanFinalizer {
  public:
   explicit PlanFinalizer(StatementPlan& plan) : plan_(plan) {}
@@ -88,17 +102,13 @@ class PlanFinalizer {
     repeats_scans_ |= (join != nullptr && !is_in_fragment) ||
                       std::holds_alternative<RecursiveUnionNode>(operation) ||
                       std::holds_alternative<PagedReadNode>(operation);
-    const bool can_await = std::holds_alternative<ValuesNode>(operation) ||
-                           std::holds_alternative<FilterNode>(operation) ||
-                           std::holds_alternative<ProjectNode>(operation);
     for_each_expression(operation, [&](ExpressionPtr& expression) {
       if (!expression->can_suspend()) return;
       plan_.has_session_calls |= expression->contains_kind(ExpressionKind::kSessionCall);
       has_call_before_scans_ |=
           plan_.scans.empty() && expression->volatility == Volatility::kVolatile;
-      if (is_in_fragment || !(can_await || (join != nullptr && &expression == &join->condition))) {
+      if (is_in_fragment || !can_await(operation, expression))
         expression = hoist_session_calls(expression);
-      }
     });
 
     if (auto* update = std::get_if<UpdateNode>(&operation)) {

@@ -357,7 +357,7 @@ Task<> SessionEvaluation::run_pending_call() {
           ? context_.subplan_runner->run_subplan(pending_node_->index, pending_arguments_)
           : services_.call_function(*pending_node_->session_function, pending_arguments_);
   call_results_.push_back(co_await result);
-  if (!is_setting_change(*pending_node_)) co_return;
+  if (!can_change_settings(*pending_node_)) co_return;
   services_.update_format_context(context_.functions);
   if (context_.subplan_runner != nullptr) co_await context_.subplan_runner->rerun_hoisted_calls();
   context_.sorted_arrays.clear();

@@ -13,6 +13,21 @@
 
 namespace tessera {
 
+// How a session function uses the state through which the calls of one statement can affect each
+// other.
+enum class StateAccess : uint8_t {
+  // It can read any sequence, setting or table, and if it is volatile, change them.
+  kOpaque,
+  // It uses no sequence and changes no setting. If it is stable, it can read settings.
+  kNone,
+  kReadsSequence,
+  // nextval, whose calls for many rows can be batched.
+  kAdvancesSequence,
+  kSetsSequence,
+  // set_config. The first argument is the name of the setting.
+  kChangesSetting,
+};
+
 // A function that needs the session or the cluster, such as pg_sleep. The coordinator defines the
 // instances, which live as long as the process, and runs them in SessionServices::call_function.
 struct SessionFunction : FunctionSignature {
@@ -22,6 +37,7 @@ struct SessionFunction : FunctionSignature {
   bool is_strict = true;
   // kStable or kVolatile.
   Volatility volatility = Volatility::kVolatile;
+  StateAccess state_access = StateAccess::kOpaque;
 };
 
 // The numbers are part of the plan format. Operands that are "comparable" have the same type, or

@@ -149,6 +149,7 @@ void for_each_expression(PlanOperation& operation,
                    for (FrameBound* bound : {&node.frame.start, &node.frame.end}) {
                      visit_all(bound->offset, bound->range_limit);
                    }
+                   for (WindowCall& call : node.calls) visit_all(call.arguments, call.filter);
                  },
                  [](KeyedGatherNode&) {},
                  [](SetOperationNode&) {},

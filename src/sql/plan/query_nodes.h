@@ -54,6 +54,8 @@ struct JoinNode : JoinDefinition {
   // False if the right input must run only once, because another run can have other rows. Planner
   // only.
   bool allows_lookup = true;
+  // The output has the order of the left rows. The unmatched right rows of a full join are last.
+  bool keeps_left_order = false;
 };
 
 struct VariableBinding {
@@ -177,7 +179,8 @@ struct SortKey {
 };
 
 // Appends one column for each of `calls`. The input is sorted by `partition_keys`, then by
-// `order_keys`. In a plan, keys, arguments and filters are all kColumns.
+// `order_keys`. In a plan, the keys are kColumns. An argument or filter is evaluated each time that
+// a result uses it.
 struct WindowNode {
   ExpressionList partition_keys;
   std::vector<SortKey> order_keys;

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <set>
-#include <string>
+#include <cstdint>
 
 #include "sql/plan/expression.h"
 
@@ -15,31 +14,41 @@ inline constexpr uint32_t kTextNameCallIndex = 1;
 bool is_session_call(const Expression& node, std::string_view name);
 bool is_sequence_read(const Expression& node);
 bool is_sequence_write(const Expression& node);
-bool is_setting_change(const Expression& node);
+bool can_change_settings(const Expression& node);
 
-// The sequences and settings that some session calls read and write.
+// The kinds of state that some session calls can read and change. It does not distinguish between
+// sequences or between settings, because the body of a function can use any of them.
 class SessionAccesses {
  public:
   // Adds the calls within `root`, except those in its subqueries.
   void add_calls(const Expression& root);
   void add_accesses(const SessionAccesses& other);
 
-  [[nodiscard]] bool changes_settings() const { return !written_settings_.empty(); }
+  [[nodiscard]] bool has_side_effects() const { return advances_sequences_ || has_other_effects_; }
+  // Whether a call other than nextval has a side effect.
+  [[nodiscard]] bool has_unbatchable_effects() const { return has_other_effects_; }
+  [[nodiscard]] bool changes_settings() const { return (changed_state_ & kSettings) != 0; }
+  [[nodiscard]] bool changes_tables() const { return (changed_state_ & kTables) != 0; }
   // Whether it can change a setting such as TimeZone, on which any expression can depend.
-  [[nodiscard]] bool changes_format() const { return changes_format_; }
+  [[nodiscard]] bool changes_format() const { return (changed_state_ & kFormat) != 0; }
   // Whether a call such as currval or current_setting can return what a call of `writer` has set.
-  [[nodiscard]] bool reads_from(const SessionAccesses& writer) const;
-  // Whether both can advance or set the same sequence.
-  [[nodiscard]] bool shares_written_sequence(const SessionAccesses& other) const;
+  [[nodiscard]] bool reads_from(const SessionAccesses& writer) const {
+    return (read_state_ & writer.changed_state_) != 0;
+  }
 
  private:
-  // Lowercase names without schemas. An empty name stands for any sequence.
-  std::set<std::string> read_sequences_;
-  std::set<std::string> written_sequences_;
-  // Lowercase names of custom settings. An empty name stands for any setting.
-  std::set<std::string> read_settings_;
-  std::set<std::string> written_settings_;
-  bool changes_format_ = false;
+  // The bits of `read_state_` and `changed_state_`.
+  static constexpr uint8_t kSequences = 1;
+  static constexpr uint8_t kSettings = 2;
+  static constexpr uint8_t kFormat = 4;
+  static constexpr uint8_t kTables = 8;
+
+  void add_call(const Expression& call);
+
+  uint8_t read_state_ = 0;
+  uint8_t changed_state_ = 0;
+  bool advances_sequences_ = false;
+  bool has_other_effects_ = false;
 };
 
 }  // namespace tessera

@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "common/sql_error.h"
 namespace tessera {
 namespace {
 
@@ -82,6 +83,29 @@ bool is_movable(const Expression& expression) {
 bool has_row_per_source_row(const BoundSelect& select) {
   return !select.grouping && select.windows.empty() && select.set_returning_calls.empty() &&
          !select.is_distinct && select.distinct_on.empty() && !select.lock_policy;
+}
+
+void guard_filtered_arguments(ExpressionList& arguments, const ExpressionPtr& filter) {
+  if (filter == nullptr) return;
+  for (ExpressionPtr& argument : arguments) {
+    if (argument->children.empty()) continue;
+    if (filter->volatility == Volatility::kVolatile) {
+      throw SqlError(SqlState::kFeatureNotSupported,
+                     "a volatile FILTER is not supported together with grouping sets, a correlated "
+                     "subquery or a session function");
+    }
+    const DataType type = argument->type;
+    argument =
+        make_expression(ExpressionKind::kCase, type, {filter, argument, make_constant({}, type)});
+  }
+}
+
+std::vector<SortKey> list_sort_keys(const BoundSelect& select) {
+  std::vector<SortKey> keys;
+  keys.reserve(select.order_by.size());
+  for (const BoundSortKey& key : select.order_by)
+    keys.push_back({select.outputs[key.output_index], key.is_descending, key.is_nulls_first});
+  return keys;
 }
 
 const Expression* find_plain_column(const Expression& expression) {

@@ -35,6 +35,13 @@ bool is_movable(const Expression& expression);
 // Whether `select` computes one row from each row that passes its WHERE, and locks none.
 bool has_row_per_source_row(const BoundSelect& select);
 
+// Makes the `arguments` of an aggregate NULL for the rows that its `filter`, which can be null,
+// rejects, so that projecting them raises no error there. Throws 0A000 for a volatile `filter`.
+void guard_filtered_arguments(ExpressionList& arguments, const ExpressionPtr& filter);
+
+// Returns the keys of ORDER BY, with the expressions of their outputs.
+std::vector<SortKey> list_sort_keys(const BoundSelect& select);
+
 // Returns the kColumn that `expression` is, except for casts that keep its value, or nullptr.
 const Expression* find_plain_column(const Expression& expression);
 bool is_equality_test(const Expression& condition);

@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include "sql/binder/implication.h"
+#include "sql/binder/index_definition.h"
 #include "sql/planner/restrictions.h"
 
 namespace tessera {
@@ -59,6 +61,22 @@ ScanDirection find_scan_direction(const RelationDescriptor& table, const BoundIn
   });
   if (!is_ordered) return ScanDirection::kNone;
   return is_backward ? ScanDirection::kBackward : ScanDirection::kForward;
+}
+
+bool has_index_for_order(const std::shared_ptr<const RelationDescriptor>& table,
+                         const ExpressionPtr& filter, std::span<const SortKey> keys,
+                         const BindingContext& context) {
+  while (!keys.empty() && has_one_value(filter, *keys[0].expression)) keys = keys.subspan(1);
+  return keys.empty() ||
+         absl::c_any_of(bind_table_indexes(table, context), [&](const BoundIndex& index) {
+           return can_scan_index(index, filter) &&
+                  find_scan_direction(*table, index, filter, keys.first(1)) != ScanDirection::kNone;
+         });
+}
+
+bool can_scan_index(const BoundIndex& index, const ExpressionPtr& filter) {
+  return index.descriptor.state == IndexState::kValid && !index.descriptor.has_outdated_entries &&
+         implies_predicate(filter, index.predicate);
 }
 
 }  // namespace tessera

@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "sql/binder/binding_context.h"
 #include "sql/plan/plan.h"
 
 namespace tessera {
@@ -12,5 +13,14 @@ enum class ScanDirection : uint8_t { kNone, kForward, kBackward };
 // sorted by `keys` within each shard.
 ScanDirection find_scan_direction(const RelationDescriptor& table, const BoundIndex& index,
                                   const ExpressionPtr& filter, std::span<const SortKey> keys);
+
+// Whether a usable index of `table` sorts the rows that pass `filter` by the first of `keys` that
+// has several values. PostgreSQL can then return the first rows without reading the others.
+bool has_index_for_order(const std::shared_ptr<const RelationDescriptor>& table,
+                         const ExpressionPtr& filter, std::span<const SortKey> keys,
+                         const BindingContext& context);
+
+// Whether `index` has an entry for each row that passes `filter`, which can be null.
+bool can_scan_index(const BoundIndex& index, const ExpressionPtr& filter);
 
 }  // namespace tessera

@@ -4,6 +4,7 @@
 
 #include "sql/planner/rewrites.h"
 #include "sql/planner/row_demand.h"
+#include "sql/planner/source_order.h"
 
 namespace tessera {
 namespace {
@@ -142,9 +143,11 @@ void JoinGraph::add_derived_conditions(ExpressionList& conditions) {
   }
 }
 
-bool JoinGraph::is_available(uint32_t column_index) const {
-  return absl::c_any_of(taken_items_,
-                        [&](const BoundFromItem* item) { return item->has_column(column_index); });
+bool JoinGraph::is_available(const Condition& condition) const {
+  return absl::c_all_of(condition.columns, [&](const auto& entry) {
+    return absl::c_any_of(taken_items_,
+                          [&](const BoundFromItem* item) { return item->has_column(entry.first); });
+  });
 }
 
 const BoundFromItem* JoinGraph::find_effectful_item(const PlanningContext& context) const {
@@ -152,6 +155,16 @@ const BoundFromItem* JoinGraph::find_effectful_item(const PlanningContext& conte
     return candidate.kind == JoinKind::kInner && candidate.bindings.empty() &&
            find_nested_join(*candidate.item) == nullptr &&
            has_side_effects(candidate.item->source, context);
+  });
+  return member == members_.end() ? nullptr : member->item;
+}
+
+const BoundFromItem* JoinGraph::find_ordered_item(const PlanningContext& context) const {
+  const auto member = absl::c_find_if(members_, [&](const Member& candidate) {
+    if (candidate.kind != JoinKind::kInner || !candidate.required_columns.empty()) return false;
+    const SourceOrder order = derive_source_order(candidate.item->source, context);
+    return order == SourceOrder::kSorted ||
+           (order == SourceOrder::kGenerated && &candidate == members_.data());
   });
   return member == members_.end() ? nullptr : member->item;
 }
@@ -184,9 +197,14 @@ ExpressionList JoinGraph::take_item_conditions(const BoundFromItem& item) {
 
 ExpressionList JoinGraph::take_available_conditions() {
   return take_conditions([&](const Condition& condition) {
-    return is_movable(*condition.expression) &&
-           absl::c_all_of(condition.columns,
-                          [&](const auto& entry) { return is_available(entry.first); });
+    return is_movable(*condition.expression) && is_available(condition);
+  });
+}
+
+ExpressionList JoinGraph::take_effectful_conditions() {
+  return take_conditions([&](const Condition& condition) {
+    return has_effectful_call(condition.expression) && !condition.columns.empty() &&
+           is_available(condition);
   });
 }
 

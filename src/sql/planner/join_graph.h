@@ -40,12 +40,18 @@ class JoinGraph {
   [[nodiscard]] const std::vector<Condition>& get_conditions() const { return conditions_; }
   // Returns the first member that has side effects and needs no other, or null.
   [[nodiscard]] const BoundFromItem* find_effectful_item(const PlanningContext& context) const;
+  // Returns the member whose order the result should have, or null. That is the first member if it
+  // has an order, and otherwise the first sorted member that needs no other.
+  [[nodiscard]] const BoundFromItem* find_ordered_item(const PlanningContext& context) const;
+
   Member take_member(const BoundFromItem* item);
   void add_conditions(ExpressionList conditions);
   // Removes the movable conditions whose columns are all in `item`.
   ExpressionList take_item_conditions(const BoundFromItem& item);
   // Removes the movable conditions over the members taken so far.
   ExpressionList take_available_conditions();
+  // Removes the conditions with side effects that have columns, all in the members taken so far.
+  ExpressionList take_effectful_conditions();
   ExpressionList take_remaining_conditions();
   // Adds the columns that the remaining members and conditions use.
   void collect_used_columns(ColumnSet& columns) const;
@@ -55,7 +61,8 @@ class JoinGraph {
   void add_member(JoinKind kind, BoundFromItem& item, ExpressionList conditions);
   void add_derived_conditions(ExpressionList& conditions);
   ExpressionList take_conditions(absl::FunctionRef<bool(const Condition&)> predicate);
-  [[nodiscard]] bool is_available(uint32_t column_index) const;
+  // Whether the members taken so far have all columns of `condition`.
+  [[nodiscard]] bool is_available(const Condition& condition) const;
 
   std::vector<Member> members_;
   std::vector<Condition> conditions_;

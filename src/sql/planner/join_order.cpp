@@ -10,6 +10,7 @@
 #include "sql/planner/costs.h"
 #include "sql/planner/disjunctions.h"
 #include "sql/planner/query_estimates.h"
+#include "sql/planner/row_demand.h"
 #include "sql/planner/scan_methods.h"
 
 namespace tessera {
@@ -99,6 +100,7 @@ class JoinOrderSearch {
     clause_.row_count = max_row_count_;
     for (const JoinGraph::Condition& condition : graph.get_conditions()) add_condition(condition);
     for (Relation& relation : relations_) add_own_conditions(relation);
+    if (context.session_accesses.has_side_effects()) require_effectful_members(context);
   }
 
   JoinOrder choose_order() {
@@ -135,6 +137,17 @@ class JoinOrderSearch {
     ColumnSet columns;
     collect_columns(expression, columns);
     return find_members(columns);
+  }
+
+  // A left join must not multiply the calls of a LATERAL item that precedes it in the text.
+  void require_effectful_members(const PlanningContext& context) {
+    MemberSet effectful_members;
+    for (size_t index = 0; index < relations_.size(); ++index) {
+      const JoinGraph::Member& member = *relations_[index].member;
+      if (member.kind == JoinKind::kLeft) relations_[index].required_members |= effectful_members;
+      effectful_members[index] =
+          !member.bindings.empty() && has_side_effects(member.item->source, context);
+    }
   }
 
   void add_filters(Relation& relation, const JoinGraph& graph) {
@@ -418,7 +431,10 @@ JoinOrder choose_join_order(const JoinGraph& graph, const JoinGoal& goal,
   if (members.size() > 1 && members.size() <= kMaxMemberCount)
     return JoinOrderSearch(graph, goal, context).choose_order();
   JoinOrder order;
-  for (const JoinGraph::Member& member : members) order.steps.push_back({member.item});
+  for (const JoinGraph::Member& member : members) {
+    order.steps.insert(member.item == goal.first_item ? order.steps.begin() : order.steps.end(),
+                       JoinStep{member.item});
+  }
   return order;
 }
 

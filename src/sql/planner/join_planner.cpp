@@ -12,6 +12,7 @@
 #include "sql/planner/rewrite_safety.h"
 #include "sql/planner/row_demand.h"
 #include "sql/planner/select_planner.h"
+#include "sql/planner/source_order.h"
 
 namespace tessera {
 namespace {
@@ -26,6 +27,8 @@ struct JoinedRows {
   Pipeline pipeline;
   std::vector<uint32_t> columns;
   bool is_read_on_demand = false;
+  // The rows have an order that the later joins must keep.
+  bool is_ordered = false;
 };
 
 ExpressionPtr map_columns(const ExpressionPtr& expression, const std::vector<uint32_t>& columns) {
@@ -142,9 +145,14 @@ bool has_one_row(const PlanNode& node) {
 // In all methods, `used_columns` are those that the result must have if its items have them.
 class JoinPlanner {
  public:
-  // With `keeps_lateral_order`, a LATERAL item keeps the order of the rows that it is joined to.
-  JoinPlanner(PlanningContext& context, RowDemand demand, bool keeps_lateral_order = false)
-      : context_(context), demand_(demand), keeps_lateral_order_(keeps_lateral_order) {}
+  // With `keeps_source_order`, the joins keep the order of a sorted subquery or a function. With
+  // `keeps_lateral_order`, a LATERAL item keeps any order of the rows that it is joined to.
+  JoinPlanner(PlanningContext& context, RowDemand demand, bool keeps_source_order = false,
+              bool keeps_lateral_order = false)
+      : context_(context),
+        demand_(demand),
+        keeps_source_order_(keeps_source_order),
+        keeps_lateral_order_(keeps_lateral_order) {}
 
   // Clears `goal.order` if the result has that order.
   Pipeline plan_source(BoundSource source, const ExpressionPtr& condition,
@@ -163,25 +171,33 @@ class JoinPlanner {
     // The conditions of the other items must see the result of a set_config.
     if (is_on_demand || context_.session_accesses.changes_settings())
       goal.first_item = graph.find_effectful_item(context_);
+    const bool has_effectful_item = goal.first_item != nullptr;
+    if (!has_effectful_item && keeps_source_order_)
+      goal.first_item = graph.find_ordered_item(context_);
     const JoinOrder order = choose_join_order(graph, goal, context_);
     JoinedRows rows = order.ordered_row_count > 0 ? plan_in_order(graph, order, goal, used_columns)
-                      : goal.first_item != nullptr && is_on_demand
+                      : has_effectful_item && is_on_demand
                           ? plan_on_demand(graph, order, used_columns)
-                          : plan_graph(graph, order, used_columns);
+                          : plan_graph(graph, order, used_columns,
+                                       goal.first_item != nullptr ? demand_ : RowDemand::kAllRows);
     if (order.ordered_row_count > 0) goal.order = {};
     for (ExpressionPtr* use : uses) *use = map_columns(*use, rows.columns);
     return std::move(rows.pipeline);
   }
 
  private:
+  // With `is_ordered`, the result has the order of `root`.
   JoinedRows plan_tree(BoundFromItem& root, ExpressionList conditions,
-                       const ColumnSet& used_columns) {
+                       const ColumnSet& used_columns, bool is_ordered = false) {
     JoinGraph graph(root, std::move(conditions), next_column_, context_);
-    return plan_graph(graph, choose_join_order(graph, {}, context_), used_columns);
+    const JoinGoal goal{.first_item = is_ordered ? graph.find_ordered_item(context_) : nullptr};
+    return plan_graph(graph, choose_join_order(graph, goal, context_), used_columns,
+                      RowDemand::kAllRows);
   }
 
-  JoinedRows plan_graph(JoinGraph& graph, const JoinOrder& order, const ColumnSet& used_columns) {
-    JoinedRows rows = plan_first_member(graph, order, used_columns, RowDemand::kAllRows);
+  JoinedRows plan_graph(JoinGraph& graph, const JoinOrder& order, const ColumnSet& used_columns,
+                        RowDemand demand) {
+    JoinedRows rows = plan_first_member(graph, order, used_columns, demand);
     return join_remaining_members(graph, order, std::move(rows), used_columns);
   }
 
@@ -194,7 +210,20 @@ class JoinPlanner {
     return join_remaining_members(graph, order, std::move(rows), used_columns);
   }
 
+  // Must precede the planning of `item`, which moves its source.
+  [[nodiscard]] SourceOrder derive_kept_order(const BoundFromItem& item) const {
+    return keeps_source_order_ ? derive_source_order(item.source, context_) : SourceOrder::kNone;
+  }
+
   JoinedRows plan_first_member(JoinGraph& graph, const JoinOrder& order,
+                               const ColumnSet& used_columns, RowDemand demand) {
+    const bool is_ordered = derive_kept_order(*order.steps[0].item) != SourceOrder::kNone;
+    JoinedRows rows = read_first_member(graph, order, used_columns, demand);
+    rows.is_ordered = is_ordered;
+    return rows;
+  }
+
+  JoinedRows read_first_member(JoinGraph& graph, const JoinOrder& order,
                                const ColumnSet& used_columns, RowDemand demand) {
     JoinGraph::Member member = graph.take_member(order.steps[0].item);
     BoundFromItem& item = *member.item;
@@ -221,14 +250,33 @@ class JoinPlanner {
   JoinedRows join_remaining_members(JoinGraph& graph, const JoinOrder& order, JoinedRows rows,
                                     const ColumnSet& used_columns) {
     for (const JoinStep& step : std::span(order.steps).subspan(1)) {
+      apply_effectful_conditions(graph, rows);
       JoinGraph::Member member = graph.take_member(step.item);
+      // An aggregate can rely on the order of the member's rows within each left row.
+      const SourceOrder member_order = derive_kept_order(*member.item);
+      const bool adds_order = member_order == SourceOrder::kSorted ||
+                              (member_order == SourceOrder::kGenerated && !member.bindings.empty());
       if (member.kind == JoinKind::kInner) member.conditions = graph.take_available_conditions();
       rows = join_member(std::move(rows), std::move(member), step, order.clause,
                          list_later_columns(graph, used_columns));
+      rows.is_ordered |= adds_order;
       filter_rows(graph.take_available_conditions(), rows);
     }
     filter_rows(graph.take_remaining_conditions(), rows);
     return rows;
+  }
+
+  // PostgreSQL evaluates a condition before the left joins whose columns it does not use, so they
+  // must not multiply its calls.
+  void apply_effectful_conditions(JoinGraph& graph, JoinedRows& rows) const {
+    if (!absl::c_all_of(graph.get_members(), [](const JoinGraph::Member& member) {
+          return member.kind == JoinKind::kLeft;
+        })) {
+      return;
+    }
+    ExpressionList conditions = graph.take_effectful_conditions();
+    rows.is_read_on_demand |= !conditions.empty() && demand_ != RowDemand::kAllRows;
+    filter_rows(std::move(conditions), rows);
   }
 
   // Reads the first member in the order of `goal`. A join does not keep the order of its rows, so
@@ -282,7 +330,7 @@ class JoinPlanner {
     ExpressionList conditions;
     append_conjuncts(join.condition, conditions);
     const ColumnSet input_columns = add_columns(used_columns, conditions);
-    JoinedRows left = plan_tree(join.left, {}, input_columns);
+    JoinedRows left = plan_tree(join.left, {}, input_columns, keeps_source_order_);
     JoinedRows right = plan_tree(join.right, {}, input_columns);
     JoinNode node;
     node.kind = JoinKind::kFull;
@@ -381,7 +429,7 @@ class JoinPlanner {
     inputs.push_back(std::move(left.pipeline));
     inputs.push_back(std::move(right.pipeline));
     return {Pipeline(std::move(lateral), std::move(inputs)), std::move(columns),
-            left.is_read_on_demand || is_on_demand};
+            left.is_read_on_demand || is_on_demand, left.is_ordered};
   }
 
   static JoinedRows finish_join(JoinNode node, JoinedRows left, JoinedRows right,
@@ -390,15 +438,17 @@ class JoinPlanner {
       key.left = map_columns(key.left, left.columns);
       key.right = map_columns(key.right, right.columns);
     }
+    node.keeps_left_order = left.is_ordered;
     auto columns = define_pairs(node, left, right, std::move(conditions), used_columns);
     return {
         Pipeline::join_rows(std::move(node), std::move(left.pipeline), std::move(right.pipeline)),
-        std::move(columns), left.is_read_on_demand};
+        std::move(columns), left.is_read_on_demand, left.is_ordered};
   }
 
   uint32_t next_column_ = 0;
   PlanningContext& context_;
   RowDemand demand_;
+  bool keeps_source_order_;
   bool keeps_lateral_order_;
 };
 
@@ -414,7 +464,9 @@ Pipeline plan_joins(BoundSource source, const ExpressionPtr& condition, const Ex
 Pipeline plan_query_joins(BoundSelect& select, const ExpressionUses& uses, PlanningContext& context,
                           RowDemand demand) {
   const RowDemand source_demand = derive_source_demand(select, demand);
-  const std::vector<SortKey> order = list_limited_order(select);
+  // Joining chunks of sorted rows would make the calls depend on the sizes of the chunks.
+  const std::vector<SortKey> order =
+      has_calls_before_sort(select, context) ? std::vector<SortKey>() : list_limited_order(select);
   JoinGoal goal{
       .order = order,
       .row_limit = order.empty() ? 0 : count_limited_rows(select.limit, select.offset),
@@ -426,7 +478,7 @@ Pipeline plan_query_joins(BoundSelect& select, const ExpressionUses& uses, Plann
     first_source = &(*join)->left.source;
   const bool keeps_lateral_order = !can_reorder_rows(select, *first_source, context);
   Pipeline pipeline =
-      JoinPlanner(context, source_demand, keeps_lateral_order)
+      JoinPlanner(context, source_demand, depends_on_source_order(select), keeps_lateral_order)
           .plan_source(std::move(select.source), std::exchange(select.where, nullptr), uses, goal);
   if (goal.order.size() < order.size()) select.order_by.clear();
   return pipeline;

@@ -20,6 +20,7 @@
 #include "sql/planner/rewrites.h"
 #include "sql/planner/row_demand.h"
 #include "sql/planner/select_planner.h"
+#include "sql/planner/source_order.h"
 #include "types/record_type_scope.h"
 
 namespace tessera {
@@ -266,6 +267,7 @@ std::shared_ptr<const StatementPlan> plan_bound_statement(
     context.cte_uses[index].has_side_effects =
         select != nullptr && has_side_effects(*select, context);
     context.cte_uses[index].is_unordered = select != nullptr && is_unordered(*select, context);
+    if (select != nullptr) context.cte_uses[index].order = derive_source_order(*select, context);
   }
   context.is_decorrelated.resize(context.subqueries.size());
   context.has_correlated_cte = std::ranges::any_of(context.ctes, &BoundCte::is_correlated);

@@ -16,10 +16,20 @@ enum class RowDemand : uint8_t {
   kFewRows,
 };
 
+// The order that the rows of a source have without an ORDER BY of their reader (source_order.h).
+enum class SourceOrder : uint8_t {
+  kNone,
+  // That in which a function, a VALUES list or a recursion produces them.
+  kGenerated,
+  // That of ORDER BY or WITH ORDINALITY.
+  kSorted,
+};
+
 // What the readers of a WITH query, which are planned before it, need to know and to tell.
 struct CteUse {
   bool has_side_effects = false;
   bool is_unordered = false;
+  SourceOrder order = SourceOrder::kNone;
   RowDemand demand = RowDemand::kAllRows;
   // Empty for a modification.
   std::optional<RowEstimate> rows;

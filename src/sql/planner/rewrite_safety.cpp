@@ -44,12 +44,6 @@ bool is_unordered_source(const BoundSource& source, const PlanningContext& conte
       source);
 }
 
-bool ignores_input_order(const AggregateCall& call) {
-  constexpr std::string_view kNames[] = {"count", "sum",      "avg",    "min",
-                                         "max",   "bool_and", "bool_or"};
-  return absl::c_linear_search(kNames, call.function->name);
-}
-
 // Whether it is irrelevant which of several equal values of `expression` an operator keeps.
 bool has_identical_ties(const ExpressionPtr& expression) {
   const DataType type = expression->type;
@@ -91,6 +85,12 @@ bool is_order_independent(const PlanOperation& operation) {
 }
 
 }  // namespace
+
+bool ignores_input_order(const AggregateCall& call) {
+  constexpr std::string_view kNames[] = {"count", "sum",      "avg",    "min",
+                                         "max",   "bool_and", "bool_or"};
+  return absl::c_linear_search(kNames, call.function->name);
+}
 
 bool has_unique_representation(TypeId type) {
   const ValueKind kind = get_value_kind(type);

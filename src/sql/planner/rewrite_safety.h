@@ -18,6 +18,9 @@ bool is_unordered(const BoundSelect& select, const PlanningContext& context);
 bool can_reorder_rows(const BoundSelect& select, const BoundSource& source,
                       const PlanningContext& context);
 
+// Whether applications expect the same result of `call` for every order of its input rows.
+bool ignores_input_order(const AggregateCall& call);
+
 // Whether all runs of the tree `node` have the same rows, although the shards respond in any order.
 bool has_repeatable_rows(const PlanNode& node, const PlanningContext& context);
 

@@ -201,12 +201,16 @@ bool can_copy(const ExpressionPtr& output) {
          output->node_count <= kMaxMergedOutputNodeCount;
 }
 
+void inline_cte(BoundSource& source, PlanningContext& context) {
+  const auto* scan = std::get_if<CteScanNode>(&source);
+  if (scan == nullptr) return;
+  BoundCte& cte = context.ctes[scan->cte_index];
+  if (cte.is_materialized || cte.reference_count > 1) return;
+  source = std::make_unique<BoundSelect>(std::get<BoundSelect>(std::move(cte.command)));
+}
+
 void merge_simple_subqueries(BoundSelect& select, PlanningContext& context) {
-  if (const auto* scan = std::get_if<CteScanNode>(&select.source)) {
-    BoundCte& cte = context.ctes[scan->cte_index];
-    if (cte.is_materialized || cte.reference_count > 1) return;
-    select.source = std::make_unique<BoundSelect>(std::get<BoundSelect>(std::move(cte.command)));
-  }
+  inline_cte(select.source, context);
   auto* source = std::get_if<std::unique_ptr<BoundSelect>>(&select.source);
   if (source == nullptr) return;
   merge_simple_subqueries(**source, context);

@@ -12,6 +12,9 @@ bool only_filters_and_projects(const BoundSelect& select);
 // Whether each use of a subquery's `output` can evaluate a copy of it.
 bool can_copy(const ExpressionPtr& output);
 
+// If `source` reads a WITH query that needs no materialization, replaces it with that query.
+void inline_cte(BoundSource& source, PlanningContext& context);
+
 // Merges subqueries in FROM that only filter and project into `select`, so that its conditions
 // reach the scan. A WITH query that needs no materialization becomes such a subquery.
 void merge_simple_subqueries(BoundSelect& select, PlanningContext& context);

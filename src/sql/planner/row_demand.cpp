@@ -9,16 +9,32 @@
 namespace tessera {
 namespace {
 
-bool has_effectful_call(const ExpressionPtr& expression) {
-  return expression && expression->volatility == Volatility::kVolatile && expression->can_suspend();
+bool has_effectful_operand(const WindowNode& window) {
+  return absl::c_any_of(window.calls, [](const WindowCall& call) {
+    return has_effectful_call(call.filter) || absl::c_any_of(call.arguments, has_effectful_call);
+  });
 }
 
 }  // namespace
 
+bool has_effectful_call(const ExpressionPtr& expression) {
+  return expression && expression->volatility == Volatility::kVolatile && expression->can_suspend();
+}
+
 bool has_side_effects(const BoundSelect& select, const PlanningContext& context) {
+  const auto has_effectful_argument = [](const FunctionScanNode& call) {
+    return absl::c_any_of(call.arguments, has_effectful_call);
+  };
   return select.lock_policy || has_effectful_call(select.where) ||
-         absl::c_any_of(select.outputs, has_effectful_call) ||
+         has_effectful_call(select.having) || absl::c_any_of(select.outputs, has_effectful_call) ||
+         absl::c_any_of(select.windows, has_effectful_operand) ||
+         absl::c_any_of(select.set_returning_calls, has_effectful_argument) ||
          has_side_effects(select.source, context);
+}
+
+bool has_calls_before_sort(const BoundSelect& select, const PlanningContext& context) {
+  return context.session_accesses.has_side_effects() &&
+         (has_effectful_call(select.where) || has_side_effects(select.source, context));
 }
 
 uint64_t derive_max_row_count(const BoundSelect& select) {
@@ -49,7 +65,8 @@ bool has_side_effects(const BoundSource& source, const PlanningContext& context)
       Overloaded{
           [&](const std::unique_ptr<BoundSelect>& select) { return test_select(*select); },
           [&](const std::unique_ptr<BoundJoin>& join) {
-            return has_side_effects(join->left.source, context) ||
+            return has_effectful_call(join->condition) ||
+                   has_side_effects(join->left.source, context) ||
                    has_side_effects(join->right.source, context);
           },
           [&](const std::unique_ptr<BoundSetOperation>& operation) {

@@ -2,7 +2,6 @@
 
 #include <absl/algorithm/container.h>
 
-#include "sql/binder/implication.h"
 #include "sql/binder/index_definition.h"
 #include "sql/executor/restrictions.h"
 #include "sql/planner/costs.h"
@@ -39,9 +38,7 @@ ScanMethods::ScanMethods(std::shared_ptr<const RelationDescriptor> table, Expres
   }
   if (table_->primary_key.empty()) methods_.emplace_back();
   for (BoundIndex& index : bind_table_indexes(table_, estimator.get_context())) {
-    if (index.descriptor.state != IndexState::kValid || index.descriptor.has_outdated_entries ||
-        !implies_predicate(filter_, index.predicate))
-      continue;
+    if (!can_scan_index(index, filter_)) continue;
     const ScanDirection direction = find_scan_direction(*table_, index, filter_, order.keys);
     Method& method = methods_.emplace_back();
     for (const ExpressionPtr& key : index.keys) method.keys.push_back(make_key(*key));

@@ -8,13 +8,14 @@
 #include "sql/planner/disjunctions.h"
 #include "sql/planner/join_locking.h"
 #include "sql/planner/join_planner.h"
+#include "sql/planner/order_pushdown.h"
 #include "sql/planner/output_pullup.h"
 #include "sql/planner/paging.h"
 #include "sql/planner/restrictions.h"
 #include "sql/planner/rewrite_safety.h"
 #include "sql/planner/rewrites.h"
 #include "sql/planner/row_demand.h"
-#include "sql/planner/volatile_window_arguments.h"
+#include "sql/planner/window_inputs.h"
 
 namespace tessera {
 namespace {
@@ -114,8 +115,7 @@ class SelectPlanner {
     if (select_.where) pipeline_.filter_rows(select_.where, list_source_uses(select_));
     if (select_.grouping) plan_grouping(*select_.grouping);
     if (select_.having) pipeline_.filter_rows(select_.having, list_output_uses(select_));
-    if (!select_.windows.empty()) compute_volatile_window_keys();
-    while (!select_.windows.empty()) plan_last_window();
+    if (!select_.windows.empty()) plan_windows();
     const bool postpones_outputs = can_postpone_outputs();
     if (!postpones_outputs) plan_set_returning_calls();
     if (select_.is_distinct) plan_distinct();
@@ -231,7 +231,8 @@ class SelectPlanner {
           return needs_coordinator(**use) ||
                  (!grouping.omitted_keys.empty() && (*use)->volatility == Volatility::kVolatile);
         })) {
-      for (AggregateCall& call : grouping.aggregates) guard_filtered_arguments(call);
+      for (AggregateCall& call : grouping.aggregates)
+        guard_filtered_arguments(call.arguments, call.filter);
       pipeline_.compute_uses(uses);
     }
     if (is_on_several_shards() && !is_distributed_by(grouping.list_common_keys())) {
@@ -247,106 +248,49 @@ class SelectPlanner {
     pipeline_.add_operator(std::move(grouping));
   }
 
-  // Before the arguments are projected: one must not raise an error for a row that FILTER rejects.
-  template <typename Call>
-  static void guard_filtered_arguments(Call& call) {
-    if (call.filter == nullptr) return;
-    for (ExpressionPtr& argument : call.arguments) {
-      if (argument->children.empty()) continue;
-      if (call.filter->volatility == Volatility::kVolatile) {
-        throw SqlError(SqlState::kFeatureNotSupported,
-                       "a volatile FILTER is not supported together with a window, a correlated "
-                       "subquery or a session function");
-      }
-      const DataType type = argument->type;
-      argument = make_expression(ExpressionKind::kCase, type,
-                                 {call.filter, argument, make_constant({}, type)});
+  // Whether the window that runs last leaves the rows in the order of ORDER BY.
+  [[nodiscard]] bool is_sorted_by_window() const {
+    const auto window = absl::c_find_if(
+        select_.windows, [](const WindowNode& candidate) { return !candidate.calls.empty(); });
+    if (window == select_.windows.end() || select_.has_ties || select_.is_distinct ||
+        !select_.distinct_on.empty() || !select_.set_returning_calls.empty()) {
+      return false;
     }
+    const auto is_same_key = [](const SortKey& left, const SortKey& right) {
+      return are_expressions_equal(*left.expression, *right.expression) &&
+             left.is_descending == right.is_descending &&
+             left.is_nulls_first == right.is_nulls_first;
+    };
+    const std::vector<SortKey> keys = list_sort_keys(select_);
+    const std::vector<SortKey> window_keys = list_sort_keys(*window);
+    return std::ranges::mismatch(keys, window_keys, is_same_key).in1 == keys.end();
   }
 
-  // The arguments are computed before the sort, and in PostgreSQL between the rows of `outputs`.
-  static void reject_dependent_arguments(const WindowNode& window, const ExpressionUses& outputs) {
-    if (window.partition_keys.empty() && window.order_keys.empty()) return;
-    SessionAccesses argument_accesses;
-    for (const WindowCall& call : window.calls) {
-      for (const ExpressionPtr& argument : call.arguments) argument_accesses.add_calls(*argument);
-      if (call.filter) argument_accesses.add_calls(*call.filter);
-    }
-    SessionAccesses output_accesses;
-    for (const ExpressionPtr* output : outputs) output_accesses.add_calls(**output);
-    if (argument_accesses.reads_from(output_accesses) ||
-        output_accesses.reads_from(argument_accesses)) {
-      throw SqlError(
-          SqlState::kFeatureNotSupported,
-          "passing a sequence value or a setting between the select list and an argument "
-          "of a window function with ORDER BY or PARTITION BY is not supported");
-    }
-  }
-
-  // A volatile key has the value of the first equal output, and of the equal keys of all windows.
-  void compute_volatile_window_keys() {
-    ExpressionUses candidates = list_uses(select_.outputs);
-    for (WindowNode& window : select_.windows) {
-      if (window.calls.empty()) continue;
-      for (ExpressionPtr& key : window.partition_keys) candidates.push_back(&key);
-      for (SortKey& key : window.order_keys) candidates.push_back(&key.expression);
-    }
-    ExpressionUses later_uses = list_output_uses(select_);
-    ExpressionUses first_uses;
-    std::vector<std::pair<ExpressionPtr*, ExpressionPtr*>> repetitions;
-    for (ExpressionPtr* key : std::span(candidates).subspan(select_.outputs.size())) {
-      if ((*key)->volatility != Volatility::kVolatile) continue;
-      ExpressionPtr* first_use = *absl::c_find_if(candidates, [&](const ExpressionPtr* use) {
-        return are_expressions_equal(**use, **key);
-      });
-      if (first_use == key) continue;
-      if (std::erase(later_uses, first_use) > 0) first_uses.push_back(first_use);
-      std::erase(later_uses, key);
-      repetitions.emplace_back(key, first_use);
-    }
-    for (const WindowNode& window : select_.windows) reject_dependent_arguments(window, first_uses);
-    if (!first_uses.empty()) pipeline_.compute_uses(first_uses, later_uses);
-    for (const auto& [key, first_use] : repetitions) *key = *first_use;
+  void plan_windows() {
+    compute_volatile_window_keys(select_, pipeline_);
+    if (is_sorted_by_window()) select_.order_by.clear();
+    while (!select_.windows.empty()) plan_last_window();
   }
 
   void plan_last_window() {
     WindowNode window = std::move(select_.windows.back());
     select_.windows.pop_back();
     if (window.calls.empty()) return;
-    for (WindowCall& call : window.calls) guard_filtered_arguments(call);
     const ExpressionUses later_uses = list_output_uses(select_);
-    reject_dependent_arguments(window, later_uses);
-    VolatileWindowArguments volatile_arguments(window);
-    ExpressionUses retained_uses = later_uses;
-    absl::c_copy(volatile_arguments.list_arguments(), std::back_inserter(retained_uses));
-    pipeline_.compute_uses(list_uses(window), retained_uses);
+    const bool is_fully_read =
+        derive_limit_demand(select_, demand_) == RowDemand::kAllRows || !select_.order_by.empty();
+    compute_window_inputs(window, later_uses,
+                          {is_fully_read, context_.session_accesses.has_side_effects()}, pipeline_);
     pipeline_.gather_rows();
-    std::vector<SortKey> keys;
-    keys.reserve(window.partition_keys.size() + window.order_keys.size());
-    for (const ExpressionPtr& key : window.partition_keys) keys.push_back({.expression = key});
-    absl::c_copy(window.order_keys, std::back_inserter(keys));
-    add_sort(std::move(keys));
+    add_sort(list_sort_keys(window));
     const uint32_t first_column = count_output_columns(pipeline_.get_root());
-    std::map<uint32_t, ExpressionPtr> results =
-        volatile_arguments.build_results(window, first_column);
-    const auto is_own_call = [&](uint32_t index) {
-      return index / kWindowIndexFactor == select_.windows.size();
-    };
     replace_calls(later_uses, ExpressionKind::kWindowCall, [&](uint32_t index) {
-      return is_own_call(index) && !results.contains(index % kWindowIndexFactor)
+      return index / kWindowIndexFactor == select_.windows.size()
                  ? std::optional(first_column + index % kWindowIndexFactor)
                  : std::nullopt;
     });
     window.reads_on_demand = must_read_on_demand();
     pipeline_.add_operator(std::move(window));
-    if (results.empty()) return;
-    ExpressionUses result_uses;
-    for (auto& [call_index, result] : results) result_uses.push_back(&result);
-    pipeline_.compute_uses(result_uses, later_uses);
-    replace_calls(later_uses, ExpressionKind::kWindowCall, [&](uint32_t index) {
-      return is_own_call(index) ? std::optional(results.at(index % kWindowIndexFactor)->index)
-                                : std::nullopt;
-    });
   }
 
   void plan_set_returning_calls() {
@@ -396,11 +340,11 @@ class SelectPlanner {
     for (const uint32_t index : select_.distinct_on)
       distinct.keys.push_back(select_.outputs[index]);
     if (is_on_several_shards()) {
-      add_sort(list_sort_keys());
+      add_sort(list_sort_keys(select_));
       pipeline_.add_operator(distinct);
       pipeline_.gather_rows();
     }
-    add_sort(list_sort_keys());
+    add_sort(list_sort_keys(select_));
     pipeline_.add_operator(std::move(distinct));
   }
 
@@ -415,18 +359,11 @@ class SelectPlanner {
     }
   }
 
-  [[nodiscard]] std::vector<SortKey> list_sort_keys() const {
-    std::vector<SortKey> keys;
-    for (const BoundSortKey& key : select_.order_by) {
-      keys.push_back({select_.outputs[key.output_index], key.is_descending, key.is_nulls_first});
-    }
-    return keys;
-  }
-
   [[nodiscard]] LimitNode make_limit(bool is_partial) const {
     LimitNode limit{select_.limit, select_.offset, is_partial};
     if (select_.has_ties) {
-      for (SortKey& key : list_sort_keys()) limit.tie_keys.push_back(std::move(key.expression));
+      for (SortKey& key : list_sort_keys(select_))
+        limit.tie_keys.push_back(std::move(key.expression));
     }
     return limit;
   }
@@ -455,6 +392,16 @@ class SelectPlanner {
     if (!keys.empty()) pipeline_.add_operator(SortNode{std::move(keys)});
   }
 
+  // Whether the query is a sorted table, of which an enclosing LIMIT needs only the first rows. On
+  // one shard, the reader can run in the same fragment instead, unless it has side effects.
+  [[nodiscard]] bool should_page_for_reader() const {
+    const ScanNode* scan = pipeline_.find_top_scan();
+    const auto can_repeat = [](const ExpressionPtr& value) { return !value || is_movable(*value); };
+    return scan != nullptr && demand_ == RowDemand::kFewRows && !has_limit() &&
+           (is_on_several_shards() || context_.session_accesses.has_side_effects()) &&
+           can_repeat(scan->filter) && absl::c_all_of(select_.outputs, can_repeat);
+  }
+
   // Ends where one process sees all rows, if the query has ORDER BY, LIMIT or OFFSET.
   void plan_order() {
     if (select_.order_by.empty() && !has_limit()) return;
@@ -468,13 +415,17 @@ class SelectPlanner {
     }
     if (const ScanNode* scan = pipeline_.find_top_scan();
         scan != nullptr && should_share_limit(select_, *scan)) {
-      return read_in_pages(pipeline_, list_sort_keys(), list_uses(select_.outputs),
+      return read_in_pages(pipeline_, list_sort_keys(select_), list_uses(select_.outputs),
                            /*min_row_count=*/0, context_);
+    }
+    if (should_page_for_reader()) {
+      return read_in_pages(pipeline_, list_sort_keys(select_), list_uses(select_.outputs),
+                           kMinLockedPageRowCount, context_);
     }
     if (is_on_several_shards()) {
       if (select_.limit && select_.limit->is_row_independent() &&
           (!select_.offset || select_.offset->is_row_independent())) {
-        add_sort(list_sort_keys());
+        add_sort(list_sort_keys(select_));
         pipeline_.add_operator(make_limit(/*is_partial=*/true));
       }
       if (absl::c_any_of(select_.outputs,
@@ -486,7 +437,7 @@ class SelectPlanner {
         pipeline_.gather_rows();
       }
     }
-    add_sort(list_sort_keys());
+    add_sort(list_sort_keys(select_));
   }
 
   // Rows are sorted first, and then locked one by one as LIMIT requests them.
@@ -496,7 +447,7 @@ class SelectPlanner {
         throw_unsupported_locking("ORDER BY a volatile output column");
       }
     }
-    std::vector<SortKey> keys = list_sort_keys();
+    std::vector<SortKey> keys = list_sort_keys(select_);
     const bool is_routed = (is_on_several_shards() && (!keys.empty() || has_limit())) ||
                            (demand_ != RowDemand::kAllRows && pipeline_.find_top_scan() != nullptr);
     if (!is_routed) {
@@ -539,6 +490,7 @@ class SelectPlanner {
 void rewrite_select(BoundSelect& select, PlanningContext& context) {
   merge_simple_subqueries(select, context);
   pull_up_outputs(select, context);
+  push_order_below_effects(select, context);
   limit_grouped_table(select);
   split_extreme_values(select);
   join_lookup_subqueries(select, context);

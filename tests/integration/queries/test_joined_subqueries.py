@@ -1,6 +1,6 @@
 """Joins with a subquery in FROM, and the semi-joins of EXISTS."""
 
-from harness.promises import check_equal, known_bug
+from harness.promises import check_equal
 
 SCHEMA = """
     CREATE TABLE orders (id int PRIMARY KEY, customer int);
@@ -60,8 +60,7 @@ def test_exists_restricts_union_all(database):
     check_equal(output, "-25\n-25")
 
 
-@known_bug
-def test_exists_loses_source_order(database):
+def test_exists_keeps_source_order(database):
     """SQL-1: EXISTS keeps the order of a function's rows."""
     database.run_script(SCHEMA)
     output = database.run_script("""

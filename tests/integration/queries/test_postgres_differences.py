@@ -278,15 +278,14 @@ def test_window_argument_reads_preceding_setting(check_last_result):
     )
 
 
-def test_window_argument_depends_on_shared_key(database):
-    """SQL-1: the query is rejected, since its sums would differ from PostgreSQL's."""
-    query = """
-        SELECT nextval('counter'), sum(currval('counter')) OVER (ORDER BY nextval('counter'))
-        FROM generate_series(1, 4)"""
-    check_equal(run_statements(database.open_connection, [query]), "0A000")
+def test_window_argument_depends_on_shared_key(check_last_result):
+    check_last_result(
+        """SELECT nextval('counter'), sum(currval('counter')) OVER (ORDER BY nextval('counter'))
+           FROM generate_series(1, 4)""",
+        expected=[(1, 4), (2, 8), (3, 12), (4, 16)],
+    )
 
 
-@known_bug
 def test_volatile_argument_beside_volatile_aggregate(check_last_result):
     check_last_result(
         """SELECT first_value(nextval('counter')) OVER (), count(random()) OVER ()
@@ -295,7 +294,6 @@ def test_volatile_argument_beside_volatile_aggregate(check_last_result):
     )
 
 
-@known_bug
 def test_window_argument_shares_volatile_key(check_last_result):
     check_last_result(
         """SELECT nextval('counter'), lag(nextval('counter')) OVER (ORDER BY nextval('counter'))
@@ -305,6 +303,14 @@ def test_window_argument_shares_volatile_key(check_last_result):
 
 
 @known_bug
+def test_equal_window_calls_merge_below_sort(check_last_result):
+    check_last_result(
+        """SELECT lag(nextval('counter')) OVER (), lag(nextval('counter')) OVER ()
+           FROM generate_series(1, 2) n ORDER BY n""",
+        expected=[(None, None), (1, 1)],
+    )
+
+
 def test_volatile_argument_runs_for_each_frame(check_last_result):
     check_last_result(
         "SELECT min(nextval('counter')) OVER (ROWS 1 PRECEDING) FROM generate_series(1, 3)",

@@ -212,6 +212,28 @@ TEST_F(Planner, BindsNamedAndDefaultArgumentsOfSessionFunctions) {
   EXPECT_EQ(get_error("SELECT describe(number => 1, 2)").sqlstate, SqlState::kSyntaxError);
 }
 
+TEST_F(Planner, CallsOpaqueFunctionsRowByRowInKeyOrder) {
+  std::vector<int64_t> arguments;
+  database_.cluster.function_handler = [&](const SessionFunction& /*function*/,
+                                           std::span<const Value> values) {
+    arguments.push_back(values[0].get_integer());
+    return Value::from_string(arguments.back() % 2 == 0 ? "even" : "odd");
+  };
+  database_.execute_sql(
+      "SELECT user_function(-b) FROM t WHERE user_function(a * 10 + b) = 'even' "
+      "ORDER BY a DESC, b DESC LIMIT 2");
+  EXPECT_THAT(arguments, ElementsAre(999, 998, -8, 997, 996, -6));
+}
+
+TEST_F(Planner, InsertsRowByRowOnlyForOpaqueFunctions) {
+  const auto is_row_by_row = [&](std::string_view value) {
+    return database_.plan_sql(fmt::format("INSERT INTO t SELECT -a, b, {} FROM t", value))
+        .plan->root->is_row_by_row;
+  };
+  EXPECT_TRUE(is_row_by_row("user_function(a)"));
+  EXPECT_FALSE(is_row_by_row("pg_sleep(0)::text"));
+}
+
 TEST_F(Planner, ResolvesSchemasAndVirtualTables) {
   database_.cluster.source_rows = {{Value::from_integer(1)}, {Value::from_integer(2)}};
   EXPECT_EQ(get_first_row("SELECT sum(number) FROM pg_catalog.test_view"), "3");

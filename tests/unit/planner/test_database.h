@@ -21,6 +21,8 @@ class TestDatabase {
   explicit TestDatabase(bool distributes_tables = true) : distributes_tables_(distributes_tables) {
     add_session_function("pg_sleep", {TypeId::kFloat8}, TypeId::kVoid, Volatility::kVolatile);
     add_session_function("current_user", {}, TypeId::kName, Volatility::kStable);
+    add_session_function("user_function", {TypeId::kInt8}, TypeId::kText, Volatility::kVolatile)
+        .state_access = StateAccess::kOpaque;
     // Returns its arguments as text.
     auto& describe = add_session_function("describe", {TypeId::kInt8, TypeId::kAny, TypeId::kText},
                                           TypeId::kText, Volatility::kStable);
@@ -85,6 +87,7 @@ class TestDatabase {
     function.argument_types = std::move(types);
     function.result_type = result_type;
     function.volatility = volatility;
+    function.state_access = StateAccess::kNone;
     return function;
   }
 

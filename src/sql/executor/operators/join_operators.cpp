@@ -25,6 +25,7 @@ constexpr size_t kMaxChunkRowCount = 8192;
 constexpr size_t kScannedRowsPerLookup = 8;
 // The rows and pairs that a join examines between two yields.
 constexpr size_t kMaxStepCount = 4 * kBatchRowCount;
+constexpr size_t kNoRowLimit = std::numeric_limits<size_t>::max();
 
 bool contains_join(const PlanNode& node) {
   return std::holds_alternative<JoinNode>(node.operation) ||
@@ -34,9 +35,12 @@ bool contains_join(const PlanNode& node) {
 // Tests and outputs pairs of rows. An empty span stands for a row of NULLs.
 class RowPairing {
  public:
-  RowPairing(const PlanNode& node, const JoinDefinition& join, ExecutionContext& context)
+  // With `has_ordinals`, the left rows and the output have one more column, for JoinPart.
+  RowPairing(const PlanNode& node, const JoinDefinition& join, ExecutionContext& context,
+             bool has_ordinals = false)
       : join_(join),
         context_(context),
+        has_ordinals_(has_ordinals),
         left_column_count_(count_output_columns(*node.inputs[0])),
         pair_(join.condition ? left_column_count_ + count_output_columns(*node.inputs[1]) : 0) {}
 
@@ -52,7 +56,7 @@ class RowPairing {
   [[nodiscard]] bool has_condition() const { return join_.condition != nullptr; }
   // Requires has_condition.
   Task<bool> test_condition(std::span<const Value> left, std::span<const Value> right) {
-    std::ranges::copy(right, std::ranges::copy(left, pair_.begin()).out);
+    std::ranges::copy(right, std::ranges::copy(left.first(left_column_count_), pair_.begin()).out);
     Value result;
     if (join_.condition->can_suspend()) {
       result = co_await evaluate_session_expression(*join_.condition, pair_, context_);
@@ -78,14 +82,59 @@ class RowPairing {
       *output = row.empty() ? Value() : row[is_left ? index : index - left_column_count_];
       batch_byte_count_ += output++->get_memory_size();
     }
+    if (has_ordinals_) *output = left.empty() ? Value() : left.back();
   }
 
  private:
   const JoinDefinition& join_;
   ExecutionContext& context_;
+  bool has_ordinals_;
   size_t left_column_count_;
   Row pair_;
   size_t batch_byte_count_ = 0;
+};
+
+// Outputs the rows of a BufferedInput from its position on.
+class RemainingRowsOperator final : public Operator {
+ public:
+  // With `adds_ordinals`, a column after the `column_count` of `input` numbers the rows.
+  RemainingRowsOperator(BufferedInput& input, size_t column_count, bool adds_ordinals,
+                        ExecutionContext& context)
+      : input_(input),
+        column_count_(column_count),
+        adds_ordinals_(adds_ordinals),
+        context_(context) {}
+
+  Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+    co_await context_.yield_if_needed();
+    if (!input_.has_next_row()) co_await input_.replace_rows(max_row_count);
+    batch.reset_rows(column_count_ + (adds_ordinals_ ? 1 : 0));
+    for (; input_.has_next_row() && batch.get_row_count() < max_row_count; input_.skip_row()) {
+      const std::span<Value> row = batch.append_row();
+      std::ranges::copy(input_.get_next_row(), row.begin());
+      if (adds_ordinals_) row.back() = Value::from_integer(next_ordinal_++);
+    }
+    if (input_.is_exhausted()) input_.free_memory();
+    co_return !input_.is_exhausted();
+  }
+
+ private:
+  BufferedInput& input_;
+  size_t column_count_;
+  bool adds_ordinals_;
+  ExecutionContext& context_;
+  int64_t next_ordinal_ = 0;
+};
+
+// The rows of a join that one JoinOperator passes to another.
+struct JoinPart {
+  // Replaces the right input unless it is null.
+  RowSpoolPtr right_rows = nullptr;
+  // If not 0, each pass joins at most this many left rows with the right input.
+  size_t max_chunk_row_count = 0;
+  // The last column of a left row is its position in the left input. The output ends with that
+  // column too, and can have any order.
+  bool has_ordinals = false;
 };
 
 // Estimates can be far off, so the join chooses its method from the rows that it has read. It
@@ -98,18 +147,19 @@ class RowPairing {
 //   that ends first is indexed for the last pass.
 // - If neither fits in memory, both are partitioned by their keys, and each pair of partitions is
 //   joined in the same way. A pair that partitioning has not made smaller is joined in chunks.
+//
+// To keep the order of the left rows, a pass that would index them buffers and indexes the right
+// rows instead. If those do not fit in memory, the left rows are numbered, and the result of the
+// partitions is sorted by these numbers. A semi-join only marks indexed rows, and needs neither.
 class JoinOperator final : public Operator {
  public:
-  // `right_partition` replaces the right input unless it is null.
-  JoinOperator(const PlanNode& node, OperatorPtr left, RowSpoolPtr right_partition, bool is_chunked,
-               ExecutionContext& context)
+  JoinOperator(const PlanNode& node, OperatorPtr left, JoinPart part, ExecutionContext& context)
       : node_(node),
         join_(std::get<JoinNode>(node.operation)),
         context_(context),
-        pairing_(node, join_, context),
+        pairing_(node, join_, context, part.has_ordinals),
         left_(std::move(left), context),
-        right_partition_(std::move(right_partition)),
-        is_chunked_(is_chunked),
+        part_(std::move(part)),
         table_(context),
         probe_key_(join_.keys.size()) {
     for (const JoinKey& key : join_.keys) {
@@ -119,14 +169,14 @@ class JoinOperator final : public Operator {
   }
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
-    if (partition_rows_) co_return co_await partition_rows_->read_batch(batch, max_row_count);
+    if (delegate_) co_return co_await delegate_->read_batch(batch, max_row_count);
     co_await context_.yield_if_needed();
-    batch.reset_rows(join_.output_columns.size());
+    batch.reset_rows(join_.output_columns.size() + (part_.has_ordinals ? 1 : 0));
     if (build_ == nullptr) co_await start_pass(max_row_count);
-    if (partition_rows_) co_return true;
-    if (probe_ != nullptr) co_await probe_table(batch, max_row_count);
-    if (probe_ != nullptr || !append_unmatched_rows(batch, max_row_count)) co_return true;
-    const bool has_more = is_left_indexed() && !left_.has_ended();
+    if (delegate_) co_return true;
+    if (probe_ != nullptr && !has_pending_match()) co_await probe_table(batch, max_row_count);
+    if (!append_indexed_rows(batch, max_row_count) || probe_ != nullptr) co_return true;
+    const bool has_more = !left_.has_ended();
     build_ = nullptr;
     restricted_right_.reset();
     left_.clear_rows();
@@ -136,6 +186,23 @@ class JoinOperator final : public Operator {
  private:
   [[nodiscard]] bool is_left_indexed() const { return build_ == &left_; }
 
+  [[nodiscard]] bool is_chunked() const { return part_.max_chunk_row_count != 0; }
+  [[nodiscard]] bool keeps_order() const { return join_.keeps_left_order && !part_.has_ordinals; }
+
+  // Whether append_indexed_rows outputs the matches of the pass, instead of probe_table.
+  [[nodiscard]] bool defers_matches() const {
+    return keeps_order() && join_.kind == JoinKind::kSemi && is_left_indexed();
+  }
+
+  [[nodiscard]] bool has_pending_match() const {
+    return defers_matches() && next_output_index_ < is_matched_.size() &&
+           is_matched_[next_output_index_];
+  }
+
+  [[nodiscard]] size_t count_input_columns(size_t input_index) const {
+    return count_output_columns(*node_.inputs[input_index]);
+  }
+
   // Must precede every use of a right input, because two can be open.
   void enable_key_sets(bool is_enabled) {
     for (const JoinKey& key : join_.keys) {
@@ -144,15 +211,15 @@ class JoinOperator final : public Operator {
   }
 
   std::unique_ptr<BufferedInput> open_right_input() {
-    return std::make_unique<BufferedInput>(right_partition_
-                                               ? open_partition(right_partition_, 1)
-                                               : create_operator(*node_.inputs[1], context_),
-                                           context_);
+    return std::make_unique<BufferedInput>(
+        part_.right_rows ? create_spool_operator(part_.right_rows, count_input_columns(1), context_)
+                         : create_operator(*node_.inputs[1], context_),
+        context_);
   }
 
-  OperatorPtr open_partition(RowSpoolPtr partition, size_t input_index) {
-    return create_spool_operator(std::move(partition),
-                                 count_output_columns(*node_.inputs[input_index]), context_);
+  OperatorPtr open_remaining_left(bool adds_ordinals) {
+    return std::make_unique<RemainingRowsOperator>(left_, count_input_columns(0), adds_ordinals,
+                                                   context_);
   }
 
   Task<> buffer_whole_right(size_t row_count) {
@@ -198,9 +265,9 @@ class JoinOperator final : public Operator {
 
   // Returns false if neither input fits in memory.
   Task<bool> buffer_smaller_input() {
-    if (join_.reads_left_on_demand && !right_partition_) {
+    if (join_.reads_left_on_demand && !part_.right_rows) {
       co_await left_.buffer_rows(1);
-      if (!left_.has_ended()) co_await buffer_whole_right(std::numeric_limits<size_t>::max());
+      if (!left_.has_ended()) co_await buffer_whole_right(kNoRowLimit);
     }
     for (size_t row_count = kMaxChunkRowCount; !is_right_buffered(); row_count += kBatchRowCount) {
       co_await left_.buffer_rows(row_count, can_spill_);
@@ -238,50 +305,117 @@ class JoinOperator final : public Operator {
     co_return row_count;
   }
 
-  Task<> partition_inputs() {
+  // Makes `delegate_` the join of the remaining left rows with `right_input`.
+  Task<> partition_inputs(BufferedInput& right_input) {
     RowPartitions left(context_);
     RowPartitions right = left.create_matching_partitions();
-    const size_t left_count = co_await partition_input(left_, left_keys_, left);
-    const size_t right_count = co_await partition_input(*whole_right_, right_keys_, right);
+    std::optional<BufferedInput> numbered_left;
+    if (keeps_order()) numbered_left.emplace(open_remaining_left(/*adds_ordinals=*/true), context_);
+    const size_t left_count =
+        co_await partition_input(numbered_left ? *numbered_left : left_, left_keys_, left);
+    const size_t right_count = co_await partition_input(right_input, right_keys_, right);
     auto join_partition = [this, left_count, right_count, left = std::move(left),
                            right = std::move(right)](size_t index) mutable -> OperatorPtr {
       RowSpoolPtr left_rows = left.take_partition(index);
-      RowSpoolPtr right_rows = right.take_partition(index);
-      const bool is_chunked = 2 * left_rows->get_row_count() > left_count &&
-                              2 * right_rows->get_row_count() > right_count;
-      return std::make_unique<JoinOperator>(node_, open_partition(std::move(left_rows), 0),
-                                            std::move(right_rows), is_chunked, context_);
+      JoinPart part{.right_rows = right.take_partition(index),
+                    .has_ordinals = join_.keeps_left_order};
+      if (2 * left_rows->get_row_count() > left_count &&
+          2 * part.right_rows->get_row_count() > right_count) {
+        part.max_chunk_row_count = kNoRowLimit;
+      }
+      OperatorPtr left_input = create_spool_operator(
+          std::move(left_rows), count_input_columns(0) + (part.has_ordinals ? 1 : 0), context_);
+      return std::make_unique<JoinOperator>(node_, std::move(left_input), std::move(part),
+                                            context_);
     };
-    partition_rows_ =
+    delegate_ =
         create_concatenation_operator(RowPartitions::kCount, std::move(join_partition), context_);
+    if (!keeps_order()) co_return;
+    result_columns_ = list_columns(0, join_.output_columns.size());
+    ordinal_key_.expression = make_column(result_columns_.size(), TypeId::kInt8);
+    delegate_ = create_project_operator(
+        result_columns_, create_sort_operator({&ordinal_key_, 1}, std::move(delegate_), context_),
+        context_);
+  }
+
+  // Makes `delegate_` a nested loop over the remaining left rows, which keeps their order
+  // without a sort. Null `right_rows` stand for one lookup for each row.
+  void start_nested_loop(RowSpoolPtr right_rows) {
+    delegate_ = std::make_unique<JoinOperator>(
+        node_, open_remaining_left(/*adds_ordinals=*/false),
+        JoinPart{.right_rows = std::move(right_rows), .max_chunk_row_count = 1}, context_);
+  }
+
+  // Continues the join with files. `right_input` has all matches of the remaining left rows.
+  Task<> spill_inputs(BufferedInput& right_input) {
+    if (!keeps_order() || !join_.keys.empty() || join_.kind == JoinKind::kFull)
+      co_return co_await partition_inputs(right_input);
+    RowSpoolPtr right_rows = BudgetedSpool::create_spool(context_);
+    RemainingRowsOperator source(right_input, count_input_columns(1), /*adds_ordinals=*/false,
+                                 context_);
+    co_await write_all_rows(source, *right_rows);
+    start_nested_loop(std::move(right_rows));
+  }
+
+  Task<> index_input(BufferedInput& input) {
+    build_ = &input;
+    co_await table_.index_rows(input.get_rows(), is_left_indexed() ? left_keys_ : right_keys_);
+    is_matched_.assign(input.get_row_count(), false);
+    matched_count_ = 0;
+    next_output_index_ = 0;
   }
 
   Task<> start_pass(size_t max_row_count) {
     if (is_lookup_) co_await buffer_lookup_chunk(max_row_count);
-    if (is_chunked_ && can_spill_) {
-      co_await left_.buffer_rows(std::numeric_limits<size_t>::max(), /*obeys_budget=*/true);
+    if (is_chunked() && can_spill_) {
+      co_await left_.buffer_rows(part_.max_chunk_row_count, /*obeys_budget=*/true);
     } else if (!is_lookup_ && !co_await buffer_smaller_input()) {
-      co_return co_await partition_inputs();
+      co_return co_await spill_inputs(*whole_right_);
     }
-    build_ = is_right_buffered() ? whole_right_.get() : &left_;
-    co_await table_.index_rows(build_->get_rows(), is_left_indexed() ? left_keys_ : right_keys_);
-    is_matched_.assign(build_->get_row_count(), false);
-    matched_count_ = 0;
-    next_unmatched_index_ = 0;
+    co_await index_input(is_right_buffered() ? *whole_right_ : left_);
     if (!is_left_indexed()) {
       probe_ = &left_;
-    } else if (whole_right_ && !is_lookup_) {
-      probe_ = whole_right_.get();
-    } else if (table_.has_keys() || join_.kind == JoinKind::kFull) {
-      for (size_t index = 0; index < join_.keys.size() && !right_partition_; ++index) {
-        if (const auto key_set_index = join_.keys[index].key_set_index) {
-          context_.subqueries[*key_set_index].values = table_.list_key_values(index);
-        }
-      }
-      enable_key_sets(true);
-      restricted_right_ = open_right_input();
-      probe_ = restricted_right_.get();
+      co_return;
     }
+    probe_ = open_matching_right();
+    if (probe_ != nullptr && keeps_order() && !pairing_.is_existence_test() &&
+        (left_.get_row_count() > 1 || join_.kind == JoinKind::kFull)) {
+      co_await exchange_pass_inputs(max_row_count);
+    }
+  }
+
+  // Returns an input with all matches of the indexed left rows, or null if they have none.
+  BufferedInput* open_matching_right() {
+    if (whole_right_ && !is_lookup_) return whole_right_.get();
+    if (!table_.has_keys() && join_.kind != JoinKind::kFull) return nullptr;
+    for (size_t index = 0; index < join_.keys.size() && !part_.right_rows; ++index) {
+      if (const auto key_set_index = join_.keys[index].key_set_index)
+        context_.subqueries[*key_set_index].values = table_.list_key_values(index);
+    }
+    enable_key_sets(true);
+    restricted_right_ = open_right_input();
+    return restricted_right_.get();
+  }
+
+  // Changes a pass that would stream the right input into one that keeps the left order.
+  Task<> exchange_pass_inputs(size_t max_row_count) {
+    BufferedInput& right = *std::exchange(probe_, &left_);
+    enable_key_sets(&right == restricted_right_.get());
+    // A whole batch of matches for each left row pays for one lookup for each.
+    const size_t row_limit =
+        is_lookup_ && left_.has_ended() ? left_.get_row_count() * kBatchRowCount : kNoRowLimit;
+    co_await right.buffer_rows(row_limit, /*obeys_budget=*/true);
+    if (right.has_ended()) co_return co_await index_input(right);
+    if (right.get_row_count() >= row_limit) {
+      restricted_right_.reset();
+      whole_right_.reset();
+      co_return start_nested_loop(nullptr);
+    }
+    if (left_.has_ended()) co_return co_await spill_inputs(right);
+    // `right` lacks the matches of the later chunks.
+    restricted_right_.reset();
+    is_lookup_ = false;
+    co_await start_pass(max_row_count);
   }
 
   // Clears `probe_` at its end.
@@ -326,10 +460,13 @@ class JoinOperator final : public Operator {
       has_match_ = true;
       matched_count_ += is_matched_[index] ? 0 : 1;
       is_matched_[index] = true;
-      if (join_.kind != JoinKind::kAnti) pairing_.append_pair(left, right, batch);
+      if (join_.kind != JoinKind::kAnti && !defers_matches())
+        pairing_.append_pair(left, right, batch);
       if (is_existence_test && is_left_probed) candidate_ = JoinHashTable::kNoRow;
     }
-    if (probe_->is_exhausted() ||
+    // A restricted right input has the matches of only one chunk of left rows.
+    const bool is_chunk_complete = build_ == restricted_right_.get() && !left_.has_next_row();
+    if (probe_->is_exhausted() || is_chunk_complete ||
         (is_existence_test && !is_left_probed && matched_count_ == is_matched_.size())) {
       probe_ = nullptr;
       has_started_row_ = false;
@@ -340,14 +477,17 @@ class JoinOperator final : public Operator {
     is_left ? pairing_.append_pair(row, {}, batch) : pairing_.append_pair({}, row, batch);
   }
 
-  // Returns true once all indexed rows have been examined.
-  bool append_unmatched_rows(RowBatch& batch, size_t max_row_count) {
-    if (!pairing_.outputs_unmatched_row(is_left_indexed())) return true;
-    for (; next_unmatched_index_ < is_matched_.size(); ++next_unmatched_index_) {
-      if (is_matched_[next_unmatched_index_]) continue;
+  // Outputs the deferred matches up to the first row whose result is still open, or after the pass
+  // the unmatched rows. Returns true once all indexed rows have been examined.
+  bool append_indexed_rows(RowBatch& batch, size_t max_row_count) {
+    const bool outputs_matches = defers_matches();
+    if (!outputs_matches && !pairing_.outputs_unmatched_row(is_left_indexed())) return true;
+    for (; next_output_index_ < is_matched_.size(); ++next_output_index_) {
+      const bool is_matched = is_matched_[next_output_index_];
+      if (!is_matched && probe_ != nullptr) return false;
+      if (is_matched != outputs_matches) continue;
       if (pairing_.is_batch_full(batch, max_row_count)) return false;
-      append_single_row(build_->get_rows().get_row(next_unmatched_index_), is_left_indexed(),
-                        batch);
+      append_single_row(build_->get_rows().get_row(next_output_index_), is_left_indexed(), batch);
     }
     return true;
   }
@@ -359,15 +499,18 @@ class JoinOperator final : public Operator {
   ExpressionList left_keys_;
   ExpressionList right_keys_;
   BufferedInput left_;
-  const RowSpoolPtr right_partition_;
-  const bool is_chunked_;
+  const JoinPart part_;
   // A full join cannot run in chunks, because it must know which right rows have no match in any.
-  const bool can_spill_ = !is_chunked_ || join_.kind != JoinKind::kFull;
-  OperatorPtr partition_rows_;
+  const bool can_spill_ = !is_chunked() || join_.kind != JoinKind::kFull;
+  // What `delegate_` sorts by and outputs, if it must restore the left order.
+  SortKey ordinal_key_;
+  ExpressionList result_columns_;
+  // If set, it outputs the rest of the result.
+  OperatorPtr delegate_;
   std::unique_ptr<BufferedInput> whole_right_;
   std::unique_ptr<BufferedInput> restricted_right_;
   // The passes look up the keys of a chunk of left rows.
-  bool is_lookup_ = join_.is_lookup && !right_partition_;
+  bool is_lookup_ = join_.is_lookup && !part_.right_rows && !is_chunked();
   // The rows of all lookup chunks so far.
   size_t left_row_count_ = 0;
   // 0 until the right input has exceeded the memory. Then the `left_row_count_` at which its rows
@@ -382,7 +525,7 @@ class JoinOperator final : public Operator {
   JoinHashTable table_;
   std::vector<bool> is_matched_;
   size_t matched_count_ = 0;
-  size_t next_unmatched_index_ = 0;
+  size_t next_output_index_ = 0;
 
   // The current row of `probe_`.
   Row probe_key_;
@@ -483,8 +626,8 @@ class LateralJoinOperator final : public Operator {
 }  // namespace
 
 OperatorPtr create_join_operator(const PlanNode& node, ExecutionContext& context) {
-  return std::make_unique<JoinOperator>(node, create_operator(*node.inputs[0], context), nullptr,
-                                        /*is_chunked=*/false, context);
+  return std::make_unique<JoinOperator>(node, create_operator(*node.inputs[0], context), JoinPart{},
+                                        context);
 }
 
 OperatorPtr create_lateral_join_operator(const PlanNode& node, ExecutionContext& context) {

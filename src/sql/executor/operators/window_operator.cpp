@@ -1,12 +1,11 @@
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "sql/executor/computation_step.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/operators/buffered_input.h"
-#include "sql/executor/operators/window_partition.h"
+#include "sql/executor/operators/window_aggregates.h"
 
 namespace tessera {
 
@@ -17,89 +16,17 @@ using Range = WindowPartition::Range;
 // The rows that a window examines between two yields, unless one frame has more.
 constexpr size_t kMaxStepCount = 8 * kBatchRowCount;
 
-// Computes an aggregate over the successive frames of a partition. A frame is a queue of two parts:
-// the older part has one state for each of its suffixes, and the newer part has one running state.
-// Each row is therefore accumulated at most twice, however wide the frames are.
-class SlidingAggregate {
- public:
-  SlidingAggregate(const WindowCall& call, const WindowPartition& partition, bool has_exclusion,
-                   ExecutionContext& context)
-      : call_(call),
-        function_(*call.aggregate),
-        partition_(partition),
-        has_exclusion_(has_exclusion),
-        // Combining sums in another order changes their rounding, and suffixes of a concatenation
-        // take quadratic memory.
-        can_combine_(function_.name != "string_agg" &&
-                     std::ranges::none_of(function_.state_types,
-                                          [](TypeId type) {
-                                            return type == TypeId::kFloat4 ||
-                                                   type == TypeId::kFloat8;
-                                          })),
-        memory_(context) {
-    restart_at(0);
-  }
+// Whether the number and order of the evaluations of an operand of `call` can be observed, or one
+// of them can suspend.
+bool needs_sequential_evaluation(const WindowCall& call) {
+  const auto test_operand = [](const ExpressionPtr& operand) {
+    return operand && (operand->volatility == Volatility::kVolatile || operand->can_suspend());
+  };
+  return test_operand(call.filter) || std::ranges::any_of(call.arguments, test_operand);
+}
 
-  void restart_at(size_t row_index) {
-    newer_ = {row_index, row_index};
-    newer_state_ = function_.initial_state;
-    suffix_states_.reset_rows(newer_state_.size());
-    memory_.release_all_bytes();
-  }
-
-  Value aggregate_frame(Range frame, size_t current_index, size_t& step_count) {
-    const size_t first_known_index = newer_.start - suffix_states_.get_row_count();
-    if (has_exclusion_ || frame.start < first_known_index || frame.end < newer_.end ||
-        frame.start >= newer_.end || (frame.start > newer_.start && !can_combine_)) {
-      restart_at(frame.start);
-    } else if (frame.start > newer_.start) {
-      step_count += newer_.end - frame.start;
-      compute_suffix_states({frame.start, newer_.end});
-    }
-    for (; newer_.end < frame.end; ++newer_.end, ++step_count) {
-      if (!partition_.is_excluded(newer_.end, current_index)) {
-        accumulate_row(newer_.end, newer_state_);
-      }
-    }
-    if (frame.start == newer_.start) return function_.finalize(newer_state_);
-    const std::span<const Value> suffix = suffix_states_.get_row(newer_.start - 1 - frame.start);
-    combined_state_.assign(suffix.begin(), suffix.end());
-    function_.combine(combined_state_, newer_state_);
-    return function_.finalize(combined_state_);
-  }
-
- private:
-  void accumulate_row(size_t index, std::span<Value> state) {
-    const std::span<const Value> row = partition_.get_row(index);
-    if (call_.filter && !row[call_.filter->index].is_true()) return;
-    absl::InlinedVector<Value, 2> arguments;
-    for (const ExpressionPtr& argument : call_.arguments) arguments.push_back(row[argument->index]);
-    function_.accumulate(state, arguments);
-  }
-
-  void compute_suffix_states(Range rows) {
-    restart_at(rows.end);
-    for (size_t count = 0; count < rows.end - rows.start; ++count) {
-      const std::span<Value> state = suffix_states_.append_row();
-      std::ranges::copy(function_.initial_state, state.begin());
-      accumulate_row(rows.end - 1 - count, state);
-      if (count > 0) function_.combine(state, suffix_states_.get_row(count - 1));
-      memory_.reserve_bytes(get_row_memory_size(state));
-    }
-  }
-
-  const WindowCall& call_;
-  const AggregateFunction& function_;
-  const WindowPartition& partition_;
-  bool has_exclusion_;
-  bool can_combine_;
-  MemoryReservation memory_;
-  // Row i is the state of the i + 1 rows before `newer_`.
-  RowBatch suffix_states_;
-  Range newer_;
-  Row newer_state_;
-  Row combined_state_;
-};
+// Whether `call` returns its argument for one row of the partition.
+bool is_value_function(const WindowCall& call) { return call.function >= WindowFunction::kLag; }
 
 class WindowOperator final : public Operator {
  public:
@@ -107,12 +34,21 @@ class WindowOperator final : public Operator {
       : node_(node),
         input_(std::move(input), context),
         context_(context),
-        partition_(node, context) {
-    for (const WindowCall& call : node.calls) {
-      aggregates_.push_back(
-          call.aggregate == nullptr
-              ? nullptr
-              : std::make_unique<SlidingAggregate>(call, partition_, has_exclusion(), context));
+        partition_(node, context),
+        aggregates_(node.calls.size()),
+        volatile_aggregates_(context),
+        counts_(node.calls.size()),
+        is_sequential_(reads_on_demand() ||
+                       std::ranges::any_of(node.calls, needs_sequential_evaluation)) {
+    for (size_t index = 0; index < node.calls.size(); ++index) {
+      const WindowCall& call = node.calls[index];
+      if (call.aggregate == nullptr) continue;
+      if (needs_sequential_evaluation(call)) {
+        volatile_aggregates_.add_call(call, index);
+      } else {
+        aggregates_[index] =
+            std::make_unique<SlidingAggregate>(call, partition_, has_exclusion(), context);
+      }
     }
   }
 
@@ -121,36 +57,28 @@ class WindowOperator final : public Operator {
     if (!std::exchange(has_offsets_, true))
       co_await ComputationStep(context_, [&] { partition_.evaluate_offsets(); });
     if (reads_on_demand()) {
-      max_row_count = 1;
-      co_await read_required_rows();
+      co_await read_rows_while([&] { return next_index_ == partition_.get_row_count(); });
     } else if (next_index_ == partition_.get_row_count()) {
       co_await read_partition();
     }
     const size_t input_column_count = input_.get_rows().get_column_count();
     batch.reset_rows(input_column_count + node_.calls.size());
-    step_count_ = 0;
-    size_t byte_count = 0;
-    const auto has_next_row = [&] {
-      return next_index_ < partition_.get_row_count() && batch.get_row_count() < max_row_count &&
-             step_count_ < kMaxStepCount && byte_count < kBatchByteCount;
-    };
-    while (has_next_row()) {
-      co_await ComputationStep(context_, [&] {
-        for (; has_next_row(); ++next_index_, ++step_count_) {
-          const std::span<Value> row = batch.append_row();
-          auto output = std::ranges::copy(partition_.get_row(next_index_), row.begin()).out;
-          for (size_t index = 0; index < node_.calls.size(); ++index)
-            *output++ = evaluate_call(index);
-          byte_count += get_row_memory_size(row);
-        }
-      });
-      if (next_index_ == partition_.get_row_count() && !reads_on_demand())
-        co_await read_partition();
+    if (!is_sequential_) {
+      co_await compute_batch(batch, max_row_count);
+    } else if (next_index_ < partition_.get_row_count()) {
+      co_await compute_results_sequentially(append_current_row(batch));
+      ++next_index_;
     }
     co_return next_index_ < partition_.get_row_count() || !input_.is_exhausted();
   }
 
  private:
+  // An argument, and the index of the row on which a value function evaluates it.
+  struct SelectedValue {
+    const Expression* argument;
+    size_t row_index;
+  };
+
   [[nodiscard]] bool has_exclusion() const {
     return node_.frame.exclusion != WindowFrame::Exclusion::kNone;
   }
@@ -160,11 +88,101 @@ class WindowOperator final : public Operator {
     return node_.reads_on_demand && node_.partition_keys.empty() && node_.order_keys.empty();
   }
 
-  // Extends the only partition as far as PostgreSQL does for the row `next_index_`.
-  Task<> read_required_rows() {
-    const auto is_incomplete = [&](const WindowCall& call) { return needs_more_rows(call); };
-    while (!input_.is_exhausted() && (next_index_ == partition_.get_row_count() ||
-                                      std::ranges::any_of(node_.calls, is_incomplete))) {
+  // Returns the columns for the results of the calls.
+  std::span<Value> append_current_row(RowBatch& batch) const {
+    const std::span<Value> row = batch.append_row();
+    std::ranges::copy(partition_.get_row(next_index_), row.begin());
+    return row.last(node_.calls.size());
+  }
+
+  Task<> compute_batch(RowBatch& batch, size_t max_row_count) {
+    step_count_ = 0;
+    size_t byte_count = 0;
+    const auto has_next_row = [&] {
+      return next_index_ < partition_.get_row_count() && batch.get_row_count() < max_row_count &&
+             step_count_ < kMaxStepCount && byte_count < kBatchByteCount;
+    };
+    while (has_next_row()) {
+      co_await ComputationStep(context_, [&] {
+        for (; has_next_row(); ++next_index_, ++step_count_) {
+          const std::span<Value> results = append_current_row(batch);
+          for (size_t index = 0; index < node_.calls.size(); ++index) {
+            if (const Expression* count = find_count_argument(node_.calls[index]))
+              counts_[index] =
+                  evaluate_expression(*count, partition_.get_row(next_index_), context_);
+            results[index] = evaluate_call(index);
+          }
+          byte_count += get_row_memory_size(batch.get_row(batch.get_row_count() - 1));
+        }
+      });
+      if (next_index_ == partition_.get_row_count()) co_await read_partition();
+    }
+  }
+
+  // Evaluates the operands and reads the input in PostgreSQL's order, with the aggregates last.
+  Task<> compute_results_sequentially(std::span<Value> results) {
+    for (size_t index = 0; index < results.size(); ++index) {
+      if (node_.calls[index].aggregate == nullptr) results[index] = co_await await_call(index);
+    }
+    if (volatile_aggregates_.has_calls()) {
+      co_await accumulate_volatile_aggregates();
+      co_await ComputationStep(context_, [&] { volatile_aggregates_.store_results(results); });
+    }
+    for (size_t index = 0; index < results.size(); ++index) {
+      if (aggregates_[index]) results[index] = co_await await_call(index);
+    }
+  }
+
+  // Like evaluate_call, if an operand can suspend or the partition is incomplete.
+  Task<Value> await_call(size_t call_index) {
+    const WindowCall& call = node_.calls[call_index];
+    // ntile counts the rows before it evaluates its argument.
+    co_await read_rows_while([&] { return call.function == WindowFunction::kNtile; });
+    if (const Expression* count = find_count_argument(call)) {
+      counts_[call_index] =
+          co_await evaluate_session_expression(*count, partition_.get_row(next_index_), context_);
+    }
+    co_await read_rows_while([&] { return needs_more_rows(call_index); });
+    Value result;
+    std::optional<SelectedValue> value;
+    co_await ComputationStep(context_, [&] {
+      if (is_value_function(call)) {
+        value = select_value(call_index);
+      } else {
+        result = evaluate_call(call_index);
+      }
+    });
+    if (!value) co_return result;
+    co_return co_await evaluate_session_expression(*value->argument,
+                                                   partition_.get_row(value->row_index), context_);
+  }
+
+  // Brings the states of `volatile_aggregates_` to the frame of the current row.
+  Task<> accumulate_volatile_aggregates() {
+    Range frame;
+    const auto update_frame = [&] { frame = partition_.find_frame(next_index_); };
+    co_await read_rows_while(
+        [&] { return partition_.find_frame(next_index_).start == partition_.get_row_count(); });
+    co_await ComputationStep(context_, update_frame);
+    if (next_index_ == 0 || has_exclusion() || frame.start != accumulated_rows_.start) {
+      accumulated_rows_ = {frame.start, frame.start};
+      volatile_aggregates_.reset_states();
+    }
+    for (size_t& index = accumulated_rows_.end;; ++index) {
+      if (reads_on_demand()) {
+        co_await read_rows_while([&] { return index == partition_.get_row_count(); });
+        update_frame();
+      }
+      if (index >= frame.end) break;
+      co_await context_.yield_if_needed();
+      if (!partition_.is_excluded(index, next_index_))
+        co_await volatile_aggregates_.accumulate_row(partition_.get_row(index));
+    }
+  }
+
+  // If the window reads on demand, extends its only partition while `is_incomplete` holds.
+  Task<> read_rows_while(absl::FunctionRef<bool()> is_incomplete) {
+    while (reads_on_demand() && !input_.is_exhausted() && is_incomplete()) {
       co_await context_.yield_if_needed();
       co_await input_.replace_rows(1);
       if (!input_.has_next_row()) continue;
@@ -173,20 +191,31 @@ class WindowOperator final : public Operator {
     }
   }
 
-  // The partition has the row `next_index_`.
-  [[nodiscard]] bool needs_more_rows(const WindowCall& call) const {
+  // Returns the offset, row number or bucket count that `call` evaluates on the current row, or
+  // null.
+  [[nodiscard]] const Expression* find_count_argument(const WindowCall& call) const {
+    if (call.function == WindowFunction::kNtile)
+      return next_index_ == 0 ? call.arguments[0].get() : nullptr;
+    return is_value_function(call) && call.arguments.size() > 1 ? call.arguments[1].get() : nullptr;
+  }
+
+  // Whether PostgreSQL reads another row for the result of the row `next_index_`.
+  [[nodiscard]] bool needs_more_rows(size_t call_index) const {
+    const WindowCall& call = node_.calls[call_index];
     const auto is_unread = [&](size_t index, int64_t offset) {
       return std::cmp_greater_equal(static_cast<int64_t>(index) + offset,
                                     partition_.get_row_count());
     };
     const auto get_offset = [&] {
-      const Value& offset = get_argument(call, 1, next_index_);
-      return offset.is_null() ? 0 : offset.get_integer();
+      return counts_[call_index].is_null() ? 0 : counts_[call_index].get_integer();
     };
     const Range frame = partition_.find_frame(next_index_);
     const auto lacks_frame_row = [&](int64_t offset) {
-      return !partition_.is_frame_complete(next_index_) &&
-             (has_exclusion() || is_unread(frame.start, offset));
+      if (has_exclusion() && node_.frame.exclusion != WindowFrame::Exclusion::kCurrentRow)
+        return !partition_.is_frame_complete(next_index_);
+      const bool skips_current_row = has_exclusion() && next_index_ >= frame.start &&
+                                     std::cmp_greater_equal(offset, next_index_ - frame.start);
+      return is_unread(frame.start, offset + (skips_current_row ? 1 : 0));
     };
     switch (call.function) {
       case WindowFunction::kRowNumber:
@@ -231,11 +260,6 @@ class WindowOperator final : public Operator {
     }
   }
 
-  [[nodiscard]] const Value& get_argument(const WindowCall& call, size_t argument_index,
-                                          size_t row_index) const {
-    return partition_.get_row(row_index)[call.arguments[argument_index]->index];
-  }
-
   Value evaluate_call(size_t call_index) {
     const WindowCall& call = node_.calls[call_index];
     const auto make_rank = [](size_t index) {
@@ -261,12 +285,12 @@ class WindowOperator final : public Operator {
       case WindowFunction::kCumeDist:
         return make_fraction(peers.end, partition_.get_row_count());
       case WindowFunction::kNtile:
-        return find_bucket(get_argument(call, 0, 0));
-      case WindowFunction::kLag:
-      case WindowFunction::kLead:
-        return find_shifted_value(call);
+        return find_bucket(counts_[call_index]);
       default:
-        return find_frame_value(call);
+        const std::optional<SelectedValue> value = select_value(call_index);
+        if (!value) return {};
+        return evaluate_expression(*value->argument, partition_.get_row(value->row_index),
+                                   context_);
     }
   }
 
@@ -285,20 +309,28 @@ class WindowOperator final : public Operator {
         1 + (is_in_large_bucket ? index / (size + 1) : (index - large_count) / size));
   }
 
-  [[nodiscard]] Value find_shifted_value(const WindowCall& call) const {
-    const Value& offset = get_argument(call, 1, next_index_);
+  // For a value function. Returns nullopt if its result is NULL without any evaluation.
+  std::optional<SelectedValue> select_value(size_t call_index) {
+    const WindowCall& call = node_.calls[call_index];
+    return call.function == WindowFunction::kLag || call.function == WindowFunction::kLead
+               ? select_shifted_value(call, counts_[call_index])
+               : select_frame_value(call, counts_[call_index]);
+  }
+
+  [[nodiscard]] std::optional<SelectedValue> select_shifted_value(const WindowCall& call,
+                                                                  const Value& offset) const {
     if (offset.is_null()) return {};
     const int64_t index = static_cast<int64_t>(next_index_) +
                           offset.get_integer() * (call.function == WindowFunction::kLag ? -1 : 1);
     const bool has_row = index >= 0 && std::cmp_less(index, partition_.get_row_count());
-    return has_row ? get_argument(call, 0, index) : get_argument(call, 2, next_index_);
+    return has_row ? SelectedValue{call.arguments[0].get(), static_cast<size_t>(index)}
+                   : SelectedValue{call.arguments[2].get(), next_index_};
   }
 
-  // first_value, last_value and nth_value.
-  Value find_frame_value(const WindowCall& call) {
+  // first_value, last_value and nth_value, which returns the row `number` of the frame.
+  std::optional<SelectedValue> select_frame_value(const WindowCall& call, const Value& number) {
     uint64_t skip_count = 0;
     if (call.function == WindowFunction::kNthValue) {
-      const Value& number = get_argument(call, 1, next_index_);
       if (number.is_null()) return {};
       if (number.get_integer() <= 0) {
         throw SqlError(SqlState::kInvalidArgumentForNthValue,
@@ -312,7 +344,7 @@ class WindowOperator final : public Operator {
       const size_t index = call.function == WindowFunction::kLastValue ? frame.end - 1 - offset
                                                                        : frame.start + offset;
       if (!partition_.is_excluded(index, next_index_) && skip_count-- == 0) {
-        return get_argument(call, 0, index);
+        return SelectedValue{call.arguments[0].get(), index};
       }
     }
     return {};
@@ -322,8 +354,15 @@ class WindowOperator final : public Operator {
   BufferedInput input_;
   ExecutionContext& context_;
   WindowPartition partition_;
-  // Parallel to the calls. Null for a call that is not an aggregate.
+  // Parallel to the calls. Null for a call that is not an aggregate or is in
+  // `volatile_aggregates_`.
   std::vector<std::unique_ptr<SlidingAggregate>> aggregates_;
+  VolatileAggregates volatile_aggregates_;
+  // The rows that `volatile_aggregates_` have received.
+  Range accumulated_rows_;
+  // Parallel to the calls: the last value of the argument that find_count_argument returns.
+  Row counts_;
+  const bool is_sequential_;
   size_t next_index_ = 0;
   bool has_offsets_ = false;
   size_t step_count_ = 0;

@@ -1,0 +1,55 @@
+# The order of calls and of joined rows
+
+## Problem
+
+Operators exchange batches, and joins choose their method from the rows that they have read. PostgreSQL streams single rows, and programs
+depend on that. Comparisons with PostgreSQL 15 showed three kinds of differences:
+
+- `WHERE pg_try_advisory_lock(id) ORDER BY id LIMIT 1` locked every row, because the filter ran below the sort. It failed with 54000 at 20,000 rows.
+- `unnest(...) LEFT JOIN` returned the matched rows first, which misaligned `array_agg`. `EXISTS` lost the order of a sorted subquery.
+- Window arguments were projected below the window. `first_value(a / b)` failed for an unused row, and volatile arguments ran too rarely.
+
+The earlier remedy compared the sequence and setting names of calls, and left batches only where two names matched. The body of a user function
+has no such names.
+
+## Calls
+
+A function declares a `StateAccess`, whose default is opaque: it reads and changes everything. Every plan node above a call with side
+effects returns single rows. The exception is a tree whose only such call is `nextval`, with no other call above it.
+
+| Option | Result |
+|---|---|
+| Always filter after the sort | Rejected. Without an index PostgreSQL calls the function for all rows, and sequence values show that. |
+| Filter within the existing join of sorted chunks | Wrong. The generated test found that the calls depend on the chunk size: 16 instead of 48. |
+| Move `ORDER BY` into the `FROM` item whose index provides it | Chosen. One rewrite serves tables, views, joins and `LATERAL`, because joins now keep that order. |
+| Also read every join's left input row by row | Rejected. One `pg_advisory_xact_lock` in a one-row subquery would cost a lookup for each joined row. It is done below a `LIMIT` or another call. |
+
+## Joins
+
+A pass that would index the left chunk now buffers and indexes its matches, and streams the chunk. The right side still reads only the chunk's keys.
+A semi-join keeps its left index, and outputs the matched prefix as it grows, so `LIMIT` still ends an unbounded right input.
+
+Numbering the left rows and sorting the result is simpler, but makes a cross join under `LIMIT` quadratic. It is used only
+for partitioned joins. A spilled join without keys is a nested loop over a file instead.
+
+An ordered item starts the join only if it is first in `FROM` or explicitly sorted. Starting with every function or `VALUES` list would make
+`events JOIN (VALUES ...) LIMIT 10` read all matching events.
+
+## Windows
+
+Rewriting value functions into "select the columns, then project" had fixed some cases and broken others. The operator now evaluates the
+arguments, and can suspend. Operands are still projected on the workers if that cannot be observed.
+
+## Cost
+
+Development builds, three workers and one coordinator on four shared cores, 200,000 rows. Milliseconds, as the range of three alternating runs.
+
+| Statement | Before | After | PostgreSQL |
+|---|---|---|---|
+| Lock the first job in key order | over 8,000 | 1.6 to 13 | 0.4 to 0.8 |
+| Sorted subquery, left join, `LIMIT 10` | 103 to 129 | 1.6 to 3.0 | 0.7 |
+| The whole left join | 360 to 371 | 394 to 584 | 285 to 331 |
+| The same with `work_mem = 1MB` | 396 to 460 | 606 to 666 | 223 to 259 |
+| `unnest` of 3 values with 60,000 unindexed matches, `LIMIT 10` | 16 to 49 | 43 to 55 | 0.6 to 1.0 |
+| A join above one advisory lock, which now passes single rows | 278 to 346 | 451 to 546 | 169 to 179 |
+| `lag(v / 2)` and `sum(v * 2)` in a window | 369 to 453 | 326 to 392 | 285 to 339 |

@@ -1,0 +1,137 @@
+#include "sql/planner/order_pushdown.h"
+
+#include <absl/algorithm/container.h>
+
+#include "sql/binder/select_binder.h"
+#include "sql/planner/index_order.h"
+#include "sql/planner/join_graph.h"
+#include "sql/planner/keyed_scan.h"
+#include "sql/planner/rewrites.h"
+#include "sql/planner/row_demand.h"
+#include "sql/planner/source_order.h"
+
+namespace tessera {
+namespace {
+
+// Finds the item of a FROM clause that has all columns of some sort keys.
+class SortedItemSearch {
+ public:
+  SortedItemSearch(BoundFromItem& root, const ExpressionPtr& where, std::span<const SortKey> keys,
+                   const PlanningContext& context)
+      : keys_(keys), context_(context) {
+    append_conjuncts(where, conditions_);
+    add_item(root);
+  }
+
+  // Returns null if there is no such item, or if a join would not start with it.
+  [[nodiscard]] BoundFromItem* find_item() const { return has_other_start_ ? nullptr : item_; }
+
+  // Returns the conditions on the item alone, over its own columns, or null.
+  [[nodiscard]] ExpressionPtr build_item_filter() const {
+    ExpressionPtr filter;
+    for (const ExpressionPtr& condition : conditions_) {
+      if (is_movable(*condition) && uses_only_item(condition, *item_))
+        add_conjunct(shift_columns(condition, -int64_t{item_->first_column}), filter);
+    }
+    return filter;
+  }
+
+ private:
+  // Skips the nullable side of a left or right join.
+  void add_item(BoundFromItem& item) {
+    if (BoundJoin* join = find_nested_join(item)) {
+      has_other_start_ |= join->kind == JoinKind::kFull;
+      if (join->kind == JoinKind::kInner) append_conjuncts(join->condition, conditions_);
+      join->kind == JoinKind::kRight ? add_other_item(join->left) : add_item(join->left);
+      join->kind == JoinKind::kLeft ? add_other_item(join->right) : add_item(join->right);
+    } else if (item.lateral_bindings.empty() && absl::c_all_of(keys_, [&](const SortKey& key) {
+                 return uses_only_item(key.expression, item);
+               })) {
+      item_ = &item;
+    } else {
+      add_other_item(item);
+    }
+  }
+
+  // A nullable item counts too, because a condition can make its join an inner join.
+  void add_other_item(BoundFromItem& item) {
+    if (BoundJoin* join = find_nested_join(item)) {
+      add_other_item(join->left);
+      add_other_item(join->right);
+    } else if (item.lateral_bindings.empty()) {
+      has_other_start_ |= has_side_effects(item.source, context_) ||
+                          derive_source_order(item.source, context_) != SourceOrder::kNone;
+    }
+  }
+
+  std::span<const SortKey> keys_;
+  const PlanningContext& context_;
+  ExpressionList conditions_;
+  BoundFromItem* item_ = nullptr;
+  bool has_other_start_ = false;
+};
+
+bool try_sort_clause(BoundSource& clause, const ExpressionPtr& filter, std::vector<SortKey> keys,
+                     PlanningContext& context);
+
+// Gives the rows of `source` the order of `keys`, if PostgreSQL needs no sort for that. `filter`,
+// which can be null, holds for the rows that are used.
+bool try_sort_source(BoundSource& source, const ExpressionPtr& filter, std::vector<SortKey> keys,
+                     PlanningContext& context) {
+  inline_cte(source, context);
+  if (auto* subquery = std::get_if<std::unique_ptr<BoundSelect>>(&source)) {
+    BoundSelect& select = **subquery;
+    if (!only_filters_and_projects(select) || !absl::c_all_of(select.outputs, can_copy)) {
+      return derive_source_order(select, context) == SourceOrder::kSorted &&
+             is_sorted_by(select, keys);
+    }
+    const auto get_output = [&](const Expression& column) { return select.outputs[column.index]; };
+    for (SortKey& key : keys) key.expression = replace_columns(key.expression, get_output);
+    ExpressionPtr inner_filter = select.where;
+    if (filter) add_conjunct(replace_columns(filter, get_output), inner_filter);
+    return try_sort_clause(select.source, inner_filter, std::move(keys), context);
+  }
+  const auto* table = std::get_if<BoundTable>(&source);
+  if (table == nullptr ||
+      !has_index_for_order(table->relation, filter, keys, context.estimator.get_context())) {
+    return false;
+  }
+  BoundSelect rows = project_source(*table, list_scan_columns(*table->relation));
+  for (SortKey& key : keys) {
+    rows.order_by.push_back(
+        {static_cast<uint32_t>(rows.outputs.size()), key.is_descending, key.is_nulls_first});
+    rows.outputs.push_back(std::move(key.expression));
+  }
+  source = std::make_unique<BoundSelect>(std::move(rows));
+  return true;
+}
+
+// The same for a FROM clause, which can be a join.
+bool try_sort_clause(BoundSource& clause, const ExpressionPtr& filter, std::vector<SortKey> keys,
+                     PlanningContext& context) {
+  if (!absl::c_all_of(keys, [](const SortKey& key) { return is_movable(*key.expression); }))
+    return false;
+  BoundFromItem root{.source = std::move(clause)};
+  root.column_count = count_source_columns(root.source);
+  const SortedItemSearch search(root, filter, keys, context);
+  bool is_sorted = false;
+  if (BoundFromItem* item = search.find_item()) {
+    for (SortKey& key : keys)
+      key.expression = shift_columns(key.expression, -int64_t{item->first_column});
+    is_sorted = try_sort_source(item->source, search.build_item_filter(), std::move(keys), context);
+  }
+  clause = std::move(root.source);
+  return is_sorted;
+}
+
+}  // namespace
+
+void push_order_below_effects(BoundSelect& select, PlanningContext& context) {
+  if (!select.order_by.empty() && !select.has_ties && has_row_per_source_row(select) &&
+      has_calls_before_sort(select, context) &&
+      try_sort_clause(select.source, select.where, list_sort_keys(select), context)) {
+    select.order_by.clear();
+  }
+}
+
+}  // namespace tessera

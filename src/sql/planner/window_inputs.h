@@ -1,0 +1,28 @@
+#pragma once
+
+#include "sql/planner/pipeline.h"
+
+// Divides the expressions of a window between the projection below its sort and its operator.
+
+namespace tessera {
+
+// Computes each distinct volatile key of the windows of `select` once for each row. As in
+// PostgreSQL, every equal expression in an output, an argument or another key uses that value.
+void compute_volatile_window_keys(BoundSelect& select, Pipeline& pipeline);
+
+struct WindowInputOptions {
+  // The reader uses the result of every row.
+  bool is_fully_read = false;
+  // A call in the statement can change what a session function or a subquery returns.
+  bool has_side_effects = false;
+};
+
+// Computes the keys of `window`, and the operands whose early evaluation cannot be observed, in one
+// projection. It keeps the columns that `later_uses` and the other operands need.
+void compute_window_inputs(WindowNode& window, ExpressionUses later_uses,
+                           WindowInputOptions options, Pipeline& pipeline);
+
+// Returns the order that the input of `window` must have.
+std::vector<SortKey> list_sort_keys(const WindowNode& window);
+
+}  // namespace tessera

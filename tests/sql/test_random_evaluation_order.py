@@ -1,0 +1,158 @@
+"""Compares with PostgreSQL the order of joined rows, and the calls that a query makes.
+
+Each seed gives one query, and TESSERA_SEED_COUNT sets their number for each test.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from contextlib import closing
+from dataclasses import dataclass
+from itertools import product
+from typing import Any
+
+import psycopg2
+import pytest
+
+from evaluation_order_generator import ROWS, SCHEMA, EvaluationOrderGenerator
+from harness.local_cluster import LocalCluster
+from harness.postgres_server import PostgresServer
+from harness.seeds import list_seeds
+from test_random_queries import Cursor, open_cursor
+
+DISTRIBUTIONS = {
+    "local": "SELECT",
+    "reference": """SELECT create_distributed_table('jobs', 'id'), create_reference_table('queues'),
+                           create_reference_table('notes')""",
+    "distributed": """SELECT create_distributed_table('jobs', 'id'),
+                             create_distributed_table('queues', 'id'),
+                             create_distributed_table('notes', 'job_id')""",
+}
+SMALL_JOB_COUNT = 60
+# More than one chunk of a join.
+LARGE_JOB_COUNT = 10000
+# Where PostgreSQL's calls depend on its plan, these settings select the one that streams the rows.
+STREAMING_SETTINGS = """
+SET LOCAL join_collapse_limit = 1; SET LOCAL enable_mergejoin = off;
+SET LOCAL enable_hashjoin = off; SET LOCAL enable_sort = off; SET LOCAL jit = off"""
+EFFECT_QUERY = """
+SELECT currval('counter'), current_setting('test.value'), ARRAY(
+  SELECT objid::int FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid() ORDER BY 1)
+"""
+
+
+@dataclass
+class Servers:
+    oracle: Cursor
+    cluster: Cursor
+    job_count: int
+
+    def list_generators(self) -> list[EvaluationOrderGenerator]:
+        seeds = list_seeds(100 if self.job_count == SMALL_JOB_COUNT else 25)
+        return [EvaluationOrderGenerator(seed, self.job_count) for seed in seeds]
+
+
+@pytest.fixture(
+    scope="module",
+    params=list(product(DISTRIBUTIONS, (SMALL_JOB_COUNT, LARGE_JOB_COUNT))),
+    ids=lambda parameters: "{}-{}".format(*parameters),
+)
+def servers(
+    shared_cluster: LocalCluster, postgres: PostgresServer, request: pytest.FixtureRequest
+) -> Iterator[Servers]:
+    distribution, job_count = request.param
+    oracle = open_cursor(dsn=postgres.uri)
+    cluster = open_cursor(**shared_cluster.get_connection_parameters())
+    with closing(oracle.connection), closing(cluster.connection):
+        for cursor in (oracle, cluster):
+            cursor.execute(SCHEMA)
+        cluster.execute(DISTRIBUTIONS[distribution])
+        for cursor in (oracle, cluster):
+            cursor.execute(ROWS.format(job_count=job_count))
+        yield Servers(oracle, cluster, job_count)
+        for cursor in (oracle, cluster):
+            cursor.execute("ROLLBACK; DROP TABLE jobs, queues, notes; DROP SEQUENCE counter")
+
+
+def fetch_rows(cursor: Cursor, query: str) -> list[Any]:
+    cursor.execute(query)
+    return list(cursor.fetchall())
+
+
+def observe_effects(cursor: Cursor, query: str, settings: str = "") -> object:
+    """Returns the rows of `query` and the state that it leaves, or its SQLSTATE."""
+    cursor.execute(
+        f"BEGIN; SELECT setval('counter', 1), set_config('test.value', '', true); {settings}"
+    )
+    try:
+        return fetch_rows(cursor, query), fetch_rows(cursor, EFFECT_QUERY)
+    except psycopg2.DataError as error:
+        return error.pgcode
+    finally:
+        # Shards release locks after the acknowledgment, but before the session's next read.
+        cursor.execute("ROLLBACK; SELECT pg_advisory_unlock_all(); SELECT count(*) FROM jobs")
+
+
+def assert_equal_effects(servers: Servers, queries: Iterable[str]) -> None:
+    mismatches = []
+    for query in queries:
+        expected = observe_effects(servers.oracle, query, STREAMING_SETTINGS)
+        actual = observe_effects(servers.cluster, query)
+        if actual != expected:
+            mismatches.append(f"{query}\n  expected {expected!s:.400}\n  actual   {actual!s:.400}")
+    assert not mismatches, "\n".join(mismatches)
+
+
+def assert_equal_order(servers: Servers, work_memory: str, query: str, sorted_query: str) -> None:
+    """Compares the rows, and the order of their first column."""
+    expected = fetch_rows(servers.oracle, sorted_query)
+    actual = fetch_rows(servers.cluster, f"SET LOCAL work_mem = '{work_memory}'; {query}")
+    has_equal_rows = Counter(actual) == Counter(expected)
+    has_equal_order = [row[0] for row in actual] == [row[0] for row in expected]
+    assert has_equal_rows and has_equal_order, query
+
+
+@pytest.mark.parametrize("work_memory", ["64kB", "256MB"])
+def test_join_keeps_source_order(servers: Servers, work_memory: str) -> None:
+    for generator in servers.list_generators():
+        join = generator.generate_ordered_join()
+        assert_equal_order(servers, work_memory, join.text, join.sorted_text)
+
+
+@pytest.mark.parametrize("work_memory", ["64kB", "256MB"])
+def test_join_with_many_matches_keeps_source_order(servers: Servers, work_memory: str) -> None:
+    for clause in (
+        "generate_series(3, 0, -1) AS n CROSS JOIN jobs",
+        "generate_series(8, 0, -1) AS n LEFT JOIN jobs ON queue_id = n",
+        "generate_series(70, -5, -1) AS n FULL JOIN jobs ON id = n",
+        "generate_series(2, 0, -1) AS n LEFT JOIN jobs ON id < n * 3000",
+    ):
+        query = f"SELECT n, id FROM {clause}"
+        assert_equal_order(servers, work_memory, query, f"{query} ORDER BY n DESC NULLS LAST")
+
+
+def test_lookup_with_many_matches_keeps_source_order(servers: Servers) -> None:
+    query = "SELECT n, id FROM unnest(ARRAY[6, 5, 3, 0]) AS n LEFT JOIN queued ON queue_id = n"
+    for cursor in (servers.oracle, servers.cluster):
+        cursor.execute("""
+            CREATE TEMPORARY TABLE queued (queue_id int, id int, PRIMARY KEY (queue_id, id));
+            INSERT INTO queued SELECT queue_id, id FROM jobs""")
+    assert_equal_order(servers, "256MB", query, f"{query} ORDER BY n DESC")
+
+
+def test_condition_has_effects_of_postgres(servers: Servers) -> None:
+    generators = servers.list_generators()
+    assert_equal_effects(servers, (generator.generate_queue_query() for generator in generators))
+
+
+def test_sorted_source_needs_no_further_sort(servers: Servers) -> None:
+    assert_equal_effects(servers, [
+        """SELECT id FROM unnest(ARRAY[5, 3, 8]) WITH ORDINALITY AS u (id, position)
+           WHERE pg_try_advisory_lock(7, id) ORDER BY position LIMIT 1""",
+        """SELECT * FROM (SELECT score, nextval('counter') FROM jobs ORDER BY score) AS numbered
+           ORDER BY score LIMIT 3""",
+    ])
+
+
+def test_window_has_effects_of_postgres(servers: Servers) -> None:
+    generators = servers.list_generators()
+    assert_equal_effects(servers, (generator.generate_window_query() for generator in generators))
