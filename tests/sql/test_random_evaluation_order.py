@@ -150,6 +150,16 @@ def test_sorted_source_needs_no_further_sort(servers: Servers) -> None:
            WHERE pg_try_advisory_lock(7, id) ORDER BY position LIMIT 1""",
         """SELECT * FROM (SELECT score, nextval('counter') FROM jobs ORDER BY score) AS numbered
            ORDER BY score LIMIT 3""",
+        """SELECT jobs.id FROM jobs LEFT JOIN (VALUES (1), (2)) AS v (id) ON v.id = queue_id
+           LEFT JOIN (SELECT * FROM queues ORDER BY code) AS sorted ON sorted.id = queue_id
+           WHERE pg_try_advisory_lock(7, jobs.id) ORDER BY jobs.id LIMIT 2""",
+    ])
+
+
+def test_search_stops_sequence_calls(servers: Servers) -> None:
+    assert_equal_effects(servers, [
+        """SELECT 4 IN (SELECT nextval('counter') + n FROM generate_series(1, 5))
+           FROM generate_series(1, 2) AS n""",
     ])
 
 

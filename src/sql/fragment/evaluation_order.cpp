@@ -37,7 +37,11 @@ class EvaluationOrder {
   void mark_plan() {
     mark_tree(plan_.root, {});
     for (Subquery& subquery : plan_.subqueries) {
-      if (subquery.root) mark_tree(subquery.root, {});
+      if (!subquery.root) continue;
+      mark_tree(subquery.root, {});
+      // ANY stops at its first match, so it cannot request an exact row count as LIMIT does.
+      subquery.root->is_row_by_row |= subquery.kind == Subquery::Kind::kAny &&
+                                      collect_tree_accesses(*subquery.root).has_side_effects();
     }
     // A WITH query can read only those before it.
     for (size_t index = plan_.ctes.size(); index-- > 0;) {

@@ -59,8 +59,10 @@ class SortedItemSearch {
       add_other_item(join->left);
       add_other_item(join->right);
     } else if (item.lateral_bindings.empty()) {
-      has_other_start_ |= has_side_effects(item.source, context_) ||
-                          derive_source_order(item.source, context_) != SourceOrder::kNone;
+      // Of several ordered items, a join starts with the first.
+      has_other_start_ |=
+          has_side_effects(item.source, context_) ||
+          (item_ == nullptr && derive_source_order(item.source, context_) != SourceOrder::kNone);
     }
   }
 
