@@ -215,9 +215,10 @@ Task<ConsoleLogin> Console::authenticate_token(std::string token) {
     if (verifier && is_same_key(verifier->stored_key, login->stored_key) &&
         verifier->login_generation == login->login_generation)
       co_return *std::move(login);
+    logins_.revoke_login(token);
   }
-  logins_.remove_login(token);
-  throw SqlError(SqlState::kInvalidAuthorizationSpecification, "the login has expired");
+  throw SqlError(SqlState::kInvalidAuthorizationSpecification, "the login has expired: {}",
+                 logins_.describe_expiry(token));
 }
 
 Task<std::string> Console::run_statement(const ConsoleLogin& login, std::string text,

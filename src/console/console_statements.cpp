@@ -19,6 +19,9 @@ constexpr std::pair<std::string_view, std::string_view> kQueries[] = {
     {"nodes", R"(
       SELECT name, role, address, zone, is_alive, is_draining, is_suspected
       FROM tessera_nodes ORDER BY role, length(name), name)"},
+    {"control_nodes", R"(
+      SELECT name, role, address, is_alive, is_leader FROM tessera_control_nodes
+      ORDER BY role, address)"},
     {"shards", R"(
       SELECT shard_id, primary_worker, replica_workers::text[] AS replica_workers, size_bytes,
         round(reads_per_second * 10) / 10 AS reads, round(writes_per_second * 10) / 10 AS writes
@@ -36,7 +39,7 @@ constexpr std::pair<std::string_view, std::string_view> kQueries[] = {
       SELECT waits.*, waiter.query, blocker.query AS blocking_query, blocker.state AS blocking_state
       FROM (SELECT pid, blocking_pid, blocking_xact_id::text AS blocking_xact_id, shard_id, key,
               relation::regclass::text AS relation, extract(epoch FROM age)::float8 AS age,
-              wait_count, count(*) OVER () AS total_count
+              xact_id::text AS xact_id, wait_count, count(*) OVER () AS total_count
             FROM (SELECT DISTINCT ON (xact_id) *, count(*) OVER (PARTITION BY xact_id) AS wait_count
                   FROM (SELECT DISTINCT ON (xact_id, shard_id) * FROM tessera_lock_waits) shards
                   ORDER BY xact_id, age DESC) oldest_waits
@@ -47,8 +50,8 @@ constexpr std::pair<std::string_view, std::string_view> kQueries[] = {
           AND (blocker.xact_start < statement_timestamp()) IS NOT FALSE
       ORDER BY waits.age DESC)"},
     {"moves", R"(
-      SELECT shard_id, source_workers, target_workers, reason, phase, size_bytes, copied_bytes,
-        lag_entries, error, finished_at IS NOT NULL AS is_finished,
+      SELECT move_id, shard_id, source_workers, target_workers, new_primary_worker, reason, phase,
+        size_bytes, copied_bytes, lag_entries, error, finished_at IS NOT NULL AS is_finished,
         count(*) FILTER (WHERE finished_at IS NULL) OVER () AS active_count
       FROM tessera_moves
       ORDER BY finished_at IS NOT NULL, phase = 'queued', move_id DESC LIMIT 8)"},

@@ -31,17 +31,26 @@ class LoginTable {
   std::string add_login(ConsoleLogin login, TimePoint now);
   // Restarts the idle timeout. Returns nothing if `token` is unknown or has expired.
   std::optional<ConsoleLogin> find_login(const std::string& token, TimePoint now);
+  // Returns why find_login fails for `token`, as a clause for the user.
+  [[nodiscard]] std::string describe_expiry(const std::string& token) const;
+  // Ends the login because its role has changed. It stays ended if that change is reverted.
+  void revoke_login(const std::string& token);
   void remove_login(const std::string& token) { entries_.erase(token); }
 
  private:
+  // An expired login is kept for this long after its last use, for describe_expiry.
+  static constexpr Duration kRetentionPeriod = 7 * 24h;
+
   struct Entry {
     [[nodiscard]] bool is_expired(TimePoint now) const {
-      return now >= last_use_time + kIdleTimeout || now >= creation_time + kMaxLifetime;
+      return is_revoked || now >= last_use_time + kIdleTimeout ||
+             now >= creation_time + kMaxLifetime;
     }
 
     ConsoleLogin login;
     TimePoint creation_time;
     TimePoint last_use_time;
+    bool is_revoked = false;
   };
 
   absl::flat_hash_map<std::string, Entry> entries_;

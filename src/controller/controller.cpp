@@ -10,6 +10,7 @@
 #include "controller/admin_service.h"
 #include "controller/cluster_state.h"
 #include "controller/confirmation_history.h"
+#include "controller/control_node_service.h"
 #include "controller/failure_detector.h"
 #include "controller/handover.h"
 #include "controller/heartbeat_pacer.h"
@@ -148,6 +149,8 @@ class Controller::Service {
     loop_.spawn_task(run_terms());
     loop_.spawn_task(run_monitor());
     loop_.spawn_task(detect_failures());
+    loop_.spawn_task(serve_control_node_requests(rpc_node_, store, options.name,
+                                                 [this] { return is_leader(); }));
   }
 
  private:

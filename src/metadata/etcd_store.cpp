@@ -10,6 +10,7 @@
 
 #include "common/check.h"
 #include "metadata/http_client.h"
+#include "runtime/task_group.h"
 
 namespace tessera {
 namespace {
@@ -17,6 +18,7 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr auto kRequestTimeout = 1500ms;
+constexpr auto kProbeTimeout = 1s;
 constexpr const char* kCompactionPath = "/v3/kv/compaction";
 constexpr int kPageRecordCount = 32;
 // etcd keeps every revision until it is compacted, and refuses writes once it reaches its quota.
@@ -106,15 +108,48 @@ class EtcdStore final : public MetadataStore {
     co_return is_written;
   }
 
+  Task<std::vector<MetadataStoreMember>> probe_members() override {
+    TaskGroup probes(loop_);
+    std::vector<MetadataStoreMember> results(members_.size());
+    for (size_t index = 0; index < members_.size(); ++index) {
+      results[index].address = members_[index].address;
+      probes.start_task(probe_member(members_[index]), results[index].is_alive);
+    }
+    co_await probes.wait_for_tasks();
+    for (MetadataStoreMember& result : results) result.name = member_names_[result.address];
+    co_return results;
+  }
+
  private:
   struct Member {
     Member(const std::string& address, const std::shared_ptr<const TlsContext>& tls_context)
-        : address(address), client(address, kRequestTimeout, tls_context) {}
+        : address(address),
+          client(address, kRequestTimeout, tls_context),
+          probe_client(address, kProbeTimeout, tls_context) {}
     std::string address;
     HttpClient client;
+    HttpClient probe_client;
     // Repetitions of an error are not logged.
     std::string last_error;
   };
+
+  // Returns whether `member` responds. It lists the members even if it has no quorum.
+  Task<bool> probe_member(Member& member) {
+    try {
+      Json response;
+      co_await loop_.run_blocking(BlockingPool::kRead, [&] {
+        response = post_request(member.probe_client, "/v3/cluster/member/list", Json::object());
+      });
+      for (const Json& peer : response.at("members")) {
+        for (const std::string& url : peer.value("clientURLs", std::vector<std::string>()))
+          member_names_[url.substr(url.rfind('/') + 1)] = peer.value("name", "");
+      }
+      co_return true;
+    } catch (const std::exception& error) {
+      spdlog::debug("probe of etcd at {} failed: {}", member.address, error.what());
+      co_return false;
+    }
+  }
 
   // Runs `operation` on a blocking thread. If it throws, later operations use the next member.
   Task<> run_operation(Callback operation) {
@@ -191,6 +226,8 @@ class EtcdStore final : public MetadataStore {
   EventLoop& loop_;
   const std::shared_ptr<const TlsContext> tls_context_;
   std::deque<Member> members_;
+  // By client address.
+  std::map<std::string, std::string> member_names_;
   size_t member_index_ = 0;
   // The next compaction keeps the revisions from this one on.
   int64_t retained_revision_ = 0;

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "runtime/task.h"
 
@@ -26,6 +27,14 @@ struct MetadataTransaction {
   MetadataRecords values;
 };
 
+// One server of a replicated store.
+struct MetadataStoreMember {
+  // Empty if it is unknown.
+  std::string name;
+  std::string address;
+  bool is_alive = false;
+};
+
 // A linearizable key-value store. Use it from one event loop, one operation at a time. Operations
 // end after a bounded time and do not throw.
 class MetadataStore {
@@ -39,6 +48,9 @@ class MetadataStore {
   // condition failed or that the outcome is unknown: the transaction may have been applied, and
   // may still be applied for as long as its condition holds.
   virtual Task<bool> write_records(MetadataTransaction transaction) = 0;
+  // Contacts each server, and ends within about a second. One call can run beside another
+  // operation.
+  virtual Task<std::vector<MetadataStoreMember>> probe_members() { co_return {}; }
 };
 
 }  // namespace tessera

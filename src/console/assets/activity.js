@@ -18,7 +18,8 @@ function describeTotal(rows) {
 }
 
 export function renderHotKeys(keys) {
-  renderTable("hot_keys", keys, "No key has been used repeatedly in the last seconds.", [
+  renderTable("hot_keys", keys, (key) => [key.schemaname, key.relname, key.key, key.shard_id],
+    "No key has been used repeatedly in the last seconds.", [
     ["Relation", (key) => (key.schemaname === "public" ? "" : `${key.schemaname}.`) + key.relname,
       "long"],
     ["Key", (key) => key.key ?? "not shown", "long code"],
@@ -30,7 +31,7 @@ export function renderHotKeys(keys) {
 
 export function renderPreparedTransactions(rows) {
   setSummary("prepared_xacts", describeTotal(rows));
-  renderTable("prepared_xacts", rows, "No transaction is prepared.", [
+  renderTable("prepared_xacts", rows, (row) => row.xact_id, "No transaction is prepared.", [
     ["Transaction", (row) => row.xact_id],
     ["Shards", (row) => row.shard_ids.join(", "), "long"],
     ["Coordinator", (row) => row.has_coordinator ? "connected" : "lost"],
@@ -45,9 +46,9 @@ function describeBlocker(wait) {
 
 export function renderLockWaits(waits) {
   setSummary("lock_waits", describeTotal(waits));
-  renderTable("lock_waits", waits, "No transaction waits for a lock.", [
+  renderTable("lock_waits", waits, (wait) => wait.xact_id, "No transaction waits for a lock.", [
     ["Wait", (wait) => createAge(wait.age), "number"],
-    ["Lock", (wait) => [wait.relation, wait.key].filter(Boolean).join(" "), "long code"],
+    ["Lock", (wait) => [wait.relation, wait.key].filter(Boolean).join(" "), "wrapped code"],
     ["Shard", (wait) => createShardLink(wait.shard_id), "number"],
     ["Other shards", (wait) => wait.wait_count > 1 ? wait.wait_count - 1 : "", "number"],
     ["Waiter", (wait) => wait.pid],
@@ -58,7 +59,7 @@ export function renderLockWaits(waits) {
 }
 
 export function renderStatements(rows) {
-  renderTable("statements", rows, "No statement has run.", [
+  renderTable("statements", rows, (row) => row.query, "No statement has run.", [
     ["Statement", (row) => row.query, "long code"],
     ["Calls", (row) => formatCount(row.calls), "number"],
     ["Total", (row) => formatMilliseconds(row.total_exec_time), "number"],

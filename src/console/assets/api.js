@@ -1,5 +1,6 @@
 // The token is sent in a header, so no other origin can make the browser use it.
 const TOKEN_KEY = "tessera-token";
+const EXPIRY_REASON_KEY = "tessera-expiry-reason";
 // Above the statement_timeout of the console's sessions.
 const REQUEST_TIMEOUT_MILLISECONDS = 7000;
 
@@ -33,6 +34,15 @@ async function postRequest(
 export const hasToken = () => sessionStorage.getItem(TOKEN_KEY) !== null;
 
 export const discardToken = () => sessionStorage.removeItem(TOKEN_KEY);
+
+// Keeps the reason for which the coordinator has ended the login across a reload of the page.
+export const storeExpiryReason = (reason) => sessionStorage.setItem(EXPIRY_REASON_KEY, reason);
+
+export function takeExpiryReason() {
+  const reason = sessionStorage.getItem(EXPIRY_REASON_KEY);
+  sessionStorage.removeItem(EXPIRY_REASON_KEY);
+  return reason ?? "";
+}
 
 export async function logIn(user, password, database) {
   // SCRAM verifiers are derived from the NFKC form.

@@ -1,15 +1,15 @@
-// The panels of nodes, shards and moves, and the dialog that moves a shard.
+// The panels of shards and moves, and the dialog that moves a shard.
 
-import { runStatement } from "./api.js";
+import { cancelMove, moveShard } from "./actions.js";
 import {
   createElement, createLink, formatBytes, formatCount, getElement, renderTable, setOmission,
-  setSummary,
+  setSummary, setText,
 } from "./elements.js";
 import { describeShard, getShardLoad, renderHeatMap, sumLoads } from "./heat_map.js";
+import { findUnavailabilityReason, getWorkers, isHealthy } from "./nodes.js";
 
 const HOT_SHARD_COUNT = 8;
-const QUERY_CANCELED = "57014";
-let nodes = [];
+const MAX_LISTED_SHARD_COUNT = 32;
 // Indexed by shard id.
 let shards = [];
 let canMoveShards = false;
@@ -19,8 +19,7 @@ export function setMovePermission(isPermitted) {
 }
 
 function groupShardsByWorker() {
-  const workers = nodes.filter((node) => node.role === "worker");
-  const groups = new Map(workers.map((node) => [node.name, []]));
+  const groups = new Map(getWorkers().map((node) => [node.name, []]));
   for (const shard of shards) {
     if (!groups.has(shard.primary_worker)) groups.set(shard.primary_worker, []);
     groups.get(shard.primary_worker).push(shard);
@@ -29,32 +28,20 @@ function groupShardsByWorker() {
     left.localeCompare(right, "en", { numeric: true })));
 }
 
-function getNodeState(node) {
-  if (!node.is_alive) return "down";
-  if (node.is_suspected) return "suspected";
-  return node.is_draining ? "draining" : "";
-}
-
-const isHealthy = (node) => getNodeState(node) === "";
-
-export function renderNodes(rows) {
-  nodes = rows;
-  setSummary("nodes", `${nodes.filter((node) => node.is_alive).length} of ${nodes.length} alive`);
-  const hasDeadCoordinator = nodes.some((node) => node.role === "coordinator" && !node.is_alive);
-  setOmission("statements", hasDeadCoordinator ? "a coordinator is down" : "");
-  const sortedNodes = [...nodes.filter((node) => !isHealthy(node)), ...nodes.filter(isHealthy)];
-  getElement("nodes").querySelector(".content").replaceChildren(...sortedNodes.map((node) => {
-    const state = getNodeState(node);
-    const title = `${node.role} at ${node.address}${node.zone ? ` in zone ${node.zone}` : ""}`;
-    return createElement("span", { className: `node ${state}`, title },
-      state === "" ? node.name : `${node.name}: ${state}`);
-  }));
-}
-
 export const createShardLink = (shardId) => createLink(shardId, () => openMoveDialog(shardId));
+
+function describeUnavailableShards() {
+  const shardIds = shards.filter(findUnavailabilityReason).map((shard) => shard.shard_id);
+  if (shardIds.length === 0) return "";
+  const omittedCount = shardIds.length - MAX_LISTED_SHARD_COUNT;
+  return `${formatCount(shardIds.length)} of ${formatCount(shards.length)} shards unavailable: ` +
+    shardIds.slice(0, MAX_LISTED_SHARD_COUNT).join(", ") +
+    (omittedCount > 0 ? ` and ${formatCount(omittedCount)} more` : "");
+}
 
 export function renderShards(rows) {
   shards = rows;
+  setText("shards", ".alert", describeUnavailableShards());
   setSummary("shards", `${formatCount(shards.length)} shards; select one to move it`);
   const silentCount = shards.filter((shard) => shard.reads === null).length;
   for (const sectionId of ["hot_shards", "hot_keys", "prepared_xacts", "lock_waits"]) {
@@ -63,7 +50,8 @@ export function renderShards(rows) {
   renderHeatMap(groupShardsByWorker(), openMoveDialog);
   const hotShards = shards.filter((shard) => getShardLoad(shard) > 0)
     .sort((left, right) => getShardLoad(right) - getShardLoad(left)).slice(0, HOT_SHARD_COUNT);
-  renderTable("hot_shards", hotShards, "No shard has had requests recently.", [
+  renderTable("hot_shards", hotShards, (shard) => shard.shard_id,
+    "No shard has had requests recently.", [
     ["Shard", (shard) => createShardLink(shard.shard_id)],
     ["Primary", (shard) => shard.primary_worker, "long"],
     ["Size", (shard) => formatBytes(shard.size_bytes), "number"],
@@ -72,36 +60,12 @@ export function renderShards(rows) {
   ]);
 }
 
-// The error stays until it is dismissed, also when other actions follow.
-function showActionError(text) {
-  const line = createElement("p", { className: "error" }, `${text} `,
-    createLink("Dismiss", () => line.remove()));
-  getElement("action-errors").append(line);
-}
-
-// Reports the outcome above the list of moves.
-async function runAction(description, name, ...parameters) {
-  const result = getElement("action-result");
-  const showResult = (text) => result.replaceChildren(`${description}: ${text}`);
-  showResult("requested.");
-  result.scrollIntoView({ block: "nearest" });
-  try {
-    await runStatement(name, ...parameters);
-    showResult("done.");
-  } catch (error) {
-    // The statement timeout ends only the wait.
-    if (error.sqlstate === QUERY_CANCELED) return showResult("see the list for its progress.");
-    result.replaceChildren();
-    showActionError(`${description}: ${error.message}`);
-  }
-}
-
 function openMoveDialog(shardId) {
   const shard = shards[shardId];
   if (shard === undefined) return;
   const groups = groupShardsByWorker();
-  const targets = nodes
-    .filter((node) => node.role === "worker" && isHealthy(node) && node.name !== shard.primary_worker)
+  const targets = getWorkers()
+    .filter((node) => isHealthy(node) && node.name !== shard.primary_worker)
     .map(({ name }) => ({ name, load: sumLoads(groups.get(name)) }))
     .sort((left, right) => left.load - right.load);
   getElement("move-title").textContent = `Shard ${shardId} on ${shard.primary_worker}`;
@@ -118,8 +82,7 @@ function openMoveDialog(shardId) {
   dialog.querySelector("form").onsubmit = (event) => {
     event.preventDefault();
     dialog.close();
-    const worker = targetList.value;
-    runAction(`Move of shard ${shardId} to ${worker}`, "move_shard", shardId, worker);
+    moveShard(shardId, targetList.value);
   };
   dialog.showModal();
 }
@@ -135,9 +98,8 @@ function describeProgress(move) {
 
 export function renderMoves(moves) {
   setSummary("moves", `${formatCount(moves[0]?.active_count ?? 0)} in progress`);
-  const createCancelLink = (move) => createLink("Cancel", () =>
-    runAction(`Cancellation of the move of shard ${move.shard_id}`, "cancel_move", move.shard_id));
-  renderTable("moves", moves, "No recent moves.", [
+  const createCancelLink = (move) => createLink("Cancel", () => cancelMove(move.shard_id));
+  renderTable("moves", moves, (move) => move.move_id, "No recent moves.", [
     ["Shard", (move) => createShardLink(move.shard_id)],
     ["From", (move) => move.source_workers],
     ["To", (move) => move.target_workers],

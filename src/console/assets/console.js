@@ -3,16 +3,20 @@
 import {
   renderHotKeys, renderLockWaits, renderPreparedTransactions, renderStatements,
 } from "./activity.js";
-import { discardToken, hasToken, logIn, revokeToken, runStatement } from "./api.js";
+import {
+  discardToken, hasToken, logIn, revokeToken, runStatement, storeExpiryReason, takeExpiryReason,
+} from "./api.js";
 import { renderThroughput } from "./charts.js";
-import { renderMoves, renderNodes, renderShards, setMovePermission } from "./cluster.js";
+import { renderMoves, renderShards, setMovePermission } from "./cluster.js";
 import { createElement, createLink, getElement } from "./elements.js";
+import { renderControlNodes, renderNodes } from "./nodes.js";
 import { setRefreshFailure } from "./staleness.js";
 
 const UNAUTHORIZED = 401;
 // The name of a statement and its section, its renderer, and the refresh interval in seconds.
 const PANELS = [
   ["nodes", renderNodes, 2],
+  ["control_nodes", renderControlNodes, 2],
   ["throughput", renderThroughput, 2],
   ["shards", renderShards, 2],
   ["hot_keys", renderHotKeys, 2],
@@ -44,6 +48,7 @@ async function refreshPanel(name, renderRows, intervalSeconds) {
         if (!hasToken()) return;
         if (error.status === UNAUTHORIZED) {
           endLogin();
+          storeExpiryReason(error.message);
           return location.reload();
         }
         failure = error.message;
@@ -63,9 +68,9 @@ async function showDashboard() {
   for (const panel of PANELS) refreshPanel(...panel);
 }
 
-function showLogin(error) {
+function showLogin({ message }) {
   getElement("login").hidden = false;
-  getElement("login-error").textContent = error?.message ?? "";
+  getElement("login-error").textContent = message;
 }
 
 getElement("login").onsubmit = async (event) => {
@@ -84,4 +89,4 @@ getElement("logout").onclick = () => {
 };
 
 if (hasToken()) showDashboard().catch(showLogin);
-else showLogin();
+else showLogin({ message: takeExpiryReason() });

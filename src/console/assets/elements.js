@@ -1,9 +1,13 @@
 // Strings only ever become text nodes and attribute values, never markup.
 
+import { patchChildren } from "./patch.js";
+
 export const getElement = (id) => document.getElementById(id);
 
-export function createElement(tagName, properties, ...children) {
+// `key` identifies the element among its siblings, for patchChildren.
+export function createElement(tagName, { key, ...properties }, ...children) {
   const element = Object.assign(document.createElement(tagName), properties);
+  if (key !== undefined) element.dataset.key = key;
   element.append(...children);
   return element;
 }
@@ -12,7 +16,7 @@ export const createLink = (text, onclick) =>
   createElement("button", { className: "link", onclick }, text);
 
 // Each column is [title, function that returns the text or node for a row, class name].
-export function renderTable(sectionId, rows, emptyText, columns) {
+export function renderTable(sectionId, rows, getRowKey, emptyText, columns) {
   const createCell = ([, getContent, className = ""], row) => {
     const cell = createElement("td", { className }, getContent(row) ?? "");
     if (className.includes("long")) cell.title = cell.textContent;
@@ -23,22 +27,21 @@ export function renderTable(sectionId, rows, emptyText, columns) {
     : createElement("table", {},
       createElement("tr", {}, ...columns.map(([title, , className = ""]) =>
         createElement("th", { className }, title))),
-      ...rows.map((row) =>
-        createElement("tr", {}, ...columns.map((column) => createCell(column, row)))));
-  const container = getElement(sectionId).querySelector(".content");
-  // A replacement would discard the focus, the selection, or a click that has begun.
-  if (content.isEqualNode(container.firstChild) || container.matches(":active")) return;
-  container.replaceChildren(content);
+      ...rows.map((row) => createElement("tr", { key: getRowKey(row) },
+        ...columns.map((column) => createCell(column, row)))));
+  patchChildren(getElement(sectionId).querySelector(".content"), content);
 }
 
-export function setSummary(sectionId, text) {
-  getElement(sectionId).querySelector(".summary").textContent = text;
+// Sets the text of the section's first element that matches `selector`.
+export function setText(sectionId, selector, text) {
+  patchChildren(getElement(sectionId).querySelector(selector), text);
 }
+
+export const setSummary = (sectionId, text) => setText(sectionId, ".summary", text);
 
 // `reason` says what the section omits, or is "".
-export function setOmission(sectionId, reason) {
-  getElement(sectionId).querySelector(".note").textContent = reason && `Incomplete: ${reason}.`;
-}
+export const setOmission = (sectionId, reason) =>
+  setText(sectionId, ".note", reason && `Incomplete: ${reason}.`);
 
 export const formatCount = (count) => Math.round(count).toLocaleString("en-US");
 

@@ -1,4 +1,6 @@
 import { createElement, formatBytes, formatCount, getElement } from "./elements.js";
+import { findUnavailabilityReason } from "./nodes.js";
+import { arrangeChildren, patchChildren } from "./patch.js";
 
 // The stops of .gradient in console.css.
 const COLORS = [[227, 233, 242], [253, 230, 138], [249, 115, 22], [153, 27, 27]];
@@ -17,7 +19,9 @@ export function describeShard(shard) {
   const load = shard.reads === null ? "Its primary did not report its load."
     : `${formatCount(shard.reads)} reads/s, ${formatCount(shard.writes)} writes/s, ` +
       `${formatBytes(shard.size_bytes)}.`;
-  return `${load} Replicas: ${shard.replica_workers.join(", ")}.`;
+  const reason = findUnavailabilityReason(shard);
+  const state = reason ? `Unavailable: ${reason}.` : load;
+  return `${state} Replicas: ${shard.replica_workers.join(", ")}.`;
 }
 
 function computeColor(fraction) {
@@ -28,12 +32,6 @@ function computeColor(fraction) {
   return `rgb(${channels.join(" ")})`;
 }
 
-function updateChildren(parent, children) {
-  const isSame = children.length === parent.children.length &&
-    children.every((child, index) => child === parent.children[index]);
-  if (!isSame) parent.replaceChildren(...children);
-}
-
 function updateCell(shard, maxLoad, selectShard) {
   if (!cellsByShardId.has(shard.shard_id)) {
     const cell = createElement("div", { onclick: () => selectShard(shard.shard_id) });
@@ -42,6 +40,7 @@ function updateCell(shard, maxLoad, selectShard) {
   }
   const cell = cellsByShardId.get(shard.shard_id);
   cell.className = shard.reads === null ? "cell unknown" : "cell";
+  cell.classList.toggle("unavailable", Boolean(findUnavailabilityReason(shard)));
   cell.title = `Shard ${shard.shard_id}: ${describeShard(shard)}`;
   cell.style.backgroundColor = computeColor(getShardLoad(shard) / maxLoad);
   return cell;
@@ -59,8 +58,8 @@ function updateRow(worker, load, maxWorkerLoad, cells) {
   const row = rowsByWorker.get(worker);
   const [, bar, label, cellList] = row.children;
   bar.value = load / maxWorkerLoad;
-  label.textContent = `${formatCount(load)}/s`;
-  updateChildren(cellList, cells);
+  patchChildren(label, `${formatCount(load)}/s`);
+  arrangeChildren(cellList, cells);
   return row;
 }
 
@@ -72,7 +71,7 @@ export function renderHeatMap(shardsByWorker, selectShard) {
   const maxLoad = Math.max(1, 4 * sumLoads(shards) / shards.length, ...shards.map(getShardLoad));
   const maxWorkerLoad = Math.max(1, ...shardLists.map(sumLoads));
   const content = getElement("shards").querySelector(".content");
-  updateChildren(content, [...shardsByWorker].map(([worker, workerShards]) =>
+  arrangeChildren(content, [...shardsByWorker].map(([worker, workerShards]) =>
     updateRow(worker, sumLoads(workerShards), maxWorkerLoad,
       workerShards.map((shard) => updateCell(shard, maxLoad, selectShard)))));
 

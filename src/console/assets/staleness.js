@@ -1,6 +1,6 @@
 // Marks the sections whose figures are not current.
 
-import { getElement } from "./elements.js";
+import { getElement, setText } from "./elements.js";
 
 // By statement name, the error message of its last refresh, or "".
 const failures = new Map();
@@ -9,9 +9,8 @@ const failures = new Map();
 const MAP_SECTIONS = new Map([["nodes", "nodes"], ["shards", "shards"], ["hot_shards", "shards"]]);
 
 function markSection(sectionId, failure) {
-  const section = getElement(sectionId);
-  section.querySelector(":scope > .error").textContent = failure ? `Not current: ${failure}` : "";
-  section.classList.toggle("stale", Boolean(failure));
+  setText(sectionId, ":scope > .error", failure ? `Not current: ${failure}` : "");
+  getElement(sectionId).classList.toggle("stale", Boolean(failure));
 }
 
 export function setRefreshFailure(statementName, failure) {

@@ -1,9 +1,11 @@
 """The logins and the transport security of the console's HTTP interface."""
 
 import json
+import signal
 import ssl
 import subprocess
 import sys
+from functools import partial
 from http.client import HTTPConnection, HTTPSConnection
 from pathlib import Path
 
@@ -11,19 +13,22 @@ import pytest
 
 from harness.browser import open_console_page
 from harness.concurrency import wait_until
+from harness.preload import build_preload_library
 from harness.programs import TESSERA_BINARY, run_tessera
 
 
 class ConsoleClient:
     """Each `source_address` has a login rate limit of its own."""
 
-    def __init__(self, cluster, source_address="127.0.0.1"):
+    def __init__(self, cluster, source_address="127.0.0.1", uses_https=False):
+        context = ssl.create_default_context(cafile=cluster.tls_directory / "ca.crt")
+        self.connect = partial(HTTPSConnection, context=context) if uses_https else HTTPConnection
         self.port = cluster.get_node("coordinator-1")["http_port"]
         self.source_address = source_address
         self.token = ""
 
     def send_request(self, method, path, body=None, content_type="application/json"):
-        connection = HTTPConnection("127.0.0.1", self.port, source_address=(self.source_address, 0))
+        connection = self.connect("127.0.0.1", self.port, source_address=(self.source_address, 0))
         headers = {"Content-Type": content_type, "Authorization": f"Bearer {self.token}"}
         connection.request(method, path, body, headers)
         return connection.getresponse()
@@ -82,6 +87,21 @@ def test_statements_have_the_privileges_of_the_role(client):
 def test_change_of_the_role_ends_its_login(admin, client, statement):
     admin.execute(statement)
     assert client.run_statement("nodes")[0] == 401
+
+
+def test_idle_login_over_https_expires(create_cluster, tmp_path, monkeypatch):
+    source_path = Path(__file__).with_name("clock_jump.c")
+    monkeypatch.setenv("LD_PRELOAD", build_preload_library(source_path, tmp_path))
+    cluster = create_cluster(workers=3, coordinators=1, shards=4, threads=1)
+    client = ConsoleClient(cluster, uses_https=True)
+    password = cluster.get_connection_parameters()["password"]
+    assert client.log_in("tessera", password) == 200
+    assert len(client.run_statement("shards")[1]) == 4
+    cluster.signal_nodes(signal.SIGUSR1, "coordinator-1")
+    wait_until(lambda: client.run_statement("session")[0] == 401)
+    wait_until(lambda: ConsoleClient(cluster).log_in("tessera", password) == 200)
+    assert client.run_statement("session")[1]["message"] == (
+        "the login has expired: the page was closed or hidden for 30 minutes")
 
 
 def test_logout_invalidates_the_token(client):

@@ -4,6 +4,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from selenium.webdriver import Keys
 from selenium.webdriver.support.select import Select
 
 from harness.browser import open_console_page
@@ -110,6 +111,44 @@ def test_role_without_privileges_sees_no_keys_and_cannot_move(
     assert page.read_texts(".cell") == []
 
 
+def test_refresh_keeps_the_focus_and_the_selection(admin_page, hot_shard_id):
+    page, driver = admin_page, admin_page.driver
+    link = page.find_element(f"#hot_shards tr[data-key='{hot_shard_id}'] button")
+    key = page.find_element("#hot_keys td.code")
+    script = "arguments[0].focus(); getSelection().selectAllChildren(arguments[1])"
+    driver.execute_script(script, link, key)
+    for selector in ("#hot_shards table", "#hot_keys table"):
+        old_texts = page.read_texts(selector)
+        wait_until(lambda: page.read_texts(selector) != old_texts)
+    assert driver.execute_script("return getSelection().toString()") == f"(name)=(<b>{MARKUP})"
+    assert driver.switch_to.active_element == link
+    link.send_keys(Keys.ENTER)
+    page.wait_for_text("dialog[open] #move-title", f"Shard {hot_shard_id} ")
+
+
+def test_reordered_row_keeps_the_focus(admin_page):
+    script = """
+        const { createLink, renderTable } = await import("/elements.js");
+        const showRows = (rows) => renderTable("moves", [...rows], String, "", [["", createLink]]);
+        showRows("abc");
+        document.querySelector("#moves [data-key=b] button").focus();
+        return arguments[0].map((rows) => {
+          showRows(rows);
+          return [document.querySelector("#moves table"), document.activeElement]
+            .map((element) => element.textContent);
+        });"""
+    orders = ["bca", "acb", "dbe", "b", "cba"]
+    assert admin_page.driver.execute_script(script, orders) == [[rows, "b"] for rows in orders]
+
+
+def test_changed_password_ends_the_login_with_a_reason(shared_cluster, admin, page):
+    admin.execute("CREATE USER staff PASSWORD 'secret'")
+    page.submit_login(shared_cluster, "staff", "secret", scheme="https")
+    page.wait_for_text("#nodes .summary", "alive")
+    admin.execute("ALTER ROLE staff PASSWORD 'other'")
+    page.wait_for_text("#login-error", "the login has expired: the role's password has changed")
+
+
 def test_login_over_https(shared_cluster, admin, page):
     page.submit_login(shared_cluster, admin.info.user, admin.info.password, scheme="https")
     page.wait_for_text("#nodes .summary", "alive")
@@ -123,4 +162,4 @@ def test_shows_a_failed_worker_and_an_unreachable_coordinator(shared_cluster, ad
         admin_page.wait_for_text("#nodes.stale .error", "the coordinator is unreachable")
     finally:
         shared_cluster.start_nodes()
-    admin_page.find_element("#login:not([hidden])")
+    admin_page.wait_for_text("#login:not([hidden]) .error", "the coordinator has restarted")

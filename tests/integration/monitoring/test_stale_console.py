@@ -113,6 +113,59 @@ def test_node_health_without_controllers(cluster, page):
     check_nodes_panel_reports_failure(page)
 
 
+def test_move_without_controllers_has_unknown_outcome(cluster, page):
+    """Dead controllers and etcd members are shown, and a move that none has recorded is unknown."""
+    page.wait_for_text("#control_nodes .summary", "controllers: ")
+    cluster.kill_nodes("etcd-2")
+    page.wait_for_text("#control_nodes .node.down", "etcd-2: down")
+    page.wait_for_text("#control_nodes .summary", "etcd: 2 of 3 alive")
+    page.wait_for_text("#control_nodes .node", ": leader")
+    page.find_element(".cell").click()
+    cluster.kill_nodes(*(node["name"] for node in cluster.get_nodes("controller")))
+    page.find_element("#move-submit").click()
+    page.wait_for_text("#action-errors", "the outcome is unknown (no controller has confirmed")
+    assert page.read_texts("#action-result") == [""]
+    page.wait_for_text("#control_nodes .node.down", "controller-1: down")
+    page.wait_for_text("#control_nodes .summary", "etcd: unknown")
+    page.wait_for_text("#control_nodes .alert", "No controller leads")
+
+
+def test_move_through_paused_coordinator_has_unknown_outcome(cluster, page):
+    """A move whose request times out is not reported as failed, because it can still happen."""
+    page.find_element(".cell").click()
+    cluster.signal_nodes(signal.SIGSTOP, "coordinator-1")
+    page.find_element("#move-submit").click()
+    page.wait_for_text("#action-errors", "the outcome is unknown (the coordinator is unreachable)")
+
+
+def test_unavailable_shards_are_named(cluster, page):
+    """The page lists exactly the shards that have lost two of their three replicas."""
+    query = """SELECT shard_id::text FROM tessera_shards s
+        WHERE replica_workers::text[] @> '{worker-1,worker-4}' ORDER BY s.shard_id"""
+    shard_ids = [shard_id for (shard_id,) in cluster.open_connection().execute(query)]
+    cluster.kill_nodes("worker-1", "worker-4")
+    expected_suffix = f" shards unavailable: {', '.join(shard_ids)}"
+    wait_until(lambda: page.read_texts("#shards .alert")[0].endswith(expected_suffix))
+    assert len(page.read_texts(".cell.unavailable")) == len(shard_ids)
+    page.find_element(".cell.unavailable").click()
+    page.wait_for_text("#move-details", "Unavailable: 2 of its 3 replicas are down")
+
+
+def test_lock_wait_shows_the_whole_key(cluster, page):
+    """At 1,280 px, a key of 200 characters is wrapped instead of being cut off."""
+    cluster.run_script("CREATE TABLE ticket_reservations (code text PRIMARY KEY)")
+    insertion = f"INSERT INTO ticket_reservations VALUES ('{'k' * 200}')"
+    page.driver.set_window_size(1280, 1200)
+    blocker = cluster.open_connection()
+    blocker.execute(f"BEGIN; {insertion}")
+    script = """
+        const elements = document.querySelectorAll("#lock_waits :is(.content, td:nth-child(2))");
+        return [...elements].map((element) => element.scrollWidth <= element.clientWidth)"""
+    with repeat_statement(cluster.open_connection(), insertion):
+        page.wait_for_text("#lock_waits td", f"(code)=({'k' * 200})")
+        assert page.driver.execute_script(script) == [True, True]
+
+
 def test_throughput_history_after_coordinator_restart(cluster, page):
     """The history keeps a restarted coordinator's transactions, or is marked as incomplete."""
     transaction_count = 2000

@@ -38,6 +38,8 @@ TEST(LoginTableTest, ExpiresIdleAndOldLogins) {
     ASSERT_TRUE(logins.find_login(active_token, start_time + age));
   EXPECT_FALSE(logins.find_login(active_token, start_time + LoginTable::kMaxLifetime));
   EXPECT_FALSE(logins.find_login(idle_token, start_time + LoginTable::kIdleTimeout));
+  EXPECT_EQ(logins.describe_expiry(active_token), "a login lasts at most 12 hours");
+  EXPECT_EQ(logins.describe_expiry(idle_token), "the page was closed or hidden for 30 minutes");
 }
 
 TEST(LoginTableTest, OneRoleCannotEvictTheLoginsOfAnother) {

@@ -5,6 +5,8 @@
 #include "coordinator/introspection/system_catalogs/system_table.h"
 #include "coordinator/state/session_context.h"
 #include "metadata/admin_client.h"
+#include "metadata/control_nodes.pb.h"
+#include "runtime/task_group.h"
 #include "transaction/shard_loads.h"
 #include "types/time_zone.h"
 
@@ -13,6 +15,8 @@ namespace {
 
 // Short, because tessera_shards is also read to watch a failover.
 constexpr Duration kLoadTimeout = 500ms;
+// Includes the time for which a controller waits for a paused member of etcd.
+constexpr Duration kControllerTimeout = 2500ms;
 
 Value make_age(uint64_t microseconds) {
   return Value::from_interval({.microseconds = static_cast<int64_t>(microseconds)});
@@ -31,6 +35,32 @@ Task<> write_nodes(SessionContext& session, SystemRows& rows) {
                      node.is_suspected, node.is_abandoned});
   }
   co_return;
+}
+
+Task<> write_control_nodes(SessionContext& session, SystemRows& rows) {
+  LoopContext& loop = session.loop;
+  const std::vector<std::string>& addresses = loop.options.node.controller_addresses;
+  const proto::ControlNodesRequest request;
+  std::vector<RpcResult<proto::ControlNodesResponse>> results(addresses.size());
+  TaskGroup calls(loop.event_loop);
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    RpcPeer& peer = loop.rpc_node.get_peer(addresses[index], 0);
+    calls.start_task(peer.call_method<proto::ControlNodesResponse>(request, kControllerTimeout),
+                     results[index]);
+  }
+  co_await calls.wait_for_tasks();
+  std::map<std::string, proto::ControlNodesResponse::StoreMember> members;
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    const proto::ControlNodesResponse& response = results[index].response;
+    rows.add_values({make_optional_text(response.controller_name()), "controller", addresses[index],
+                     results[index].status == RpcStatus::kOk, response.is_leader()});
+    // A member is alive if any controller reaches it.
+    for (const auto& member : response.store_members()) members[member.address()].MergeFrom(member);
+  }
+  for (const auto& [address, member] : members) {
+    rows.add_values(
+        {make_optional_text(member.name()), "etcd", address, member.is_alive(), SystemValue()});
+  }
 }
 
 Task<> write_shards(SessionContext& session, SystemRows& rows) {
@@ -130,6 +160,12 @@ void add_cluster_views(SystemTableList& list) {
                         "xact_id int8, shard_id int8, home_shard_id int8, age interval, "
                         "has_coordinator bool",
                         write_prepared_transactions);
+}
+
+void add_control_node_view(SystemTableList& list) {
+  list.add_session_view("tessera_control_nodes",
+                        "name text, role text, address text, is_alive bool, is_leader bool",
+                        write_control_nodes);
 }
 
 }  // namespace tessera
