@@ -29,6 +29,7 @@
 #include "runtime/disk_space_wait.h"
 #include "runtime/process_runtime.h"
 #include "runtime/socket_address.h"
+#include "runtime/tls_context.h"
 #include "storage/rocksdb_store.h"
 #include "worker/memory_budget.h"
 
@@ -110,7 +111,8 @@ void check_directory_identity(const NodeArguments& arguments) {
                                        arguments.data_directory, recorded_identity, identity));
 }
 
-void check_advertised_address(const NodeOptions& node) {
+void check_advertised_address(const NodeArguments& arguments) {
+  const NodeOptions& node = arguments.node;
   const std::string host = parse_socket_address(node.advertised_address).host;
   if (host == "0.0.0.0" || host == "::") {
     throw std::runtime_error(fmt::format(
@@ -124,6 +126,8 @@ void check_advertised_address(const NodeOptions& node) {
                     "an address that other machines can reach",
                     node.advertised_address, *remote));
   }
+  if (arguments.tls_context)
+    arguments.tls_context->require_certified_address(node.advertised_address);
 }
 
 // The environment has a lower priority than the flag and the configuration file.
@@ -192,7 +196,7 @@ uint64_t compute_listener_id(const std::string& listen_address) {
 
 void run_coordinator(const NodeArguments& arguments) {
   require_setting(arguments.password_path, "--password-file");
-  check_advertised_address(arguments.node);
+  check_advertised_address(arguments);
   set_huge_pages_enabled(true);
   CoordinatorOptions options = arguments.coordinator;
   options.node = arguments.node;
@@ -270,7 +274,7 @@ void serve_shards(const NodeArguments& arguments) {
 
 void run_worker(const NodeArguments& arguments) {
   require_setting(arguments.data_directory, "--data-dir");
-  check_advertised_address(arguments.node);
+  check_advertised_address(arguments);
   check_directory_identity(arguments);
   try {
     serve_shards(arguments);

@@ -82,7 +82,7 @@ class HttpServer::Service {
       if (error) {
         timer.expires_after(kAcceptRetryDelay);
         co_await timer.async_wait(asio::use_awaitable);
-      } else if (connection_count_ < get_unauthenticated_connection_limit()) {
+      } else if (connection_count_ < get_http_connection_limit()) {
         ++connection_count_;
         asio::co_spawn(*context_, serve_connection(std::move(socket)),
                        [this](const std::exception_ptr& /*error*/) { --connection_count_; });

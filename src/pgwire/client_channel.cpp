@@ -1,5 +1,7 @@
 #include "pgwire/client_channel.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -7,7 +9,7 @@
 #include "pgwire/message_reader.h"
 #include "pgwire/message_writer.h"
 #include "pgwire/session.h"
-#include "runtime/tls_stream.h"
+#include "runtime/tls_acceptor.h"
 #include "types/byte_order.h"
 
 namespace tessera {
@@ -34,17 +36,34 @@ ClientChannel::ClientChannel(ChannelGroup& group, std::unique_ptr<Stream> stream
   stream_->attach_to_loop(group.loop, *this);
 }
 
-void ClientChannel::start_tls(const TlsContext& context) {
+Task<> ClientChannel::start_tls(TlsAcceptor& acceptor) {
   if (!input_.is_empty() || !read_ahead_.is_empty()) {
     output_ = {};
     throw SqlError(SqlState::kProtocolViolation, "received unencrypted data after SSL request");
   }
   write_output();
+  has_started_tls_ = true;
+  TlsAcceptor::Handshake handshake(acceptor);
+  co_await wait_for_input();
+  co_await group_.login_queue.acquire_handshake_slot();
+  absl::Cleanup release_slot = [this] { group_.login_queue.release_handshake_slot(); };
+  // A client that has timed out in the queue costs no signature.
+  if (has_input_ended_) throw make_disconnect_error();
+  bool is_complete = co_await handshake.process_records(group_.loop, input_, output_);
+  std::move(release_slot).Invoke();
+  while (!is_complete) {
+    write_output();
+    if (!co_await wait_for_input()) throw make_disconnect_error();
+    is_complete = co_await handshake.process_records(group_.loop, input_, output_);
+  }
+  write_output();
   if (is_broken_ || is_write_blocked_) throw make_disconnect_error();
   stream_->detach_from_loop();
-  stream_ = create_tls_stream(std::move(stream_), context.create_sql_session());
+  stream_ = handshake.create_stream(std::move(stream_), read_ahead_.get_bytes());
+  read_ahead_ = {};
+  // The received records can hold the CancelRequest of a client that has closed its socket since.
+  has_input_ended_ = is_closing_;
   stream_->attach_to_loop(group_.loop, *this);
-  is_encrypted_ = true;
 }
 
 std::optional<std::string_view> ClientChannel::take_startup_packet() {
@@ -94,6 +113,7 @@ Task<bool> ClientChannel::wait_for_input() {
       stop_input();
     }
   }
+  if (is_logging_in_) co_await group_.login_queue.wait_for_time_slice();
   if (remainder_size_ > 0) {
     std::string header(1, kCopyDataType);
     append_big_endian(std::exchange(remainder_size_, 0) + sizeof(uint32_t), sizeof(uint32_t),

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/sql_error.h"
+#include "pgwire/login_queue.h"
 #include "runtime/admission_queue.h"
 #include "runtime/byte_queue.h"
 #include "runtime/network.h"
@@ -25,7 +26,7 @@ struct FrontendMessage {
 };
 
 struct ChannelGroup;
-class TlsContext;
+class TlsAcceptor;
 
 // The buffered stream of one client. It splits the input into messages, whose views stay valid
 // until the next wait_for_input. Meanwhile it reads ahead, to notice a disconnect.
@@ -36,10 +37,13 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
 
   // Writes the output, and continues as the server of a TLS session. Throws SqlError 08P01 if input
   // is waiting, which a third party could have inserted.
-  void start_tls(const TlsContext& context);
+  Task<> start_tls(TlsAcceptor& acceptor);
+  // Until this call, wait_for_input resumes through the loop's LoginQueue.
+  void finish_login() { is_logging_in_ = false; }
+  [[nodiscard]] bool has_started_tls() const { return has_started_tls_; }
   // Whether the connection is encrypted or does not leave the machine.
   [[nodiscard]] bool is_confidential() const {
-    return is_encrypted_ || !stream_->get_loopback_id().empty();
+    return has_started_tls_ || !stream_->get_loopback_id().empty();
   }
 
   // These two return nothing if the message is incomplete. They throw SqlError, without consuming
@@ -105,16 +109,21 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   // True after a failed write. Further output is discarded.
   bool is_broken_ = false;
   bool is_closing_ = false;
-  bool is_encrypted_ = false;
+  bool has_started_tls_ = false;
+  bool is_logging_in_ = true;
 };
 
 // What the channels of one event loop share.
 struct ChannelGroup {
   explicit ChannelGroup(EventLoop& loop)
-      : loop(loop), admission_queue(loop, "coordinator"), read_buffer(size_t{64} << 10) {}
+      : loop(loop),
+        admission_queue(loop, "coordinator"),
+        login_queue(loop),
+        read_buffer(size_t{64} << 10) {}
 
   EventLoop& loop;
   AdmissionQueue admission_queue;
+  LoginQueue login_queue;
   std::vector<char> read_buffer;
   boost::intrusive::list<ClientChannel, boost::intrusive::constant_time_size<false>> flush_queue;
 };

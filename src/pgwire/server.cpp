@@ -16,13 +16,18 @@
 #include "pgwire/message_dispatcher.h"
 #include "pgwire/message_writer.h"
 #include "pgwire/startup.h"
+#include "runtime/descriptor_limit.h"
+#include "runtime/tls_acceptor.h"
 
 namespace tessera {
 namespace {
 
 constexpr size_t kNonceSize = 18;
-// Leaves room for cancel requests if max_connection_count is small.
+// With a small max_connection_count, a few idle sockets must not prevent all logins.
 constexpr size_t kMinPendingLoginLimit = 100;
+// The time in which a surplus client must send its StartupMessage, without and with TLS.
+constexpr Duration kRefusalTimeout = 1s;
+constexpr Duration kTlsRefusalTimeout = 20s;
 // The time that a closing connection's last messages may take to be written.
 constexpr Duration kCloseTimeout = 5s;
 // Messages that arrived before a disconnect still run, as in PostgreSQL, but whatever statement is
@@ -31,6 +36,18 @@ constexpr Duration kDisconnectCancelInterval = 50ms;
 constexpr Duration kDrainTimeout = 10s;
 // Also the time in which the last sessions' responses and commit notices are sent.
 constexpr Duration kDrainPollInterval = 20ms;
+
+SqlError make_connection_limit_error(size_t limit) {
+  return SqlError(SqlState::kTooManyConnections, "sorry, too many clients already")
+      .with_detail(fmt::format("The limit is {} connections.", limit));
+}
+
+// Destroying the result cancels the timer.
+[[nodiscard]] auto start_scoped_timer(EventLoop& loop, Duration timeout, Callback callback) {
+  const TimerId timer_id =
+      loop.start_timer(add_saturating(loop.get_time(), timeout), std::move(callback));
+  return absl::Cleanup([&loop, timer_id] { loop.cancel_timer(timer_id); });
+}
 
 struct RegisteredSession {
   uint32_t secret;
@@ -95,15 +112,24 @@ class StreamPgwireServer : public PgwireServer {
     for (size_t index = 0; index < runtime.get_loop_count(); ++index) {
       loop_states_.emplace_back(runtime.get_loop(index), index);
     }
+    if (options_.tls_context) {
+      tls_acceptor_ = std::make_unique<TlsAcceptor>(options_.tls_context, runtime.get_loop_count());
+    }
+    if (const size_t limit = get_sql_session_limit(); limit < options_.max_connection_count) {
+      spdlog::info("the limit of {} open files allows {} sessions; --max-connections is {}",
+                   get_descriptor_limit(), limit, options_.max_connection_count);
+    }
     listener_ = runtime.get_loop(0).get_network().create_client_listener(
-        options_.listen_address, std::bind_front(&StreamPgwireServer::assign_connection, this));
+        options_.listen_address, std::bind_front(&StreamPgwireServer::assign_connection, this),
+        [this] { return has_free_descriptor(); });
   }
 
   [[nodiscard]] size_t get_connection_count() const override { return connection_count_; }
   void listen_on_shared_address(const std::string& address) override {
     if (is_draining_) return;
     shared_listener_ = loop_states_[0].loop.get_network().create_shared_listener(
-        address, std::bind_front(&StreamPgwireServer::assign_connection, this));
+        address, std::bind_front(&StreamPgwireServer::assign_connection, this),
+        [this] { return has_free_descriptor(); });
   }
   bool cancel_statement(size_t loop_index, CancelKey key) override {
     return loop_states_[loop_index].cancel_statement(key);
@@ -126,6 +152,13 @@ class StreamPgwireServer : public PgwireServer {
   }
 
  private:
+  // The last descriptors are held by surplus clients, so one is free again soon.
+  [[nodiscard]] bool has_free_descriptor() const {
+    size_t stream_count = 0;
+    for (const LoopState& state : loop_states_) stream_count += state.stream_count;
+    return stream_count < get_sql_connection_limit();
+  }
+
   // Loops with equally many connections take turns.
   LoopState& select_loop() {
     const size_t loop_count =
@@ -151,8 +184,7 @@ class StreamPgwireServer : public PgwireServer {
     const absl::Cleanup release_count = [&state] { --state.stream_count; };
     ClientChannel channel(state.channels, std::move(stream));
     try {
-      std::optional<SessionStartup> startup = co_await run_login(state, channel);
-      if (startup) co_await run_session(state, channel, *std::move(startup));
+      co_await serve_client(state, channel);
     } catch (const SqlError& error) {
       if (error.sqlstate != SqlState::kConnectionFailure) {
         write_error_message(channel.get_output(), 'E', "FATAL", error);
@@ -166,34 +198,72 @@ class StreamPgwireServer : public PgwireServer {
     co_await channel.flush_output(state.loop.get_time() + kCloseTimeout);
   }
 
+  // Returns the 53300 for a new connection that may not log in.
+  [[nodiscard]] std::optional<SqlError> check_capacity(size_t admitted_count,
+                                                       size_t pending_count) const {
+    if (const size_t limit = get_sql_session_limit(); admitted_count > limit) {
+      return make_connection_limit_error(limit).with_hint(
+          "Raise the coordinator's limit of open files.");
+    }
+    if (pending_count > std::max(options_.max_connection_count, kMinPendingLoginLimit))
+      return SqlError(SqlState::kTooManyConnections, "too many clients are waiting to log in");
+    return std::nullopt;
+  }
+
+  Task<> serve_client(LoopState& state, ClientChannel& channel) {
+    absl::Cleanup release_admission = [this] { --admitted_count_; };
+    absl::Cleanup release_pending_login = [this] { --pending_login_count_; };
+    if (auto refusal = check_capacity(++admitted_count_, ++pending_login_count_)) {
+      std::move(release_admission).Invoke();
+      std::move(release_pending_login).Invoke();
+      co_return co_await refuse_client(state, channel, *std::move(refusal));
+    }
+    std::optional<SessionStartup> startup = co_await run_login(state, channel);
+    std::move(release_pending_login).Invoke();
+    channel.finish_login();
+    if (startup) co_await run_session(state, channel, *std::move(startup));
+  }
+
+  // Throws `refusal` after the StartupMessage, because drivers discard an error that answers their
+  // SSLRequest. A CancelRequest is served.
+  Task<> refuse_client(LoopState& state, ClientChannel& channel, SqlError refusal) {
+    const auto cleartext_timeout = start_scoped_timer(state.loop, kRefusalTimeout, [&] {
+      if (channel.has_started_tls()) return;
+      write_error_message(channel.get_output(), 'E', "FATAL", refusal);
+      channel.begin_close();
+    });
+    const auto tls_timeout =
+        start_scoped_timer(state.loop, kTlsRefusalTimeout, [&] { channel.begin_close(); });
+    if (co_await read_startup_message(state, channel)) throw std::move(refusal);
+  }
+
+  // Serves a CancelRequest and returns nothing, if the client sends that instead.
+  Task<std::optional<SessionStartup>> read_startup_message(LoopState& state,
+                                                           ClientChannel& channel) {
+    auto request = co_await read_startup_request(channel, tls_acceptor_.get());
+    const CancelKey* key = std::get_if<CancelKey>(&request);
+    if (key == nullptr) co_return std::get<SessionStartup>(std::move(request));
+    const size_t loop_index = static_cast<uint32_t>(key->process_id) % loop_states_.size();
+    const bool has_found_session =
+        co_await CancelAwaiter{{}, state.loop, loop_states_[loop_index], *key};
+    if (!has_found_session && options_.forward_cancel_request) {
+      co_await options_.forward_cancel_request(state.index, *key);
+    }
+    co_return std::nullopt;
+  }
+
   // Returns nothing after a CancelRequest.
   Task<std::optional<SessionStartup>> run_login(LoopState& state, ClientChannel& channel) {
-    const absl::Cleanup release_count = [this] { --pending_login_count_; };
-    if (++pending_login_count_ > std::max(options_.max_connection_count, kMinPendingLoginLimit)) {
-      throw SqlError(SqlState::kTooManyConnections, "too many clients are waiting to log in");
-    }
-    const TimerId timer_id = state.loop.start_timer(
-        add_saturating(state.loop.get_time(), options_.authentication_timeout),
-        [&channel] { channel.stop_input(); });
-    const absl::Cleanup cancel_timeout = [&] { state.loop.cancel_timer(timer_id); };
-
-    auto request = co_await read_startup_request(channel, options_.tls_context.get());
-    if (const CancelKey* key = std::get_if<CancelKey>(&request)) {
-      const size_t loop_index = static_cast<uint32_t>(key->process_id) % loop_states_.size();
-      const bool has_found_session =
-          co_await CancelAwaiter{{}, state.loop, loop_states_[loop_index], *key};
-      if (!has_found_session && options_.forward_cancel_request) {
-        co_await options_.forward_cancel_request(state.index, *key);
-      }
-      co_return std::nullopt;
-    }
+    const auto timeout = start_scoped_timer(state.loop, options_.authentication_timeout,
+                                            [&] { channel.begin_close(); });
+    std::optional<SessionStartup> startup = co_await read_startup_message(state, channel);
+    if (!startup) co_return std::nullopt;
     if (options_.is_tls_required && !channel.is_confidential()) {
       throw SqlError(SqlState::kInvalidAuthorizationSpecification,
                      "connections from other machines must use TLS")
           .with_hint("Connect with sslmode=verify-full or sslmode=require.");
     }
-    auto& startup = std::get<SessionStartup>(request);
-    const std::string_view user = find_startup_parameter(startup, "user");
+    const std::string_view user = find_startup_parameter(*startup, "user");
     std::optional<ScramVerifier> verifier;
     if (user == options_.user) {
       verifier = verifier_;
@@ -204,15 +274,13 @@ class StreamPgwireServer : public PgwireServer {
         channel, user, verifier.has_value(),
         verifier ? *verifier : make_mock_verifier(user, verifier_.server_key),
         absl::Base64Escape(generate_secret(kNonceSize)));
-    co_return std::move(startup);
+    co_return startup;
   }
 
   Task<> run_session(LoopState& state, ClientChannel& channel, SessionStartup startup) {
     const absl::Cleanup release_count = [this] { --connection_count_; };
-    if (++connection_count_ > options_.max_connection_count) {
-      throw SqlError(SqlState::kTooManyConnections, "sorry, too many clients already")
-          .with_detail(fmt::format("The limit is {} connections.", options_.max_connection_count));
-    }
+    if (++connection_count_ > options_.max_connection_count)
+      throw make_connection_limit_error(options_.max_connection_count);
     const CancelKey key{allocate_process_id(state),
                         MessageReader(generate_secret(sizeof(uint32_t))).read_integer<uint32_t>()};
     startup.process_id = key.process_id;
@@ -259,9 +327,12 @@ class StreamPgwireServer : public PgwireServer {
   const PgwireOptions options_;
   SessionFactory& session_factory_;
   const ScramVerifier verifier_;
+  std::unique_ptr<TlsAcceptor> tls_acceptor_;
   std::deque<LoopState> loop_states_;
   std::atomic<size_t> connection_count_ = 0;
   std::atomic<size_t> pending_login_count_ = 0;
+  // The connections that have a session or may log in.
+  std::atomic<size_t> admitted_count_ = 0;
   std::atomic<bool> is_draining_ = false;
   // Used only on loop 0.
   size_t next_loop_index_ = 0;

@@ -65,7 +65,7 @@ Task<std::string_view> read_sasl_response(ClientChannel& channel) {
 }  // namespace
 
 Task<std::variant<SessionStartup, CancelKey>> read_startup_request(ClientChannel& channel,
-                                                                   const TlsContext* tls_context) {
+                                                                   TlsAcceptor* tls_acceptor) {
   bool has_requested_ssl = false;
   bool has_requested_gss = false;
   while (true) {
@@ -83,9 +83,9 @@ Task<std::variant<SessionStartup, CancelKey>> read_startup_request(ClientChannel
     }
     if ((code == kSslRequestCode && !std::exchange(has_requested_ssl, true)) ||
         (code == kGssEncryptionRequestCode && !std::exchange(has_requested_gss, true))) {
-      if (code == kSslRequestCode && tls_context != nullptr) {
+      if (code == kSslRequestCode && tls_acceptor != nullptr) {
         channel.get_output().append_bytes("S");
-        channel.start_tls(*tls_context);
+        co_await channel.start_tls(*tls_acceptor);
         continue;
       }
       channel.get_output().append_bytes("N");

@@ -11,11 +11,11 @@
 
 namespace tessera {
 
-// Accepts SSLRequest unless `tls_context` is null, declines GSSENCRequest, negotiates the protocol
+// Accepts SSLRequest unless `tls_acceptor` is null, declines GSSENCRequest, negotiates the protocol
 // version, and returns the StartupMessage, which has a user name, or the CancelRequest. Throws
 // SqlError, to be sent as FATAL.
 Task<std::variant<SessionStartup, CancelKey>> read_startup_request(ClientChannel& channel,
-                                                                   const TlsContext* tls_context);
+                                                                   TlsAcceptor* tls_acceptor);
 
 // Returns the last value of parameter `name`, or an empty string.
 std::string_view find_startup_parameter(const SessionStartup& startup, std::string_view name);

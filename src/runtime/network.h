@@ -3,6 +3,7 @@
 #include <absl/functional/any_invocable.h>
 
 #include <cstddef>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -69,6 +70,8 @@ struct ConnectionError {
 class Network {
  public:
   using AcceptCallback = absl::AnyInvocable<void(std::unique_ptr<Stream>)>;
+  // While it returns false, new connections wait in the kernel's queue.
+  using AcceptCondition = std::function<bool()>;
   // Receives a stream, or null and the cause of the failure.
   using ConnectCallback = absl::AnyInvocable<void(std::unique_ptr<Stream>, ConnectionError)>;
 
@@ -79,14 +82,16 @@ class Network {
                                                     AcceptCallback callback) = 0;
   // Like create_listener, for peers that are not nodes: the network does not authenticate them.
   virtual std::unique_ptr<Listener> create_client_listener(const std::string& address,
-                                                           AcceptCallback callback) {
+                                                           AcceptCallback callback,
+                                                           const AcceptCondition& /*can_accept*/) {
     return create_listener(address, std::move(callback));
   }
   // Like create_client_listener, but other processes of this user can listen on `address` too. New
   // connections are divided among those that are running.
   virtual std::unique_ptr<Listener> create_shared_listener(const std::string& address,
-                                                           AcceptCallback callback) {
-    return create_client_listener(address, std::move(callback));
+                                                           AcceptCallback callback,
+                                                           const AcceptCondition& can_accept) {
+    return create_client_listener(address, std::move(callback), can_accept);
   }
   // Calls `callback` once, later, unless the loop stops first.
   virtual void connect_stream(const std::string& address, Duration timeout,

@@ -25,21 +25,28 @@ constexpr int kMaxEventsPerPoll = 1024;
 }  // namespace
 
 void DescriptorWatcher::start_watching(Poller& poller, int descriptor) {
+  const bool is_watching = try_start_watching(poller, descriptor);
+  TESSERA_CHECK(is_watching, "epoll has no space for descriptor {}", descriptor);
+}
+
+bool DescriptorWatcher::try_start_watching(Poller& poller, int descriptor) {
   poller_ = &poller;
   descriptor_ = descriptor;
-  poller.change_registration(EPOLL_CTL_ADD, descriptor, kReadEvents, this);
-  record_events(EPOLLIN);
+  is_registered_ = poller.change_registration(EPOLL_CTL_ADD, descriptor, kReadEvents, this);
+  record_events(is_registered_ ? EPOLLIN : EPOLLERR);
+  return is_registered_;
 }
 
 void DescriptorWatcher::watch_writable_once() {
   is_awaiting_writable_ = true;
-  if (std::exchange(watches_writable_, true)) return;
+  if (!is_registered_ || std::exchange(watches_writable_, true)) return;
   poller_->change_registration(EPOLL_CTL_MOD, descriptor_, kReadEvents | EPOLLOUT, this);
 }
 
 void DescriptorWatcher::stop_watching() {
   if (poller_ == nullptr) return;
-  std::exchange(poller_, nullptr)->change_registration(EPOLL_CTL_DEL, descriptor_, 0, nullptr);
+  if (is_registered_) poller_->change_registration(EPOLL_CTL_DEL, descriptor_, 0, nullptr);
+  poller_ = nullptr;
   unlink();
   pending_events_ = 0;
   watches_writable_ = false;
@@ -61,8 +68,10 @@ Poller::Poller()
     : epoll_descriptor_(::epoll_create1(EPOLL_CLOEXEC)),
       wake_descriptor_(::eventfd(0, EFD_CLOEXEC)),
       timer_descriptor_(::timerfd_create(kMonotonicClockId, TFD_CLOEXEC)) {
-  change_registration(EPOLL_CTL_ADD, wake_descriptor_, EPOLLIN, &wake_descriptor_);
-  change_registration(EPOLL_CTL_ADD, timer_descriptor_, EPOLLIN, &timer_descriptor_);
+  for (int* descriptor : {&wake_descriptor_, &timer_descriptor_}) {
+    const bool is_registered = change_registration(EPOLL_CTL_ADD, *descriptor, EPOLLIN, descriptor);
+    TESSERA_CHECK(is_registered, "epoll has no space for descriptor {}", *descriptor);
+  }
 }
 
 Poller::~Poller() {
@@ -71,12 +80,14 @@ Poller::~Poller() {
   }
 }
 
-void Poller::change_registration(int operation, int descriptor, uint32_t events,
+bool Poller::change_registration(int operation, int descriptor, uint32_t events,
                                  void* owner) const {
   epoll_event event{.events = events | EPOLLET, .data = {.ptr = owner}};
-  TESSERA_CHECK(::epoll_ctl(epoll_descriptor_, operation, descriptor, &event) == 0,
+  if (::epoll_ctl(epoll_descriptor_, operation, descriptor, &event) == 0) return true;
+  TESSERA_CHECK(operation == EPOLL_CTL_ADD && (errno == ENOSPC || errno == ENOMEM),
                 "epoll_ctl operation {} on descriptor {} failed with errno {}", operation,
                 descriptor, errno);
+  return false;
 }
 
 void Poller::wait_for_events(TimePoint deadline) {

@@ -24,6 +24,9 @@ class DescriptorWatcher : public boost::intrusive::list_base_hook<
  protected:
   // Watches kReadable, and records an initial one.
   void start_watching(Poller& poller, int descriptor);
+  // Returns false if the kernel has no space for the watch. The initial event then counts as an
+  // exception, and no other follows.
+  [[nodiscard]] bool try_start_watching(Poller& poller, int descriptor);
   // Records the next kWritable.
   void watch_writable_once();
   // Call it before the descriptor is closed. Does nothing if the watcher has not started.
@@ -41,6 +44,7 @@ class DescriptorWatcher : public boost::intrusive::list_base_hook<
   Poller* poller_ = nullptr;
   int descriptor_ = -1;
   uint8_t pending_events_ = 0;
+  bool is_registered_ = false;
   bool watches_writable_ = false;
   bool is_awaiting_writable_ = false;
   bool has_seen_exception_ = false;
@@ -67,7 +71,8 @@ class Poller {
  private:
   friend class DescriptorWatcher;
 
-  void change_registration(int operation, int descriptor, uint32_t events, void* owner) const;
+  // Returns false if the kernel has no space for a new watch.
+  bool change_registration(int operation, int descriptor, uint32_t events, void* owner) const;
   bool receive_events(int timeout_milliseconds);
 
   int epoll_descriptor_;

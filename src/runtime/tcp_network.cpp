@@ -32,6 +32,9 @@ using boost::asio::ip::tcp;
 using boost::system::error_code;
 
 constexpr Duration kAcceptRetryDelay = 100ms;
+constexpr Duration kAcceptConditionPollInterval = 5ms;
+// A full queue has thousands of connections, which would delay the loop's other work.
+constexpr size_t kMaxAcceptCountPerIteration = 32;
 // The processes that share a socket each wait for a random time before they accept, which divides
 // the connections evenly among those that are running.
 constexpr Duration kMaxSharedAcceptDelay = 1ms;
@@ -55,7 +58,9 @@ class TcpStream : public Stream, private DescriptorWatcher {
 
   void attach_to_loop(EventLoop& loop, StreamObserver& observer) override {
     observer_ = &observer;
-    start_watching(dynamic_cast<EpollLoop&>(loop).get_poller(), descriptor_);
+    if (try_start_watching(dynamic_cast<EpollLoop&>(loop).get_poller(), descriptor_)) return;
+    spdlog::warn("closing a connection: epoll is out of memory or at fs.epoll.max_user_watches");
+    ::shutdown(descriptor_, SHUT_RDWR);
   }
   void detach_from_loop() override { stop_watching(); }
 
@@ -116,11 +121,13 @@ class TcpStream : public Stream, private DescriptorWatcher {
 
 class TcpListener : public Listener, private DescriptorWatcher {
  public:
-  TcpListener(EpollLoop& loop, int descriptor, bool is_shared, Network::AcceptCallback callback)
+  TcpListener(EpollLoop& loop, int descriptor, bool is_shared, Network::AcceptCallback callback,
+              Network::AcceptCondition can_accept)
       : loop_(loop),
         descriptor_(descriptor),
         is_shared_(is_shared),
-        callback_(std::move(callback)) {
+        callback_(std::move(callback)),
+        can_accept_(std::move(can_accept)) {
     start_watching(loop.get_poller(), descriptor);
   }
   ~TcpListener() override {
@@ -150,7 +157,8 @@ class TcpListener : public Listener, private DescriptorWatcher {
   void accept_connections() {
     retry_timer_id_ = 0;
     const size_t max_count = is_shared_ ? 1 + get_queue_length() / kSharedQueueDivisor : SIZE_MAX;
-    for (size_t count = 0; count < max_count; ++count) {
+    for (size_t count = 0; count < std::min(max_count, kMaxAcceptCountPerIteration); ++count) {
+      if (can_accept_ && !can_accept_()) return schedule_accept(kAcceptConditionPollInterval);
       const int descriptor = ::accept4(descriptor_, nullptr, nullptr, SOCK_CLOEXEC);
       if (descriptor >= 0) {
         callback_(std::make_unique<TcpStream>(descriptor));
@@ -161,6 +169,7 @@ class TcpListener : public Listener, private DescriptorWatcher {
         return schedule_accept(kAcceptRetryDelay);
       }
     }
+    if (!is_shared_) return schedule_accept(1ns);
     handle_event(kReadable);
   }
 
@@ -168,6 +177,7 @@ class TcpListener : public Listener, private DescriptorWatcher {
   const int descriptor_;
   const bool is_shared_;
   Network::AcceptCallback callback_;
+  const Network::AcceptCondition can_accept_;
   TimerId retry_timer_id_ = 0;
 };
 
@@ -239,11 +249,17 @@ class TcpNetwork : public Network {
 
   std::unique_ptr<Listener> create_listener(const std::string& address,
                                             AcceptCallback callback) override {
-    return open_listener(address, /*is_shared=*/false, std::move(callback));
+    return open_listener(address, /*is_shared=*/false, std::move(callback), nullptr);
+  }
+  std::unique_ptr<Listener> create_client_listener(const std::string& address,
+                                                   AcceptCallback callback,
+                                                   const AcceptCondition& can_accept) override {
+    return open_listener(address, /*is_shared=*/false, std::move(callback), can_accept);
   }
   std::unique_ptr<Listener> create_shared_listener(const std::string& address,
-                                                   AcceptCallback callback) override {
-    return open_listener(address, /*is_shared=*/true, std::move(callback));
+                                                   AcceptCallback callback,
+                                                   const AcceptCondition& can_accept) override {
+    return open_listener(address, /*is_shared=*/true, std::move(callback), can_accept);
   }
 
   void connect_stream(const std::string& address, Duration timeout,
@@ -269,7 +285,8 @@ class TcpNetwork : public Network {
 
  private:
   std::unique_ptr<Listener> open_listener(const std::string& address, bool is_shared,
-                                          AcceptCallback callback) {
+                                          AcceptCallback callback,
+                                          const AcceptCondition& can_accept) {
     const auto make_error = [&](std::string_view cause) {
       return std::runtime_error(fmt::format("could not listen on {}: {}", address, cause));
     };
@@ -294,14 +311,15 @@ class TcpNetwork : public Network {
         tcp::acceptor acceptor = bind_acceptor();
         acceptor.listen();
         return std::make_unique<TcpListener>(loop_, acceptor.release(), is_shared,
-                                             std::move(callback));
+                                             std::move(callback), can_accept);
       }
       return join_shared_socket(
           loop_, fmt::format("{}:{}", endpoint.address().to_string(), endpoint.port()),
           [bind_acceptor] { return bind_acceptor().release(); },
-          [this, callback = std::make_shared<AcceptCallback>(std::move(callback))](int descriptor) {
+          [this, can_accept,
+           callback = std::make_shared<AcceptCallback>(std::move(callback))](int descriptor) {
             return std::make_unique<TcpListener>(loop_, descriptor, /*is_shared=*/true,
-                                                 std::ref(*callback));
+                                                 std::ref(*callback), can_accept);
           });
     } catch (const boost::system::system_error& error) {
       throw make_error(error.code().message());

@@ -23,10 +23,16 @@ class TlsContext {
 
   // Returns the server side of a session with an SQL client, which needs no certificate.
   [[nodiscard]] TlsSession create_sql_session() const;
-  // Returns one side of a session in which both need a certificate of the authority. ALPN selects
-  // `protocol` if both sides pass the same nonempty value. It must outlive the handshake.
-  [[nodiscard]] TlsSession create_node_session(bool is_server, std::string& protocol) const;
-  [[nodiscard]] SSL_CTX* get_native_handle() const { return context_.get(); }
+  // These two return a side of a session in which both need a certificate of the authority. ALPN
+  // selects `protocol` if both sides pass the same nonempty value.
+  //
+  // `protocol` must outlive the handshake.
+  [[nodiscard]] TlsSession create_server_session(std::string& protocol) const;
+  // The server's certificate must also be for the host of `server_address`, which is "host:port".
+  [[nodiscard]] TlsSession create_client_session(const std::string& server_address,
+                                                 const std::string& protocol = "") const;
+  // Throws std::runtime_error if nodes that connect to `address` would refuse this certificate.
+  void require_certified_address(const std::string& address) const;
 
  private:
   std::unique_ptr<SSL_CTX, void (*)(SSL_CTX*)> context_;
@@ -34,5 +40,7 @@ class TlsContext {
 
 // Returns the reason of this thread's first OpenSSL error, and clears its error queue.
 std::string take_openssl_error();
+// The same for the failed handshake of `session`, with the defect of the peer's certificate.
+std::string take_handshake_error(const SSL* session);
 
 }  // namespace tessera

@@ -34,12 +34,14 @@ class TlsNetwork : public Network {
   std::unique_ptr<Listener> create_listener(const std::string& address,
                                             AcceptCallback callback) override;
   std::unique_ptr<Listener> create_client_listener(const std::string& address,
-                                                   AcceptCallback callback) override {
-    return transport_->create_listener(address, std::move(callback));
+                                                   AcceptCallback callback,
+                                                   const AcceptCondition& can_accept) override {
+    return transport_->create_client_listener(address, std::move(callback), can_accept);
   }
   std::unique_ptr<Listener> create_shared_listener(const std::string& address,
-                                                   AcceptCallback callback) override {
-    return transport_->create_shared_listener(address, std::move(callback));
+                                                   AcceptCallback callback,
+                                                   const AcceptCondition& can_accept) override {
+    return transport_->create_shared_listener(address, std::move(callback), can_accept);
   }
   void connect_stream(const std::string& address, Duration timeout,
                       ConnectCallback callback) override;
@@ -89,7 +91,9 @@ class TlsNetwork::Handshake : public std::enable_shared_from_this<Handshake>,
         server_address_(std::move(server_address)),
         stream_(std::move(stream)),
         loopback_id_(stream_->get_loopback_id()),
-        session_(network.context_->create_node_session(is_server(), loopback_id_)),
+        session_(is_server()
+                     ? network.context_->create_server_session(loopback_id_)
+                     : network.context_->create_client_session(server_address_, loopback_id_)),
         callback_(std::move(callback)),
         resume_deadline_(network.loop_.get_time() + kAcceptTimeout) {
     SSL_set_bio(session_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
@@ -196,16 +200,9 @@ class TlsNetwork::Handshake : public std::enable_shared_from_this<Handshake>,
         is_server() ? SSL_write(session, &confirmation, 1) : SSL_read(session, &confirmation, 1);
     is_complete_ = result == 1;
     if (!is_complete_ && SSL_get_error(session, result) != SSL_ERROR_WANT_READ) {
-      error_ = take_openssl_error();
-      if (const auto code = SSL_get_verify_result(session); code != X509_V_OK) {
-        error_ = fmt::format("its certificate is not valid in this cluster ({})",
-                             X509_verify_cert_error_string(code));
-      }
+      error_ = take_handshake_error(session);
     }
-    BIO* records = SSL_get_wbio(session);
-    if (const size_t size = BIO_ctrl_pending(records)) {
-      BIO_read(records, output_.append_uninitialized(size), static_cast<int>(size));
-    }
+    move_buffered_records(SSL_get_wbio(session), output_);
   }
 
   void finish_handshake(ConnectionError error) {

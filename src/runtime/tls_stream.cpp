@@ -6,8 +6,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "runtime/byte_queue.h"
-
 namespace tessera {
 namespace {
 
@@ -17,8 +15,10 @@ constexpr size_t kMaxIdleBufferCapacity = size_t{4} << 10;
 
 class TlsStream : public Stream, private StreamObserver {
  public:
-  TlsStream(std::unique_ptr<Stream> transport, TlsSession session)
-      : transport_(std::move(transport)), session_(std::move(session)) {
+  TlsStream(std::unique_ptr<Stream> transport, TlsSession session, ByteQueue received_records)
+      : transport_(std::move(transport)),
+        received_records_(std::move(received_records)),
+        session_(std::move(session)) {
     static const BIO_METHOD* const kMethod = create_bio_method();
     BIO* bio = BIO_new(kMethod);
     BIO_set_data(bio, this);
@@ -89,7 +89,7 @@ class TlsStream : public Stream, private StreamObserver {
     BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "Stream");
     BIO_meth_set_read_ex(method, [](BIO* bio, char* data, size_t capacity, size_t* size) {
       auto& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
-      const IoResult result = stream.transport_->read_bytes({data, capacity});
+      const IoResult result = stream.read_records({data, capacity});
       stream.is_awaiting_input_ = result.byte_count == 0 && !result.is_closed;
       *size = result.byte_count;
       BIO_clear_retry_flags(bio);
@@ -115,6 +115,14 @@ class TlsStream : public Stream, private StreamObserver {
     observer_->handle_writable();
   }
 
+  IoResult read_records(std::span<char> buffer) {
+    if (received_records_.is_empty()) return transport_->read_bytes(buffer);
+    const size_t size = received_records_.get_bytes().copy(buffer.data(), buffer.size());
+    received_records_.consume_bytes(size);
+    received_records_.release_memory(0);
+    return {size, false};
+  }
+
   // Returns true if the transport has accepted all records.
   bool flush_records() {
     if (!is_closed_ && !output_.write_to_stream(*transport_)) is_closed_ = true;
@@ -122,6 +130,7 @@ class TlsStream : public Stream, private StreamObserver {
   }
 
   std::unique_ptr<Stream> transport_;
+  ByteQueue received_records_;
   ByteQueue output_;
   TlsSession session_;
   StreamObserver* observer_ = nullptr;
@@ -136,8 +145,15 @@ class TlsStream : public Stream, private StreamObserver {
 
 }  // namespace
 
-std::unique_ptr<Stream> create_tls_stream(std::unique_ptr<Stream> transport, TlsSession session) {
-  return std::make_unique<TlsStream>(std::move(transport), std::move(session));
+std::unique_ptr<Stream> create_tls_stream(std::unique_ptr<Stream> transport, TlsSession session,
+                                          ByteQueue received_records) {
+  return std::make_unique<TlsStream>(std::move(transport), std::move(session),
+                                     std::move(received_records));
+}
+
+void move_buffered_records(BIO* source, ByteQueue& target) {
+  if (const size_t size = BIO_ctrl_pending(source))
+    BIO_read(source, target.append_uninitialized(size), static_cast<int>(size));
 }
 
 }  // namespace tessera

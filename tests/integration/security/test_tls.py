@@ -6,16 +6,19 @@ import socket
 import ssl
 import stat
 import struct
+import subprocess
 import time
 import urllib.request
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 import pytest
 
 from harness.certificates import create_certificates
+from harness.concurrency import wait_until
 from harness.local_cluster import LocalCluster
-from harness.programs import run_tessera
+from harness.ports import reserve_ports
+from harness.programs import TESSERA_BINARY, run_tessera
 from harness.relay import Relay
 
 SSL_REQUEST = struct.pack("!IHH", 8, 1234, 5679)
@@ -108,6 +111,62 @@ def test_worker_and_etcd_check_the_certificate_of_a_client(
                for port in ("etcd_client_port", "internal_port")]
     results.append(is_accepted(cluster.get_node("worker-1")["port"], b""))
     assert results == [identity == "own"] * 3
+
+
+@contextmanager
+def run_controller(tls_directory, log_path, *flags):
+    """Yields the RPC port of a separate controller on 127.0.0.2, once it listens."""
+    port, http_port = reserve_ports(2)
+    command = [TESSERA_BINARY, "controller", "--name=other", f"--tls-dir={tls_directory}",
+               f"--listen=127.0.0.2:{port}", f"--http-listen=127.0.0.1:{http_port}", *flags]
+    with log_path.open("w") as log, subprocess.Popen(command, stderr=log) as process:
+        try:
+            wait_until(lambda: "listens on" in log_path.read_text())
+            yield port
+        finally:
+            process.kill()
+
+
+@pytest.mark.parametrize("certified_host, expected_message", [
+    ("127.0.0.2", "registered"),
+    ("127.0.0.3", "its certificate is not valid for that address (IP address mismatch)")])
+def test_node_checks_the_address_in_the_certificate(
+    cluster, tmp_path, certified_host, expected_message
+):
+    create_certificates(cluster.tls_directory.parent, [certified_host])
+    tls_directory = cluster.tls_directory.with_name(certified_host).rename(tmp_path / "tls")
+    etcd_flag = f"--etcd=localhost:{cluster.get_node('etcd-1')['port']}"
+    log_path, (rpc_port, http_port) = tmp_path / "worker.log", reserve_ports(2)
+    with run_controller(tls_directory, tmp_path / "controller.log", etcd_flag) as port:
+        command = [TESSERA_BINARY, "worker", "--name=a", "--threads=1", "--memory-mib=256",
+                   f"--data-dir={tmp_path / 'data'}", f"--tls-dir={cluster.tls_directory}",
+                   f"--listen=127.0.0.1:{rpc_port}", f"--http-listen=127.0.0.1:{http_port}",
+                   f"--controllers=127.0.0.2:{port}"]
+        with log_path.open("w") as log, subprocess.Popen(command, stderr=log) as worker:
+            try:
+                wait_until(lambda: expected_message in log_path.read_text())
+            finally:
+                worker.kill()
+
+
+def test_controller_checks_the_address_in_the_certificate_of_etcd(cluster, tmp_path):
+    etcd_address, log_path = ("127.0.0.1", cluster.get_node("etcd-1")["port"]), tmp_path / "log"
+    with closing(Relay(etcd_address, ("127.0.0.2", 0))) as relay:
+        with run_controller(cluster.tls_directory, log_path, f"--etcd=127.0.0.2:{relay.port}"):
+            wait_until(lambda: "not valid for that address" in log_path.read_text())
+    assert "is the leader" not in log_path.read_text()
+
+
+@pytest.mark.parametrize("host, is_certified", [
+    ("127.0.0.2", True), ("[fd00:0::1]", True), ("DB.example.test.", True), ("[::1]", True),
+    ("a.zone.test", True), ("127.0.0.3", False), ("example.test", False), ("a.b.zone.test", False)])
+def test_node_needs_a_certificate_for_its_advertised_address(tmp_path, host, is_certified):
+    create_certificates(tmp_path, ["127.0.0.2,fd00::1,db.example.test,*.zone.test"])
+    # The password file is read after the check and before any socket is opened.
+    result = run_tessera("coordinator", "--name=a", f"--tls-dir={tmp_path / '127.0.0.2'}",
+                         f"--advertise={host}:1", f"--password-file={tmp_path / 'absent'}",
+                         check=False)
+    assert ("absent" if is_certified else f"not valid for the address {host}:1") in result.stderr
 
 
 def test_health_port_of_etcd_serves_no_keys(cluster):

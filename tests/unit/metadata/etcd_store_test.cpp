@@ -146,6 +146,18 @@ TEST_F(EtcdStoreTest, WritesTheLargestTransactionAndReadsItInPages) {
   run_scenario(check_largest_transaction(*store_));
 }
 
+Task<> check_large_page(MetadataStore& store) {
+  MetadataRecords expected_records;
+  for (int index = 0; index < 8; ++index) {
+    const auto& record =
+        *expected_records.emplace(fmt::format("a/{}", index), std::string(1 << 20, 'x')).first;
+    EXPECT_TRUE(co_await store.write_records({"absent", "", {record}}));
+  }
+  EXPECT_TRUE(co_await store.read_records("a/") == expected_records);
+}
+
+TEST_F(EtcdStoreTest, ReadsAPageAboveEightMebibytes) { run_scenario(check_large_page(*store_)); }
+
 Task<> check_member_rotation(MetadataStore& store) {
   EXPECT_FALSE((co_await store.read_records("a")).has_value());
   EXPECT_TRUE((co_await store.read_records("a")).has_value());

@@ -184,7 +184,8 @@ TEST(PgwireProtocol, LimitsConnectionsThatHaveNotLoggedIn) {
   std::list<Client> idle_clients;
   while (idle_clients.size() < 100)
     ASSERT_EQ(idle_clients.emplace_back(server).exchange_bytes(""), "");
-  EXPECT_EQ(Client(server).exchange_bytes(""), "E(53300).");
+  EXPECT_EQ(Client(server).exchange_bytes("", 2s), "E(53300).");
+  EXPECT_EQ(Client(server).exchange_bytes(SimulatedServer::get_login_bytes()), "E(53300).");
   idle_clients.front().log_in();
   Client(server).log_in();
 }

@@ -1,0 +1,153 @@
+"""New clients do not stop the sessions that a coordinator already has."""
+
+import asyncio
+import os
+import resource
+import signal
+import socket
+import ssl
+import time
+import urllib.request
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from harness.async_client import SSL_REQUEST, TLS_CONTEXT, AsyncConnection, open_async_connection
+from harness.concurrency import wait_until
+from harness.preload import build_preload_library
+
+DESCRIPTOR_LIMIT = 400
+SESSION_LIMIT = 150
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (limits[1], limits[1]))
+    yield create_cluster(workers=3, coordinators=1, shards=8, threads=1)
+    resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+
+
+@pytest.fixture
+def session(cluster):
+    with cluster.open_connection() as connection:
+        connection.execute("""
+            CREATE USER shop PASSWORD 'secret';
+            CREATE TABLE accounts (id int PRIMARY KEY, cents int);
+            SELECT create_distributed_table('accounts', 'id');
+            GRANT ALL ON accounts TO shop;
+            INSERT INTO accounts SELECT generate_series(1, 100), 0""")
+        yield connection
+
+
+@contextmanager
+def open_connections(port, connection_count):
+    """Starts all logins at once, and yields the counts of their outcomes: "ok" or an SQLSTATE."""
+    async def log_in():
+        connection = await open_async_connection(port, "shop", "secret")
+        await connection.run_query("SELECT 1")
+        return connection
+
+    async def log_in_all():
+        logins = (log_in() for _ in range(connection_count))
+        return await asyncio.wait_for(asyncio.gather(*logins, return_exceptions=True), 120)
+
+    with asyncio.Runner() as runner:
+        results = runner.run(log_in_all())
+        try:
+            yield Counter("ok" if isinstance(result, AsyncConnection)
+                          else getattr(result, "sqlstate", repr(result)) for result in results)
+        finally:
+            for result in results:
+                if isinstance(result, AsyncConnection):
+                    result.writer.close()
+
+
+def try_update(session):
+    with suppress(psycopg.errors.SerializationFailure):
+        return session.execute("UPDATE accounts SET cents = cents + 1").rowcount == 100
+
+
+def create_client_hello():
+    output = ssl.MemoryBIO()
+    with suppress(ssl.SSLWantReadError):
+        TLS_CONTEXT.wrap_bio(ssl.MemoryBIO(), output).do_handshake()
+    return output.read()
+
+
+def has_input(client):
+    with suppress(BlockingIOError):
+        return bool(client.recv(1, socket.MSG_DONTWAIT | socket.MSG_PEEK))
+    return False
+
+
+def test_statement_overtakes_queued_handshakes(cluster, session):
+    client_hello = create_client_hello()
+    with ExitStack() as stack:
+        clients = [stack.enter_context(socket.create_connection(("127.0.0.1", cluster.port)))
+                   for _ in range(800)]
+        for client in clients:
+            client.sendall(SSL_REQUEST)
+        assert {client.recv(1) for client in clients} == {b"S"}
+        pid = cluster.get_pids()["coordinator-1"]
+        os.kill(pid, signal.SIGSTOP)
+        for client in clients:
+            client.sendall(client_hello)
+        os.kill(pid, signal.SIGCONT)
+        session.execute("SELECT 1")
+        assert not has_input(clients[len(clients) // 2])
+        wait_until(lambda: all(map(has_input, clients)))
+
+
+def test_surplus_clients_leave_descriptors_for_nodes(cluster, session):
+    coordinator = cluster.get_node("coordinator-1")
+    resource.prlimit(coordinator["pid"], resource.RLIMIT_NOFILE, (DESCRIPTOR_LIMIT,) * 2)
+    with open_connections(cluster.port, 1000) as outcomes:
+        assert outcomes == {"ok": SESSION_LIMIT - 1, "53300": 1001 - SESSION_LIMIT}
+        urllib.request.urlopen(f"http://127.0.0.1:{coordinator['http_port']}/health", timeout=30)
+        with ThreadPoolExecutor() as executor:
+            statement = executor.submit(session.execute, "SELECT pg_sleep(30)")
+            wait_until(lambda: session.cancel() or statement.done())
+            assert isinstance(statement.exception(), psycopg.errors.QueryCanceled)
+        # Sockets that send nothing take every descriptor that the coordinator gives to clients.
+        with ExitStack() as stack:
+            for _ in range(DESCRIPTOR_LIMIT):
+                stack.enter_context(socket.create_connection(("127.0.0.1", cluster.port)))
+            cluster.kill_nodes("worker-1", "worker-2", "worker-3")
+            assert len(os.listdir(f"/proc/{coordinator['pid']}/fd")) < DESCRIPTOR_LIMIT * 3 // 4
+            cluster.start_nodes()
+            wait_until(lambda: try_update(session))
+
+
+def test_epoll_limit_closes_only_new_connections(create_cluster, tmp_path, monkeypatch):
+    source_path, limit_path = Path(__file__).with_name("epoll_limit.c"), tmp_path / "limit"
+    monkeypatch.setenv("EPOLL_LIMIT_PATH", str(limit_path))
+    monkeypatch.setenv("LD_PRELOAD", build_preload_library(source_path, tmp_path))
+    cluster = create_cluster(workers=3, coordinators=1, shards=4, threads=1)
+    with cluster.open_connection() as session:
+        limit_path.touch()
+        with pytest.raises(psycopg.OperationalError):
+            cluster.open_connection()
+        limit_path.unlink()
+        assert session.execute("SELECT 1").fetchall() == [(1,)]
+    cluster.open_connection().close()
+
+
+def count_login_outcomes(port, connection_count):
+    with open_connections(port, connection_count) as outcomes:
+        return outcomes
+
+
+@pytest.mark.exclusive
+def test_ten_thousand_logins_beside_transactions(cluster, session):
+    with ProcessPoolExecutor(1) as executor:
+        outcomes = executor.submit(count_login_outcomes, cluster.port, 10_000)
+        while not outcomes.done():
+            start_time = time.monotonic()
+            assert try_update(session)
+            assert time.monotonic() - start_time < 1
+    assert outcomes.result() == {"ok": 10_000}
