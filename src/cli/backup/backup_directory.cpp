@@ -130,7 +130,9 @@ Manifest BackupDirectory::read_manifest() const {
     if (json.at("checksum") != compute_checksum(json.at("contents").dump())) {
       throw_damage_error(path, "checksum mismatch");
     }
-    return json["contents"].get<Manifest>();
+    auto manifest = json["contents"].get<Manifest>();
+    manifest.has_old_scripts = json["format_version"] == 1;
+    return manifest;
   } catch (const nlohmann::json::exception& error) {
     throw_damage_error(path, error.what());
   }

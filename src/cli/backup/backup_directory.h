@@ -47,6 +47,8 @@ struct Manifest {
   std::string base_directory;
   // An id that the source assigned during the backup. It is 0 in backups of release 0.2.
   uint64_t transaction_id = 0;
+  // The scripts are from release 0.2, and need upgrade_statement.
+  bool has_old_scripts = false;
 
   [[nodiscard]] std::vector<BackupFile> list_files() const;
 };

@@ -64,6 +64,17 @@ void create_missing_database(const std::string& name, const std::string& existin
   });
 }
 
+void upgrade_script(std::vector<ScriptStatement>& statements, FailureLog& failures) {
+  for (ScriptStatement& statement : statements) {
+    upgrade_statement(statement);
+    for (const std::string& column : list_ambiguous_defaults(statement)) {
+      failures.add_failure(
+          fmt::format("{}({})", statement.text.substr(0, statement.text.find('(')), column),
+          "release 0.2 saved a number without a unit as seconds; verify this default");
+    }
+  }
+}
+
 }  // namespace
 
 void verify_backup(const BackupOptions& options) {
@@ -88,7 +99,9 @@ void restore_backup(const BackupOptions& options) {
     progress.add_bytes(file.size);
     const std::string script = directory.read_contents(file);
     try {
-      return parse_script(script);
+      std::vector<ScriptStatement> statements = parse_script(script);
+      if (manifest.has_old_scripts) upgrade_script(statements, failures);
+      return statements;
     } catch (const std::runtime_error& error) {
       failures.add_failure("script " + file.name, error.what());
       return std::vector<ScriptStatement>();

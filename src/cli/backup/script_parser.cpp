@@ -99,6 +99,39 @@ std::vector<ScriptStatement> parse_script(std::string_view script) {
   return statements;
 }
 
+// Release 0.2 printed nextval('name'::text), which each call resolves, as
+// nextval('name'::regclass). Only such a name lacks a schema, because pg_dump has an empty
+// search_path.
+void upgrade_statement(ScriptStatement& statement) {
+  const std::string text = statement.text;
+  const TokenList tokens(text);
+  for (size_t index = tokens.get_count(); index-- > 0;) {
+    const std::string_view literal = tokens.get_token(index + 2);
+    if ((tokens.has_tokens(index, {"nextval", "("}) ||
+         tokens.has_tokens(index, {"currval", "("})) &&
+        literal.ends_with('\'') && literal.find('.') == std::string_view::npos &&
+        tokens.has_tokens(index + 3, {":", ":", "regclass", ")"})) {
+      statement.text.insert(literal.data() + literal.size() - text.data(), "::text");
+    }
+  }
+}
+
+std::vector<std::string> list_ambiguous_defaults(const ScriptStatement& statement) {
+  const TokenList tokens(statement.text);
+  std::vector<std::string> columns;
+  for (const auto& [start, end] :
+       list_elements(tokens, tokens.find_token(0, tokens.get_count(), {"("}))) {
+    const size_t index = tokens.find_token(start, end, {"DEFAULT"});
+    if (tokens.get_token(start + 1) == "interval" && index > start + 4 &&
+        tokens.has_tokens(index - 2, {"[", "]", "DEFAULT"}) &&
+        tokens.find_token(start + 2, index, {"second", "("}) == index &&
+        tokens.get_token(index + 1).find(':') != std::string_view::npos) {
+      columns.push_back(tokens.get_text(start, end));
+    }
+  }
+  return columns;
+}
+
 bool adds_row_constraint(const ScriptStatement& statement) {
   const TokenList tokens(statement.text);
   const size_t index = tokens.find_token(0, tokens.get_count(), {"ADD"});

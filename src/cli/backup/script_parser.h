@@ -43,6 +43,13 @@ class TokenList {
 // Omits CREATE DATABASE and the statements that only change the session.
 std::vector<ScriptStatement> parse_script(std::string_view script);
 
+// Gives a statement of release 0.2 the syntax that has the same meaning today.
+void upgrade_statement(ScriptStatement& statement);
+
+// Returns the column definitions in a CREATE TABLE of release 0.2 whose default is ambiguous. That
+// release read DEFAULT '{90}' in the unit of an interval array column, but printed it as seconds.
+std::vector<std::string> list_ambiguous_defaults(const ScriptStatement& statement);
+
 // Whether `statement` adds a foreign key or a check to a table.
 bool adds_row_constraint(const ScriptStatement& statement);
 // Returns the schema of the relation in a GRANT or REVOKE as SQL text, or an empty string.
