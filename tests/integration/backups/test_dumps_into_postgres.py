@@ -4,7 +4,7 @@ import pytest
 
 from harness.postgres_server import run_postgres_server
 from harness.programs import run_program, run_psql
-from harness.promises import check_equal, known_bug
+from harness.promises import check_equal
 
 
 @pytest.fixture
@@ -231,14 +231,21 @@ def test_pg_dump_makes_mixed_citext_list_case_sensitive(database, postgres_envir
     check_dumped_joins(queries, database, postgres_environment)
 
 
-@known_bug
-def test_pg_dump_makes_citext_check_case_sensitive(database, postgres_environment):
-    """BAK-6: IS DISTINCT FROM compares citext without case in a restored check."""
-    database.run_script("""
+def test_citext_check_dumps_as_in_postgres(database, postgres_environment):
+    """BAK-6: IS DISTINCT FROM cannot name its operator's schema, so a dump makes it respect case.
+
+    That happens to PostgreSQL's own dump too.
+    """
+    definitions = """
         CREATE EXTENSION citext;
-        CREATE TABLE users (login citext CHECK (login IS DISTINCT FROM 'root'))""")
-    dump = run_program("pg_dump", environment=database.get_tool_environment())
-    run_psql(dump.stdout, postgres_environment)
-    script = "\\set VERBOSITY sqlstate\nINSERT INTO users VALUES ('ROOT')"
+        CREATE TABLE users (login citext CHECK (login IS DISTINCT FROM 'root'))"""
+    script = "\\set VERBOSITY sqlstate\nINSERT INTO users VALUES ('ROOT') RETURNING login"
+    database.run_script(definitions)
+    run_psql(definitions, postgres_environment)
     assert "23514" in database.run_script(script, check=False)
-    check_equal("23514" in run_psql(script, postgres_environment, check=False), True)
+    assert "23514" in run_psql(script, postgres_environment, check=False)
+    for environment in (postgres_environment, database.get_tool_environment()):
+        dump = run_program("pg_dump", environment=environment)
+        run_psql("DROP TABLE users; DROP EXTENSION citext", postgres_environment)
+        run_psql(dump.stdout, postgres_environment)
+        check_equal(run_psql(script, postgres_environment), "ROOT")
