@@ -71,4 +71,17 @@ const IndexDescriptor* find_unique_index(const RelationDescriptor& table,
   return nullptr;
 }
 
+uint32_t find_oldest_key_oid(const RelationDescriptor& table, std::span<const uint32_t> columns) {
+  const IndexDescriptor* index = find_unique_index(table, columns);
+  if (!std::ranges::is_permutation(table.primary_key, columns))
+    return index != nullptr ? index->oid : 0;
+  return index != nullptr ? std::min(index->oid, table.primary_key_oid) : table.primary_key_oid;
+}
+
+uint32_t get_max_index_oid(const RelationDescriptor& table) {
+  uint32_t max_oid = table.primary_key_oid;
+  for (const IndexDescriptor& index : table.indexes) max_oid = std::max(max_oid, index.oid);
+  return max_oid;
+}
+
 }  // namespace tessera

@@ -32,4 +32,9 @@ const IndexDescriptor* find_index(const RelationDescriptor& table, std::string_v
 const IndexDescriptor* find_unique_index(const RelationDescriptor& table,
                                          std::span<const uint32_t> columns);
 
+// Returns the lowest OID among that index and a primary key on `columns`, or 0 if there is neither.
+uint32_t find_oldest_key_oid(const RelationDescriptor& table, std::span<const uint32_t> columns);
+// The primary key counts as an index. Returns 0 if there is no index.
+uint32_t get_max_index_oid(const RelationDescriptor& table);
+
 }  // namespace tessera

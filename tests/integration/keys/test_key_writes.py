@@ -44,7 +44,7 @@ def test_unpredicted_key_change_deadlocks(database, assignment, counter):
     check_equal([result, future.result()], ["ok", "ok"])
 
 
-@pytest.mark.parametrize("step", [pytest.param(1, marks=known_bug), -1], ids=["later", "control"])
+@pytest.mark.parametrize("step", [1, -1], ids=["later", "control"])
 def test_later_foreign_key_selects_old_index(database, step):
     """SQL-1: a foreign key that is added after ALTER COLUMN TYPE depends on the primary key."""
     connection = database.open_connection()

@@ -7,6 +7,7 @@
 
 #include "catalog/table_indexes.h"
 #include "common/check.h"
+#include "coordinator/commands/ddl/drop.h"
 #include "coordinator/commands/ddl/table_storage.h"
 #include "coordinator/events/foreign_keys/key_definition.h"
 #include "coordinator/events/foreign_keys/key_statements.h"
@@ -41,20 +42,25 @@ Task<> validate_rows(SessionContext& session, QualifiedName table, const Foreign
   co_await statements.validate_table();
 }
 
-// Returns the lowest OID among the unique keys on `columns`, of which `table` must have one.
-uint32_t find_oldest_key_oid(const RelationDescriptor& table, std::span<const uint32_t> columns) {
-  const IndexDescriptor* index = find_unique_index(table, columns);
-  if (index == nullptr) return table.primary_key_oid;
-  return std::ranges::is_permutation(table.primary_key, columns)
-             ? std::min(index->oid, table.primary_key_oid)
-             : index->oid;
-}
-
-// Returns the OID of the oldest primary key or unique constraint that a foreign key to `columns`
-// can use, or 0.
-uint32_t find_oldest_constraint_oid(RelationDescriptor table, std::span<const uint32_t> columns) {
-  std::erase_if(table.indexes, [](const IndexDescriptor& index) { return !index.is_constraint; });
-  return is_unique_key(table, columns) ? find_oldest_key_oid(table, columns) : 0;
+// After a type change, PostgreSQL creates the column's constraints again and then its other
+// indexes. Gives those that a foreign key can select new OIDs, which follow the constraints'.
+Task<DescriptorPtr> renumber_unique_indexes(SessionContext& session, DescriptorPtr table,
+                                            uint32_t column_index) {
+  for (IndexDescriptor index : std::vector(table->indexes)) {
+    if (index.is_constraint || !index.is_unique || !index.predicate.empty() ||
+        index.state != IndexState::kValid ||
+        std::ranges::count(index.keys, column_index, &IndexKey::column) == 0)
+      continue;
+    const uint32_t old_oid = index.oid;
+    co_await drop_index_dependents(session, table, old_oid, index.name, /*is_cascading=*/false);
+    index.oid = co_await session.catalog.allocate_oid(get_max_index_oid(*table));
+    RelationDescriptor changed = *table;
+    if (changed.comments.contains(old_oid)) changed.comments[index.oid] = changed.comments[old_oid];
+    changed.indexes.erase(std::ranges::find(changed.indexes, old_oid, &IndexDescriptor::oid));
+    changed.indexes.push_back(std::move(index));
+    table = co_await store_table_version(session, table, std::move(changed));
+  }
+  co_return table;
 }
 
 // Drops those keys to `table` that `depends_on_object` selects.
@@ -172,12 +178,12 @@ Task<> revalidate_foreign_keys(SessionContext& session, DescriptorPtr table,
     }
     if (key.is_validated) co_await validate_rows(session, name, key);
   }
-  // PostgreSQL creates the column's constraints again, then its other indexes, and then the foreign
-  // keys, each of which selects the lowest OID.
+  table = co_await renumber_unique_indexes(session, table, column_index);
+  // PostgreSQL creates the foreign keys last, each with a column list.
   for (const ReferencingKey& referencing : table->referencing_keys) {
     ForeignKey key = referencing.key;
     if (!absl::c_linear_search(key.referenced_columns, column_index)) continue;
-    key.index_oid = find_oldest_constraint_oid(*table, key.referenced_columns);
+    key.index_oid = find_oldest_key_oid(*table, key.referenced_columns);
     if (key.index_oid == 0 || key.index_oid == referencing.key.index_oid) continue;
     const DescriptorPtr owner = co_await lock_named_table(session, referencing.table);
     co_await replace_foreign_key(session, owner, referencing.key.name, std::move(key));

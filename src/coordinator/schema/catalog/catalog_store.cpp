@@ -1,5 +1,6 @@
 #include "coordinator/schema/catalog/catalog_store.h"
 
+#include "catalog/table_indexes.h"
 #include "common/shared_memory_pool.h"
 #include "coordinator/schema/catalog/invalidation.h"
 #include "coordinator/schema/catalog/lost_invalidations.h"
@@ -440,8 +441,10 @@ Task<> CatalogStore::assign_oids(RelationDescriptor& entry) {
   for (CheckConstraint& check : entry.check_constraints) oids.push_back(&check.oid);
   for (IndexDescriptor& index : entry.indexes) oids.push_back(&index.oid);
   for (ForeignKey& key : entry.foreign_keys) oids.push_back(&key.oid);
+  // A foreign key selects its index by the order of the OIDs.
+  const uint32_t max_index_oid = get_max_index_oid(entry);
   for (uint32_t* oid : oids) {
-    if (*oid == 0) *oid = co_await allocate_oid();
+    if (*oid == 0) *oid = co_await allocate_oid(max_index_oid);
   }
   // A schema also has the comments of its extensions.
   if (entry.kind == RelationKind::kSchema) co_return;
@@ -451,9 +454,9 @@ Task<> CatalogStore::assign_oids(RelationDescriptor& entry) {
   });
 }
 
-Task<uint32_t> CatalogStore::allocate_oid() {
+Task<uint32_t> CatalogStore::allocate_oid(uint32_t min_oid) {
   CatalogState& state = loop_.catalog_state;
-  if (state.next_oid == state.end_oid) {
+  if (state.next_oid == state.end_oid || state.next_oid <= min_oid) {
     Row parameters{Value::from_integer(kOidCounterId),
                    Value::from_integer(kInitialDatabaseOid + kOidStride),
                    Value::from_integer(kOidReservationSize)};

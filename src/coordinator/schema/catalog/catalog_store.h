@@ -79,8 +79,8 @@ class CatalogStore {
 
   // Returns a version that no entry has had, even in a transaction that was rolled back.
   uint64_t allocate_version();
-  // Returns an OID that the cluster has never used. See kOidStride.
-  Task<uint32_t> allocate_oid();
+  // Returns an OID above `min_oid` that the cluster has never used. See kOidStride.
+  Task<uint32_t> allocate_oid(uint32_t min_oid = 0);
   // Sessions select the first database without the catalog. Throws 55000 if they do so by a wrong
   // name. The catalog must not be empty.
   Task<> verify_initial_database_name();
