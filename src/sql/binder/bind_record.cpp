@@ -2,10 +2,11 @@
 
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/record_uses.h"
+#include "sql/binder/view_binder.h"
 #include "sql/functions/internal_functions.h"
+#include "sql/parser/parser.h"
 
 // Row constructors, whole-row references and field selection.
-#include "sql/binder/view_binder.h"
 
 namespace tessera {
 namespace {
@@ -24,13 +25,20 @@ const std::string* find_row_name(const Scope& scope, const ast::Expression& node
 std::vector<std::string> ExpressionBinder::list_operand_fields(const ast::Expression& node,
                                                                const Expression& record) {
   std::vector<std::string> names = list_field_names(state_, node, record.type.id);
-  // (alias).* has the column aliases, except in views, whose stored text and backups use the
-  // declared names.
-  if (is_field_expansion(node) && state_.view_recorder == nullptr &&
-      state_.expanding_views.empty()) {
+  // (alias).* has the column aliases. A new view stores it as a list of columns, because in stored
+  // text it has the declared names.
+  ViewRecorder* recorder = state_.view_recorder;
+  if (is_field_expansion(node) && state_.expanding_views.empty() &&
+      (recorder == nullptr || recorder->expands_aliased_rows)) {
     if (const std::string* row_name = find_row_name(scope_, node.arguments[0])) {
       const Scope::WholeRow row = scope_.resolve_whole_row(*row_name);
-      if (!row.is_scalar) std::ranges::transform(row.columns, names.begin(), &Scope::Column::name);
+      if (!row.is_scalar && !std::ranges::equal(row.columns, names, {}, &Scope::Column::name)) {
+        std::ranges::transform(row.columns, names.begin(), &Scope::Column::name);
+        if (recorder != nullptr) {
+          recorder->star_texts[&node] = format_name(*row_name) + ".*";
+          recorder->record_star(scope_, node, row.columns);
+        }
+      }
     }
   }
   RecordUse* use = find_recorded_use(state_, node);

@@ -131,6 +131,8 @@ void bind_view_definition(const ast::Statement& query, std::span<const std::stri
   }
   ViewRecorder recorder;
   recorder.whole_row_uses.emplace();
+  // A view that has sources is a stored one, whose text keeps its meaning.
+  recorder.expands_aliased_rows = view.view_sources.empty();
   for (const ViewSource& source : std::exchange(view.view_sources, {}))
     recorder.sources[source.relation].column_count = source.column_count;
   StatementState state(context);

@@ -24,6 +24,8 @@ struct ViewRecorder {
   std::set<const bool*> star_uses;
   // If set, whole-row references add their elements of `column_uses` instead of setting them.
   std::optional<std::vector<bool*>> whole_row_uses;
+  // `(alias).*` has the column aliases, and is recorded like a `*` if they rename a column.
+  bool expands_aliased_rows = false;
   // The SQL text that each `*` stands for.
   absl::flat_hash_map<const ast::Expression*, std::string> star_texts;
   // The bound form of each expression, by its position and kind.

@@ -349,7 +349,15 @@ def test_deferred_violation_follows_last_result(database, open_postgres_connecti
     check_equal(list_pipeline_statuses(database.open_connection), expected)
 
 
-@known_bug
+def test_sequence_limit_follows_new_type(check_last_result):
+    check_last_result(
+        "CREATE SEQUENCE countdown MINVALUE -10 START -5",
+        "ALTER SEQUENCE countdown AS int INCREMENT -1 NO MAXVALUE",
+        "SELECT seqmin, seqmax FROM pg_sequence WHERE seqrelid = 'countdown'::regclass",
+        expected=[(-10, 2147483647)],
+    )
+
+
 def test_expanded_row_in_view_has_column_aliases(check_last_result):
     check_last_result(
         "CREATE VIEW expanded AS SELECT (item).* FROM items item (key)",

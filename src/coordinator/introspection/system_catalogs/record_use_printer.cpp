@@ -9,7 +9,8 @@ namespace tessera {
 RecordUsePrinter::RecordUsePrinter(const BindingContext& context, const RelationDescriptor& view,
                                    const ast::SelectStatement& query, const FormatHooks& hooks)
     : hooks_(hooks) {
-  if (!has_changed_sources(context, view)) return;
+  if (!has_changed_sources(context, view) && view.view_query.find(").*") == std::string::npos)
+    return;
   try {
     uses_ = list_record_uses(context, view, query, /*uses_original_rows=*/false);
   } catch (const SqlError&) {  // NOLINT(bugprone-empty-catch)
@@ -19,7 +20,11 @@ RecordUsePrinter::RecordUsePrinter(const BindingContext& context, const Relation
 
 const RecordUse* RecordUsePrinter::find_changed_use(const ast::Expression& node) const {
   const RecordUse* use = uses_.find_use(node);
-  return use != nullptr && use->original_names != use->current_names ? use : nullptr;
+  if (use == nullptr) return nullptr;
+  // In a statement, unlike in stored text, (alias).* has the column aliases.
+  const bool has_column_aliases = is_field_expansion(node) && !use->column_names.empty() &&
+                                  use->column_names != use->original_names;
+  return has_column_aliases || use->original_names != use->current_names ? use : nullptr;
 }
 
 std::string RecordUsePrinter::format_fields(const ast::Expression& node, const RecordUse& use,

@@ -58,18 +58,19 @@ SequenceDefinition resolve_sequence_options(std::span<const ast::Option> options
                               : "sequence type must be smallint, integer, or bigint");
   const int64_t type_max = get_type_max(type);
   const int64_t type_min = -type_max - 1;
-  // A limit that was the type's own follows the type.
-  if (sequence.max_value == old_type_max) sequence.max_value = type_max;
-  if (sequence.min_value == -old_type_max - 1) sequence.min_value = type_min;
+  // A limit that was the type's own follows the type, even with NO MAXVALUE or NO MINVALUE.
+  const bool sets_type = !is_new && values["as"].has_value();
+  const bool has_type_max = sets_type && sequence.max_value == old_type_max;
+  const bool has_type_min = sets_type && sequence.min_value == -old_type_max - 1;
 
   sequence.increment = get_number("increment", sequence.increment);
   sequence.cache_size = get_number("cache", sequence.cache_size);
   if (values.contains("cycle")) sequence.is_cyclic = values["cycle"] == "true";
   const bool is_ascending = sequence.increment > 0;
-  if (is_new || values.contains("maxvalue"))
-    sequence.max_value = get_number("maxvalue", is_ascending ? type_max : -1);
-  if (is_new || values.contains("minvalue"))
-    sequence.min_value = get_number("minvalue", is_ascending ? 1 : type_min);
+  if (is_new || has_type_max || values.contains("maxvalue"))
+    sequence.max_value = get_number("maxvalue", is_ascending || has_type_max ? type_max : -1);
+  if (is_new || has_type_min || values.contains("minvalue"))
+    sequence.min_value = get_number("minvalue", is_ascending && !has_type_min ? 1 : type_min);
   if (is_new) sequence.start_value = is_ascending ? sequence.min_value : sequence.max_value;
   sequence.start_value = get_number("start", sequence.start_value);
   check_parameter(sequence.increment != 0, "INCREMENT must not be zero");
