@@ -2,7 +2,6 @@
 
 #include <numeric>
 
-#include "catalog/interval_defaults.h"
 #include "catalog/relation_descriptor.pb.h"
 #include "common/sql_error.h"
 #include "types/defined_types.h"
@@ -11,9 +10,6 @@
 namespace tessera {
 namespace {
 
-constexpr uint32_t kFormatVersion = 3;
-// See RelationDescriptor::has_unbound_names.
-constexpr uint32_t kUnboundFormatVersion = 2;
 // Increase it in each release that changes the result of an immutable function, operator or cast.
 // See IndexDescriptor::has_outdated_entries.
 constexpr uint32_t kFunctionRevision = 1;
@@ -53,8 +49,8 @@ void encode_sequence(const SequenceDefinition& sequence, proto::StoredRelation::
   stored.set_max_value(sequence.max_value);
   stored.set_cache_size(sequence.cache_size);
   stored.set_is_cyclic(sequence.is_cyclic);
-  stored.set_owner_table(sequence.owner_table);
-  stored.set_owner_column(sequence.owner_column);
+  stored.set_owner_table_oid(sequence.owner_table_oid);
+  stored.set_owner_column_index(sequence.owner_column_index);
   stored.set_type_oid(get_type_oid(sequence.type));
 }
 
@@ -65,14 +61,9 @@ SequenceDefinition decode_sequence(const proto::StoredRelation::Sequence& stored
           .max_value = stored.max_value(),
           .cache_size = stored.cache_size(),
           .is_cyclic = stored.is_cyclic(),
-          .owner_table = stored.owner_table(),
-          .owner_column = stored.owner_column(),
+          .owner_table_oid = stored.owner_table_oid(),
+          .owner_column_index = stored.owner_column_index(),
           .type = find_type_by_oid(stored.type_oid()).value_or(TypeId::kInt8)};
-}
-
-void encode_name(const QualifiedName& name, proto::StoredRelation::Name& stored) {
-  stored.set_schema(name.schema);
-  stored.set_name(name.name);
 }
 
 void encode_index(const IndexDescriptor& index, proto::StoredRelation::Index& stored) {
@@ -139,7 +130,7 @@ void encode_foreign_key(const ForeignKey& key, proto::StoredRelation::ForeignKey
   stored.mutable_columns()->Add(key.columns.begin(), key.columns.end());
   stored.mutable_referenced_columns()->Add(key.referenced_columns.begin(),
                                            key.referenced_columns.end());
-  encode_name(key.referenced_table, *stored.mutable_referenced_table());
+  stored.set_referenced_table_oid(key.referenced_table_oid);
   stored.set_on_update(static_cast<uint32_t>(key.on_update));
   stored.set_on_delete(static_cast<uint32_t>(key.on_delete));
   stored.set_is_match_full(key.is_match_full);
@@ -152,28 +143,26 @@ void encode_foreign_key(const ForeignKey& key, proto::StoredRelation::ForeignKey
 }
 
 ForeignKey decode_foreign_key(const proto::StoredRelation::ForeignKey& stored) {
-  return {
-      .name = stored.name(),
-      .columns = {stored.columns().begin(), stored.columns().end()},
-      .referenced_columns = {stored.referenced_columns().begin(),
-                             stored.referenced_columns().end()},
-      .referenced_table = {stored.referenced_table().schema(), stored.referenced_table().name()},
-      .on_update = static_cast<ReferentialAction>(stored.on_update()),
-      .on_delete = static_cast<ReferentialAction>(stored.on_delete()),
-      .is_match_full = stored.is_match_full(),
-      .timing = static_cast<ConstraintTiming>(stored.timing()),
-      .is_validated = stored.is_validated(),
-      .delete_set_columns = {stored.delete_set_columns().begin(),
-                             stored.delete_set_columns().end()},
-      .oid = stored.oid(),
-      .index_oid = stored.index_oid()};
+  return {.name = stored.name(),
+          .columns = {stored.columns().begin(), stored.columns().end()},
+          .referenced_columns = {stored.referenced_columns().begin(),
+                                 stored.referenced_columns().end()},
+          .referenced_table_oid = stored.referenced_table_oid(),
+          .on_update = static_cast<ReferentialAction>(stored.on_update()),
+          .on_delete = static_cast<ReferentialAction>(stored.on_delete()),
+          .is_match_full = stored.is_match_full(),
+          .timing = static_cast<ConstraintTiming>(stored.timing()),
+          .is_validated = stored.is_validated(),
+          .delete_set_columns = {stored.delete_set_columns().begin(),
+                                 stored.delete_set_columns().end()},
+          .oid = stored.oid(),
+          .index_oid = stored.index_oid()};
 }
 
 // The fields that only DDL and the system catalogs use.
 void encode_access_fields(const RelationDescriptor& descriptor, proto::StoredRelation& stored) {
   stored.set_lock_revocation_count(descriptor.lock_revocation_count);
   stored.set_owner_oid(descriptor.owner_oid);
-  stored.set_encoded_roles(descriptor.encoded_roles);
   if (!descriptor.acl) return;
   stored.set_has_acl(true);
   for (const AclItem& item : *descriptor.acl) {
@@ -188,7 +177,6 @@ void encode_access_fields(const RelationDescriptor& descriptor, proto::StoredRel
 void decode_access_fields(const proto::StoredRelation& stored, RelationDescriptor& descriptor) {
   descriptor.lock_revocation_count = stored.lock_revocation_count();
   descriptor.owner_oid = stored.owner_oid();
-  descriptor.encoded_roles = stored.encoded_roles();
   if (!stored.has_acl()) return;
   Acl& acl = descriptor.acl.emplace();
   for (const auto& item : stored.acl_items()) {
@@ -197,32 +185,85 @@ void decode_access_fields(const proto::StoredRelation& stored, RelationDescripto
   }
 }
 
-void encode_entry_fields(const RelationDescriptor& descriptor, proto::StoredRelation& stored) {
-  for (const ViewSource& source : descriptor.view_sources) {
+void encode_view(const ViewDefinition& view, proto::StoredRelation& stored) {
+  stored.set_view_query(view.query);
+  for (const ViewSource& source : view.sources) {
     auto& stored_source = *stored.add_view_sources();
-    encode_name(source.relation, *stored_source.mutable_relation());
+    stored_source.set_oid(source.oid);
     stored_source.set_column_count(source.column_count);
     stored_source.mutable_used_columns()->Add(source.used_columns.begin(),
                                               source.used_columns.end());
-    stored_source.set_oid(source.oid);
-    encode_name(source.local_name, *stored_source.mutable_local_name());
+    stored_source.mutable_local_name()->set_schema(source.local_name.schema);
+    stored_source.mutable_local_name()->set_name(source.local_name.name);
     for (const std::string& name : source.local_column_names)
       stored_source.add_local_column_names(name);
   }
+}
+
+ViewDefinition decode_view(const proto::StoredRelation& stored) {
+  ViewDefinition view{stored.view_query()};
+  for (const auto& source : stored.view_sources()) {
+    view.sources.push_back(
+        {source.oid(),
+         source.column_count(),
+         {source.used_columns().begin(), source.used_columns().end()},
+         {source.local_name().schema(), source.local_name().name()},
+         {source.local_column_names().begin(), source.local_column_names().end()}});
+  }
+  return view;
+}
+
+struct DefinitionEncoder {
+  void operator()(std::monostate /*none*/) const {}
+  void operator()(const SequenceDefinition& sequence) const {
+    encode_sequence(sequence, *stored.mutable_sequence());
+  }
+  void operator()(const ViewDefinition& view) const { encode_view(view, stored); }
+  void operator()(const IndexLocation& index) const {
+    stored.set_indexed_table_oid(index.table_oid);
+  }
+  void operator()(const TypeEntry& entry) const {
+    stored.set_enum_definition(encode_type_definition(entry.type));
+  }
+  void operator()(const RoleListDefinition& list) const {
+    stored.set_encoded_roles(list.encoded_roles);
+  }
+
+  proto::StoredRelation& stored;
+};
+
+ObjectDefinition decode_definition(const proto::StoredRelation& stored) {
+  switch (static_cast<RelationKind>(stored.kind())) {
+    case RelationKind::kTable:
+    case RelationKind::kSchema:
+    case RelationKind::kDatabase:
+      return {};
+    case RelationKind::kSequence:
+      return decode_sequence(stored.sequence());
+    case RelationKind::kView:
+      return decode_view(stored);
+    case RelationKind::kIndex:
+      return IndexLocation{stored.indexed_table_oid()};
+    case RelationKind::kEnum:
+      return TypeEntry{decode_type_definition(stored.oid(), stored.enum_definition())};
+    case RelationKind::kRoleList:
+      return RoleListDefinition{stored.encoded_roles()};
+  }
+  throw make_corruption_error(fmt::format("object kind {} is unknown", stored.kind()));
+}
+
+void encode_entry_fields(const RelationDescriptor& descriptor, proto::StoredRelation& stored) {
+  std::visit(DefinitionEncoder{stored}, descriptor.definition);
   for (const ObjectReference& reference : descriptor.references) {
     auto& stored_reference = *stored.add_references();
     stored_reference.set_oid(reference.oid);
-    encode_name(reference.entry, *stored_reference.mutable_entry());
+    stored_reference.set_relation_oid(reference.relation_oid);
     stored_reference.set_enum_definition(encode_type_definition(reference.enum_type));
-    stored_reference.set_is_index(reference.is_index);
   }
   stored.set_kind(static_cast<uint32_t>(descriptor.kind));
   stored.set_database_oid(descriptor.database_oid);
   stored.set_primary_key_oid(descriptor.primary_key_oid);
-  stored.set_index_table(descriptor.index_table);
-  for (const std::string& name : descriptor.owned_sequences) stored.add_owned_sequences(name);
-  for (const QualifiedName& name : descriptor.dependents)
-    encode_name(name, *stored.add_dependents());
+  stored.set_name_qualifier(descriptor.name_qualifier);
   stored.set_persistence(static_cast<uint32_t>(descriptor.persistence));
   for (const auto& [name, value] : descriptor.options) {
     auto& option = *stored.add_options();
@@ -237,33 +278,18 @@ void encode_entry_fields(const RelationDescriptor& descriptor, proto::StoredRela
 }
 
 void decode_entry_fields(const proto::StoredRelation& stored, RelationDescriptor& descriptor) {
-  for (const auto& source : stored.view_sources()) {
-    const auto& local_name = source.has_local_name() ? source.local_name() : source.relation();
-    descriptor.view_sources.push_back(
-        {{source.relation().schema(), source.relation().name()},
-         source.column_count(),
-         {source.used_columns().begin(), source.used_columns().end()},
-         source.oid(),
-         {local_name.schema(), local_name.name()},
-         {source.local_column_names().begin(), source.local_column_names().end()}});
-  }
+  descriptor.definition = decode_definition(stored);
   for (const auto& reference : stored.references()) {
     descriptor.references.push_back(
-        {reference.oid(),
-         {reference.entry().schema(), reference.entry().name()},
+        {reference.oid(), reference.relation_oid(),
          reference.enum_definition().empty()
              ? TypeId::kNone
-             : decode_type_definition(reference.oid(), reference.enum_definition()),
-         reference.is_index()});
+             : decode_type_definition(reference.oid(), reference.enum_definition())});
   }
   descriptor.kind = static_cast<RelationKind>(stored.kind());
   descriptor.database_oid = stored.database_oid();
   descriptor.primary_key_oid = stored.primary_key_oid();
-  descriptor.index_table = stored.index_table();
-  descriptor.owned_sequences = {stored.owned_sequences().begin(), stored.owned_sequences().end()};
-  for (const auto& name : stored.dependents()) {
-    descriptor.dependents.push_back({name.schema(), name.name()});
-  }
+  descriptor.name_qualifier = stored.name_qualifier();
   descriptor.persistence = static_cast<RelationPersistence>(stored.persistence());
   for (const auto& option : stored.options()) descriptor.options[option.name()] = option.value();
   for (const auto& comment : stored.comments()) descriptor.comments[comment.oid()] = comment.text();
@@ -276,7 +302,7 @@ std::vector<std::string*> list_stored_texts(RelationDescriptor& descriptor) {
   const auto add_text = [&](std::string& text) {
     if (!text.empty()) texts.push_back(&text);
   };
-  add_text(descriptor.view_query);
+  if (auto* view = std::get_if<ViewDefinition>(&descriptor.definition)) add_text(view->query);
   for (ColumnDescriptor& column : descriptor.columns) add_text(column.default_expression);
   for (CheckConstraint& check : descriptor.check_constraints) add_text(check.expression);
   for (IndexDescriptor& index : descriptor.indexes) {
@@ -288,7 +314,7 @@ std::vector<std::string*> list_stored_texts(RelationDescriptor& descriptor) {
 
 std::string encode_relation_descriptor(const RelationDescriptor& descriptor) {
   proto::StoredRelation stored;
-  stored.set_format_version(descriptor.has_unbound_names ? kUnboundFormatVersion : kFormatVersion);
+  stored.set_format_version(kDescriptorFormatVersion);
   stored.set_id(descriptor.id);
   stored.set_version(descriptor.version);
   stored.set_name(descriptor.name);
@@ -321,7 +347,6 @@ std::string encode_relation_descriptor(const RelationDescriptor& descriptor) {
   } else {
     stored.set_shard_id(descriptor.placement.shard_id);
   }
-  if (descriptor.sequence) encode_sequence(*descriptor.sequence, *stored.mutable_sequence());
   stored.set_schema(descriptor.schema);
   stored.set_oid(descriptor.oid);
   for (const IndexDescriptor& index : descriptor.indexes)
@@ -330,14 +355,12 @@ std::string encode_relation_descriptor(const RelationDescriptor& descriptor) {
   for (const ForeignKey& key : descriptor.foreign_keys) {
     encode_foreign_key(key, *stored.add_foreign_keys());
   }
-  for (const auto& [table, key] : descriptor.referencing_keys) {
+  for (const auto& [table_oid, key] : descriptor.referencing_keys) {
     auto& referencing = *stored.add_referencing_keys();
-    encode_name(table, *referencing.mutable_table());
+    referencing.set_table_oid(table_oid);
     encode_foreign_key(key, *referencing.mutable_key());
   }
   stored.set_is_reference(descriptor.placement.is_reference);
-  stored.set_view_query(descriptor.view_query);
-  stored.set_enum_definition(encode_type_definition(descriptor.enum_type));
   if (!descriptor.missing_values.empty())
     encode_row(descriptor.missing_values, *stored.mutable_missing_values());
   encode_entry_fields(descriptor, stored);
@@ -350,20 +373,16 @@ RelationDescriptor decode_relation_descriptor(std::string_view bytes) {
   if (!stored.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     throw make_corruption_error("malformed message");
   }
-  if (stored.format_version() != kFormatVersion &&
-      stored.format_version() != kUnboundFormatVersion) {
-    throw make_corruption_error(
-        fmt::format("format version is {}, expected {}", stored.format_version(), kFormatVersion));
+  if (stored.format_version() != kDescriptorFormatVersion) {
+    throw make_corruption_error(fmt::format("format version is {}, expected {}",
+                                            stored.format_version(), kDescriptorFormatVersion));
   }
   RelationDescriptor descriptor{.id = stored.id(),
                                 .version = stored.version(),
                                 .name = stored.name(),
                                 .primary_key_name = stored.primary_key_name(),
                                 .schema = stored.schema(),
-                                .oid = stored.oid(),
-                                .view_query = stored.view_query()};
-  if (!stored.enum_definition().empty())
-    descriptor.enum_type = decode_type_definition(stored.oid(), stored.enum_definition());
+                                .oid = stored.oid()};
   for (const auto& column : stored.columns()) {
     descriptor.columns.push_back(
         {.name = column.name(),
@@ -385,7 +404,6 @@ RelationDescriptor decode_relation_descriptor(std::string_view bytes) {
     descriptor.check_constraints.push_back(
         {check.name(), check.expression(), check.oid(), check.is_validated()});
   }
-  if (stored.has_sequence()) descriptor.sequence = decode_sequence(stored.sequence());
   descriptor.primary_key_index_id = stored.primary_key_index_id();
   for (const auto& index : stored.indexes()) {
     descriptor.indexes.push_back(decode_index(index, descriptor));
@@ -395,16 +413,12 @@ RelationDescriptor decode_relation_descriptor(std::string_view bytes) {
   }
   for (const auto& referencing : stored.referencing_keys()) {
     descriptor.referencing_keys.push_back(
-        {{referencing.table().schema(), referencing.table().name()},
-         decode_foreign_key(referencing.key())});
+        {referencing.table_oid(), decode_foreign_key(referencing.key())});
   }
   if (!stored.missing_values().empty())
     descriptor.missing_values = decode_row(stored.missing_values());
-  for (ColumnDescriptor& column : descriptor.columns) add_default_interval_units(column);
   decode_entry_fields(stored, descriptor);
   decode_access_fields(stored, descriptor);
-  descriptor.has_unbound_names =
-      stored.format_version() == kUnboundFormatVersion && !list_stored_texts(descriptor).empty();
   switch (stored.placement_case()) {
     case proto::StoredRelation::kShardId:
       descriptor.placement = {.shard_id = stored.shard_id(), .is_reference = stored.is_reference()};

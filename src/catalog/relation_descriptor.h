@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "catalog/object_definitions.h"
 #include "catalog/privileges.h"
 #include "common/ids.h"
 #include "types/data_type.h"
@@ -47,13 +48,6 @@ struct CheckConstraint {
   bool is_validated = true;
 
   bool operator==(const CheckConstraint&) const = default;
-};
-
-struct QualifiedName {
-  std::string schema;
-  std::string name;
-
-  auto operator<=>(const QualifiedName&) const = default;
 };
 
 // The numbers are stored.
@@ -138,7 +132,7 @@ struct ForeignKey {
   // Indexes in the columns of the referencing and of the referenced table, pairwise.
   std::vector<uint32_t> columns;
   std::vector<uint32_t> referenced_columns;
-  QualifiedName referenced_table;
+  uint32_t referenced_table_oid = 0;
   ReferentialAction on_update = ReferentialAction::kNoAction;
   ReferentialAction on_delete = ReferentialAction::kNoAction;
   bool is_match_full = false;
@@ -148,7 +142,7 @@ struct ForeignKey {
   // The subset of `columns` that ON DELETE SET NULL or SET DEFAULT assigns. Empty means all.
   std::vector<uint32_t> delete_set_columns;
   uint32_t oid = 0;
-  // The primary key or unique index that it referenced at its creation, or 0 if that is unknown.
+  // The primary key or unique index of the referenced table on which it depends.
   uint32_t index_oid = 0;
 
   bool operator==(const ForeignKey&) const = default;
@@ -156,7 +150,7 @@ struct ForeignKey {
 
 // A copy of a foreign key in the table that it references.
 struct ReferencingKey {
-  QualifiedName table;
+  uint32_t table_oid = 0;
   ForeignKey key;
 
   bool operator==(const ReferencingKey&) const = default;
@@ -180,45 +174,13 @@ struct RelationPlacement {
   bool operator==(const RelationPlacement&) const = default;
 };
 
-struct SequenceDefinition {
-  int64_t start_value = 1;
-  int64_t increment = 1;
-  int64_t min_value = 1;
-  int64_t max_value = 1;
-  int64_t cache_size = 1;
-  bool is_cyclic = false;
-  // The serial or identity column that the sequence is dropped with, or empty strings.
-  std::string owner_table;
-  std::string owner_column;
-  TypeId type = TypeId::kInt8;
-
-  bool operator==(const SequenceDefinition&) const = default;
-};
-
-// A relation in a FROM clause of a view. The names that it and its columns had when the view was
-// defined remain their names within the query, which therefore never changes.
-struct ViewSource {
-  // The current name, by which the entry is found.
-  QualifiedName relation;
-  // The size of its `columns` when the view was defined. The query does not see later columns.
-  uint32_t column_count = 0;
-  std::vector<uint32_t> used_columns;
-  uint32_t oid = 0;
-  QualifiedName local_name{};
-  // By column index. That of a column that had been dropped is empty.
-  std::vector<std::string> local_column_names{};
-
-  bool operator==(const ViewSource&) const = default;
-};
-
 // A relation, index or enum whose OID is in stored text.
 struct ObjectReference {
   uint32_t oid = 0;
-  // The current name of the relation, or of the index's table. Empty for an enum.
-  QualifiedName entry{};
+  // The table of an index, `oid` for another relation, and 0 for an enum.
+  uint32_t relation_oid = 0;
   // The current version of the enum.
   TypeId enum_type = TypeId::kNone;
-  bool is_index = false;
 
   bool operator==(const ObjectReference&) const = default;
 };
@@ -228,7 +190,6 @@ enum class RelationKind : uint8_t {
   kTable = 0,
   kSequence = 1,
   kView = 2,
-  // The name of a secondary index or a primary key, whose definition is in that of `index_table`.
   kIndex = 3,
   kEnum = 4,
   // These two have an empty `schema`, and a database has no `database_oid`.
@@ -264,8 +225,6 @@ struct RelationDescriptor {
   // Sorted by name, which is the order of evaluation.
   std::vector<CheckConstraint> check_constraints;
   RelationPlacement placement;
-  // If set, the relation is a sequence, which has no columns and is on no shard.
-  std::optional<SequenceDefinition> sequence = std::nullopt;
   std::string schema = "public";
   // pg_class.oid, at least 16384. Unlike `id`, it survives rewrites of the table.
   uint32_t oid = 0;
@@ -275,22 +234,12 @@ struct RelationDescriptor {
   std::vector<ForeignKey> foreign_keys;
   // The foreign keys to this table, its own included, in order of creation.
   std::vector<ReferencingKey> referencing_keys;
-  // If not empty, the relation is a view with this query as stored text, and is on no shard.
-  std::string view_query;
-  std::vector<ViewSource> view_sources;
   RelationKind kind = RelationKind::kTable;
-  // For kEnum.
-  TypeId enum_type = TypeId::kNone;
+  // The alternative that belongs to `kind`.
+  ObjectDefinition definition{};
   uint32_t database_oid = 0;
   // The OID of the index called `primary_key_name`.
   uint32_t primary_key_oid = 0;
-  // For kIndex. It is in the same schema.
-  std::string index_table;
-  // The sequences, in the same schema, that have this table as their `owner_table`.
-  std::vector<std::string> owned_sequences;
-  // The entries that have this relation in `view_sources` or `references`. Names that no longer do
-  // can remain. Shards do not check this list, so read it with the entry's lock.
-  std::vector<QualifiedName> dependents;
   RelationPersistence persistence = RelationPersistence::kPermanent;
   // WITH (name = value).
   std::map<std::string, std::string> options;
@@ -302,20 +251,34 @@ struct RelationDescriptor {
   uint32_t owner_oid = 0;
   // Absent while the privileges are the default ones.
   std::optional<Acl> acl = std::nullopt;
-  // For kRoleList.
-  std::string encoded_roles;
   // Incremented by DDL that could not wait for the readers on every coordinator. A
   // transaction that has used the table with a lower count cannot use it again.
   uint32_t lock_revocation_count = 0;
   std::vector<ObjectReference> references{};
-  // The entry is from release 0.1 and has stored text, with names in place of placeholders. Its
-  // `view_sources` have no OIDs and local column names, and include enums.
-  bool has_unbound_names = false;
+  // Distinguishes objects that share a schema and a name, such as the overloads of a function or
+  // the triggers of different tables. Empty for relations and types.
+  std::string name_qualifier{};
 
   bool operator==(const RelationDescriptor&) const = default;
 
   [[nodiscard]] RelationVersion get_relation_version() const { return {id, version}; }
   [[nodiscard]] QualifiedName get_qualified_name() const { return {schema, name}; }
+  // For another kind of object, these return an empty definition, null, 0 or kNone.
+  template <typename Definition>
+  [[nodiscard]] const Definition& get_definition() const {
+    static const Definition kEmptyDefinition;
+    const auto* stored = std::get_if<Definition>(&definition);
+    return stored != nullptr ? *stored : kEmptyDefinition;
+  }
+  [[nodiscard]] const ViewDefinition& get_view() const { return get_definition<ViewDefinition>(); }
+  [[nodiscard]] const SequenceDefinition* find_sequence() const {
+    return std::get_if<SequenceDefinition>(&definition);
+  }
+  [[nodiscard]] uint32_t get_indexed_table_oid() const {
+    return get_definition<IndexLocation>().table_oid;
+  }
+  [[nodiscard]] TypeId get_defined_type() const { return get_definition<TypeEntry>().type; }
+
   [[nodiscard]] bool is_hash_distributed() const {
     return placement.kind == RelationPlacement::Kind::kHashDistributed;
   }
@@ -335,8 +298,11 @@ struct RelationDescriptor {
 // Returns the view's query, or the table's expressions. None is empty.
 std::vector<std::string*> list_stored_texts(RelationDescriptor& descriptor);
 
+inline constexpr uint32_t kDescriptorFormatVersion = 4;
+
 std::string encode_relation_descriptor(const RelationDescriptor& descriptor);
-// Throws SqlError XX001 if `bytes` is malformed or has an unknown format version.
+// Throws SqlError XX001 if `bytes` is malformed or has another format version: see
+// legacy_descriptors.h.
 RelationDescriptor decode_relation_descriptor(std::string_view bytes);
 
 // Returns all columns of a stored row of `table`, also if it was stored before ADD COLUMN.

@@ -165,7 +165,8 @@ Task<int64_t> check_table_replicas(SessionContext& session, DescriptorPtr table)
 }
 
 Task<int64_t> check_catalog_replicas(SessionContext& session) {
-  ReplicaComparison catalog(session, {kCatalogRelationId}, {RelationPlacement().shard_id});
+  ReplicaComparison catalog(session, {kCatalogRelationIds.begin(), kCatalogRelationIds.end()},
+                            {RelationPlacement().shard_id});
   const int64_t catalog_row_count = co_await catalog.compare_shards();
   std::vector<ShardId> shard_ids(session.loop.cluster_view.get_shard_count());
   std::iota(shard_ids.begin(), shard_ids.end(), 0);

@@ -100,11 +100,10 @@ Task<bool> try_lock_view(SessionContext& session, DescriptorPtr view, LockPolicy
   if (!visited_oids.insert(view->oid).second) co_return true;
   SessionCatalog& catalog = session.catalog;
   co_await session.access_share_locks.lock_table(*view, policy.wait_policy);
-  if (!is_same_version(view, co_await catalog.find_entry(get_catalog_key(*view), Source::kCatalog)))
+  if (!is_same_version(view, co_await catalog.find_entry(get_oid_key(*view), Source::kCatalog)))
     co_return false;
-  for (const ViewSource& view_source : view->view_sources) {
-    const ast::TableName name = make_table_name(view_source.relation);
-    const DescriptorPtr source = co_await catalog.find_relation(name, Source::kCatalog);
+  for (const ViewSource& view_source : view->get_view().sources) {
+    const DescriptorPtr source = co_await catalog.find_object(view_source.oid, Source::kCatalog);
     if (source && source->kind == RelationKind::kView) {
       if (!co_await try_lock_view(session, source, policy, visited_oids)) co_return false;
     } else if (source && source->kind == RelationKind::kTable) {
@@ -114,31 +113,31 @@ Task<bool> try_lock_view(SessionContext& session, DescriptorPtr view, LockPolicy
   co_return true;
 }
 
+// Returns `relation`, or null if a concurrent change has replaced it.
+Task<DescriptorPtr> try_lock_relation(SessionContext& session, DescriptorPtr relation,
+                                      LockPolicy policy) {
+  const bool is_view = relation->kind == RelationKind::kView;
+  if (!is_view && relation->kind != RelationKind::kTable)
+    throw SqlError(SqlState::kWrongObjectType, R"(cannot lock relation "{}")", relation->name);
+  std::set<uint32_t> visited_oids;
+  const bool is_locked = co_await (is_view ? try_lock_view(session, relation, policy, visited_oids)
+                                           : try_lock_table(session, *relation, policy));
+  co_return is_locked ? relation : nullptr;
+}
+
 Task<> lock_table(SessionContext& session, const ast::TableName& name, LockPolicy policy) {
   if (is_system_table(name)) {
     throw SqlError(SqlState::kFeatureNotSupported,
                    "LOCK TABLE of a system catalog is not supported");
   }
-  // The name can mean another relation after a wait, so it is resolved again under the lock.
-  DescriptorPtr locked_relation;
-  for (int attempt_count = 0; attempt_count <= kMaxAttemptCount; ++attempt_count) {
-    const DescriptorPtr relation = co_await session.catalog.find_relation(name, Source::kCatalog);
-    if (!relation) {
-      co_await session.catalog.check_schema(name);
-      throw make_undefined_table_error(name);
-    }
-    if (is_same_version(relation, locked_relation)) co_return;
-    const bool is_view = relation->kind == RelationKind::kView;
-    if (!is_view && relation->kind != RelationKind::kTable) {
-      throw SqlError(SqlState::kWrongObjectType, R"(cannot lock relation "{}")", name.name);
-    }
-    std::set<uint32_t> visited_oids;
-    if (co_await (is_view ? try_lock_view(session, relation, policy, visited_oids)
-                          : try_lock_table(session, *relation, policy))) {
-      locked_relation = relation;
-    }
-  }
-  throw make_changing_table_error(name.name);
+  int attempt_count = 0;
+  const auto lock = [&](DescriptorPtr relation) {
+    if (attempt_count++ > kMaxAttemptCount) throw make_changing_table_error(name.name);
+    return try_lock_relation(session, std::move(relation), policy);
+  };
+  if (co_await session.catalog.resolve_and_lock(name, lock)) co_return;
+  co_await session.catalog.check_schema(name);
+  throw make_undefined_table_error(name);
 }
 
 enum class LockAttemptResult : uint8_t {

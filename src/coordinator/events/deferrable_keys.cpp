@@ -47,14 +47,8 @@ Task<> DeferrableKeys::enforce_keys(std::span<const DescriptorPtr> tables,
 Task<> DeferrableKeys::verify_pending_keys(bool includes_deferred) {
   if (pending_keys_.empty()) co_return;
   for (const auto& [index_oid, pending] : pending_keys_) {
-    DescriptorPtr table = co_await session_.catalog.find_entry(get_catalog_key(*pending.table),
-                                                               SessionCatalog::Source::kCache);
-    if (!table || table->oid != pending.table->oid) {
-      const std::vector<DescriptorPtr> entries = co_await session_.catalog.list_entries();
-      const auto renamed = std::ranges::find(entries, pending.table->oid, &RelationDescriptor::oid);
-      if (renamed == entries.end()) continue;
-      table = *renamed;
-    }
+    const DescriptorPtr table = co_await session_.catalog.find_object(pending.table->oid);
+    if (!table) continue;
     const auto index = std::ranges::find(table->indexes, index_oid, &IndexDescriptor::oid);
     if (index != table->indexes.end() && (includes_deferred || !is_deferred(*index))) {
       Task<> verification = verify_keys(table, index - table->indexes.begin(), pending);

@@ -368,7 +368,6 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
   const absl::Cleanup reset_portal_number = [&] {
     if (can_precede_savepoint) session.advisory_locks.set_portal_number(std::nullopt);
   };
-  if (portal.names) co_await portal.names->refresh_sequences(session);
   const absl::Cleanup restore_names = [&session, outer_names = session.portal_names] {
     session.portal_names = outer_names;
   };
@@ -399,6 +398,10 @@ Task<QueryProgress> run_query(SessionContext& session, StatementCompiler& compil
     if (starts_plan && !keeps_names &&
         !try_lock_statement(session, compiler, statement, target_locks))
       co_await lock_statement(session, compiler, statement, target_locks);
+    if (starts_plan && statement.compiled->has_sequence_names) {
+      co_await resolve_portal_names(session, portal);
+      session.portal_names = portal.names.get();
+    }
     const StatementPlan* plan = statement.compiled->plan.get();
     const bool is_select = statement.compiled->find_node<ast::SelectStatement>() != nullptr;
     session.statement_uses_tables = plan != nullptr && !plan->relations.empty();

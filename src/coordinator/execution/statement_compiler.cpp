@@ -6,6 +6,7 @@
 #include "coordinator/commands/ddl/enums.h"
 #include "coordinator/commands/explain_runner.h"
 #include "coordinator/schema/statistics/planning_statistics.h"
+#include "coordinator/session/portal_names.h"
 #include "coordinator/state/session_computation.h"
 #include "sql/parser/ast_schema_change.h"
 #include "sql/parser/parser.h"
@@ -197,6 +198,7 @@ Task<PreparedStatementPtr> StatementCompiler::compile_statement(
     compiled->is_cacheable &= planned.is_cacheable;
     compiled->max_row_count = planned.max_row_count;
     compiled->plan = std::move(planned.plan);
+    compiled->has_sequence_names = PortalNames::has_sequence_names(*compiled->plan);
     compiled->parameter_types = compiled->plan->parameter_types;
   } else if (const auto* create = find_table_creation(*compiled);
              create != nullptr && policy == ParameterPolicy::kInferUndeclared) {
@@ -256,6 +258,7 @@ Task<std::shared_ptr<const CompiledStatement>> StatementCompiler::compile_with_r
   compiled->plan_memory = co_await run_compilation(session_, query.source_length, make_plan);
   compiled->max_row_count = planned.max_row_count;
   compiled->plan = std::move(planned.plan);
+  compiled->has_sequence_names = PortalNames::has_sequence_names(*compiled->plan);
   compiled->locked_relations = list_locked_relations(compiled->relations, *compiled->plan);
   describe_result(*compiled);
   co_return compiled;

@@ -13,6 +13,7 @@
 #include "coordinator/introspection/monitoring/statistics_views.h"
 #include "coordinator/introspection/system_catalogs/catalog_functions.h"
 #include "coordinator/routines/sequences/sequence_functions.h"
+#include "coordinator/schema/access_control/query_authorization.h"
 #include "coordinator/schema/access_control/role_directory.h"
 #include "coordinator/session/portal_names.h"
 #include "coordinator/state/membership_lease.h"
@@ -38,29 +39,16 @@ using Implementation = Task<Value> (*)(Call call);
 
 Value make_void() { return Value::from_string(""); }
 
-Task<ast::TableName> parse_authorized_name(SessionContext& session, std::string_view text) {
-  ast::TableName name = parse_table_name(text);
-  if (!name.schema.empty())
-    co_await session.access.require_schema_privilege(name.schema, kUsagePrivilege);
-  co_return name;
-}
-
-// Returns the name of the sequence in the first argument, and the privileges to check.
-std::pair<std::string_view, SequenceChecks> get_sequence_argument(const Call& call) {
+SequenceArgument get_sequence_argument(const Call& call) {
   const SessionFunctionDefinition& function = get_session_functions()[call.function.id];
-  if (function.is_identity_default) return {call.get_text(0), SequenceChecks::kNone};
-  if (const PortalNames* names = call.session.portal_names) {
-    if (const std::string* name = names->find_sequence_name(call.get_text(0)))
-      return {*name, SequenceChecks::kSequence};
+  if (function.takes_sequence_oid) {
+    return {.oid = static_cast<uint32_t>(call.arguments[0].get_integer()),
+            .needs_privilege = !function.is_identity_default};
   }
-  return {call.get_text(0), function.takes_resolved_name ? SequenceChecks::kSequence
-                                                         : SequenceChecks::kSequenceAndSchema};
-}
-
-Task<ast::TableName> parse_sequence_name(Call call) {
-  const auto [text, checks] = get_sequence_argument(call);
-  if (checks != SequenceChecks::kSequenceAndSchema) co_return parse_table_name(text);
-  co_return co_await parse_authorized_name(call.session, text);
+  if (const PortalNames* names = call.session.portal_names) {
+    if (const uint32_t oid = names->find_sequence_oid(call.get_text(0))) return {.oid = oid};
+  }
+  return {.name = call.get_text(0)};
 }
 
 Task<DescriptorPtr> resolve_table(SessionContext& session, std::string_view text) {
@@ -270,13 +258,13 @@ Task<Value> change_setting(Call call) {
 }
 
 Task<Value> call_nextval(Call call) {
-  const auto [text, checks] = get_sequence_argument(call);
-  co_return Value::from_integer(co_await advance_sequence(call.session, text, checks));
+  co_return Value::from_integer(
+      co_await advance_sequence(call.session, get_sequence_argument(call)));
 }
 
 Task<Value> call_currval(Call call) {
   co_return Value::from_integer(
-      co_await get_current_sequence_value(call.session, co_await parse_sequence_name(call)));
+      co_await get_current_sequence_value(call.session, get_sequence_argument(call)));
 }
 
 Task<Value> call_lastval(Call call) {
@@ -284,17 +272,23 @@ Task<Value> call_lastval(Call call) {
 }
 
 Task<Value> call_setval(Call call) {
-  co_await set_sequence_value(call.session, co_await parse_sequence_name(call),
+  co_await set_sequence_value(call.session, get_sequence_argument(call),
                               call.arguments[1].get_integer(), call.arguments[2].get_bool());
   co_return call.arguments[1];
 }
 
-template <bool kRequiresCall>
-Task<Value> get_sequence_position(Call call) {
-  const SequencePosition position =
-      co_await read_sequence_position(call.session, co_await parse_sequence_name(call));
-  co_return position.is_called || !kRequiresCall ? Value::from_integer(position.last_value)
-                                                 : Value();
+Task<Value> get_sequence_last_value(Call call) {
+  const SequencePosition position = co_await read_sequence_position(
+      call.session, get_sequence_argument(call), /*follows_name=*/false);
+  co_return position.is_called ? Value::from_integer(position.last_value) : Value();
+}
+
+// Returns a column of the sequence as a relation: is_called or last_value, by the result type.
+Task<Value> get_sequence_column(Call call) {
+  const SequencePosition position = co_await read_sequence_position(
+      call.session, get_sequence_argument(call), /*follows_name=*/true);
+  co_return call.function.result_type == TypeId::kBool ? Value::from_bool(position.is_called)
+                                                       : Value::from_integer(position.last_value);
 }
 
 Task<Value> get_serial_sequence(Call call) {
@@ -511,19 +505,20 @@ FunctionTable::FunctionTable() {
   add_function("tessera_skip_xact_ids", {kInt8}, kVoid, kVolatile,
                run_admin_function<AdminRequest::SKIP_TRANSACTION_IDS>);
 
-  for (const bool is_resolved : {false, true}) {
+  for (const TypeId type : {kText, kOid}) {
     const size_t first_index = definitions.size();
-    add_function("nextval", {kText}, kInt8, kVolatile, call_nextval);
-    add_function("currval", {kText}, kInt8, kVolatile, call_currval);
-    add_function("setval", {kText, kInt8, kBool}, kInt8, kVolatile, call_setval)
+    add_function("nextval", {type}, kInt8, kVolatile, call_nextval);
+    add_function("currval", {type}, kInt8, kVolatile, call_currval);
+    add_function("setval", {type, kInt8, kBool}, kInt8, kVolatile, call_setval)
         .default_arguments = {Value::from_bool(true)};
-    add_function("pg_sequence_last_value", {kText}, kInt8, kVolatile, get_sequence_position<true>);
-    add_function("tessera_sequence_position", {kText}, kInt8, kVolatile,
-                 get_sequence_position<false>);
+    add_function("pg_sequence_last_value", {type}, kInt8, kVolatile, get_sequence_last_value);
+    add_function("tessera_sequence_position", {type}, kInt8, kVolatile, get_sequence_column);
+    add_function("tessera_sequence_is_called", {type}, kBool, kVolatile, get_sequence_column);
+    if (type == kText) continue;
+    add_function("nextval", {kOid}, kInt8, kVolatile, call_nextval).is_identity_default = true;
     for (auto& definition : std::span(definitions).subspan(first_index))
-      definition.takes_resolved_name = is_resolved;
+      definition.takes_sequence_oid = true;
   }
-  add_function("nextval", {kText}, kInt8, kVolatile, call_nextval).is_identity_default = true;
   add_function("lastval", {}, kInt8, kVolatile, call_lastval);
   add_function("pg_get_serial_sequence", {kText, kText}, kText, kStable, get_serial_sequence);
 
@@ -571,8 +566,8 @@ std::optional<Value> try_call_session_function(SessionContext& session,
                                                const SessionFunction& function,
                                                std::span<const Value> arguments) {
   if (get_function_table().implementations[function.id] == call_nextval) {
-    const auto [text, checks] = get_sequence_argument({session, function, arguments});
-    const std::optional<int64_t> value = try_advance_sequence(session, text, checks);
+    const std::optional<int64_t> value =
+        try_advance_sequence(session, get_sequence_argument({session, function, arguments}));
     return value ? std::optional(Value::from_integer(*value)) : std::nullopt;
   }
   if (const Value* alias = find_portal_alias({session, function, arguments})) return *alias;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "coordinator/execution/statement_compiler.h"
+#include "coordinator/routines/sequences/sequence_functions.h"
 #include "coordinator/routines/session_functions.h"
 #include "coordinator/state/session_context.h"
 #include "sql/plan/plan_traversal.h"
@@ -20,7 +21,7 @@ bool has_constant_name(const Expression& node) {
     return false;
   }
   const ExpressionKind kind = node.children[0]->kind;
-  return node.index != kTextNameCallIndex &&
+  return node.index != kTextNameCallIndex && node.children[0]->type.id != TypeId::kOid &&
          (kind == ExpressionKind::kConstant || kind == ExpressionKind::kParameter);
 }
 
@@ -36,6 +37,15 @@ void collect_calls(const PlanNodePtr& node, std::vector<const Expression*>& call
   for (const PlanNodePtr& input : node->inputs) collect_calls(input, calls);
 }
 
+std::vector<const Expression*> list_calls(const StatementPlan& plan) {
+  std::vector<const Expression*> calls;
+  if (!plan.has_session_calls) return calls;
+  collect_calls(plan.root, calls);
+  for (const Subquery& subquery : plan.subqueries) collect_calls(subquery.root, calls);
+  for (const CtePlan& cte : plan.ctes) collect_calls(cte.root, calls);
+  return calls;
+}
+
 std::pair<uint32_t, std::string> make_alias_key(const SessionFunction& function,
                                                 const Value& argument) {
   std::string bytes;
@@ -45,13 +55,15 @@ std::pair<uint32_t, std::string> make_alias_key(const SessionFunction& function,
 
 }  // namespace
 
+bool PortalNames::has_sequence_names(const StatementPlan& plan) {
+  return std::ranges::any_of(list_calls(plan), [](const Expression* call) {
+    return !is_session_call(*call, kAliasResolverName);
+  });
+}
+
 Task<> PortalNames::resolve_names(SessionContext& session, const StatementPlan& plan,
                                   const Row& parameters) {
-  std::vector<const Expression*> calls;
-  collect_calls(plan.root, calls);
-  for (const Subquery& subquery : plan.subqueries) collect_calls(subquery.root, calls);
-  for (const CtePlan& cte : plan.ctes) collect_calls(cte.root, calls);
-  for (const Expression* call : calls) {
+  for (const Expression* call : list_calls(plan)) {
     const Expression& name = *call->children[0];
     const Value& argument =
         name.kind == ExpressionKind::kConstant ? name.value : parameters[name.index];
@@ -71,38 +83,13 @@ Task<> PortalNames::resolve_argument(SessionContext& session, const SessionFunct
     aliases_.try_emplace(make_alias_key(function, argument), std::move(alias));
     co_return;
   }
-  const ast::TableName name = parse_table_name(argument.get_string());
-  if (!name.schema.empty())
-    co_await session.access.require_schema_privilege(name.schema, kUsagePrivilege);
-  const DescriptorPtr relation = co_await session.catalog.find_relation(name);
-  if (!relation || !relation->sequence) co_return;
-  sequences_[std::string(argument.get_string())] = {
-      relation, format_qualified_name(relation->get_qualified_name())};
+  const uint32_t oid = co_await resolve_sequence_oid(session, {.name = argument.get_string()});
+  sequence_oids_.emplace(argument.get_string(), oid);
 }
 
-Task<> PortalNames::refresh_sequences(SessionContext& session) {
-  for (auto& [text, sequence] : sequences_) {
-    if (!sequence.relation) continue;
-    const uint32_t oid = sequence.relation->oid;
-    const DescriptorPtr entry = co_await session.catalog.find_entry(
-        get_catalog_key(*sequence.relation), SessionCatalog::Source::kCache);
-    if (entry && entry->oid == oid) continue;
-    const std::vector<DescriptorPtr> entries = co_await session.catalog.list_entries();
-    const auto renamed = std::ranges::find(entries, oid, &RelationDescriptor::oid);
-    sequence = renamed == entries.end()
-                   ? Sequence()
-                   : Sequence{*renamed, format_qualified_name((*renamed)->get_qualified_name())};
-  }
-}
-
-const std::string* PortalNames::find_sequence_name(std::string_view text) const {
-  const auto entry = sequences_.find(text);
-  if (entry == sequences_.end()) return nullptr;
-  if (!entry->second.relation) {
-    throw SqlError(SqlState::kUndefinedTable,
-                   R"(sequence "{}" was dropped while a cursor was using it)", text);
-  }
-  return &entry->second.qualified_name;
+uint32_t PortalNames::find_sequence_oid(std::string_view text) const {
+  const auto entry = sequence_oids_.find(text);
+  return entry == sequence_oids_.end() ? 0 : entry->second;
 }
 
 const Value* PortalNames::find_alias(const SessionFunction& function,

@@ -13,34 +13,28 @@ namespace tessera {
 struct SessionContext;
 
 // The objects that a portal names in constants and parameters, as in nextval('name') and
-// 'name'::regclass. A plan resolves such a name in each call, but the statements between two runs
-// of a portal must not change its meaning.
+// 'name'::regclass. Plans are shared, so they have the names. Neither concurrent DDL nor the
+// statements between two runs of a portal may change their meaning.
 class PortalNames {
  public:
+  // Whether `plan` has a sequence function whose argument is such a name.
+  static bool has_sequence_names(const StatementPlan& plan);
+
   // A name that cannot be resolved is left to its calls, which report the error.
   Task<> resolve_names(SessionContext& session, const StatementPlan& plan, const Row& parameters);
-  // Follows the sequences that have been renamed or dropped since the last call.
-  Task<> refresh_sequences(SessionContext& session);
 
-  // Returns the qualified name of the sequence that `text` has meant, or null if that is unknown.
-  // Throws 42P01 if the sequence has been dropped.
-  [[nodiscard]] const std::string* find_sequence_name(std::string_view text) const;
+  // Returns the relation that the argument `text` of a sequence function has meant, or 0.
+  [[nodiscard]] uint32_t find_sequence_oid(std::string_view text) const;
   // Returns null unless the call is of kAliasResolverName, and its result is known.
   [[nodiscard]] const Value* find_alias(const SessionFunction& function,
                                         std::span<const Value> arguments) const;
 
  private:
-  struct Sequence {
-    // Null once it has been dropped.
-    std::shared_ptr<const RelationDescriptor> relation;
-    std::string qualified_name;
-  };
-
   Task<> resolve_argument(SessionContext& session, const SessionFunction& function,
                           const Value& argument);
 
   // By the argument.
-  std::map<std::string, Sequence, std::less<>> sequences_;
+  std::map<std::string, uint32_t, std::less<>> sequence_oids_;
   // By the function's id and the argument.
   std::map<std::pair<uint32_t, std::string>, Value> aliases_;
 };

@@ -5,20 +5,6 @@
 namespace tessera {
 namespace {
 
-// Returns null if `table` has been dropped, or renamed by another transaction.
-Task<DescriptorPtr> find_current_table(SessionCatalog& catalog, const RelationDescriptor& table) {
-  const auto is_same_table = [&](const DescriptorPtr& entry) {
-    return entry && entry->kind == RelationKind::kTable && entry->oid == table.oid;
-  };
-  const DescriptorPtr entry =
-      co_await catalog.find_entry(get_catalog_key(table), SessionCatalog::Source::kCache);
-  if (is_same_table(entry)) co_return entry;
-  for (const auto& [key, changed_entry] : catalog.get_changes()) {
-    if (is_same_table(changed_entry)) co_return changed_entry;
-  }
-  co_return nullptr;
-}
-
 // Whether `declared` describes the rows that the portal's view has in the storage of `current`.
 bool is_definition_usable(const SessionCatalog& catalog, const RelationDescriptor& declared,
                           const RelationDescriptor& current) {
@@ -64,7 +50,7 @@ Task<bool> try_refresh_portal_plan(SessionContext& session, StatementCompiler& c
   std::vector<DescriptorPtr> relations = declared->relations;
   for (DescriptorPtr& relation : relations) {
     if (relation->kind != RelationKind::kTable || relation->version == 0) continue;
-    const DescriptorPtr current = co_await find_current_table(session.catalog, *relation);
+    const DescriptorPtr current = co_await session.catalog.find_object(relation->oid);
     if (!current || !is_definition_usable(session.catalog, *relation, *current)) {
       reject_changed_relations(session.catalog, *declared);
       co_return false;

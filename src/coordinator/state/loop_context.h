@@ -29,18 +29,14 @@ class SessionActivity;
 class StatisticsCache;
 
 struct CatalogState {
-  // The catalog's initial rows are known to have been inserted.
+  // The catalog is known to be set up, with CoordinatorOptions::database as its first database.
   bool is_initialized = false;
-  // CoordinatorOptions::database is known to be the stored name of the first database.
-  bool is_database_name_verified = false;
   // The OIDs that the loop has reserved.
   uint32_t next_oid = 0;
   uint32_t end_oid = 0;
   // The entries of recent listings, by their encoding.
   absl::flat_hash_map<std::string, DescriptorPtr> listed_entries;
   NameScopeRegistry name_scopes;
-  // The OIDs of the databases that are known to have no entry with `has_unbound_names`.
-  std::set<uint32_t> upgraded_databases;
   // When the map showed that the catalog's shard had lost its majority. Empty while it has one.
   std::optional<TimePoint> outage_start_time;
   // For wait_for_invalidation_poll: the cache's verification time when this loop last found it too

@@ -63,13 +63,11 @@ bool is_role_setting(std::string_view name) {
   return lowercase_name == "role" || lowercase_name == "session_authorization";
 }
 
-Task<> run_as_owner(SessionContext& session, QualifiedName table_name, Task<> task) {
-  const DescriptorPtr table = co_await session.catalog.find_entry(
-      session.catalog.make_key(table_name), CatalogStore::Source::kCache);
-  if (!table) {
-    throw SqlError(SqlState::kSerializationFailure, R"(table "{}" has been dropped or renamed)",
-                   table_name.name);
-  }
+Task<> run_as_owner(SessionContext& session, uint32_t table_oid, Task<> task) {
+  const DescriptorPtr table = co_await session.catalog.find_object(table_oid);
+  if (!table)
+    throw SqlError(SqlState::kSerializationFailure, "the table with OID {} has been dropped",
+                   table_oid);
   const auto roles = co_await session.access.load_roles();
   const proto::Role& role = roles->get_role(get_owner_oid(*table));
   const RoleIdentity owner{get_owner_oid(*table), role.name(), role.is_superuser()};

@@ -20,7 +20,7 @@ Task<> log_in_session(SessionContext& session, SessionStartup startup);
 Task<> authorize_setting(SessionContext& session, std::string_view name);
 
 // Runs `task` with the owner of a table as the current role. Calls do not nest.
-Task<> run_as_owner(SessionContext& session, QualifiedName table_name, Task<> task);
+Task<> run_as_owner(SessionContext& session, uint32_t table_oid, Task<> task);
 
 bool is_role_setting(std::string_view name);
 // Like SessionSettings::change_setting, if is_role_setting(name).

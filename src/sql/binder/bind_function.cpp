@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include <absl/strings/ascii.h>
 #include "sql/binder/errors.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/side_effects.h"
@@ -63,6 +64,13 @@ std::optional<std::vector<size_t>> match_arguments(const FunctionSignature& func
     if (!absl::c_linear_search(indexes, index)) return std::nullopt;
   }
   return indexes;
+}
+
+// As in a regclass literal, digits are an OID. Stored text gives its sequences in this form.
+bool is_oid_literal(const Expression& value) {
+  return value.kind == ExpressionKind::kConstant && value.type.id == TypeId::kUnknown &&
+         !value.value.is_null() && !value.value.get_string().empty() &&
+         std::ranges::all_of(value.value.get_string(), absl::ascii_isdigit);
 }
 
 // Returns a list with the size of the parameter list, which is null except for the defaults.
@@ -172,12 +180,13 @@ ExpressionPtr ExpressionBinder::bind_session_function(const ast::Expression& cal
   // Some functions take a relation's name as text where PostgreSQL has regclass.
   const bool takes_name =
       absl::c_all_of(state_.context.session_functions, [&](const auto& function) {
-        return function.name != call.text || function.argument_types.empty() ||
-               function.argument_types[0] == TypeId::kText;
+        return function.name != call.text || function.takes_sequence_oid ||
+               function.argument_types.empty() || function.argument_types[0] == TypeId::kText;
       });
-  // A literal in stored text was resolved when it was stored.
-  bool is_resolved = state_.find_text_owner() != nullptr && !call.arguments.empty() &&
-                     call.arguments[0].kind == Syntax::kString;
+  const bool is_sequence_function =
+      absl::c_any_of(state_.context.session_functions, [&](const auto& function) {
+        return function.takes_sequence_oid && function.name == call.text;
+      });
   ExpressionList values;
   for (const ast::Expression& argument : call.arguments) {
     const bool is_named = argument.kind == Syntax::kNamedArgument;
@@ -186,22 +195,22 @@ ExpressionPtr ExpressionBinder::bind_session_function(const ast::Expression& cal
     values.push_back(bind_expression(is_named || is_relation ? argument.arguments[0] : argument));
   }
   const bool has_text_name = !values.empty() && values[0]->type.id == TypeId::kText;
-  if (takes_name && !values.empty() &&
-      (values[0]->type.id == TypeId::kOid || values[0]->type.id == TypeId::kRegclass)) {
+  const bool has_oid = !values.empty() && (values[0]->type.id == TypeId::kOid ||
+                                           values[0]->type.id == TypeId::kRegclass);
+  const bool has_sequence_oid =
+      is_sequence_function && !values.empty() &&
+      (has_oid || is_integer_type(values[0]->type.id) || is_oid_literal(*values[0]));
+  if (has_sequence_oid) {
+    values[0] = builder_.coerce(values[0], TypeId::kOid, CastContext::kExplicit);
+  } else if (takes_name && has_oid) {
     values[0] = builder_.coerce(builder_.coerce(values[0], TypeId::kRegclass), TypeId::kText,
                                 CastContext::kExplicit);
-    is_resolved = true;
   }
-  const bool is_sequence_function =
-      absl::c_any_of(state_.context.session_functions, [&](const auto& function) {
-        return function.takes_resolved_name && function.name == call.text;
-      });
-  is_resolved &= is_sequence_function;
 
   std::vector<const SessionFunctionDefinition*> candidates;
   std::vector<std::vector<TypeId>> candidate_types;
   for (const SessionFunctionDefinition& function : state_.context.session_functions) {
-    if (function.name != call.text || function.takes_resolved_name != is_resolved ||
+    if (function.name != call.text || function.takes_sequence_oid != has_sequence_oid ||
         function.is_identity_default)
       continue;
     const auto indexes = match_arguments(function, call.arguments);

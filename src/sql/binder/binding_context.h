@@ -15,8 +15,8 @@ namespace tessera {
 // string literal is then a string of type kUnknown. CURRENT_USER, SESSION_USER, CURRENT_CATALOG
 // and CURRENT_SCHEMA call "current_user", "session_user", "current_database" and "current_schema".
 struct SessionFunctionDefinition : SessionFunction {
-  // The overload for a relation that was given by its OID, whose schema needs no USAGE privilege.
-  bool takes_resolved_name = false;
+  // The overload of a sequence function for an OID. The other overload takes a name.
+  bool takes_sequence_oid = false;
   // The nextval of an identity column, which needs no privilege. No statement can name it.
   bool is_identity_default = false;
 };
@@ -56,8 +56,6 @@ struct BindingContext {
   bool joins_in_subqueries = false;
   // Optional; see planner/table_statistics.h. It affects only the speed of the plan.
   StatisticsSource* statistics = nullptr;
-  // The text is that of an entry with `has_unbound_names`.
-  bool has_unbound_names = false;
   // For RoutedInsertNode::is_restore of an INSERT.
   bool is_restore = false;
 };

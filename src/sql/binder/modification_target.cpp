@@ -46,7 +46,7 @@ ModificationTarget::ModificationTarget(StatementState& state, const ast::TableNa
     throw_at_position(name.position, SqlState::kObjectNotInPrerequisiteState,
                       R"(cannot modify view "{}")", name.name);
   }
-  if (table_->sequence) {
+  if (table_->get_view().is_sequence) {
     throw SqlError(SqlState::kWrongObjectType, R"(cannot change sequence "{}")", name.name);
   }
   const std::vector<RelationUse>* uses = state.context.relation_uses;

@@ -13,7 +13,7 @@ bool has_changed_columns(const BindingContext& context, const ViewSource& source
     return column.is_dropped || column.name == name;
   };
   return std::ranges::any_of(context.tables, [&](const auto& relation) {
-    return relation && relation->get_qualified_name() == source.relation &&
+    return relation && relation->oid == source.oid &&
            !std::ranges::equal(relation->columns, source.local_column_names, has_name);
   });
 }
@@ -46,7 +46,7 @@ const RecordUse* RecordUses::find_use(const ast::Expression& node) const {
 }
 
 bool has_changed_sources(const BindingContext& context, const RelationDescriptor& view) {
-  return std::ranges::any_of(view.view_sources, [&](const ViewSource& source) {
+  return std::ranges::any_of(view.get_view().sources, [&](const ViewSource& source) {
     return has_changed_columns(context, source);
   });
 }

@@ -185,12 +185,6 @@ Volatility bind_column_default(const ast::Expression& value, const BindingContex
   const bool is_null = value.kind == ast::ExpressionKind::kNull && !column.is_generated;
   StoredTextWriter writer(state);
   column.default_expression = is_null ? "" : writer.write_expression(value, relation);
-  // See add_default_interval_units.
-  if (const TypeId type = column.type.id;
-      value.kind == ast::ExpressionKind::kString && type == get_array_type(TypeId::kInterval)) {
-    column.default_expression = fmt::format(
-        "'{}'", format_value(parse_text_value(value.text, type, context.format_context), type));
-  }
   writer.add_references(relation);
   return bound->volatility;
 }

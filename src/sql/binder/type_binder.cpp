@@ -8,10 +8,9 @@ namespace {
 // `find_defined_type` returns the type of this name, or kNone. It is not called for a built-in
 // type.
 DataType bind_type_name(const ast::TypeName& type_name,
-                        absl::FunctionRef<TypeId()> find_defined_type, bool hides_citext = false) {
+                        absl::FunctionRef<TypeId()> find_defined_type) {
   return run_at_position(type_name.position, [&] {
-    const bool is_builtin = type_name.schema.empty() && find_type_by_name(type_name.name) &&
-                            !(hides_citext && type_name.name == "citext");
+    const bool is_builtin = type_name.schema.empty() && find_type_by_name(type_name.name);
     DataType type = is_builtin ? TypeId::kNone : find_defined_type();
     if (type.id == TypeId::kNone) {
       // PostgreSQL has citext in the schema of its extension.
@@ -47,7 +46,7 @@ TypeId find_enum_array(const BindingContext& context, ast::TypeName type_name) {
   if (!type_name.name.starts_with('_')) return TypeId::kNone;
   type_name.name.erase(0, 1);
   const RelationDescriptor* entry = find_entry(context, context.search_path, type_name);
-  return entry != nullptr ? get_array_type(entry->enum_type) : TypeId::kNone;
+  return entry != nullptr ? get_array_type(entry->get_defined_type()) : TypeId::kNone;
 }
 
 void reject_row_type(const BindingContext& context, const ast::TypeName& type_name) {
@@ -78,50 +77,23 @@ TypeId find_enum(std::span<const TypeId> enum_types, const ast::TypeName& type_n
   return TypeId::kNone;
 }
 
-// With `has_unbound_names`, a view names the enums that are its sources or in their columns.
-TypeId find_unbound_enum(const BindingContext& context, const RelationDescriptor& view,
-                         const ast::TypeName& type_name) {
-  for (const ViewSource& source : view.view_sources) {
-    if (source.relation.name != type_name.name) continue;
-    if (const auto* entry = find_entry(context, {&source.relation.schema, 1}, type_name))
-      return entry->enum_type;
-  }
-  std::vector<TypeId> types;
-  for (const auto& entry : context.tables) {
-    if (entry == nullptr) continue;
-    types.push_back(entry->enum_type);
-    std::ranges::copy(list_used_enums(*entry), std::back_inserter(types));
-  }
-  return find_enum(types, type_name);
-}
-
 // `find_other_type` is for a name in a statement that is not among the enums of the context.
 DataType bind_expression_type(StatementState& state, const ast::TypeName& type_name,
                               absl::FunctionRef<TypeId()> find_other_type) {
   const RelationDescriptor* owner = state.find_text_owner();
-  // Release 0.1 had no such built-in type, so the name means an enum.
-  const bool hides_citext =
-      owner != nullptr ? owner->has_unbound_names : state.context.has_unbound_names;
-  return bind_type_name(
-      type_name,
-      [&] {
-        const BindingContext& context = state.context;
-        if (owner != nullptr) {
-          return owner->has_unbound_names && owner->kind == RelationKind::kView
-                     ? find_unbound_enum(context, *owner, type_name)
-                     : find_enum(list_used_enums(*owner), type_name);
-        }
-        const RelationDescriptor* entry = find_entry(context, context.search_path, type_name);
-        TypeId type = entry != nullptr ? entry->enum_type : find_other_type();
-        if (type == TypeId::kNone) {
-          reject_row_type(context, type_name);
-          type = find_enum_array(context, type_name);
-        }
-        if (find_base_enum(type) != TypeId::kNone)
-          state.named_enums[{type_name.schema, type_name.name}] = type;
-        return type;
-      },
-      hides_citext);
+  return bind_type_name(type_name, [&] {
+    const BindingContext& context = state.context;
+    if (owner != nullptr) return find_enum(list_used_enums(*owner), type_name);
+    const RelationDescriptor* entry = find_entry(context, context.search_path, type_name);
+    TypeId type = entry != nullptr ? entry->get_defined_type() : find_other_type();
+    if (type == TypeId::kNone) {
+      reject_row_type(context, type_name);
+      type = find_enum_array(context, type_name);
+    }
+    if (find_base_enum(type) != TypeId::kNone)
+      state.named_enums[{type_name.schema, type_name.name}] = type;
+    return type;
+  });
 }
 
 }  // namespace
@@ -133,7 +105,7 @@ DataType bind_type(const ast::TypeName& type_name) {
 DataType bind_type(const ast::TypeName& type_name, const BindingContext& context) {
   return bind_type_name(type_name, [&] {
     const RelationDescriptor* entry = find_entry(context, context.search_path, type_name);
-    if (entry != nullptr) return entry->enum_type;
+    if (entry != nullptr) return entry->get_defined_type();
     reject_row_type(context, type_name);
     return find_enum_array(context, type_name);
   });

@@ -41,9 +41,8 @@ bool is_same_column(const Scope::Column& left, const Scope::Column& right) {
 ViewSource make_view_source(const ViewRecorder::Source& recorded) {
   const RelationDescriptor& relation = *recorded.relation;
   ViewSource source{
-      .relation = relation.get_qualified_name(),
-      .column_count = std::min<uint32_t>(recorded.column_count, relation.columns.size()),
       .oid = relation.oid,
+      .column_count = std::min<uint32_t>(recorded.column_count, relation.columns.size()),
       .local_name = relation.get_qualified_name()};
   for (uint32_t index = 0; index < source.column_count; ++index) {
     const ColumnDescriptor& column = relation.columns[index];
@@ -132,9 +131,9 @@ void bind_view_definition(const ast::Statement& query, std::span<const std::stri
   ViewRecorder recorder;
   recorder.whole_row_uses.emplace();
   // A view that has sources is a stored one, whose text keeps its meaning.
-  recorder.expands_aliased_rows = view.view_sources.empty();
-  for (const ViewSource& source : std::exchange(view.view_sources, {}))
-    recorder.sources[source.relation].column_count = source.column_count;
+  recorder.expands_aliased_rows = view.get_view().sources.empty();
+  for (const ViewSource& source : view.get_view().sources)
+    recorder.sources[source.local_name].column_count = source.column_count;
   StatementState state(context);
   state.view_recorder = &recorder;
   state.uses_original_rows = !recorder.sources.empty();
@@ -142,8 +141,9 @@ void bind_view_definition(const ast::Statement& query, std::span<const std::stri
   add_result_columns(bind_select(state, select, nullptr).columns, column_names, view);
   // A whole row follows its table's columns, unless the view can select one of its fields.
   for (bool* is_used : *recorder.whole_row_uses) *is_used |= state.builder.has_field_selection();
+  ViewDefinition& definition = view.definition.emplace<ViewDefinition>();
   for (const auto& [name, source] : recorder.sources) {
-    if (source.relation != nullptr) view.view_sources.push_back(make_view_source(source));
+    if (source.relation != nullptr) definition.sources.push_back(make_view_source(source));
   }
   StoredTextWriter writer(state);
   // The other names in FROM are those of WITH queries.
@@ -168,7 +168,7 @@ void bind_view_definition(const ast::Statement& query, std::span<const std::stri
   hooks.replace_item = [&](const ast::SelectItem& item) {
     return format_unnamed_item(state, item, hooks);
   };
-  view.view_query = format_query(select, hooks);
+  definition.query = format_query(select, hooks);
   writer.add_references(view);
   // A construct that the formatter gets wrong must not become a view that cannot be read.
   StatementState stored_state(context);
@@ -177,8 +177,11 @@ void bind_view_definition(const ast::Statement& query, std::span<const std::stri
 }
 
 ast::SelectStatement parse_view_query(const RelationDescriptor& view) {
-  ast::Statement statement =
-      std::move(parse_statements(expand_stored_text(view, view.view_query)).at(0));
+  return parse_query_text(expand_stored_text(view, view.get_view().query));
+}
+
+ast::SelectStatement parse_query_text(std::string_view text) {
+  ast::Statement statement = std::move(parse_statements(text).at(0));
   if (const auto* rejected = std::get_if<ast::RejectedStatement>(&statement.node))
     throw rejected->error;
   return std::get<ast::SelectStatement>(std::move(statement.node));
@@ -187,12 +190,13 @@ ast::SelectStatement parse_view_query(const RelationDescriptor& view) {
 ResolvedTable resolve_source(const BindingContext& context, const RelationDescriptor* view,
                              const ast::TableName& name) {
   if (view == nullptr) return resolve_table(context, name);
-  const auto source = std::ranges::find(view->view_sources, QualifiedName{name.schema, name.name},
-                                        &ViewSource::local_name);
+  const auto source = std::ranges::find(
+      view->get_view().sources, QualifiedName{name.schema, name.name}, &ViewSource::local_name);
   // It is a system catalog.
-  if (source == view->view_sources.end()) return resolve_table(context, name);
-  ResolvedTable table = resolve_table(context, {source->relation.schema, source->relation.name});
-  if (table.relation->oid == source->oid || view->has_unbound_names) return table;
+  if (source == view->get_view().sources.end()) return resolve_table(context, name);
+  for (const auto& relation : context.tables) {
+    if (relation && relation->oid == source->oid) return {relation};
+  }
   throw SqlError(SqlState::kStalePlan, R"(the sources of view "{}" have changed)", view->name);
 }
 
@@ -204,7 +208,7 @@ BoundSelect expand_view(StatementState& state, const RelationDescriptor& view) {
   state.count_plan_level();
   const ast::SelectStatement& query = state.view_queries.emplace_front(parse_view_query(view));
   // The parser limits the nesting of each text, but not that of their combination.
-  const size_t nesting_depth = measure_nesting_depth(view.view_query);
+  const size_t nesting_depth = measure_nesting_depth(view.get_view().query);
   state.view_nesting_depth += nesting_depth;
   if (state.expanding_views.size() == kMaxViewDepth ||
       state.view_nesting_depth > kMaxExpressionDepth) {
@@ -243,9 +247,8 @@ BoundSelect expand_view(StatementState& state, const RelationDescriptor& view) {
 
 Scope::ColumnAccess get_column_access(StatementState& state, const RelationDescriptor& relation) {
   if (!state.expanding_views.empty()) {
-    const std::vector<ViewSource>& sources = state.expanding_views.back()->view_sources;
-    const auto source =
-        std::ranges::find(sources, relation.get_qualified_name(), &ViewSource::relation);
+    const std::vector<ViewSource>& sources = state.expanding_views.back()->get_view().sources;
+    const auto source = std::ranges::find(sources, relation.oid, &ViewSource::oid);
     if (source != sources.end())
       return {source->column_count, nullptr, &*source, state.uses_original_rows};
   } else if (state.view_recorder != nullptr) {
@@ -259,7 +262,7 @@ Scope::ColumnAccess get_column_access(StatementState& state, const RelationDescr
 
 bool depends_on_primary_key(BindingContext context, const RelationDescriptor& view,
                             const RelationDescriptor& table) {
-  if (table.primary_key.empty() || view.view_query.find("GROUP BY") == std::string::npos)
+  if (table.primary_key.empty() || view.get_view().query.find("GROUP BY") == std::string::npos)
     return false;
   const auto keyless_table = std::make_shared<RelationDescriptor>(table);
   keyless_table->primary_key.clear();

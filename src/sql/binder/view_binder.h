@@ -53,6 +53,8 @@ void bind_view_definition(const ast::Statement& query, std::span<const std::stri
 void add_result_columns(std::span<const ResultColumn> columns, std::span<const std::string> names,
                         RelationDescriptor& relation);
 
+// `text` is a query without placeholders.
+ast::SelectStatement parse_query_text(std::string_view text);
 ast::SelectStatement parse_view_query(const RelationDescriptor& view);
 // Like resolve_table, for a name in the query of `view`, or with null in a statement.
 ResolvedTable resolve_source(const BindingContext& context, const RelationDescriptor* view,

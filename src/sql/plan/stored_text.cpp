@@ -90,11 +90,8 @@ std::string expand_placeholder(const RelationDescriptor& owner, const Placeholde
       return expand_labels(owner, placeholder);
     case Kind::kSequence: {
       if (placeholder.id == 0) return quote_string(placeholder.argument);
-      if (placeholder.id == owner.oid)
-        return quote_string(quote_qualified_name(owner.schema, owner.name));
-      const auto match = std::ranges::find(owner.references, placeholder.id, &ObjectReference::oid);
-      if (match == owner.references.end()) break;
-      return quote_string(quote_qualified_name(match->entry.schema, match->entry.name));
+      const std::string name = format_object(placeholder.id);
+      return quote_string(name.empty() ? std::to_string(placeholder.id) : name);
     }
     case Kind::kRegnamespace:
     case Kind::kRegrole: {
@@ -206,14 +203,11 @@ void add_enum_reference(TypeId type, RelationDescriptor& owner) {
 
 ObjectReference make_relation_reference(const RelationDescriptor& relation) {
   const bool is_index = relation.kind == RelationKind::kIndex;
-  return {.oid = relation.oid,
-          .entry = {relation.schema, is_index ? relation.index_table : relation.name},
-          .is_index = is_index};
+  return {relation.oid, is_index ? relation.get_indexed_table_oid() : relation.oid};
 }
 
 void add_relation_reference(const ObjectReference& reference, RelationDescriptor& owner) {
-  if (reference.entry != owner.get_qualified_name() &&
-      std::ranges::count(owner.references, reference) == 0)
+  if (reference.relation_oid != owner.oid && std::ranges::count(owner.references, reference) == 0)
     owner.references.push_back(reference);
 }
 

@@ -50,8 +50,8 @@ std::string replace_placeholders(std::string_view text,
                                  absl::FunctionRef<std::string(const Placeholder&)> replace);
 std::vector<Placeholder> list_placeholders(std::string_view text);
 
-// Returns `text`, which is stored in `owner`, as SQL with the current names. A regclass,
-// regnamespace or regrole constant keeps its OID.
+// Returns `text`, which is stored in `owner`, as SQL with the current names. A sequence or a
+// regclass, regnamespace or regrole constant keeps its OID.
 std::string expand_stored_text(const RelationDescriptor& owner, std::string_view text);
 // The same, but such a constant gets the result of `format_object`, unless that is empty.
 std::string expand_stored_text(const RelationDescriptor& owner, std::string_view text,

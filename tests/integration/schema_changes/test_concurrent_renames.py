@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from harness.concurrency import wait_until
-from harness.promises import check_equal, known_bug
+from harness.promises import check_equal
 from harness.statements import fetch_value, run_statement
 
 SETUP = """CREATE SEQUENCE s; CREATE SEQUENCE b START 100;
@@ -88,14 +88,12 @@ def test_setval_waits_for_sequence_swap(database):
     check_equal(run_schedule(database, [*steps, (2, "SELECT nextval('s')")])[3], [(100,)])
 
 
-@known_bug
 def test_nextval_literal_follows_name(database):
     """nextval('s') keeps the sequence that the name meant at the statement's start."""
     steps = [(0, f"BEGIN; {SWAP}"), (1, "SELECT nextval('s')"), (0, "END")]
     check_equal(run_schedule(database, steps)[1], [(1,)])
 
 
-@known_bug
 @pytest.mark.parametrize("ddl", [RENAME, SWAP], ids=["rename", "swap"])
 def test_sequence_rename_before_first_nextval(database, ddl):
     """A view keeps its sequence if a rename commits between the statement's start and nextval."""
@@ -105,7 +103,6 @@ def test_sequence_rename_before_first_nextval(database, ddl):
     check_equal(run_schedule(database, steps)[1], [(1,)])
 
 
-@known_bug
 def test_child_insert_deadlocks_with_parent_rename(database):
     """An INSERT waits for a rename of the table that its foreign key references."""
     ddl = "ALTER TABLE parent RENAME TO z"
@@ -113,7 +110,6 @@ def test_child_insert_deadlocks_with_parent_rename(database):
     check_equal(run_schedule(database, steps), ["ok"] * 4)
 
 
-@known_bug
 def test_lock_table_keeps_renamed_table(database):
     """LOCK TABLE releases a table that has lost its name during the wait."""
     ddl = "BEGIN; ALTER TABLE parent RENAME TO z; ALTER TABLE other RENAME TO parent"

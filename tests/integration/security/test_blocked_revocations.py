@@ -3,18 +3,17 @@
 import psycopg
 import pytest
 
-from harness.promises import check_equal, known_bug
+from harness.promises import check_equal
 from harness.statements import get_sqlstate, run_statement, send_statement
 
 
 @pytest.mark.parametrize(
     "statement",
     [
-        "CREATE TEMPORARY VIEW own_view AS TABLE cards",
         "ALTER ROLE CURRENT_USER SET work_mem = 100",
         "CREATE TEMPORARY TABLE own (id int); COMMIT; BEGIN; GRANT SELECT ON own TO PUBLIC",
     ],
-    ids=["view", "setting", "grant"],
+    ids=["setting", "grant"],
 )
 def test_open_transaction_blocks_revoke(start_cluster, statement):
     """SEC-4: in PostgreSQL, none of these statements takes a lock for which REVOKE waits."""
@@ -59,7 +58,7 @@ def test_open_transaction_blocks_revoke_of_owner(start_cluster):
     owner.execute("ALTER TABLE cards OWNER TO issuer; SET ROLE issuer; SET lock_timeout = '4s'")
     client.execute("BEGIN; CREATE TEMPORARY VIEW own_view AS TABLE cards")
     check_equal(run_statement(owner, "REVOKE SELECT ON cards FROM client"), "ok")
-    check_equal(get_sqlstate(client, "COMMIT"), "40001")
+    check_equal(run_statement(client, "COMMIT"), "ok")
 
 
 def test_running_statement_blocks_revoke(start_cluster):
@@ -68,7 +67,8 @@ def test_running_statement_blocks_revoke(start_cluster):
     cluster.create_role("client")
     superuser, client = cluster.open_connection(), cluster.open_role_connection("client")
     superuser.execute("CREATE TABLE cards (id int); SET lock_timeout = '10s'")
-    client.execute("BEGIN; SELECT pg_advisory_xact_lock(1); CREATE TEMP VIEW own AS TABLE cards")
+    client.execute("BEGIN; SELECT pg_advisory_xact_lock(1)")
+    client.execute("ALTER ROLE CURRENT_USER SET work_mem = 100")
     send_statement(client, "SELECT pg_sleep(60)")
     check_equal(run_statement(superuser, "REVOKE SELECT ON cards FROM client"), "ok")
     client.cancel()
@@ -86,35 +86,14 @@ def test_revoke_without_privileges_aborts_nothing(start_cluster):
     check_equal(run_statement(client, "COMMIT"), "ok")
 
 
-@pytest.mark.exclusive
-def test_creator_of_temporary_view_blocks_revoke(start_cluster):
-    """SEC-4: CREATE on a schema does not let a role delay a REVOKE on another role's table."""
+@pytest.mark.parametrize("kind", ["VIEW", "TEMPORARY VIEW"])
+def test_revoke_and_create_view_do_not_conflict(start_cluster, kind):
+    """SEC-4: in PostgreSQL, CREATE VIEW takes no lock for which REVOKE waits."""
     cluster = start_cluster()
     cluster.create_role("client")
     superuser, client = cluster.open_connection(), cluster.open_role_connection("client")
     superuser.execute("CREATE TABLE cards (id int); GRANT CREATE ON SCHEMA public TO client")
     superuser.execute("SET lock_timeout = '4s'")
-    client.execute("BEGIN; CREATE TEMPORARY VIEW own_view AS TABLE cards")
+    client.execute(f"BEGIN; CREATE {kind} own_view AS TABLE cards")
     check_equal(run_statement(superuser, "REVOKE SELECT ON cards FROM client"), "ok")
-
-
-def revoke_beside_permanent_view(cluster):
-    """Returns the results of a REVOKE, and of the COMMIT of another role's first view."""
-    cluster.create_role("client")
-    superuser, client = cluster.open_connection(), cluster.open_role_connection("client")
-    superuser.execute("CREATE TABLE cards (id int); GRANT CREATE ON SCHEMA public TO client")
-    superuser.execute("SET lock_timeout = '4s'")
-    client.execute("BEGIN; CREATE VIEW own_view AS TABLE cards")
-    result = run_statement(superuser, "REVOKE SELECT ON cards FROM client")
-    return result, run_statement(client, "COMMIT")
-
-
-def test_revoke_spares_owner_of_uncommitted_view(start_cluster):
-    check_equal(revoke_beside_permanent_view(start_cluster())[1], "ok")
-
-
-@known_bug
-@pytest.mark.exclusive
-def test_creator_of_permanent_view_blocks_revoke(start_cluster):
-    """SEC-4: in PostgreSQL, CREATE VIEW takes no lock for which REVOKE waits."""
-    check_equal(revoke_beside_permanent_view(start_cluster())[0], "ok")
+    check_equal(run_statement(client, "COMMIT"), "ok")

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "catalog/legacy_descriptors.h"
+#include "catalog/object_dependencies.h"
 #include "catalog/relation_descriptor.pb.h"
 #include "common/sql_error.h"
 
@@ -19,6 +21,48 @@ RelationDescriptor make_orders_descriptor() {
           .primary_key_name = "orders_pkey",
           .check_constraints = {{"orders_buyer_id_check", "buyer_id > 0"}},
           .placement = {.kind = RelationPlacement::Kind::kHashDistributed}};
+}
+
+proto::StoredRelation make_legacy_message(const RelationDescriptor& descriptor) {
+  proto::StoredRelation stored;
+  EXPECT_TRUE(stored.ParseFromString(encode_relation_descriptor(descriptor)));
+  stored.set_format_version(3);
+  return stored;
+}
+
+std::vector<RelationDescriptor> upgrade_messages(
+    const std::vector<proto::StoredRelation>& messages) {
+  std::vector<std::string> encodings(messages.size());
+  std::ranges::transform(messages, encodings.begin(), &proto::StoredRelation::SerializeAsString);
+  return decode_legacy_catalog(std::vector<std::string_view>(encodings.begin(), encodings.end()))
+      .entries;
+}
+
+TEST(RelationDescriptor, ViewDependsOnSourcesAndOnTablesOfIndexes) {
+  const RelationDescriptor view{
+      .oid = 20000,
+      .kind = RelationKind::kView,
+      .definition = ViewDefinition{"SELECT", {{.oid = 20000}, {.oid = 20004}}},
+      .references = {{.oid = 20012, .relation_oid = 20008}}};
+  EXPECT_EQ(decode_relation_descriptor(encode_relation_descriptor(view)), view);
+  EXPECT_THAT(list_dependencies(view), testing::ElementsAre(20004, 20008));
+}
+
+TEST(RelationDescriptor, LegacyForeignKeyGetsAnIndexThatPrecedesIt) {
+  RelationDescriptor table = make_orders_descriptor();
+  table.oid = 20000;
+  table.indexes = {{.oid = 20004, .keys = {{.column = 0}, {.column = 1}}, .is_unique = true}};
+  table.primary_key_oid = 20012;
+  for (const auto& [key_oid, expected_index_oid] : {std::pair(20008U, 20004U), {20016U, 20012U}}) {
+    table.foreign_keys = {{.columns = {0, 1}, .referenced_columns = {0, 1}, .oid = key_oid}};
+    proto::StoredRelation stored = make_legacy_message(table);
+    auto& name = *stored.mutable_foreign_keys(0)->mutable_legacy_referenced_table();
+    name.set_schema(table.schema);
+    name.set_name(table.name);
+    const ForeignKey key = upgrade_messages({stored})[0].foreign_keys[0];
+    EXPECT_EQ(key.referenced_table_oid, table.oid);
+    EXPECT_EQ(key.index_oid, expected_index_oid);
+  }
 }
 
 TEST(RelationDescriptor, RoundTripsBothPlacements) {
@@ -38,16 +82,15 @@ TEST(RelationDescriptor, AddsUnitsToOldIntervalArrayDefaults) {
   for (const auto& [stored_text, expected_text] :
        {std::pair("'{1}'", "'{01:00:00}'"), {"'{00:00:01}'", "'{00:00:01}'"}}) {
     descriptor.columns[1].default_expression = stored_text;
-    const RelationDescriptor decoded =
-        decode_relation_descriptor(encode_relation_descriptor(descriptor));
-    EXPECT_EQ(decoded.columns[1].default_expression, expected_text);
+    EXPECT_EQ(upgrade_messages({make_legacy_message(descriptor)})[0].columns[1].default_expression,
+              expected_text);
   }
 }
 
 TEST(RelationDescriptor, RejectsInvalidRecords) {
   using Mutation = void (*)(proto::StoredRelation&);
   const std::pair<Mutation, std::string> test_cases[] = {
-      {[](auto& stored) { stored.set_format_version(4); }, "format version is 4"},
+      {[](auto& stored) { stored.set_format_version(3); }, "format version is 3"},
       {[](auto& stored) { stored.add_primary_key(2); }, "column index 2"},
       {[](auto& stored) { stored.set_distribution_column(9); }, "column index 9"},
       {[](auto& stored) { stored.mutable_columns(0)->set_type_oid(1); }, "type OID 1"},

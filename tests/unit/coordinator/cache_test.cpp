@@ -40,7 +40,8 @@ TEST(PlanCache, EvictsOnlyForRepeatedStatements) {
 }
 
 DescriptorPtr make_descriptor(RelationId id) {
-  return std::make_shared<RelationDescriptor>(id, 1, "orders");
+  return std::make_shared<RelationDescriptor>(
+      RelationDescriptor{.id = id, .version = 1, .name = "orders", .oid = 20000});
 }
 
 CatalogKey make_key() { return {0, "public", "orders"}; }
@@ -51,6 +52,16 @@ TEST(DescriptorCache, DropsAReadThatOverlappedAnInvalidation) {
   cache.invalidate_key(make_key());
   cache.store_entry(make_key(), {make_descriptor(1)}, generation);
   EXPECT_EQ(cache.find_entry(make_key()), nullptr);
+}
+
+TEST(DescriptorCache, StoresAndInvalidatesTheNameAndTheOid) {
+  DescriptorCache cache;
+  const DescriptorPtr descriptor = make_descriptor(1);
+  cache.store_entry(make_key(), {descriptor}, cache.get_generation());
+  ASSERT_NE(cache.find_entry(get_oid_key(*descriptor)), nullptr);
+  cache.invalidate_descriptor(descriptor);
+  EXPECT_EQ(cache.find_entry(make_key()), nullptr);
+  EXPECT_EQ(cache.find_entry(get_oid_key(*descriptor)), nullptr);
 }
 
 TEST(DescriptorCache, KeepsTheReplacementOfAStaleDescriptor) {

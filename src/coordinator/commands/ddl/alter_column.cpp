@@ -100,7 +100,6 @@ Task<Volatility> store_default(SessionContext& session, const ast::Expression& v
   });
   remove_unused_references(table);
   co_await resolve_relation_placeholders(session, table);
-  co_await add_dependencies(session, table);
   co_return volatility;
 }
 
@@ -114,7 +113,7 @@ Task<> TableAlteration::add_column(const ast::AlterAction& action) {
     co_return send_skip_notice(session_, std::move(error));
   }
   ast::ColumnDefinition definition = action.column;
-  co_await prepare_column_default(session_, table_, definition);
+  co_await prepare_column_default(session_, table_, table_.columns.size(), definition);
   const BindingContext context = session_.create_binding_context({});
   const uint32_t index = bind_column(definition, context, table_);
   const DataType type = table_.columns[index].type;
@@ -167,8 +166,7 @@ Task<> TableAlteration::drop_column(const ast::AlterAction& action) {
                            .type = TypeId::kInt4,
                            .is_dropped = true};
   if (index < table_.missing_values.size()) table_.missing_values[index] = Value();
-  std::vector<DescriptorPtr> sequences =
-      co_await lock_owned_sequences(session_, table_, action.name);
+  std::vector<DescriptorPtr> sequences = co_await lock_owned_sequences(session_, table_, index);
   co_await drop_column_sequences(std::move(sequences), cascade);
   cascade.send_notice(session_);
 }
@@ -183,7 +181,7 @@ Task<> TableAlteration::drop_column_dependents(uint32_t index, DropCascade& casc
     const ast::AlterAction action{.name = column.name, .is_cascading = true};
     co_await drop_column(action);
   }
-  std::vector<DescriptorPtr> views = co_await find_dependent_views(session_, table_, index);
+  std::vector<DescriptorPtr> views = co_await lock_column_views(session_, table_, index);
   if (!views.empty() || !table_.foreign_keys.empty() || !table_.referencing_keys.empty()) {
     co_await store_changes();
     co_await drop_column_foreign_keys(session_, stored_, index, cascade.is_cascading());
@@ -217,7 +215,7 @@ Task<> TableAlteration::check_type_change(uint32_t index) {
                      "cannot alter type of a column used by a generated column");
     }
   }
-  const std::vector<DescriptorPtr> views = co_await find_dependent_views(session_, table_, index);
+  const std::vector<DescriptorPtr> views = co_await lock_column_views(session_, table_, index);
   if (views.empty()) co_return;
   throw SqlError(SqlState::kFeatureNotSupported,
                  "cannot alter type of a column used by a view or rule")
@@ -274,7 +272,7 @@ Task<> TableAlteration::change_column_type(const ast::AlterAction& action) {
   }
   const std::vector<ast::Option> options{
       {.name = "as", .value = std::string(get_type_info(type.id).name)}};
-  co_await change_column_sequence(session_, table_, column.name, options);
+  co_await change_column_sequence(session_, table_, index, options);
 }
 
 Task<> TableAlteration::change_default(const ast::AlterAction& action) {
@@ -287,7 +285,7 @@ Task<> TableAlteration::change_default(const ast::AlterAction& action) {
   }
   column.default_expression.clear();
   ast::ColumnDefinition definition = action.column;
-  co_await prepare_column_default(session_, table_, definition);
+  co_await prepare_column_default(session_, table_, index, definition);
   if (!definition.default_value) co_return;
   co_await store_default(session_, *definition.default_value, index, table_);
 }
@@ -328,7 +326,7 @@ Task<> TableAlteration::add_identity(const ast::AlterAction& action) {
   const uint32_t index = get_column_index(action.name);
   ColumnDescriptor& column = table_.columns[index];
   ast::ColumnDefinition definition = action.column;
-  co_await create_column_sequence(session_, table_, column.type.id, definition);
+  co_await create_column_sequence(session_, table_, index, column.type.id, definition);
   if (!column.is_not_null || !column.default_expression.empty()) {
     throw make_column_state_error(
         SqlState::kObjectNotInPrerequisiteState, table_, column.name,
@@ -342,7 +340,8 @@ Task<> TableAlteration::add_identity(const ast::AlterAction& action) {
 }
 
 Task<> TableAlteration::change_identity(const ast::AlterAction& action) {
-  ColumnDescriptor& column = table_.columns[get_column_index(action.name)];
+  const uint32_t index = get_column_index(action.name);
+  ColumnDescriptor& column = table_.columns[index];
   if (column.identity == ColumnIdentity::kNone) {
     SqlError error = make_column_state_error(SqlState::kObjectNotInPrerequisiteState, table_,
                                              column.name, "is not an identity column");
@@ -351,8 +350,7 @@ Task<> TableAlteration::change_identity(const ast::AlterAction& action) {
     co_return send_skip_notice(session_, std::move(error));
   }
   if (action.kind == ast::AlterAction::Kind::kDropIdentity) {
-    std::vector<DescriptorPtr> sequences =
-        co_await lock_owned_sequences(session_, table_, column.name);
+    std::vector<DescriptorPtr> sequences = co_await lock_owned_sequences(session_, table_, index);
     std::erase_if(sequences, [&](const DescriptorPtr& sequence) {
       return !is_identity_sequence(table_, *sequence);
     });
@@ -365,7 +363,7 @@ Task<> TableAlteration::change_identity(const ast::AlterAction& action) {
     column.identity = convert_identity(action.column.generation);
   }
   if (action.column.sequence_options.empty()) co_return;
-  co_await change_column_sequence(session_, table_, column.name, action.column.sequence_options);
+  co_await change_column_sequence(session_, table_, index, action.column.sequence_options);
 }
 
 }  // namespace tessera

@@ -115,26 +115,24 @@ Task<> TableAlteration::drop_constraint(const ast::AlterAction& action) {
 Task<> TableAlteration::drop_primary_key(bool is_cascading) {
   std::string object =
       fmt::format("constraint {} on {}", table_.primary_key_name, describe_entry(table_));
-  const std::vector<DescriptorPtr> views = co_await find_dependent_views(session_, table_);
-  if (!views.empty()) {
+  const std::vector<DescriptorPtr> dependents = co_await find_dependents(session_, table_);
+  if (!dependents.empty()) {
     co_await store_changes();
     DropCascade cascade(is_cascading);
     std::vector<DescriptorPtr> dropped_views;
-    for (const DescriptorPtr& view : views) {
-      const ast::TableName name = make_table_name(view->get_qualified_name());
-      const std::vector<DescriptorPtr> sources =
-          co_await session_.catalog.find_tables({&name, 1}, SessionCatalog::Source::kCatalog);
+    for (const DescriptorPtr& view : dependents) {
+      if (view->kind != RelationKind::kView) continue;
+      std::vector<DescriptorPtr> sources{view};
+      co_await session_.catalog.add_view_sources(sources, SessionCatalog::Source::kCatalog);
       if (!depends_on_primary_key(session_.create_binding_context(sources), *view, table_))
         continue;
+      if (!co_await session_.catalog.lock_entry(get_oid_key(*view))) continue;
       cascade.add_dependent(describe_entry(*view), object);
       dropped_views.push_back(view);
     }
     co_await drop_entries(session_, std::move(dropped_views), cascade);
     cascade.send_notice(session_);
     co_await reload_table();
-  }
-  if (!table_.dependents.empty()) {
-    co_await store_changes();
     co_await drop_index_dependents(session_, stored_, table_.primary_key_oid,
                                    table_.primary_key_name, is_cascading);
     co_await reload_table();

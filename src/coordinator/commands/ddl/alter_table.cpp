@@ -38,7 +38,7 @@ Task<> alter_other_object(SessionContext& session, DescriptorPtr entry,
     if (action.kind == Kind::kSetOwner) continue;
     if (is_option && is_view) {
       apply_relation_options(action.options, action.kind == Kind::kResetOptions, changed);
-    } else if (entry->sequence &&
+    } else if (entry->kind == RelationKind::kSequence &&
                (action.kind == Kind::kSetLogged || action.kind == Kind::kSetUnlogged)) {
       set_persistence(action.kind, changed);
     } else {
@@ -149,21 +149,22 @@ Task<> TableAlteration::change_persistence(Kind kind) {
   set_persistence(kind, table_);
   if (table_.persistence == old_persistence) co_return;
   // A logged table cannot reference an unlogged one.
-  std::vector<QualifiedName> linked_tables;
+  std::vector<uint32_t> linked_oids;
   if (kind == Kind::kSetLogged) {
-    for (const ForeignKey& key : table_.foreign_keys) linked_tables.push_back(key.referenced_table);
+    for (const ForeignKey& key : table_.foreign_keys)
+      linked_oids.push_back(key.referenced_table_oid);
   } else {
-    for (const ReferencingKey& key : table_.referencing_keys) linked_tables.push_back(key.table);
+    for (const ReferencingKey& key : table_.referencing_keys) linked_oids.push_back(key.table_oid);
   }
-  std::erase(linked_tables, table_.get_qualified_name());
-  for (const QualifiedName& name : linked_tables) {
+  std::erase(linked_oids, table_.oid);
+  for (const uint32_t oid : linked_oids) {
     const DescriptorPtr linked_table =
-        co_await session_.catalog.lock_entry(session_.catalog.make_key(name));
+        co_await session_.catalog.lock_entry(session_.catalog.make_oid_key(oid));
     if (!linked_table || linked_table->persistence != old_persistence) continue;
     throw SqlError(
         SqlState::kInvalidTableDefinition,
         R"(cannot change logged status of table "{}" because of a foreign key with table "{}")",
-        table_.name, name.name);
+        table_.name, linked_table->name);
   }
   const std::vector<DescriptorPtr> sequences = co_await lock_owned_sequences(session_, table_);
   for (const DescriptorPtr& sequence : sequences) {
@@ -197,7 +198,7 @@ Task<> TableAlteration::store_changes() {
 }
 
 Task<> TableAlteration::reload_table() {
-  stored_ = co_await session_.catalog.lock_entry(get_catalog_key(*stored_));
+  stored_ = co_await session_.catalog.lock_entry(get_oid_key(*stored_));
   table_ = *stored_;
 }
 

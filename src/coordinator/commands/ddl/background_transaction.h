@@ -7,7 +7,11 @@
 
 namespace tessera {
 
-// Runs `work` as the transaction of a new session, and repeats that with exponential backoff until
+// Runs `work` as the transaction of a new session. Returns its error, or null.
+Task<std::unique_ptr<SqlError>> try_in_new_session(LoopContext& loop, uint32_t database_oid,
+                                                   std::function<Task<>(SessionContext&)> work);
+
+// Repeats that with exponential backoff until
 // it succeeds. `action` is a string literal for the log.
 Task<> run_in_background(LoopContext& loop, uint32_t database_oid, std::string_view action,
                          std::function<Task<>(SessionContext&)> work);

@@ -1,6 +1,5 @@
 #include "coordinator/commands/ddl/create_table.h"
 
-#include "coordinator/commands/ddl/catalog_upgrade.h"
 #include "coordinator/commands/ddl/distribution.h"
 #include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/commands/ddl/sequence_ddl.h"
@@ -52,10 +51,8 @@ Task<DescriptorPtr> insert_table_entry(SessionContext& session, RelationDescript
                                        CommitAction commit_action) {
   co_await resolve_relation_placeholders(session, table);
   DescriptorPtr stored = co_await session.catalog.insert_entry(std::move(table));
-  co_await add_dependencies(session, *stored);
   if (commit_action == CommitAction::kDeleteRows || commit_action == CommitAction::kDrop) {
-    session.catalog.get_temporary_schema().commit_actions[{stored->oid, stored->name}] =
-        commit_action;
+    session.catalog.get_temporary_schema().commit_actions[stored->oid] = commit_action;
   }
   co_return stored;
 }
@@ -155,7 +152,7 @@ Task<RelationDescriptor> prepare_relation(SessionContext& session, const ast::Ta
 Task<bool> is_creation_skipped(SessionContext& session, const RelationDescriptor& entry,
                                bool if_not_exists) {
   const DescriptorPtr existing =
-      co_await session.catalog.find_entry(get_catalog_key(entry), SessionCatalog::Source::kCatalog);
+      co_await session.catalog.find_entry(get_name_key(entry), SessionCatalog::Source::kCatalog);
   if (!existing) co_return false;
   if (existing->kind == RelationKind::kEnum) throw make_duplicate_entry_error(*existing);
   if (!if_not_exists) throw make_duplicate_entry_error(entry);
@@ -166,11 +163,9 @@ Task<bool> is_creation_skipped(SessionContext& session, const RelationDescriptor
 Task<> create_table(SessionContext& session, ast::CreateTableStatement statement) {
   std::optional<RelationDescriptor> table = co_await prepare_table(session, statement);
   if (!table) co_return;
-  co_await upgrade_catalog(session);
   const std::vector<LikeSource> like_sources = co_await expand_like_clauses(session, statement);
-  for (ast::ColumnDefinition& column : statement.columns) {
-    co_await prepare_column_default(session, *table, column);
-  }
+  for (uint32_t index = 0; index < statement.columns.size(); ++index)
+    co_await prepare_column_default(session, *table, index, statement.columns[index]);
   co_await run_binding(session, [&](const BindingContext& context) {
     bind_table_elements(statement, context, *table);
   });

@@ -8,37 +8,46 @@
 #include "types/oid_alias.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
+#include "catalog/object_dependencies.h"
+#include "coordinator/schema/access_control/query_authorization.h"
 
 namespace tessera {
 namespace {
 
-// Returns the relation that the literal `text` of `entry` means, and locks the entry that has its
-// dependents. Returns nothing for a number or a system catalog, whose meaning cannot change.
+// Keeps `relation`, or the table of an index, from being dropped. Returns its current version.
+Task<DescriptorPtr> retain_relation(SessionCatalog& catalog, DescriptorPtr relation) {
+  co_await catalog.lock_entry(catalog.make_oid_key(make_relation_reference(*relation).relation_oid),
+                              EntryLock::kReference);
+  co_return co_await catalog.find_object(relation->oid, SessionCatalog::Source::kCatalog);
+}
+
+// Retains and returns the relation that the literal `text` of `entry` means. Returns nothing for a
+// system catalog, or for a number that is not the OID of a relation.
 Task<std::optional<ObjectReference>> resolve_relation_literal(SessionContext& session,
                                                               RelationDescriptor& entry,
                                                               std::string text) {
-  if (text == "-" || (!text.empty() && std::ranges::all_of(text, absl::ascii_isdigit)))
-    co_return std::nullopt;
-  const ast::TableName name = parse_table_name(text);
-  if (is_system_table(name)) co_return std::nullopt;
   SessionCatalog& catalog = session.catalog;
-  if (!name.schema.empty())
-    co_await session.access.require_schema_privilege(name.schema, kUsagePrivilege);
-  while (const DescriptorPtr found =
-             co_await catalog.find_relation(name, SessionCatalog::Source::kCatalog)) {
-    const ObjectReference reference = make_relation_reference(*found);
-    co_await catalog.lock_entry(catalog.make_key(reference.entry));
-    // The holder of the lock can have dropped or renamed it.
-    const DescriptorPtr current =
-        co_await catalog.find_relation(name, SessionCatalog::Source::kCatalog);
-    if (current && current->oid == found->oid && current->index_table == found->index_table)
-      co_return reference;
+  if (text == "-") co_return std::nullopt;
+  if (uint32_t oid = 0;
+      std::ranges::all_of(text, absl::ascii_isdigit) && absl::SimpleAtoi(text, &oid)) {
+    DescriptorPtr found = co_await catalog.find_object(oid, SessionCatalog::Source::kCatalog);
+    if (!found || found->kind > RelationKind::kIndex) co_return std::nullopt;
+    found = co_await retain_relation(catalog, found);
+    co_return found ? std::optional(make_relation_reference(*found)) : std::nullopt;
   }
+  const ast::TableName name = co_await parse_authorized_name(session, text);
+  if (is_system_table(name)) co_return std::nullopt;
+  const auto lock = [&](DescriptorPtr relation) {
+    return retain_relation(catalog, std::move(relation));
+  };
+  if (const DescriptorPtr found = co_await catalog.resolve_and_lock(name, lock))
+    co_return make_relation_reference(*found);
   if (entry.kind == RelationKind::kTable && name.name == entry.name &&
       (name.schema.empty() || name.schema == entry.schema)) {
     if (entry.oid == 0) entry.oid = co_await catalog.allocate_oid();
-    co_return ObjectReference{entry.oid, entry.get_qualified_name()};
+    co_return ObjectReference{entry.oid, entry.oid};
   }
   co_await catalog.check_schema(name);
   throw make_undefined_table_error(name);
@@ -55,12 +64,11 @@ Task<std::string> resolve_type_literal(SessionContext& session, RelationDescript
   const auto reader = co_await session.system_catalog.load_reader();
   const uint32_t oid = resolve_alias_name(*reader, TypeId::kRegtype, text);
   for (const DescriptorPtr& listed : reader->get_objects().get_enum_entries()) {
-    const bool is_array = oid == get_type_oid(get_array_type(listed->enum_type));
+    const bool is_array = oid == get_type_oid(get_array_type(listed->get_defined_type()));
     if (oid != listed->oid && !is_array) continue;
-    const DescriptorPtr type = co_await session.catalog.lock_entry(get_catalog_key(*listed));
-    if (!type || type->oid != listed->oid)
-      throw SqlError(SqlState::kUndefinedObject, R"(type "{}" does not exist)", text);
-    add_enum_reference(type->enum_type, entry);
+    const DescriptorPtr type = co_await session.catalog.lock_entry(get_oid_key(*listed));
+    if (!type) throw SqlError(SqlState::kUndefinedObject, R"(type "{}" does not exist)", text);
+    add_enum_reference(type->get_defined_type(), entry);
     co_return format_placeholder({Placeholder::Kind::kRegtype, type->oid, is_array ? "[]" : ""});
   }
   co_return expand_stored_text(entry, format_placeholder({Placeholder::Kind::kRegtype, 0, text}));
@@ -82,22 +90,13 @@ Task<std::string> resolve_placeholder(SessionContext& session, RelationDescripto
   const std::optional<ObjectReference> reference =
       co_await resolve_relation_literal(session, entry, placeholder.argument);
   if (!reference) co_return expand_stored_text(entry, format_placeholder(placeholder));
-  if (reference->is_index && placeholder.kind == Placeholder::Kind::kSequence)
+  if (reference->oid != reference->relation_oid && placeholder.kind == Placeholder::Kind::kSequence)
     throw SqlError(SqlState::kWrongObjectType, R"("{}" is not a sequence)", placeholder.argument);
   add_relation_reference(*reference, entry);
   co_return format_placeholder({placeholder.kind, reference->oid});
 }
 
 }  // namespace
-
-std::set<QualifiedName> list_used_relations(const RelationDescriptor& entry) {
-  std::set<QualifiedName> names;
-  for (const ViewSource& source : entry.view_sources) names.insert(source.relation);
-  for (const ObjectReference& reference : entry.references) {
-    if (reference.enum_type == TypeId::kNone) names.insert(reference.entry);
-  }
-  return names;
-}
 
 Task<> resolve_relation_placeholders(SessionContext& session, RelationDescriptor& entry) {
   for (std::string* text : list_stored_texts(entry)) {
@@ -113,79 +112,43 @@ Task<> resolve_relation_placeholders(SessionContext& session, RelationDescriptor
   }
 }
 
-Task<> add_dependencies(SessionContext& session, const RelationDescriptor& entry) {
-  for (const QualifiedName& name : list_used_relations(entry)) {
-    const DescriptorPtr relation =
-        co_await session.catalog.lock_entry(session.catalog.make_key(name));
-    if (!relation) throw make_undefined_table_error(make_table_name(name));
-    if (std::ranges::count(relation->dependents, entry.get_qualified_name()) > 0) continue;
-    RelationDescriptor changed = *relation;
-    changed.dependents.push_back(entry.get_qualified_name());
-    co_await session.catalog.replace_entry(*relation, std::move(changed));
-  }
-}
-
-Task<> remove_dependencies(SessionContext& session, const RelationDescriptor& entry) {
-  for (const QualifiedName& name : list_used_relations(entry)) {
-    const DescriptorPtr relation =
-        co_await session.catalog.lock_entry(session.catalog.make_key(name));
-    if (!relation) continue;
-    RelationDescriptor changed = *relation;
-    if (std::erase(changed.dependents, entry.get_qualified_name()) > 0)
-      co_await session.catalog.replace_entry(*relation, std::move(changed));
-  }
-}
-
-void move_references(RelationDescriptor& entry, const QualifiedName& old_name,
-                     const QualifiedName& new_name) {
-  for (ViewSource& source : entry.view_sources) {
-    if (source.relation == old_name) source.relation = new_name;
-  }
-  for (ObjectReference& reference : entry.references) {
-    if (reference.entry == old_name) reference.entry = new_name;
-  }
-}
-
 Task<std::vector<DescriptorPtr>> find_dependents(SessionContext& session,
-                                                 const RelationDescriptor& relation) {
-  std::vector<DescriptorPtr> entries;
-  for (const QualifiedName& name : relation.dependents) {
-    DescriptorPtr entry = co_await session.catalog.find_entry(session.catalog.make_key(name),
-                                                              SessionCatalog::Source::kCatalog);
-    if (entry && list_used_relations(*entry).contains(relation.get_qualified_name()))
-      entries.push_back(std::move(entry));
+                                                 const RelationDescriptor& entry) {
+  co_await session.catalog.lock_entry(get_oid_key(entry), EntryLock::kExclusive);
+  co_return co_await session.catalog.list_dependents(entry);
+}
+
+Task<std::vector<DescriptorPtr>> lock_dependents(
+    SessionContext& session, const RelationDescriptor& entry,
+    absl::FunctionRef<bool(const RelationDescriptor&)> predicate) {
+  const std::vector<DescriptorPtr> dependents = co_await find_dependents(session, entry);
+  std::vector<DescriptorPtr> locked_entries;
+  for (const DescriptorPtr& dependent : dependents) {
+    if (!predicate(*dependent)) continue;
+    // The lock's previous holder can have dropped or replaced the dependent.
+    DescriptorPtr locked = co_await session.catalog.lock_entry(get_oid_key(*dependent));
+    if (locked && list_dependencies(*locked).contains(entry.oid) && predicate(*locked))
+      locked_entries.push_back(std::move(locked));
   }
-  co_return entries;
+  co_return locked_entries;
 }
 
-Task<std::vector<DescriptorPtr>> lock_dependents(SessionContext& session,
-                                                 const RelationDescriptor& relation) {
-  std::vector<DescriptorPtr> entries = co_await find_dependents(session, relation);
-  for (DescriptorPtr& entry : entries)
-    entry = co_await session.catalog.lock_entry(get_catalog_key(*entry));
-  std::erase(entries, nullptr);
-  co_return entries;
-}
-
-Task<std::vector<DescriptorPtr>> find_dependent_views(SessionContext& session,
-                                                      const RelationDescriptor& relation,
-                                                      std::optional<uint32_t> column_index) {
-  std::vector<DescriptorPtr> views = co_await find_dependents(session, relation);
-  std::erase_if(views, [&](const DescriptorPtr& view) {
-    if (!column_index) return view->kind != RelationKind::kView;
-    const auto source =
-        std::ranges::find(view->view_sources, relation.get_qualified_name(), &ViewSource::relation);
-    return source == view->view_sources.end() ||
-           std::ranges::count(source->used_columns, *column_index) == 0;
-  });
-  co_return views;
+Task<std::vector<DescriptorPtr>> lock_column_views(SessionContext& session,
+                                                   const RelationDescriptor& table,
+                                                   uint32_t column_index) {
+  const auto uses_column = [&](const RelationDescriptor& view) {
+    return std::ranges::any_of(view.get_view().sources, [&](const ViewSource& source) {
+      return source.oid == table.oid && std::ranges::count(source.used_columns, column_index) > 0;
+    });
+  };
+  co_return co_await lock_dependents(session, table, uses_column);
 }
 
 Task<std::vector<DescriptorPtr>> lock_schema_contents(SessionContext& session,
                                                       const RelationDescriptor& schema) {
   const auto is_content = [&](const RelationDescriptor& entry) {
     return entry.schema == schema.name && entry.kind != RelationKind::kIndex &&
-           (!entry.sequence || entry.sequence->owner_table.empty());
+           get_owner_table_oid(entry) == 0;
   };
   co_return co_await session.catalog.lock_entries(schema.database_oid, is_content);
 }
@@ -193,16 +156,15 @@ Task<std::vector<DescriptorPtr>> lock_schema_contents(SessionContext& session,
 Task<> drop_dependent_defaults(SessionContext& session, const RelationDescriptor& relation,
                                std::optional<uint32_t> index_oid, std::string object,
                                DropCascade& cascade) {
-  const std::vector<DescriptorPtr> dependents = co_await find_dependents(session, relation);
-  for (const DescriptorPtr& dependent : dependents) {
-    if (dependent->kind == RelationKind::kView) continue;
-    const DescriptorPtr table = co_await session.catalog.lock_entry(get_catalog_key(*dependent));
-    if (!table) continue;
+  const auto is_table = [](const RelationDescriptor& entry) {
+    return entry.kind == RelationKind::kTable;
+  };
+  const std::vector<DescriptorPtr> tables = co_await lock_dependents(session, relation, is_table);
+  for (const DescriptorPtr& table : tables) {
     RelationDescriptor changed = *table;
     for (ColumnDescriptor& column : changed.columns) {
       const auto is_dropped = [&](const ObjectReference& reference) {
-        return (index_oid ? reference.oid == *index_oid
-                          : reference.entry == relation.get_qualified_name()) &&
+        return (index_oid ? reference.oid == *index_oid : reference.relation_oid == relation.oid) &&
                mentions_object(column.default_expression, reference.oid);
       };
       if (std::ranges::none_of(table->references, is_dropped)) continue;

@@ -1,6 +1,7 @@
 #include "coordinator/commands/ddl/drop.h"
 
 #include <set>
+#include "catalog/object_dependencies.h"
 #include "coordinator/commands/ddl/enums.h"
 #include "coordinator/commands/ddl/key_ddl.h"
 #include "coordinator/commands/ddl/object_lookup.h"
@@ -19,35 +20,40 @@ class DropList {
  public:
   DropList(SessionContext& session, DropCascade& cascade) : session_(session), cascade_(cascade) {}
 
-  // Returns false if the entry is in the list already, or no longer exists.
-  Task<bool> add_entry(CatalogKey key) {
-    if (keys_.contains(key)) co_return false;
-    DescriptorPtr entry = co_await session_.catalog.lock_entry(key);
-    if (!entry) co_return false;
-    keys_.insert(std::move(key));
+  // Returns false if the entry is in the list already, no longer exists, or no longer depends on
+  // `referenced_oid`, unless that is 0.
+  Task<bool> add_entry(const RelationDescriptor& listed, uint32_t referenced_oid = 0) {
+    if (oids_.contains(listed.oid)) co_return false;
+    DescriptorPtr entry =
+        co_await session_.catalog.lock_entry(get_oid_key(listed), EntryLock::kExclusive);
+    if (!entry || (referenced_oid != 0 && !list_dependencies(*entry).contains(referenced_oid)))
+      co_return false;
+    oids_.insert(entry->oid);
     entries_.push_back(std::move(entry));
     co_return true;
   }
 
-  // Adds what the entries contain or own, and the views that name them, transitively.
+  // Adds what the entries contain or own, and the objects that depend on them, transitively.
   Task<> add_dependents() {
     for (size_t index = 0; index < entries_.size(); ++index) {  // NOLINT(modernize-loop-convert)
       const DescriptorPtr entry = entries_[index];
-      std::vector<DescriptorPtr> dependents = co_await find_dependent_views(session_, *entry);
-      if (entry->kind == RelationKind::kEnum)
-        dependents = co_await lock_enum_views(session_, *entry);
-      if (entry->kind == RelationKind::kSchema) {
-        dependents = co_await lock_schema_contents(session_, *entry);
+      const bool is_schema = entry->kind == RelationKind::kSchema;
+      const std::vector<DescriptorPtr> dependents =
+          co_await (is_schema ? lock_schema_contents(session_, *entry)
+                              : session_.catalog.list_dependents(*entry));
+      if (is_schema) {
         for (const auto& [extension_name, oid] : entry->options)
           cascade_.add_dependent("extension " + extension_name, describe_entry(*entry));
       }
       for (const DescriptorPtr& dependent : dependents) {
-        if (!co_await add_entry(get_catalog_key(*dependent))) continue;
-        cascade_.add_dependent(describe_entry(*dependent), describe_entry(*entry));
+        if (!is_schema && dependent->kind == RelationKind::kTable) {
+          table_dependencies_.emplace_back(entry->oid, dependent->oid);
+          continue;
+        }
+        if (!co_await add_entry(*dependent, is_schema ? 0 : entry->oid)) continue;
+        if (get_owner_table_oid(*dependent) != entry->oid)
+          cascade_.add_dependent(describe_entry(*dependent), describe_entry(*entry));
       }
-      const std::vector<DescriptorPtr> sequences = co_await lock_owned_sequences(session_, *entry);
-      for (const DescriptorPtr& sequence : sequences)
-        co_await add_entry(get_catalog_key(*sequence));
     }
   }
 
@@ -56,27 +62,33 @@ class DropList {
     co_await drop_table_foreign_keys(session_, entries_, cascade_.is_cascading());
     // Sequences and enums are last, because only the tables that remain depend on them.
     std::ranges::partition(entries_, [](const DescriptorPtr& entry) {
-      return !entry->sequence && entry->kind != RelationKind::kEnum;
+      return entry->kind != RelationKind::kSequence && entry->kind != RelationKind::kEnum;
     });
     for (const DescriptorPtr& listed : entries_) {
       // Dropping a foreign key has changed its tables.
-      const DescriptorPtr entry = co_await session_.catalog.lock_entry(get_catalog_key(*listed));
-      if (entry->kind == RelationKind::kView) co_await remove_dependencies(session_, *entry);
+      const DescriptorPtr entry = co_await session_.catalog.lock_entry(get_oid_key(*listed));
       if (entry->kind == RelationKind::kEnum) co_await drop_enum_uses(session_, *entry, cascade_);
-      if (entry->sequence) co_await update_sequence_owner(session_, *entry, nullptr);
-      if (entry->sequence) co_await free_sequence_state(session_, *entry);
+      if (entry->kind == RelationKind::kSequence) co_await free_sequence_state(session_, *entry);
       if (entry->kind == RelationKind::kTable) co_await drop_from_shards(session_, *entry);
       co_await session_.catalog.delete_entry(*entry);
     }
-    for (const DescriptorPtr& entry : entries_)
+    std::set<uint32_t> used_oids;
+    for (const auto& [referenced_oid, table_oid] : table_dependencies_) {
+      if (!oids_.contains(table_oid)) used_oids.insert(referenced_oid);
+    }
+    for (const DescriptorPtr& entry : entries_) {
+      if (!used_oids.contains(entry->oid)) continue;
       co_await drop_dependent_defaults(session_, *entry, std::nullopt, describe_entry(*entry),
                                        cascade_);
+    }
   }
 
  private:
   SessionContext& session_;
   DropCascade& cascade_;
-  std::set<CatalogKey> keys_;
+  std::set<uint32_t> oids_;
+  // (referenced, dependent) OIDs of tables, which lose only the columns or defaults that depend.
+  std::vector<std::pair<uint32_t, uint32_t>> table_dependencies_;
   std::vector<DescriptorPtr> entries_;
 };
 
@@ -105,7 +117,7 @@ Task<> drop_objects(SessionContext& session, const ast::DropStatement& statement
 Task<> drop_entries(SessionContext& session, std::vector<DescriptorPtr> entries,
                     DropCascade& cascade) {
   DropList list(session, cascade);
-  for (const DescriptorPtr& entry : entries) co_await list.add_entry(get_catalog_key(*entry));
+  for (const DescriptorPtr& entry : entries) co_await list.add_entry(*entry);
   co_await list.add_dependents();
   co_await list.delete_entries();
 }
@@ -114,10 +126,10 @@ Task<> drop_index_dependents(SessionContext& session, DescriptorPtr table, uint3
                              std::string index_name, bool is_cascading) {
   const std::string object = "index " + quote_identifier(index_name);
   DropCascade cascade(is_cascading);
-  std::vector<DescriptorPtr> views = co_await find_dependent_views(session, *table);
-  std::erase_if(views, [&](const DescriptorPtr& view) {
-    return !mentions_object(view->view_query, index_oid);
-  });
+  const auto names_index = [&](const RelationDescriptor& view) {
+    return mentions_object(view.get_view().query, index_oid);
+  };
+  std::vector<DescriptorPtr> views = co_await lock_dependents(session, *table, names_index);
   for (const DescriptorPtr& view : views) cascade.add_dependent(describe_entry(*view), object);
   co_await drop_entries(session, std::move(views), cascade);
   co_await drop_dependent_defaults(session, *table, index_oid, object, cascade);

@@ -66,18 +66,16 @@ bool uses_enum(const RelationDescriptor& relation, uint32_t oid) {
   return std::ranges::count(list_used_enums(relation), oid, get_type_oid) > 0;
 }
 
-// Gives the tables and views that use the enum its new version. DDL that names an enum locks its
-// entry, so none starts to use it in the meantime.
+// Gives the tables and views that use the enum its new version.
 Task<> replace_definition(SessionContext& session, DescriptorPtr entry, EnumDefinition definition) {
   const TypeId type = intern_enum_type(std::move(definition));
   RelationDescriptor changed_entry = *entry;
-  changed_entry.enum_type = type;
+  changed_entry.definition = TypeEntry{type};
   co_await session.catalog.replace_entry(*entry, std::move(changed_entry));
   const auto is_user = [&](const RelationDescriptor& relation) {
     return uses_enum(relation, entry->oid);
   };
-  const std::vector<DescriptorPtr> relations =
-      co_await session.catalog.lock_entries(entry->database_oid, is_user);
+  const std::vector<DescriptorPtr> relations = co_await lock_dependents(session, *entry, is_user);
   for (const DescriptorPtr& relation : relations) {
     RelationDescriptor changed = *relation;
     for (ColumnDescriptor& column : changed.columns) {
@@ -101,7 +99,7 @@ std::vector<ast::AlterAction> list_column_drops(const RelationDescriptor& table,
                                                 DropCascade& cascade) {
   std::vector<ast::AlterAction> actions;
   for (const ColumnDescriptor& column : table.columns) {
-    if (!has_enum_type(column, entry.enum_type) &&
+    if (!has_enum_type(column, entry.get_defined_type()) &&
         !(column.is_generated && mentions_object(column.default_expression, entry.oid))) {
       continue;
     }
@@ -161,7 +159,7 @@ Task<> reject_enum_call(SessionCatalog& catalog, const SqlError& failure) {
 Task<> create_enum(SessionContext& session, const ast::CreateEnumStatement& statement) {
   RelationDescriptor entry =
       co_await session.catalog.prepare_entry(statement.name, RelationKind::kEnum);
-  if (co_await session.catalog.find_entry(get_catalog_key(entry), SessionCatalog::Source::kCatalog))
+  if (co_await session.catalog.find_entry(get_name_key(entry), SessionCatalog::Source::kCatalog))
     throw make_duplicate_entry_error(entry);
   entry.oid = co_await session.catalog.allocate_oid();
   EnumDefinition definition{entry.schema, entry.name, entry.oid, entry.oid + 1, {}};
@@ -173,14 +171,14 @@ Task<> create_enum(SessionContext& session, const ast::CreateEnumStatement& stat
     validate_new_label(definition, label);
     insert_label(definition, definition.labels.size(), label);
   }
-  entry.enum_type = intern_enum_type(std::move(definition));
+  entry.definition = TypeEntry{intern_enum_type(std::move(definition))};
   co_await session.catalog.insert_entry(std::move(entry));
 }
 
 Task<> alter_enum(SessionContext& session, const ast::AlterEnumStatement& statement) {
   const DescriptorPtr entry =
       co_await lock_object(session, statement.object, /*requires_kind=*/true);
-  EnumDefinition definition = get_enum_definition(entry->enum_type);
+  EnumDefinition definition = get_enum_definition(entry->get_defined_type());
   if (statement.if_not_exists &&
       std::ranges::count(definition.labels, statement.label, &EnumLabel::name) > 0) {
     send_skip_notice(session, {SqlState::kDuplicateObject, R"(enum label "{}" already exists)",
@@ -224,7 +222,7 @@ Task<std::vector<DataType>> refresh_enum_types(SessionCatalog& catalog,
     const ast::TableName name{definition.schema, definition.name};
     const DescriptorPtr entry = co_await catalog.find_type(name);
     if (entry && entry->oid == definition.oid) {
-      type = select_type(entry->enum_type, is_array_type(type.id));
+      type = select_type(entry->get_defined_type(), is_array_type(type.id));
     } else {
       const uint32_t oid = get_type_oid(type.id);
       co_await resolve_enum_oids(catalog, {&oid, 1}, {&type, 1});
@@ -238,28 +236,20 @@ Task<> resolve_enum_oids(SessionCatalog& catalog, std::span<const uint32_t> type
   const std::vector<DescriptorPtr> entries = co_await catalog.list_entries();
   for (const DescriptorPtr& entry : entries) {
     if (entry->kind != RelationKind::kEnum) continue;
-    const EnumDefinition& definition = get_enum_definition(entry->enum_type);
+    const EnumDefinition& definition = get_enum_definition(entry->get_defined_type());
     for (size_t index = 0; index < type_oids.size(); ++index) {
       const bool is_array = type_oids[index] == definition.array_oid;
       if (is_array || type_oids[index] == definition.oid)
-        types[index] = select_type(entry->enum_type, is_array);
+        types[index] = select_type(entry->get_defined_type(), is_array);
     }
   }
 }
 
 Task<> follow_enum_rename(SessionContext& session, DescriptorPtr entry) {
-  EnumDefinition definition = get_enum_definition(entry->enum_type);
+  EnumDefinition definition = get_enum_definition(entry->get_defined_type());
   definition.schema = entry->schema;
   definition.name = entry->name;
   co_await replace_definition(session, std::move(entry), std::move(definition));
-}
-
-Task<std::vector<DescriptorPtr>> lock_enum_views(SessionContext& session,
-                                                 const RelationDescriptor& entry) {
-  const auto is_user = [&](const RelationDescriptor& view) {
-    return view.kind == RelationKind::kView && uses_enum(view, entry.oid);
-  };
-  co_return co_await session.catalog.lock_entries(entry.database_oid, is_user);
 }
 
 Task<> drop_enum_uses(SessionContext& session, const RelationDescriptor& entry,
@@ -267,15 +257,14 @@ Task<> drop_enum_uses(SessionContext& session, const RelationDescriptor& entry,
   const auto is_user = [&](const RelationDescriptor& table) {
     return table.kind == RelationKind::kTable && uses_enum(table, entry.oid);
   };
-  const std::vector<DescriptorPtr> tables =
-      co_await session.catalog.lock_entries(entry.database_oid, is_user);
+  const std::vector<DescriptorPtr> tables = co_await lock_dependents(session, entry, is_user);
   for (const DescriptorPtr& listed : tables) {
     // Dropping the columns of an earlier table can have changed this one.
-    DescriptorPtr table = co_await session.catalog.lock_entry(get_catalog_key(*listed));
+    DescriptorPtr table = co_await session.catalog.lock_entry(get_oid_key(*listed));
     if (cascade.is_cascading()) table = co_await exclude_table_readers(session, table);
     const std::vector<ast::AlterAction> actions = list_column_drops(*table, entry, cascade);
     co_await alter_table(session, table, actions);
-    table = co_await session.catalog.lock_entry(get_catalog_key(*listed));
+    table = co_await session.catalog.lock_entry(get_oid_key(*listed));
     co_await drop_enum_expressions(session, table, entry, cascade);
   }
 }

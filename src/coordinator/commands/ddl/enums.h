@@ -27,9 +27,6 @@ Task<> reject_enum_call(SessionCatalog& catalog, const SqlError& failure);
 
 // Completes a change of the name or the schema of the locked `entry`.
 Task<> follow_enum_rename(SessionContext& session, DescriptorPtr entry);
-// Locks and returns the views that use the locked `entry`.
-Task<std::vector<DescriptorPtr>> lock_enum_views(SessionContext& session,
-                                                 const RelationDescriptor& entry);
 // Drops the columns whose type is the locked `entry` or an array of it, and the expressions that
 // name it.
 Task<> drop_enum_uses(SessionContext& session, const RelationDescriptor& entry,

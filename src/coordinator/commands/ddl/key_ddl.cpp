@@ -15,17 +15,28 @@
 namespace tessera {
 namespace {
 
-QualifiedName get_name(const RelationDescriptor& table) { return {table.schema, table.name}; }
-
-Task<DescriptorPtr> lock_named_table(SessionContext& session, const QualifiedName& name) {
-  DescriptorPtr table = co_await session.catalog.lock_entry(session.catalog.make_key(name));
-  if (!table) throw make_undefined_table_error(make_table_name(name));
-  co_return table;
+// For a table that has a foreign key from or to a locked table, and so has not been dropped unless
+// a failover has released that lock.
+DescriptorPtr require_table(DescriptorPtr table, uint32_t oid) {
+  if (table) return table;
+  throw SqlError(SqlState::kSerializationFailure,
+                 "could not serialize access: the table with OID {} was dropped concurrently", oid);
 }
 
-Task<DescriptorPtr> change_table(SessionContext& session, QualifiedName name,
+Task<DescriptorPtr> lock_key_table(SessionContext& session, uint32_t oid) {
+  co_return require_table(co_await session.catalog.lock_entry(session.catalog.make_oid_key(oid)),
+                          oid);
+}
+
+Task<std::string> fetch_table_name(SessionContext& session, uint32_t oid) {
+  co_return require_table(
+      co_await session.catalog.find_object(oid, SessionCatalog::Source::kCatalog), oid)
+      ->name;
+}
+
+Task<DescriptorPtr> change_table(SessionContext& session, uint32_t oid,
                                  absl::FunctionRef<void(RelationDescriptor&)> apply_change) {
-  const DescriptorPtr table = co_await lock_named_table(session, name);
+  const DescriptorPtr table = co_await lock_key_table(session, oid);
   RelationDescriptor changed = *table;
   apply_change(changed);
   if (changed == *table) co_return table;
@@ -37,8 +48,8 @@ void reject_pending_checks(SessionContext& session, const RelationDescriptor& ta
   session.foreign_keys.get_deferred_checks().reject_pending_checks(table, command);
 }
 
-Task<> validate_rows(SessionContext& session, QualifiedName table, const ForeignKey& key) {
-  KeyStatements statements(session, std::move(table), key, {});
+Task<> validate_rows(SessionContext& session, uint32_t table_oid, const ForeignKey& key) {
+  KeyStatements statements(session, table_oid, key, {});
   co_await statements.validate_table();
 }
 
@@ -70,8 +81,9 @@ Task<DescriptorPtr> drop_referencing_keys(
   DescriptorPtr newest = table;
   for (const ReferencingKey& referencing : table->referencing_keys) {
     if (!depends_on_object(referencing)) continue;
+    const std::string table_name = co_await fetch_table_name(session, referencing.table_oid);
     const std::string constraint =
-        fmt::format("constraint {} on table {}", referencing.key.name, referencing.table.name);
+        fmt::format("constraint {} on table {}", referencing.key.name, table_name);
     if (!is_cascading) {
       throw SqlError(SqlState::kDependentObjectsStillExist,
                      "cannot drop {} because other objects depend on it", object)
@@ -80,9 +92,9 @@ Task<DescriptorPtr> drop_referencing_keys(
     }
     session.send_notice(NoticeSeverity::kNotice,
                         {SqlState::kSuccessfulCompletion, "drop cascades to {}", constraint});
-    const DescriptorPtr owner = co_await lock_named_table(session, referencing.table);
+    const DescriptorPtr owner = co_await lock_key_table(session, referencing.table_oid);
     co_await replace_foreign_key(session, owner, referencing.key.name, std::nullopt);
-    newest = co_await lock_named_table(session, get_name(*table));
+    newest = co_await lock_key_table(session, table->oid);
   }
   co_return newest;
 }
@@ -91,7 +103,6 @@ Task<DescriptorPtr> drop_referencing_keys(
 
 Task<DescriptorPtr> add_foreign_key(SessionContext& session, DescriptorPtr table,
                                     const ast::ForeignKeyConstraint& syntax) {
-  const QualifiedName name = get_name(*table);
   const DescriptorPtr referenced = co_await lock_existing_table(session, syntax.referenced_table);
   ForeignKey key = bind_foreign_key(syntax, *table, *referenced);
   key.oid = co_await session.catalog.allocate_oid();
@@ -100,24 +111,23 @@ Task<DescriptorPtr> add_foreign_key(SessionContext& session, DescriptorPtr table
                       ? referenced->primary_key_oid
                       : find_oldest_key_oid(*referenced, key.referenced_columns);
   // PostgreSQL's lock order.
-  co_await change_table(session, name,
+  co_await change_table(session, table->oid,
                         [&](RelationDescriptor& changed) { changed.foreign_keys.push_back(key); });
-  co_await change_table(session, key.referenced_table, [&](RelationDescriptor& changed) {
-    changed.referencing_keys.push_back({name, key});
+  co_await change_table(session, key.referenced_table_oid, [&](RelationDescriptor& changed) {
+    changed.referencing_keys.push_back({table->oid, key});
   });
-  if (key.is_validated) co_await validate_rows(session, name, key);
-  co_return co_await lock_named_table(session, name);
+  if (key.is_validated) co_await validate_rows(session, table->oid, key);
+  co_return co_await lock_key_table(session, table->oid);
 }
 
 Task<DescriptorPtr> replace_foreign_key(SessionContext& session, DescriptorPtr table,
                                         std::string name, std::optional<ForeignKey> key) {
-  const QualifiedName table_name = get_name(*table);
   const ForeignKey* old_key = find_foreign_key(*table, name);
   TESSERA_CHECK(old_key != nullptr, "table {} has no foreign key {}", table->name, name);
-  co_await change_table(session, old_key->referenced_table, [&](RelationDescriptor& changed) {
+  co_await change_table(session, old_key->referenced_table_oid, [&](RelationDescriptor& changed) {
     reject_pending_checks(session, changed, "ALTER TABLE");
     const auto copy = absl::c_find_if(changed.referencing_keys, [&](const ReferencingKey& other) {
-      return other.table == table_name && other.key.name == name;
+      return other.table_oid == table->oid && other.key.name == name;
     });
     TESSERA_CHECK(copy != changed.referencing_keys.end(), "table {} has no copy of foreign key {}",
                   changed.name, name);
@@ -128,7 +138,7 @@ Task<DescriptorPtr> replace_foreign_key(SessionContext& session, DescriptorPtr t
     }
   });
   DescriptorPtr result =
-      co_await change_table(session, table_name, [&](RelationDescriptor& changed) {
+      co_await change_table(session, table->oid, [&](RelationDescriptor& changed) {
         const auto stored = std::ranges::find(changed.foreign_keys, name, &ForeignKey::name);
         if (key) {
           *stored = *key;
@@ -137,46 +147,30 @@ Task<DescriptorPtr> replace_foreign_key(SessionContext& session, DescriptorPtr t
         }
       });
   if (key && key->is_validated && !old_key->is_validated)
-    co_await validate_rows(session, table_name, *key);
+    co_await validate_rows(session, table->oid, *key);
   co_return result;
-}
-
-Task<DescriptorPtr> rename_in_foreign_keys(SessionContext& session, DescriptorPtr table,
-                                           QualifiedName old_name) {
-  const QualifiedName new_name = get_name(*table);
-  std::set<QualifiedName> related_tables;
-  for (const ForeignKey& key : table->foreign_keys) related_tables.insert(key.referenced_table);
-  for (const ReferencingKey& key : table->referencing_keys) related_tables.insert(key.table);
-  related_tables.erase(old_name);
-  const auto replace_names = [&](RelationDescriptor& changed) {
-    replace_key_table_name(changed, old_name, new_name);
-  };
-  session.foreign_keys.get_deferred_checks().follow_rename(old_name, new_name);
-  for (const QualifiedName& name : related_tables)
-    co_await change_table(session, name, replace_names);
-  co_return co_await change_table(session, new_name, replace_names);
 }
 
 Task<> revalidate_foreign_keys(SessionContext& session, DescriptorPtr table,
                                uint32_t column_index) {
   std::vector<ReferencingKey> keys;
   for (const ForeignKey& key : table->foreign_keys) {
-    if (absl::c_linear_search(key.columns, column_index)) keys.push_back({get_name(*table), key});
+    if (absl::c_linear_search(key.columns, column_index)) keys.push_back({table->oid, key});
   }
   for (const ReferencingKey& referencing : table->referencing_keys) {
     if (absl::c_linear_search(referencing.key.referenced_columns, column_index))
       keys.push_back(referencing);
   }
-  for (const auto& [name, key] : keys) {
-    const DescriptorPtr owner = co_await lock_named_table(session, name);
-    const DescriptorPtr referenced = co_await lock_named_table(session, key.referenced_table);
+  for (const auto& [table_oid, key] : keys) {
+    const DescriptorPtr owner = co_await lock_key_table(session, table_oid);
+    const DescriptorPtr referenced = co_await lock_key_table(session, key.referenced_table_oid);
     check_key_types(key, *owner, *referenced);
     for (const DescriptorPtr& side : {owner, referenced}) {
       reject_pending_checks(session, *side, "ALTER TABLE");
       // A new version waits for the transactions whose checks have yet to run.
       if (side->oid != table->oid) co_await store_table_version(session, side, *side);
     }
-    if (key.is_validated) co_await validate_rows(session, name, key);
+    if (key.is_validated) co_await validate_rows(session, table_oid, key);
   }
   table = co_await renumber_unique_indexes(session, table, column_index);
   // PostgreSQL creates the foreign keys last, each with a column list.
@@ -185,7 +179,7 @@ Task<> revalidate_foreign_keys(SessionContext& session, DescriptorPtr table,
     if (!absl::c_linear_search(key.referenced_columns, column_index)) continue;
     key.index_oid = find_oldest_key_oid(*table, key.referenced_columns);
     if (key.index_oid == 0 || key.index_oid == referencing.key.index_oid) continue;
-    const DescriptorPtr owner = co_await lock_named_table(session, referencing.table);
+    const DescriptorPtr owner = co_await lock_key_table(session, referencing.table_oid);
     co_await replace_foreign_key(session, owner, referencing.key.name, std::move(key));
   }
 }
@@ -210,30 +204,28 @@ Task<DescriptorPtr> drop_unindexed_foreign_keys(SessionContext& session, Descrip
                                                 uint32_t index_oid, std::string object,
                                                 bool is_cascading) {
   co_return co_await drop_referencing_keys(
-      session, table, std::move(object), is_cascading, [&](const ReferencingKey& referencing) {
-        return (index_oid != 0 && referencing.key.index_oid == index_oid) ||
-               !is_unique_key(*table, referencing.key.referenced_columns);
-      });
+      session, table, std::move(object), is_cascading,
+      [&](const ReferencingKey& referencing) { return referencing.key.index_oid == index_oid; });
 }
 
 Task<> drop_table_foreign_keys(SessionContext& session, std::span<const DescriptorPtr> relations,
                                bool is_cascading) {
-  std::set<QualifiedName> names;
+  std::set<uint32_t> oids;
   for (const DescriptorPtr& relation : relations) {
     reject_pending_checks(session, *relation, "DROP TABLE");
     if (relation->foreign_keys.empty() && relation->referencing_keys.empty()) continue;
-    names.insert(get_name(*relation));
+    oids.insert(relation->oid);
   }
-  for (const QualifiedName& name : names) {
-    const DescriptorPtr table = co_await lock_named_table(session, name);
+  for (const uint32_t oid : oids) {
+    const DescriptorPtr table = co_await lock_key_table(session, oid);
     co_await drop_referencing_keys(
-        session, table, "table " + name.name, is_cascading,
-        [&](const ReferencingKey& referencing) { return !names.contains(referencing.table); });
+        session, table, "table " + table->name, is_cascading,
+        [&](const ReferencingKey& referencing) { return !oids.contains(referencing.table_oid); });
     for (const ForeignKey& key : table->foreign_keys) {
-      if (names.contains(key.referenced_table)) continue;
-      co_await change_table(session, key.referenced_table, [&](RelationDescriptor& changed) {
+      if (oids.contains(key.referenced_table_oid)) continue;
+      co_await change_table(session, key.referenced_table_oid, [&](RelationDescriptor& changed) {
         std::erase_if(changed.referencing_keys,
-                      [&](const auto& copy) { return copy.table == name; });
+                      [&](const auto& copy) { return copy.table_oid == oid; });
       });
     }
   }
@@ -241,15 +233,15 @@ Task<> drop_table_foreign_keys(SessionContext& session, std::span<const Descript
 
 Task<> add_truncated_tables(SessionContext& session, std::vector<DescriptorPtr>& tables,
                             bool is_cascading) {
-  std::set<QualifiedName> names;
+  std::set<uint32_t> oids;
   std::erase_if(tables,
-                [&](const DescriptorPtr& table) { return !names.insert(get_name(*table)).second; });
+                [&](const DescriptorPtr& table) { return !oids.insert(table->oid).second; });
   for (size_t index = 0; index < tables.size(); ++index) {
     const DescriptorPtr table = tables[index];
     reject_pending_checks(session, *table, "TRUNCATE");
     for (const ReferencingKey& referencing : table->referencing_keys) {
-      const std::string& name = referencing.table.name;
-      if (!names.insert(referencing.table).second) continue;
+      if (!oids.insert(referencing.table_oid).second) continue;
+      const std::string name = co_await fetch_table_name(session, referencing.table_oid);
       if (!is_cascading) {
         throw SqlError(SqlState::kFeatureNotSupported,
                        "cannot truncate a table referenced in a foreign key constraint")
@@ -259,7 +251,7 @@ Task<> add_truncated_tables(SessionContext& session, std::vector<DescriptorPtr>&
       }
       session.send_notice(NoticeSeverity::kNotice, {SqlState::kSuccessfulCompletion,
                                                     R"(truncate cascades to table "{}")", name});
-      tables.push_back(co_await lock_named_table(session, referencing.table));
+      tables.push_back(co_await lock_key_table(session, referencing.table_oid));
     }
   }
 }

@@ -19,9 +19,6 @@ Task<DescriptorPtr> add_foreign_key(SessionContext& session, DescriptorPtr table
 Task<DescriptorPtr> replace_foreign_key(SessionContext& session, DescriptorPtr table,
                                         std::string name, std::optional<ForeignKey> key);
 
-// Call it after `table` has got a new name or schema.
-Task<DescriptorPtr> rename_in_foreign_keys(SessionContext& session, DescriptorPtr table,
-                                           QualifiedName old_name);
 // Call it after changing a column's type. Checks the types and rows of the keys that use it,
 // and selects the unique key again for those that reference it.
 Task<> revalidate_foreign_keys(SessionContext& session, DescriptorPtr table, uint32_t column_index);

@@ -6,6 +6,7 @@
 #include "coordinator/commands/ddl/table_storage.h"
 #include "coordinator/commands/roles/command_authorization.h"
 #include "coordinator/schema/access_control/role_directory.h"
+#include "coordinator/schema/catalog/catalog_setup.h"
 #include "coordinator/schema/catalog/invalidation.h"
 
 namespace tessera {
@@ -125,7 +126,7 @@ Task<> drop_database(SessionContext& session, const ast::DropStatement& statemen
       if ((listed->kind == RelationKind::kSchema) != is_schema_pass ||
           listed->kind == RelationKind::kIndex)
         continue;
-      const DescriptorPtr entry = co_await session.catalog.lock_entry(get_catalog_key(*listed));
+      const DescriptorPtr entry = co_await session.catalog.lock_entry(get_oid_key(*listed));
       if (!entry) continue;
       if (entry->kind == RelationKind::kTable) co_await drop_from_shards(session, *entry);
       co_await session.catalog.delete_entry(*entry);

@@ -73,7 +73,7 @@ Task<DescriptorPtr> lock_object(SessionContext& session, const ast::ObjectName& 
 }
 
 Task<DescriptorPtr> lock_index_table(SessionContext& session, const RelationDescriptor& index) {
-  CatalogKey key{index.database_oid, index.schema, index.index_table};
+  CatalogKey key = session.catalog.make_oid_key(index.get_indexed_table_oid());
   if (DescriptorPtr table = co_await session.catalog.lock_entry(std::move(key))) co_return table;
   throw make_undefined_table_error({.schema = index.schema, .name = index.name});
 }

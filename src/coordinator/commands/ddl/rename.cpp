@@ -1,5 +1,6 @@
 #include "coordinator/commands/ddl/rename.h"
 
+#include "catalog/object_dependencies.h"
 #include "catalog/table_indexes.h"
 #include "coordinator/commands/ddl/enums.h"
 #include "coordinator/commands/ddl/key_ddl.h"
@@ -22,36 +23,20 @@ Task<DescriptorPtr> store_entry(SessionContext& session, DescriptorPtr entry,
   co_return co_await session.catalog.replace_entry(*entry, std::move(changed));
 }
 
-// Gives the locked `entry`, which is not an index, the name `name`, wherever it is stored.
+// Gives the locked `entry`, which is not an index, the name `name`. Its sequences follow it to
+// another schema.
 Task<> move_entry(SessionContext& session, DescriptorPtr entry, QualifiedName name) {
-  const QualifiedName old_name = entry->get_qualified_name();
-  const std::vector<DescriptorPtr> sequences = co_await lock_owned_sequences(session, *entry);
   RelationDescriptor changed = *entry;
   changed.schema = name.schema;
   changed.name = name.name;
-  if (name == old_name) throw make_duplicate_entry_error(changed);
-  move_references(changed, old_name, name);
+  if (name == entry->get_qualified_name()) throw make_duplicate_entry_error(changed);
   const DescriptorPtr moved = co_await store_entry(session, entry, std::move(changed));
-  const std::vector<DescriptorPtr> dependents = co_await lock_dependents(session, *entry);
-  for (const DescriptorPtr& dependent : dependents) {
-    RelationDescriptor updated = *dependent;
-    move_references(updated, old_name, name);
-    co_await store_entry(session, dependent, std::move(updated));
-  }
-  co_await remove_dependencies(session, *entry);
-  co_await add_dependencies(session, *moved);
   if (entry->kind == RelationKind::kEnum) co_await follow_enum_rename(session, moved);
-  if (entry->sequence) co_await update_sequence_owner(session, *entry, moved.get());
-  if (entry->kind == RelationKind::kTable)
-    co_await rename_in_foreign_keys(session, moved, old_name);
-  for (const DescriptorPtr& listed : sequences) {
-    DescriptorPtr sequence = co_await session.catalog.lock_entry(get_catalog_key(*listed));
-    RelationDescriptor owned = *sequence;
-    get_sequence(owned).owner_table = name.name;
-    sequence = co_await session.catalog.replace_entry(*sequence, std::move(owned));
+  if (name.schema == entry->schema) co_return;
+  const std::vector<DescriptorPtr> sequences = co_await lock_owned_sequences(session, *entry);
+  for (const DescriptorPtr& sequence : sequences) {
     QualifiedName sequence_name{name.schema, sequence->name};
-    if (name.schema != old_name.schema)
-      co_await move_entry(session, sequence, std::move(sequence_name));
+    co_await move_entry(session, sequence, std::move(sequence_name));
   }
 }
 
@@ -60,7 +45,7 @@ Task<> change_schema(SessionContext& session, DescriptorPtr entry, std::string s
     throw SqlError(SqlState::kWrongObjectType, R"(cannot change schema of index "{}")",
                    entry->name);
   }
-  if (entry->sequence && !entry->sequence->owner_table.empty()) {
+  if (get_owner_table_oid(*entry) != 0) {
     throw SqlError(SqlState::kFeatureNotSupported,
                    "cannot move an owned sequence into another schema");
   }
@@ -84,7 +69,7 @@ Task<> rename_schema(SessionContext& session, DescriptorPtr schema, std::string 
   const std::vector<DescriptorPtr> entries = co_await lock_schema_contents(session, *schema);
   for (const DescriptorPtr& listed : entries) {
     // Moving an earlier entry can have changed this one.
-    DescriptorPtr entry = co_await session.catalog.lock_entry(get_catalog_key(*listed));
+    DescriptorPtr entry = co_await session.catalog.lock_entry(get_oid_key(*listed));
     QualifiedName new_name{name, listed->name};
     if (entry) co_await move_entry(session, std::move(entry), std::move(new_name));
   }
@@ -105,13 +90,6 @@ Task<> rename_column(SessionContext& session, DescriptorPtr entry, std::string o
   RelationDescriptor changed = *entry;
   changed.columns[*index].name = new_name;
   co_await store_entry(session, entry, std::move(changed));
-  const std::vector<DescriptorPtr> sequences =
-      co_await lock_owned_sequences(session, *entry, old_name);
-  for (const DescriptorPtr& sequence : sequences) {
-    RelationDescriptor owned = *sequence;
-    get_sequence(owned).owner_column = new_name;
-    co_await session.catalog.replace_entry(*sequence, std::move(owned));
-  }
 }
 
 SqlError make_duplicate_constraint_error(const RelationDescriptor& table, std::string_view name) {

@@ -2,7 +2,6 @@
 
 #include <absl/strings/ascii.h>
 #include "coordinator/commands/ddl/alter_table.h"
-#include "coordinator/commands/ddl/catalog_upgrade.h"
 #include "coordinator/commands/ddl/comment.h"
 #include "coordinator/commands/ddl/create_table.h"
 #include "coordinator/commands/ddl/drop.h"
@@ -130,7 +129,6 @@ class ChangeRunner {
 
   Task<std::string> run_command(std::string tag, Task<> command, bool can_revoke = false) {
     session_.transaction.check_writable(tag);
-    co_await upgrade_catalog(session_);
     if (can_revoke) command = run_revocation(session_, std::move(command));
     co_await command;
     co_return tag;

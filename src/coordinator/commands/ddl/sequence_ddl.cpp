@@ -29,13 +29,15 @@ ast::TableName convert_name_parts(std::span<const std::string> parts) {
 Task<> change_owner(SessionContext& session, RelationDescriptor& entry,
                     std::span<const std::string> parts) {
   SequenceDefinition& sequence = get_sequence(entry);
-  CatalogKey owner_key{entry.database_oid, entry.schema, sequence.owner_table};
-  const DescriptorPtr old_owner = co_await session.catalog.lock_entry(std::move(owner_key));
+  DescriptorPtr old_owner;
+  if (sequence.owner_table_oid != 0)
+    old_owner =
+        co_await session.catalog.lock_entry(session.catalog.make_oid_key(sequence.owner_table_oid));
   if (old_owner && is_identity_sequence(*old_owner, entry)) {
     throw SqlError(SqlState::kFeatureNotSupported, "cannot change ownership of identity sequence");
   }
-  sequence.owner_table.clear();
-  sequence.owner_column.clear();
+  sequence.owner_table_oid = 0;
+  sequence.owner_column_index = 0;
   if (parts.size() == 1) {
     if (parts.front() == "none") co_return;
     throw SqlError(SqlState::kSyntaxError, "invalid OWNED BY option")
@@ -51,13 +53,10 @@ Task<> change_owner(SessionContext& session, RelationDescriptor& entry,
     throw SqlError(SqlState::kObjectNotInPrerequisiteState,
                    "sequence must be in same schema as table it is linked to");
   }
-  if (!table->find_column(parts.back())) throw make_undefined_column_error(*table, parts.back());
-  sequence.owner_table = table->name;
-  sequence.owner_column = parts.back();
-  if (std::ranges::count(table->owned_sequences, entry.name) > 0) co_return;
-  RelationDescriptor changed = *table;
-  changed.owned_sequences.push_back(entry.name);
-  co_await store_table_version(session, table, std::move(changed));
+  const std::optional<uint32_t> column_index = table->find_column(parts.back());
+  if (!column_index) throw make_undefined_column_error(*table, parts.back());
+  sequence.owner_table_oid = table->oid;
+  sequence.owner_column_index = *column_index;
 }
 
 // Sets the position of `entry`, whose id is new.
@@ -80,8 +79,8 @@ Task<> set_position(SessionContext& session, const RelationDescriptor& entry,
 Task<> change_sequence(SessionContext& session, DescriptorPtr entry,
                        std::span<const ast::Option> options) {
   RelationDescriptor changed = *entry;
-  changed.sequence = resolve_sequence_options(options, std::nullopt, &get_sequence(*entry));
-  if (changed.sequence != entry->sequence || find_option(options, "restart") != nullptr) {
+  changed.definition = resolve_sequence_options(options, std::nullopt, &get_sequence(*entry));
+  if (changed.definition != entry->definition || find_option(options, "restart") != nullptr) {
     // The new definition has a state of its own, so that a rollback returns to the old one.
     const SequencePosition position = co_await retire_sequence_state(session, *entry);
     changed.id = session.loop.id_allocator.allocate_unique_id();
@@ -104,13 +103,11 @@ Task<> insert_sequence(SessionContext& session, RelationDescriptor entry,
 }  // namespace
 
 SequenceDefinition& get_sequence(RelationDescriptor& entry) {
-  TESSERA_CHECK(entry.sequence.has_value(), "{} is not a sequence", entry.name);
-  return *entry.sequence;  // NOLINT(bugprone-unchecked-optional-access)
+  return std::get<SequenceDefinition>(entry.definition);
 }
 
 const SequenceDefinition& get_sequence(const RelationDescriptor& entry) {
-  TESSERA_CHECK(entry.sequence.has_value(), "{} is not a sequence", entry.name);
-  return *entry.sequence;  // NOLINT(bugprone-unchecked-optional-access)
+  return std::get<SequenceDefinition>(entry.definition);
 }
 
 Task<> create_sequence(SessionContext& session, const ast::CreateSequenceStatement& statement) {
@@ -119,7 +116,7 @@ Task<> create_sequence(SessionContext& session, const ast::CreateSequenceStateme
   if (statement.if_not_exists) {
     if (co_await is_creation_skipped(session, entry, /*if_not_exists=*/true)) co_return;
   }
-  entry.sequence = resolve_sequence_options(statement.options, std::nullopt);
+  entry.definition = resolve_sequence_options(statement.options, std::nullopt);
   if (const ast::Option* owner = find_option(statement.options, "owned_by")) {
     co_await change_owner(session, entry, owner->list);
   }
@@ -131,16 +128,16 @@ Task<> alter_sequence(SessionContext& session, const ast::AlterSequenceStatement
   if (entry) co_await change_sequence(session, std::move(entry), statement.options);
 }
 
-Task<> create_column_sequence(SessionContext& session, RelationDescriptor& table, TypeId type,
-                              ast::ColumnDefinition& column) {
+Task<> create_column_sequence(SessionContext& session, RelationDescriptor& table,
+                              uint32_t column_index, TypeId type, ast::ColumnDefinition& column) {
   SequenceDefinition definition = resolve_sequence_options(column.sequence_options, type);
-  definition.owner_table = table.name;
-  definition.owner_column = column.name.name;
-  RelationDescriptor entry{.sequence = std::move(definition),
-                           .schema = table.schema,
+  if (table.oid == 0) table.oid = co_await session.catalog.allocate_oid();
+  definition.owner_table_oid = table.oid;
+  definition.owner_column_index = column_index;
+  RelationDescriptor entry{.schema = table.schema,
                            .kind = RelationKind::kSequence,
+                           .definition = definition,
                            .database_oid = table.database_oid,
-                           .dependents = {table.get_qualified_name()},
                            .persistence = table.persistence,
                            .owner_oid = table.owner_oid};
   if (const ast::Option* option = find_option(column.sequence_options, "persistence")) {
@@ -162,8 +159,6 @@ Task<> create_column_sequence(SessionContext& session, RelationDescriptor& table
     entry.name = co_await session.catalog.choose_relation_name(table.schema, table.name,
                                                                column.name.name, "seq");
   }
-  std::erase(table.owned_sequences, entry.name);
-  table.owned_sequences.push_back(entry.name);
   column.default_value =
       ast::Expression{.kind = ast::ExpressionKind::kFunction,
                       .text = "nextval",
@@ -173,11 +168,11 @@ Task<> create_column_sequence(SessionContext& session, RelationDescriptor& table
 }
 
 Task<> change_column_sequence(SessionContext& session, const RelationDescriptor& table,
-                              std::string column_name, std::span<const ast::Option> options) {
+                              uint32_t column_index, std::span<const ast::Option> options) {
   // The table's writers need the sequence's state in order to finish, so that is locked second.
   co_await lock_on_shards(session, table);
   const std::vector<DescriptorPtr> sequences =
-      co_await lock_owned_sequences(session, table, column_name);
+      co_await lock_owned_sequences(session, table, column_index);
   for (const DescriptorPtr& sequence : sequences) {
     if (!is_identity_sequence(table, *sequence)) continue;
     co_await change_sequence(session, co_await exclude_table_readers(session, sequence), options);

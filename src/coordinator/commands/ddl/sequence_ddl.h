@@ -15,24 +15,20 @@ const SequenceDefinition& get_sequence(const RelationDescriptor& entry);
 Task<> create_sequence(SessionContext& session, const ast::CreateSequenceStatement& statement);
 Task<> alter_sequence(SessionContext& session, const ast::AlterSequenceStatement& statement);
 // Creates a sequence that `table` owns, and makes it the default of `column`, which has `type`.
-Task<> create_column_sequence(SessionContext& session, RelationDescriptor& table, TypeId type,
-                              ast::ColumnDefinition& column);
+Task<> create_column_sequence(SessionContext& session, RelationDescriptor& table,
+                              uint32_t column_index, TypeId type, ast::ColumnDefinition& column);
 // Applies `options` to the sequence of an identity column.
 Task<> change_column_sequence(SessionContext& session, const RelationDescriptor& table,
-                              std::string column_name, std::span<const ast::Option> options);
+                              uint32_t column_index, std::span<const ast::Option> options);
 
 // sequence_uses.cpp
 // Calls create_column_sequence for a serial or identity column.
 Task<> prepare_column_default(SessionContext& session, RelationDescriptor& table,
-                              ast::ColumnDefinition& column);
-// Locks and returns the sequences that belong to `table`, or only to its column `column_name`.
+                              uint32_t column_index, ast::ColumnDefinition& column);
+// Locks and returns the sequences that belong to `table`, or only to one of its columns.
 Task<std::vector<DescriptorPtr>> lock_owned_sequences(SessionContext& session,
                                                       const RelationDescriptor& table,
-                                                      std::string column_name = {});
-// Replaces the locked `old_sequence` in the `owned_sequences` of its owner with `new_sequence`,
-// which is null if it is dropped.
-Task<> update_sequence_owner(SessionContext& session, const RelationDescriptor& old_sequence,
-                             const RelationDescriptor* new_sequence);
+                                                      std::optional<uint32_t> column_index = {});
 // Returns the quoted and qualified name of the sequence that belongs to a column.
 Task<std::optional<std::string>> find_owned_sequence(SessionContext& session,
                                                      const RelationDescriptor& table,

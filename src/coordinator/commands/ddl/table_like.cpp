@@ -48,8 +48,8 @@ Task<ast::ColumnDefinition> copy_column(SessionContext& session, const LikeSourc
     if (!clause.includes_identity) co_return copy;
     copy.generation = column.identity == ColumnIdentity::kAlways ? Generation::kIdentityAlways
                                                                  : Generation::kIdentityByDefault;
-    const std::vector<DescriptorPtr> sequences =
-        co_await lock_owned_sequences(session, *source.table, column.name);
+    const std::vector<DescriptorPtr> sequences = co_await lock_owned_sequences(
+        session, *source.table, source.table->find_column(column.name));
     for (const DescriptorPtr& sequence : sequences) {
       if (is_identity_sequence(*source.table, *sequence))
         copy.sequence_options = list_sequence_options(get_sequence(*sequence));
@@ -112,7 +112,7 @@ Task<std::vector<LikeSource>> expand_like_clauses(SessionContext& session,
       throw make_undefined_table_error(clause.table);
     }
     if (const DescriptorPtr entry = co_await session.catalog.find_relation(clause.table);
-        entry && entry->sequence)
+        entry && entry->kind == RelationKind::kSequence)
       throw SqlError(SqlState::kWrongObjectType, R"(relation "{}" is invalid in LIKE clause)",
                      entry->name);
     co_await session.access.require_privilege(source.table, kSelectPrivilege);

@@ -39,10 +39,10 @@ Task<> remove_abandoned_schemas(SessionContext& session) {
   const std::vector<Row> rows = co_await session.transaction.read_rows_separately(
       session.loop.catalog_plans.select_temporary_schemas, {});
   for (const Row& row : rows) {
-    const RelationDescriptor schema = decode_relation_descriptor(row[0].get_string());
-    if (is_abandoned(schema.name, session.loop.cluster_view.get_map())) {
-      start_schema_removal(session.loop, get_catalog_key(schema));
-    }
+    CatalogKey key{.database_oid = static_cast<uint32_t>(row[0].get_integer()),
+                   .name = std::string(row[1].get_string())};
+    if (is_abandoned(key.name, session.loop.cluster_view.get_map()))
+      start_schema_removal(session.loop, std::move(key));
   }
 }
 
@@ -50,13 +50,13 @@ Task<> remove_abandoned_schemas(SessionContext& session) {
 Task<> delete_all_rows(SessionContext& session, RelationDescriptor table) {
   const auto& actions = session.catalog.get_temporary_schema().commit_actions;
   for (const ReferencingKey& key : std::exchange(table.referencing_keys, {})) {
-    if (std::ranges::none_of(
-            actions, [&](const auto& action) { return action.first.second == key.table.name; })) {
+    if (!actions.contains(key.table_oid)) {
+      const DescriptorPtr referencing = co_await session.catalog.find_object(key.table_oid);
       throw SqlError(SqlState::kFeatureNotSupported,
                      "unsupported ON COMMIT and foreign key combination")
           .with_detail(fmt::format(
               R"(Table "{}" references "{}", but they do not have the same ON COMMIT setting.)",
-              key.table.name, table.name));
+              referencing->name, table.name));
     }
   }
   std::string text =
@@ -85,15 +85,15 @@ Task<CommitActionKeys> run_commit_actions(SessionContext& session) {
     co_return obsolete_actions;
   }
   const TemporarySchema& schema = session.catalog.get_temporary_schema();
-  for (const auto& [table_key, action] : std::map(schema.commit_actions)) {
-    CatalogKey key = session.catalog.make_key({schema.name, table_key.second});
+  for (const auto& [table_oid, action] : std::map(schema.commit_actions)) {
+    CatalogKey key = session.catalog.make_oid_key(table_oid);
     const DescriptorPtr table =
         co_await session.catalog.find_entry(key, SessionCatalog::Source::kCache);
-    if (!table || table->oid != table_key.first) {
-      obsolete_actions.push_back(table_key);
+    if (!table) {
+      obsolete_actions.push_back(table_oid);
     } else if (action == ast::CreateTableStatement::CommitAction::kDrop) {
       co_await drop_with_dependents(session, std::move(key));
-      obsolete_actions.push_back(table_key);
+      obsolete_actions.push_back(table_oid);
     } else {
       co_await delete_all_rows(session, *table);
     }

@@ -21,10 +21,9 @@ Task<> truncate_tables(SessionContext& session, const ast::TruncateStatement& st
     if (statement.is_cascading) table = co_await exclude_table_readers(session, table);
     co_await replace_with_empty_table(session, table);
     if (!statement.restarts_identity) continue;
-    if (!table->owned_sequences.empty())
-      (co_await session.access.load_rights()).require_ownership(*table);
-    // A new id has no state yet, and a rollback returns to the old one.
     const std::vector<DescriptorPtr> sequences = co_await lock_owned_sequences(session, *table);
+    if (!sequences.empty()) (co_await session.access.load_rights()).require_ownership(*table);
+    // A new id has no state yet, and a rollback returns to the old one.
     for (const DescriptorPtr& locked_sequence : sequences) {
       const DescriptorPtr sequence = co_await exclude_table_readers(session, locked_sequence);
       co_await retire_sequence_state(session, *sequence);

@@ -47,13 +47,10 @@ Task<> replace_view(SessionContext& session, DescriptorPtr entry, RelationDescri
   RelationDescriptor changed = old_view;
   changed.columns.insert(changed.columns.end(), view.columns.begin() + std::ssize(old_view.columns),
                          view.columns.end());
-  changed.view_query = std::move(view.view_query);
-  changed.view_sources = std::move(view.view_sources);
+  changed.definition = std::move(view.definition);
   changed.references = std::move(view.references);
-  changed.has_unbound_names = false;
   changed.options = std::move(view.options);
   co_await session.catalog.replace_entry(old_view, std::move(changed));
-  co_await remove_dependencies(session, old_view);
 }
 
 }  // namespace
@@ -64,7 +61,8 @@ Task<> create_view(SessionContext& session, const ast::CreateViewStatement& stat
   for (const ast::TableName& name : statement.query->referenced_tables) {
     if (name.is_type) continue;
     if (!co_await session.catalog.find_relation(name, SessionCatalog::Source::kCatalog)) continue;
-    const DescriptorPtr source = co_await session.catalog.lock_relation(name);
+    const DescriptorPtr source =
+        co_await session.catalog.lock_relation(name, EntryLock::kReference);
     is_temporary |= source && source->persistence == RelationPersistence::kTemporary;
   }
   co_await session.catalog.lock_definition_types(statement.query->referenced_tables);
@@ -89,13 +87,12 @@ Task<> create_view(SessionContext& session, const ast::CreateViewStatement& stat
         {SqlState::kSuccessfulCompletion, R"(view "{}" will be a temporary view)", view.name});
   }
   DescriptorPtr old_view;
-  if (statement.is_replacing) old_view = co_await session.catalog.lock_entry(get_catalog_key(view));
+  if (statement.is_replacing) old_view = co_await session.catalog.lock_entry(get_name_key(view));
   if (old_view) {
     co_await replace_view(session, old_view, view);
   } else {
     co_await session.catalog.insert_entry(view);
   }
-  co_await add_dependencies(session, view);
 }
 
 }  // namespace tessera

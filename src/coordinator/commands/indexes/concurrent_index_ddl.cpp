@@ -28,15 +28,9 @@ uint32_t get_position(const RelationDescriptor& table, const IndexDescriptor& in
   return found - table.indexes.begin();
 }
 
-// Whether a foreign key records the index, or nothing else makes its referenced columns unique.
-bool has_dependent_key(const RelationDescriptor& table, uint32_t position) {
-  RelationDescriptor remainder = table;
-  remainder.indexes.erase(remainder.indexes.begin() + position);
+bool has_dependent_key(const RelationDescriptor& table, uint32_t index_oid) {
   return std::ranges::any_of(table.referencing_keys, [&](const ReferencingKey& referencing) {
-    if (referencing.key.index_oid == table.indexes[position].oid) return true;
-    const std::vector<uint32_t>& columns = referencing.key.referenced_columns;
-    return !std::ranges::is_permutation(columns, table.primary_key) &&
-           find_unique_index(remainder, columns) == nullptr;
+    return referencing.key.index_oid == index_oid;
   });
 }
 
@@ -100,7 +94,7 @@ class ConcurrentIndexChange {
         }
       }
       if (const DescriptorPtr current = co_await session_.catalog.find_entry(
-              get_catalog_key(*table_), SessionCatalog::Source::kCatalog)) {
+              get_oid_key(*table_), SessionCatalog::Source::kCatalog)) {
         table_ = current;
       }
     }
@@ -131,7 +125,7 @@ class ConcurrentIndexChange {
   }
 
   Task<> change_table(absl::FunctionRef<Task<>(RelationDescriptor&)> change) {
-    table_ = co_await change_table_online(session_, get_catalog_key(*table_), table_->oid, change);
+    table_ = co_await change_table_online(session_, table_, change);
   }
 
   Task<> append_index(const IndexDescriptor& index, RelationDescriptor& table) const {
@@ -187,8 +181,8 @@ class ConcurrentIndexChange {
                          RelationDescriptor& table) {
     const auto stored = table.indexes.begin() + get_position(table, index);
     // The table is not locked between the steps, or between the attempts of one.
-    if (stored->is_constraint || (stored->state == IndexState::kValid &&
-                                  has_dependent_key(table, get_position(table, index))))
+    if (stored->is_constraint ||
+        (stored->state == IndexState::kValid && has_dependent_key(table, stored->oid)))
       throw make_required_index_error(stored->name);
     if (stored->state != established_state) co_return;
     if (stored->is_delete_only()) {

@@ -71,7 +71,7 @@ Task<LockedIndex> lock_index(SessionContext& session, const ast::TableName& name
       throw SqlError(SqlState::kWrongObjectType, R"("{}" is not an index)", name.name);
     }
     const DescriptorPtr table = co_await session.catalog.lock_entry(
-        session.catalog.make_key({entry->schema, entry->index_table}));
+        session.catalog.make_oid_key(entry->get_indexed_table_oid()));
     const IndexDescriptor* index = table ? find_index(*table, entry->name) : nullptr;
     if (index != nullptr || (table && table->primary_key_name == entry->name)) {
       co_return LockedIndex{table, index};
@@ -84,16 +84,14 @@ Task<LockedIndex> lock_index(SessionContext& session, const ast::TableName& name
 Task<> drop_locked_index(SessionContext& session, LockedIndex locked, std::string name,
                          const ast::DropIndexStatement& statement) {
   if (locked.index == nullptr || locked.index->is_constraint) throw make_required_index_error(name);
-  if (!locked.table->dependents.empty()) {
-    co_await drop_index_dependents(session, locked.table, locked.index->oid, name,
-                                   statement.is_cascading);
-    const ast::TableName qualified_name{locked.table->schema, name};
-    locked = co_await lock_index(session, qualified_name);
-    // A failover of the catalog's shard can have released the table's lock.
-    if (locked.index == nullptr) {
-      throw SqlError(SqlState::kSerializationFailure,
-                     R"(could not serialize access: index "{}" was dropped concurrently)", name);
-    }
+  co_await drop_index_dependents(session, locked.table, locked.index->oid, name,
+                                 statement.is_cascading);
+  const ast::TableName qualified_name{locked.table->schema, name};
+  locked = co_await lock_index(session, qualified_name);
+  // A failover of the catalog's shard can have released the table's lock.
+  if (locked.index == nullptr) {
+    throw SqlError(SqlState::kSerializationFailure,
+                   R"(could not serialize access: index "{}" was dropped concurrently)", name);
   }
   if (statement.is_concurrent) {
     co_await remove_index_concurrently(session, locked.table, *locked.index);

@@ -32,7 +32,7 @@ class IndexUpgrade {
         entries, [&](const DescriptorPtr& entry) { return find_position(entry).has_value(); });
     is_finished_ = listed == entries.end();
     if (is_finished_) co_return;
-    const DescriptorPtr table = co_await session.catalog.lock_entry(get_catalog_key(**listed));
+    const DescriptorPtr table = co_await session.catalog.lock_entry(get_oid_key(**listed));
     // Another coordinator can have rebuilt it.
     const std::optional<uint32_t> position = find_position(table);
     if (!position) co_return;

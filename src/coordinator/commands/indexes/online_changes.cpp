@@ -14,8 +14,8 @@ constexpr Duration kResolutionInterval = 100ms;
 
 class OnlineChange {
  public:
-  OnlineChange(SessionContext& session, CatalogKey key, uint32_t oid)
-      : session_(session), key_(std::move(key)), oid_(oid) {}
+  OnlineChange(SessionContext& session, DescriptorPtr table)
+      : session_(session), table_(std::move(table)) {}
 
   // The first wait lets the statements that were planned for the old version finish, because one
   // that a shard rejects halfway cannot be planned again. Only the second is needed for safety.
@@ -29,11 +29,12 @@ class OnlineChange {
 
  private:
   Task<> lock_table() {
-    table_ = co_await session_.catalog.lock_entry(key_);
-    if (!table_ || table_->oid != oid_) {
+    DescriptorPtr current = co_await session_.catalog.lock_entry(get_oid_key(*table_));
+    if (!current) {
       throw SqlError(SqlState::kObjectNotInPrerequisiteState,
-                     R"(table "{}" was dropped or renamed during the statement)", key_.name);
+                     R"(table "{}" was dropped during the statement)", table_->name);
     }
+    table_ = std::move(current);
   }
 
   Task<> change_version(uint64_t new_version) {
@@ -74,8 +75,6 @@ class OnlineChange {
   }
 
   SessionContext& session_;
-  CatalogKey key_;
-  uint32_t oid_;
   DescriptorPtr table_;
 };
 
@@ -138,9 +137,9 @@ Task<> run_own_transaction(SessionContext& session, absl::FunctionRef<Task<>()> 
   }
 }
 
-Task<DescriptorPtr> change_table_online(SessionContext& session, CatalogKey key, uint32_t oid,
+Task<DescriptorPtr> change_table_online(SessionContext& session, DescriptorPtr table,
                                         absl::FunctionRef<Task<>(RelationDescriptor&)> change) {
-  OnlineChange steps(session, std::move(key), oid);
+  OnlineChange steps(session, std::move(table));
   co_return co_await steps.run_steps(change);
 }
 

@@ -14,7 +14,7 @@ using Source = SessionCatalog::Source;
 
 // Throws 42501 if `view` reads a system catalog on which ordinary roles have only SELECT.
 void reject_system_sources(const RelationDescriptor& view) {
-  const auto statements = parse_statements(expand_stored_text(view, view.view_query));
+  const auto statements = parse_statements(expand_stored_text(view, view.get_view().query));
   for (const ast::TableName& name : statements.at(0).referenced_tables) {
     if (name.is_type || name.schema.empty() || name.name == "pg_settings") continue;
     if (is_system_table(name))
@@ -173,8 +173,7 @@ class CommandAuthorizer {
         reject_system_sources(*view);
       for (const DescriptorPtr& source : relations) {
         if (source->kind != RelationKind::kEnum &&
-            std::ranges::count(view->view_sources, source->get_qualified_name(),
-                               &ViewSource::relation) > 0) {
+            std::ranges::count(view->get_view().sources, source->oid, &ViewSource::oid) > 0) {
           owner.require_privilege(*source, privileges);
         }
       }

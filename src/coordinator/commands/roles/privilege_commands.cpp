@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "catalog/object_dependencies.h"
 #include "coordinator/commands/ddl/drop.h"
 #include "coordinator/commands/ddl/extensions.h"
 #include "coordinator/commands/ddl/object_lookup.h"
@@ -18,9 +19,7 @@ namespace {
 constexpr SqlState kPrivilegeNotRevoked{encode_sqlstate("01006")};
 constexpr SqlState kPrivilegeNotGranted{encode_sqlstate("01007")};
 
-bool is_owned_sequence(const RelationDescriptor& entry) {
-  return entry.sequence && !entry.sequence->owner_table.empty();
-}
+bool is_owned_sequence(const RelationDescriptor& entry) { return get_owner_table_oid(entry) != 0; }
 
 // Returns 0 for ALL.
 Privileges parse_privileges(const ast::GrantStatement& statement) {
@@ -87,7 +86,7 @@ AclItem restrict_grant(SessionContext& session, const ast::GrantStatement& state
   Privileges requested =
       statement.privileges.empty() ? all_privileges : parse_privileges(statement);
   if ((requested & ~all_privileges) != 0) {
-    if (!entry.sequence)
+    if (entry.kind != RelationKind::kSequence)
       throw SqlError(kInvalidGrantOperation, "invalid privilege type USAGE for table");
     session.send_notice(
         NoticeSeverity::kWarning,
@@ -159,7 +158,7 @@ Task<std::vector<DescriptorPtr>> lock_dependent_entries(SessionContext& session,
       if (std::ranges::none_of(role_oids,
                                [&](uint32_t oid) { return depends_on_role(*entry, oid); }))
         continue;
-      if (DescriptorPtr locked = co_await session.catalog.lock_entry(get_catalog_key(*entry)))
+      if (DescriptorPtr locked = co_await session.catalog.lock_entry(get_oid_key(*entry)))
         locked_entries.push_back(std::move(locked));
     }
   }
@@ -268,7 +267,7 @@ Task<> reassign_owned_objects(SessionContext& session,
     }
     if (entry->kind != RelationKind::kSchema) continue;
     for (const uint32_t oid : oids)
-      co_await reassign_extensions(session, get_catalog_key(*entry), oid, owner_oid);
+      co_await reassign_extensions(session, get_oid_key(*entry), oid, owner_oid);
   }
 }
 

@@ -26,7 +26,8 @@ Task<std::set<TransactionId>> fetch_catalog_blockers(SessionContext& session) {
   std::set<TransactionId> blocker_ids;
   for (size_t index = 0; index < waiter_ids.size(); ++index) {
     for (const auto& lock : workers.response.locks()) {
-      if (lock.transaction_id() != waiter_ids[index] || lock.relation_id() != kCatalogRelationId)
+      if (lock.transaction_id() != waiter_ids[index] ||
+          std::ranges::count(kCatalogRelationIds, lock.relation_id()) == 0)
         continue;
       for (const TransactionId id : lock.blocking_transaction_ids()) {
         if (blocker_ids.insert(id).second) waiter_ids.push_back(id);

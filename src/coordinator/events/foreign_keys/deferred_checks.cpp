@@ -7,23 +7,10 @@
 
 namespace tessera {
 
-QualifiedName get_referencing_table(const ReferenceChange& change) {
+uint32_t get_referencing_table_oid(const ReferenceChange& change) {
   const RelationDescriptor& relation = *change.relation;
-  if (change.kind == ReferenceChange::Kind::kReferencingWrite)
-    return {relation.schema, relation.name};
-  return relation.referencing_keys[change.key_index].table;
-}
-
-void replace_key_table_name(RelationDescriptor& table, const QualifiedName& old_name,
-                            const QualifiedName& new_name) {
-  const auto replace_name = [&](QualifiedName& name) {
-    if (name == old_name) name = new_name;
-  };
-  for (ForeignKey& key : table.foreign_keys) replace_name(key.referenced_table);
-  for (auto& [owner, key] : table.referencing_keys) {
-    replace_name(owner);
-    replace_name(key.referenced_table);
-  }
+  if (change.kind == ReferenceChange::Kind::kReferencingWrite) return relation.oid;
+  return relation.referencing_keys[change.key_index].table_oid;
 }
 
 bool DeferredChecks::is_deferred(const ReferenceChange& change) const {
@@ -58,25 +45,6 @@ void DeferredChecks::add_check(ReferenceChange change) {
   checks_.push_back({.change = std::move(change), .total_byte_count = byte_count});
 }
 
-void DeferredChecks::follow_rename(const QualifiedName& old_name, const QualifiedName& new_name) {
-  // By the id and the version of the original.
-  std::map<std::pair<RelationId, uint64_t>, std::shared_ptr<RelationDescriptor>> copies;
-  for (size_t index = 0; index < checks_.size(); ++index) {
-    if (checks_[index].is_taken) continue;
-    auto& relation = checks_[index].change.relation;
-    auto& copy = copies[{relation->id, relation->version}];
-    if (!copy) {
-      copy = std::make_shared<RelationDescriptor>(*relation);
-      replace_key_table_name(*copy, old_name, new_name);
-      if (copy->get_qualified_name() == old_name) {
-        copy->schema = new_name.schema;
-        copy->name = new_name.name;
-      }
-    }
-    if (*copy != *relation) replaced_relations_.emplace_back(index, std::exchange(relation, copy));
-  }
-}
-
 std::vector<ReferenceChange> DeferredChecks::take_immediate_checks() {
   std::vector<ReferenceChange> merged;
   for (size_t index = 0; index < checks_.size(); ++index) {
@@ -102,10 +70,6 @@ std::vector<ReferenceChange> DeferredChecks::take_immediate_checks() {
 void DeferredChecks::restore_mark(const Mark& mark) {
   for (; taken_indexes_.size() > mark.taken_count; taken_indexes_.pop_back()) {
     checks_[taken_indexes_.back()].is_taken = false;
-  }
-  for (; replaced_relations_.size() > mark.replaced_count; replaced_relations_.pop_back()) {
-    auto& [index, relation] = replaced_relations_.back();
-    checks_[index].change.relation = std::move(relation);
   }
   checks_.resize(mark.check_count);
   modes_ = mark.modes;

@@ -9,11 +9,7 @@
 namespace tessera {
 
 // Returns the table that has the foreign key of `change`.
-QualifiedName get_referencing_table(const ReferenceChange& change);
-
-// Replaces the table name `old_name` in the keys from and to `table`.
-void replace_key_table_name(RelationDescriptor& table, const QualifiedName& old_name,
-                            const QualifiedName& new_name);
+uint32_t get_referencing_table_oid(const ReferenceChange& change);
 
 // The foreign key checks that one transaction has postponed, and its SET CONSTRAINTS.
 class DeferredChecks {
@@ -29,7 +25,6 @@ class DeferredChecks {
     size_t check_count = 0;
     size_t taken_count = 0;
     Modes modes;
-    size_t replaced_count = 0;
   };
 
   [[nodiscard]] bool is_deferred(const ReferenceChange& change) const;
@@ -44,14 +39,10 @@ class DeferredChecks {
 
   // Throws 53200 if the transaction's checks need too much memory.
   void add_check(ReferenceChange change);
-  // Makes the checks refer to the table `old_name` as `new_name`.
-  void follow_rename(const QualifiedName& old_name, const QualifiedName& new_name);
   // Returns the checks that are no longer deferred, merged by key and kind.
   std::vector<ReferenceChange> take_immediate_checks();
 
-  [[nodiscard]] Mark create_mark() const {
-    return {checks_.size(), taken_indexes_.size(), modes_, replaced_relations_.size()};
-  }
+  [[nodiscard]] Mark create_mark() const { return {checks_.size(), taken_indexes_.size(), modes_}; }
   void restore_mark(const Mark& mark);
 
  private:
@@ -66,8 +57,6 @@ class DeferredChecks {
   // A rollback to a savepoint makes the checks that have run since then pending again.
   std::vector<size_t> taken_indexes_;
   Modes modes_;
-  // The undo log of follow_rename: the index of a check, and its previous relation.
-  std::vector<std::pair<size_t, std::shared_ptr<const RelationDescriptor>>> replaced_relations_;
 };
 
 }  // namespace tessera

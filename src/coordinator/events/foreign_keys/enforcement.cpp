@@ -76,7 +76,7 @@ KeyStatements create_statements(SessionContext& session, const ReferenceChange& 
       types.push_back(change.relation->columns[index].type);
     }
   }
-  return {session, get_referencing_table(change), key, std::move(types)};
+  return {session, get_referencing_table_oid(change), key, std::move(types)};
 }
 
 Task<std::vector<Row>> decode_values(SessionContext& session, const ReferenceChange& change) {
@@ -157,7 +157,7 @@ ReferentialAction get_action(const ReferenceChange& change) {
 bool are_parallel_deletions(const ReferenceChange& left, const ReferenceChange& right) {
   return left.kind == Kind::kReferencedDelete && right.kind == left.kind &&
          left.relation->oid == right.relation->oid &&
-         get_referencing_table(left) == get_referencing_table(right) &&
+         get_referencing_table_oid(left) == get_referencing_table_oid(right) &&
          left.get_key().referenced_columns == right.get_key().referenced_columns &&
          left.values == right.values && left.spilled_values == right.spilled_values;
 }
@@ -397,12 +397,12 @@ Task<> ForeignKeyEnforcer::run_action(const ReferenceChange& change, Referential
     values = order_updates(std::move(values), change.get_key());
   }
   const bool deletes_rows = !is_update && action == ReferentialAction::kCascade;
-  co_await authorize_referential_action(session_, get_referencing_table(change),
+  co_await authorize_referential_action(session_, get_referencing_table_oid(change),
                                         deletes_rows ? kDeletePrivilege : kUpdatePrivilege);
   Task<> task = statements.run_action(values, is_update, session_.transaction.is_repeatable_read());
   // Only a default can call a function that depends on the role.
   if (action != ReferentialAction::kSetDefault) co_return co_await std::move(task);
-  co_await run_as_owner(session_, get_referencing_table(change), std::move(task));
+  co_await run_as_owner(session_, get_referencing_table_oid(change), std::move(task));
   // The default can be the value that has gone, and an update to the same value is not checked.
   co_await run_check(change, /*can_be_outdated=*/true);
 }

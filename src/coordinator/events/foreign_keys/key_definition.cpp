@@ -75,7 +75,7 @@ std::vector<uint32_t> resolve_referenced_columns(const RelationDescriptor& table
     throw SqlError(SqlState::kInvalidForeignKey,
                    "foreign key referenced-columns list must not contain duplicates");
   }
-  if (!is_unique_key(table, columns)) {
+  if (find_oldest_key_oid(table, columns) == 0) {
     reject_deferrable_key(table, columns);
     throw SqlError(SqlState::kInvalidForeignKey,
                    R"(there is no unique constraint matching given keys for referenced table "{}")",
@@ -133,11 +133,6 @@ bool has_constraint(const RelationDescriptor& table, std::string_view name) {
          std::ranges::count(table.check_constraints, name, &CheckConstraint::name) > 0;
 }
 
-bool is_unique_key(const RelationDescriptor& table, std::span<const uint32_t> columns) {
-  return std::ranges::is_permutation(table.primary_key, columns) ||
-         find_unique_index(table, columns) != nullptr;
-}
-
 void check_key_types(const ForeignKey& key, const RelationDescriptor& table,
                      const RelationDescriptor& referenced_table) {
   for (size_t index = 0; index < key.columns.size(); ++index) {
@@ -162,7 +157,7 @@ ForeignKey bind_foreign_key(const ast::ForeignKeyConstraint& syntax,
   }
   ForeignKey key{.name = choose_key_name(syntax, table),
                  .columns = resolve_columns(table, syntax.columns),
-                 .referenced_table = {referenced_table.schema, referenced_table.name},
+                 .referenced_table_oid = referenced_table.oid,
                  .on_update = static_cast<ReferentialAction>(syntax.on_update),
                  .on_delete = static_cast<ReferentialAction>(syntax.on_delete),
                  .is_match_full = syntax.is_match_full,

@@ -23,7 +23,5 @@ void check_key_types(const ForeignKey& key, const RelationDescriptor& table,
 // Returns the SQL suffix, possibly empty, with which a value of `type` is compared by the equality
 // of the referenced column's index.
 std::string format_key_cast(TypeId type, TypeId referenced_type);
-// Whether the primary key or a unique index of `table` has exactly `columns`, in any order.
-bool is_unique_key(const RelationDescriptor& table, std::span<const uint32_t> columns);
 
 }  // namespace tessera

@@ -66,12 +66,9 @@ Task<PreparedStatementPtr> compile_text(SessionContext& session, const std::stri
 
 }  // namespace
 
-KeyStatements::KeyStatements(SessionContext& session, QualifiedName table, const ForeignKey& key,
+KeyStatements::KeyStatements(SessionContext& session, uint32_t table_oid, const ForeignKey& key,
                              std::vector<DataType> value_types)
-    : session_(session),
-      table_name_(std::move(table)),
-      key_(key),
-      value_types_(std::move(value_types)) {
+    : session_(session), table_oid_(table_oid), key_(key), value_types_(std::move(value_types)) {
   for (DataType& type : value_types_) type = type.id;
 }
 
@@ -251,9 +248,9 @@ Task<> KeyStatements::load_tables(bool bypasses_cache) {
   SessionCatalog& catalog = session_.catalog;
   for (const Source source : {Source::kCache, Source::kCatalog}) {
     if (source == Source::kCache && bypasses_cache) continue;
-    table_ = co_await catalog.find_entry(catalog.make_key(table_name_), source);
+    table_ = co_await catalog.find_entry(catalog.make_oid_key(table_oid_), source);
     referenced_table_ =
-        co_await catalog.find_entry(catalog.make_key(key_.referenced_table), source);
+        co_await catalog.find_entry(catalog.make_oid_key(key_.referenced_table_oid), source);
     if (has_columns(table_, key_.columns) &&
         has_columns(referenced_table_, key_.referenced_columns))
       co_return;

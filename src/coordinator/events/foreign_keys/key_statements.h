@@ -18,7 +18,7 @@ struct SessionContext;
 class KeyStatements {
  public:
   // `key` belongs to `table`, and outlives this object. `value_types` are those of each value.
-  KeyStatements(SessionContext& session, QualifiedName table, const ForeignKey& key,
+  KeyStatements(SessionContext& session, uint32_t table_oid, const ForeignKey& key,
                 std::vector<DataType> value_types);
 
   // Locks the referenced row of each value FOR KEY SHARE, and returns the values that have none.
@@ -91,7 +91,7 @@ class KeyStatements {
                                        std::span<const uint32_t> columns, const Row& value) const;
 
   SessionContext& session_;
-  QualifiedName table_name_;
+  uint32_t table_oid_;
   const ForeignKey& key_;
   std::vector<DataType> value_types_;
   DescriptorPtr table_;

@@ -81,14 +81,14 @@ SystemValue get_constraint_definition(const CatalogCall& call) {
 SystemValue get_view_definition(const CatalogCall& call) {
   const RelationObject* view =
       find_object(call.catalog.get_objects().relations, call.get_object_oid(0, kRegclass));
-  if (view == nullptr || view->descriptor->view_query.empty()) return {};
+  if (view == nullptr || view->descriptor->get_view().query.empty()) return {};
   return format_view(call.catalog, *view);
 }
 
 SystemValue get_rule_definition(const CatalogCall& call) {
   const RelationObject* view =
       find_object(call.catalog.get_objects().relations, call.arguments[0].get_integer() - 1);
-  if (view == nullptr || view->descriptor->view_query.empty()) return {};
+  if (view == nullptr || view->descriptor->get_view().query.empty()) return {};
   return fmt::format("CREATE RULE \"_RETURN\" AS\n    ON SELECT TO {} DO INSTEAD {}",
                      format_with_schema(*view->schema, view->name),
                      format_view(call.catalog, *view));

@@ -4,6 +4,8 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include "catalog/object_dependencies.h"
+#include "coordinator/schema/catalog/session_catalog.h"
 
 namespace tessera {
 namespace {
@@ -43,7 +45,13 @@ CatalogSnapshot::CatalogSnapshot(std::vector<DescriptorPtr> entries)
   for (const DescriptorPtr& entry : entries_) {
     if (entry->kind == RelationKind::kSchema) add_schema({entry->oid, entry->name, entry.get()});
   }
-  for (const DescriptorPtr& entry : entries_) add_entry(entry);
+  absl::flat_hash_set<uint32_t> source_oids;
+  for (const DescriptorPtr& entry : entries_) {
+    add_entry(entry);
+    for (const ViewSource& source : entry->get_view().sources) source_oids.insert(source.oid);
+  }
+  for (const DescriptorPtr& entry : entries_)
+    queryable_entries_.push_back(source_oids.contains(entry->oid) ? make_queryable(entry) : entry);
   for (const auto& [oid, relation] : relations) {
     if (relation.kind != RelationObject::Kind::kTable) continue;
     for (const ForeignKey& key : relation.descriptor->foreign_keys) add_foreign_key(relation, key);
@@ -75,12 +83,14 @@ void CatalogSnapshot::add_entry(const DescriptorPtr& entry) {
     case RelationKind::kTable:
       return add_table(add_relation({entry->oid, entry->name, schema, Kind::kTable, entry.get()}));
     case RelationKind::kSequence:
-      add_relation({entry->oid, entry->name, schema, Kind::kSequence, entry.get()});
+      owned_sequences_.emplace(
+          get_owner_table_oid(*entry),
+          &add_relation({entry->oid, entry->name, schema, Kind::kSequence, entry.get()}));
       return;
     case RelationKind::kEnum:
       enum_entries_.push_back(entry);
-      add_type(entry->enum_type, schema, entry.get());
-      return add_type(get_array_type(entry->enum_type), schema, nullptr);
+      add_type(entry->get_defined_type(), schema, entry.get());
+      return add_type(get_array_type(entry->get_defined_type()), schema, nullptr);
     case RelationKind::kView:
       add_relation({entry->oid, entry->name, schema, Kind::kView, entry.get()});
       return;
@@ -117,26 +127,13 @@ void CatalogSnapshot::add_index(const RelationObject& table, const IndexDescript
 }
 
 void CatalogSnapshot::add_foreign_key(const RelationObject& table, const ForeignKey& key) {
-  const RelationObject* referenced_table =
-      find_relation(key.referenced_table.schema, key.referenced_table.name);
+  const RelationObject* referenced_table = find_object(relations, key.referenced_table_oid);
   if (referenced_table == nullptr) return;
-  const RelationDescriptor& referenced = *referenced_table->descriptor;
-  uint32_t index_oid = referenced.primary_key_oid;
-  if (std::ranges::count(referenced.indexes, key.index_oid, &IndexDescriptor::oid) > 0) {
-    index_oid = key.index_oid;
-  } else if (!std::ranges::is_permutation(referenced.primary_key, key.referenced_columns)) {
-    const auto index = std::ranges::find_if(referenced.indexes, [&](const IndexDescriptor& other) {
-      return other.is_unique && other.predicate.empty() &&
-             other.keys.size() == key.referenced_columns.size() &&
-             std::ranges::is_permutation(list_key_columns(other), key.referenced_columns);
-    });
-    index_oid = index == referenced.indexes.end() ? 0 : index->oid;
-  }
   constraints[key.oid] = {.oid = key.oid,
                           .name = key.name,
                           .kind = ConstraintObject::Kind::kForeignKey,
                           .table = &table,
-                          .index = find_object(relations, index_oid),
+                          .index = find_object(relations, key.index_oid),
                           .foreign_key = &key,
                           .referenced_table = referenced_table};
 }
@@ -156,13 +153,13 @@ const TypeObject* CatalogSnapshot::find_type(std::string_view schema, std::strin
 
 const RelationObject* CatalogSnapshot::find_identity_sequence(const RelationObject& table,
                                                               std::string_view column_name) const {
-  for (const std::string& name : table.descriptor->owned_sequences) {
-    const RelationObject* sequence = find_relation(table.schema->name, name);
-    if (sequence != nullptr && sequence->descriptor->sequence &&
-        sequence->descriptor->sequence->owner_column == column_name &&
-        is_identity_sequence(*table.descriptor, *sequence->descriptor)) {
-      return sequence;
-    }
+  const auto [first, end] = owned_sequences_.equal_range(table.oid);
+  for (auto owned = first; owned != end; ++owned) {
+    const RelationDescriptor& sequence = *owned->second->descriptor;
+    if (sequence.find_sequence()->owner_column_index ==
+            table.descriptor->find_column(column_name) &&
+        is_identity_sequence(*table.descriptor, sequence))
+      return owned->second;
   }
   return nullptr;
 }

@@ -135,6 +135,10 @@ class CatalogSnapshot {
   CatalogSnapshot& operator=(const CatalogSnapshot&) = delete;
 
   [[nodiscard]] const std::vector<DescriptorPtr>& get_entries() const { return entries_; }
+  // The same, with the sequences that views read converted by make_queryable.
+  [[nodiscard]] const std::vector<DescriptorPtr>& get_queryable_entries() const {
+    return queryable_entries_;
+  }
   [[nodiscard]] std::span<const DescriptorPtr> get_enum_entries() const { return enum_entries_; }
   [[nodiscard]] const SchemaObject* find_schema(std::string_view name) const;
   [[nodiscard]] const RelationObject* find_relation(std::string_view schema,
@@ -164,12 +168,15 @@ class CatalogSnapshot {
   void add_foreign_key(const RelationObject& table, const ForeignKey& key);
 
   std::vector<DescriptorPtr> entries_;
+  std::vector<DescriptorPtr> queryable_entries_;
   std::vector<DescriptorPtr> enum_entries_;
   std::deque<IndexDescriptor> primary_keys_;
   absl::flat_hash_map<std::string_view, const SchemaObject*> schemas_by_name_;
   absl::flat_hash_map<NameKey, const RelationObject*> relations_by_name_;
   absl::flat_hash_map<NameKey, const TypeObject*> types_by_name_;
   absl::flat_hash_set<uint32_t> default_oids_;
+  // By the OID of the owning table.
+  std::multimap<uint32_t, const RelationObject*> owned_sequences_;
 };
 
 // Returns an OID for part `number` of the object `owner_oid`, which has none of its own, and adds

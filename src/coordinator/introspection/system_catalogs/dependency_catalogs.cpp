@@ -67,7 +67,7 @@ class DependencyWriter {
 
   void add_named_objects(ObjectAddress dependent, const RelationDescriptor& owner,
                          std::string_view text) {
-    for (const RelationObject* relation : list_named_relations(catalog_, owner, text))
+    for (const RelationObject* relation : list_named_relations(catalog_, text))
       add_row(dependent, get_address(*relation), kNormal);
     for (const ObjectReference& reference : owner.references) {
       if (reference.enum_type != TypeId::kNone && mentions_object(text, reference.oid))
@@ -95,14 +95,11 @@ class DependencyWriter {
                 {kTypeCatalogOid, get_type_oid(column.type.id)}, kNormal);
       }
     }
-    for (const std::string& name : descriptor.owned_sequences) {
-      const RelationObject* owned = objects_.find_relation(relation.schema->name, name);
-      if (owned == nullptr) continue;
-      const std::optional<SequenceDefinition>& sequence = owned->descriptor->sequence;
-      if (!sequence || sequence->owner_table != descriptor.name) continue;
-      if (const std::optional<uint32_t> index = descriptor.find_column(sequence->owner_column)) {
-        add_columns(get_address(*owned), relation.oid, {*index},
-                    is_identity_sequence(descriptor, *owned->descriptor) ? kInternal : kAutomatic);
+    if (const SequenceDefinition* sequence = descriptor.find_sequence()) {
+      if (const RelationObject* table =
+              find_object(objects_.relations, sequence->owner_table_oid)) {
+        add_columns(get_address(relation), table->oid, {sequence->owner_column_index},
+                    is_identity_sequence(*table->descriptor, descriptor) ? kInternal : kAutomatic);
       }
     }
   }
@@ -110,11 +107,11 @@ class DependencyWriter {
   void add_view(const RelationObject& view) {
     const ObjectAddress rule{kRuleCatalogOid, view.get_rule_oid()};
     add_row(rule, get_address(view), kInternal);
-    add_named_objects(rule, *view.descriptor, view.descriptor->view_query);
+    add_named_objects(rule, *view.descriptor, view.descriptor->get_view().query);
     BindingContext context = catalog_.create_binding_context();
     context.tables = objects_.get_entries();
-    for (const ViewSource& source : view.descriptor->view_sources) {
-      const auto* table = objects_.find_relation(source.relation.schema, source.relation.name);
+    for (const ViewSource& source : view.descriptor->get_view().sources) {
+      const auto* table = find_object(objects_.relations, source.oid);
       if (table == nullptr) continue;
       add_columns(rule, table->oid, source.used_columns, kNormal);
       if (depends_on_primary_key(context, *view.descriptor, *table->descriptor)) {

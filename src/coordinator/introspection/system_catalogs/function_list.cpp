@@ -32,7 +32,7 @@ class FunctionList {
       add_function({0, function, true, false});
     }
     for (const SessionFunctionDefinition& function : get_session_functions()) {
-      if (function.takes_resolved_name) continue;
+      if (function.takes_sequence_oid) continue;
       add_function({0, function, false, function.is_strict, function.volatility});
     }
     for (const TypeInfo& type : get_all_types()) add_io_functions(type);

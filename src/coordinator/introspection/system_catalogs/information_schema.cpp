@@ -49,7 +49,7 @@ std::optional<std::vector<bool>> list_updatable_columns(const CatalogReader& cat
   if (relation.is_system()) return std::nullopt;
   if (relation.kind == Kind::kTable) return std::vector<bool>(relation.count_columns(), true);
   BindingContext context = catalog.create_binding_context();
-  const std::vector<DescriptorPtr> entries = list_queryable_entries(catalog);
+  const std::vector<DescriptorPtr>& entries = catalog.get_objects().get_queryable_entries();
   context.tables = entries;
   StatementState state(context);
   state.adds_presence_markers = true;
@@ -165,7 +165,7 @@ void set_column_generation(const CatalogReader& catalog, const RelationObject& t
   if (column.identity == ColumnIdentity::kNone) return;
   const RelationObject* owned = catalog.get_objects().find_identity_sequence(table, column.name);
   if (owned == nullptr) return;
-  const SequenceDefinition& sequence = *owned->descriptor->sequence;
+  const SequenceDefinition& sequence = *owned->descriptor->find_sequence();
   rows.set_fields({{"is_identity", "YES"},
                    {"identity_generation",
                     column.identity == ColumnIdentity::kAlways ? "ALWAYS" : "BY DEFAULT"},
@@ -200,9 +200,9 @@ void write_columns(const CatalogReader& catalog, SystemRows& rows) {
 
 void write_sequences(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, relation] : catalog.get_objects().relations) {
-    const auto& sequence = relation.descriptor->sequence;
-    if (!sequence || !is_accessible(catalog, relation, kAnyPrivilege)) continue;
-    const auto* table = catalog.find_relation(relation.schema->name, sequence->owner_table);
+    const auto* sequence = relation.descriptor->find_sequence();
+    if (sequence == nullptr || !is_accessible(catalog, relation, kAnyPrivilege)) continue;
+    const auto* table = find_object(catalog.get_objects().relations, sequence->owner_table_oid);
     if (table != nullptr && is_identity_sequence(*table->descriptor, *relation.descriptor))
       continue;
     add_named_row(catalog, *relation.schema, relation.name, rows);

@@ -287,20 +287,11 @@ std::string expand_definition(const CatalogReader& catalog, const RelationDescri
 }
 
 std::vector<const RelationObject*> list_named_relations(const CatalogReader& catalog,
-                                                        const RelationDescriptor& owner,
                                                         std::string_view text) {
   std::vector<const RelationObject*> relations;
   for (const Placeholder& placeholder : list_placeholders(text)) {
     if (placeholder.is_relation())
       relations.push_back(find_object(catalog.get_objects().relations, placeholder.id));
-  }
-  if (owner.has_unbound_names && owner.kind == RelationKind::kTable) {
-    const auto add_sequence = [&](const ast::Expression& node) {
-      if (const std::string* name = find_sequence_argument(node))
-        relations.push_back(find_named_relation(catalog, *name));
-      return std::string();
-    };
-    format_expression(parse_stored_expression(owner, text), {.replace_expression = add_sequence});
   }
   std::erase(relations, nullptr);
   return relations;

@@ -51,11 +51,6 @@ std::string expand_definition(const CatalogReader& catalog, const RelationDescri
                               std::string_view text);
 // Returns the relations that the constants in the stored `text` of `owner` name.
 std::vector<const RelationObject*> list_named_relations(const CatalogReader& catalog,
-                                                        const RelationDescriptor& owner,
                                                         std::string_view text);
-
-// Returns the entries for binding, but not running, the query of any view. A sequence that a view
-// uses becomes a view with its three columns.
-std::vector<DescriptorPtr> list_queryable_entries(const CatalogReader& catalog);
 
 }  // namespace tessera

@@ -333,7 +333,7 @@ bool can_bind_query(const BindingContext& context, const std::string& text) {
   StatementState state(context);
   state.adds_presence_markers = true;
   try {
-    bind_select(state, parse_view_query({.view_query = text}), nullptr);
+    bind_select(state, parse_query_text(text), nullptr);
     return true;
   } catch (const SqlError&) {
     return false;
@@ -350,7 +350,7 @@ std::string format_portable_query(const CatalogReader& catalog, const BindingCon
   state.view_recorder = &recorder;
   state.adds_presence_markers = true;
   try {
-    const ast::SelectStatement query = parse_view_query({.view_query = text});
+    const ast::SelectStatement query = parse_query_text(text);
     bind_select(state, query, nullptr);
     const auto format_text = [&] {
       return remove_unneeded_quotes(

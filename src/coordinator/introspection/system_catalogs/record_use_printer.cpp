@@ -9,7 +9,7 @@ namespace tessera {
 RecordUsePrinter::RecordUsePrinter(const BindingContext& context, const RelationDescriptor& view,
                                    const ast::SelectStatement& query, const FormatHooks& hooks)
     : hooks_(hooks) {
-  if (!has_changed_sources(context, view) && view.view_query.find(").*") == std::string::npos)
+  if (!has_changed_sources(context, view) && view.get_view().query.find(").*") == std::string::npos)
     return;
   try {
     uses_ = list_record_uses(context, view, query, /*uses_original_rows=*/false);

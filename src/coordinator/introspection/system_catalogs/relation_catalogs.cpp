@@ -128,7 +128,7 @@ void write_defaults(const CatalogReader& catalog, SystemRows& rows) {
 
 void write_sequences(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, relation] : catalog.get_objects().relations) {
-    if (const auto& sequence = relation.descriptor->sequence) {
+    if (const auto* sequence = relation.descriptor->find_sequence()) {
       rows.add_values({oid, get_type_oid(sequence->type), sequence->start_value,
                        sequence->increment, sequence->max_value, sequence->min_value,
                        sequence->cache_size, sequence->is_cyclic});
@@ -140,7 +140,7 @@ void write_rules(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, relation] : catalog.get_objects().relations) {
     if (relation.kind != Kind::kView || relation.is_system()) continue;
     rows.add_values({relation.get_rule_oid(), "_RETURN", oid, '1', 'O', true, "<>",
-                     relation.descriptor->view_query});
+                     relation.descriptor->get_view().query});
   }
 }
 

@@ -179,7 +179,9 @@ Task<std::shared_ptr<const TransactionCatalog>> SessionSystemCatalog::load_trans
   const std::vector<DescriptorPtr> role_lists =
       co_await store.list_snapshot_entries(kRoleListDatabaseOid);
   catalog->roles = std::make_shared<RoleDirectory>(
-      role_lists.empty() ? "" : role_lists.front()->encoded_roles, session_.loop.options.user);
+      role_lists.empty() ? ""
+                         : role_lists.front()->get_definition<RoleListDefinition>().encoded_roles,
+      session_.loop.options.user);
   const Value digest = co_await store.fetch_snapshot_digest(database_oid);
   catalog->objects = find_cached_snapshot(session_, digest);
   if (!catalog->objects) {

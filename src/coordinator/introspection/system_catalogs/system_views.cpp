@@ -65,9 +65,9 @@ void write_views(const CatalogReader& catalog, SystemRows& rows) {
 
 // Returns NULL if the sequence is unused or unreadable, or has been dropped since the snapshot.
 Task<Value> fetch_last_value(SessionContext& session, const RelationDescriptor& sequence) {
-  ast::TableName name = make_table_name(sequence.get_qualified_name());
   try {
-    const SequencePosition position = co_await read_sequence_position(session, std::move(name));
+    const SequencePosition position =
+        co_await read_sequence_position(session, {.oid = sequence.oid}, /*follows_name=*/false);
     if (position.is_called) co_return Value::from_integer(position.last_value);
   } catch (const SqlError& error) {
     if (error.sqlstate != SqlState::kUndefinedTable &&
@@ -82,7 +82,7 @@ Task<> write_sequences(SessionContext& session, SystemRows& rows) {
   const auto reader = co_await session.system_catalog.load_reader();
   const CatalogReader& catalog = *reader;
   for (const auto& [oid, relation] : catalog.get_objects().relations) {
-    const auto& sequence = relation.descriptor->sequence;
+    const auto* sequence = relation.descriptor->find_sequence();
     if (!sequence) continue;
     const Value last_value = co_await fetch_last_value(session, *relation.descriptor);
     rows.add_values({relation.schema->name, relation.name, catalog.get_owner_name(relation),

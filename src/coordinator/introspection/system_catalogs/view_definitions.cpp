@@ -2,7 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include "coordinator/commands/ddl/catalog_upgrade.h"
 #include "coordinator/introspection/system_catalogs/object_definitions.h"
 #include "coordinator/introspection/system_catalogs/portable_query.h"
 #include "coordinator/introspection/system_catalogs/record_use_printer.h"
@@ -37,8 +36,7 @@ class QueryPrinter {
   QueryPrinter(const CatalogReader& catalog, const RelationDescriptor& view)
       : catalog_(catalog),
         view_(view),
-        query_(
-            parse_view_query({.view_query = expand_definition(catalog, view, view.view_query)})) {
+        query_(parse_query_text(expand_definition(catalog, view, view.get_view().query))) {
     format_query(query_, {.replace_expression = [&](const ast::Expression& node) {
                    if (get_column_schema(node).empty()) plain_qualifiers_.insert(node.qualifier);
                    return std::string();
@@ -60,13 +58,19 @@ class QueryPrinter {
  private:
   [[nodiscard]] const ViewSource* find_source(std::string_view schema,
                                               const std::string& name) const {
-    const auto source = std::ranges::find(
-        view_.view_sources, QualifiedName{std::string(schema), name}, &ViewSource::local_name);
-    return source == view_.view_sources.end() ? nullptr : &*source;
+    const auto source =
+        std::ranges::find(view_.get_view().sources, QualifiedName{std::string(schema), name},
+                          &ViewSource::local_name);
+    return source == view_.get_view().sources.end() ? nullptr : &*source;
+  }
+
+  [[nodiscard]] QualifiedName get_current_name(const ViewSource& source) const {
+    const RelationObject* relation = find_object(catalog_.get_objects().relations, source.oid);
+    return relation != nullptr ? relation->descriptor->get_qualified_name() : source.local_name;
   }
 
   [[nodiscard]] bool contains_text(const std::string& text) const {
-    return view_.view_query.find(text) != std::string::npos;
+    return view_.get_view().query.find(text) != std::string::npos;
   }
 
   // Returns the aliases that give the columns of `source` the names that they have with
@@ -74,9 +78,8 @@ class QueryPrinter {
   // NATURAL JOIN.
   std::vector<std::string> compute_column_aliases(const ViewSource& source,
                                                   std::span<const std::string> stored_aliases) {
-    const RelationObject* relation =
-        catalog_.get_objects().find_relation(source.relation.schema, source.relation.name);
-    if (relation == nullptr || relation->descriptor->sequence)
+    const RelationObject* relation = find_object(catalog_.get_objects().relations, source.oid);
+    if (relation == nullptr || relation->descriptor->kind == RelationKind::kSequence)
       return {stored_aliases.begin(), stored_aliases.end()};
     const RelationDescriptor& table = *relation->descriptor;
     std::vector<std::string> aliases;
@@ -113,10 +116,11 @@ class QueryPrinter {
     const int alias_count = alias_count_;
     const bool has_column_aliases = !compute_column_aliases(source, {}).empty();
     alias_count_ = alias_count;
-    if (source.relation.name == name && !has_column_aliases) return "";
+    if (get_current_name(source).name == name && !has_column_aliases) return "";
     // Only tables without aliases can share a name.
-    return std::ranges::any_of(view_.view_sources, is_homonym) && !plain_qualifiers_.contains(name)
-               ? fmt::format("{}_{}", name, &source - view_.view_sources.data() + 1)
+    return std::ranges::any_of(view_.get_view().sources, is_homonym) &&
+                   !plain_qualifiers_.contains(name)
+               ? fmt::format("{}_{}", name, &source - view_.get_view().sources.data() + 1)
                : name;
   }
 
@@ -124,7 +128,7 @@ class QueryPrinter {
     auto& name = std::get<ast::TableName>(item.source);
     const ViewSource* source = find_source(name.schema, name.name);
     if (source == nullptr) return;
-    name = make_table_name(source->relation);
+    name = make_table_name(get_current_name(*source));
     if (item.alias.empty()) item.alias = choose_alias(*source);
     item.column_aliases = compute_column_aliases(*source, item.column_aliases);
   }
@@ -138,7 +142,7 @@ class QueryPrinter {
     const ViewSource* source = find_source(get_column_schema(node), node.qualifier);
     if (source == nullptr) return "";
     ast::Expression reference = node;
-    reference.arguments[0].text = source->relation.schema;
+    reference.arguments[0].text = get_current_name(*source).schema;
     // A reference with a schema cannot refer to an alias.
     if (const std::string alias = choose_alias(*source); !alias.empty()) {
       reference.arguments.clear();
@@ -180,7 +184,7 @@ std::set<QualifiedName> list_whole_row_tables(const ast::SelectStatement& query)
 // expanded.
 std::string hide_added_columns(const CatalogReader& catalog, const BindingContext& context,
                                const RelationDescriptor& view, const std::string& text) {
-  const ast::SelectStatement query = parse_view_query({.view_query = text});
+  const ast::SelectStatement query = parse_query_text(text);
   ViewRecorder recorder;
   StatementState state(context);
   state.view_recorder = &recorder;
@@ -200,9 +204,10 @@ std::string hide_added_columns(const CatalogReader& catalog, const BindingContex
     if (std::exchange(is_in_new_subquery, false)) return;
     const auto& table_name = std::get<ast::TableName>(item.source);
     const QualifiedName name{table_name.schema, table_name.name};
-    const auto source = std::ranges::find(view.view_sources, name, &ViewSource::relation);
     const RelationObject* relation = catalog.get_objects().find_relation(name.schema, name.name);
-    if (source == view.view_sources.end() || relation == nullptr) return;
+    if (relation == nullptr) return;
+    const auto source = std::ranges::find(view.get_view().sources, relation->oid, &ViewSource::oid);
+    if (source == view.get_view().sources.end()) return;
     const std::vector<ColumnDescriptor>& columns = relation->descriptor->columns;
     const std::deque<bool>& uses = recorder.sources[name].column_uses;
     std::vector<std::string> visible_names;
@@ -218,9 +223,8 @@ std::string hide_added_columns(const CatalogReader& catalog, const BindingContex
     if (!uses_added_column) return;
     if (item.alias.empty()) item.alias = name.name;
     item.column_aliases.resize(std::min(item.column_aliases.size(), visible_names.size()));
-    item.source = std::make_shared<const ast::SelectStatement>(parse_view_query(
-        {.view_query = fmt::format("SELECT {} FROM {}", fmt::join(visible_names, ", "),
-                                   format_qualified_name(name))}));
+    item.source = std::make_shared<const ast::SelectStatement>(parse_query_text(fmt::format(
+        "SELECT {} FROM {}", fmt::join(visible_names, ", "), format_qualified_name(name))));
     is_in_new_subquery = true;
   };
   return remove_unneeded_quotes(format_query(query, {.change_table = add_subquery}));
@@ -258,7 +262,7 @@ std::optional<std::string> add_output_aliases(const BindingContext& context,
                                               const RelationDescriptor& view,
                                               const std::string& text) {
   using enum ast::ExpressionKind;
-  ast::SelectStatement query = parse_view_query({.view_query = text});
+  ast::SelectStatement query = parse_query_text(text);
   const auto* table =
       query.from.size() == 1 ? std::get_if<ast::TableName>(&query.from[0].source) : nullptr;
   if (table == nullptr || !query.group_by.empty() || !query.distinct_on.empty() ||
@@ -295,13 +299,8 @@ std::optional<std::string> add_output_aliases(const BindingContext& context,
 
 std::string format_view(const CatalogReader& catalog, const RelationObject& view) {
   BindingContext context = catalog.create_binding_context();
-  const std::vector<DescriptorPtr> entries = list_queryable_entries(catalog);
-  context.tables = entries;
-  // The literals of an unbound view would depend on the search path.
-  const RelationDescriptor descriptor =
-      view.descriptor->has_unbound_names
-          ? upgrade_entry(context, catalog.get_objects().get_entries(), *view.descriptor)
-          : *view.descriptor;
+  context.tables = catalog.get_objects().get_queryable_entries();
+  const RelationDescriptor& descriptor = *view.descriptor;
   const std::string text = hide_added_columns(
       catalog, context, descriptor, QueryPrinter(catalog, descriptor).print_query(context));
   // The definition must name the columns, which CREATE VIEW or ALTER VIEW can have renamed.
@@ -315,23 +314,6 @@ std::string format_view(const CatalogReader& catalog, const RelationObject& view
     names.push_back(quote_identifier(column.name));
   return fmt::format(" SELECT * FROM ({}) {}({});", query, quote_identifier(view.name),
                      fmt::join(names, ", "));
-}
-
-std::vector<DescriptorPtr> list_queryable_entries(const CatalogReader& catalog) {
-  std::vector<DescriptorPtr> entries = catalog.get_objects().get_entries();
-  const auto is_view = [&](const QualifiedName& name) {
-    const RelationObject* relation = catalog.get_objects().find_relation(name.schema, name.name);
-    return relation != nullptr && relation->descriptor->kind == RelationKind::kView;
-  };
-  for (DescriptorPtr& entry : entries) {
-    if (!entry->sequence || std::ranges::none_of(entry->dependents, is_view)) continue;
-    const auto view = std::make_shared<RelationDescriptor>(*entry);
-    view->columns = list_attributes(catalog, catalog.get_objects().relations.at(entry->oid));
-    view->kind = RelationKind::kView;
-    view->view_query = "SELECT NULL::int8, NULL::int8, NULL::bool";
-    entry = view;
-  }
-  return entries;
 }
 
 }  // namespace tessera

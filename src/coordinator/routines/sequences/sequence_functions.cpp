@@ -39,47 +39,27 @@ void check_writable(const SessionContext& session, const RelationDescriptor& seq
     session.transaction.check_writable(function);
 }
 
-Task<Sequence> resolve_sequence(SessionContext& session, const ast::TableName& name,
-                                Source source) {
-  DescriptorPtr relation = co_await session.catalog.find_relation(name, source);
-  if (relation && !relation->sequence)
-    relation = co_await session.catalog.find_relation(name, Source::kCatalog);
-  if (!relation) {
-    co_await session.catalog.check_schema(name);
-    throw make_undefined_table_error(name);
+Task<Sequence> load_sequence(SessionContext& session, uint32_t oid, Source source) {
+  const DescriptorPtr relation = co_await session.catalog.find_object(oid, source);
+  if (!relation)
+    throw SqlError(SqlState::kUndefinedTable, "relation with OID {} does not exist", oid);
+  if (relation->kind != RelationKind::kSequence)
+    throw SqlError(SqlState::kWrongObjectType, R"("{}" is not a sequence)", relation->name);
+  if (relation->persistence == RelationPersistence::kTemporary &&
+      relation->schema != session.catalog.get_temporary_schema().name) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "cannot access temporary tables of other sessions");
   }
-  const auto& definition = relation->sequence;
-  if (!definition)
-    throw SqlError(SqlState::kWrongObjectType, R"("{}" is not a sequence)", name.name);
-  co_return Sequence{relation, &*definition};
-}
-
-// Reads the whole catalog. Returns null if the entry has been dropped.
-Task<DescriptorPtr> find_entry_by_oid(SessionCatalog& catalog, uint32_t oid) {
-  const std::vector<DescriptorPtr> entries = co_await catalog.list_entries();
-  const auto entry = std::ranges::find(entries, oid, &RelationDescriptor::oid);
-  co_return entry != entries.end() ? *entry : nullptr;
-}
-
-// Like lock_resolved_relations, but throws kStalePlan if `relation` has been renamed. The plan has
-// the old name, whereas a default or a view follows its sequence.
-Task<bool> lock_sequence(SessionContext& session, DescriptorPtr relation,
-                         SessionCatalog::Stamp stamp) {
-  SessionCatalog& catalog = session.catalog;
-  if (co_await catalog.lock_resolved_relations({&relation, 1}, stamp)) co_return true;
-  const DescriptorPtr current =
-      co_await catalog.find_entry(get_catalog_key(*relation), Source::kCache);
-  if (current && current->oid == relation->oid) co_return false;
-  if (!co_await find_entry_by_oid(catalog, relation->oid)) co_return false;
-  throw SqlError(SqlState::kStalePlan, R"(sequence "{}" has been renamed)", relation->name);
+  co_return Sequence{relation, relation->find_sequence()};
 }
 
 // Also takes ACCESS SHARE, and returns the definition under that lock.
-Task<Sequence> open_sequence(SessionContext& session, const ast::TableName& name) {
+Task<Sequence> open_sequence(SessionContext& session, uint32_t oid, Source source) {
   while (true) {
     const SessionCatalog::Stamp stamp = session.catalog.get_stamp();
-    Sequence sequence = co_await resolve_sequence(session, name, Source::kCatalog);
-    if (co_await lock_sequence(session, sequence.relation, stamp)) co_return sequence;
+    Sequence sequence = co_await load_sequence(session, oid, source);
+    if (co_await session.catalog.lock_resolved_relations({&sequence.relation, 1}, stamp))
+      co_return sequence;
   }
 }
 
@@ -154,16 +134,24 @@ SequencePosition compute_position(const Sequence& sequence, const Row& state) {
 }
 
 // Returns the position for a dump, which must not precede a value that its rows have. A later
-// setval, ALTER SEQUENCE or DROP SEQUENCE is therefore ignored. Returns nothing unless `name` is a
-// sequence at the transaction's snapshot.
+// setval, ALTER SEQUENCE or DROP SEQUENCE is therefore ignored. Returns nothing unless `argument`
+// is a sequence at the transaction's snapshot.
 Task<std::optional<SequencePosition>> read_dumped_position(SessionContext& session,
-                                                           const ast::TableName& name) {
+                                                           SequenceArgument argument,
+                                                           bool follows_name) {
   const auto catalog = co_await session.system_catalog.load_relation_reader();
-  const RelationObject* object = catalog->find_relation(name.schema, name.name);
+  const RelationObject* object = find_object(catalog->get_objects().relations, argument.oid);
+  if (argument.name) {
+    const ast::TableName name = co_await parse_authorized_name(session, *argument.name);
+    object = catalog->find_relation(name.schema, name.name);
+  } else if (follows_name) {
+    if (const DescriptorPtr named = co_await session.catalog.find_object(argument.oid))
+      object = catalog->find_relation(named->schema, named->name);
+  }
   if (object == nullptr || object->kind != RelationObject::Kind::kSequence) co_return std::nullopt;
   const Sequence sequence{std::make_shared<RelationDescriptor>(*object->descriptor),
                           &get_sequence(*object->descriptor)};
-  const DescriptorPtr current = co_await session.catalog.find_relation(name, Source::kCatalog);
+  const DescriptorPtr current = co_await session.catalog.find_object(object->oid, Source::kCatalog);
   const bool is_current = current && current->id == sequence.relation->id;
   co_await session.access.require_privilege(is_current ? current : sequence.relation,
                                             kReadPrivileges);
@@ -205,12 +193,11 @@ Task<bool> reserve_values(SessionContext& session, const Sequence& sequence, Seq
   co_return true;
 }
 
-// Discards the range after a setval. Has no effect if `name` now means another sequence.
-Task<> verify_range(SessionContext& session, const ast::TableName& name, RelationId id,
-                    SequenceRange& range) {
+// Discards the range after a setval. Has no effect if the sequence `oid` now has another id.
+Task<> verify_range(SessionContext& session, uint32_t oid, RelationId id, SequenceRange& range) {
   const uint64_t generation = session.loop.descriptor_cache.get_generation();
   const TimePoint start_time = session.get_time();
-  if ((co_await resolve_sequence(session, name, Source::kCatalog)).relation->id != id) co_return;
+  if ((co_await load_sequence(session, oid, Source::kCatalog)).relation->id != id) co_return;
   if (range.next_index < range.end_index) {
     const Row state =
         co_await run_state_plan(session, session.loop.catalog_plans.select_sequence_state, id, {});
@@ -241,10 +228,24 @@ int64_t take_value(SessionSequenceValues& values) {
 
 }  // namespace
 
-std::optional<int64_t> try_advance_sequence(SessionContext& session, std::string_view text,
-                                            SequenceChecks checks) {
+Task<uint32_t> resolve_sequence_oid(SessionContext& session, SequenceArgument argument) {
+  if (!argument.name) co_return argument.oid;
+  const ast::TableName name = co_await parse_authorized_name(session, *argument.name);
+  DescriptorPtr relation = co_await session.catalog.find_relation(name);
+  if (relation && relation->kind != RelationKind::kSequence)
+    relation = co_await session.catalog.find_relation(name, Source::kCatalog);
+  if (relation) co_return relation->oid;
+  co_await session.catalog.check_schema(name);
+  throw make_undefined_table_error(name);
+}
+
+std::optional<int64_t> try_advance_sequence(SessionContext& session, SequenceArgument argument) {
   const SessionSequenceValues::ResolvedName& resolved = session.sequence_values.resolved_name;
-  if (!resolved.range || resolved.text != text || checks > resolved.passed_checks ||
+  if (!resolved.range) return std::nullopt;
+  const bool is_same_sequence = argument.name
+                                    ? !resolved.text.empty() && resolved.text == *argument.name
+                                    : resolved.sequence->oid == argument.oid;
+  if (!is_same_sequence || (argument.needs_privilege && !resolved.has_privilege) ||
       resolved.catalog_stamp != session.catalog.get_stamp() ||
       resolved.range->next_index == resolved.range->end_index ||
       resolved.range->verification_time < session.get_time() - kVerificationInterval ||
@@ -255,22 +256,17 @@ std::optional<int64_t> try_advance_sequence(SessionContext& session, std::string
   return take_value(session.sequence_values);
 }
 
-Task<int64_t> advance_sequence(SessionContext& session, std::string_view text,
-                               SequenceChecks checks) {
-  const ast::TableName name = parse_table_name(text);
+Task<int64_t> advance_sequence(SessionContext& session, SequenceArgument argument) {
   const auto stamp = session.catalog.get_stamp();
+  const uint32_t oid = co_await resolve_sequence_oid(session, argument);
+  Sequence sequence = co_await open_sequence(session, oid, Source::kCache);
+  check_writable(session, *sequence.relation, "nextval()");
   // Later invalidations are concurrent with this call, so it need not observe them.
   const uint64_t generation = session.loop.descriptor_cache.get_generation();
   const TimePoint oldest_verification_time = std::max(
       session.get_time() - kVerificationInterval, session.access_share_locks.get_min_read_time());
-  if (checks == SequenceChecks::kSequenceAndSchema && !name.schema.empty())
-    co_await session.access.require_schema_privilege(name.schema, kUsagePrivilege);
-  while (true) {
-    const Sequence sequence = co_await resolve_sequence(session, name, Source::kCache);
-    check_writable(session, *sequence.relation, "nextval()");
-    if (!co_await lock_sequence(session, sequence.relation, stamp))
-      co_return co_await advance_sequence(session, text, checks);
-    if (checks != SequenceChecks::kNone)
+  for (;; sequence = co_await load_sequence(session, oid, Source::kCache)) {
+    if (argument.needs_privilege)
       co_await session.access.require_privilege(sequence.relation,
                                                 kUsagePrivilege | kUpdatePrivilege);
     const RelationId id = sequence.relation->id;
@@ -288,7 +284,7 @@ Task<int64_t> advance_sequence(SessionContext& session, std::string_view text,
         range->released.notify_all();
       };
       if (!is_verified) {
-        co_await verify_range(session, name, id, *range);
+        co_await verify_range(session, oid, id, *range);
         continue;
       }
       if (!co_await reserve_values(session, sequence, *range)) {
@@ -297,21 +293,22 @@ Task<int64_t> advance_sequence(SessionContext& session, std::string_view text,
       }
     }
     SessionSequenceValues& values = session.sequence_values;
-    values.resolved_name = {std::string(text), stamp, sequence.relation, range, checks};
-    const int64_t value = take_value(values);
-    values.last_name = sequence.relation->get_qualified_name();
-    co_return value;
+    values.resolved_name = {std::string(argument.name.value_or("")), stamp, sequence.relation,
+                            range, argument.needs_privilege};
+    co_return take_value(values);
   }
 }
 
-Task<int64_t> get_current_sequence_value(SessionContext& session, ast::TableName name) {
-  const Sequence sequence = co_await resolve_sequence(session, name, Source::kCache);
+Task<int64_t> get_current_sequence_value(SessionContext& session, SequenceArgument argument) {
+  const uint32_t oid = co_await resolve_sequence_oid(session, argument);
+  const Sequence sequence = co_await load_sequence(session, oid, Source::kCache);
   co_await session.access.require_privilege(sequence.relation, kReadPrivileges);
   const auto& values = session.sequence_values.current_values;
   const auto value = values.find(sequence.relation->oid);
   if (value == values.end()) {
     throw SqlError(SqlState::kObjectNotInPrerequisiteState,
-                   R"(currval of sequence "{}" is not yet defined in this session)", name.name);
+                   R"(currval of sequence "{}" is not yet defined in this session)",
+                   sequence.relation->name);
   }
   co_return value->second;
 }
@@ -319,13 +316,7 @@ Task<int64_t> get_current_sequence_value(SessionContext& session, ast::TableName
 Task<int64_t> get_last_sequence_value(SessionContext& session) {
   const SessionSequenceValues& values = session.sequence_values;
   if (values.last_oid != 0) {
-    const ast::TableName name = make_table_name(values.last_name);
-    DescriptorPtr relation = co_await session.catalog.find_relation(name);
-    if (!relation || relation->oid != values.last_oid) {
-      // It has been renamed or dropped.
-      relation = co_await find_entry_by_oid(session.catalog, values.last_oid);
-    }
-    if (relation) {
+    if (const DescriptorPtr relation = co_await session.catalog.find_object(values.last_oid)) {
       co_await session.access.require_privilege(relation, kReadPrivileges);
       co_return values.current_values.at(values.last_oid);
     }
@@ -334,17 +325,20 @@ Task<int64_t> get_last_sequence_value(SessionContext& session) {
                  "lastval is not yet defined in this session");
 }
 
-Task<SequencePosition> read_sequence_position(SessionContext& session, ast::TableName name) {
+Task<SequencePosition> read_sequence_position(SessionContext& session, SequenceArgument argument,
+                                              bool follows_name) {
   if (session.system_catalog.is_dump_transaction()) {
-    if (const auto position = co_await read_dumped_position(session, name)) co_return *position;
+    if (const auto position = co_await read_dumped_position(session, argument, follows_name))
+      co_return *position;
   }
   const TimePoint lookup_time = session.get_time();
-  const Sequence sequence = co_await resolve_sequence(session, name, Source::kCatalog);
+  const uint32_t oid = co_await resolve_sequence_oid(session, argument);
+  const Sequence sequence = co_await load_sequence(session, oid, Source::kCatalog);
   co_await session.access.require_privilege(sequence.relation, kReadPrivileges);
   const Row state = co_await run_state_plan(
       session, session.loop.catalog_plans.select_sequence_state, sequence.relation->id, {});
   if (is_lookup_expired(session, lookup_time))
-    co_return co_await read_sequence_position(session, std::move(name));
+    co_return co_await read_sequence_position(session, argument, follows_name);
   co_return compute_position(sequence, state);
 }
 
@@ -379,26 +373,27 @@ Task<> free_sequence_state(SessionContext& session, const RelationDescriptor& re
                                         std::move(parameters), IsolationLevel::kReadCommitted);
 }
 
-Task<> set_sequence_value(SessionContext& session, ast::TableName name, int64_t value,
+Task<> set_sequence_value(SessionContext& session, SequenceArgument argument, int64_t value,
                           bool is_called) {
   const TimePoint lookup_time = session.get_time();
-  const Sequence sequence = co_await open_sequence(session, name);
+  argument = {.oid = co_await resolve_sequence_oid(session, argument)};
+  const Sequence sequence = co_await open_sequence(session, argument.oid, Source::kCatalog);
   co_await session.access.require_privilege(sequence.relation, kUpdatePrivilege);
   check_writable(session, *sequence.relation, "setval()");
   const SequenceDefinition& definition = *sequence.definition;
   if (value < definition.min_value || value > definition.max_value) {
     throw SqlError(SqlState::kNumericValueOutOfRange,
                    R"(setval: value {} is out of bounds for sequence "{}" ({}..{}))", value,
-                   name.name, definition.min_value, definition.max_value);
+                   sequence.relation->name, definition.min_value, definition.max_value);
   }
   LoopContext& loop = session.loop;
   co_await session.transaction.get_distributed_transaction().verify_advisory_locks();
   if (!co_await store_sequence_position(session, sequence.relation->id, {value, is_called}) ||
       is_lookup_expired(session, lookup_time)) {
-    co_return co_await set_sequence_value(session, std::move(name), value, is_called);
+    co_return co_await set_sequence_value(session, argument, value, is_called);
   }
   if (is_called) session.sequence_values.current_values[sequence.relation->oid] = value;
-  std::vector<CatalogKey> keys{get_catalog_key(*sequence.relation)};
+  std::vector<CatalogKey> keys{get_oid_key(*sequence.relation)};
   loop.descriptor_cache.invalidate_key(keys.front());
   co_await broadcast_invalidation(loop.rpc_node, loop.cluster_view, std::move(keys));
 }

@@ -6,15 +6,16 @@
 // commit before a value is returned, so neither a rollback nor a crash can repeat a value.
 namespace tessera {
 
-// `text` is the sequence's name.
-Task<int64_t> advance_sequence(SessionContext& session, std::string_view text,
-                               SequenceChecks checks);
-// The same if `text` repeats the last call and a reserved value is left. Otherwise returns nothing.
-std::optional<int64_t> try_advance_sequence(SessionContext& session, std::string_view text,
-                                            SequenceChecks checks);
-Task<int64_t> get_current_sequence_value(SessionContext& session, ast::TableName name);
+// Returns the OID of the relation. Throws 42P01, or 42501 for the schema of a qualified name.
+Task<uint32_t> resolve_sequence_oid(SessionContext& session, SequenceArgument argument);
+
+Task<int64_t> advance_sequence(SessionContext& session, SequenceArgument argument);
+// The same if `argument` repeats the last call and a reserved value is left. Otherwise returns
+// nothing.
+std::optional<int64_t> try_advance_sequence(SessionContext& session, SequenceArgument argument);
+Task<int64_t> get_current_sequence_value(SessionContext& session, SequenceArgument argument);
 Task<int64_t> get_last_sequence_value(SessionContext& session);
-Task<> set_sequence_value(SessionContext& session, ast::TableName name, int64_t value,
+Task<> set_sequence_value(SessionContext& session, SequenceArgument argument, int64_t value,
                           bool is_called);
 
 struct SequencePosition {
@@ -23,7 +24,10 @@ struct SequencePosition {
   bool is_called = false;
 };
 
-Task<SequencePosition> read_sequence_position(SessionContext& session, ast::TableName name);
+// With `follows_name`, a dump reads the sequence that had the argument's current name at the
+// dump's snapshot.
+Task<SequencePosition> read_sequence_position(SessionContext& session, SequenceArgument argument,
+                                              bool follows_name);
 // Returns false if the state has been retired.
 Task<bool> store_sequence_position(SessionContext& session, RelationId id,
                                    SequencePosition position);

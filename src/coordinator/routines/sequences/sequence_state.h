@@ -10,8 +10,14 @@
 
 namespace tessera {
 
-// The objects on which nextval needs a privilege. Each value includes the previous one.
-enum class SequenceChecks : uint8_t { kNone, kSequence, kSequenceAndSchema };
+// The first argument of a sequence function.
+struct SequenceArgument {
+  // The name as text. If it is absent, `oid` is the sequence, whose schema needs no privilege.
+  std::optional<std::string_view> name;
+  uint32_t oid = 0;
+  // False for the default of an identity column.
+  bool needs_privilege = true;
+};
 
 // The values of one sequence that an event loop has reserved for its sessions. An index counts
 // increments from `base`.
@@ -43,7 +49,6 @@ struct SessionSequenceValues {
   std::map<uint32_t, int64_t> current_values;
   // The sequence of the last nextval.
   uint32_t last_oid = 0;
-  QualifiedName last_name;
   uint64_t nextval_count = 0;
   // The next commit calls start_retired_state_removal.
   bool has_retired_state = false;
@@ -54,11 +59,12 @@ struct SessionSequenceValues {
 
   // What the argument of the last nextval has resolved to, and the catalog's state then.
   struct ResolvedName {
+    // Empty for a call with an OID.
     std::string text;
     std::array<uint64_t, 3> catalog_stamp{};
     std::shared_ptr<const RelationDescriptor> sequence;
     std::shared_ptr<SequenceRange> range;
-    SequenceChecks passed_checks = SequenceChecks::kNone;
+    bool has_privilege = false;
   };
   ResolvedName resolved_name;
 };

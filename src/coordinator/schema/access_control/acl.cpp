@@ -9,6 +9,7 @@
 #include "coordinator/schema/access_control/role_directory.h"
 #include "types/array.h"
 
+#include "coordinator/schema/catalog/catalog_setup.h"
 #include "coordinator/schema/catalog/installed_extension.h"
 
 namespace tessera {

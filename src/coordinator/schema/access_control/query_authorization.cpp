@@ -10,10 +10,9 @@ Task<DescriptorPtr> find_cached_entry(SessionContext& session, const QualifiedNa
 // A plan outlives changes of privileges, so those in its own descriptors can be outdated.
 Task<DescriptorPtr> load_current_entry(SessionContext& session, const RelationDescriptor& planned) {
   if (planned.version == 0) co_return get_system_table(planned).descriptor;
-  DescriptorPtr entry = co_await find_cached_entry(session, planned.get_qualified_name());
-  if (entry && entry->oid == planned.oid) co_return entry;
-  throw SqlError(SqlState::kStalePlan, R"(relation "{}" has been dropped or renamed)",
-                 planned.name);
+  DescriptorPtr entry = co_await session.catalog.find_object(planned.oid);
+  if (entry) co_return entry;
+  throw SqlError(SqlState::kStalePlan, R"(relation "{}" has been dropped)", planned.name);
 }
 
 Privileges get_required_privileges(const RelationUse& use) {
@@ -78,6 +77,13 @@ Task<> authorize_qualified_names(SessionContext& session, const ast::Statement& 
   }
 }
 
+Task<ast::TableName> parse_authorized_name(SessionContext& session, std::string_view text) {
+  ast::TableName name = parse_table_name(text);
+  if (!name.schema.empty())
+    co_await session.access.require_schema_privilege(name.schema, kUsagePrivilege);
+  co_return name;
+}
+
 Task<> authorize_statement(SessionContext& session,
                            std::shared_ptr<const CompiledStatement> compiled) {
   CompiledStatement::Authorization result{session.settings.get_current_role().oid};
@@ -88,9 +94,9 @@ Task<> authorize_statement(SessionContext& session,
   compiled->authorization = result;
 }
 
-Task<> authorize_referential_action(SessionContext& session, QualifiedName table_name,
+Task<> authorize_referential_action(SessionContext& session, uint32_t table_oid,
                                     Privileges privilege) {
-  const DescriptorPtr table = co_await find_cached_entry(session, table_name);
+  const DescriptorPtr table = co_await session.catalog.find_object(table_oid);
   // The action itself reports a missing table.
   if (!table || get_owner_oid(*table) == kBootstrapRoleOid) co_return;
   const RoleRights rights = co_await session.access.load_rights(get_owner_oid(*table));

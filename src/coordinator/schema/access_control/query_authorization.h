@@ -33,7 +33,7 @@ Task<bool> authorize_relation_uses(SessionContext& session, std::span<const Rela
 
 // A referential action needs the owner of its table to have SELECT, `privilege`, and USAGE on the
 // schema.
-Task<> authorize_referential_action(SessionContext& session, QualifiedName table_name,
+Task<> authorize_referential_action(SessionContext& session, uint32_t table_oid,
                                     Privileges privilege);
 
 // Removes the values of rows that the role may not read from an error of `compiled`.
@@ -44,5 +44,8 @@ Task<> run_hiding_row_values(SessionContext& session, Task<> task);
 
 // Whether the boolean option `name` is on.
 bool has_view_option(const RelationDescriptor& view, const std::string& name);
+
+// Like parse_table_name, but throws 42501 if the name has a schema that the role cannot use.
+Task<ast::TableName> parse_authorized_name(SessionContext& session, std::string_view text);
 
 }  // namespace tessera

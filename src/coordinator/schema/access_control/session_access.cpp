@@ -18,8 +18,9 @@ CatalogKey make_roles_key() { return {kRoleListDatabaseOid, "pg_catalog", "roles
 std::shared_ptr<const RoleDirectory> SessionAccess::decode_roles(const DescriptorPtr& entry) {
   RoleCache& cache = session_.loop.role_cache;
   if (!cache.roles || cache.entry != entry) {
-    cache.roles = std::make_shared<RoleDirectory>(entry ? entry->encoded_roles : "",
-                                                  session_.loop.options.user);
+    cache.roles = std::make_shared<RoleDirectory>(
+        entry ? entry->get_definition<RoleListDefinition>().encoded_roles : "",
+        session_.loop.options.user);
     cache.entry = entry;
   }
   return cache.roles;
@@ -172,7 +173,7 @@ Task<> SessionAccess::store_roles(proto::RoleList list) {
         co_await locks.revoke_locks(kRoleListOid, entry.lock_revocation_count);
   }
   list.set_revision(session_.loop.id_allocator.allocate_unique_id());
-  entry.encoded_roles = list.SerializeAsString();
+  entry.definition = RoleListDefinition{list.SerializeAsString()};
   if (old_entry) {
     co_await session_.catalog.replace_entry(*old_entry, std::move(entry));
   } else {

@@ -14,7 +14,7 @@ constexpr Duration kMaxPrefetchInterval = 60s;
 constexpr int kIntervalFactor = 25;
 
 Task<std::vector<Row>> read_catalog_rows(SessionContext& session, uint32_t database_oid) {
-  return session.transaction.read_rows_separately(session.loop.catalog_plans.select_rows,
+  return session.transaction.read_rows_separately(session.loop.catalog_plans.select_objects,
                                                   {Value::from_integer(database_oid)});
 }
 
@@ -35,8 +35,8 @@ Task<> prefetch_database(SessionContext& session, uint32_t database_oid, uint64_
     }
     if (needs_index_upgrade(*entry) && upgraded_oids.insert(database_oid).second)
       session.loop.event_loop.spawn_task(upgrade_indexes(session.loop, database_oid));
-    session.loop.descriptor_cache.export_entry(get_catalog_key(*entry),
-                                               {entry, read_time, load_time}, generation);
+    session.loop.descriptor_cache.export_entry(get_oid_key(*entry), {entry, read_time, load_time},
+                                               generation);
   }
   // The default search_path starts with this schema. Its absence must be read after the tables.
   CatalogKey user_schema_key{.database_oid = database_oid, .name = session.loop.options.user};
@@ -49,12 +49,14 @@ Task<bool> try_prefetch_databases(LoopContext& loop, uint64_t generation,
   NullClient client;
   try {
     SessionContext session(loop, {}, client);
-    const std::vector<Row> database_rows = co_await read_catalog_rows(session, 0);
-    if (!database_rows.empty()) co_await session.catalog.verify_initial_database_name();
-    for (const Row& row : database_rows) {
-      const uint32_t database_oid = decode_relation_descriptor(row[0].get_string()).oid;
-      co_await prefetch_database(session, database_oid, generation, upgraded_oids);
+    // The catalog of an earlier release is upgraded here. A new one waits for its first statement.
+    if (!co_await session.transaction.run_plan_separately(
+            loop.catalog_plans.select_legacy_databases, {})) {
+      if ((co_await read_catalog_rows(session, 0)).empty()) co_return true;
     }
+    const std::vector<DescriptorPtr> databases = co_await session.catalog.list_entries(0);
+    for (const DescriptorPtr& database : databases)
+      co_await prefetch_database(session, database->oid, generation, upgraded_oids);
   } catch (const SqlError&) {
     co_return false;
   }

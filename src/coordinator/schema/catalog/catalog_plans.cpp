@@ -18,41 +18,84 @@ std::shared_ptr<const StatementPlan> plan_internal_statement(
       .plan;
 }
 
+namespace {
+
+// The first `key_size` columns are the primary key.
+RelationDescriptor make_catalog_table(
+    RelationId id, const std::string& name, uint32_t key_size,
+    std::initializer_list<std::pair<const char*, TypeId>> columns) {
+  RelationDescriptor table{.id = id, .name = name, .primary_key_name = name + "_pkey"};
+  for (const auto& [column_name, type] : columns)
+    table.columns.push_back({.name = column_name, .type = type, .is_not_null = true});
+  for (uint32_t index = 0; index < key_size; ++index) table.primary_key.push_back(index);
+  return table;
+}
+
+}  // namespace
+
 CatalogPlans::CatalogPlans() {
-  const RelationDescriptor catalog{
-      .id = kCatalogRelationId,
-      .name = "tessera_catalog",
-      .columns = {{.name = "database_oid", .type = TypeId::kInt8, .is_not_null = true},
-                  {.name = "schema", .type = TypeId::kText, .is_not_null = true},
-                  {.name = "name", .type = TypeId::kText, .is_not_null = true},
-                  {.name = "descriptor", .type = TypeId::kBytea, .is_not_null = true}},
-      .primary_key = {0, 1, 2},
-      .primary_key_name = "tessera_catalog_pkey"};
+  using enum TypeId;
+  const std::initializer_list<RelationDescriptor> tables = {
+      make_catalog_table(kObjectRelationId, "tessera_objects", 2,
+                         {{"database_oid", kInt8}, {"oid", kInt8}, {"descriptor", kBytea}}),
+      make_catalog_table(kNameRelationId, "tessera_names", 4,
+                         {{"database_oid", kInt8},
+                          {"schema", kText},
+                          {"name", kText},
+                          {"qualifier", kText},
+                          {"oid", kInt8}}),
+      make_catalog_table(kDependencyRelationId, "tessera_dependencies", 3,
+                         {{"database_oid", kInt8}, {"referenced_oid", kInt8}, {"oid", kInt8}}),
+      make_catalog_table(
+          kRecordRelationId, "tessera_catalog", 3,
+          {{"database_oid", kInt8}, {"schema", kText}, {"name", kText}, {"descriptor", kBytea}})};
   const auto plan_text = [&](std::string_view text) {
-    return plan_internal_statement(text, {catalog});
+    return plan_internal_statement(text, tables);
   };
-  const std::string key_condition = " WHERE database_oid = $1 AND schema = $2 AND name = $3";
-  const std::string query = "SELECT descriptor FROM tessera_catalog";
-  select_row = plan_text(query + key_condition);
-  lock_row = plan_text(query + key_condition + " FOR UPDATE");
-  try_lock_row = plan_text(query + key_condition + " FOR UPDATE SKIP LOCKED");
-  share_row = plan_text(query + key_condition + " FOR KEY SHARE");
-  insert_row = plan_text("INSERT INTO tessera_catalog VALUES ($1, $2, $3, $4)");
-  update_row = plan_text("UPDATE tessera_catalog SET descriptor = $4" + key_condition);
-  delete_row = plan_text("DELETE FROM tessera_catalog" + key_condition);
-  select_rows = plan_text(query + " WHERE database_oid = $1");
+
+  const std::string object_key = " WHERE database_oid = $1 AND oid = $2";
+  const std::string object_query = "SELECT descriptor FROM tessera_objects" + object_key;
+  select_object = plan_text(object_query);
+  lock_object_for_update = plan_text(object_query + " FOR UPDATE");
+  lock_object_for_no_key_update = plan_text(object_query + " FOR NO KEY UPDATE");
+  try_lock_object = plan_text(object_query + " FOR NO KEY UPDATE SKIP LOCKED");
+  lock_object_for_share = plan_text(object_query + " FOR SHARE");
+  lock_object_for_key_share =
+      plan_text("SELECT FROM tessera_objects" + object_key + " FOR KEY SHARE");
+  insert_object = plan_text("INSERT INTO tessera_objects VALUES ($1, $2, $3)");
+  update_object = plan_text("UPDATE tessera_objects SET descriptor = $3" + object_key);
+  delete_object = plan_text("DELETE FROM tessera_objects" + object_key);
+  select_objects = plan_text("SELECT descriptor FROM tessera_objects WHERE database_oid = $1");
   select_digest = plan_text(
-      "SELECT sum(tessera_hash(descriptor)) FROM tessera_catalog WHERE database_oid = $1");
+      "SELECT sum(tessera_hash(descriptor)) FROM tessera_objects WHERE database_oid = $1");
   select_large_entry_size = plan_text(
-      "SELECT coalesce(sum(length(descriptor)), 0) FROM tessera_catalog "
-      "WHERE database_oid >= 0 AND length(descriptor) > $1");
-  select_temporary_schemas =
-      plan_text(query + " WHERE database_oid > 0 AND schema = '' AND name LIKE 'pg\\_temp%'");
-  insert_initial_rows = plan_text(
-      "WITH marker AS (INSERT INTO tessera_catalog VALUES (-1, '', '', '') ON CONFLICT DO NOTHING "
-      "RETURNING name) INSERT INTO tessera_catalog SELECT initial.* FROM marker, (VALUES "
-      "($1::int8, $2::text, $3::text, $4::bytea), ($5, $6, $7, $8), ($9, $10, $11, $12), "
-      "($13, $14, $15, $16)) initial");
+      "SELECT coalesce(sum(length(descriptor)), 0) FROM tessera_objects "
+      "WHERE length(descriptor) > $1");
+
+  const std::string object_join = " JOIN tessera_objects USING (database_oid, oid)";
+  const std::string name_key =
+      " WHERE database_oid = $1 AND schema = $2 AND name = $3 AND qualifier = $4";
+  select_named_object = plan_text("SELECT descriptor FROM tessera_names" + object_join + name_key);
+  insert_name = plan_text("INSERT INTO tessera_names VALUES ($1, $2, $3, $4, $5)");
+  delete_name = plan_text("DELETE FROM tessera_names" + name_key);
+  select_temporary_schemas = plan_text(
+      "SELECT database_oid, name FROM tessera_names "
+      "WHERE database_oid > 0 AND schema = '' AND name LIKE 'pg\\_temp%'");
+
+  const std::string referenced_key = " WHERE database_oid = $1 AND referenced_oid = $2";
+  select_dependents =
+      plan_text("SELECT descriptor FROM tessera_dependencies" + object_join + referenced_key);
+  insert_dependency = plan_text("INSERT INTO tessera_dependencies VALUES ($1, $2, $3)");
+  delete_dependency =
+      plan_text("DELETE FROM tessera_dependencies" + referenced_key + " AND oid = $3");
+
+  const std::string query = "SELECT descriptor FROM tessera_catalog";
+  lock_setup_record = plan_text(
+      "INSERT INTO tessera_catalog VALUES (-1, '', '', '') "
+      "ON CONFLICT (database_oid, schema, name) DO UPDATE SET descriptor = ''");
+  select_legacy_entries = plan_text(query + " WHERE database_oid >= 0");
+  select_legacy_databases = plan_text(query + " WHERE database_oid = 0");
+  delete_legacy_entries = plan_text("DELETE FROM tessera_catalog WHERE database_oid >= 0");
 
   // The database OID -2 is that of ddl/staging_records.cpp.
   insert_announcement = plan_text(

@@ -2,40 +2,65 @@
 
 #include <memory>
 
+#include <array>
 #include "sql/plan/plan.h"
 
 namespace tessera {
 
-inline constexpr RelationId kCatalogRelationId = 1;
+inline constexpr RelationId kRecordRelationId = 1;
 inline constexpr RelationId kSequenceStateRelationId = 2;
+inline constexpr RelationId kObjectRelationId = 3;
+inline constexpr RelationId kNameRelationId = 4;
+inline constexpr RelationId kDependencyRelationId = 5;
+// The built-in tables of shard 0.
+inline constexpr std::array kCatalogRelationIds = {kRecordRelationId, kObjectRelationId,
+                                                   kNameRelationId, kDependencyRelationId};
 
-// The catalog is a built-in table on shard 0 with one row per entry: the three fields of its
-// CatalogKey and its encoded RelationDescriptor. These are the plans that access it. In each one,
-// $1 to $3 are the key and $4 the descriptor; the queries return the descriptor.
+// The plans that access the catalog's tables. Unless a comment says otherwise, $1 is a database
+// OID, and a query returns encoded RelationDescriptors.
 struct CatalogPlans {
   CatalogPlans();
 
-  std::shared_ptr<const StatementPlan> select_row;
-  std::shared_ptr<const StatementPlan> lock_row;
-  // Returns no row instead of waiting.
-  std::shared_ptr<const StatementPlan> try_lock_row;
-  std::shared_ptr<const StatementPlan> share_row;
-  std::shared_ptr<const StatementPlan> insert_row;
-  std::shared_ptr<const StatementPlan> update_row;
-  std::shared_ptr<const StatementPlan> delete_row;
-  // Returns the entries of database $1.
-  std::shared_ptr<const StatementPlan> select_rows;
-  // Returns a value that changes whenever the result of `select_rows` does.
+  // Objects have the key $1 and an OID ($2), and a descriptor ($3).
+  std::shared_ptr<const StatementPlan> select_object;
+  std::shared_ptr<const StatementPlan> lock_object_for_update;
+  std::shared_ptr<const StatementPlan> lock_object_for_no_key_update;
+  // The same, but returns no row instead of waiting.
+  std::shared_ptr<const StatementPlan> try_lock_object;
+  std::shared_ptr<const StatementPlan> lock_object_for_share;
+  // Returns a row without columns.
+  std::shared_ptr<const StatementPlan> lock_object_for_key_share;
+  std::shared_ptr<const StatementPlan> insert_object;
+  std::shared_ptr<const StatementPlan> update_object;
+  std::shared_ptr<const StatementPlan> delete_object;
+  std::shared_ptr<const StatementPlan> select_objects;
+  // Returns a value that changes whenever the result of `select_objects` does.
   std::shared_ptr<const StatementPlan> select_digest;
   // Returns the total size of the entries that have more than $1 bytes, in all databases.
   std::shared_ptr<const StatementPlan> select_large_entry_size;
-  // Returns the temporary schemas of all databases.
-  std::shared_ptr<const StatementPlan> select_temporary_schemas;
-  // Inserts four rows, of four parameters each, unless this plan has ever committed.
-  std::shared_ptr<const StatementPlan> insert_initial_rows;
 
-  // Negative database OIDs have the rows of locks/announcement_store.h. An announcement is a table
-  // OID ($1) and a transaction id ($2). A map version ($1) is a decimal number of fixed width.
+  // Names have the key $1, a schema ($2), a name ($3) and its qualifier ($4), and an OID ($5).
+  std::shared_ptr<const StatementPlan> select_named_object;
+  std::shared_ptr<const StatementPlan> insert_name;
+  std::shared_ptr<const StatementPlan> delete_name;
+  // Returns the database OID and the name of each temporary schema.
+  std::shared_ptr<const StatementPlan> select_temporary_schemas;
+
+  // Dependencies consist of $1, the referenced OID ($2) and the dependent OID ($3).
+  std::shared_ptr<const StatementPlan> select_dependents;
+  std::shared_ptr<const StatementPlan> insert_dependency;
+  std::shared_ptr<const StatementPlan> delete_dependency;
+
+  // The record table had all entries in releases 0.1 to 0.3: see catalog_setup.h. These plans have
+  // no parameters.
+  std::shared_ptr<const StatementPlan> lock_setup_record;
+  std::shared_ptr<const StatementPlan> select_legacy_entries;
+  std::shared_ptr<const StatementPlan> select_legacy_databases;
+  std::shared_ptr<const StatementPlan> delete_legacy_entries;
+
+  // Its negative database OIDs have the rows of locks/announcement_store.h. An announcement is a
+  // table OID ($1) and a transaction id ($2). A map version ($1) is a decimal number of fixed
+  // width.
   std::shared_ptr<const StatementPlan> insert_announcement;
   std::shared_ptr<const StatementPlan> delete_announcement;
   std::shared_ptr<const StatementPlan> select_announcements;
@@ -45,8 +70,8 @@ struct CatalogPlans {
   std::shared_ptr<const StatementPlan> record_lost_invalidation;
   std::shared_ptr<const StatementPlan> select_lost_invalidation;
 
-  // A second built-in table has the state of each sequence that has been used, by its id ($1): the
-  // number of setval calls, a base value, and how many values from there on have been reserved.
+  // A distributed built-in table has the state of each sequence that has been used, by its id ($1):
+  // the number of setval calls, a base value, and how many values from there on have been reserved.
   // Reserves $3 values, initially from base $2, and returns the three columns.
   std::shared_ptr<const StatementPlan> reserve_sequence_values;
   // Sets the base to $2 and the reserved count to $3, and returns the number of setval calls.

@@ -1,7 +1,9 @@
 #include "coordinator/schema/catalog/catalog_store.h"
 
+#include "catalog/object_dependencies.h"
 #include "catalog/table_indexes.h"
 #include "common/shared_memory_pool.h"
+#include "coordinator/schema/catalog/catalog_setup.h"
 #include "coordinator/schema/catalog/invalidation.h"
 #include "coordinator/schema/catalog/lost_invalidations.h"
 #include "coordinator/schema/locks/access_share_locks.h"
@@ -12,9 +14,6 @@
 namespace tessera {
 namespace {
 
-// As in PostgreSQL.
-constexpr uint32_t kPublicSchemaOid = 2200;
-constexpr uint32_t kPostgresDatabaseOid = 5;
 // OIDs come from the sequence state with this id, which no sequence has.
 constexpr int64_t kOidCounterId = 1;
 // The system catalogs derive higher OIDs for objects that have none.
@@ -27,23 +26,6 @@ constexpr int64_t kOidReservationSize = int64_t{32} * kOidStride;
 // The low bits of a version count the online changes since it was allocated: see
 // kAcceptsPreviousVersion. No statement is planned for one of those before it has committed.
 constexpr int kOnlineChangeBitCount = 13;
-
-Row make_key_parameters(const CatalogKey& key) {
-  return {Value::from_integer(key.database_oid), Value::from_string(key.schema),
-          Value::from_string(key.name)};
-}
-
-Row make_row_parameters(const RelationDescriptor& entry) {
-  Row parameters = make_key_parameters(get_catalog_key(entry));
-  parameters.push_back(Value::from_string(encode_relation_descriptor(entry)));
-  return parameters;
-}
-
-DescriptorPtr decode_catalog_row(const std::optional<Row>& row) {
-  if (!row) return nullptr;
-  return std::make_shared<RelationDescriptor>(
-      decode_relation_descriptor(row->front().get_string()));
-}
 
 // Reuses the descriptors of earlier listings.
 std::vector<DescriptorPtr> decode_catalog_rows(const std::vector<Row>& rows, CatalogState& state) {
@@ -61,89 +43,49 @@ std::vector<DescriptorPtr> decode_catalog_rows(const std::vector<Row>& rows, Cat
   return entries;
 }
 
-bool can_be_initial_entry(const CatalogKey& key) {
-  return key.schema.empty() && (key.database_oid == 0 || key.name == "public");
-}
-
 // Such a cached entry does not expire, so that statements on tables do not depend on the catalog's
 // shard. For the absence of a schema, see SessionCatalog::search_schemas.
 bool is_checked_by_shards(const CatalogKey& key, const DescriptorPtr& entry) {
-  return entry ? entry->kind == RelationKind::kTable : key.schema.empty() && key.database_oid != 0;
+  return entry ? entry->kind == RelationKind::kTable
+               : key.is_name() && key.schema.empty() && key.database_oid != 0;
 }
 
 // Whether `key` is that of a database, a schema or the roles.
 bool is_authorization_key(const CatalogKey& key) {
-  return key.schema.empty() || key.schema == "pg_catalog";
+  return key.is_name() && (key.schema.empty() || key.schema == "pg_catalog");
 }
 
-// Returns the kIndex entries of `table`.
-CatalogStore::Changes list_index_entries(const RelationDescriptor& table) {
-  CatalogStore::Changes entries;
-  const auto add_entry = [&](const std::string& name, uint32_t oid) {
-    const auto entry =
-        std::make_shared<RelationDescriptor>(RelationDescriptor{.id = oid,
-                                                                .version = 1,
-                                                                .name = name,
-                                                                .schema = table.schema,
-                                                                .oid = oid,
-                                                                .kind = RelationKind::kIndex,
-                                                                .database_oid = table.database_oid,
-                                                                .index_table = table.name,
-                                                                .persistence = table.persistence});
-    if (name == table.name || !entries.emplace(get_catalog_key(*entry), entry).second) {
-      throw make_duplicate_table_error(name);
-    }
+// Returns `entry`, which can be null, and the kIndex entries of its indexes.
+std::vector<DescriptorPtr> list_stored_entries(const DescriptorPtr& entry) {
+  if (!entry) return {};
+  std::vector<DescriptorPtr> entries{entry};
+  const auto add_index = [&](const std::string& name, uint32_t oid) {
+    entries.push_back(std::make_shared<RelationDescriptor>(
+        RelationDescriptor{.id = oid,
+                           .version = 1,
+                           .name = name,
+                           .schema = entry->schema,
+                           .oid = oid,
+                           .kind = RelationKind::kIndex,
+                           .definition = IndexLocation{entry->oid},
+                           .database_oid = entry->database_oid,
+                           .persistence = entry->persistence}));
   };
-  if (!table.primary_key_name.empty()) add_entry(table.primary_key_name, table.primary_key_oid);
-  for (const IndexDescriptor& index : table.indexes) add_entry(index.name, index.oid);
+  if (!entry->primary_key_name.empty()) add_index(entry->primary_key_name, entry->primary_key_oid);
+  for (const IndexDescriptor& index : entry->indexes) add_index(index.name, index.oid);
   return entries;
 }
 
-RelationDescriptor make_database(std::string name, uint32_t oid) {
-  return {.id = oid,
-          .version = 1,
-          .name = std::move(name),
-          .schema = "",
-          .oid = oid,
-          .kind = RelationKind::kDatabase};
-}
-
-// Tools connect to "postgres" to create and drop other databases.
-std::vector<RelationDescriptor> make_initial_entries(const std::string& database_name) {
-  return {make_database(database_name, kInitialDatabaseOid),
-          make_public_schema(kInitialDatabaseOid),
-          make_database(database_name == "postgres" ? "tessera" : "postgres", kPostgresDatabaseOid),
-          make_public_schema(kPostgresDatabaseOid)};
+std::vector<DescriptorPtr> list_existing_entries(
+    const std::map<uint32_t, DescriptorPtr>& entries_by_oid) {
+  std::vector<DescriptorPtr> entries;
+  for (const auto& [oid, entry] : entries_by_oid) {
+    if (entry) entries.push_back(entry);
+  }
+  return entries;
 }
 
 }  // namespace
-
-RelationDescriptor make_public_schema(uint32_t database_oid) {
-  return {.id = kPublicSchemaOid,
-          .version = 1,
-          .name = "public",
-          .schema = "",
-          .oid = kPublicSchemaOid,
-          .kind = RelationKind::kSchema,
-          .database_oid = database_oid};
-}
-
-SqlError make_duplicate_table_error(std::string_view name) {
-  return {SqlState::kDuplicateTable, R"(relation "{}" already exists)", name};
-}
-
-SqlError make_duplicate_entry_error(const RelationDescriptor& entry) {
-  switch (entry.kind) {
-    case RelationKind::kSchema:
-      return {SqlState::kDuplicateSchema, R"(schema "{}" already exists)", entry.name};
-    case RelationKind::kDatabase:
-      return {SqlState::kDuplicateDatabase, R"(database "{}" already exists)", entry.name};
-    case RelationKind::kEnum:
-      return {SqlState::kDuplicateObject, R"(type "{}" already exists)", entry.name};
-    default:
-      return make_duplicate_table_error(entry.name);
-  }
-}
 
 Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source,
                                              TimePoint min_read_time) {
@@ -164,91 +106,149 @@ Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source,
     cache.import_entry(key);
     if (const auto* cached = find_usable_entry()) co_return cached->descriptor;
   }
-  if (can_be_initial_entry(key)) co_await initialize_catalog();
+  co_await initialize_catalog();
+  const CatalogPlans& plans = loop_.catalog_plans;
   const uint64_t generation = cache.get_generation();
   const uint64_t shared_generation = cache.get_shared_generation();
   DescriptorPtr descriptor = decode_catalog_row(co_await transaction_.run_plan_separately(
-      loop_.catalog_plans.select_row, make_key_parameters(key)));
-  if (descriptor) co_await verify_initial_database_name();
+      key.is_name() ? plans.select_named_object : plans.select_object, make_key_parameters(key)));
   const DescriptorCache::Entry entry{descriptor, now, loop_.event_loop.get_time()};
   cache.store_entry(key, entry, generation);
   cache.export_entry(key, entry, shared_generation);
   co_return descriptor;
 }
 
+Task<DescriptorPtr> CatalogStore::lock_entry(CatalogKey key, EntryLock mode) {
+  if (!key.is_name()) co_return co_await lock_object(std::move(key), mode);
+  const auto resolve = [&] { return find_entry(key, Source::kCatalog); };
+  const auto lock = [&](const DescriptorPtr& entry) {
+    return lock_object(get_oid_key(*entry), mode);
+  };
+  co_return co_await lock_resolved_entry(resolve, lock);
+}
+
+Task<DescriptorPtr> CatalogStore::lock_resolved_entry(
+    absl::FunctionRef<Task<DescriptorPtr>()> resolve, EntryLocker lock) {
+  DistributedTransaction& transaction = transaction_.get_distributed_transaction();
+  const size_t lock_count = table_locks_.get_lock_count();
+  DescriptorPtr entry = co_await resolve();
+  while (entry) {
+    const uint32_t savepoint_id = transaction.get_savepoint_id();
+    for (const uint32_t oid = entry->oid; entry && entry->oid == oid;) {
+      const DescriptorPtr locked = co_await lock(entry);
+      entry = co_await resolve();
+      if (locked && is_same_version(entry, locked)) co_return entry;
+    }
+    if (transaction_.has_started()) {
+      transaction.start_rollback(savepoint_id);
+      co_await transaction.finish_rollback();
+    }
+    table_locks_.release_locks(lock_count);
+  }
+  co_return nullptr;
+}
+
 // DDL that holds ACCESS EXCLUSIVE needs the row, and the row's holder can request ACCESS EXCLUSIVE.
 // The first attempt therefore waits for neither lock while it holds the other.
-Task<DescriptorPtr> CatalogStore::lock_entry(CatalogKey key) {
-  if (const auto change = changes_.find(key); change != changes_.end()) co_return change->second;
-  if (can_be_initial_entry(key)) co_await initialize_catalog();
+Task<DescriptorPtr> CatalogStore::lock_object(CatalogKey key, EntryLock mode) {
+  if (const auto change = changes_.find(key); change != changes_.end()) {
+    DescriptorPtr entry = change->second;
+    if (entry && mode == EntryLock::kExclusive) co_await lock_row(key, mode);
+    co_return entry;
+  }
   UndoScope scope(transaction_);
-  DescriptorPtr entry = co_await lock_row(key);
+  DescriptorPtr entry = co_await lock_row(key, mode);
   if (!is_shared_relation(entry) ||
       co_await table_locks_.request_lock(*entry, LockWaitPolicy::kNoWait)) {
     co_return entry;
   }
   co_await scope.undo_requests();
   co_await table_locks_.lock_table(*entry);
-  entry = co_await lock_row(key);
-  if (is_shared_relation(entry)) co_await table_locks_.lock_table(*entry);
-  co_return entry;
+  co_return co_await lock_row(key, mode);
 }
 
-Task<DescriptorPtr> CatalogStore::wait_for_entry(CatalogKey key) {
+Task<DescriptorPtr> CatalogStore::wait_for_entry(const RelationDescriptor& entry) {
   UndoScope scope(transaction_);
-  DescriptorPtr entry = decode_catalog_row(co_await transaction_.run_plan(
-      loop_.catalog_plans.share_row, make_key_parameters(key), IsolationLevel::kReadCommitted));
+  DescriptorPtr current = decode_catalog_row(co_await transaction_.run_plan(
+      loop_.catalog_plans.lock_object_for_share, make_key_parameters(get_oid_key(entry)),
+      IsolationLevel::kReadCommitted));
   co_await scope.undo_requests();
-  co_return entry;
+  co_return current;
 }
 
-Task<bool> CatalogStore::try_lock_entry(CatalogKey key) {
+Task<bool> CatalogStore::try_lock_entry(const RelationDescriptor& entry) {
   const std::optional<Row> row = co_await transaction_.run_plan(
-      loop_.catalog_plans.try_lock_row, make_key_parameters(key), IsolationLevel::kReadCommitted);
+      loop_.catalog_plans.try_lock_object, make_key_parameters(get_oid_key(entry)),
+      IsolationLevel::kReadCommitted);
   co_return row.has_value();
 }
 
-Task<DescriptorPtr> CatalogStore::lock_row(const CatalogKey& key) {
-  DescriptorPtr descriptor = decode_catalog_row(
-      co_await transaction_.run_plan(loop_.catalog_plans.lock_row, make_key_parameters(key)));
-  if (descriptor) co_await verify_initial_database_name();
+Task<DescriptorPtr> CatalogStore::lock_row(const CatalogKey& key, EntryLock mode) {
+  if (mode == EntryLock::kReference) {
+    // The locking request reads at a snapshot from before its wait.
+    if (!co_await retain_row(key)) co_return nullptr;
+    co_return co_await find_entry(key, Source::kCatalog);
+  }
+  const CatalogPlans& plans = loop_.catalog_plans;
+  DescriptorPtr descriptor = decode_catalog_row(co_await transaction_.run_plan(
+      mode == EntryLock::kChange ? plans.lock_object_for_no_key_update
+                                 : plans.lock_object_for_update,
+      make_key_parameters(key)));
   if (descriptor || !transaction_.is_repeatable_read()) co_return descriptor;
-  if (co_await find_entry(key, Source::kCatalog)) {
+  if (const DescriptorPtr newer = co_await find_entry(key, Source::kCatalog)) {
     throw SqlError(SqlState::kSerializationFailure,
                    "could not serialize access due to concurrent update")
-        .with_detail(fmt::format(
-            R"(The definition of "{}" has changed since the transaction's snapshot.)", key.name));
+        .with_detail(
+            fmt::format(R"(The definition of "{}" has changed since the transaction's snapshot.)",
+                        newer->name));
   }
   co_return nullptr;
 }
 
-Task<bool> CatalogStore::retain_entry(CatalogKey key) {
-  if (!co_await find_entry(key, Source::kCatalog)) co_return false;
+Task<bool> CatalogStore::retain_row(const CatalogKey& key) {
   // The entry can be newer than the transaction's snapshot.
-  const std::optional<Row> row = co_await transaction_.run_plan(
-      loop_.catalog_plans.share_row, make_key_parameters(key), IsolationLevel::kReadCommitted);
+  const std::optional<Row> row =
+      co_await transaction_.run_plan(loop_.catalog_plans.lock_object_for_key_share,
+                                     make_key_parameters(key), IsolationLevel::kReadCommitted);
   co_return row.has_value();
+}
+
+Task<std::vector<DescriptorPtr>> CatalogStore::list_dependents(const RelationDescriptor& entry) {
+  const std::vector<Row> rows = co_await transaction_.read_rows_separately(
+      loop_.catalog_plans.select_dependents, make_key_parameters(get_oid_key(entry)));
+  std::map<uint32_t, DescriptorPtr> dependents;
+  for (const Row& row : rows) {
+    const DescriptorPtr dependent = decode_catalog_row(row);
+    dependents[dependent->oid] = dependent;
+  }
+  for (auto added = new_dependencies_.lower_bound({entry.oid, 0});
+       added != new_dependencies_.end() && added->first == entry.oid; ++added) {
+    dependents.try_emplace(added->second);
+  }
+  for (auto& [oid, dependent] : dependents) {
+    const auto change = changes_.find({.database_oid = entry.database_oid, .oid = oid});
+    if (change == changes_.end()) continue;
+    const bool is_dependent =
+        change->second && list_dependencies(*change->second).contains(entry.oid);
+    dependent = is_dependent ? change->second : nullptr;
+  }
+  co_return list_existing_entries(dependents);
 }
 
 Task<std::vector<DescriptorPtr>> CatalogStore::list_entries(uint32_t database_oid) {
   co_await initialize_catalog();
   Row parameters{Value::from_integer(database_oid)};
   std::vector<Row> rows = co_await transaction_.read_rows_separately(
-      loop_.catalog_plans.select_rows, std::move(parameters));
+      loop_.catalog_plans.select_objects, std::move(parameters));
   std::vector<DescriptorPtr> listed_entries = decode_catalog_rows(rows, loop_.catalog_state);
   if (changes_.empty()) co_return listed_entries;
-  Changes entries;
-  for (const DescriptorPtr& entry : listed_entries) {
-    entries.emplace_hint(entries.end(), get_catalog_key(*entry), entry);
-  }
+  std::map<uint32_t, DescriptorPtr> entries;
+  for (const DescriptorPtr& entry : listed_entries)
+    entries.emplace_hint(entries.end(), entry->oid, entry);
   for (const auto& [key, entry] : changes_) {
-    if (key.database_oid == database_oid) entries[key] = entry;
+    if (key.database_oid == database_oid && !key.is_name()) entries[key.oid] = entry;
   }
-  std::vector<DescriptorPtr> descriptors;
-  for (auto& [key, entry] : entries) {
-    if (entry) descriptors.push_back(std::move(entry));
-  }
-  co_return descriptors;
+  co_return list_existing_entries(entries);
 }
 
 Task<std::vector<DescriptorPtr>> CatalogStore::lock_entries(
@@ -260,7 +260,7 @@ Task<std::vector<DescriptorPtr>> CatalogStore::lock_entries(
     std::erase_if(entries, [&](const DescriptorPtr& entry) { return !predicate(*entry); });
     bool is_final = true;
     for (const DescriptorPtr& entry : entries) {
-      const CatalogKey key = get_catalog_key(*entry);
+      const CatalogKey key = get_oid_key(*entry);
       if (locked_keys.contains(key)) continue;
       is_final = false;
       if (co_await lock_entry(key)) locked_keys.insert(key);
@@ -273,17 +273,31 @@ uint64_t CatalogStore::allocate_version() {
   return loop_.id_allocator.allocate_unique_id() << kOnlineChangeBitCount;
 }
 
-Task<> CatalogStore::lock_used_enums(const RelationDescriptor& entry) {
-  std::set<TypeId> locked_types;
-  for (const TypeId type : list_used_enums(entry)) {
-    if (!locked_types.insert(type).second) continue;
-    const EnumDefinition& definition = get_enum_definition(type);
-    const CatalogKey key{entry.database_oid, definition.schema, definition.name};
-    const DescriptorPtr current = co_await lock_entry(key);
-    if (!current || current->enum_type != type) {
-      throw SqlError(SqlState::kSerializationFailure,
-                     R"(could not create "{}" due to a concurrent change of type "{}")", entry.name,
-                     key.name);
+Task<> CatalogStore::retain_dependencies(const RelationDescriptor* old_entry,
+                                         const RelationDescriptor& entry) {
+  const std::set<uint32_t> old_oids =
+      old_entry != nullptr ? list_dependencies(*old_entry) : std::set<uint32_t>();
+  const std::vector<TypeId> types = list_used_enums(entry);
+  for (const uint32_t oid : list_dependencies(entry)) {
+    if (old_oids.contains(oid)) continue;
+    new_dependencies_.emplace(oid, entry.oid);
+    // The owner of a sequence is locked, or is a new table that is inserted after the sequence.
+    if (oid == get_owner_table_oid(entry)) continue;
+    const CatalogKey key{.database_oid = entry.database_oid, .oid = oid};
+    bool is_current = false;
+    if (const auto type = std::ranges::find(types, oid, get_type_oid); type != types.end()) {
+      const DescriptorPtr current = co_await lock_object(key, EntryLock::kReference);
+      is_current = current && current->get_defined_type() == *type;
+    } else if (const auto change = changes_.find(key); change != changes_.end()) {
+      is_current = change->second != nullptr;
+    } else {
+      is_current = co_await retain_row(key);
+    }
+    if (!is_current) {
+      throw SqlError(
+          SqlState::kSerializationFailure,
+          R"(could not define "{}" due to a concurrent change of the object with OID {})",
+          entry.name, oid);
     }
   }
 }
@@ -299,11 +313,18 @@ Task<Value> CatalogStore::fetch_digest(uint32_t database_oid) {
 Task<std::vector<DescriptorPtr>> CatalogStore::list_snapshot_entries(uint32_t database_oid) {
   Row parameters{Value::from_integer(database_oid)};
   const std::vector<Row> rows = co_await transaction_.read_rows_at_snapshot(
-      loop_.catalog_plans.select_rows, std::move(parameters));
+      loop_.catalog_plans.select_objects, std::move(parameters));
   std::vector<DescriptorPtr> entries = decode_catalog_rows(rows, loop_.catalog_state);
   if (!entries.empty()) co_return entries;
   if (!(co_await fetch_snapshot_digest(0)).is_null()) co_return entries;
-  // The snapshot precedes initialize_catalog.
+  // The snapshot precedes set_up_catalog.
+  const std::vector<Row> legacy_rows =
+      co_await transaction_.read_rows_at_snapshot(loop_.catalog_plans.select_legacy_databases, {});
+  if (!legacy_rows.empty()) {
+    co_await initialize_catalog();
+    throw SqlError(SqlState::kSerializationFailure,
+                   "could not serialize access: the catalog was upgraded after the snapshot");
+  }
   for (RelationDescriptor& entry : make_initial_entries(loop_.options.database)) {
     if (entry.database_oid == database_oid)
       entries.push_back(std::make_shared<RelationDescriptor>(std::move(entry)));
@@ -319,8 +340,7 @@ Task<Value> CatalogStore::fetch_snapshot_digest(uint32_t database_oid) {
 }
 
 Task<DescriptorPtr> CatalogStore::insert_entry(RelationDescriptor entry) {
-  if (can_be_initial_entry(get_catalog_key(entry))) co_await initialize_catalog();
-  co_await lock_used_enums(entry);
+  co_await initialize_catalog();
   if (entry.id == 0) {
     entry.id = loop_.id_allocator.allocate_unique_id();
     entry.version = 1;
@@ -351,7 +371,7 @@ Task<> CatalogStore::check_entry_growth(const RelationDescriptor* old_entry,
   // A restore must accept whatever has been stored.
   if (pool == nullptr || transaction_.get_settings().get_login_role().is_superuser) co_return;
   const auto compute_size = [](const RelationDescriptor& entry) {
-    return std::ssize(make_row_parameters(entry).back().get_string());
+    return std::ssize(encode_relation_descriptor(entry));
   };
   const int64_t new_size = compute_size(new_entry);
   if (new_size < kLargeEntrySize) co_return;
@@ -375,37 +395,25 @@ Task<> CatalogStore::check_entry_growth(const RelationDescriptor* old_entry,
 Task<> CatalogStore::write_rows(const RelationDescriptor* old_entry, DescriptorPtr new_entry) {
   if (new_entry && new_entry->kind != RelationKind::kRoleList)
     co_await check_entry_growth(old_entry, *new_entry);
+  if (new_entry) co_await retain_dependencies(old_entry, *new_entry);
   ++change_count_;
   record_name_changes(old_entry, new_entry.get());
-  Changes old_rows;
-  if (old_entry != nullptr) {
-    old_rows = list_index_entries(*old_entry);
-    old_rows[get_catalog_key(*old_entry)] = nullptr;
+  const std::vector<DescriptorPtr> old_entries = list_stored_entries(
+      old_entry != nullptr ? std::make_shared<RelationDescriptor>(*old_entry) : nullptr);
+  const std::vector<DescriptorPtr> new_entries = list_stored_entries(new_entry);
+  co_await write_catalog_rows(transaction_, loop_.catalog_plans, old_entries, new_entries);
+  for (const DescriptorPtr& entry : old_entries) record_change(*entry, nullptr);
+  for (const DescriptorPtr& entry : new_entries) {
+    record_change(*entry, entry);
+    if (entry->persistence == RelationPersistence::kTemporary)
+      temporary_schema_.used_names.insert(entry->name);
   }
-  std::vector<DescriptorPtr> new_rows;
-  if (new_entry) {
-    new_rows.push_back(new_entry);
-    for (const auto& [key, index] : list_index_entries(*new_entry)) new_rows.push_back(index);
-  }
-  const CatalogPlans& plans = loop_.catalog_plans;
-  for (const DescriptorPtr& row : new_rows) {
-    const CatalogKey key = get_catalog_key(*row);
-    const auto old_row = old_rows.extract(key);
-    if (old_row && old_row.mapped() && *old_row.mapped() == *row) continue;
-    try {
-      co_await transaction_.run_plan(old_row ? plans.update_row : plans.insert_row,
-                                     make_row_parameters(*row));
-    } catch (const SqlError& error) {
-      if (error.sqlstate != SqlState::kUniqueViolation) throw;
-      throw make_duplicate_entry_error(*row);
-    }
-    changes_[key] = row;
-    if (row->persistence == RelationPersistence::kTemporary) record_temporary_name(*row);
-  }
-  for (const auto& [key, row] : old_rows) {
-    co_await transaction_.run_plan(plans.delete_row, make_key_parameters(key));
-    changes_[key] = nullptr;
-  }
+}
+
+void CatalogStore::record_change(const RelationDescriptor& entry, const DescriptorPtr& value) {
+  changes_[get_name_key(entry)] = value;
+  changes_[get_oid_key(entry)] = value;
+  if (is_temporary_name(get_name_key(entry))) temporary_oids_.insert(entry.oid);
 }
 
 void CatalogStore::record_name_changes(const RelationDescriptor* old_entry,
@@ -413,7 +421,7 @@ void CatalogStore::record_name_changes(const RelationDescriptor* old_entry,
   const RelationDescriptor& entry = new_entry != nullptr ? *new_entry : *old_entry;
   if (entry.persistence == RelationPersistence::kTemporary) return;
   const bool keeps_name = old_entry != nullptr && new_entry != nullptr &&
-                          get_catalog_key(*old_entry) == get_catalog_key(*new_entry);
+                          get_name_key(*old_entry) == get_name_key(*new_entry);
   const bool adds_name = new_entry != nullptr && !keeps_name;
   has_unchecked_changes_ |= adds_name || entry.kind != RelationKind::kTable;
   if (adds_name && !entry.schema.empty() && entry.database_oid != 0)
@@ -423,12 +431,9 @@ void CatalogStore::record_name_changes(const RelationDescriptor* old_entry,
                         entry.kind != RelationKind::kRoleList;
 }
 
-void CatalogStore::record_temporary_name(const RelationDescriptor& entry) {
-  temporary_schema_.used_names.insert(entry.name);
-  auto& actions = temporary_schema_.commit_actions;
-  const auto action = actions.lower_bound({entry.oid, ""});
-  if (action != actions.end() && action->first.first == entry.oid)
-    actions[{entry.oid, entry.name}] = action->second;
+bool CatalogStore::is_temporary_name(const CatalogKey& key) const {
+  return !temporary_schema_.name.empty() &&
+         (key.schema.empty() ? key.name : key.schema) == temporary_schema_.name;
 }
 
 Task<> CatalogStore::assign_oids(RelationDescriptor& entry) {
@@ -474,37 +479,27 @@ Task<uint32_t> CatalogStore::allocate_oid(uint32_t min_oid) {
 }
 
 Task<> CatalogStore::initialize_catalog() {
-  if (loop_.catalog_state.is_initialized) co_return;
-  Row parameters;
-  for (const RelationDescriptor& entry : make_initial_entries(loop_.options.database)) {
-    std::ranges::move(make_row_parameters(entry), std::back_inserter(parameters));
+  const CatalogKey key{.oid = kInitialDatabaseOid};
+  while (!loop_.catalog_state.is_initialized) {
+    const DescriptorPtr database = decode_catalog_row(co_await transaction_.run_plan_separately(
+        loop_.catalog_plans.select_object, make_key_parameters(key)));
+    if (!database) {
+      co_await set_up_catalog(loop_);
+    } else if (database->name == loop_.options.database) {
+      loop_.catalog_state.is_initialized = true;
+    } else {
+      throw SqlError(SqlState::kObjectNotInPrerequisiteState,
+                     R"(this coordinator's --database "{}" is not the cluster's first database)",
+                     loop_.options.database)
+          .with_hint("Restart it with the --database that the cluster was created with.");
+    }
   }
-  co_await transaction_.read_rows_separately(loop_.catalog_plans.insert_initial_rows,
-                                             std::move(parameters));
-  co_await verify_initial_database_name();
-  loop_.catalog_state.is_initialized = true;
-}
-
-Task<> CatalogStore::verify_initial_database_name() {
-  if (loop_.catalog_state.is_database_name_verified) co_return;
-  const CatalogKey key{.name = loop_.options.database};
-  const DescriptorPtr database = decode_catalog_row(co_await transaction_.run_plan_separately(
-      loop_.catalog_plans.select_row, make_key_parameters(key)));
-  if (!database || database->oid != kInitialDatabaseOid) {
-    throw SqlError(SqlState::kObjectNotInPrerequisiteState,
-                   R"(this coordinator's --database "{}" is not the cluster's first database)",
-                   key.name)
-        .with_hint("Restart it with the --database that the cluster was created with.");
-  }
-  loop_.catalog_state.is_database_name_verified = true;
 }
 
 std::vector<CatalogKey> CatalogStore::list_changed_keys() const {
   std::vector<CatalogKey> keys;
   for (const auto& [key, descriptor] : changes_) {
-    if (temporary_schema_.name.empty() ||
-        (key.schema.empty() ? key.name : key.schema) != temporary_schema_.name)
-      keys.push_back(key);
+    if (!is_temporary_name(key) && !temporary_oids_.contains(key.oid)) keys.push_back(key);
   }
   return keys;
 }

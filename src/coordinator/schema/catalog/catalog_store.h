@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "coordinator/schema/catalog/catalog_rows.h"
 #include "coordinator/schema/catalog/descriptor_cache.h"
 #include "coordinator/state/session_transaction.h"
 
@@ -24,9 +25,18 @@ struct TemporarySchema {
   std::string name;
   // A superset of the names in it, so that other names need no lookup there.
   std::set<std::string> used_names;
-  // ON COMMIT DROP and DELETE ROWS, by the OID of the table and each name that it has had.
-  std::map<std::pair<uint32_t, std::string>, ast::CreateTableStatement::CommitAction>
-      commit_actions;
+  // ON COMMIT DROP and DELETE ROWS, by the OID of the table.
+  std::map<uint32_t, ast::CreateTableStatement::CommitAction> commit_actions;
+};
+
+// A lock on a catalog entry, which lasts until the transaction ends.
+enum class EntryLock : uint8_t {
+  // For a definition that refers to the entry. It conflicts only with kExclusive.
+  kReference,
+  // For any change of the entry. It conflicts with itself.
+  kChange,
+  // For a change that affects the entry's dependents, or the contents of a schema.
+  kExclusive,
 };
 
 // One session's view of the catalog's rows: the committed ones, whatever the transaction's snapshot
@@ -34,8 +44,9 @@ struct TemporarySchema {
 class CatalogStore {
  public:
   enum class Source : uint8_t { kCache, kCatalog };
-  // Null for a deleted entry.
+  // Has each entry under its name and its OID. Null for a deleted entry or a former name.
   using Changes = std::map<CatalogKey, DescriptorPtr>;
+  using EntryLocker = absl::FunctionRef<Task<DescriptorPtr>(DescriptorPtr)>;
 
   CatalogStore(LoopContext& loop, SessionTransaction& transaction, AccessShareLocks& table_locks)
       : loop_(loop), transaction_(transaction), table_locks_(table_locks) {}
@@ -44,18 +55,17 @@ class CatalogStore {
   // before the end of the transaction's last wait for a table lock, is read again.
   Task<DescriptorPtr> find_entry(CatalogKey key, Source source,
                                  TimePoint min_read_time = TimePoint::min());
-  // Locks the entry until the transaction ends, and returns its newest version. Also takes ACCESS
-  // SHARE on a relation.
-  Task<DescriptorPtr> lock_entry(CatalogKey key);
-  // Waits for the transactions that have locked the entry, and returns its newest version. It keeps
-  // no new lock.
-  Task<DescriptorPtr> wait_for_entry(CatalogKey key);
-  // Locks the entry, or returns false if another transaction has, or if there is none.
-  Task<bool> try_lock_entry(CatalogKey key);
-  // Keeps others from deleting or renaming the entry until the transaction ends. Returns false if
-  // there is none.
-  Task<bool> retain_entry(CatalogKey key);
-  // Returns the entries of a database, or with 0 the databases, ordered by schema and name.
+  // Locks the entry, and returns its newest version. Also takes ACCESS SHARE on a relation.
+  Task<DescriptorPtr> lock_entry(CatalogKey key, EntryLock mode = EntryLock::kChange);
+  // Waits for the transactions that are changing the entry, and returns its newest version. It
+  // keeps no new lock.
+  Task<DescriptorPtr> wait_for_entry(const RelationDescriptor& entry);
+  // Takes EntryLock::kChange, or returns false if that would wait or the entry has been dropped.
+  Task<bool> try_lock_entry(const RelationDescriptor& entry);
+  // Returns the entries that have `entry` among their list_dependencies, ordered by OID. Unless the
+  // caller holds EntryLock::kExclusive on it, other transactions can be adding more.
+  Task<std::vector<DescriptorPtr>> list_dependents(const RelationDescriptor& entry);
+  // Returns the entries of a database, or with 0 the databases, ordered by OID.
   Task<std::vector<DescriptorPtr>> list_entries(uint32_t database_oid);
   // Locks and returns those that satisfy `predicate`, including any that are renamed meanwhile. The
   // caller holds a lock that keeps other entries from starting to satisfy it.
@@ -68,8 +78,9 @@ class CatalogStore {
   Task<std::vector<DescriptorPtr>> list_snapshot_entries(uint32_t database_oid);
   Task<Value> fetch_snapshot_digest(uint32_t database_oid);
 
-  // These three also assign the OIDs that are 0, and keep the kIndex entries of a table equal to
-  // its indexes. They throw 42P07 if a name is in use, and change nothing on the table's shards.
+  // These three also assign the OIDs that are 0, and maintain the names, the dependencies and
+  // the kIndex entries of a table. They take EntryLock::kReference on each new dependency. They
+  // throw 42P07 if a name is in use, and change nothing on the table's shards.
   // Gives `entry` an id and version 1 if it has no id.
   Task<DescriptorPtr> insert_entry(RelationDescriptor entry);
   // `old_entry` is locked. The schema and the name can change. Assigns a new version to every kind
@@ -81,9 +92,9 @@ class CatalogStore {
   uint64_t allocate_version();
   // Returns an OID above `min_oid` that the cluster has never used. See kOidStride.
   Task<uint32_t> allocate_oid(uint32_t min_oid = 0);
-  // Sessions select the first database without the catalog. Throws 55000 if they do so by a wrong
-  // name. The catalog must not be empty.
-  Task<> verify_initial_database_name();
+  // Calls set_up_catalog if necessary. Sessions select the first database without the catalog, so
+  // this throws 55000 if they do so by a wrong name.
+  Task<> initialize_catalog();
 
   [[nodiscard]] const TemporarySchema& get_temporary_schema() const { return temporary_schema_; }
   TemporarySchema& get_temporary_schema() { return temporary_schema_; }
@@ -92,7 +103,7 @@ class CatalogStore {
   // Whether DDL of this transaction could not reach a coordinator.
   [[nodiscard]] bool has_revoked_locks() const { return has_revoked_locks_ && has_changes(); }
   [[nodiscard]] bool has_changed_entry(const RelationDescriptor& entry) const {
-    return changes_.contains(get_catalog_key(entry));
+    return changes_.contains(get_oid_key(entry));
   }
   // The relations that this transaction has created on their shards.
   void record_created_relation(RelationId id) { created_ids_.insert(id); }
@@ -117,6 +128,8 @@ class CatalogStore {
     has_unchecked_changes_ = false;
     created_ids_.clear();
     locked_ids_.clear();
+    new_dependencies_.clear();
+    temporary_oids_.clear();
   }
   Task<> publish_changes();
   // Returns the keys of the changed entries that other sessions can have cached.
@@ -124,6 +137,11 @@ class CatalogStore {
 
  protected:
   [[nodiscard]] LoopContext& get_loop() const { return loop_; }
+  // Calls `lock` for the result of `resolve`, until that still has the same OID under the lock. The
+  // locks on an entry that has lost its name meanwhile are released, as in PostgreSQL. `lock`
+  // returns the entry's current version, or null to be called again.
+  Task<DescriptorPtr> lock_resolved_entry(absl::FunctionRef<Task<DescriptorPtr>()> resolve,
+                                          EntryLocker lock);
   [[nodiscard]] AccessShareLocks& get_table_locks() const { return table_locks_; }
   // Whether take_new_names would return the name of `entry`.
   [[nodiscard]] bool has_new_name(const RelationDescriptor& entry) const {
@@ -133,15 +151,21 @@ class CatalogStore {
   [[nodiscard]] uint64_t get_change_count() const { return change_count_; }
 
  private:
-  // Creates the first databases and schema, unless a coordinator has done so.
-  Task<> initialize_catalog();
-  Task<DescriptorPtr> lock_row(const CatalogKey& key);
-  // Throws 40001 if an enum has changed since `entry` was bound.
-  Task<> lock_used_enums(const RelationDescriptor& entry);
+  // These two take the key of an OID.
+  Task<DescriptorPtr> lock_object(CatalogKey key, EntryLock mode);
+  Task<DescriptorPtr> lock_row(const CatalogKey& key, EntryLock mode);
+  // Takes EntryLock::kReference, and returns false if there is no such entry.
+  Task<bool> retain_row(const CatalogKey& key);
+  // Throws 40001 if a new dependency has been dropped, or an enum has changed, since `entry` was
+  // bound.
+  Task<> retain_dependencies(const RelationDescriptor* old_entry, const RelationDescriptor& entry);
   Task<> assign_oids(RelationDescriptor& entry);
   void record_name_changes(const RelationDescriptor* old_entry,
                            const RelationDescriptor* new_entry);
-  void record_temporary_name(const RelationDescriptor& entry);
+  // Sets both keys of `entry` in `changes_` to `value`.
+  void record_change(const RelationDescriptor& entry, const DescriptorPtr& value);
+  // Whether `key` names the session's temporary schema or an entry in it.
+  [[nodiscard]] bool is_temporary_name(const CatalogKey& key) const;
   // Throws 54000 if the change would take the large entries beyond their share of the budget.
   Task<> check_entry_growth(const RelationDescriptor* old_entry,
                             const RelationDescriptor& new_entry);
@@ -160,12 +184,10 @@ class CatalogStore {
   TemporarySchema temporary_schema_;
   std::set<RelationId> created_ids_;
   std::set<RelationId> locked_ids_;
+  // A superset of the dependency rows that the transaction has added: (referenced, dependent) OIDs.
+  std::set<std::pair<uint32_t, uint32_t>> new_dependencies_;
+  // The changed entries of `temporary_schema_`, which no other session caches.
+  std::set<uint32_t> temporary_oids_;
 };
-
-// Returns the entry of the schema that a new database has.
-RelationDescriptor make_public_schema(uint32_t database_oid);
-
-SqlError make_duplicate_table_error(std::string_view name);
-SqlError make_duplicate_entry_error(const RelationDescriptor& entry);
 
 }  // namespace tessera

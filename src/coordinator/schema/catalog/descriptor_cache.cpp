@@ -4,7 +4,7 @@ namespace tessera {
 namespace {
 
 // A full cache is emptied, which bounds the entries for names that do not exist.
-constexpr size_t kMaxEntryCount = size_t{1} << 17;
+constexpr size_t kMaxEntryCount = size_t{1} << 18;
 
 // Privileges, options and the validity of constraints change without a table's version.
 bool is_same_definition(const DescriptorPtr& left, const DescriptorPtr& right) {
@@ -32,6 +32,13 @@ const DescriptorCache::Entry* DescriptorCache::find_entry(const CatalogKey& key)
 void DescriptorCache::store_entry(const CatalogKey& key, Entry entry, uint64_t generation) {
   entry.reset_count = get_reset_count();
   const bool is_recent = generation == generation_ + entry.reset_count;
+  store_under_key(key, entry, is_recent);
+  if (const DescriptorPtr& descriptor = entry.descriptor)
+    store_under_key(key.is_name() ? get_oid_key(*descriptor) : get_name_key(*descriptor), entry,
+                    is_recent);
+}
+
+void DescriptorCache::store_under_key(const CatalogKey& key, const Entry& entry, bool is_recent) {
   if (const auto cached = entries_.find(key); cached != entries_.end()) {
     if (cached->second.reset_count == entry.reset_count &&
         is_same_definition(cached->second.descriptor, entry.descriptor)) {
@@ -44,7 +51,7 @@ void DescriptorCache::store_entry(const CatalogKey& key, Entry entry, uint64_t g
     entries_.clear();
     ++generation_;
   }
-  if (is_recent) entries_[key] = std::move(entry);
+  if (is_recent) entries_[key] = entry;
 }
 
 void DescriptorCache::erase_entry(const CatalogKey& key) {
@@ -68,9 +75,10 @@ void DescriptorCache::invalidate_all_keys() {
 }
 
 void DescriptorCache::invalidate_descriptor(const DescriptorPtr& descriptor) {
-  const CatalogKey key = get_catalog_key(*descriptor);
-  const Entry* entry = find_entry(key);
-  if (entry != nullptr && is_same_version(entry->descriptor, descriptor)) erase_entry(key);
+  for (const CatalogKey& key : {get_name_key(*descriptor), get_oid_key(*descriptor)}) {
+    const Entry* entry = find_entry(key);
+    if (entry != nullptr && is_same_version(entry->descriptor, descriptor)) erase_entry(key);
+  }
   if (shared_ == nullptr) return;
   const std::scoped_lock lock(shared_->mutex);
   shared_->cache.invalidate_descriptor(descriptor);

@@ -19,21 +19,32 @@ using DescriptorPtr = std::shared_ptr<const RelationDescriptor>;
 // and validating a foreign key keep the version on the shards, but count here.
 bool is_same_version(const DescriptorPtr& left, const DescriptorPtr& right);
 
-// The primary key of a catalog entry: the fields of the same names in its descriptor.
+// Selects a catalog entry by its name, or else by its OID. The fields are those of its descriptor.
 struct CatalogKey {
   uint32_t database_oid = 0;
-  std::string schema;
-  std::string name;
+  std::string schema{};
+  std::string name{};
+  std::string name_qualifier{};
+  // 0 in a key that has a name.
+  uint32_t oid = 0;
 
   auto operator<=>(const CatalogKey&) const = default;
+
+  [[nodiscard]] bool is_name() const { return oid == 0; }
+
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash, const CatalogKey& key) {  // NOLINT(*-identifier-naming)
-    return Hash::combine(std::move(hash), key.database_oid, key.schema, key.name);
+    return Hash::combine(std::move(hash), key.database_oid, key.schema, key.name,
+                         key.name_qualifier, key.oid);
   }
 };
 
-inline CatalogKey get_catalog_key(const RelationDescriptor& entry) {
-  return {entry.database_oid, entry.schema, entry.name};
+inline CatalogKey get_name_key(const RelationDescriptor& entry) {
+  return {entry.database_oid, entry.schema, entry.name, entry.name_qualifier};
+}
+
+inline CatalogKey get_oid_key(const RelationDescriptor& entry) {
+  return {.database_oid = entry.database_oid, .oid = entry.oid};
 }
 
 struct SharedDescriptorCache;
@@ -60,11 +71,12 @@ class DescriptorCache {
   [[nodiscard]] const Entry* find_entry(const CatalogKey& key) const;
 
   // Records the result of a catalog read that started in `generation`. It is not kept if an
-  // invalidation has happened since, because the read may have preceded that change.
+  // invalidation has happened since, because the read may have preceded that change. A descriptor
+  // is stored under both of its keys.
   void store_entry(const CatalogKey& key, Entry entry, uint64_t generation);
   void invalidate_key(const CatalogKey& key);
   void invalidate_all_keys();
-  // Invalidates the key of `descriptor` unless its entry has been replaced already.
+  // Invalidates each key of `descriptor` unless its entry has been replaced already.
   void invalidate_descriptor(const DescriptorPtr& descriptor);
 
   // Invalidations then apply to `cache` too. The following methods require it.
@@ -85,6 +97,7 @@ class DescriptorCache {
 
  private:
   [[nodiscard]] uint64_t get_reset_count() const;
+  void store_under_key(const CatalogKey& key, const Entry& entry, bool is_recent);
   void erase_entry(const CatalogKey& key);
 
   SharedDescriptorCache* shared_ = nullptr;

@@ -86,13 +86,16 @@ proto::InvalidateTablesRequest encode_invalidation(std::span<const CatalogKey> k
     encoded_key.set_database_oid(key.database_oid);
     encoded_key.set_schema(key.schema);
     encoded_key.set_name(key.name);
+    encoded_key.set_name_qualifier(key.name_qualifier);
+    encoded_key.set_oid(key.oid);
   }
   return request;
 }
 
 void apply_invalidation(const proto::InvalidateTablesRequest& request, DescriptorCache& cache) {
   for (const auto& key : request.keys())
-    cache.invalidate_key({key.database_oid(), key.schema(), key.name()});
+    cache.invalidate_key(
+        {key.database_oid(), key.schema(), key.name(), key.name_qualifier(), key.oid()});
 }
 
 Task<bool> broadcast_invalidation(RpcNode& rpc_node, const ClusterView& cluster_view,

@@ -12,22 +12,21 @@
 #include "sql/functions/quoting.h"
 
 namespace tessera {
-namespace {
 
-// A query reads a sequence as a view of its position.
-DescriptorPtr make_sequence_view(const RelationDescriptor& sequence) {
-  const auto view = std::make_shared<RelationDescriptor>(sequence);
+DescriptorPtr make_queryable(const DescriptorPtr& entry) {
+  if (!entry || entry->kind != RelationKind::kSequence) return entry;
+  const auto view = std::make_shared<RelationDescriptor>(*entry);
   view->kind = RelationKind::kView;
   view->columns = {{.name = "last_value", .type = TypeId::kInt8},
                    {.name = "log_cnt", .type = TypeId::kInt8},
                    {.name = "is_called", .type = TypeId::kBool}};
-  view->view_query = fmt::format(
-      "SELECT tessera_sequence_position({0}), 0::int8, pg_sequence_last_value({0}) IS NOT NULL",
-      quote_literal(format_qualified_name(sequence.get_qualified_name())));
+  view->definition = ViewDefinition{
+      .query = fmt::format(
+          "SELECT tessera_sequence_position('{0}'), 0::int8, tessera_sequence_is_called('{0}')",
+          entry->oid),
+      .is_sequence = true};
   return view;
 }
-
-}  // namespace
 
 ast::TableName parse_table_name(std::string_view text) {
   const auto parts = split_identifiers(text, '.');
@@ -90,9 +89,9 @@ Task<bool> SessionCatalog::lock_resolved_relations(std::span<const DescriptorPtr
   // name's new relation could otherwise deadlock with DDL on both.
   for (const DescriptorPtr& relation : relations) {
     if (!is_shared_relation(relation) || relation->version == 0) continue;
-    // A default or a view still needs its sequence under the new name.
+    // A call keeps its sequence under the new name.
     if (relation->kind == RelationKind::kSequence) continue;
-    const DescriptorPtr current = co_await find_entry(get_catalog_key(*relation), Source::kCache);
+    const DescriptorPtr current = co_await find_entry(get_name_key(*relation), Source::kCache);
     if (current && current->oid == relation->oid) continue;
     locks.release_locks(lock_count);
     break;
@@ -190,7 +189,7 @@ Task<RelationDescriptor> SessionCatalog::prepare_entry(const ast::TableName& nam
       if (!co_await access_.has_schema_privilege(schema, kUsagePrivilege)) continue;
     }
     CatalogKey key = make_key({"", schema});
-    if (!co_await retain_entry(std::move(key))) continue;
+    if (!co_await lock_entry(std::move(key), EntryLock::kReference)) continue;
     co_await access_.require_schema_privilege(schema, kCreatePrivilege);
     co_return RelationDescriptor{.name = name.name,
                                  .schema = schema,
@@ -210,7 +209,7 @@ Task<std::string> SessionCatalog::open_temporary_schema() {
   }
   RelationDescriptor schema{
       .name = name, .schema = "", .kind = RelationKind::kSchema, .database_oid = database_oid_};
-  if (!co_await find_entry(get_catalog_key(schema), Source::kCatalog))
+  if (!co_await find_entry(get_name_key(schema), Source::kCatalog))
     co_await insert_entry(std::move(schema));
   co_return name;
 }
@@ -273,7 +272,7 @@ TimePoint SessionCatalog::get_min_absence_time(const RelationDescriptor& entry) 
   const TimePoint now = get_loop().event_loop.get_time();
   if (entry.kind != RelationKind::kTable || has_changed_entry(entry))
     return now - kUncheckedEntryLifetime;
-  const auto* cached = get_loop().descriptor_cache.find_entry(get_catalog_key(entry));
+  const auto* cached = get_loop().descriptor_cache.find_entry(get_name_key(entry));
   return cached != nullptr ? cached->load_time : now;
 }
 
@@ -287,9 +286,8 @@ Task<DescriptorPtr> SessionCatalog::resolve_name(const ast::TableName& name, boo
       if (entry && (has_new_name(*entry) || entry->persistence == RelationPersistence::kTemporary))
         co_return entry;
       if (!locked->second) co_return nullptr;
-      if (!entry || entry->oid != locked->second->oid)
-        entry = co_await find_entry(get_catalog_key(*locked->second), Source::kCatalog);
-      co_return entry && entry->oid == locked->second->oid ? entry : nullptr;
+      if (entry && entry->oid == locked->second->oid) co_return entry;
+      co_return co_await find_object(locked->second->oid, Source::kCatalog);
     }
   }
   if (source == Source::kCache) {
@@ -297,6 +295,13 @@ Task<DescriptorPtr> SessionCatalog::resolve_name(const ast::TableName& name, boo
   }
   // The cache alone never makes a name an error.
   co_return co_await search_schemas(name, is_type, Source::kCatalog);
+}
+
+Task<DescriptorPtr> SessionCatalog::find_object(uint32_t oid, Source source) {
+  if (source == Source::kCache) {
+    if (DescriptorPtr entry = co_await find_entry(make_oid_key(oid), source)) co_return entry;
+  }
+  co_return co_await find_entry(make_oid_key(oid), Source::kCatalog);
 }
 
 Task<DescriptorPtr> SessionCatalog::find_type(const ast::TableName& name, Source source) {
@@ -309,21 +314,19 @@ Task<DescriptorPtr> SessionCatalog::find_relation(const ast::TableName& name, So
 }
 
 Task<DescriptorPtr> SessionCatalog::find_table(const ast::TableName& name, Source source) {
-  DescriptorPtr relation = co_await find_relation(name, source);
+  const DescriptorPtr relation = co_await find_relation(name, source);
   if (relation && relation->kind == RelationKind::kIndex) {
     throw SqlError(SqlState::kWrongObjectType, R"("{}" is an index)", name.name);
   }
-  co_return relation && relation->sequence ? make_sequence_view(*relation) : relation;
+  co_return make_queryable(relation);
 }
 
 Task<std::vector<DescriptorPtr>> SessionCatalog::find_tables(std::span<const ast::TableName> names,
                                                              Source source) {
   std::vector<DescriptorPtr> descriptors;
   std::set<std::pair<bool, QualifiedName>> visited_names;
-  std::vector<ast::TableName> pending_names(names.rbegin(), names.rend());
-  while (!pending_names.empty()) {
-    const ast::TableName name = std::move(pending_names.back());
-    pending_names.pop_back();
+  std::set<uint32_t> visited_oids;
+  for (const ast::TableName& name : names) {
     if (name.is_type && name.schema.empty() && find_type_by_name(name.name)) continue;
     if (!visited_names.insert({name.is_type, {name.schema, name.name}}).second) continue;
     DescriptorPtr descriptor =
@@ -334,36 +337,43 @@ Task<std::vector<DescriptorPtr>> SessionCatalog::find_tables(std::span<const ast
       const ast::TableName element_name{name.schema, name.name.substr(1), name.position, true};
       descriptor = co_await find_type(element_name, source);
     }
-    if (!descriptor) continue;
-    if (name.schema.empty() &&
-        !visited_names.insert({name.is_type, descriptor->get_qualified_name()}).second)
-      continue;
-    for (const ViewSource& view_source : descriptor->view_sources) {
-      // An enum has no columns.
-      if (descriptor->has_unbound_names && view_source.column_count == 0)
-        pending_names.push_back({view_source.relation.schema, view_source.relation.name, 0, true});
-      pending_names.push_back(make_table_name(view_source.relation));
-    }
-    descriptors.push_back(std::move(descriptor));
+    if (descriptor && visited_oids.insert(descriptor->oid).second)
+      descriptors.push_back(std::move(descriptor));
   }
+  if (std::ranges::count(descriptors, RelationKind::kView, &RelationDescriptor::kind) > 0)
+    co_await add_view_sources(descriptors, source);
   co_return descriptors;
 }
 
-Task<DescriptorPtr> SessionCatalog::open_table(const ast::TableName& name) {
-  while (true) {
-    const Stamp stamp = get_stamp();
-    DescriptorPtr table = co_await find_table(name, Source::kCatalog);
-    if (!table) co_return nullptr;
-    if (co_await lock_resolved_relations({&table, 1}, stamp)) co_return table;
+Task<> SessionCatalog::add_view_sources(std::vector<DescriptorPtr>& descriptors, Source source) {
+  std::set<uint32_t> visited_oids;
+  for (const DescriptorPtr& descriptor : descriptors) visited_oids.insert(descriptor->oid);
+  for (size_t index = 0; index < descriptors.size(); ++index) {  // NOLINT(modernize-loop-convert)
+    const DescriptorPtr view = descriptors[index];
+    for (const ViewSource& view_source : view->get_view().sources) {
+      if (!visited_oids.insert(view_source.oid).second) continue;
+      if (const DescriptorPtr entry = co_await find_object(view_source.oid, source))
+        descriptors.push_back(make_queryable(entry));
+    }
   }
+}
+
+Task<DescriptorPtr> SessionCatalog::open_table(const ast::TableName& name) {
+  if (!co_await find_table(name, Source::kCatalog)) co_return nullptr;
+  const auto lock = [this](DescriptorPtr table) { return lock_for_reading(std::move(table)); };
+  co_return make_queryable(co_await resolve_and_lock(name, lock));
+}
+
+Task<DescriptorPtr> SessionCatalog::lock_for_reading(DescriptorPtr table) {
+  co_await get_table_locks().lock_table(*table);
+  co_return table;
 }
 
 Task<> SessionCatalog::lock_definition_types(std::span<const ast::TableName> names) {
   for (const ast::TableName& name : names) {
     if (!name.is_type) continue;
     const std::vector<DescriptorPtr> types = co_await find_tables({&name, 1}, Source::kCatalog);
-    if (!types.empty())
-      definition_types_.push_back(co_await lock_entry(get_catalog_key(*types[0])));
+    if (!types.empty()) definition_types_.push_back(co_await lock_entry(get_oid_key(*types[0])));
   }
 }
 
@@ -374,27 +384,29 @@ Task<DescriptorPtr> SessionCatalog::lock_table(const ast::TableName& name) {
   co_return relation;
 }
 
-Task<DescriptorPtr> SessionCatalog::lock_relation(const ast::TableName& name) {
+Task<DescriptorPtr> SessionCatalog::lock_relation(const ast::TableName& name, EntryLock mode) {
   if (is_system_table(name)) {
     throw SqlError(SqlState::kInsufficientPrivilege,
                    R"(permission denied: "{}" is a system catalog)", name.name);
   }
-  co_return co_await lock_name(name, /*is_type=*/false);
+  co_return co_await lock_name(name, /*is_type=*/false, mode);
 }
 
 Task<DescriptorPtr> SessionCatalog::lock_type(const ast::TableName& name) {
-  return lock_name(name, /*is_type=*/true);
+  return lock_name(name, /*is_type=*/true, EntryLock::kChange);
 }
 
-Task<DescriptorPtr> SessionCatalog::lock_name(const ast::TableName& name, bool is_type) {
-  DescriptorPtr locked;
-  // The name can mean another entry once the lock's holder has committed.
-  while (true) {
-    const DescriptorPtr found = co_await resolve_name(name, is_type, Source::kCatalog);
-    if (!found) locked = nullptr;
-    if (!found || (locked && locked->oid == found->oid)) break;
-    locked = co_await lock_entry(get_catalog_key(*found));
-  }
+Task<DescriptorPtr> SessionCatalog::resolve_and_lock(const ast::TableName& name, EntryLocker lock) {
+  const auto resolve = [&] { return resolve_name(name, name.is_type, Source::kCatalog); };
+  co_return co_await lock_resolved_entry(resolve, lock);
+}
+
+Task<DescriptorPtr> SessionCatalog::lock_name(ast::TableName name, bool is_type, EntryLock mode) {
+  name.is_type = is_type;
+  const auto lock = [&](const DescriptorPtr& entry) {
+    return lock_entry(get_oid_key(*entry), mode);
+  };
+  DescriptorPtr locked = co_await resolve_and_lock(name, lock);
   if (command_scope_ != nullptr)
     command_scope_->locked_names_[{is_type, {name.schema, name.name}}] = locked;
   co_return locked;
@@ -402,7 +414,7 @@ Task<DescriptorPtr> SessionCatalog::lock_name(const ast::TableName& name, bool i
 
 Task<DescriptorPtr> SessionCatalog::lock_namespace(CatalogKey key) {
   if (command_scope_ != nullptr && command_scope_->absent_keys_.contains(key)) co_return nullptr;
-  DescriptorPtr entry = co_await lock_entry(key);
+  DescriptorPtr entry = co_await lock_entry(key, EntryLock::kExclusive);
   if (!entry && command_scope_ != nullptr) command_scope_->absent_keys_.insert(std::move(key));
   co_return entry;
 }

@@ -57,6 +57,9 @@ class SessionCatalog : public CatalogStore {
   [[nodiscard]] CatalogKey make_key(QualifiedName name) const {
     return {database_oid_, std::move(name.schema), std::move(name.name)};
   }
+  [[nodiscard]] CatalogKey make_oid_key(uint32_t oid) const {
+    return {.database_oid = database_oid_, .oid = oid};
+  }
 
   // Identifies the session's NameScope within its event loop.
   [[nodiscard]] uint64_t get_scope_id() const;
@@ -102,6 +105,8 @@ class SessionCatalog : public CatalogStore {
   Task<std::vector<DescriptorPtr>> list_entries() { return list_entries(database_oid_); }
   using CatalogStore::list_entries;
 
+  // Returns the object of the session's database with this OID, or null if the catalog has none.
+  Task<DescriptorPtr> find_object(uint32_t oid, Source source = Source::kCache);
   // Returns the table, view, sequence or index, or null. A system catalog also gives null.
   Task<DescriptorPtr> find_relation(const ast::TableName& name, Source source = Source::kCache);
   Task<DescriptorPtr> find_type(const ast::TableName& name, Source source = Source::kCache);
@@ -112,6 +117,8 @@ class SessionCatalog : public CatalogStore {
   Task<std::vector<DescriptorPtr>> find_tables(std::span<const ast::TableName> names,
                                                Source source = Source::kCache);
 
+  // Appends the relations that the views among `descriptors` use, transitively.
+  Task<> add_view_sources(std::vector<DescriptorPtr>& descriptors, Source source);
   // Like find_table, but also takes ACCESS SHARE, and returns the definition under that lock.
   Task<DescriptorPtr> open_table(const ast::TableName& name);
 
@@ -122,8 +129,12 @@ class SessionCatalog : public CatalogStore {
   }
   void clear_definition_types() { definition_types_.clear(); }
 
+  // Calls `lock` for the relation, or with `name.is_type` the type, that `name` means once it is
+  // locked, and returns that entry or null: see lock_resolved_entry. The functions below use it.
+  Task<DescriptorPtr> resolve_and_lock(const ast::TableName& name, EntryLocker lock);
   // Like find_relation, but with lock_entry. Throws 42501 for a system catalog.
-  Task<DescriptorPtr> lock_relation(const ast::TableName& name);
+  Task<DescriptorPtr> lock_relation(const ast::TableName& name,
+                                    EntryLock mode = EntryLock::kChange);
   // The same, but throws 42809 unless the result is null or a table.
   Task<DescriptorPtr> lock_table(const ast::TableName& name);
   // Like find_type, but with lock_entry.
@@ -140,7 +151,9 @@ class SessionCatalog : public CatalogStore {
   // name to mean `entry`.
   [[nodiscard]] TimePoint get_min_absence_time(const RelationDescriptor& entry) const;
   Task<DescriptorPtr> resolve_name(const ast::TableName& name, bool is_type, Source source);
-  Task<DescriptorPtr> lock_name(const ast::TableName& name, bool is_type);
+  // Takes ACCESS SHARE, and returns `table`.
+  Task<DescriptorPtr> lock_for_reading(DescriptorPtr table);
+  Task<DescriptorPtr> lock_name(ast::TableName name, bool is_type, EntryLock mode);
 
   CommandScope* command_scope_ = nullptr;
   const SessionSettings& settings_;
@@ -164,6 +177,9 @@ class SessionCatalog : public CatalogStore {
 inline ast::TableName make_table_name(QualifiedName name) {
   return {.schema = std::move(name.schema), .name = std::move(name.name)};
 }
+
+// Returns `entry` as a query reads it: a sequence is a view of its position. It can be null.
+DescriptorPtr make_queryable(const DescriptorPtr& entry);
 
 // Parses a name as the regclass type does.
 ast::TableName parse_table_name(std::string_view text);

@@ -35,9 +35,8 @@ Task<> reject_stale_names(SessionContext& session) {
     if (entry->kind != RelationKind::kTable ||
         entry->persistence == RelationPersistence::kTemporary)
       continue;
-    const DescriptorPtr table = co_await catalog.lock_entry(get_catalog_key(*entry));
-    // Otherwise a concurrent DROP or RENAME has replaced the version.
-    if (table && table->oid == entry->oid) co_await invalidate_table_plans(session, table);
+    const DescriptorPtr table = co_await catalog.lock_entry(get_oid_key(*entry));
+    if (table) co_await invalidate_table_plans(session, table);
   }
 }
 

@@ -18,7 +18,7 @@ std::vector<DescriptorPtr> list_enum_entries(const RelationDescriptor& table) {
     entry->kind = RelationKind::kEnum;
     entry->schema = get_enum_definition(type).schema;
     entry->name = get_enum_definition(type).name;
-    entry->enum_type = type;
+    entry->definition = TypeEntry{type};
     entries.push_back(entry);
   }
   return entries;
@@ -38,14 +38,8 @@ std::string format_stored_type(DataType type) {
 }
 
 ast::Expression parse_named_expression(const RelationDescriptor& table, std::string_view text) {
-  return parse_expression(expand_stored_text(table, text, [&](uint32_t oid) {
-    if (oid == table.oid) return format_qualified_name(table.get_qualified_name());
-    const auto reference = std::ranges::find(table.references, oid, &ObjectReference::oid);
-    // The entry of an index is its table's.
-    return reference == table.references.end() || reference->is_index
-               ? ""
-               : format_qualified_name(reference->entry);
-  }));
+  return parse_expression(
+      expand_stored_text(table, text, [](uint32_t oid) { return std::to_string(oid); }));
 }
 
 void rebind_conditions(RelationDescriptor& table, const RelationDescriptor& old_table,
@@ -86,14 +80,11 @@ void add_explicit_casts(RelationDescriptor& table, const RelationDescriptor& old
 }
 
 bool is_identity_sequence(const RelationDescriptor& table, const RelationDescriptor& sequence) {
-  if (!sequence.sequence) return false;
-  const std::optional<uint32_t> index = table.find_column(sequence.sequence->owner_column);
-  if (!index || table.columns[*index].identity == ColumnIdentity::kNone) return false;
-  const std::string& text = table.columns[*index].default_expression;
-  if (!table.has_unbound_names) return mentions_object(text, sequence.oid);
-  const ast::Expression call = parse_stored_expression(table, text);
-  const std::string* name = find_sequence_argument(call);
-  return name != nullptr && parse_table_name(*name).name == sequence.name;
+  const SequenceDefinition* definition = sequence.find_sequence();
+  if (definition == nullptr || definition->owner_table_oid != table.oid) return false;
+  const ColumnDescriptor& column = table.columns.at(definition->owner_column_index);
+  return column.identity != ColumnIdentity::kNone &&
+         mentions_object(column.default_expression, sequence.oid);
 }
 
 }  // namespace tessera

@@ -14,7 +14,7 @@ std::vector<std::shared_ptr<const RelationDescriptor>> list_enum_entries(
     const RelationDescriptor& table);
 // Returns a name that denotes exactly `type` in any session.
 std::string format_stored_type(DataType type);
-// Parses the stored `text` of `table` as a statement would give it, with the names of relations.
+// Parses the stored `text` of `table` so that storing it again gives the same references.
 ast::Expression parse_named_expression(const RelationDescriptor& table, std::string_view text);
 // Binds each check, index key and index predicate of `table` that `convert` returns SQL text for,
 // with the columns of `old_table`, and stores the result in its place.

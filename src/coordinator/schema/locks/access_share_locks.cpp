@@ -19,7 +19,7 @@ AdvisoryLocks::LockId make_lock_id(uint32_t table_oid, bool is_shared) {
 bool is_shared_relation(const DescriptorPtr& relation) {
   return relation && relation->persistence != RelationPersistence::kTemporary &&
          (relation->kind == RelationKind::kTable || relation->kind == RelationKind::kView ||
-          relation->sequence);
+          relation->kind == RelationKind::kSequence);
 }
 
 std::vector<DescriptorPtr> list_locked_relations(std::span<const DescriptorPtr> resolved_relations,

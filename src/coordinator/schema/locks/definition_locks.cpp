@@ -100,74 +100,10 @@ Task<> lock_view_sources(SessionContext& session, const ast::CreateViewStatement
 }
 
 // Returns false if `table` can still have readers, whose locks must be revoked.
-Task<bool> wait_for_readers(SessionContext& session, const RelationDescriptor& table,
-                            LockWaitPolicy wait_policy = LockWaitPolicy::kWait) {
+Task<bool> wait_for_readers(SessionContext& session, const RelationDescriptor& table) {
   co_await session.access_share_locks.announce_lock(table.oid);
-  co_return co_await session.access_share_locks.exclude_other_sessions(table, wait_policy);
-}
-
-// Locks `views`, and replaces each by the view that has its name now, or by null unless `rights`
-// own one. Returns false if that is another view, or if kNoWait has found a conflicting lock.
-Task<bool> try_lock_views(SessionContext& session, const RoleRights& rights,
-                          std::span<DescriptorPtr> views, LockWaitPolicy wait_policy) {
-  for (DescriptorPtr& view : views) {
-    if (!view) continue;
-    try {
-      co_await wait_for_readers(session, *view, wait_policy);
-    } catch (const SqlError& error) {
-      if (wait_policy == LockWaitPolicy::kWait || error.sqlstate != SqlState::kLockNotAvailable)
-        throw;
-      co_return false;
-    }
-    const uint32_t locked_oid = view->oid;
-    view = co_await session.catalog.find_entry(get_catalog_key(*view), Source::kCatalog);
-    if (!view || view->kind != RelationKind::kView || !rights.has_rights_of(get_owner_oid(*view))) {
-      view = nullptr;
-    } else if (view->oid != locked_oid) {
-      co_return false;
-    }
-  }
-  co_return true;
-}
-
-// Takes ACCESS SHARE on the relations that `views` name, and returns the first for which it would
-// have to wait, or null.
-Task<DescriptorPtr> try_lock_sources(SessionContext& session,
-                                     std::span<const DescriptorPtr> views) {
-  SessionCatalog& catalog = session.catalog;
-  for (const DescriptorPtr& view : views) {
-    if (!view) continue;
-    for (const QualifiedName& name : list_used_relations(*view)) {
-      const DescriptorPtr source =
-          co_await catalog.find_entry(catalog.make_key(name), Source::kCatalog);
-      if (!is_shared_relation(source)) continue;
-      if (!co_await session.access_share_locks.request_lock(*source, LockWaitPolicy::kNoWait))
-        co_return source;
-    }
-  }
-  co_return nullptr;
-}
-
-// Dropping or renaming a view changes the entries of its sources, and renaming a source changes the
-// view's. No view is therefore held during a wait for a source. No source is held during a wait for
-// a view either, because the view's holder can go on to alter that source.
-Task<> lock_views_and_sources(SessionContext& session, const RoleRights& rights,
-                              std::span<DescriptorPtr> views) {
-  DistributedTransaction& transaction = session.transaction.get_distributed_transaction();
-  const size_t initial_lock_count = session.access_share_locks.get_lock_count();
-  for (LockWaitPolicy wait_policy = LockWaitPolicy::kWait;;) {
-    const uint32_t savepoint_id = transaction.get_savepoint_id();
-    DescriptorPtr locked_source;
-    if (co_await try_lock_views(session, rights, views, wait_policy)) {
-      locked_source = co_await try_lock_sources(session, views);
-      if (!locked_source) co_return;
-    }
-    transaction.start_rollback(savepoint_id);
-    co_await transaction.finish_rollback();
-    session.access_share_locks.release_locks(initial_lock_count);
-    wait_policy = locked_source ? LockWaitPolicy::kNoWait : LockWaitPolicy::kWait;
-    if (locked_source) co_await session.access_share_locks.lock_table(*locked_source);
-  }
+  co_return co_await session.access_share_locks.exclude_other_sessions(table,
+                                                                       LockWaitPolicy::kWait);
 }
 
 }  // namespace
@@ -189,13 +125,6 @@ Task<> lock_owned_tables(SessionContext& session, const ast::Statement& statemen
     std::vector<uint32_t> oids(relations.size());
     std::ranges::transform(relations, oids.begin(), &RelationDescriptor::oid);
     co_await session.access_share_locks.announce_locks(std::move(oids));
-  }
-  if ((find_change<ast::DropStatement>(statement) != nullptr ||
-       find_change<ast::RenameStatement>(statement) != nullptr) &&
-      std::ranges::all_of(relations, [](const DescriptorPtr& relation) {
-        return relation->kind == RelationKind::kView;
-      })) {
-    co_return co_await lock_views_and_sources(session, rights, relations);
   }
   for (const DescriptorPtr& relation : relations) {
     std::optional<SessionProgress::Scope> progress;

@@ -82,8 +82,7 @@ Task<bool> try_lock_table(SessionContext& session, const TableRequest& request) 
     co_return true;
   }
   // The entry's holder can go on to write to the table.
-  if (!is_same_version(table, co_await session.catalog.wait_for_entry(get_catalog_key(*table))))
-    co_return false;
+  if (!is_same_version(table, co_await session.catalog.wait_for_entry(*table))) co_return false;
   std::optional<SessionProgress::Scope> progress;
   if (request.mode == kWriteBlockingChangeLock) {
     progress.emplace(session.progress, std::string(request.command), table.get());
@@ -105,7 +104,7 @@ Task<bool> try_lock_table(SessionContext& session, const TableRequest& request) 
   co_await session.transaction.get_distributed_transaction().change_relation({}, {});
   if (co_await try_lock_on_shards(session, *table, {request.mode})) {
     // Other DDL locks the entry first, and can be waiting for the shards by now.
-    if (co_await session.catalog.try_lock_entry(get_catalog_key(*table))) co_return true;
+    if (co_await session.catalog.try_lock_entry(*table)) co_return true;
   }
   co_await scope.undo_requests();
   co_return false;
@@ -124,8 +123,7 @@ Task<> lock_indexed_tables(SessionContext& session, const ast::Statement& statem
 Task<DescriptorPtr> find_lock_target(SessionCatalog& catalog, const ast::TableName& name) {
   const DescriptorPtr relation = co_await catalog.find_relation(name, Source::kCatalog);
   if (!relation || relation->kind != RelationKind::kIndex) co_return relation;
-  co_return co_await catalog.find_entry(catalog.make_key({relation->schema, relation->index_table}),
-                                        Source::kCatalog);
+  co_return co_await catalog.find_object(relation->get_indexed_table_oid(), Source::kCatalog);
 }
 
 }  // namespace tessera

@@ -1,6 +1,5 @@
-#include "coordinator/commands/ddl/catalog_upgrade.h"
+#include "coordinator/schema/catalog/legacy_text.h"
 
-#include "coordinator/commands/ddl/dependencies.h"
 #include "coordinator/schema/catalog/stored_sql.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/binder/table_definition.h"
@@ -8,13 +7,23 @@
 #include "sql/functions/quoting.h"
 #include "sql/parser/parser.h"
 #include "sql/plan/stored_text.h"
+#include "types/defined_types.h"
 
 namespace tessera {
 namespace {
 
-// Temporary relations of an earlier release have no session, and are about to be dropped.
-bool needs_upgrade(const RelationDescriptor& entry) {
-  return entry.has_unbound_names && entry.persistence != RelationPersistence::kTemporary;
+// Release 0.1 had no built-in citext, so that name means one of the enums among `entries`.
+FormatHooks make_enum_hooks(std::span<const DescriptorPtr> entries) {
+  FormatHooks hooks;
+  hooks.replace_type = [entries](const ast::TypeName& name) {
+    if (name.name != "citext" || !name.schema.empty()) return std::string();
+    for (const DescriptorPtr& entry : entries) {
+      if (entry->kind == RelationKind::kEnum && entry->name == name.name)
+        return format_qualified_name(entry->get_qualified_name());
+    }
+    return std::string();
+  };
+  return hooks;
 }
 
 // Release 0.1 resolved an unqualified literal in a view through the search path of each reader.
@@ -54,8 +63,8 @@ void resolve_literals(std::span<const DescriptorPtr> entries, RelationDescriptor
       return expand_stored_text(owner, format_placeholder(placeholder));
     if (!placeholder.is_relation()) return format_placeholder(placeholder);
     const RelationDescriptor* relation = find_named_relation(entries, owner, placeholder.argument);
-    if (relation == nullptr ||
-        (placeholder.kind == Placeholder::Kind::kSequence && !relation->sequence))
+    if (relation == nullptr || (placeholder.kind == Placeholder::Kind::kSequence &&
+                                relation->kind != RelationKind::kSequence))
       return expand_stored_text(owner, format_placeholder(placeholder));
     add_relation_reference(make_relation_reference(*relation), owner);
     return format_placeholder({placeholder.kind, relation->oid});
@@ -69,16 +78,16 @@ void bind_table(BindingContext context, RelationDescriptor& table) {
   const RelationDescriptor old_table = table;
   const std::vector<DescriptorPtr> enums = list_enum_entries(old_table);
   context.tables = enums;
-  context.has_unbound_names = true;
   const auto expand_valid_text = [&](const std::string& text) {
     try {
+      std::string sql =
+          format_expression(parse_stored_expression(old_table, text), make_enum_hooks(enums));
       StatementState state(context);
-      bind_row_expression(state, old_table, parse_stored_expression(old_table, text),
-                          "stored expression");
+      bind_row_expression(state, old_table, parse_expression(sql), "stored expression");
+      return sql;
     } catch (const SqlError&) {
       return std::string();
     }
-    return expand_stored_text(old_table, text);
   };
   for (uint32_t index = 0; index < table.columns.size(); ++index) {
     const std::string& old_text = old_table.columns[index].default_expression;
@@ -92,87 +101,96 @@ void bind_table(BindingContext context, RelationDescriptor& table) {
   rebind_conditions(table, old_table, context, expand_valid_text);
 }
 
-// For a view that no longer binds. It keeps its text, so that DDL can still replace or drop it.
-void identify_sources(std::span<const DescriptorPtr> entries, RelationDescriptor& view) {
-  for (ViewSource& source : std::exchange(view.view_sources, {})) {
-    const auto entry =
-        std::ranges::find(entries, source.relation, &RelationDescriptor::get_qualified_name);
-    if (entry == entries.end()) continue;
-    source.oid = (*entry)->oid;
-    view.view_sources.push_back(std::move(source));
-  }
-}
-
+// A view that no longer binds keeps its text, so that DDL can still replace or drop it.
 void bind_view(BindingContext context, std::span<const DescriptorPtr> entries,
                RelationDescriptor& view) {
-  std::vector<DescriptorPtr> tables(context.tables.begin(), context.tables.end());
+  const std::vector<ViewSource>& sources = view.get_view().sources;
+  std::vector<DescriptorPtr> tables;
   // The enums that the query names without a schema are among its sources.
   std::vector<std::string> search_path;
   for (const DescriptorPtr& entry : entries) {
-    if (entry->kind != RelationKind::kEnum) continue;
-    tables.push_back(entry);
-    if (std::ranges::count(view.view_sources, entry->get_qualified_name(), &ViewSource::relation) >
-        0)
-      search_path.push_back(entry->schema);
+    const bool is_enum = entry->kind == RelationKind::kEnum;
+    if (std::ranges::count(sources, entry->oid, &ViewSource::oid) == 0) {
+      tables.push_back(make_queryable(entry));
+      continue;
+    }
+    tables.insert(tables.begin(), make_queryable(entry));
+    if (is_enum) search_path.push_back(entry->schema);
   }
   context.tables = tables;
   context.search_path = search_path;
-  context.has_unbound_names = true;
   RelationDescriptor bound{
-      .name = view.name, .view_sources = view.view_sources, .kind = RelationKind::kView};
+      .name = view.name, .kind = RelationKind::kView, .definition = view.definition};
   std::vector<std::string> column_names;
   column_names.reserve(view.columns.size());
   for (const ColumnDescriptor& column : view.columns) column_names.push_back(column.name);
   try {
-    bind_view_definition(parse_statements(view.view_query).at(0), column_names, context, bound);
+    const std::string sql =
+        format_query(parse_query_text(view.get_view().query), make_enum_hooks(tables));
+    bind_view_definition(parse_statements(sql).at(0), column_names, context, bound);
   } catch (const SqlError&) {
-    return identify_sources(entries, view);
+    std::erase_if(std::get<ViewDefinition>(view.definition).sources,
+                  [](const ViewSource& source) { return source.oid == 0; });
+    return;
   }
-  view.view_query = std::move(bound.view_query);
-  view.view_sources = std::move(bound.view_sources);
+  view.definition = std::move(bound.definition);
   view.references = std::move(bound.references);
 }
 
+// Binds the entries of one database.
+class TextBinder {
+ public:
+  void add_entry(RelationDescriptor entry, bool is_unbound) {
+    if (is_unbound) unbound_indexes_[entry.oid] = entries_.size();
+    entries_.push_back(std::make_shared<RelationDescriptor>(std::move(entry)));
+  }
+
+  [[nodiscard]] const std::vector<DescriptorPtr>& get_entries() const { return entries_; }
+
+  // Returns false if all entries are bound.
+  bool bind_next_entry(const BindingContext& context) {
+    if (unbound_indexes_.empty()) return false;
+    bind_entry(context, unbound_indexes_.begin()->first);
+    return true;
+  }
+
+ private:
+  // Binds the sources of a view first, because binding the view expands them.
+  void bind_entry(const BindingContext& context, uint32_t oid) {
+    const auto index = unbound_indexes_.extract(oid);
+    if (!index) return;
+    RelationDescriptor entry = *entries_[index.mapped()];
+    if (entry.kind == RelationKind::kView) {
+      for (const ViewSource& source : entry.get_view().sources) bind_entry(context, source.oid);
+      bind_view(context, entries_, entry);
+    } else {
+      bind_table(context, entry);
+    }
+    resolve_literals(entries_, entry);
+    remove_unused_references(entry);
+    entries_[index.mapped()] = std::make_shared<RelationDescriptor>(std::move(entry));
+  }
+
+  std::vector<DescriptorPtr> entries_;
+  // By OID, the index in `entries_`.
+  std::map<uint32_t, size_t> unbound_indexes_;
+};
+
 }  // namespace
 
-RelationDescriptor upgrade_entry(const BindingContext& context,
-                                 std::span<const DescriptorPtr> entries, RelationDescriptor entry) {
-  entry.has_unbound_names = false;
-  if (entry.kind == RelationKind::kView) {
-    bind_view(context, entries, entry);
-  } else {
-    bind_table(context, entry);
+Task<std::vector<DescriptorPtr>> bind_legacy_text(SessionContext& session, LegacyCatalog catalog) {
+  std::map<uint32_t, TextBinder> binders_by_database;
+  for (size_t index = 0; index < catalog.entries.size(); ++index) {
+    TextBinder& binder = binders_by_database[catalog.entries[index].database_oid];
+    binder.add_entry(std::move(catalog.entries[index]), catalog.unbound_indexes.contains(index));
   }
-  resolve_literals(entries, entry);
-  return entry;
-}
-
-Task<> upgrade_catalog(SessionContext& session) {
-  SessionCatalog& catalog = session.catalog;
-  std::set<uint32_t>& upgraded_databases = session.loop.catalog_state.upgraded_databases;
-  if (upgraded_databases.contains(catalog.get_database_oid())) co_return;
-  const std::vector<DescriptorPtr> old_entries =
-      co_await catalog.lock_entries(catalog.get_database_oid(), needs_upgrade);
-  if (old_entries.empty()) {
-    // The transaction's own upgrade can still be rolled back.
-    if (!catalog.has_changes()) upgraded_databases.insert(catalog.get_database_oid());
-    co_return;
+  std::vector<DescriptorPtr> entries;
+  for (auto& [database_oid, binder] : binders_by_database) {
+    while (binder.bind_next_entry(session.create_binding_context({})))
+      co_await session.transaction.yield_thread();
+    std::ranges::copy(binder.get_entries(), std::back_inserter(entries));
   }
-  const std::vector<DescriptorPtr> entries = co_await catalog.list_entries();
-  for (const DescriptorPtr& listed : old_entries) {
-    // An earlier entry can have become its dependent.
-    const DescriptorPtr entry = co_await catalog.lock_entry(get_catalog_key(*listed));
-    std::vector<DescriptorPtr> tables;
-    if (entry->kind == RelationKind::kView) {
-      const ast::TableName name = make_table_name(entry->get_qualified_name());
-      tables = co_await catalog.find_tables({&name, 1}, SessionCatalog::Source::kCatalog);
-    }
-    RelationDescriptor changed =
-        upgrade_entry(session.create_binding_context(tables), entries, *entry);
-    // Both texts have the same meaning, so a table keeps its version.
-    const DescriptorPtr stored = co_await catalog.replace_entry(*entry, std::move(changed));
-    co_await add_dependencies(session, *stored);
-  }
+  co_return entries;
 }
 
 }  // namespace tessera

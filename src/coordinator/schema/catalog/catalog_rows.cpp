@@ -1,0 +1,105 @@
+#include "coordinator/schema/catalog/catalog_rows.h"
+
+#include <algorithm>
+
+#include "catalog/object_dependencies.h"
+
+namespace tessera {
+namespace {
+
+Row append_parameter(Row parameters, Value value) {
+  parameters.push_back(std::move(value));
+  return parameters;
+}
+
+// Returns the element of `entries` with the OID of `entry`, or null.
+const RelationDescriptor* find_version(std::span<const DescriptorPtr> entries,
+                                       const RelationDescriptor& entry) {
+  const auto found = std::ranges::find(entries, entry.oid, &RelationDescriptor::oid);
+  return found != entries.end() ? found->get() : nullptr;
+}
+
+bool has_same_name(const RelationDescriptor& entry, const RelationDescriptor* other) {
+  return other != nullptr && get_name_key(entry) == get_name_key(*other);
+}
+
+// Returns the dependency rows of `entry` that `other`, which can be null, does not have.
+std::vector<Row> list_own_dependencies(const RelationDescriptor& entry,
+                                       const RelationDescriptor* other) {
+  const std::set<uint32_t> shared_oids =
+      other != nullptr ? list_dependencies(*other) : std::set<uint32_t>();
+  std::vector<Row> rows;
+  for (const uint32_t oid : list_dependencies(entry)) {
+    if (shared_oids.contains(oid)) continue;
+    rows.push_back({Value::from_integer(entry.database_oid), Value::from_integer(oid),
+                    Value::from_integer(entry.oid)});
+  }
+  return rows;
+}
+
+}  // namespace
+
+Row make_key_parameters(const CatalogKey& key) {
+  if (!key.is_name()) return {Value::from_integer(key.database_oid), Value::from_integer(key.oid)};
+  return {Value::from_integer(key.database_oid), Value::from_string(key.schema),
+          Value::from_string(key.name), Value::from_string(key.name_qualifier)};
+}
+
+DescriptorPtr decode_catalog_row(const std::optional<Row>& row) {
+  if (!row) return nullptr;
+  return std::make_shared<RelationDescriptor>(
+      decode_relation_descriptor(row->front().get_string()));
+}
+
+Task<> write_catalog_rows(SessionTransaction& transaction, const CatalogPlans& plans,
+                          std::span<const DescriptorPtr> old_entries,
+                          std::span<const DescriptorPtr> new_entries) {
+  for (const DescriptorPtr& entry : old_entries) {
+    const RelationDescriptor* successor = find_version(new_entries, *entry);
+    if (successor == nullptr)
+      co_await transaction.run_plan(plans.delete_object, make_key_parameters(get_oid_key(*entry)));
+    if (!has_same_name(*entry, successor))
+      co_await transaction.run_plan(plans.delete_name, make_key_parameters(get_name_key(*entry)));
+    for (Row& row : list_own_dependencies(*entry, successor))
+      co_await transaction.run_plan(plans.delete_dependency, std::move(row));
+  }
+  for (const DescriptorPtr& entry : new_entries) {
+    const RelationDescriptor* predecessor = find_version(old_entries, *entry);
+    if (predecessor != nullptr && *predecessor == *entry) continue;
+    if (!has_same_name(*entry, predecessor)) {
+      try {
+        co_await transaction.run_plan(plans.insert_name,
+                                      append_parameter(make_key_parameters(get_name_key(*entry)),
+                                                       Value::from_integer(entry->oid)));
+      } catch (const SqlError& error) {
+        if (error.sqlstate != SqlState::kUniqueViolation) throw;
+        throw make_duplicate_entry_error(*entry);
+      }
+    }
+    co_await transaction.run_plan(
+        predecessor != nullptr ? plans.update_object : plans.insert_object,
+        append_parameter(make_key_parameters(get_oid_key(*entry)),
+                         Value::from_string(encode_relation_descriptor(*entry))));
+    for (Row& row : list_own_dependencies(*entry, predecessor))
+      co_await transaction.run_plan(plans.insert_dependency, std::move(row));
+  }
+}
+
+SqlError make_duplicate_table_error(std::string_view name) {
+  return {SqlState::kDuplicateTable, R"(relation "{}" already exists)", name};
+}
+
+SqlError make_duplicate_entry_error(const RelationDescriptor& entry) {
+  switch (entry.kind) {
+    case RelationKind::kSchema:
+      return {SqlState::kDuplicateSchema, R"(schema "{}" already exists)", entry.name};
+    case RelationKind::kDatabase:
+      return {SqlState::kDuplicateDatabase, R"(database "{}" already exists)", entry.name};
+    case RelationKind::kEnum:
+      return {SqlState::kDuplicateObject, R"(type "{}" already exists)", entry.name};
+    default:
+      return make_duplicate_table_error(entry.name);
+  }
+}
+
+}  // namespace tessera

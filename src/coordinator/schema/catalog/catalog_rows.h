@@ -1,0 +1,26 @@
+#pragma once
+
+#include <span>
+
+#include "coordinator/schema/catalog/catalog_plans.h"
+#include "coordinator/schema/catalog/descriptor_cache.h"
+#include "coordinator/state/session_transaction.h"
+
+// The rows that represent an entry: one object, one name, and its dependencies.
+namespace tessera {
+
+// Returns the parameters that select the name row or the object row of `key`.
+Row make_key_parameters(const CatalogKey& key);
+// Returns null without a row.
+DescriptorPtr decode_catalog_row(const std::optional<Row>& row);
+
+// Replaces the rows of `old_entries` by those of `new_entries`, and writes only the rows that
+// differ. Throws make_duplicate_entry_error if another entry has one of the names.
+Task<> write_catalog_rows(SessionTransaction& transaction, const CatalogPlans& plans,
+                          std::span<const DescriptorPtr> old_entries,
+                          std::span<const DescriptorPtr> new_entries);
+
+SqlError make_duplicate_table_error(std::string_view name);
+SqlError make_duplicate_entry_error(const RelationDescriptor& entry);
+
+}  // namespace tessera

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "catalog/relation_descriptor.h"
+#include "coordinator/state/loop_context.h"
+
+namespace tessera {
+
+// Returns the entries that a new cluster has, whose first database is `database_name`.
+std::vector<RelationDescriptor> make_initial_entries(const std::string& database_name);
+// Returns the entry of the schema that a new database has.
+RelationDescriptor make_public_schema(uint32_t database_oid);
+
+// Fills an empty catalog with the initial entries, or with the upgraded entries of release 0.1, 0.2
+// or 0.3, whose rows it deletes. That is one transaction, so after a crash the catalog is either
+// complete or still empty. Concurrent callers wait for each other.
+Task<> set_up_catalog(LoopContext& loop);
+
+}  // namespace tessera
