@@ -79,7 +79,7 @@ These are separate runs of 2.5 to 6 s, on slightly earlier builds.
 | 1,000 waiters for one row | The same | Other rows keep their p99 | 14 to 15 ms with and without |
 | Each write asks for its id | `tessera bench run --request-ids` | At most 25% below `placeholder` | `routed` -11 to +4%, `unrouted` -17 to -21% |
 | A sell-out | `bench/run locks/sell_out` | Stops at zero | Exactly zero, with and without escrow |
-| 10,000 idle connections | `bench/cluster/idle_connections.py` | Under 500 MB | The coordinator grows from 49 to 103 MB |
+| 10,000 idle connections | `bench/run connections/idle_connections` | Under 500 MB | The coordinator grows from 49 to 103 MB |
 
 ### Roofline
 

@@ -1,13 +1,15 @@
 """Fixtures that run clusters of real processes. TESSERA_BINARY selects another build."""
 
+import functools
 import shutil
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 import pytest
 
 from harness.client_database import ClientDatabase
 from harness.local_cluster import ClusterFactory, LocalCluster
+from harness.ports import SQL_PORT_RANGE, lock_port
 from harness.postgres_server import PostgresServer, run_postgres_server
 
 LOG_EXCERPT_LINE_COUNT = 15
@@ -25,22 +27,21 @@ def remove_cluster(cluster: LocalCluster) -> None:
 
 @contextmanager
 def manage_clusters(tmp_path_factory: pytest.TempPathFactory) -> Iterator[ClusterFactory]:
-    clusters: list[LocalCluster] = []
+    cleanup = ExitStack()
+    lock_fixed_port = functools.cache(lambda port: cleanup.enter_context(lock_port(port)))
 
-    def create_cluster(
-        start: bool = True, cluster_type: type[LocalCluster] = LocalCluster, **settings: int | None
-    ) -> LocalCluster:
+    def create_cluster(start=True, cluster_type=LocalCluster, **settings):
+        # An archived data directory has a fixed port, which reserve_ports does not manage.
+        if (port := settings.get("port")) and port not in SQL_PORT_RANGE:
+            lock_fixed_port(port)
         cluster = cluster_type(tmp_path_factory.mktemp("cluster"), **settings)
-        clusters.append(cluster)
+        cleanup.callback(remove_cluster, cluster)
         if start:
             cluster.start_nodes()
         return cluster
 
-    try:
+    with cleanup:
         yield create_cluster
-    finally:
-        for cluster in clusters:
-            remove_cluster(cluster)
 
 
 @pytest.fixture

@@ -17,6 +17,7 @@ import psycopg
 from psycopg.conninfo import make_conninfo
 
 from faults.runner import run_cluster
+from harness.cluster import Cluster
 from harness.local_cluster import LocalCluster
 from harness.namespace_cluster import NamespaceCluster
 
@@ -46,7 +47,7 @@ def use_cores(cores: set[int]) -> Iterator[None]:
         os.sched_setaffinity(0, previous_cores)
 
 
-def get_endpoints(cluster: LocalCluster) -> list[str]:
+def get_endpoints(cluster: Cluster) -> list[str]:
     return [
         make_conninfo(sslmode="disable", **cluster.get_connection_parameters(index))
         for index in (0, 1)
@@ -114,12 +115,12 @@ def add_core_arguments(parser: argparse.ArgumentParser) -> None:
 
 @contextmanager
 def run_default_cluster(arguments: argparse.Namespace, uses_namespaces: bool = False, /,
-                        **settings: int) -> Iterator[LocalCluster]:
+                        **settings: int) -> Iterator[Cluster]:
     """Runs a new cluster on the server cores, and moves this thread to the client cores."""
     os.sched_setaffinity(0, arguments.client_cores)
     flags: dict[str, int | None] = {"shards": None, "threads": None, "cache_mib": None, **settings}
     with tempfile.TemporaryDirectory(prefix="tessera-mix-") as directory:
-        cluster: LocalCluster
+        cluster: Cluster
         if uses_namespaces:
             # Each of the 4 workers and 2 coordinators would otherwise take all cores.
             flags["threads"] = max(1, len(arguments.server_cores) // 5)

@@ -9,7 +9,7 @@ from pathlib import Path
 import psycopg
 
 from common.cluster_setup import get_endpoints
-from harness.local_cluster import LocalCluster
+from harness.cluster import Cluster
 
 STATEMENTS = [
     "SELECT count(*) FROM orders WHERE buyer_id IN (SELECT generate_series(1, 5000000))",
@@ -23,7 +23,7 @@ def read_peak_memory_mib(pid: int) -> int:
     return int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) >> 10
 
 
-def run_heavy_statements(cluster: LocalCluster, session_count: int, seconds: float) -> str:
+def run_heavy_statements(cluster: Cluster, session_count: int, seconds: float) -> str:
     """Each session runs STATEMENTS in turn, each for at most an equal share of `seconds`.
 
     Returns a summary of their outcomes and of the nodes' memory.

@@ -24,7 +24,7 @@ from common.cluster_setup import (
     add_core_arguments, get_endpoints, move_shards_continuously, run_default_cluster, use_cores,
 )
 from common.heavy_statements import run_heavy_statements
-from harness.local_cluster import LocalCluster
+from harness.cluster import Cluster
 from harness.namespace_cluster import NamespaceCluster
 from harness.programs import TESSERA_BINARY
 from harness.slow_nodes import enable_hung_disks, hang_disk, throttle_process
@@ -38,7 +38,7 @@ WORKER = "worker-2"
 
 
 class EventBenchmark:
-    def __init__(self, cluster: LocalCluster, arguments: argparse.Namespace):
+    def __init__(self, cluster: Cluster, arguments: argparse.Namespace):
         self.cluster = cluster
         self.arguments = arguments
         self.endpoints = get_endpoints(cluster)

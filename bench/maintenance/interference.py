@@ -21,7 +21,7 @@ import psycopg
 
 from common.cluster_setup import add_core_arguments, get_endpoints, run_default_cluster
 from common.heavy_statements import run_heavy_statements
-from harness.local_cluster import LocalCluster
+from harness.cluster import Cluster
 from harness.programs import TESSERA_BINARY, run_tessera
 from maintenance.operations import OPERATIONS, Operation, Server, parse_settings
 from sql.bulk_operations import list_reports, write_orders
@@ -47,7 +47,7 @@ def read_thread_times(pids: list[int]) -> dict[Path, tuple[str, int, int]]:
 
 
 class InterferenceBenchmark:
-    def __init__(self, cluster: LocalCluster, arguments: argparse.Namespace, directory: Path):
+    def __init__(self, cluster: Cluster, arguments: argparse.Namespace, directory: Path):
         self.cluster, self.arguments, self.directory = cluster, arguments, directory
         self.endpoints = get_endpoints(cluster)
         self.pids = list(cluster.get_pids().values())

@@ -15,7 +15,7 @@ import psycopg
 from psycopg.conninfo import make_conninfo
 
 from common.cluster_setup import add_core_arguments, run_default_cluster
-from harness.local_cluster import LocalCluster
+from harness.cluster import Cluster
 
 DEFAULT_SETTINGS = {"workers": 2, "replicas": 1, "coordinators": 1, "shards": 64, "threads": 2,
                     "memory_mib": 256}
@@ -73,7 +73,7 @@ OPERATIONS = [
 ]
 
 
-def get_endpoint(cluster: LocalCluster) -> str:
+def get_endpoint(cluster: Cluster) -> str:
     return make_conninfo(sslmode="disable", **cluster.get_connection_parameters())
 
 
@@ -89,7 +89,7 @@ def read_peak_mib(pid: int) -> int:
     return int(status.split("VmHWM:")[1].split()[0]) // 1024
 
 
-def measure_operation(cluster: LocalCluster, operation: Operation, row_count: int,
+def measure_operation(cluster: Cluster, operation: Operation, row_count: int,
                       note_count: int) -> str:
     """The CPU time includes the check of the result, and the merges that have ended by then."""
     endpoint = get_endpoint(cluster)
@@ -133,7 +133,7 @@ def parse_arguments() -> tuple[argparse.Namespace, dict[str, int]]:
     return arguments, {name.replace("-", "_"): int(value) for name, value in settings}
 
 
-def run_operations(cluster: LocalCluster, arguments: argparse.Namespace, constraint_name: str,
+def run_operations(cluster: Cluster, arguments: argparse.Namespace, constraint_name: str,
                    row_count: int) -> None:
     with psycopg.connect(get_endpoint(cluster), autocommit=True) as connection:
         if "foreign-key" in constraint_name:

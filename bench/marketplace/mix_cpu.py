@@ -85,6 +85,7 @@ def main() -> None:
     arguments = parser.parse_args()
     settings = {name: int(value) for name, value in (text.split("=") for text in arguments.set)}
     with run_default_cluster(arguments, **settings) as cluster:
+        assert isinstance(cluster, LocalCluster)
         run_tessera("bench", "load", "--buyers", arguments.buyers, env=cluster.get_environment())
         for flags in arguments.runs:
             print(f"{flags.strip()}: {measure_run(cluster, arguments, flags.split())}", flush=True)

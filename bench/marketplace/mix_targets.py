@@ -9,7 +9,7 @@ from typing import Any
 from common.cluster_setup import (
     add_core_arguments, get_endpoints, move_shards_continuously, run_default_cluster, use_cores,
 )
-from harness.local_cluster import LocalCluster
+from harness.cluster import Cluster
 from harness.postgres_server import run_postgres_server
 from harness.programs import REPOSITORY_ROOT, run_tessera
 
@@ -46,7 +46,7 @@ def get_longest_stall(timeline: list[Any], offered_rate: int) -> float:
     )
 
 
-def measure_fault(cluster: LocalCluster, role: str, rate: int, server_cores: set[int]) -> None:
+def measure_fault(cluster: Cluster, role: str, rate: int, server_cores: set[int]) -> None:
     endpoints = get_endpoints(cluster)
     killer = threading.Timer(
         KILL_DELAY_SECONDS, cluster.kill_nodes, [cluster.get_nodes(role)[-1]["name"]]
@@ -66,7 +66,7 @@ def measure_fault(cluster: LocalCluster, role: str, rate: int, server_cores: set
           f" {sum(sample['unknown'] for sample in timeline)} unknown", flush=True)
 
 
-def measure_cluster(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
+def measure_cluster(cluster: Cluster, arguments: argparse.Namespace) -> None:
     endpoints = get_endpoints(cluster)
 
     def measure_load(label: str, flags: str) -> float:

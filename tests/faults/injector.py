@@ -15,7 +15,7 @@ from pathlib import Path
 from faults.history import RECOVERY_TIMEOUT_SECONDS, Fault
 from faults.shard_mover import ShardMover
 from harness.concurrency import wait_until
-from harness.local_cluster import LocalCluster
+from harness.cluster import Cluster
 from harness.namespace_cluster import NamespaceCluster
 from harness.programs import run_tessera
 from harness.slow_nodes import hang_disk, throttle_process
@@ -26,7 +26,7 @@ STALE_MAJORITY_STEP_SECONDS = 4
 
 
 class FaultInjector:
-    def __init__(self, cluster: LocalCluster, seed: int):
+    def __init__(self, cluster: Cluster, seed: int):
         self.cluster = cluster
         self.random = random.Random(seed)
         self.nodes = {node["name"]: node for node in cluster.get_nodes()}

@@ -24,6 +24,7 @@ from faults.history import (
 from faults.injector import FaultInjector
 from faults.maintenance_checker import MAINTENANCE_FAULTS, check_maintenance
 from faults.side.load import SideLoad
+from harness.cluster import Cluster
 from harness.local_cluster import LocalCluster
 from harness.namespace_cluster import NamespaceCluster
 from harness.programs import REPOSITORY_ROOT
@@ -70,7 +71,7 @@ BRIEF_SUFFIX = ":brief"
 class FaultRunner:
     """Writes history.jsonl and faults.jsonl to the cluster's directory."""
 
-    def __init__(self, cluster: LocalCluster, seed: int, recorder_flags: Iterable[str] = ()):
+    def __init__(self, cluster: Cluster, seed: int, recorder_flags: Iterable[str] = ()):
         self.cluster = cluster
         self.recorder_flags = list(recorder_flags)
         self.command_prefix = (
@@ -229,7 +230,7 @@ def print_fault(fault: Fault) -> None:
 
 
 @contextmanager
-def run_cluster(cluster: LocalCluster) -> Iterator[None]:
+def run_cluster(cluster: Cluster) -> Iterator[None]:
     try:
         cluster.start_nodes()
         yield

@@ -6,7 +6,7 @@ import threading
 from concurrent.futures import Future, ThreadPoolExecutor
 
 from harness.concurrency import wait_until
-from harness.local_cluster import LocalCluster
+from harness.cluster import Cluster
 from harness.namespace_cluster import NamespaceCluster
 
 CLIENT_COUNT = 4
@@ -16,7 +16,7 @@ PLACEMENT_QUERY = "SELECT primary_worker, replica_workers FROM tessera_shards OR
 
 
 class ShardMover:
-    def __init__(self, cluster: LocalCluster, seed: int):
+    def __init__(self, cluster: Cluster, seed: int):
         self.random = random.Random(seed)
         self.workers = [node["name"] for node in cluster.get_nodes("worker")]
         self.environments = [

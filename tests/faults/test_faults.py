@@ -10,6 +10,7 @@ from faults.checker import count_sqlstates, format_report
 from faults.history import COMMITTED, read_history
 from faults.runner import FaultRunner, run_cluster
 from harness.concurrency import wait_until
+from harness.cluster import Cluster
 from harness.local_cluster import LocalCluster
 from harness.namespace_cluster import NamespaceCluster
 from harness.seeds import list_seeds
@@ -19,7 +20,7 @@ SEED = list_seeds().start
 
 
 def check_faults(
-    cluster: LocalCluster, seed: int, fault_names: list[str], recorder_flags: Iterable[str] = ()
+    cluster: Cluster, seed: int, fault_names: list[str], recorder_flags: Iterable[str] = ()
 ) -> FaultRunner:
     runner = FaultRunner(cluster, seed, recorder_flags)
     history, violations = runner.run_faults(fault_names)
@@ -32,7 +33,7 @@ def check_faults(
     return runner
 
 
-def test_crashes_pauses_and_lost_disks(cluster: LocalCluster) -> None:
+def test_crashes_pauses_and_lost_disks(cluster: Cluster) -> None:
     check_faults(cluster, seed=SEED, fault_names=[
         "back_up:worker:brief",
         "kill:coordinator:brief",
@@ -48,7 +49,7 @@ def test_crashes_pauses_and_lost_disks(cluster: LocalCluster) -> None:
     ])
 
 
-def test_moves_with_crashes(cluster: LocalCluster) -> None:
+def test_moves_with_crashes(cluster: Cluster) -> None:
     runner = check_faults(cluster, seed=SEED + 2, fault_names=[
         "move:shards",
         "move:shards+kill:worker_and_coordinator+kill:all_controllers",
@@ -57,7 +58,7 @@ def test_moves_with_crashes(cluster: LocalCluster) -> None:
     assert runner.injector.shard_mover.completed_moves
 
 
-def test_extended_workload(cluster: LocalCluster) -> None:
+def test_extended_workload(cluster: Cluster) -> None:
     runner = check_faults(cluster, seed=SEED + 3, recorder_flags=["--extended=8"], fault_names=[
         "kill:worker_and_coordinator",
         "pause:two_workers",
@@ -67,7 +68,7 @@ def test_extended_workload(cluster: LocalCluster) -> None:
     assert sqlstate_counts["23505"] > 0 and sqlstate_counts["23503"] > 0
 
 
-def test_schema_changes_beside_writes(cluster: LocalCluster) -> None:
+def test_schema_changes_beside_writes(cluster: Cluster) -> None:
     runner = FaultRunner(cluster, SEED + 5, ["--schema=5"])
     history, violations = runner.run_faults(
         ["pause:worker:brief", "kill:worker_and_coordinator:brief"]

@@ -3,34 +3,38 @@
 import json
 import os
 import shlex
-import signal
 import subprocess
+import threading
+import urllib.request
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-import psycopg
-
-from harness.cluster import Node
-from harness.concurrency import wait_until
+from harness.cluster import Cluster, Node
 from harness.ports import reserve_ports
-from harness.programs import run_tessera
-
-# Small enough for a machine with two cores.
-DEFAULT_SETTINGS = {"workers": 4, "shards": 32, "threads": 2, "cache_mib": 64}
+from harness.processes import read_start_time
+from harness.programs import TESSERA_BINARY, run_program, run_psql, run_tessera
+from harness.wire_client import WireConnection
 
 ClusterFactory = Callable[..., "LocalCluster"]
 
 
-class LocalCluster:
-    """`settings` are flags of `cluster start`, such as workers=3. None omits a default flag."""
+class LocalCluster(Cluster):
+    """Tracks the processes itself, so that a node can also restart without `cluster start`."""
 
     def __init__(self, directory: Path, **settings: int | None):
-        self.directory = directory
-        self.tls_directory = directory / "tls/localhost"
         self.port = settings.pop("port", None) or reserve_ports()[0]
-        self.settings: dict[str, int | None] = {**DEFAULT_SETTINGS, **settings, "port": self.port}
+        super().__init__(directory, **settings, port=self.port)
+        self.tls_directory = directory / "tls/localhost"
+        self.uses_tls = True
+        # The last result of read_status, by name.
+        self.nodes: dict[str, Node] = {}
+        self.commands: dict[str, list[str]] = {}
+        self.process_identities: dict[str, tuple[int, str | None]] = {}
+        self.child_processes: list[subprocess.Popen[bytes]] = []
+        self.pid_file_times: dict[Path, int] | None = None
+        self.status_lock = threading.Lock()
 
     def run_command(self, *arguments: object, **options: Any) -> subprocess.CompletedProcess[str]:
         return run_tessera("cluster", *arguments, "--data-dir", self.directory, **options)
@@ -42,42 +46,90 @@ class LocalCluster:
             for name, value in self.settings.items()
             if value is not None
         ]
-        return self.run_command("start", *flags, **options)
+        try:
+            return self.run_command("start", *flags, **options)
+        finally:
+            with self.status_lock:
+                self.pid_file_times = None
+                self.track_started_nodes()
 
     def stop_nodes(self) -> None:
         self.run_command("stop")
 
-    def get_nodes(self, role: str | None = None) -> list[Node]:
+    def read_status(self) -> list[Node]:
         if not (self.directory / "cluster.json").exists():
             return []
-        nodes = json.loads(self.run_command("status", "--json").stdout)["nodes"]
-        return [node for node in nodes if role in (None, node["role"])]
+        return list(json.loads(self.run_command("status", "--json").stdout)["nodes"])
 
-    def get_node(self, name: str) -> Node:
-        return next(node for node in self.get_nodes() if node["name"] == name)
+    def track_started_nodes(self) -> None:
+        """Calls read_status if a pid file has changed. It is too slow for each step of a test."""
+        pid_file_times = {}
+        for path in self.directory.glob("run/*.pid"):
+            with suppress(FileNotFoundError):
+                pid_file_times[path] = path.stat().st_mtime_ns
+        if pid_file_times == self.pid_file_times:
+            return
+        self.nodes = {node["name"]: node for node in self.read_status()}
+        for node in self.nodes.values():
+            if node["running"]:
+                self.track_process(node["name"], node["pid"])
+                with suppress(FileNotFoundError, ProcessLookupError):
+                    if command_line := Path(f"/proc/{node['pid']}/cmdline").read_text():
+                        self.commands[node["name"]] = command_line.split("\0")[:-1]
+        self.pid_file_times = pid_file_times
+
+    def track_process(self, name: str, pid: int) -> None:
+        self.process_identities[name] = (pid, read_start_time(pid))
+
+    def find_pid(self, name: str) -> int | None:
+        pid, start_time = self.process_identities.get(name, (None, None))
+        return pid if start_time is not None and read_start_time(pid) == start_time else None
+
+    def get_nodes(self, role: str | None = None) -> list[Node]:
+        for process in self.child_processes:
+            process.poll()
+        with self.status_lock:
+            self.track_started_nodes()
+            nodes = [node for node in self.nodes.values() if role in (None, node["role"])]
+        pids = [self.find_pid(node["name"]) for node in nodes]
+        return [node | {"pid": pid, "running": pid is not None} for node, pid in zip(nodes, pids)]
 
     def get_pids(self) -> dict[str, int]:
-        """Returns the pid of each running node by name."""
-        return {node["name"]: node["pid"] for node in self.get_nodes() if node["running"]}
+        """Includes the running processes of removed nodes."""
+        self.get_nodes()
+        return {name: pid for name in list(self.process_identities) if (pid := self.find_pid(name))}
 
-    def signal_nodes(self, signal_number: int, *names: str) -> None:
-        """Signals the named nodes, or all running nodes if `names` is empty."""
-        pids = self.get_pids()
-        for name in names or pids:
-            with suppress(ProcessLookupError):
-                os.kill(pids[name], signal_number)
+    def start_node(self, name, environment=None, **flags):
+        """Starts a node with its original command line, in which `flags` replace equal flags."""
+        role = self.get_node(name)["role"]
+        command = list(self.commands[name])
+        if role != "etcd":
+            command[0] = str(TESSERA_BINARY)
+        for flag_name, value in flags.items():
+            prefix = f"--{flag_name.replace('_', '-')}="
+            command = [word for word in command if not word.startswith(prefix)]
+            command.append(f"{prefix}{value}")
+        with (self.directory / "logs" / f"{name}.log").open("ab") as log_file:
+            process = subprocess.Popen(
+                command, stdout=log_file, stderr=log_file, env=os.environ | (environment or {})
+            )
+        self.child_processes.append(process)
+        self.track_process(name, process.pid)
 
-    def kill_nodes(self, *names: str) -> None:
-        """Like signal_nodes with SIGKILL, and waits until the nodes have exited."""
-        victims = set(names or self.get_pids())
-        self.signal_nodes(signal.SIGKILL, *names)
-        wait_until(lambda: victims.isdisjoint(self.get_pids()))
+    def run_admin(self, *arguments, check=True):
+        return run_tessera("admin", *arguments, "--data-dir", self.directory, check=check)
+
+    def read_metric(self, name, metric_name):
+        """Returns the sum of the node's samples whose line contains `metric_name`."""
+        url = f"http://127.0.0.1:{self.get_node(name)['http_port']}/metrics"
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(url, timeout=5) as response:
+            lines = response.read().decode().splitlines()
+        samples = [line for line in lines if metric_name in line and not line.startswith("#")]
+        return sum(float(sample.split()[-1]) for sample in samples)
 
     def read_cluster_name(self) -> str:
         return str(json.loads((self.directory / "cluster.json").read_text())["cluster_name"])
-
-    def read_log(self, name: str) -> str:
-        return (self.directory / "logs" / f"{name}.log").read_text(errors="replace")
 
     def get_shared_environment(self) -> dict[str, str]:
         """Returns os.environ with the output of `cluster env`, which reaches any coordinator."""
@@ -85,25 +137,46 @@ class LocalCluster:
         return {**os.environ, **dict(word.split("=", 1) for word in words if word != "export")}
 
     def get_environment(self, coordinator_index: int = 0) -> dict[str, str]:
-        """Returns os.environ with the PG* variables for one coordinator."""
         port = self.port
         if coordinator_index != 0:
             port = self.get_nodes("coordinator")[coordinator_index]["port"]
         return {**self.get_shared_environment(), "PGPORT": str(port)}
 
     def get_connection_parameters(self, coordinator_index: int = 0) -> dict[str, Any]:
-        """Returns libpq's keyword parameters for one coordinator."""
-        environment = self.get_environment(coordinator_index)
+        """`coordinator_index` wraps around."""
+        coordinators = self.get_nodes("coordinator")
         return {
-            "host": environment["PGHOST"],
-            "port": int(environment["PGPORT"]),
-            "user": environment["PGUSER"],
-            "password": environment["PGPASSWORD"],
-            "dbname": environment["PGDATABASE"],
-        }
+            "host": "127.0.0.1",
+            "port": coordinators[coordinator_index % len(coordinators)]["port"],
+            "user": "tessera",
+            "password": (self.directory / "password").read_text().strip(),
+            "dbname": self.database_name,
+        } | ({} if self.uses_tls else {"sslmode": "disable"})
 
-    def open_connection(
-        self, coordinator_index: int = 0, autocommit: bool = True, **options: Any
-    ) -> psycopg.Connection[Any]:
-        parameters = {**self.get_connection_parameters(coordinator_index), **options}
-        return psycopg.connect(autocommit=autocommit, **parameters)
+    def get_asyncpg_options(self, coordinator_index=0):
+        parameters = self.get_connection_parameters(coordinator_index)
+        options = {name: parameters[name] for name in ("host", "port", "user", "password")}
+        return options | {"database": self.database_name, "ssl": False}
+
+    def open_wire_connection(self, coordinator_index=0, **options):
+        parameters = self.get_connection_parameters(coordinator_index)
+        arguments = (parameters[name] for name in ("port", "user", "password", "dbname"))
+        return WireConnection(*arguments, **options)
+
+    def get_tool_environment(self):
+        """Returns the environment of `cluster env`, which reaches any coordinator."""
+        return self.get_shared_environment() | {"PGDATABASE": self.database_name}
+
+    def run_script(self, script, database_name=None, check=True):
+        variables = {"PGDATABASE": database_name or self.database_name}
+        return run_psql(script, self.get_shared_environment() | variables, check)
+
+    def run_tool(self, *arguments, check=True):
+        """Runs a subcommand that reads the PG* variables."""
+        environment = self.get_tool_environment()
+        return run_program(TESSERA_BINARY, *arguments, environment=environment, check=check)
+
+    def start_tool(self, *arguments, **options):
+        """Like run_tool, in the background. `options` are passed to subprocess.Popen."""
+        environment = self.get_tool_environment()
+        return subprocess.Popen([TESSERA_BINARY, *arguments], env=environment, **options)

@@ -8,17 +8,22 @@ import itertools
 import os
 import random
 import secrets
+import signal
 import subprocess
+import time
 from collections.abc import Iterable
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
+import psycopg
+
 from faults.history import RECOVERY_TIMEOUT_SECONDS
 from harness.certificates import build_etcd_tls_flags, create_certificates
-from harness.cluster import Node
-from harness.local_cluster import LocalCluster
+from harness.cluster import Cluster, Node
 from harness.preload import build_preload_library
 from harness.programs import TESSERA_BINARY
+from harness.session import retry_query
 
 RPC_PORT = 7400
 SQL_PORT = 5433
@@ -54,15 +59,17 @@ class NetworkNamespace:
         self.holder.communicate()
 
 
-class NamespaceCluster(LocalCluster):
+class NamespaceCluster(Cluster):
     """Clients must run with `router.command_prefix`. They can always reach every node.
 
     Each start of a node gives its wall clock a new random offset of up to `clock_skew_ms`.
     """
 
     def __init__(self, directory: Path, seed: int, clock_skew_ms: int, **settings: int | None):
-        settings["port"] = SQL_PORT
         super().__init__(directory, **settings)
+        self.port = SQL_PORT
+        # Further flags for workers and coordinators.
+        self.extra_flags: list[str] = []
         self.random = random.Random(seed)
         self.clock_skew_ms = clock_skew_ms
         clock_source = Path(__file__).with_name("clock_offset.c")
@@ -106,6 +113,17 @@ class NamespaceCluster(LocalCluster):
                 f"route add default via 10.201.{index}.1",
             ])
 
+    def link_current_namespace(self) -> None:
+        """Connects the empty network namespace of this process to the router."""
+        if subprocess.check_output(["ip", "-o", "address", "show", "up"]):
+            raise RuntimeError("expected an empty network namespace")
+        subprocess.run(["ip", "-batch", "-"], text=True, check=True, input=f"""
+            link add eth0 type veth peer name client netns {self.router.holder.pid}
+            address add 10.202.0.2/24 dev eth0
+            link set eth0 up
+            route add default via 10.202.0.1""")
+        self.router.run_ip_commands(["address add 10.202.0.1/24 dev client", "link set client up"])
+
     def close_namespaces(self) -> None:
         for namespace in (*self.namespaces.values(), self.router):
             namespace.close()
@@ -118,6 +136,20 @@ class NamespaceCluster(LocalCluster):
             f" from {self.addresses[source]} to {self.addresses[destination]} blackhole"
             for source, destination in new_links
         )
+
+    def block_links(self, names, peer_names):
+        """Drops all packets between the nodes `names` and the nodes `peer_names`."""
+        self.drop_packets(names, peer_names)
+        self.drop_packets(peer_names, names)
+
+    @contextmanager
+    def partition_node(self, name, peer_role):
+        """Drops all packets between the node `name` and the nodes of `peer_role`."""
+        self.block_links([name], [peer for peer in self.list_nodes(peer_role) if peer != name])
+        try:
+            yield
+        finally:
+            self.heal_network()
 
     def heal_network(self) -> None:
         self.router.run_ip_commands([f"rule flush priority {DROP_RULE_PRIORITY}"])
@@ -158,10 +190,16 @@ class NamespaceCluster(LocalCluster):
             flags.update({"sql-listen": f"{address}:{SQL_PORT}",
                           "password-file": self.password_path})
         offset_ms = self.random.randint(-self.clock_skew_ms, self.clock_skew_ms)
-        program = ["etcd", *build_etcd_tls_flags(tls_directory)] if role == "etcd" else [
-            "env", f"LD_PRELOAD={self.clock_library}", f"CLOCK_OFFSET_MS={offset_ms}",
-            str(TESSERA_BINARY), role,
-        ]
+        program = [str(TESSERA_BINARY), role]
+        if role == "etcd":
+            program = ["etcd", *build_etcd_tls_flags(tls_directory)]
+        elif self.clock_skew_ms:
+            # This library replaces that of enable_hung_disks.
+            program[:0] = [
+                "env", f"LD_PRELOAD={self.clock_library}", f"CLOCK_OFFSET_MS={offset_ms}"
+            ]
+        if role in ("worker", "coordinator"):
+            program += self.extra_flags
         return program + [f"--{flag}={value}" for flag, value in flags.items() if value is not None]
 
     def start_node(self, name: str) -> None:
@@ -186,15 +224,26 @@ class NamespaceCluster(LocalCluster):
             capture_output=True, text=True, check=True, timeout=4 * RECOVERY_TIMEOUT_SECONDS,
         )
 
-    def wait_for_replicas(self) -> None:
-        """The documented last step of a restart, which `cluster start` does by itself."""
-        subprocess.run(
-            [*self.router.command_prefix, TESSERA_BINARY, "admin", "wait",
-             f"--timeout={RECOVERY_TIMEOUT_SECONDS:.0f}",
+    def wait_until_ready(self):
+        """Unlike start_nodes, creates no table, whose OID would shift the shards of later locks."""
+        assert self.wait_for_catch_up(), "`admin wait` failed for the new cluster"
+        for coordinator_index in range(len(self.list_nodes("coordinator"))):
+            session = self.open_session(coordinator_index)
+            result = retry_query(session, "SELECT txid_current()", 30)
+            assert result.sqlstate is None, result
+            session.close_connection()
+
+    def run_admin(self, *arguments: object, check: bool = True) -> subprocess.CompletedProcess[str]:
+        return subprocess.run(
+            [*self.router.command_prefix, TESSERA_BINARY, "admin", *map(str, arguments),
              f"--tls-dir={self.directory / 'tls' / self.addresses['controller-1']}",
              "--controllers=" + self.join_addresses("controller", f"{{address}}:{RPC_PORT}")],
-            stdout=subprocess.DEVNULL, check=True,
+            capture_output=True, text=True, check=check,
         )
+
+    def wait_for_replicas(self) -> None:
+        """The documented last step of a restart, which `cluster start` does by itself."""
+        self.run_admin("wait", f"--timeout={RECOVERY_TIMEOUT_SECONDS:.0f}")
 
     def get_nodes(self, role: str | None = None) -> list[Node]:
         pids = {
@@ -221,3 +270,34 @@ class NamespaceCluster(LocalCluster):
             "PGPASSWORD": self.password_path.read_text(),
             "PGDATABASE": "tessera",
         }
+
+    def get_connection_parameters(self, coordinator_index: int = 0) -> dict[str, Any]:
+        return {
+            "host": self.addresses[f"coordinator-{coordinator_index + 1}"],
+            "port": SQL_PORT,
+            "user": "tessera",
+            "password": self.password_path.read_text(),
+            "dbname": self.database_name,
+        }
+
+    def open_session(self, coordinator_index=0, timeout_seconds=20, **options):
+        """Repeats a failed login for `timeout_seconds`."""
+        deadline = time.monotonic() + timeout_seconds
+        while True:
+            try:
+                return super().open_session(coordinator_index, **options)
+            except psycopg.OperationalError:
+                if time.monotonic() > deadline:
+                    raise
+                time.sleep(0.1)
+
+    def save_etcd_snapshot(self):
+        """Copies the data directory of etcd, which is paused meanwhile."""
+        self.pause_nodes("etcd-1")
+        subprocess.run(["cp", "-a", "etcd-1", "etcd-backup"], cwd=self.directory, check=True)
+        self.signal_nodes(signal.SIGCONT, "etcd-1")
+
+    def restore_etcd_snapshot(self):
+        """Replaces the data directory of the stopped etcd member."""
+        self.wipe_node("etcd-1")
+        (self.directory / "etcd-backup").rename(self.directory / "etcd-1")

@@ -24,15 +24,19 @@ class QueryResult:
 
 class Session:
     def __init__(self, conninfo="", **parameters):
-        self.connection = psycopg.connect(
-            conninfo, autocommit=True, prepare_threshold=None, connect_timeout=10, **parameters
-        )
+        defaults = {"autocommit": True, "prepare_threshold": None, "connect_timeout": 10}
+        self.connection = psycopg.connect(conninfo, **defaults | parameters)
 
-    def run_query(self, sql, parameters=None):
-        """Returns the rows of the last statement in `sql`. Raises psycopg.Error."""
+    def execute_script(self, sql, parameters=None):
+        """Returns the cursor of the last statement in `sql`. Raises psycopg.Error."""
         cursor = self.connection.execute(sql, parameters)
         while cursor.nextset():
             pass
+        return cursor
+
+    def run_query(self, sql, parameters=None):
+        """Returns the rows of execute_script."""
+        cursor = self.execute_script(sql, parameters)
         return cursor.fetchall() if cursor.description else []
 
     def fetch_value(self, sql):
@@ -71,17 +75,12 @@ def retry_query(session, sql, timeout_seconds):
         time.sleep(0.05)
 
 
-class CommandSession:
-    """A connection whose results are what psql shows: rows, a command tag or an error."""
-
-    def __init__(self, connection):
-        self.connection = connection
+class CommandSession(Session):
+    """A session whose results are what psql shows: rows, a command tag or an error."""
 
     def run_query(self, text):
         """Returns the rows of the last statement in `text`, or its command tag."""
-        cursor = self.connection.execute(text)
-        while cursor.nextset():
-            pass
+        cursor = self.execute_script(text)
         return cursor.statusmessage if cursor.description is None else cursor.fetchall()
 
     def fetch_value(self, text):

@@ -14,22 +14,16 @@ from contextlib import ExitStack
 import pytest
 
 from faults.runner import run_cluster
-from harness.client_cluster import ClientCluster
 from harness.namespace_cluster import NamespaceCluster
 from harness.namespaces import IS_IN_NAMESPACE, run_in_namespaces
-from harness.partitioned_cluster import PartitionedCluster
 from harness.ports import reserve_ports
+from harness.postgres_database import PostgresDatabase
 from harness.programs import run_program
 from harness.promises import BrokenPromiseError, check_equal
-from harness.servers import ClusterServer, NetworkServer, PostgresDatabase
+from harness.session import CommandSession
 from harness.slow_nodes import enable_hung_disks
 
-DEFAULT_SETTINGS = {
-    "cluster_type": ClientCluster,
-    "shards": 16,
-    "memory_mib": 512,
-    "cache_mib": None,
-}
+DEFAULT_SETTINGS = {"shards": 16, "memory_mib": 512, "cache_mib": None}
 TEST_TIMEOUT_SECONDS = 240
 POSTGRES_CONNINFO = os.environ.get("POSTGRES_CONNINFO")
 
@@ -60,11 +54,9 @@ def start_private_cluster(request, create_cluster):
     """A Tessera cluster, with the flags of the markers `cluster_options`."""
     skip_on_postgres()
     markers = request.node.iter_markers("cluster_options")
-    server = ClusterServer(create_cluster(**ChainMap(*(marker.kwargs for marker in markers))))
-    yield server
-    # A session that still waits for a response cannot be closed.
-    server.kill_nodes()
-    server.close_sessions()
+    cluster = create_cluster(**ChainMap(*(marker.kwargs for marker in markers)))
+    yield cluster
+    cluster.close_connections()
 
 
 @pytest.fixture(name="server")
@@ -81,14 +73,23 @@ def start_server(request):
 
 @pytest.fixture(name="network_cluster")
 def start_network_cluster(tmp_path):
-    """A NetworkServer, which exists only in the child process of pytest_pyfunc_call."""
+    """A NamespaceCluster, which exists only in the child process of pytest_pyfunc_call."""
     skip_on_postgres()
     if not IS_IN_NAMESPACE:
         yield None
         return
     cluster = NamespaceCluster(tmp_path, seed=0, clock_skew_ms=0, workers=3, shards=16)
     with run_cluster(cluster):
-        yield NetworkServer(cluster)
+        cluster.link_current_namespace()
+        yield cluster
+
+
+def configure_plain_clients(cluster):
+    """Its clients use neither TLS nor prepared statements, and its sessions are CommandSessions."""
+    cluster.uses_tls = False
+    cluster.connection_options = {"prepare_threshold": None, "connect_timeout": 20}
+    cluster.session_type = CommandSession
+    return cluster
 
 
 @functools.cache
@@ -99,7 +100,7 @@ def get_reusable_port(key):
 
 @pytest.fixture
 def start_cluster(create_cluster):
-    """A function that returns a new ClientCluster. `environment` has variables for its nodes."""
+    """A function that returns a new LocalCluster. `environment` has variables for its nodes."""
     cluster_indexes = itertools.count()
     with ExitStack() as cleanup:
 
@@ -109,7 +110,7 @@ def start_cluster(create_cluster):
             cleanup.callback(cluster.close_connections)
             if start:
                 cluster.start_nodes(env=os.environ | (environment or {}))
-            return cluster
+            return configure_plain_clients(cluster)
 
         if IS_IN_NAMESPACE:
             subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
@@ -118,12 +119,16 @@ def start_cluster(create_cluster):
 
 @pytest.fixture
 def start_partitioned_cluster(create_cluster):
-    """A function that returns a new PartitionedCluster. The test needs the marker `namespaces`."""
+    """A function that returns a new NamespaceCluster with one etcd member and equal clocks."""
 
     def start_linked_cluster(**settings):
         assert IS_IN_NAMESPACE, "the test lacks the marker `namespaces`"
-        cluster = create_cluster(start=False, cluster_type=PartitionedCluster, **settings)
-        NetworkServer(cluster)
+        cluster = create_cluster(
+            start=False, cluster_type=NamespaceCluster, seed=0, clock_skew_ms=0, etcd_members=1,
+            threads=1, cache_mib=None, **settings,
+        )
+        cluster.extra_flags = ["--busy-poll-microseconds=0", "--memory-mib=256"]
+        cluster.link_current_namespace()
         cluster.restart_nodes(*cluster.list_nodes())
         cluster.wait_until_ready()
         return cluster
@@ -136,14 +141,14 @@ def get_module_cluster(create_shared_cluster):
     @functools.cache
     def get_cluster(shard_count):
         settings = {"shards": shard_count, "port": get_reusable_port(f"{shard_count} shards")}
-        return create_shared_cluster(**DEFAULT_SETTINGS | settings)
+        return configure_plain_clients(create_shared_cluster(**DEFAULT_SETTINGS | settings))
 
     return get_cluster
 
 
 @pytest.fixture
 def database(get_module_cluster):
-    """A ClientCluster for a new database of the module's cluster, whose nodes must keep running."""
+    """A LocalCluster for a new database of the module's cluster, whose nodes must keep running."""
     cluster = get_module_cluster(16).create_database()
     yield cluster
     cluster.close_connections()

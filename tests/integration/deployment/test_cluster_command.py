@@ -48,7 +48,7 @@ def read_command_line(pid):
 
 
 def test_status_describes_every_process(shared_cluster):
-    nodes = shared_cluster.get_nodes()
+    nodes = shared_cluster.read_status()
     roles = Counter(node["role"] for node in nodes)
     assert roles == {"etcd": 3, "controller": 2, "coordinator": 2, "worker": 4}
     assert shared_cluster.get_nodes("coordinator")[0]["port"] == shared_cluster.port
@@ -114,7 +114,8 @@ def test_start_recovers_from_kills_and_stop(cluster):
 
     cluster.signal_nodes(signal.SIGSTOP, "worker-1")
     cluster.stop_nodes()
-    assert [(node["running"], node["pid"]) for node in cluster.get_nodes()] == [(False, None)] * 11
+    nodes = cluster.read_status()
+    assert [(node["running"], node["pid"]) for node in nodes] == [(False, None)] * 11
     assert cluster.read_log("worker-1").endswith('"message":"stopped"}\n')
     cluster.run_command("start")
     assert increment_counters(cluster) == 3
@@ -180,7 +181,7 @@ def test_stop_ignores_a_reused_pid(cluster):
     cluster.kill_nodes("worker-1")
     with subprocess.Popen([sys.executable, "-c", "input()"], stdin=subprocess.PIPE) as process:
         (cluster.directory / "run/worker-1.pid").write_text(str(process.pid))
-        assert not cluster.get_node("worker-1")["running"]
+        assert "worker-1" in [node["name"] for node in cluster.read_status() if not node["running"]]
         cluster.stop_nodes()
         process.communicate(b"\n")
     assert process.returncode == 0
@@ -199,7 +200,7 @@ def test_start_names_a_busy_port(create_cluster):
         result = cluster.start_nodes(check=False)
     assert result.returncode == 1
     assert f"port {cluster.port} of 127.0.0.1: Address already in use" in result.stderr
-    assert cluster.get_nodes() == []
+    assert cluster.read_status() == []
 
 
 def test_start_names_a_missing_etcd(create_cluster, tmp_path):
@@ -207,7 +208,7 @@ def test_start_names_a_missing_etcd(create_cluster, tmp_path):
     result = cluster.start_nodes(check=False, env={"PATH": str(tmp_path)})
     assert result.returncode == 1
     assert "could not find the program etcd" in result.stderr
-    assert cluster.get_nodes() == []
+    assert cluster.read_status() == []
 
 
 def test_start_reports_an_exited_node_and_stops_the_others(create_cluster):

@@ -134,7 +134,7 @@ def test_rollback_to_after_skipped_insert_keeps_worker_running(server):
     session.run_query("INSERT INTO users VALUES (1, 'b') ON CONFLICT DO NOTHING")
     result = session.try_query("ROLLBACK TO nested; COMMIT; TABLE users")
     time.sleep(0.5)
-    assert server.get_stopped_nodes() == [], result
+    assert server.list_exited_nodes() == [], result
     assert result.rows == [(2, "b")], result
 
 
@@ -149,7 +149,7 @@ def test_large_escrow_increments_keep_worker_running(cluster):
         INSERT INTO counters SELECT n, 0 FROM generate_series(1, 1300) n""")
     result = session.try_query("UPDATE counters SET amount = amount + %s::numeric", ["9" * 131000])
     time.sleep(0.5)
-    assert cluster.get_stopped_nodes() == [], result
+    assert cluster.list_exited_nodes() == [], result
     row_count = session.fetch_value("SELECT count(*) FROM counters WHERE amount > 0")
     assert (result.sqlstate, row_count) in [(None, 1300), ("53200", 0), ("54000", 0)]
 

@@ -9,11 +9,9 @@ from harness.promises import check_equal
 
 
 @pytest.mark.exclusive
-def test_returning_worker_revives_removed_nodes(start_cluster, request):
+def test_returning_worker_revives_removed_nodes(start_cluster):
     """REP-7: after a loss of etcd, a map from before the recovered one changes no membership."""
     cluster = start_cluster(workers=4, threads=1, shards=4)
-    # The fixture does not track the processes of run_command.
-    request.addfinalizer(lambda: cluster.run_command("stop"))
     cluster.run_admin("drain", "worker-4")
     cluster.run_admin("remove", "worker-4")
     cluster.kill_nodes("coordinator-2")

@@ -51,7 +51,7 @@ def test_expensive_expression_leaves_event_loops_responsive(server):
 def test_sigterm_interrupts_an_expensive_expression(cluster):
     cluster.open_session().start_query(SLOW_STATEMENTS[0])
     cluster.signal_nodes(signal.SIGTERM, "coordinator-1")
-    assert poll_until(lambda: "coordinator-1" in cluster.get_stopped_nodes(), 60)
+    assert poll_until(lambda: "coordinator-1" in cluster.list_exited_nodes(), 60)
 
 
 def test_aggregate_with_a_large_state_is_complete(server):

@@ -10,7 +10,6 @@ from pathlib import Path
 import pytest
 
 from harness.concurrency import wait_until
-from harness.ports import lock_port
 from harness.programs import run_tessera
 from harness.psql_script import run_script
 
@@ -20,12 +19,6 @@ TESSERA_ONLY_LINE = re.compile(r"^.*\\g /dev/null$", re.MULTILINE)
 CHECKS = (DIRECTORY / "checks.sql").read_text()
 ROLE_CHECKS = (DIRECTORY / "role_checks.sql").read_text()
 DEFINITION_CHECKS = (DIRECTORY / "definition_checks.sql").read_text()
-
-
-@pytest.fixture(autouse=True)
-def lock_archived_port():
-    with lock_port(ARCHIVED_PORT):
-        yield
 
 
 @pytest.fixture(scope="module")

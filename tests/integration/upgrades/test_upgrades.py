@@ -103,7 +103,7 @@ def test_backup_before_upgrade_loses_distribution(start_cluster, tmp_path):
     """BAK-2, UPG-2: a backup of a running 0.1 cluster is refused, or keeps distribution and escrow
     columns.
     """
-    with patch("local_cluster.TESSERA_BINARY", RELEASE_0_1_BINARY):
+    with patch("harness.programs.TESSERA_BINARY", RELEASE_0_1_BINARY):
         source = start_cluster(workers=3, threads=1)
         environment = source.get_tool_environment()
     run_psql(
