@@ -1,27 +1,4 @@
-# Off by default because it hides missing includes. The `dev` preset turns it on
-# (journal/edit-cycle.md).
-option(TESSERA_PRECOMPILE "Parse the common library headers only once" OFF)
-if(TESSERA_PRECOMPILE)
-  # target_precompile_headers stores absolute paths in its output. A header that is read from the
-  # standard input in / has none, so copies of the tree share the compiler cache.
-  separate_arguments(precompile_flags UNIX_COMMAND ${CMAKE_CXX_FLAGS_RELEASE})
-  add_custom_command(OUTPUT precompiled.pch
-    COMMAND ${CMAKE_CXX_COMPILER} ${precompile_flags} -std=gnu++20 -fpch-instantiate-templates
-      "-D$<JOIN:$<TARGET_PROPERTY:spdlog::spdlog,INTERFACE_COMPILE_DEFINITIONS>,;-D>"
-      -Xclang -fno-pch-timestamp -x c++-header -o ${PROJECT_BINARY_DIR}/precompiled.pch -
-      < ${CMAKE_CURRENT_LIST_DIR}/precompiled.h
-    DEPENDS ${CMAKE_CURRENT_LIST_DIR}/precompiled.h
-    WORKING_DIRECTORY /
-    COMMAND_EXPAND_LISTS)
-  add_custom_target(precompiled_headers DEPENDS precompiled.pch)
-endif()
-
-function(use_precompiled_headers target)
-  if(TESSERA_PRECOMPILE)
-    target_compile_options(${target} PRIVATE -include-pch precompiled.pch)
-    add_dependencies(${target} precompiled_headers)
-  endif()
-endfunction()
+include(${CMAKE_CURRENT_LIST_DIR}/edit_cycle.cmake)
 
 # Defines the static library tessera_<name> from the .cpp and .proto files below `directory`.
 # The remaining arguments are its dependencies.
@@ -46,6 +23,7 @@ function(add_tessera_library name directory)
   endif()
   add_library(tessera_${name} STATIC ${sources})
   use_precompiled_headers(tessera_${name})
+  use_unity_groups(tessera_${name})
   target_include_directories(tessera_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_include_directories(tessera_${name} SYSTEM PUBLIC ${output_directory})
   target_link_libraries(tessera_${name} PUBLIC ${ARGN})

@@ -17,12 +17,12 @@ constexpr size_t kMaxChannelOutputSize = size_t{256} << 10;
 // The kernel's queue is FIFO, so a backlog must wait in the channels instead.
 constexpr size_t kMaxUnsentSocketSize = size_t{64} << 10;
 constexpr size_t kReadSize = size_t{64} << 10;
-constexpr size_t kMaxIdleBufferCapacity = size_t{64} << 10;
+constexpr size_t kMaxIdleLinkCapacity = size_t{64} << 10;
 // After this many reads or writes, the loop's other work gets a turn.
 constexpr int kMaxTransfersPerIteration = 8;
 // An open RpcConnection writes in every second interval at least.
 constexpr Duration kMaxHealthyReceiveAge = 3 * kRpcKeepaliveInterval;
-constexpr const char* kClosedByPeer = "connection closed by the other side";
+constexpr const char* kLinkClosedByPeer = "connection closed by the other side";
 
 // Wraps around; only differences are used.
 uint32_t get_microseconds(TimePoint time) { return time.time_since_epoch() / 1us; }
@@ -72,7 +72,7 @@ class SharedLink::ChannelStream : public Stream {
     const std::lock_guard lock(link_->mutex_);
     const size_t byte_count = channel_->input.get_bytes().copy(buffer.data(), buffer.size());
     channel_->input.consume_bytes(byte_count);
-    channel_->input.release_memory(kMaxIdleBufferCapacity);
+    channel_->input.release_memory(kMaxIdleLinkCapacity);
     channel_->is_awaiting_input = byte_count == 0;
     return {byte_count, byte_count == 0 && is_closed()};
   }
@@ -206,8 +206,8 @@ void SharedLink::handle_readable() {
     std::unique_lock stream_lock(stream_mutex_);
     const IoResult result = stream_->read_bytes(buffer);
     stream_lock.unlock();
-    if (result.is_closed) return close_link({kClosedByPeer});
-    if (result.byte_count == 0) return input_.release_memory(kMaxIdleBufferCapacity);
+    if (result.is_closed) return close_link({kLinkClosedByPeer});
+    if (result.byte_count == 0) return input_.release_memory(kMaxIdleLinkCapacity);
     input_.append_bytes({buffer.data(), result.byte_count});
     if (!handle_input()) {
       spdlog::warn("closing a shared RPC connection after a malformed frame");
@@ -303,11 +303,11 @@ void SharedLink::flush_output() {
       if (const std::optional<TimePoint> flush_time = finish_flush()) {
         flush_timer_id_ = loop_.start_timer(*flush_time, [this] { flush_output(); });
       }
-      return output_.release_memory(kMaxIdleBufferCapacity);
+      return output_.release_memory(kMaxIdleLinkCapacity);
     }
     if (!output_.write_to_stream(*stream_)) {
       stream_lock.unlock();
-      return close_link({kClosedByPeer});
+      return close_link({kLinkClosedByPeer});
     }
     if (!output_.is_empty()) {
       is_awaiting_writable_ = true;
@@ -360,7 +360,7 @@ void SharedLink::append_chunk(const ChannelPointer& channel) {
   }
   channel->is_queued = !channel->output.is_empty();
   if (channel->is_queued) return send_queue_.push_back(channel);
-  channel->output.release_memory(kMaxIdleBufferCapacity);
+  channel->output.release_memory(kMaxIdleLinkCapacity);
   if (channel->is_destroyed) {
     append_channel_frame(FrameType::kChannelClose, {});
     channels_.erase(channel->id);

@@ -5,7 +5,7 @@
 namespace tessera {
 namespace {
 
-constexpr const char* kPropertyName = "tessera.writer";
+constexpr const char* kWriterPropertyName = "tessera.writer";
 
 class TagCollector final : public rocksdb::TablePropertiesCollector {
  public:
@@ -16,7 +16,7 @@ class TagCollector final : public rocksdb::TablePropertiesCollector {
     return rocksdb::Status::OK();
   }
   rocksdb::Status Finish(rocksdb::UserCollectedProperties* properties) override {
-    properties->emplace(kPropertyName, tag_);
+    properties->emplace(kWriterPropertyName, tag_);
     return rocksdb::Status::OK();
   }
   [[nodiscard]] rocksdb::UserCollectedProperties GetReadableProperties() const override {
@@ -51,7 +51,7 @@ std::shared_ptr<rocksdb::TablePropertiesCollectorFactory> create_writer_tagger(s
 }
 
 bool is_from_other_writer(const rocksdb::TableProperties& properties, std::string_view tag) {
-  const auto position = properties.user_collected_properties.find(kPropertyName);
+  const auto position = properties.user_collected_properties.find(kWriterPropertyName);
   return position != properties.user_collected_properties.end() && position->second != tag &&
          position->second.starts_with(tag.substr(0, tag.find(':') + 1));
 }

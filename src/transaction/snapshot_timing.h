@@ -11,7 +11,7 @@ inline constexpr Duration kNewPrimaryDelay = 5ms;
 
 // Returns how long one node must wait so that `duration` passes on any other. The rates of
 // monotonic clocks differ by at most 10%.
-constexpr Duration add_drift_margin(Duration duration) { return duration + duration / 8; }
+constexpr Duration add_delay_margin(Duration duration) { return duration + duration / 8; }
 
 // Returns 0 once `end_time` has passed.
 inline Duration get_remaining_time(const EventLoop& loop, TimePoint end_time) {

@@ -10,7 +10,7 @@
 namespace tessera {
 namespace {
 
-constexpr size_t kMaxInputSize = 256;
+constexpr size_t kMaxIntervalInputSize = 256;
 
 // Sums the fields of an interval in PostgreSQL's, the SQL standard's or ISO 8601's format.
 class IntervalParser {
@@ -18,7 +18,7 @@ class IntervalParser {
   IntervalParser(std::string_view text, int32_t typmod) : text_(text), typmod_(typmod) {}
 
   Interval parse_text() {
-    if (text_.size() > kMaxInputSize) throw_syntax_error();
+    if (text_.size() > kMaxIntervalInputSize) throw_syntax_error();
     const std::string lowercase_text = convert_to_ascii_lowercase(text_);
     input_ = lowercase_text;
     if (text_.starts_with('P') && text_.size() > 1) {

@@ -8,7 +8,7 @@
 namespace tessera {
 namespace {
 
-constexpr size_t kScanRowCount = 1024;
+constexpr size_t kChecksumBatchSize = 1024;
 
 // A shard snapshot bypasses the row cache, so it shows the stored rows, and it is safe to read
 // while the replica is being copied or removed.
@@ -32,7 +32,7 @@ Task<proto::ReplicaChecksum> compute_checksum(EventLoop& loop, ShardSet& shards,
       const KeyRange range{.start = std::move(*start)};
       start = co_await store.scan_shard_snapshot(
           *shard_snapshot, {.relation_id = relation_id, .shard_id = request.shard_id()}, range,
-          request.snapshot(), kScanRowCount, rows);
+          request.snapshot(), kChecksumBatchSize, rows);
       for (size_t index = 0; index < rows.get_row_count(); ++index) {
         for (const std::string_view bytes : {rows.get_key(index), rows.get_value(index)})
           checksum = XXH3_64bits_withSeed(bytes.data(), bytes.size(), checksum);

@@ -16,9 +16,9 @@ namespace {
 
 using enum TypeId;
 
-constexpr std::string_view kKeywords[] = {",",    ".",  "0",  "9", "B",  "C",  "D",
-                                          "EEEE", "FM", "G",  "L", "MI", "PL", "PR",
-                                          "RN",   "SG", "SP", "S", "TH", "V"};
+constexpr std::string_view kNumberKeywords[] = {",",    ".",  "0",  "9", "B",  "C",  "D",
+                                                "EEEE", "FM", "G",  "L", "MI", "PL", "PR",
+                                                "RN",   "SG", "SP", "S", "TH", "V"};
 
 bool is_digit_cell(const TemplatePart& part) { return part.keyword == "9" || part.keyword == "0"; }
 bool is_decimal_point(const TemplatePart& part) {
@@ -29,7 +29,7 @@ bool is_group_separator(const TemplatePart& part) {
 }
 
 struct NumberTemplate {
-  explicit NumberTemplate(std::string_view text) : parts(split_template(text, kKeywords)) {
+  explicit NumberTemplate(std::string_view text) : parts(split_template(text, kNumberKeywords)) {
     for (const TemplatePart& part : parts) add_part(part);
     // An S after the last integer digit follows the number.
     is_sign_trailing = has_keyword("S") && digits_before_sign >= integer_digit_count;

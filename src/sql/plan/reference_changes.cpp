@@ -12,7 +12,7 @@
 namespace tessera {
 namespace {
 
-using Kind = ReferenceChange::Kind;
+using ChangeKind = ReferenceChange::Kind;
 using KeyValues = absl::InlinedVector<Value, 4>;
 
 void append_columns(std::span<const uint32_t> columns, std::span<const Value> row,
@@ -26,8 +26,8 @@ bool are_columns_equal(std::span<const uint32_t> columns, std::span<const Value>
          absl::c_all_of(columns, [&](uint32_t index) { return old_row[index] == new_row[index]; });
 }
 
-void encode_change(RelationId relation_id, Kind kind, uint32_t key_index, const KeyValues& values,
-                   uint64_t position, std::string& output) {
+void encode_change(RelationId relation_id, ChangeKind kind, uint32_t key_index,
+                   const KeyValues& values, uint64_t position, std::string& output) {
   encode_value(Value::from_integer(static_cast<int64_t>(relation_id)), output);
   encode_value(Value::from_integer(static_cast<int64_t>(kind)), output);
   encode_value(Value::from_integer(key_index), output);
@@ -42,7 +42,7 @@ void encode_referencing_write(const RelationDescriptor& relation, uint32_t key_i
   append_columns(key.columns, row, values);
   const size_t null_count = std::ranges::count_if(values, &Value::is_null);
   if (null_count >= (key.is_match_full ? values.size() : 1)) return;
-  encode_change(relation.id, Kind::kReferencingWrite, key_index, values, position, output);
+  encode_change(relation.id, ChangeKind::kReferencingWrite, key_index, values, position, output);
 }
 
 bool assigns_reference_column(const RelationDescriptor& relation,
@@ -52,7 +52,7 @@ bool assigns_reference_column(const RelationDescriptor& relation,
   });
 }
 
-ReferenceChange& find_or_add_change(RelationId relation_id, Kind kind, uint32_t key_index,
+ReferenceChange& find_or_add_change(RelationId relation_id, ChangeKind kind, uint32_t key_index,
                                     const StatementPlan& plan,
                                     std::vector<ReferenceChange>& changes) {
   for (ReferenceChange& change : changes) {
@@ -122,7 +122,8 @@ void encode_reference_changes(const RelationDescriptor& relation, std::span<cons
     append_columns(columns, old_row, values);
     if (std::ranges::any_of(values, &Value::is_null)) continue;
     if (!new_row.empty()) append_columns(columns, new_row, values);
-    encode_change(relation.id, new_row.empty() ? Kind::kReferencedDelete : Kind::kReferencedUpdate,
+    encode_change(relation.id,
+                  new_row.empty() ? ChangeKind::kReferencedDelete : ChangeKind::kReferencedUpdate,
                   index, values, /*position=*/0, output);
   }
   for (uint32_t index = 0; !new_row.empty() && index < relation.foreign_keys.size(); ++index) {
@@ -147,7 +148,7 @@ size_t decode_reference_changes(std::string_view input, const StatementPlan& pla
   Row values;
   while (!input.empty()) {
     const auto relation_id = static_cast<RelationId>(decode_value(input).get_integer());
-    const auto kind = static_cast<Kind>(decode_value(input).get_integer());
+    const auto kind = static_cast<ChangeKind>(decode_value(input).get_integer());
     const auto key_index = static_cast<uint32_t>(decode_value(input).get_integer());
     const auto position = static_cast<uint64_t>(decode_value(input).get_integer());
     std::string_view encoded = input;

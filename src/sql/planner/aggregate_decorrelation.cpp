@@ -10,7 +10,7 @@ namespace tessera {
 namespace {
 
 // Each join makes the plan deeper, and the planning of the others slower.
-constexpr size_t kMaxJoinCount = 16;
+constexpr size_t kMaxAggregateJoinCount = 16;
 
 bool is_uncorrelated(const ExpressionPtr& expression) {
   return is_movable(*expression) && !expression->contains_kind(ExpressionKind::kVariable);
@@ -128,7 +128,7 @@ void decorrelate_aggregates(BoundSelect& select, PlanningContext& context) {
   for (ExpressionPtr* use : uses) {
     const bool is_conditional = has_aggregate_filter || has_conditional_parts(**use);
     *use = rewrite_expression(*use, [&](const ExpressionPtr& node) -> ExpressionPtr {
-      if (!node->contains_kind(ExpressionKind::kSubplan) || join_count == kMaxJoinCount)
+      if (!node->contains_kind(ExpressionKind::kSubplan) || join_count == kMaxAggregateJoinCount)
         return node;
       if (node->kind != ExpressionKind::kSubplan) return nullptr;
       const BoundSubquery& subquery = context.subqueries[node->index];

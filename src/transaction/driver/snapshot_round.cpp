@@ -178,7 +178,7 @@ Task<bool> has_new_primary(DriverSession& session, std::vector<ShardId>& shard_i
   request.set_is_announcement(true);
   request.set_reports_primary_age(true);
   const Duration age = co_await run_round(session, request, shard_ids, requires_all_shards);
-  co_return age < add_drift_margin(session.context.loop.get_time() - start_time);
+  co_return age < add_delay_margin(session.context.loop.get_time() - start_time);
 }
 
 // Collects the clocks of `shard_ids` and announces the highest. No commit above it is acknowledged

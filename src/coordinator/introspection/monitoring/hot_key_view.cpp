@@ -9,11 +9,11 @@ namespace tessera {
 namespace {
 
 // The view is an estimate, so it omits a worker that is slow.
-constexpr Duration kResponseTimeout = 500ms;
+constexpr Duration kHotKeyTimeout = 500ms;
 
 Task<> write_hot_keys(SessionContext& session, SystemRows& rows) {
   auto merged = co_await query_workers<proto::HotKeyResponse>(session.loop, proto::HotKeyRequest(),
-                                                              kResponseTimeout);
+                                                              kHotKeyTimeout);
   const RelationResolver resolver = co_await RelationResolver::load_relations(session);
   auto& keys = *merged.response.mutable_keys();
   std::sort(keys.pointer_begin(), keys.pointer_end(), [](const auto* left, const auto* right) {

@@ -59,7 +59,7 @@ void write_index(const CatalogReader& catalog, const RelationObject& relation, S
   }
 }
 
-void write_indexes(const CatalogReader& catalog, SystemRows& rows) {
+void write_pg_index(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, relation] : catalog.get_objects().relations) {
     if (relation.index != nullptr &&
         rows.needs_relation(relation.descriptor->oid, relation.descriptor->name))
@@ -108,7 +108,7 @@ void add_constraint_catalogs(SystemTableList& list) {
       "indisclustered bool, indisvalid bool, indcheckxmin bool, indisready bool, "
       "indislive bool=t, indisreplident bool, indkey int2vector, indcollation oidvector, "
       "indclass oidvector, indoption int2vector, indexprs pg_node_tree, indpred pg_node_tree",
-      write_indexes);
+      write_pg_index);
   list.set_relation_column("indrelid");
   list.add_catalog(
       2616, "pg_opclass",

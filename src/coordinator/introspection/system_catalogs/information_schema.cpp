@@ -80,7 +80,7 @@ void write_schemata(const CatalogReader& catalog, SystemRows& rows) {
   }
 }
 
-void write_tables(const CatalogReader& catalog, SystemRows& rows) {
+void write_standard_tables(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, table] : catalog.get_objects().relations) {
     if (!table.has_rows() || !is_accessible(catalog, table, kAnyPrivilege)) continue;
     const bool is_temporary = table.descriptor->persistence == RelationPersistence::kTemporary;
@@ -93,7 +93,7 @@ void write_tables(const CatalogReader& catalog, SystemRows& rows) {
   }
 }
 
-void write_views(const CatalogReader& catalog, SystemRows& rows) {
+void write_standard_views(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, view] : catalog.get_objects().relations) {
     if (view.kind != Kind::kView || !is_accessible(catalog, view, kAnyPrivilege)) continue;
     add_named_row(catalog, *view.schema, view.name, rows);
@@ -198,7 +198,7 @@ void write_columns(const CatalogReader& catalog, SystemRows& rows) {
   }
 }
 
-void write_sequences(const CatalogReader& catalog, SystemRows& rows) {
+void write_standard_sequences(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, relation] : catalog.get_objects().relations) {
     const auto* sequence = relation.descriptor->find_sequence();
     if (sequence == nullptr || !is_accessible(catalog, relation, kAnyPrivilege)) continue;
@@ -334,13 +334,13 @@ void add_information_schema(SystemTableList& list) {
            "user_defined_type_catalog name, user_defined_type_schema name, "
            "user_defined_type_name name, is_insertable_into varchar, is_typed varchar=NO, "
            "commit_action varchar",
-           write_tables);
+           write_standard_tables);
   add_view("views",
            "table_catalog name, table_schema name, table_name name, view_definition varchar, "
            "check_option varchar=NONE, is_updatable varchar=NO, is_insertable_into varchar=NO, "
            "is_trigger_updatable varchar=NO, is_trigger_deletable varchar=NO, "
            "is_trigger_insertable_into varchar=NO",
-           write_views);
+           write_standard_views);
   add_view(
       "columns",
       "table_catalog name, table_schema name, table_name name, column_name name, "
@@ -363,7 +363,7 @@ void add_information_schema(SystemTableList& list) {
            "numeric_precision int4, numeric_precision_radix int4, numeric_scale int4, "
            "start_value varchar, minimum_value varchar, maximum_value varchar, increment varchar, "
            "cycle_option varchar",
-           write_sequences);
+           write_standard_sequences);
   add_view("table_constraints",
            "constraint_catalog name, constraint_schema name, constraint_name name, "
            "table_catalog name, table_schema name, table_name name, constraint_type varchar=CHECK, "

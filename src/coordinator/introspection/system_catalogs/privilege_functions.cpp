@@ -23,11 +23,11 @@ struct PrivilegeFunction {
   bool has_column = false;
 };
 
-constexpr std::string_view kColumnPrivileges = " SELECT INSERT UPDATE REFERENCES ";
+constexpr std::string_view kColumnPrivilegeNames = " SELECT INSERT UPDATE REFERENCES ";
 constexpr PrivilegeFunction kFunctions[] = {
     {"has_table_privilege", kRegclass, " SELECT INSERT UPDATE DELETE TRUNCATE REFERENCES TRIGGER "},
-    {"has_any_column_privilege", kRegclass, kColumnPrivileges},
-    {"has_column_privilege", kRegclass, kColumnPrivileges, true},
+    {"has_any_column_privilege", kRegclass, kColumnPrivilegeNames},
+    {"has_column_privilege", kRegclass, kColumnPrivilegeNames, true},
     {"has_sequence_privilege", kRegclass, " USAGE SELECT UPDATE "},
     {"has_schema_privilege", kRegnamespace, " CREATE USAGE "},
     {"has_type_privilege", kRegtype, " USAGE "},

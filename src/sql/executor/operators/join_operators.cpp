@@ -24,7 +24,7 @@ constexpr size_t kMaxChunkRowCount = 8192;
 // A scan reads about this many rows in the time of one lookup.
 constexpr size_t kScannedRowsPerLookup = 8;
 // The rows and pairs that a join examines between two yields.
-constexpr size_t kMaxStepCount = 4 * kBatchRowCount;
+constexpr size_t kMaxJoinStepCount = 4 * kBatchRowCount;
 constexpr size_t kNoRowLimit = std::numeric_limits<size_t>::max();
 
 bool contains_join(const PlanNode& node) {
@@ -427,7 +427,7 @@ class JoinOperator final : public Operator {
       co_await probe_->replace_rows(is_left_probed && join_.reads_left_on_demand ? 1
                                                                                  : kBatchRowCount);
     }
-    for (size_t step_count = 0; step_count < kMaxStepCount && probe_->has_next_row() &&
+    for (size_t step_count = 0; step_count < kMaxJoinStepCount && probe_->has_next_row() &&
                                 !pairing_.is_batch_full(batch, max_row_count);
          ++step_count) {
       const std::span<const Value> row = probe_->get_next_row();

@@ -16,7 +16,7 @@ class AcknowledgementDelay {
   // The snapshot will be at least `min_snapshot`, which increases with each call.
   void extend_delay(TimePoint now, Duration duration, Timestamp min_snapshot) {
     while (!periods_.empty() && periods_.front().end_time <= now) periods_.pop_front();
-    const TimePoint end_time = now + add_drift_margin(duration);
+    const TimePoint end_time = now + add_delay_margin(duration);
     if (end_time > (periods_.empty() ? now : periods_.back().end_time)) {
       periods_.push_back({min_snapshot, end_time});
     }
@@ -26,7 +26,7 @@ class AcknowledgementDelay {
                                              Timestamp timestamp = kMaxTimestamp) const {
     const auto next = std::ranges::lower_bound(periods_, timestamp, {}, &Period::min_snapshot);
     if (next == periods_.begin() || std::prev(next)->end_time <= now) return Duration::zero();
-    return add_drift_margin(std::prev(next)->end_time - now);
+    return add_delay_margin(std::prev(next)->end_time - now);
   }
 
  private:

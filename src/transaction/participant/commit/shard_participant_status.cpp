@@ -68,7 +68,7 @@ Task<proto::TransactionStatus> ShardParticipant::resolve_transaction(Transaction
 
 void ShardParticipant::inherit_delay(Duration delay) {
   inherited_delay_end_time_ =
-      std::max(inherited_delay_end_time_, environment_.loop.get_time() + add_drift_margin(delay));
+      std::max(inherited_delay_end_time_, environment_.loop.get_time() + add_delay_margin(delay));
 }
 
 void ShardParticipant::add_inherited_delay(proto::ShardEntry& entry) const {

@@ -268,7 +268,7 @@ void ShardState::restore_state(std::string_view bytes) {
                 "shard {} has state format version {}, expected {}", shard_id_,
                 state.format_version(), kShardStateFormatVersion);
   observe_timestamp(state.max_timestamp());
-  extend_logged_delay(add_drift_margin(Duration(state.acknowledgement_delay_nanoseconds())));
+  extend_logged_delay(add_delay_margin(Duration(state.acknowledgement_delay_nanoseconds())));
   key_change_timestamp_ = state.key_change_timestamp();
   relation_key_changes_.clear();
   for (const auto& saved : state.key_changes())
