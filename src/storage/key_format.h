@@ -18,12 +18,15 @@
 //   row version      2, shard id (4), 1, relation id (8), row key, ~commit timestamp (8)
 //
 // A shard's copy is one key range. The versions of a row are adjacent, because row keys are
-// prefix-free, and sorted newest first. The value of a row or record is kValueTag followed by the
-// payload. An empty value is a tombstone.
+// prefix-free, and sorted newest first. version_header.h describes the values.
 namespace tessera {
 
-inline constexpr uint32_t kStorageFormatVersion = 1;
-inline constexpr char kValueTag = 1;
+inline constexpr uint32_t kStorageFormatVersion = 2;
+// Releases up to 0.3 have format 1, in which every version has the default header.
+constexpr bool is_readable_storage_format(uint32_t version) {
+  return version >= 1 && version <= kStorageFormatVersion;
+}
+
 inline constexpr size_t kTimestampSize = sizeof(Timestamp);
 // Above every key.
 inline constexpr std::string_view kKeySpaceEnd = "\xff";
@@ -109,12 +112,6 @@ inline std::string_view remove_timestamp(std::string_view version_key) {
 inline Timestamp get_timestamp(std::string_view version_key) {
   return ~boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(
       version_key.data() + version_key.size() - kTimestampSize));
-}
-
-// Returns nothing for a tombstone.
-inline std::optional<std::string_view> get_payload(std::string_view stored_value) {
-  if (stored_value.empty()) return std::nullopt;
-  return stored_value.substr(1);
 }
 
 // Returns the first key after all keys that start with `prefix`, which has a byte below 0xff.

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "storage/engine_context.h"
+#include "storage/header_summary.h"
 #include "storage/key_format.h"
 #include "storage/row_reader.h"
 #include "storage/shard_copy.h"
@@ -39,11 +40,12 @@ class BufferedMvccStore final : public MvccStore {
   SpillRegistry& get_spill_registry() { return spill_registry_; }
 
   void write_version(TableShard table, std::string_view key, Timestamp commit_timestamp,
-                     std::optional<std::string_view> value) override {
+                     std::optional<std::string_view> value, const VersionHeader& header) override {
     assign_version_key(scratch_key_, table, key, commit_timestamp);
     row_reader_.record_write(table, key, commit_timestamp, value);
     spill_registry_.record_write(table);
-    pipeline_.get_active_buffer().write_entry(scratch_key_, value);
+    header_summary_.record_version(table, key, commit_timestamp, header, /*is_tombstone=*/!value);
+    pipeline_.get_active_buffer().write_entry(scratch_key_, value, header);
     pipeline_.record_version(/*is_tombstone=*/!value);
     pipeline_.seal_if_full();
   }
@@ -58,6 +60,16 @@ class BufferedMvccStore final : public MvccStore {
 
   Task<RowVersion> read_row(TableShard table, std::string_view key, Timestamp snapshot) override {
     return row_reader_.read_row(table, key, snapshot);
+  }
+
+  Task<StoredVersion> read_stored_version(TableShard table, std::string_view key,
+                                          Timestamp snapshot) override {
+    return version_reader_.read_version(table, key, snapshot);
+  }
+
+  [[nodiscard]] HeaderBounds get_header_bounds(TableShard table,
+                                               std::string_view key) const override {
+    return header_summary_.get_bounds(table, key);
   }
 
   Task<std::optional<std::string>> scan_rows(TableShard table, const KeyRange& range,
@@ -312,6 +324,7 @@ class BufferedMvccStore final : public MvccStore {
   // Avoids an allocation per operation. Its contents do not survive a suspension.
   std::string scratch_key_;
   SpillRegistry spill_registry_;
+  HeaderSummary header_summary_;
 };
 
 // Checks the format version and returns the durable horizon.
@@ -325,7 +338,7 @@ Timestamp read_engine_records(KeyValueStore& key_value_store) {
   for (; cursor->is_valid() && is_engine_record_key(cursor->get_key()); cursor->move_next()) {
     proto::StorageEngineRecord record;
     if (!record.ParseFromString(std::string(cursor->get_value())) ||
-        record.format_version() != kStorageFormatVersion) {
+        !is_readable_storage_format(record.format_version())) {
       throw std::runtime_error(fmt::format("the key-value store has format version {}; expected {}",
                                            record.format_version(), kStorageFormatVersion));
     }

@@ -11,6 +11,7 @@
 #include "common/row_buffer.h"
 #include "common/shard_search.h"
 #include "runtime/runtime.h"
+#include "storage/version_header.h"
 
 namespace tessera {
 
@@ -29,6 +30,22 @@ struct RowVersion {
   Timestamp commit_timestamp = 0;
   // Empty if the row is deleted or has no version.
   std::optional<std::string> value;
+};
+
+// A version with its header.
+struct StoredVersion {
+  // 0 if the key has no version.
+  Timestamp commit_timestamp = 0;
+  // The input of decode_version.
+  std::string stored_value;
+};
+
+// Upper bounds on the commit timestamps of one key's versions with certain headers.
+struct HeaderBounds {
+  // For VersionHeader::ends_prior_row.
+  Timestamp row_end_timestamp = 0;
+  // For VersionHeader::has_update_lock.
+  Timestamp update_lock_timestamp = 0;
 };
 
 // Unversioned key spaces.
@@ -64,13 +81,24 @@ class MvccStore {
   // except that a log replay repeats earlier writes. Until it has repeated all of a key's later
   // writes too, a read can return the replayed version.
   virtual void write_version(TableShard table, std::string_view key, Timestamp commit_timestamp,
-                             std::optional<std::string_view> value) = 0;
+                             std::optional<std::string_view> value,
+                             const VersionHeader& header) = 0;
+  void write_version(TableShard table, std::string_view key, Timestamp commit_timestamp,
+                     std::optional<std::string_view> value) {
+    write_version(table, key, commit_timestamp, value, VersionHeader{});
+  }
   // Discards all versions eventually. The relation is never read on this shard again.
   virtual void drop_table(TableShard table) = 0;
 
   // Returns the newest version at or below `snapshot`. Reads throw SqlError 72000 if `snapshot` is
   // below the garbage collection horizon.
   virtual Task<RowVersion> read_row(TableShard table, std::string_view key, Timestamp snapshot) = 0;
+  // Like read_row, but it neither reads nor fills the row cache, which has no headers.
+  virtual Task<StoredVersion> read_stored_version(TableShard table, std::string_view key,
+                                                  Timestamp snapshot) = 0;
+  // Covers the calls of this object's write_version, and uses only memory.
+  [[nodiscard]] virtual HeaderBounds get_header_bounds(TableShard table,
+                                                       std::string_view key) const = 0;
   // Appends the rows of `range` that are visible at `snapshot` to `rows`, in key order, stopping
   // after `max_row_count` rows, about 256 KiB, or many invisible rows. Returns the start of the
   // unread remainder of `range`, or nothing if the range is finished.

@@ -155,7 +155,11 @@ Task<RowVersion> RowReader::read_row(TableShard table, std::string_view key, Tim
       co_return RowVersion{row.commit_timestamp, std::optional<std::string>(row.value)};
     }
   }
-  co_return co_await version_reader_.read_row(table, key, snapshot);
+  auto [commit_timestamp, value] = co_await version_reader_.read_version(table, key, snapshot);
+  const std::optional<std::string_view> payload = get_payload(value);
+  if (!payload) co_return RowVersion{commit_timestamp, std::nullopt};
+  value.erase(0, value.size() - payload->size());
+  co_return RowVersion{commit_timestamp, std::move(value)};
 }
 
 Task<std::optional<std::string>> RowReader::scan_rows(TableShard table, const KeyRange& range,

@@ -55,7 +55,7 @@ class ChunkReader {
     if (chunk.continues_row() && !last_tombstone_key_.empty() &&
         is_in_last_row(last_tombstone_key_)) {
       chunk.add_keys(last_tombstone_key_.substr(prefix_.size()));
-      chunk.add_values();
+      chunk.add_values(last_tombstone_value_);
     }
     for (size_t byte_count = 0; cursor != nullptr; cursor = select_cursor()) {
       // Splitting a row costs the importer a flush.
@@ -108,7 +108,10 @@ class ChunkReader {
     if (filter_.is_garbage(key, value)) return 0;
     if (is_version_key(key)) {
       last_row_ = remove_timestamp(key);
-      if (value.empty()) last_tombstone_key_ = key;
+      if (is_tombstone(value)) {
+        last_tombstone_key_ = key;
+        last_tombstone_value_ = value;
+      }
     }
     key.remove_prefix(prefix_.size());
     chunk.add_keys(key.data(), key.size());
@@ -127,6 +130,7 @@ class ChunkReader {
   double progress_ = 0;
   std::string last_row_;
   std::string last_tombstone_key_;
+  std::string last_tombstone_value_;
   bool has_started_ = false;
 };
 
@@ -160,7 +164,7 @@ proto::ShardChunk parse_chunk(ShardId shard_id, std::string_view chunk) {
       message.keys_size() != message.values_size()) {
     throw std::runtime_error(fmt::format("a chunk of shard {} is malformed", shard_id));
   }
-  if (message.format_version() != kStorageFormatVersion) {
+  if (!is_readable_storage_format(message.format_version())) {
     throw std::runtime_error(fmt::format("a chunk of shard {} has format version {}; expected {}",
                                          shard_id, message.format_version(),
                                          kStorageFormatVersion));
@@ -217,8 +221,8 @@ Task<> ShardImporter::write_to_buffer(std::string_view chunk) {
       next_yield_index = index + kEntriesPerYield;
       co_await loop.yield_to_foreground();
     }
-    pipeline_.get_active_buffer().write_entry(key.assign(prefix).append(message.keys(index)),
-                                              get_payload(message.values(index)));
+    pipeline_.get_active_buffer().copy_entry(key.assign(prefix).append(message.keys(index)),
+                                             message.values(index));
   }
   pipeline_.seal_if_full();
   // Reads prefer buffered versions, so these must not be older than stored ones.

@@ -54,7 +54,7 @@ class SampleCollector final : public rocksdb::TablePropertiesCollector {
     if (type == rocksdb::kEntryRangeDeletion) {
       range_deletions_.add_entry(key, value.ToStringView());
     } else if (type == rocksdb::kEntryPut && is_version_key(key)) {
-      (value.empty() ? row_tombstones_ : row_values_).add_entry(key);
+      (is_tombstone(value.ToStringView()) ? row_tombstones_ : row_values_).add_entry(key);
       sample_.set_max_timestamp(std::max(sample_.max_timestamp(), get_timestamp(key)));
     }
     return rocksdb::Status::OK();

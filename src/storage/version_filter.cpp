@@ -30,7 +30,7 @@ bool VersionFilter::is_garbage(std::string_view key, std::string_view value) {
   // on a lower level, in the next file of any level, or on a higher level after a log replay. So
   // the whole store is consulted. An older version that is replayed after this check is followed
   // by a new copy of the tombstone, which this removal does not affect.
-  return value.empty() && store_ != nullptr && !has_older_version(key);
+  return is_tombstone(value) && store_ != nullptr && !has_older_version(key);
 }
 
 bool VersionFilter::has_older_version(std::string_view version_key) {

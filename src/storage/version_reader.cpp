@@ -18,30 +18,29 @@ constexpr Duration kDiskPollInterval = 200us;
 constexpr Duration kDiskPollTimeout = 10ms;
 
 // Returns the newest version at or below the timestamp in `version_key`, if `cursor` has one.
-std::optional<RowVersion> find_version(KeyValueCursor& cursor, std::string_view version_key) {
+std::optional<StoredVersion> find_version(KeyValueCursor& cursor, std::string_view version_key) {
   cursor.seek_key(version_key);
   if (!cursor.is_valid()) return std::nullopt;
   const std::string_view key = cursor.get_key();
   if (key.size() != version_key.size() || !key.starts_with(remove_timestamp(version_key))) {
     return std::nullopt;
   }
-  return RowVersion{get_timestamp(key),
-                    std::optional<std::string>(get_payload(cursor.get_value()))};
+  return StoredVersion{get_timestamp(key), std::string(cursor.get_value())};
 }
 
 // Returns what the chain from `oldest_buffer` says about the row, or nothing if the store decides.
 // Versions are written in timestamp order, so the newest source with a visible version has the
 // newest visible version.
-std::optional<RowVersion> find_buffered_version(const WriteBuffer& oldest_buffer,
-                                                std::string_view version_key) {
-  std::optional<RowVersion> version;
+std::optional<StoredVersion> find_buffered_version(const WriteBuffer& oldest_buffer,
+                                                   std::string_view version_key) {
+  std::optional<StoredVersion> version;
   for (const WriteBuffer* buffer = &oldest_buffer; buffer != nullptr;
        buffer = buffer->newer_buffer.get()) {
     WriteBuffer::Cursor cursor(*buffer);
-    if (std::optional<RowVersion> newer_version = find_version(cursor, version_key)) {
+    if (std::optional<StoredVersion> newer_version = find_version(cursor, version_key)) {
       version = std::move(newer_version);
     } else if (buffer->has_deleted_prefix(version_key)) {
-      version = RowVersion{};
+      version = StoredVersion{};
     }
   }
   return version;
@@ -141,30 +140,30 @@ Task<> VersionReader::read_on_pool(CursorOptions options,
       });
 }
 
-Task<RowVersion> VersionReader::read_row(TableShard table, std::string_view key,
-                                         Timestamp snapshot) {
+Task<StoredVersion> VersionReader::read_version(TableShard table, std::string_view key,
+                                                Timestamp snapshot) {
   assign_version_key(scratch_key_, table, key, snapshot);
-  std::optional<RowVersion> version =
+  std::optional<StoredVersion> version =
       find_buffered_version(*pipeline_.get_oldest_buffer(), scratch_key_);
   if (!version) {
     if (auto incomplete_cursor = try_read_on_loop(
             /*is_point_lookup=*/true,
             [&](KeyValueCursor& cursor) { version = find_version(cursor, scratch_key_); })) {
-      version = co_await read_row_from_disk(std::move(incomplete_cursor), scratch_key_);
+      version = co_await read_version_from_disk(std::move(incomplete_cursor), scratch_key_);
     }
   }
   check_snapshot(snapshot, context_.horizon);
-  co_return std::move(version).value_or(RowVersion{});
+  co_return std::move(version).value_or(StoredVersion{});
 }
 
-Task<std::optional<RowVersion>> VersionReader::read_row_from_disk(
+Task<std::optional<StoredVersion>> VersionReader::read_version_from_disk(
     std::unique_ptr<KeyValueCursor> incomplete_cursor, std::string version_key) {
   const std::shared_ptr<WriteBuffer> oldest_buffer = pipeline_.get_oldest_buffer();
-  std::optional<RowVersion> stored_version;
+  std::optional<StoredVersion> stored_version;
   co_await repeat_read(
       std::move(incomplete_cursor), {.is_point_lookup = true},
       [&](KeyValueCursor& cursor) { stored_version = find_version(cursor, version_key); });
-  std::optional<RowVersion> version = find_buffered_version(*oldest_buffer, version_key);
+  std::optional<StoredVersion> version = find_buffered_version(*oldest_buffer, version_key);
   co_return version ? std::move(version) : std::move(stored_version);
 }
 

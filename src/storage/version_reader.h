@@ -26,8 +26,8 @@ class VersionReader {
         loop_index_(loop_index),
         pipeline_(pipeline) {}
 
-  // See MvccStore::read_row.
-  Task<RowVersion> read_row(TableShard table, std::string_view key, Timestamp snapshot);
+  // See MvccStore::read_stored_version.
+  Task<StoredVersion> read_version(TableShard table, std::string_view key, Timestamp snapshot);
   // Reads the start of `range`. If `is_short`, it first tries that on the event loop.
   Task<ScanResult> scan_range(const ScanRange& range, ScanLimits limits, bool is_short);
   Task<ScanResult> scan_shard_snapshot(ShardSnapshot& source, const ScanRange& range,
@@ -51,7 +51,7 @@ class VersionReader {
   // Calls `read` on the event loop if `is_short` and possible, and otherwise on the pool.
   template <typename Function>
   Task<> read_range(std::string_view end_key, bool is_short, const Function& read);
-  Task<std::optional<RowVersion>> read_row_from_disk(
+  Task<std::optional<StoredVersion>> read_version_from_disk(
       std::unique_ptr<KeyValueCursor> incomplete_cursor, std::string version_key);
 
   EngineContext& context_;

@@ -107,11 +107,16 @@ char* WriteBuffer::append_write(std::string_view key, uint32_t value_size) {
   return std::copy_n(key.data(), key.size(), reinterpret_cast<char*>(write + 1));
 }
 
-void WriteBuffer::write_entry(std::string_view key, std::optional<std::string_view> payload) {
-  char* value = append_write(key, payload ? 1 + payload->size() : 0);
-  if (!payload) return;
-  *value = kValueTag;
-  payload->copy(value + 1, payload->size());
+void WriteBuffer::write_entry(std::string_view key, std::optional<std::string_view> payload,
+                              const VersionHeader& header) {
+  const std::string prefix = encode_version_header(header, /*is_tombstone=*/!payload);
+  char* value = append_write(key, prefix.size() + (payload ? payload->size() : 0));
+  prefix.copy(value, prefix.size());
+  if (payload) payload->copy(value + prefix.size(), payload->size());
+}
+
+void WriteBuffer::copy_entry(std::string_view key, std::string_view stored_value) {
+  stored_value.copy(append_write(key, stored_value.size()), stored_value.size());
 }
 
 void WriteBuffer::delete_prefix(const std::string& prefix) {
@@ -132,7 +137,7 @@ void WriteBuffer::copy_writes(WriteList list) {
     if (entry.value_size == kPrefixDeletion) {
       delete_prefix(std::string(entry.get_key()));
     } else {
-      write_entry(entry.get_key(), get_payload(entry.get_value()));
+      copy_entry(entry.get_key(), entry.get_value());
     }
   }
 }

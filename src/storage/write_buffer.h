@@ -14,6 +14,7 @@
 
 #include "storage/key_head.h"
 #include "storage/key_value_store.h"
+#include "storage/version_header.h"
 
 namespace tessera {
 
@@ -60,7 +61,7 @@ class WriteBuffer {
   };
 
  public:
-  // Visits the entries of the seek key's partition. Tombstones have an empty value. A write to the
+  // Visits the entries of the seek key's partition. Tombstones are included. A write to the
   // buffer invalidates the position.
   class Cursor final : public KeyValueCursor {
    public:
@@ -86,8 +87,11 @@ class WriteBuffer {
   // use it while the buffer takes further writes.
   using WriteList = const Write*;
 
-  // Stores kValueTag and `payload` under `key`, or a tombstone if `payload` is empty.
-  void write_entry(std::string_view key, std::optional<std::string_view> payload);
+  // Stores `payload` under `key`, or a tombstone if `payload` is empty.
+  void write_entry(std::string_view key, std::optional<std::string_view> payload,
+                   const VersionHeader& header = {});
+  // Stores a value that a cursor has returned.
+  void copy_entry(std::string_view key, std::string_view stored_value);
   // Deletes the entries that start with `prefix`, which names a shard: here, in older buffers and
   // in the store.
   void delete_prefix(const std::string& prefix);

@@ -90,6 +90,7 @@ class OperatorFactory {
   }
   OperatorPtr operator()(const LockNode& lock) {
     if (lock.policy.wait_policy == LockWaitPolicy::kNoWait) context_.access->limit_commit_waits();
+    if (lock.key_change_condition) context_.access->make_row_locks_tentative();
     return create_locked_input(lock.policy, lock.key_change_condition);
   }
   OperatorPtr operator()(const UpdateNode& update) {

@@ -83,7 +83,11 @@ bool is_reference_column(const RelationDescriptor& relation, uint32_t column_ind
 }
 
 bool is_locked_key_column(const RelationDescriptor& relation, uint32_t column_index) {
-  return relation.is_key_column(column_index) ||
+  return relation.is_key_column(column_index) || is_unique_key_column(relation, column_index);
+}
+
+bool is_unique_key_column(const RelationDescriptor& relation, uint32_t column_index) {
+  return absl::c_linear_search(relation.primary_key, column_index) ||
          absl::c_any_of(relation.indexes, [&](const IndexDescriptor& index) {
            return index.is_unique && index.predicate.empty() &&
                   absl::c_all_of(index.keys,

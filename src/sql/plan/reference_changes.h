@@ -59,6 +59,8 @@ struct ReferenceChange {
 
 // Whether the column is on either side of a foreign key.
 bool is_reference_column(const RelationDescriptor& relation, uint32_t column_index);
+// Whether the column is part of a unique key that a foreign key could reference.
+bool is_unique_key_column(const RelationDescriptor& relation, uint32_t column_index);
 // Whether changing the column needs kUpdateLock: a foreign key could reference it, or it determines
 // where the row is stored.
 bool is_locked_key_column(const RelationDescriptor& relation, uint32_t column_index);

@@ -70,8 +70,6 @@ struct LockedRow {
   // With kUpdated: the row's key, which is locked too, if an update has changed it.
   std::optional<std::string> new_key;
   std::string snapshot_value;
-  // With kUpdatedIfKeyChanged: a writer may have held kUpdateLock, which counts as a key change.
-  bool is_writer_lock_unknown = false;
 };
 
 // An UPDATE that can start from a row's provisional version: the write of a transaction that is
@@ -164,6 +162,9 @@ class ShardAccess {
   // Locks a row that a cursor returned, until the transaction ends.
   virtual Task<LockedRow> lock_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                                    LockPolicy policy) = 0;
+  // For an UPDATE that locks its rows in this request and computes them afterwards. The statement's
+  // next lock_row of such a row replaces the mode, instead of adding to it.
+  virtual void make_row_locks_tentative() {}
   // Raises kNoKeyUpdateLock to kUpdateLock, which deleting a row or changing its key requires.
   virtual Task<> upgrade_row_lock(ShardId /*shard_id*/, RelationId /*relation_id*/,
                                   std::string_view /*key*/) {
@@ -225,10 +226,17 @@ class ShardAccess {
   // Locks `key` and returns its newest value, with all writes of this transaction.
   virtual Task<std::optional<std::string>> lock_newest_row(ShardId shard_id, RelationId relation_id,
                                                            std::string_view key) = 0;
-  // Releases the lock that find_conflicting_row took for a missing row, unless that has been
-  // written.
+  // Releases the lock that find_conflicting_row took for a missing row, or insert_row for an
+  // existing index entry, unless that has been written.
   virtual void release_unused_lock(ShardId shard_id, RelationId relation_id,
                                    std::string_view key) = 0;
+  // Waits for another transaction's uncommitted write of the row that the local unique entry
+  // `entry_key` refers to. That transaction can still delete the row, for which it needs the
+  // entry's lock.
+  virtual Task<> wait_for_entry_owner(ShardId /*shard_id*/, RelationId /*index_id*/,
+                                      std::string_view /*entry_key*/) {
+    co_return;
+  }
   // Returns 16 bytes that no other call for this shard returns, for tables without a primary key.
   virtual std::string generate_row_key(ShardId shard_id) = 0;
 

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.concurrency import wait_until
-from harness.promises import check_equal, known_bug
+from harness.promises import check_equal
 from harness.statements import run_statement
 
 SCHEMA = """
@@ -69,7 +69,6 @@ def test_conditional_key_value_deadlocks(database, holder, case):
     check_key_update(database, holder, CHANGING_ASSIGNMENTS[case])
 
 
-@known_bug
 def test_unpredictable_key_value_deadlocks(database, holder):
     """LOCK-4: the same holds if a session function selects the branch that changes the key."""
     assignments = "code = CASE WHEN nextval('codes') > 0 THEN 'new' ELSE code END"

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.concurrency import wait_until
-from harness.promises import check_equal, intermittent_bug, known_bug
+from harness.promises import check_equal
 from harness.statements import run_statement
 
 TAKE_SNAPSHOT = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM orders"
@@ -46,7 +46,7 @@ def test_key_share_returns_half_of_transfer_after_eviction(connections):
     check_equal(sum(cents for (cents,) in future.result()), 300)
 
 
-@pytest.mark.parametrize("waits_for_locks", [True, pytest.param(False, marks=intermittent_bug)])
+@pytest.mark.parametrize("waits_for_locks", [True, False])
 def test_foreign_key_accepts_one_of_many_reinserted_rows(connections, waits_for_locks):
     """ISO-6: a payment does not attach to another order with the same id."""
     writer, reader, _ = connections
@@ -58,7 +58,6 @@ def test_foreign_key_accepts_one_of_many_reinserted_rows(connections, waits_for_
     check_equal(run_statement(reader, INSERT_PAYMENT), "40001")
 
 
-@known_bug
 @pytest.mark.parametrize(
     "statement, expected",
     [
@@ -75,7 +74,6 @@ def test_unchanged_key_has_other_lock_mode(connections, statement, expected):
     check_equal(run_statement(reader, INSERT_PAYMENT), expected)
 
 
-@known_bug
 def test_foreign_key_fails_after_unrelated_key_changes(connections):
     """SQL-1: key changes of other orders give a payment no 40001."""
     writer, reader, _ = connections

@@ -6,7 +6,7 @@ import pytest
 
 from harness.concurrency import wait_until
 from harness.placements import read_placements
-from harness.promises import check_equal, check_promise, intermittent_bug
+from harness.promises import check_equal, check_promise
 from harness.statements import get_sqlstate
 
 
@@ -173,7 +173,7 @@ def test_key_share_returns_half_of_transfer(database, statement):
         check_equal(future.result().fetchall(), [(100,)] * 3)
 
 
-@pytest.mark.parametrize("locked_row_count", [0, pytest.param(4000, marks=intermittent_bug)])
+@pytest.mark.parametrize("locked_row_count", [0, 4000])
 def test_ordered_key_share_fails_after_large_commit(start_cluster, locked_row_count):
     """ISO-1: a large update of other rows gives a READ COMMITTED query no 40001."""
     cluster = start_cluster(shards=2, workers=3)

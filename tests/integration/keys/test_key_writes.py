@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.concurrency import wait_until
-from harness.promises import check_equal, known_bug
+from harness.promises import check_equal
 from harness.statements import run_statement
 
 
@@ -24,7 +24,7 @@ def test_self_join_delete_times_out(database, column_type):
     check_equal(run_statement(connection, deletion.format("v")), "ok")
 
 
-@pytest.mark.parametrize("counter", [pytest.param("nextval('s')", marks=known_bug), "1"])
+@pytest.mark.parametrize("counter", ["nextval('s')", "1"])
 @pytest.mark.parametrize("assignment", ["j = 5", "email = 'A'", "price = 1.00"])
 def test_unpredicted_key_change_deadlocks(database, assignment, counter):
     """LOCK-4: an UPDATE that changes a key holds no weaker lock while it waits for KEY SHARE."""

@@ -6,7 +6,7 @@ import psycopg
 import pytest
 
 from harness.concurrency import wait_until
-from harness.promises import check_equal, known_bug
+from harness.promises import check_equal
 from harness.statements import get_sqlstate
 
 SCHEMA = """
@@ -51,9 +51,7 @@ def test_key_share_ignores_exclusive_update(connections, write, expected, statem
     check_equal(get_sqlstate(reader, statement), expected)
 
 
-@pytest.mark.parametrize(
-    "connections", ["postgres", pytest.param("one_shard", marks=known_bug)], indirect=True
-)
+@pytest.mark.parametrize("connections", ["postgres", "one_shard"], indirect=True)
 def test_key_share_ignores_evicted_update(connections):
     """SQL-1: the same for each of 3,000 rows that one transaction updates under FOR UPDATE."""
     writer, reader = connections
@@ -75,7 +73,6 @@ def test_failed_statement_fixes_no_snapshot(connections, is_prepared):
     check_equal(reader.execute("SELECT cents FROM orders").fetchall(), [(0,)])
 
 
-@known_bug
 @pytest.mark.parametrize("connections", ["one_shard", "distributed"], indirect=True)
 def test_unique_violation_without_wait(connections):
     """SQL-1: an INSERT waits for the writer of the row that has its secondary unique key."""

@@ -69,6 +69,43 @@ TEST_P(MvccStoreTest, CollectsShadowedVersionsTombstonesAndDroppedTables) {
   EXPECT_EQ(fixture_.scan_rows(kTable, {}, 3), (RowList{{"a", "visible"}}));
 }
 
+TEST_P(MvccStoreTest, KeepsHeadersInACopyAndCollectsMovedKeys) {
+  const VersionHeader departure{.successor_key = "b"};
+  const VersionHeader arrival{
+      .kind = VersionKind::kReplacement, .successor_key = kRelocatedKey, .predecessor_key = "a"};
+  MvccStore& store = fixture_.get_store();
+  store.write_version(kTable, "a", 1, "old", {.has_update_lock = true});
+  store.write_version(kTable, "a", 2, std::nullopt, departure);
+  store.write_version(kTable, "b", 2, "new", arrival);
+  // An ordinary update raises no bound, so a waiter for a hot row reads no headers.
+  store.write_version(kTable, "b", 3, "newer");
+  EXPECT_EQ(store.get_header_bounds(kTable, "a").update_lock_timestamp, 1);
+  EXPECT_EQ(store.get_header_bounds(kTable, "b").row_end_timestamp, 2);
+
+  StoreFixture target(GetParam(), 2, kLargeBudget);
+  for (const std::string& chunk : fixture_.read_chunks(*store.export_shard(7)))
+    target.run_task(target.get_store().import_shard_chunk(7, chunk));
+  target.flush_writes();
+  target.restart_process();
+  for (const auto& [key, header] : {std::pair("a", departure), std::pair("b", arrival)}) {
+    const StoredVersion version =
+        target.run_task(target.get_store().read_stored_version(kTable, key, 2));
+    EXPECT_TRUE(decode_version(version.stored_value).header == header) << key;
+  }
+  EXPECT_EQ(target.scan_rows(kTable, {}, 2), (RowList{{"b", "new"}}));
+
+  target.get_store().raise_garbage_collection_horizon(3);
+  target.flush_writes();
+  target.get_key_value_store().compact_entries();
+  target.get_key_value_store().compact_entries();
+  EXPECT_EQ(count_stored_versions(target.get_key_value_store()), 1);
+}
+
+TEST(VersionHeader, DefaultHasTheEncodingOfFormatOne) {
+  EXPECT_EQ(encode_version_header({}, /*is_tombstone=*/true), "");
+  EXPECT_EQ(encode_version_header({}, /*is_tombstone=*/false), "\x01");
+}
+
 TEST_P(MvccStoreTest, RejectsSnapshotBelowHorizonAfterRestartAndCopy) {
   fixture_.get_store().raise_garbage_collection_horizon(10);
   fixture_.flush_writes();

@@ -61,7 +61,7 @@ TEST_F(LockTableTest, ReadersWaitForAProvisionalVersionAtOrBelowTheirSnapshot) {
 }
 
 TEST_F(LockTableTest, ReinsertionIsNotReleasedEarly) {
-  writer_->writes.get_key_changes().record_reinsertion(kTableId, "a");
+  row_.writes.back().kind = VersionKind::kReplacement;
   append_vote(10);
   EXPECT_FALSE(try_follow_writer());
 }

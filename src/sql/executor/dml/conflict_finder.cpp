@@ -13,6 +13,15 @@ namespace {
 // Each further attempt needs another transaction that takes the key away from its row.
 constexpr int kMaxAttemptCount = 1000;
 
+// Whether a column that a foreign key could reference is assigned. The distribution column needs
+// kUpdateLock too, but PostgreSQL knows nothing of that, so only its change counts.
+bool assigns_unique_column(const RelationDescriptor& table,
+                           std::span<const Assignment> assignments) {
+  return std::ranges::any_of(assignments, [&](const Assignment& assignment) {
+    return is_unique_key_column(table, assignment.column_index);
+  });
+}
+
 }  // namespace
 
 // An updater locks a row before its entries, so waiting for a row while holding the lock of an
@@ -82,13 +91,16 @@ Task<std::optional<ConflictingRow>> ConflictFinder::find_existing_row(
     const std::optional<ConflictingRow> found =
         co_await access.find_conflicting_row(shard_id, table.id, key, /*locks_existing_row=*/false);
     if (!found) co_return std::nullopt;
-    bool changes_key = false;
-    co_await ComputationStep(context_, [&] {
-      Row rows = decode_stored_row(table, found->value);
-      rows.insert(rows.end(), proposed_row.begin(), proposed_row.end());
-      changes_key = predict_key_change(table, action_.assignments, rows, context_);
-    });
-    if (changes_key) co_await access.upgrade_row_lock(shard_id, table.id, key);
+    // As in PostgreSQL, ON CONFLICT chooses the mode by the assigned columns, not by their values.
+    bool needs_update_lock = assigns_unique_column(table, action_.assignments);
+    if (!needs_update_lock) {
+      co_await ComputationStep(context_, [&] {
+        Row rows = decode_stored_row(table, found->value);
+        rows.insert(rows.end(), proposed_row.begin(), proposed_row.end());
+        needs_update_lock = predict_key_change(table, action_.assignments, rows, context_);
+      });
+    }
+    if (needs_update_lock) co_await access.upgrade_row_lock(shard_id, table.id, key);
   }
   co_return co_await access.find_conflicting_row(shard_id, table.id, key,
                                                  !action_.assignments.empty());

@@ -89,13 +89,28 @@ class GlobalEntriesOperator final : public Operator {
                                                                    /*locks_existing_row=*/false)) {
         append_result(operation.ordinal, decode_row_shard(found->value), batch);
       }
+    } else if (operation.kind == Kind::kAwaitOwner) {
+      co_await access_.wait_for_entry_owner(shard_id, index_id_, key);
     } else if (!node_.index.descriptor.has_unique_entries()) {
       co_await access_.overwrite_row(shard_id, index_id_, key,
                                      encode_row_shard(operation.row_shard));
     } else if (!co_await access_.insert_row(shard_id, index_id_, key,
                                             encode_row_shard(operation.row_shard))) {
+      if (operation.kind == Kind::kTryInsert) co_return co_await report_conflict(operation, batch);
       first_error_.record_error(make_violation_error(operation));
     }
+  }
+
+  Task<> report_conflict(const GlobalEntryOperation& operation, RowBatch& batch) {
+    const std::optional<std::string> entry =
+        co_await access_.lock_newest_row(operation.entry_shard, index_id_, operation.key);
+    access_.release_unused_lock(operation.entry_shard, index_id_, operation.key);
+    std::string encoded_operation;
+    operation.encode_operation(encoded_operation);
+    const std::span<Value> row = batch.append_row();
+    row[0] = Value::from_string(encoded_operation);
+    // insert_row can fail without the lock, so the entry can be gone. Any shard will then do.
+    row[1] = Value::from_integer(entry ? decode_row_shard(*entry) : operation.row_shard);
   }
 
   [[nodiscard]] SqlError make_violation_error(const GlobalEntryOperation& operation) const {

@@ -32,9 +32,10 @@ constexpr size_t kMaxVerifiedSize = size_t{1} << 20;
 // A batch ends with its changes and their size.
 constexpr size_t kTrailerSize = sizeof(uint32_t);
 
-// `operations` are of one index, and either all or none of them take locks.
+// `operations` are of one index, and either all or none of them take locks. With
+// `reports_conflicts`, the insertions of unique entries are sent as kTryInsert.
 std::unique_ptr<ShardStream> send_operations(EncodedOperations operations, bool is_concurrent,
-                                             ExecutionContext& context) {
+                                             bool reports_conflicts, ExecutionContext& context) {
   const Fragment& fragment = context.plan->global_entry_fragments.at(
       {operations[0].index_id, /*takes_locks=*/operations[0].kind < Kind::kLookUp});
   // A row can take a key that another row of the statement has left.
@@ -46,11 +47,44 @@ std::unique_ptr<ShardStream> send_operations(EncodedOperations operations, bool 
   for (const GlobalEntryOperation::Encoded& operation : operations) {
     if (inputs.empty() || inputs.back().shard_id != operation.entry_shard)
       inputs.push_back({.shard_id = operation.entry_shard});
-    inputs.back().data += operation.bytes;
+    std::string_view bytes = operation.bytes;
+    if (reports_conflicts && operation.kind == Kind::kInsert && operation.has_values) {
+      skip_values(bytes, 1);
+      encode_value(Value::from_integer(static_cast<int64_t>(Kind::kTryInsert)), inputs.back().data);
+    }
+    inputs.back().data += bytes;
   }
   return send_fragment(*context.plan->root, fragment, std::move(inputs), /*is_last_request=*/false,
                        context, is_concurrent);
 }
+
+// Calls `handle_row` for each result row of a request from send_operations.
+Task<> read_results(ShardStream& stream, ExecutionContext& context,
+                    absl::FunctionRef<void(std::span<const Value>)> handle_row) {
+  ResultDecoder decoder;
+  RowBatch rows;
+  while (co_await stream.read_batch(decoder.get_buffer())) {
+    rows.reset_rows(2);
+    decoder.start_batch(context);
+    decoder.decode_rows(rows, std::numeric_limits<size_t>::max());
+    for (size_t index = 0; index < rows.get_row_count(); ++index) handle_row(rows.get_row(index));
+  }
+}
+
+// The kTryInsert operations of one index that have found an entry.
+struct Conflicts {
+  void add_result(GlobalEntryOperation insertion, ShardId owner_shard) {
+    waits.push_back({.kind = Kind::kAwaitOwner,
+                     .index_id = insertion.index_id,
+                     .entry_shard = owner_shard,
+                     .key = kLocalEntryTag + insertion.key.substr(1)});
+    insertion.kind = Kind::kInsert;
+    insertions.push_back(std::move(insertion));
+  }
+
+  std::vector<GlobalEntryOperation> waits;
+  std::vector<GlobalEntryOperation> insertions;
+};
 
 // Handles the encoded `changes`. Unless `unique_insertions` is null, it gets the insertions of
 // unique entries instead.
@@ -78,13 +112,28 @@ Task<> write_changes(std::string changes, std::string* unique_insertions,
   const bool is_concurrent =
       operations_by_index.size() > 1 && !context.dispatcher->requires_lock_order();
   absl::InlinedVector<std::unique_ptr<ShardStream>, 4> streams;
-  // The requests have no results, so one read reaches the end of each.
-  std::string batch;
+  absl::btree_map<RelationId, Conflicts> conflicts_by_index;
+  const auto add_conflict = [&](std::span<const Value> row) {
+    std::string_view input = row[0].get_string();
+    GlobalEntryOperation insertion = GlobalEntryOperation::decode_operation(input);
+    Conflicts& conflicts = conflicts_by_index[insertion.index_id];
+    conflicts.add_result(std::move(insertion), static_cast<ShardId>(row[1].get_integer()));
+  };
   for (auto& [index_id, operations] : operations_by_index) {
-    streams.push_back(send_operations(std::move(operations), is_concurrent, context));
-    if (!is_concurrent) co_await streams.back()->read_batch(batch);
+    auto stream =
+        send_operations(std::move(operations), is_concurrent, /*reports_conflicts=*/true, context);
+    if (is_concurrent) {
+      streams.push_back(std::move(stream));
+    } else {
+      co_await read_results(*stream, context, add_conflict);
+    }
   }
-  for (const auto& stream : streams) co_await stream->read_batch(batch);
+  for (const auto& stream : streams) co_await read_results(*stream, context, add_conflict);
+  // As in PostgreSQL, a conflict counts only once the writer of the conflicting row has ended.
+  for (auto& [index_id, conflicts] : conflicts_by_index) {
+    co_await run_global_operations(std::move(conflicts.waits), context);
+    co_await run_global_operations(std::move(conflicts.insertions), context);
+  }
   if (context.unique_key_changes->has_changes())
     co_await context.unique_key_changes->enforce_budget();
   if (context.pending_keys->should_spill()) co_await context.pending_keys->spill_keys();
@@ -181,20 +230,13 @@ Task<std::vector<GlobalEntryMatch>> run_global_operations(
   EncodedOperations encoded_operations;
   for (std::string_view input = data; !input.empty();)
     encoded_operations.push_back(GlobalEntryOperation::split_operation(input));
-  const std::unique_ptr<ShardStream> stream =
-      send_operations(std::move(encoded_operations), /*is_concurrent=*/false, context);
-  ResultDecoder decoder;
-  RowBatch rows;
-  while (co_await stream->read_batch(decoder.get_buffer())) {
-    rows.reset_rows(2);
-    decoder.start_batch(context);
-    decoder.decode_rows(rows, std::numeric_limits<size_t>::max());
-    for (size_t index = 0; index < rows.get_row_count(); ++index) {
-      const std::span<const Value> row = rows.get_row(index);
-      matches.push_back(
-          {static_cast<size_t>(row[0].get_integer()), static_cast<ShardId>(row[1].get_integer())});
-    }
-  }
+  const std::unique_ptr<ShardStream> stream = send_operations(
+      std::move(encoded_operations), /*is_concurrent=*/false, /*reports_conflicts=*/false, context);
+  const auto add_match = [&](std::span<const Value> row) {
+    matches.push_back(
+        {static_cast<size_t>(row[0].get_integer()), static_cast<ShardId>(row[1].get_integer())});
+  };
+  co_await read_results(*stream, context, add_match);
   co_return matches;
 }
 

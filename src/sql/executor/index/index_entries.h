@@ -70,6 +70,11 @@ struct GlobalEntryOperation {
   enum class Kind : uint8_t {
     kDelete,
     kInsert,
+    // Like kInsert for a unique entry, but a conflict is no error. It gives a result row with the
+    // encoded operation and the shard of the conflicting row, and leaves `key` unlocked.
+    kTryInsert,
+    // Calls wait_for_entry_owner for the local entry `key` on `entry_shard`.
+    kAwaitOwner,
     // Undoes a probe, unless the entry has been written since.
     kRelease,
     // Waits for other writers of the unique `key`, and locks it if it has no entry.

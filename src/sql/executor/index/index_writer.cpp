@@ -162,6 +162,9 @@ Task<bool> IndexWriter::insert_local_entry(const BoundIndex& index, ShardId shar
       co_await access.lock_newest_row(shard_id, index_id, entry_key) == key) {
     co_return false;
   }
+  access.release_unused_lock(shard_id, index_id, entry_key);
+  co_await access.wait_for_entry_owner(shard_id, index_id, entry_key);
+  if (co_await access.insert_row(shard_id, index_id, entry_key, std::string(key))) co_return true;
   throw make_unique_violation_error(table_, index, new_entry_.get_values(), context_.functions);
 }
 

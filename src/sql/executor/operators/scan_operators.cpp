@@ -163,13 +163,6 @@ void resolve_key_share(const ScanNode& scan, LockedRow& row) {
     throw SqlError(SqlState::kSerializationFailure,
                    "could not serialize access due to concurrent update");
   }
-  const auto is_changed = [&](uint32_t column) { return old_row[column] != new_row[column]; };
-  // The choice of the version matters only if the statement reads a column in which they differ.
-  if (row.is_writer_lock_unknown && !is_key_changed &&
-      (std::ranges::any_of(scan.filter_columns, is_changed) ||
-       std::ranges::any_of(scan.output_columns, is_changed))) {
-    throw make_recheck_error("The row to be locked may have been updated under FOR UPDATE.");
-  }
   row.state = is_key_changed ? kUpdated : kUnchanged;
 }
 

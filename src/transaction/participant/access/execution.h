@@ -50,6 +50,7 @@ class Execution final : public ShardAccess {
     }
     return rechecker_.lock_row(shard_id, relation_id, key, policy);
   }
+  void make_row_locks_tentative() override { rechecker_.make_row_locks_tentative(); }
   void write_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                  std::optional<std::string> value) override {
     writer_.write_row(shard_id, relation_id, key, value);
@@ -82,6 +83,10 @@ class Execution final : public ShardAccess {
   void release_unused_lock(ShardId shard_id, RelationId relation_id,
                            std::string_view key) override {
     writer_.release_unused_lock(shard_id, relation_id, key);
+  }
+  Task<> wait_for_entry_owner(ShardId shard_id, RelationId index_id,
+                              std::string_view entry_key) override {
+    return writer_.wait_for_entry_owner(shard_id, index_id, entry_key);
   }
   std::string generate_row_key(ShardId shard_id) override {
     return writer_.generate_row_key(shard_id);

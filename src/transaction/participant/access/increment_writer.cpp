@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "transaction/participant/access/row_history.h"
 #include "transaction/participant/spill/spill_writer.h"
 #include "types/row_codec.h"
 
@@ -37,6 +38,11 @@ Task<bool> try_lock_free_row(Locker& locker, const RequestTarget& target, RowIdV
       nullptr;
 }
 
+// Whether the row that the statement has read no longer has its key, which another row can have.
+Task<bool> has_row_ended(RequestContext& context, const RequestTarget& target, HistoryQuery query) {
+  co_return (co_await read_row_history(context, target, query)).end_timestamp != 0;
+}
+
 }  // namespace
 
 Task<bool> IncrementWriter::increment_row(ShardId shard_id, RelationId relation_id,
@@ -45,6 +51,7 @@ Task<bool> IncrementWriter::increment_row(ShardId shard_id, RelationId relation_
   const RequestTarget& target = context_.get_target(shard_id);
   ShardTransaction& transaction = *target.transaction;
   LockTable& locks = target.primary->get_locks();
+  const HistoryQuery query{{relation_id, key}, context_.get_snapshot()};
   for (int wait_count = 0;; ++wait_count) {
     context_.check_target(target);
     // Increments cannot spill.
@@ -56,6 +63,8 @@ Task<bool> IncrementWriter::increment_row(ShardId shard_id, RelationId relation_
         if (!newest.value || newest.commit_timestamp <= context_.get_snapshot()) co_return false;
         // SERIALIZABLE relies on an exclusively locked row being unchanged.
         if (!context_.request.reports_reads()) {
+          if (can_have_history(target, query) && co_await has_row_ended(context_, target, query))
+            co_return false;
           const RowVersion seen =
               co_await context_.read_version(target, relation_id, key, context_.get_snapshot());
           co_return seen.value.has_value() &&
@@ -74,13 +83,18 @@ Task<bool> IncrementWriter::increment_row(ShardId shard_id, RelationId relation_
     co_await locker_.acquire_lock(target, entry.lock, &row->first, {kEscrowLock}, record_lock);
     if (entry.is_writer(transaction)) {
       if (entry.writes.empty() || !context_.is_repeatable_read()) co_return false;
-      const auto& [command_id, precedes_update_lock, value, snapshot_value] = entry.writes.back();
-      if (!value || !snapshot_value || command_id >= context_.request.command_id()) co_return false;
-      co_return write_increment(target, row, *value, *snapshot_value, missing_values,
+      const RowEntry::Write& write = entry.writes.back();
+      if (!write.value || !write.snapshot_value ||
+          write.command_id >= context_.request.command_id())
+        co_return false;
+      co_return write_increment(target, row, *write.value, *write.snapshot_value, missing_values,
                                 decide_increment);
     }
+    const bool has_ended =
+        can_have_history(target, query) && co_await has_row_ended(context_, target, query);
     co_await load_escrow_row(target, row);
-    const IncrementAction action = try_increment(target, row, decide_increment);
+    const IncrementAction action = has_ended ? IncrementAction::kLockExclusively
+                                             : try_increment(target, row, decide_increment);
     if (action == IncrementAction::kApply) {
       entry.escrow->set_missing_values(missing_values);
       validator_.record_increment(target, relation_id, key);
@@ -99,17 +113,10 @@ Task<bool> IncrementWriter::increment_row(ShardId shard_id, RelationId relation_
   }
 }
 
-bool IncrementWriter::can_be_replaced(const RequestTarget& target, RowIdView row_id) const {
-  const KeyChangeHistory& history = target.primary->get_key_changes();
-  return !history.is_complete_after(row_id.first, context_.get_snapshot()) ||
-         history.find_change(row_id.first, row_id.second, context_.get_snapshot());
-}
-
 bool IncrementWriter::write_increment(const RequestTarget& target, RowTable::iterator row,
                                       std::string_view value, std::string_view snapshot_value,
                                       const Row& missing_values,
                                       IncrementCallback decide_increment) {
-  if (row->second.writes.empty() && can_be_replaced(target, row->first)) return false;
   const Row current = decode_row(value);
   EscrowOutcomes outcomes{current, current, current, /*is_snapshot_retained=*/true};
   Increment increment;
@@ -140,8 +147,7 @@ IncrementAction IncrementWriter::try_increment(const RequestTarget& target, RowT
   ShardTransaction& transaction = *target.transaction;
   EscrowRow* escrow = row->second.escrow.get();
   if (escrow == nullptr ||
-      escrow->is_incremented_since(transaction.id, context_.request.command_id()) ||
-      can_be_replaced(target, row->first)) {
+      escrow->is_incremented_since(transaction.id, context_.request.command_id())) {
     return IncrementAction::kLockExclusively;
   }
   EscrowOutcomes outcomes{.is_snapshot_retained = context_.is_repeatable_read()};

@@ -31,8 +31,6 @@ class IncrementWriter {
                         const EscrowOutcomes& outcomes, const Increment& increment);
 
  private:
-  // Whether the key can belong to another row than at the snapshot.
-  [[nodiscard]] bool can_be_replaced(const RequestTarget& target, RowIdView row_id) const;
   // Buffers the increment as a write, which can spill. `row` is locked exclusively, and has changed
   // since the REPEATABLE READ snapshot. Returns false like increment_row.
   bool write_increment(const RequestTarget& target, RowTable::iterator row, std::string_view value,

@@ -418,6 +418,14 @@ Task<RowEntry*> Locker::acquire_row_lock(const RequestTarget& target, RelationId
       (!accepts_provisional_version || versions.back().writer->commit.is_restored())) {
     co_await provisional_.wait_for_provisional_versions(target, row->second);
   }
+  // Deleting or moving a row that the transaction has moved before changes the successor of its
+  // original key, whose entry must therefore be in memory.
+  const auto& writes = row->second.writes;
+  if (is_locked && policy.mode == kUpdateLock && target.transaction->spill && !writes.empty() &&
+      writes.back().predecessor_key) {
+    const std::string original_key = *writes.back().predecessor_key;
+    co_await load_spilled_row(context_, target, {relation_id, original_key});
+  }
   co_return is_locked ? &row->second : nullptr;
 }
 

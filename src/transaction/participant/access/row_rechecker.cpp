@@ -3,14 +3,64 @@
 #include "common/recheck_error.h"
 
 namespace tessera {
+namespace {
+
+LockModes get_held_modes(const RequestTarget& target, RowIdView row_id) {
+  const RowTable& rows = target.primary->get_locks().get_rows();
+  const auto row = rows.find(row_id);
+  return row == rows.end() ? 0 : row->second.lock.get_modes(*target.transaction);
+}
+
+}  // namespace
+
+bool RowRechecker::revise_tentative_lock(const RequestTarget& target, RowIdView row_id,
+                                         LockMode mode) {
+  context_.check_target(target);
+  ShardTransaction& transaction = *target.transaction;
+  LockTable& locks = target.primary->get_locks();
+  const LockModes held_modes = get_held_modes(target, row_id);
+  if (held_modes == 0 || (get_mode_bit(mode) & RowEntry::kWriteModes) == 0) return false;
+  const auto row = locks.open_row(row_id.first, row_id.second);
+  RowEntry& entry = row->second;
+  if (entry.tentative_grant.granted_modes != held_modes) return false;
+  const RowEntry::TentativeGrant grant = std::exchange(entry.tentative_grant, {});
+  if (grant.command_id != context_.request.command_id() ||
+      (!entry.writes.empty() && entry.writes.back().command_id >= grant.command_id)) {
+    return false;
+  }
+  if (mode == kNoKeyUpdateLock) {
+    entry.lock.downgrade_lock(transaction, grant.prior_modes | get_mode_bit(mode));
+    return false;
+  }
+  // Waiting for a KEY SHARE holder under the weaker lock would deadlock if that updates the row.
+  if (entry.lock.get_holders().size() == 1) return false;
+  if (grant.prior_modes == 0 && transaction.undo_log)
+    transaction.undo_log->remove_upgrades(entry.lock);
+  locks.restore_row_lock(transaction, row, grant.prior_modes);
+  return true;
+}
 
 Task<LockedRow> RowRechecker::lock_row(ShardId shard_id, RelationId relation_id,
                                        std::string_view key, LockPolicy policy) {
   const RequestTarget& target = context_.get_target(shard_id);
   const bool accepts_provisional_version = provisional_.accepts_versions(policy.mode);
-  const RowEntry* row = co_await locker_.acquire_row_lock(target, relation_id, key, policy,
-                                                          accepts_provisional_version);
+  ShardTransaction& transaction = *target.transaction;
+  // The modes of a spilled row are unknown until acquire_row_lock has loaded it.
+  const bool is_tentative = are_locks_tentative_ && !transaction.spill;
+  const LockModes prior_modes = is_tentative ? get_held_modes(target, {relation_id, key}) : 0;
+  const Timestamp release_timestamp =
+      !are_locks_tentative_ && transaction.locks.has_tentative_rows && !transaction.spill &&
+              revise_tentative_lock(target, {relation_id, key}, policy.mode)
+          ? target.primary->get_state().get_max_timestamp()
+          : kMaxTimestamp;
+  RowEntry* row = co_await locker_.acquire_row_lock(target, relation_id, key, policy,
+                                                    accepts_provisional_version);
   if (row == nullptr) co_return LockedRow{.state = LockedRow::State::kSkipped};
+  if (is_tentative && row->lock.get_modes(transaction) != prior_modes) {
+    row->tentative_grant = {context_.request.command_id(), prior_modes,
+                            row->lock.get_modes(transaction)};
+    transaction.locks.has_tentative_rows = true;
+  }
   const bool is_provisional = accepts_provisional_version && !row->provisional_versions.empty();
   const TransactionId id = target.transaction->id;
   if (row->escrow && row->escrow->is_incremented_since(id, context_.request.command_id())) {
@@ -42,36 +92,42 @@ Task<LockedRow> RowRechecker::lock_row(ShardId shard_id, RelationId relation_id,
   // Garbage collection can have removed a deletion, with its timestamp.
   if (newest.value && newest.commit_timestamp <= seen_timestamp)
     co_return LockedRow{.state = unchanged_state};
-  const KeyChangeHistory& history = target.primary->get_key_changes();
-  const bool knows_writer_locks =
-      history.knows_exclusive_writes_after(relation_id, context_.get_snapshot());
+  const HistoryQuery query{{relation_id, key},
+                           context_.get_snapshot(),
+                           /*includes_update_locks=*/policy.mode == kKeyShareLock &&
+                               relation_id >= kFirstUserRelationId};
+  // REPEATABLE READ fails after any change, unless it only needs the key.
+  const bool needs_history =
+      !context_.is_repeatable_read() || (policy.mode == kKeyShareLock && newest.value);
+  RowHistory history;
+  if (needs_history && can_have_history(target, query))
+    history = co_await read_row_history(context_, target, query);
   // As in PostgreSQL, an update that held kUpdateLock counts as a change of the key. The catalog
   // locks its rows in order to read their newest versions.
-  if (policy.mode == kKeyShareLock && newest.value &&
-      !history.find_change(relation_id, key, context_.get_snapshot()) &&
-      (relation_id < kFirstUserRelationId ||
-       (history.is_complete_after(relation_id, context_.get_snapshot()) &&
-        !history.has_exclusive_write_after(relation_id, key, context_.get_snapshot()))) &&
+  if (policy.mode == kKeyShareLock && newest.value && history.end_timestamp == 0 &&
+      !history.has_update_lock_write &&
       (context_.is_repeatable_read() || (!is_written && relation_id >= kFirstUserRelationId))) {
     RowVersion seen =
         co_await context_.read_version(target, relation_id, key, context_.get_snapshot());
-    co_return LockedRow{
-        .state = context_.is_repeatable_read() ? LockedRow::State::kConflictIfKeyChanged
-                                               : LockedRow::State::kUpdatedIfKeyChanged,
-        .value = std::move(*newest.value),
-        .snapshot_value = std::move(seen.value).value_or(""),
-        .is_writer_lock_unknown = !context_.is_repeatable_read() && !knows_writer_locks};
+    co_return LockedRow{.state = context_.is_repeatable_read()
+                                     ? LockedRow::State::kConflictIfKeyChanged
+                                     : LockedRow::State::kUpdatedIfKeyChanged,
+                        .value = std::move(*newest.value),
+                        .snapshot_value = std::move(seen.value).value_or("")};
   }
   if (context_.is_repeatable_read()) {
     throw SqlError(SqlState::kSerializationFailure,
                    "could not serialize access due to concurrent {}",
                    newest.value ? "update" : "delete");
   }
-  LockedRow result = co_await follow_key_changes(target, relation_id, key, row, policy);
+  LockedRow result =
+      co_await follow_key_changes(target, relation_id, key, row, policy, std::move(history));
   if (result.state == LockedRow::State::kSkipped) co_return result;
   if (result.new_key)
     newest = co_await context_.read_newest_version(target, relation_id, *result.new_key);
   if (!newest.value) co_return LockedRow{.state = LockedRow::State::kSkipped};
+  if (newest.commit_timestamp > release_timestamp)
+    throw make_recheck_error("The row has changed since its new values were computed.");
   if (result.new_key)
     row = &target.primary->get_locks().open_row(relation_id, *result.new_key)->second;
   const Increment* total =
@@ -83,26 +139,25 @@ Task<LockedRow> RowRechecker::lock_row(ShardId shard_id, RelationId relation_id,
 
 Task<LockedRow> RowRechecker::follow_key_changes(const RequestTarget& target,
                                                  RelationId relation_id, std::string_view key,
-                                                 const RowEntry* row, LockPolicy policy) {
-  const KeyChangeHistory& history = target.primary->get_key_changes();
+                                                 const RowEntry* row, LockPolicy policy,
+                                                 RowHistory history) {
   LockedRow result{.state = LockedRow::State::kUpdated};
-  for (Timestamp timestamp = context_.get_snapshot(); row != nullptr;) {
-    if (!history.is_complete_after(relation_id, timestamp)) {
-      throw make_recheck_error(
-          "The row to be locked may have been replaced, or received another primary key.");
-    }
-    // A change is recorded before its locks are released, so none can be missing for a locked key.
-    auto change = history.find_change(relation_id, key, timestamp);
-    if (!change && (row->writes.empty() || !row->is_writer(*target.transaction))) co_return result;
-    if (!change || !change->new_key) break;
-    if (change->new_key == kRelocatedKey) {
+  while (history.successor_key) {
+    if (history.successor_key == kRelocatedKey) {
       throw make_recheck_error("The row to be locked has been moved to another shard.");
     }
-    timestamp = change->commit_timestamp;
-    key = result.new_key.emplace(std::move(*change->new_key));
+    key = result.new_key.emplace(std::move(*history.successor_key));
     row = co_await locker_.acquire_row_lock(target, relation_id, key, policy);
+    if (row == nullptr) co_return LockedRow{.state = LockedRow::State::kSkipped};
+    const HistoryQuery query{{relation_id, key}, history.end_timestamp};
+    history = {};
+    if (can_have_history(target, query))
+      history = co_await read_row_history(context_, target, query);
   }
-  co_return LockedRow{.state = LockedRow::State::kSkipped};
+  const bool is_written = !row->writes.empty() && row->is_writer(*target.transaction);
+  if (history.end_timestamp != 0 || is_written)
+    co_return LockedRow{.state = LockedRow::State::kSkipped};
+  co_return result;
 }
 
 }  // namespace tessera

@@ -2,6 +2,7 @@
 
 #include "transaction/participant/access/locker.h"
 #include "transaction/participant/access/request_context.h"
+#include "transaction/participant/access/row_history.h"
 #include "transaction/participant/access/snapshot_reader.h"
 #include "transaction/participant/early_release/provisional_reader.h"
 
@@ -16,17 +17,24 @@ class RowRechecker {
 
   Task<LockedRow> lock_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                            LockPolicy policy);
+  // See ShardAccess.
+  void make_row_locks_tentative() { are_locks_tentative_ = true; }
 
  private:
-  // For a locked row that has changed since the snapshot: locks each key that the row has had
+  // If the statement holds the row tentatively, gives up the part of that lock that `mode` does not
+  // need, or all of it if `mode` has to wait. Returns true in the second case.
+  bool revise_tentative_lock(const RequestTarget& target, RowIdView row_id, LockMode mode);
+  // For a locked row with `history` since the snapshot: locks each key that the row has had
   // since. Returns kUpdated with the last key if it differs from `key`, and without a value.
   Task<LockedRow> follow_key_changes(const RequestTarget& target, RelationId relation_id,
-                                     std::string_view key, const RowEntry* row, LockPolicy policy);
+                                     std::string_view key, const RowEntry* row, LockPolicy policy,
+                                     RowHistory history);
 
   RequestContext& context_;
   Locker& locker_;
   SnapshotReader& reader_;
   ProvisionalReader& provisional_;
+  bool are_locks_tentative_ = false;
 };
 
 }  // namespace tessera

@@ -20,16 +20,32 @@ bool is_locked_without_write(const RequestTarget& target, RowIdView row_id) {
          !row->second.lock.is_held_by(*target.transaction);
 }
 
+RowEntry& get_locked_row(const RequestTarget& target, RowIdView row_id) {
+  RowEntry& row = target.primary->get_locks().open_row(row_id.first, row_id.second)->second;
+  TESSERA_CHECK(row.is_writer(*target.transaction), "write to a row that is not locked");
+  return row;
+}
+
+// Returns the kind of the version that `row` has after its next write.
+VersionKind get_next_kind(const RowEntry& row, bool is_deletion) {
+  using enum VersionKind;
+  if (row.writes.empty())
+    return row.prior_deletion == RowEntry::Deletion::kNone ? kChange : kInsertion;
+  const RowEntry::Write& last_write = row.writes.back();
+  if (last_write.kind == kInsertion) return kInsertion;
+  return is_deletion || last_write.updates_prior_row() ? kChange : kReplacement;
+}
+
 }  // namespace
 
 void RowWriter::write_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                           std::optional<std::string> value) {
   const RequestTarget& target = context_.get_target(shard_id);
   context_.check_target(target);
-  RowEntry& row = target.primary->get_locks().open_row(relation_id, key)->second;
-  TESSERA_CHECK(row.is_writer(*target.transaction), "write to a row that is not locked");
+  RowEntry& row = get_locked_row(target, {relation_id, key});
   context_.check_write_is_visible(row);
-  if (!value) target.transaction->writes.get_key_changes().record_deletion(relation_id, key);
+  if (!value && !row.writes.empty() && row.writes.back().predecessor_key)
+    record_successor(target, {relation_id, *row.writes.back().predecessor_key}, std::nullopt);
   buffer_write(target, row, {relation_id, key}, std::move(value));
 }
 
@@ -55,6 +71,7 @@ Task<bool> RowWriter::insert_row(ShardId shard_id, RelationId relation_id, std::
   if (row.writes.empty()) {
     const RowVersion newest = co_await context_.read_newest_version(target, relation_id, key);
     if (newest.value) co_return false;
+    row.prior_deletion = std::max(row.prior_deletion, RowEntry::Deletion::kBeforeSnapshot);
     if (newest.commit_timestamp != 0)
       co_await classify_deletion(target, relation_id, key, newest.commit_timestamp, row);
   }
@@ -67,17 +84,54 @@ Task<bool> RowWriter::insert_row(ShardId shard_id, RelationId relation_id, std::
 Task<bool> RowWriter::move_row(ShardId shard_id, RelationId relation_id, std::string_view old_key,
                                std::string_view new_key, std::string value) {
   if (!co_await insert_row(shard_id, relation_id, new_key, std::move(value))) co_return false;
-  context_.get_target(shard_id).transaction->writes.get_key_changes().record_move(relation_id,
-                                                                                  old_key, new_key);
-  write_row(shard_id, relation_id, old_key, std::nullopt);
+  const RequestTarget& target = context_.get_target(shard_id);
+  std::optional<std::string> original_key = vacate_key(target, {relation_id, old_key}, new_key);
+  RowEntry::Write& write = get_locked_row(target, {relation_id, new_key}).writes.back();
+  if (original_key == new_key) {
+    write.kind = VersionKind::kChange;
+    write.has_update_lock = true;
+  } else if (original_key) {
+    context_.count_written_bytes(target, original_key->size());
+    write.predecessor_key = std::make_unique<std::string>(std::move(*original_key));
+  }
   co_return true;
 }
 
 void RowWriter::delete_relocated_row(ShardId shard_id, RelationId relation_id,
                                      std::string_view key) {
-  context_.get_target(shard_id).transaction->writes.get_key_changes().record_move(relation_id, key,
-                                                                                  kRelocatedKey);
-  write_row(shard_id, relation_id, key, std::nullopt);
+  vacate_key(context_.get_target(shard_id), {relation_id, key}, kRelocatedKey);
+}
+
+std::optional<std::string> RowWriter::vacate_key(const RequestTarget& target, RowIdView row_id,
+                                                 std::string_view new_key) {
+  context_.check_target(target);
+  RowEntry& row = get_locked_row(target, row_id);
+  context_.check_write_is_visible(row);
+  std::optional<std::string> original_key;
+  if (row.writes.empty() || row.writes.back().updates_prior_row()) {
+    original_key = row_id.second;
+  } else if (row.writes.back().predecessor_key) {
+    original_key = *row.writes.back().predecessor_key;
+  }
+  buffer_write(target, row, row_id, std::nullopt);
+  if (original_key) {
+    record_successor(target, {row_id.first, *original_key},
+                     original_key == new_key ? std::nullopt : std::optional(new_key));
+  }
+  return original_key;
+}
+
+void RowWriter::record_successor(const RequestTarget& target, RowIdView original_row_id,
+                                 std::optional<std::string_view> successor_key) {
+  RowEntry& row = get_locked_row(target, original_row_id);
+  context_.count_written_bytes(target, successor_key.value_or("").size());
+  // Only a rollback to a savepoint can need an earlier successor.
+  if (row.successors.empty() ||
+      row.successors.back().command_id < context_.request.locking().savepoint_id()) {
+    row.successors.push_back({.command_id = context_.request.command_id()});
+    if (const auto& log = target.transaction->undo_log) log->changed_rows.push_back(&row);
+  }
+  row.successors.back().key = successor_key;
 }
 
 Task<> RowWriter::overwrite_row(ShardId shard_id, RelationId relation_id, std::string_view key,
@@ -153,6 +207,7 @@ Task<std::optional<ConflictingRow>> RowWriter::find_conflicting_row(ShardId shar
   }
   RowVersion newest = co_await context_.read_newest_version(target, relation_id, key);
   if (!newest.value) {
+    row.prior_deletion = std::max(row.prior_deletion, RowEntry::Deletion::kBeforeSnapshot);
     if (newest.commit_timestamp != 0)
       co_await classify_deletion(target, relation_id, key, newest.commit_timestamp, row);
     co_return std::nullopt;
@@ -189,6 +244,31 @@ void RowWriter::release_unused_lock(ShardId shard_id, RelationId relation_id,
   }
 }
 
+Task<> RowWriter::wait_for_entry_owner(ShardId shard_id, RelationId index_id,
+                                       std::string_view entry_key) {
+  const RequestTarget& target = context_.get_target(shard_id);
+  context_.check_target(target);
+  ShardTransaction& transaction = *target.transaction;
+  LockTable& locks = target.primary->get_locks();
+  co_await load_spilled_row(context_, target, {index_id, entry_key});
+  if (locks.is_row_held_by(transaction, {index_id, entry_key})) co_return;
+  const RowVersion entry = co_await context_.read_newest_version(target, index_id, entry_key);
+  if (!entry.value) co_return;
+
+  const RowIdView row_id(context_.request.relation_id(), *entry.value);
+  const std::vector<SpilledLock> spilled_locks =
+      co_await load_spilled_row(context_, target, row_id);
+  bool has_other_writer = std::ranges::any_of(spilled_locks, &SpilledLock::has_write);
+  LockModes held_modes = 0;
+  if (const auto row = locks.get_rows().find(row_id); row != locks.get_rows().end()) {
+    has_other_writer |= !row->second.writes.empty() && !row->second.is_writer(transaction);
+    held_modes = row->second.lock.get_modes(transaction);
+  }
+  if (!has_other_writer) co_return;
+  co_await locker_.acquire_row_lock(target, row_id.first, row_id.second, {kShareLock});
+  locks.restore_row_lock(transaction, locks.open_row(row_id.first, row_id.second), held_modes);
+}
+
 std::string RowWriter::generate_row_key(ShardId shard_id) {
   ShardTransaction& transaction = *context_.get_target(shard_id).transaction;
   std::string key(2 * sizeof(uint64_t), '\0');
@@ -204,8 +284,6 @@ std::string RowWriter::generate_row_key(ShardId shard_id) {
 Task<> RowWriter::classify_deletion(const RequestTarget& target, RelationId relation_id,
                                     std::string_view key, Timestamp deletion_timestamp,
                                     RowEntry& row) {
-  if (deletion_timestamp <= context_.environment.store.get_garbage_collection_horizon()) co_return;
-  row.prior_deletion = RowEntry::Deletion::kRecent;
   if (!context_.is_repeatable_read() || deletion_timestamp <= context_.get_snapshot()) co_return;
   const RowVersion seen =
       co_await context_.read_version(target, relation_id, key, context_.get_snapshot());
@@ -224,20 +302,23 @@ void RowWriter::buffer_write(const RequestTarget& target, RowEntry& row, RowIdVi
   } else if (target.transaction->spill) {
     RequestContext::check_disk_space(target, relation_id, DiskWriteKind::kSpilledDeletion);
   }
-  context_.count_written_bytes(target, row_size);
-  // Nobody follows index entries.
-  if (value && relation_id == context_.request.relation_id() &&
-      (row.writes.empty() ? row.prior_deletion != RowEntry::Deletion::kNone
-                          : !row.writes.back().value)) {
-    target.transaction->writes.get_key_changes().record_reinsertion(relation_id, key);
+  RowEntry::Write write{.command_id = context_.request.command_id(), .value = std::move(value)};
+  // Index entries have no identity of their own.
+  if (relation_id == context_.request.relation_id()) {
+    write.kind = get_next_kind(row, /*is_deletion=*/!write.value);
+    write.has_update_lock = write.updates_prior_row() && (row.lock.get_modes(*target.transaction) &
+                                                          get_mode_bit(kUpdateLock)) != 0;
   }
-  if (row.writes.empty() || row.writes.back().command_id != context_.request.command_id()) {
-    row.writes.push_back({.command_id = context_.request.command_id()});
-    if (const auto& log = target.transaction->undo_log) log->changed_rows.push_back(&row);
+  if (write.value && !row.writes.empty() && row.writes.back().predecessor_key) {
+    write.predecessor_key = std::make_unique<std::string>(*row.writes.back().predecessor_key);
   }
-  row.writes.back().value = std::move(value);
-  row.writes.back().precedes_update_lock =
-      (row.lock.get_modes(*target.transaction) & get_mode_bit(kUpdateLock)) == 0;
+  context_.count_written_bytes(target, key.size() + write.count_bytes());
+  if (!row.writes.empty() && row.writes.back().command_id == write.command_id) {
+    row.writes.back() = std::move(write);
+    return;
+  }
+  row.writes.push_back(std::move(write));
+  if (const auto& log = target.transaction->undo_log) log->changed_rows.push_back(&row);
 }
 
 }  // namespace tessera

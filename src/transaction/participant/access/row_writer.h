@@ -27,6 +27,7 @@ class RowWriter {
                                                            std::string_view key,
                                                            bool locks_existing_row);
   void release_unused_lock(ShardId shard_id, RelationId relation_id, std::string_view key);
+  Task<> wait_for_entry_owner(ShardId shard_id, RelationId index_id, std::string_view entry_key);
   std::string generate_row_key(ShardId shard_id);
 
   // Replaces a locked row by a RowEntry::Write with these members.
@@ -34,11 +35,20 @@ class RowWriter {
                              std::string snapshot_value);
 
  private:
-  // Sets RowEntry::prior_deletion for a locked key whose newest version is a deletion.
+  // For a locked key whose newest version is a deletion: sets Deletion::kAfterSnapshot if it
+  // applies.
   Task<> classify_deletion(const RequestTarget& target, RelationId relation_id,
                            std::string_view key, Timestamp deletion_timestamp, RowEntry& row);
+  // Updates or deletes the row that has the key, or inserts one if there is none.
   void buffer_write(const RequestTarget& target, RowEntry& row, RowIdView row_id,
                     std::optional<std::string> value);
+  // Removes the locked row `row_id` from its key, because it gets `new_key`. Returns the key
+  // that the row had before the transaction, or nothing if the transaction has inserted it.
+  std::optional<std::string> vacate_key(const RequestTarget& target, RowIdView row_id,
+                                        std::string_view new_key);
+  // Adds a RowEntry::Successor to `original_row_id`.
+  void record_successor(const RequestTarget& target, RowIdView original_row_id,
+                        std::optional<std::string_view> successor_key);
 
   RequestContext& context_;
   Locker& locker_;

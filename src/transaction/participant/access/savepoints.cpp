@@ -51,13 +51,15 @@ Task<> undo_changes(RequestContext& context, ReadValidator& validator, const Req
     RowEntry& row = *log.changed_rows.back();
     log.changed_rows.pop_back();
     while (!row.writes.empty() && row.writes.back().command_id >= command_id) row.writes.pop_back();
+    while (!row.successors.empty() && row.successors.back().command_id >= command_id)
+      row.successors.pop_back();
     if (row.escrow) row.escrow->undo_increments(transaction.id, command_id);
     if (row.escrow && reports_reads) weakened_locks.insert(&row.lock);
     if (log.changed_rows.size() % kRowCountPerYield != 0) continue;
     co_await context.yield_if_needed();
     context.check_target(target);
   }
-  if (keeps_locks) co_return transaction.writes.restore_mark(mark.writes);
+  if (keeps_locks) co_return transaction.writes.restore_totals(mark.writes);
   for (; log.upgrades.size() > mark.upgrade_count; log.upgrades.pop_back()) {
     log.upgrades.back().first->downgrade_lock(transaction, log.upgrades.back().second);
     if (reports_reads) weakened_locks.insert(log.upgrades.back().first);
@@ -81,7 +83,7 @@ Task<> undo_changes(RequestContext& context, ReadValidator& validator, const Req
   }
   locks.release_relation_locks(transaction, mark.relations.size());
   transaction.locks.relations = mark.relations;
-  transaction.writes.restore_mark(mark.writes);
+  transaction.writes.restore_totals(mark.writes);
   if (const auto& spill = transaction.spill)
     spill->kept_memory_size = std::min(spill->kept_memory_size, transaction.get_memory_size());
   if (releases_many_rows)
@@ -104,7 +106,7 @@ void mark_savepoint(RequestContext& context) {
                          .row_count = transaction.locks.rows.size(),
                          .changed_row_count = log.changed_rows.size(),
                          .upgrade_count = log.upgrades.size(),
-                         .writes = transaction.writes.create_mark(),
+                         .writes = transaction.writes.get_totals(),
                          .relations = transaction.locks.relations});
   }
 }

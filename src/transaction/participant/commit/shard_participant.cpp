@@ -2,6 +2,7 @@
 
 #include "common/check.h"
 #include "transaction/participant/early_release/provisional_versions.h"
+#include "transaction/participant/state/row_write_codec.h"
 #include "types/row_codec.h"
 
 namespace tessera {
@@ -32,9 +33,6 @@ std::string encode_chunk(const ShardTransaction& transaction, size_t& row_index,
   write_set.Clear();
   write_set.set_has_read_ranges(!transaction.reads.ranges.empty());
   write_set.set_has_window_locks(transaction.requests.has_window_locks);
-  write_set.set_has_key_changes(!transaction.writes.get_key_changes().is_empty());
-  for (const RelationId id : transaction.writes.get_key_changes().list_relations())
-    write_set.add_key_change_relation_ids(id);
   if (transaction.spill) write_set.set_spill_id(transaction.spill->id);
   const size_t end_index = std::min(transaction.locks.rows.size(), row_index + kChunkRowCount);
   for (size_t byte_count = 0; row_index < end_index && byte_count < kChunkSize; ++row_index) {
@@ -45,12 +43,14 @@ std::string encode_chunk(const ShardTransaction& transaction, size_t& row_index,
     const bool is_written = !entry.writes.empty() && entry.is_writer(transaction);
     row.set_is_lock_only(!is_written);
     if (is_written) {
-      if (const auto& value = entry.writes.back().value) row.set_value(*value);
+      encode_version(entry.writes.back(),
+                     entry.successors.empty() ? nullptr : &entry.successors.back(), row);
     } else if (entry.escrow) {
       entry.escrow->encode_increment(transaction.id, row);
     }
     row.set_lock_modes(entry.lock.get_modes(transaction));
-    byte_count += row.key().size() + row.value().size() + row.increment().size();
+    byte_count += row.key().size() + row.value().size() + row.increment().size() +
+                  row.successor_key().size() + row.predecessor_key().size();
   }
   if (row_index == transaction.locks.rows.size()) {
     if (transaction.spill)
@@ -105,10 +105,6 @@ ShardParticipant::ShardParticipant(ShardEnvironment& environment, ShardState& st
   environment.undecided_counts[shard_id_] = 0;
   environment.delay_acknowledgements(kNewPrimaryDelay);
   inherit_delay(std::max(kNewPrimaryDelay, state.get_logged_delay()));
-  key_changes_.mark_incomplete(state.get_key_change_timestamp());
-  for (const auto& [relation_id, timestamp] : state.get_relation_key_changes())
-    key_changes_.mark_relation_incomplete(relation_id, timestamp);
-  key_changes_.mark_exclusive_writes_unknown(state.get_max_timestamp());
   // In log order, so that each transaction follows its predecessors.
   absl::btree_multimap<Timestamp, TransactionId> ids;
   for (const auto& [id, prepared] : state.get_prepared_transactions())
@@ -130,9 +126,6 @@ void ShardParticipant::restore_prepared(TransactionId id,
     TESSERA_CHECK(write_set.ParseFromString(bytes), "malformed write set on shard {}", shard_id_);
     transaction.reads.is_validated |= write_set.has_read_ranges();
     transaction.requests.has_window_locks |= write_set.has_window_locks();
-    if (const auto& ids = write_set.key_change_relation_ids(); write_set.has_key_changes())
-      transaction.writes.get_key_changes().mark_unknown(
-          {ids.data(), static_cast<size_t>(ids.size())});
     if (write_set.spill_id() != 0) {
       transaction.spill = std::make_unique<TransactionSpill>(TransactionSpill{
           .id = write_set.spill_id(), .undone_levels = UndoneLevels(write_set.undone_levels())});
@@ -505,19 +498,6 @@ void ShardParticipant::end_transaction(ShardTransaction& transaction,
     transaction.commit.end_without_outcome();
   }
   if (const auto commit_timestamp = transaction.commit.find_commit_timestamp()) {
-    key_changes_.add_changes(transaction.writes.get_key_changes(), *commit_timestamp);
-    for (const auto row : transaction.locks.rows) {
-      const auto& [row_id, entry] = *row;
-      // A deletion needs no entry: a later insertion of its key is a key change.
-      if (!entry.writes.empty() && entry.writes.back().value &&
-          !entry.writes.back().precedes_update_lock &&
-          (entry.lock.get_modes(transaction) & get_mode_bit(kUpdateLock)) != 0)
-        key_changes_.add_exclusive_write(row_id.first, row_id.second, *commit_timestamp);
-    }
-    if (transaction.spill) {
-      for (const auto& relation : transaction.locks.relations)
-        key_changes_.mark_exclusive_writes_unknown(relation.relation_id, *commit_timestamp);
-    }
     for (auto& [id, tracker] : change_trackers_)
       tracker.record_commit(transaction, *commit_timestamp);
   }

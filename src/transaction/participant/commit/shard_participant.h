@@ -109,7 +109,8 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   [[nodiscard]] std::vector<ShardTransactionPointer> find_undecided_writers(
       RelationId relation_id, std::span<const KeyRange> ranges, Timestamp timestamp,
       bool includes_increments) const;
-  [[nodiscard]] const KeyChangeHistory& get_key_changes() const { return key_changes_; }
+  // No version that the shard had when this primary started is newer.
+  [[nodiscard]] Timestamp get_max_inherited_timestamp() const { return max_inherited_timestamp_; }
   RelationLoaderSet& get_loaders() { return loaders_; }
   // By the transaction that owns each.
   std::map<TransactionId, ChangeTracker>& get_change_trackers() { return change_trackers_; }
@@ -228,7 +229,7 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   LogIndex applied_index_ = 0;
   WaitQueue applied_;
   LockTable locks_;
-  KeyChangeHistory key_changes_;
+  Timestamp max_inherited_timestamp_ = state_.get_max_timestamp();
   RelationLoaderSet loaders_{environment_, state_, replica_};
   std::map<TransactionId, ChangeTracker> change_trackers_;
   SpillMerger spill_merger_{*this};

@@ -1,6 +1,7 @@
 #include "transaction/participant/commit/shard_state.h"
 
 #include "common/check.h"
+#include "transaction/participant/state/row_write_codec.h"
 
 namespace tessera {
 namespace {
@@ -167,22 +168,14 @@ const proto::WriteSet& ShardState::parse_write_set(const std::string& bytes) {
 void ShardState::apply_write_set(const std::string& bytes, TransactionId id,
                                  Timestamp commit_timestamp) {
   const proto::WriteSet& write_set = parse_write_set(bytes);
-  for (const RelationId relation_id : write_set.key_change_relation_ids()) {
-    Timestamp& timestamp = relation_key_changes_[relation_id];
-    timestamp = std::max(timestamp, commit_timestamp);
-  }
-  if (write_set.has_key_changes() && write_set.key_change_relation_ids().empty()) {
-    key_change_timestamp_ = std::max(key_change_timestamp_, commit_timestamp);
-  }
   for (const proto::RowWrite& row : write_set.rows()) {
     if (row.is_lock_only()) continue;
     if (row.has_increment()) {
       increments_.commit_increment(row, id, commit_timestamp);
       continue;
     }
-    environment_.store.write_version(
-        {row.relation_id(), shard_id_}, row.key(), commit_timestamp,
-        row.has_value() ? std::optional<std::string_view>(row.value()) : std::nullopt);
+    environment_.store.write_version({row.relation_id(), shard_id_}, row.key(), commit_timestamp,
+                                     get_written_value(row), get_version_header(row));
   }
   for (const proto::RelationLock& lock : write_set.relations()) {
     if (!lock.has_new_version()) continue;
@@ -190,7 +183,6 @@ void ShardState::apply_write_set(const std::string& bytes, TransactionId id,
     unpublished_relations_.remove_relation(lock.relation_id());
     if (lock.new_version() == 0) {
       relations_.erase(lock.relation_id());
-      relation_key_changes_.erase(lock.relation_id());
       spills_.drop_relation(lock.relation_id());
       environment_.store.drop_table({lock.relation_id(), shard_id_});
     } else {
@@ -228,12 +220,6 @@ std::string ShardState::save_state() const {
   state.set_format_version(kShardStateFormatVersion);
   state.set_max_timestamp(max_timestamp_);
   state.set_acknowledgement_delay_nanoseconds(get_logged_delay().count());
-  state.set_key_change_timestamp(key_change_timestamp_);
-  for (const auto& [relation_id, timestamp] : relation_key_changes_) {
-    auto& saved = *state.add_key_changes();
-    saved.set_relation_id(relation_id);
-    saved.set_timestamp(timestamp);
-  }
   state.set_max_id_block(max_id_block_);
   for (const auto& [relation_id, relation] : relations_) {
     auto& saved = *state.add_relations();
@@ -269,10 +255,6 @@ void ShardState::restore_state(std::string_view bytes) {
                 state.format_version(), kShardStateFormatVersion);
   observe_timestamp(state.max_timestamp());
   extend_logged_delay(add_delay_margin(Duration(state.acknowledgement_delay_nanoseconds())));
-  key_change_timestamp_ = state.key_change_timestamp();
-  relation_key_changes_.clear();
-  for (const auto& saved : state.key_changes())
-    relation_key_changes_[saved.relation_id()] = saved.timestamp();
   max_id_block_ = state.max_id_block();
   relations_.clear();
   for (const auto& saved : state.relations()) {

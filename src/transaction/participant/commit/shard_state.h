@@ -121,9 +121,6 @@ class ShardState {
   [[nodiscard]] const PreparedTransaction* find_vote(TransactionId id) const;
   // No row version of this shard is newer.
   [[nodiscard]] Timestamp get_max_timestamp() const { return max_timestamp_; }
-  // No update of a primary key is newer than both this and the timestamp of its relation.
-  [[nodiscard]] Timestamp get_key_change_timestamp() const { return key_change_timestamp_; }
-  [[nodiscard]] const auto& get_relation_key_changes() const { return relation_key_changes_; }
   [[nodiscard]] uint64_t get_max_id_block() const { return max_id_block_; }
   // Returns the remainder of the delays in the applied entries.
   [[nodiscard]] Duration get_logged_delay() const;
@@ -143,8 +140,6 @@ class ShardState {
   ShardId shard_id_;
   Timestamp max_timestamp_ = 0;
   TimePoint logged_delay_end_time_ = TimePoint::min();
-  Timestamp key_change_timestamp_ = 0;
-  absl::btree_map<RelationId, Timestamp> relation_key_changes_;
   uint64_t max_id_block_ = 0;
   Relations relations_;
   UnpublishedRelations unpublished_relations_{environment_.store, shard_id_};

@@ -13,8 +13,7 @@ void make_write_provisional(RowEntry& row, ShardTransaction& writer) {
 
 bool is_overwritten_by(const RowEntry& row, const ShardTransaction& writer) {
   return (row.lock.get_modes(writer) & RowEntry::kWriteModes) == get_mode_bit(kNoKeyUpdateLock) &&
-         !row.writes.empty() && row.writes.back().value && !row.escrow &&
-         writer.writes.get_key_changes().is_empty();
+         !row.writes.empty() && row.writes.back().updates_prior_row() && !row.escrow;
 }
 
 void release_row_early(RowEntry& row) {

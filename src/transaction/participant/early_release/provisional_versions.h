@@ -4,8 +4,8 @@
 
 namespace tessera {
 
-// Whether `writer` has given the row a value, without deleting, moving or incrementing it. Only
-// such a write can become a provisional version.
+// Whether `writer` has updated the row, without inserting, deleting, moving or incrementing it.
+// Only such a write can become a provisional version.
 bool is_overwritten_by(const RowEntry& row, const ShardTransaction& writer);
 // If the row's writer allows it, turns its write into a provisional version and lets others lock
 // the row.

@@ -67,6 +67,8 @@ void LockTable::unlock_row(const ShardTransaction& transaction, RowTable::iterat
   if (entry.is_writer(transaction)) {
     if (!entry.writes.empty()) entry.escrow.reset();
     entry.writes.clear();
+    entry.successors.clear();
+    entry.tentative_grant = {};
     entry.prior_deletion = RowEntry::Deletion::kNone;
   }
   std::erase_if(entry.provisional_versions,

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "storage/version_header.h"
 #include "transaction/participant/locks/escrow_row.h"
 #include "transaction/participant/locks/lock.h"
 #include "transaction/participant/speculation/claim_set.h"
@@ -22,15 +23,42 @@ struct RowEntry {
   static constexpr LockModes kWriteModes =
       get_mode_bit(kNoKeyUpdateLock) | get_mode_bit(kUpdateLock);
 
+  // `kind`, `has_update_lock` and `predecessor_key` are as in VersionHeader, and describe the
+  // transaction's net effect up to this write.
   struct Write {
+    // Returns the size without the row's key.
+    [[nodiscard]] size_t count_bytes() const {
+      return (value ? value->size() : 0) + (snapshot_value ? snapshot_value->size() : 0) +
+             (predecessor_key ? predecessor_key->size() : 0);
+    }
+    // Whether `value` belongs to the row that had this key before the transaction.
+    [[nodiscard]] bool updates_prior_row() const { return value && kind == VersionKind::kChange; }
+
     uint32_t command_id = 0;
-    // The writer did not hold kUpdateLock yet. False if unknown, as after a spill or a move.
-    bool precedes_update_lock = false;
+    VersionKind kind = VersionKind::kChange;
+    bool has_update_lock = false;
     // Empty for a deletion.
     std::optional<std::string> value;
     // Set if `value` is an increment of a version after the writer's REPEATABLE READ snapshot: the
     // row of that snapshot plus the writer's increments. Only increments may replace such a write.
     std::unique_ptr<std::string> snapshot_value{};
+    std::unique_ptr<std::string> predecessor_key{};
+  };
+
+  // The present key of the row that had this entry's key before the writer moved it. It is no part
+  // of Write, because the row can move again while this key belongs to another row.
+  struct Successor {
+    uint32_t command_id = 0;
+    // Empty if the row has since been deleted, or has returned.
+    std::optional<std::string> key;
+  };
+
+  // A lock that an UPDATE took before it knew whether it changes a key. The same statement can
+  // exchange it for another mode, unless the holder's modes differ from `granted_modes` by then.
+  struct TentativeGrant {
+    uint32_t command_id = 0;
+    LockModes prior_modes = 0;
+    LockModes granted_modes = 0;
   };
 
   // The last write of a committing transaction that has released the row early. The writer keeps
@@ -43,8 +71,8 @@ struct RowEntry {
   // What the writer has found under the key if it found no row.
   enum class Deletion : uint8_t {
     kNone,
-    // A deletion that the snapshots of running statements can precede.
-    kRecent,
+    // No version, or a deletion of a row that the writer does not see.
+    kBeforeSnapshot,
     // A deletion of a row that the writer's own snapshot has. The writer still sees that row.
     kAfterSnapshot,
   };
@@ -70,8 +98,11 @@ struct RowEntry {
 
   Lock lock;
   Deletion prior_deletion = Deletion::kNone;
+  TentativeGrant tentative_grant;
   // Oldest first, at most one per statement.
   absl::InlinedVector<Write, 1> writes;
+  // Oldest first, at most one per savepoint. Empty if `writes` is.
+  std::vector<Successor> successors;
   // Null until the row is incremented, and after any other write ends. A write in `writes` includes
   // its transaction's earlier increments, and replaces them.
   std::unique_ptr<EscrowRow> escrow;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "transaction/participant/state/row_write_codec.h"
+
 namespace tessera {
 namespace {
 
@@ -14,15 +16,13 @@ using LockIndexes = absl::flat_hash_map<const Lock*, uint32_t>;
 // Bounds the time for which encoding or restoring one transaction blocks the event loop.
 constexpr size_t kMaxMemorySize = size_t{8} << 20;
 
-void encode_totals(const WriteSet::Mark& mark, SavedTransaction::WriteTotals& saved) {
-  saved.set_byte_count(mark.totals.byte_count);
-  saved.set_has_changes(mark.totals.has_changes);
-  saved.set_key_operation_count(mark.key_operation_count);
+void encode_totals(const WriteSet::Totals& totals, SavedTransaction::WriteTotals& saved) {
+  saved.set_byte_count(totals.byte_count);
+  saved.set_has_changes(totals.has_changes);
 }
 
-WriteSet::Mark decode_totals(const SavedTransaction::WriteTotals& saved) {
-  return {{.byte_count = saved.byte_count(), .has_changes = saved.has_changes()},
-          saved.key_operation_count()};
+WriteSet::Totals decode_totals(const SavedTransaction::WriteTotals& saved) {
+  return {.byte_count = saved.byte_count(), .has_changes = saved.has_changes()};
 }
 
 void encode_relation_lock(const LockSet::RelationLock& held, proto::RelationLock& saved) {
@@ -46,12 +46,9 @@ LockIndexes encode_locks(const ShardTransaction& transaction, SavedTransaction& 
     saved_row.set_lock_modes(entry.lock.get_modes(transaction));
     if (!entry.is_writer(transaction)) continue;
     saved_row.set_prior_deletion(static_cast<uint32_t>(entry.prior_deletion));
-    for (const auto& [command_id, precedes_update_lock, value, snapshot_value] : entry.writes) {
-      SavedTransaction::Write& saved_write = *saved_row.add_writes();
-      saved_write.set_command_id(command_id);
-      if (value) saved_write.set_value(*value);
-      if (snapshot_value) saved_write.set_snapshot_value(*snapshot_value);
-    }
+    for (const RowEntry::Write& write : entry.writes) encode_write(write, *saved_row.add_writes());
+    for (const RowEntry::Successor& successor : entry.successors)
+      encode_successor(successor, *saved_row.add_successors());
   }
   for (const LockSet::RelationLock& held : transaction.locks.relations) {
     indexes.emplace(held.lock, indexes.size());
@@ -73,13 +70,9 @@ std::vector<Lock*> restore_locks(const SavedTransaction& saved, ShardTransaction
     held_locks.emplace_back(&entry.lock)->add_holder(transaction, saved_row.lock_modes());
     if (!entry.is_writer(transaction)) continue;
     entry.prior_deletion = static_cast<RowEntry::Deletion>(saved_row.prior_deletion());
-    for (const SavedTransaction::Write& write : saved_row.writes()) {
-      entry.writes.push_back(
-          {.command_id = write.command_id(),
-           .value = write.has_value() ? std::optional(write.value()) : std::nullopt});
-      if (write.has_snapshot_value())
-        entry.writes.back().snapshot_value = std::make_unique<std::string>(write.snapshot_value());
-    }
+    for (const auto& write : saved_row.writes()) entry.writes.push_back(decode_write(write));
+    for (const auto& successor : saved_row.successors())
+      entry.successors.push_back(decode_successor(successor));
   }
   for (const proto::RelationLock& saved_lock : saved.relations()) {
     transaction.locks.relations.push_back(decode_relation_lock(saved_lock, locks));
@@ -140,24 +133,13 @@ void restore_undo_log(const SavedTransaction::UndoLog& saved, const std::vector<
 }
 
 void encode_write_set(const WriteSet& writes, SavedTransaction& saved) {
-  encode_totals(writes.create_mark(), *saved.mutable_totals());
+  encode_totals(writes.get_totals(), *saved.mutable_totals());
   saved.set_has_reused_keys(writes.has_reused_keys());
   saved.set_generated_key_count(writes.get_generated_key_count());
-  for (const auto& [key, new_key] : writes.get_key_changes().get_operations()) {
-    SavedTransaction::KeyOperation& operation = *saved.add_key_operations();
-    operation.set_relation_id(key.first);
-    operation.set_key(key.second);
-    if (new_key) operation.set_new_key(*new_key);
-  }
 }
 
 void restore_write_set(const SavedTransaction& saved, WriteSet& writes) {
-  for (const SavedTransaction::KeyOperation& operation : saved.key_operations()) {
-    writes.get_key_changes().replay_operation(
-        {{operation.relation_id(), operation.key()},
-         operation.has_new_key() ? std::optional(operation.new_key()) : std::nullopt});
-  }
-  writes.restore_mark(decode_totals(saved.totals()));
+  writes.restore_totals(decode_totals(saved.totals()));
   if (saved.has_reused_keys()) writes.record_reused_key();
   writes.set_generated_key_count(saved.generated_key_count());
 }

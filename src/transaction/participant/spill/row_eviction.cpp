@@ -4,6 +4,7 @@
 
 #include "sql/plan/shard_access.h"
 #include "transaction/participant/spill/spill_scan.h"
+#include "transaction/participant/state/row_write_codec.h"
 
 namespace tessera {
 namespace {
@@ -16,10 +17,10 @@ constexpr size_t kMaxWriteCount = 1000;
 size_t count_written_bytes(const ShardTransaction& transaction, const RowTable::value_type& row) {
   if (!row.second.is_writer(transaction)) return 0;
   size_t byte_count = 0;
-  for (const RowEntry::Write& write : row.second.writes) {
-    byte_count += row.first.second.size() + (write.value ? write.value->size() : 0);
-    if (write.snapshot_value) byte_count += write.snapshot_value->size();
-  }
+  for (const RowEntry::Write& write : row.second.writes)
+    byte_count += row.first.second.size() + write.count_bytes();
+  for (const RowEntry::Successor& successor : row.second.successors)
+    byte_count += successor.key ? successor.key->size() : 0;
   return byte_count;
 }
 
@@ -108,13 +109,14 @@ void RowEviction::encode_row(size_t row_index, proto::SpilledRow& spilled_row) c
 
   if (!entry.is_writer(transaction_)) return;
   spilled_row.set_prior_deletion(static_cast<uint32_t>(entry.prior_deletion));
-  for (const auto& [command_id, precedes_update_lock, value, snapshot_value] : entry.writes) {
-    proto::SpilledRow::Write& write = *spilled_row.add_writes();
-    write.set_level(find_level(transaction_, &UndoLog::Mark::savepoint_id, command_id));
-    write.set_command_id(command_id);
-    if (value) write.set_value(*value);
-    if (snapshot_value) write.set_snapshot_value(*snapshot_value);
-  }
+  const auto set_level = [this](auto* saved, uint32_t command_id) -> auto& {
+    saved->set_level(find_level(transaction_, &UndoLog::Mark::savepoint_id, command_id));
+    return *saved;
+  };
+  for (const RowEntry::Write& write : entry.writes)
+    encode_write(write, set_level(spilled_row.add_writes(), write.command_id));
+  for (const RowEntry::Successor& successor : entry.successors)
+    encode_successor(successor, set_level(spilled_row.add_successors(), successor.command_id));
 }
 
 size_t RowEviction::append_batch() {
@@ -190,8 +192,8 @@ void RowEviction::detach_rows() {
                                     [&](const auto row) { return is_kept(&row->second.lock); });
   transaction_.writes.record_spill(kept_byte_count);
   for (auto mark = marks.rbegin();
-       mark != marks.rend() && mark->writes.totals.byte_count > kept_byte_count; ++mark) {
-    mark->writes.totals.byte_count = kept_byte_count;
+       mark != marks.rend() && mark->writes.byte_count > kept_byte_count; ++mark) {
+    mark->writes.byte_count = kept_byte_count;
   }
 }
 

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "common/check.h"
+#include "transaction/participant/state/row_write_codec.h"
 
 namespace tessera {
 namespace {
@@ -20,15 +21,17 @@ void restore_row(LockTable& locks, ShardTransaction& transaction, RowIdView row_
   transaction.spill->resident_rows[&entry].Swap(spilled_row.mutable_grants());
   if (!entry.is_writer(transaction)) return;
   entry.prior_deletion = static_cast<RowEntry::Deletion>(spilled_row.prior_deletion());
-  for (const proto::SpilledRow::Write& write : spilled_row.writes()) {
-    entry.writes.push_back({.command_id = write.command_id(),
-                            .value = std::optional<std::string>(get_written_value(write))});
-    if (write.has_snapshot_value())
-      entry.writes.back().snapshot_value = std::make_unique<std::string>(write.snapshot_value());
-    const size_t byte_count =
-        row_id.second.size() + write.value().size() + write.snapshot_value().size();
+  const auto record_bytes = [&](size_t byte_count) {
     transaction.writes.record_write(byte_count);
     transaction.spill->kept_memory_size += byte_count * ShardTransaction::kCopyCount;
+  };
+  for (const proto::UncommittedWrite& write : spilled_row.writes()) {
+    entry.writes.push_back(decode_write(write));
+    record_bytes(row_id.second.size() + entry.writes.back().count_bytes());
+  }
+  for (const proto::UncommittedSuccessor& successor : spilled_row.successors()) {
+    entry.successors.push_back(decode_successor(successor));
+    record_bytes(successor.key().size());
   }
 }
 

@@ -1,6 +1,7 @@
 #include "transaction/participant/spill/spill_merger.h"
 
 #include "transaction/participant/spill/spill_scan.h"
+#include "transaction/participant/state/row_write_codec.h"
 
 namespace tessera {
 namespace {
@@ -116,8 +117,9 @@ Task<> SpillMerger::merge_batch(SpillId id, RelationId relation_id, std::string 
     if (row.writes().empty()) continue;
     proto::RowWrite& write = *batch.add_rows();
     write.set_key(std::move(*row.mutable_key()));
-    proto::SpilledRow::Write& last_write = *row.mutable_writes()->rbegin();
-    if (last_write.has_value()) write.set_value(std::move(*last_write.mutable_value()));
+    RowEntry::Successor successor;
+    if (!row.successors().empty()) successor = decode_successor(*row.successors().rbegin());
+    encode_version(decode_write(*row.writes().rbegin()), &successor, write);
   }
   co_await primary_.wait_until_applied(primary_.append_entry(entry));
 }

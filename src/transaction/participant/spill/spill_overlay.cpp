@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "transaction/participant/spill/spill_scan.h"
+#include "transaction/participant/state/row_write_codec.h"
 
 namespace tessera {
 namespace {
@@ -90,7 +91,7 @@ Task<> SpillOverlay::read_layer(SpillId id, size_t max_row_count) {
   Layer& layer = layers_.emplace_back(Layer{.is_own = !spill->is_committed()});
   const UndoneLevels& undone_levels =
       layer.is_own ? target_.transaction->spill->undone_levels : spill->undone_levels;
-  const auto is_visible = [&](const proto::SpilledRow::Write& write) {
+  const auto is_visible = [&](const proto::UncommittedWrite& write) {
     return !layer.is_own || write.command_id() < context_.request.command_id();
   };
   for (proto::SpilledRow& row : scan.rows) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "transaction/participant/state/row_write_codec.h"
 
 namespace tessera {
 namespace {
@@ -104,7 +105,7 @@ void SpillSet::merge_rows(const proto::SpillBatch& batch) {
     // Batches can overlap, and a row that has been merged can have a newer version.
     if (!spill.contains_key(relation_id, row.key())) continue;
     store_->write_version({relation_id, shard_id_}, row.key(), spill.commit_timestamp,
-                          get_written_value(row));
+                          get_written_value(row), get_version_header(row));
   }
   remove_range(relation->second.ranges, batch.start_key(), batch.end_key());
   if (relation->second.ranges.empty()) spill.relations.erase(relation);

@@ -41,6 +41,7 @@ void remove_undone_changes(proto::SpilledRow& row, const UndoneLevels& undone_le
   };
   remove_undone(*row.mutable_grants());
   remove_undone(*row.mutable_writes());
+  remove_undone(*row.mutable_successors());
 }
 
 LockModes get_lock_modes(const proto::SpilledRow& row) {

@@ -46,10 +46,4 @@ proto::SpilledRow decode_spilled_row(std::string_view bytes);
 void remove_undone_changes(proto::SpilledRow& row, const UndoneLevels& undone_levels);
 LockModes get_lock_modes(const proto::SpilledRow& row);
 
-// Returns nothing for a deletion. `Write` is a RowWrite or a SpilledRow::Write.
-template <typename Write>
-std::optional<std::string_view> get_written_value(const Write& write) {
-  return write.has_value() ? std::optional<std::string_view>(write.value()) : std::nullopt;
-}
-
 }  // namespace tessera

@@ -44,6 +44,8 @@ struct LockSet {
   uint64_t group_id = 0;
   // LOCK TABLE has given it a mode that excludes others.
   bool has_explicit_lock = false;
+  // A row has had a RowEntry::TentativeGrant.
+  bool has_tentative_rows = false;
   // See ShardAccess::mark_locks_internal.
   bool is_internal = false;
 };

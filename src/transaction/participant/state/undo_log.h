@@ -21,7 +21,7 @@ struct UndoLog {
     size_t row_count = 0;
     size_t changed_row_count = 0;
     size_t upgrade_count = 0;
-    WriteSet::Mark writes;
+    WriteSet::Totals writes;
     LockSet::RelationLocks relations;
   };
 
