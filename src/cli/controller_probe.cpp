@@ -47,9 +47,23 @@ std::optional<proto::ClusterStatusResponse> fetch_controller_status(
 std::string describe_unavailability(const std::optional<proto::ClusterStatusResponse>& status) {
   if (!status.has_value()) return "no controller is the leader";
   if (status->shard_count() == 0) return "the shards have not been placed";
-  if (status->serving_shard_count() == status->shard_count()) return "";
-  return fmt::format("{} of {} shards accept writes", status->serving_shard_count(),
-                     status->shard_count());
+  if (status->serving_shard_count() == status->shard_count() &&
+      status->unconfirmed_shard_count() == 0) {
+    return "";
+  }
+  return describe_shards(*status);
+}
+
+std::string describe_shards(const proto::ClusterStatusResponse& status) {
+  std::string description = fmt::format("{} of {} shards accept writes",
+                                        status.serving_shard_count(), status.shard_count());
+  if (status.unconfirmed_shard_count() > 0)
+    description += fmt::format("; {} shards are unconfirmed", status.unconfirmed_shard_count());
+  if (!status.awaited_workers().empty()) {
+    description += fmt::format(" until these workers return or are abandoned: {}",
+                               fmt::join(status.awaited_workers(), ", "));
+  }
+  return description;
 }
 
 void wait_for_new_heartbeats(const ControllerEndpoints& controllers) {

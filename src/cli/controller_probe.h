@@ -24,7 +24,9 @@ struct ControllerEndpoints {
 std::optional<proto::ClusterStatusResponse> fetch_controller_status(
     const ControllerEndpoints& controllers);
 
-// Returns why some shard accepts no writes, or an empty string.
+// Returns how many shards accept writes, and which workers the unconfirmed shards wait for.
+std::string describe_shards(const proto::ClusterStatusResponse& status);
+// Returns why some shard accepts no writes or is unconfirmed, or an empty string.
 std::string describe_unavailability(const std::optional<proto::ClusterStatusResponse>& status);
 
 // Waits until each ready node has sent a heartbeat since the call, or is no longer ready. The

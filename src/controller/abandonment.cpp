@@ -4,13 +4,17 @@
 
 #include <algorithm>
 
+#include "controller/leader_election.h"
 #include "metadata/id_block_allocator.h"
+#include "replication/protocol_constants.h"
 
 namespace tessera {
 namespace {
 
-// Outlasts every lease that the worker has granted or held, counted from its last heartbeat.
-constexpr Duration kLeaseExpiryDelay = 3s;
+// Outlasts every lease that the worker has granted or held. The longest is a registration lease
+// from a deposed leader, which can grant one until its own lease expires.
+constexpr Duration kLeaseExpiryDelay =
+    add_drift_margin(kLeaderLeaseDuration + kRegistrationLeaseDuration);
 
 }  // namespace
 
@@ -31,7 +35,10 @@ bool abandon_worker(StateChange& change, proto::ClusterNodeRecord& worker) {
           .with_hint("Start the worker, or restore a backup into a new cluster.");
     }
   }
-  if (change.monitor.get_heartbeat_age(worker) < kLeaseExpiryDelay) return false;
+  if (std::min(change.monitor.get_heartbeat_age(worker), change.monitor.get_term_duration()) <
+      kLeaseExpiryDelay) {
+    return false;
+  }
   state.max_id_block =
       std::max(state.max_id_block, change.monitor.get_reported_maxima().id_block) + kIdBlockMargin;
   worker.set_is_abandoned(true);

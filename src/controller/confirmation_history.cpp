@@ -4,7 +4,6 @@
 #include <set>
 #include <string>
 
-#include "metadata/membership.pb.h"
 #include "replication/protocol_constants.h"
 
 namespace tessera {
@@ -16,23 +15,15 @@ constexpr Duration kQueryTimeout = 2s;
 }  // namespace
 
 ConfirmationHistory::ConfirmationHistory(RpcNode& rpc_node, const ClusterState& state,
-                                         NodeMonitor& monitor, const LeaderElection& election)
+                                         NodeMonitor& monitor)
     : rpc_node_(rpc_node),
       loop_(rpc_node.get_loop()),
       state_(state),
       monitor_(monitor),
-      election_(election),
       start_time_(loop_.get_time()) {
   rpc_node_.register_handler<proto::ConfirmationRequest>(
       [this](const proto::ConfirmationRequest&, RpcCaller caller) {
         rpc_node_.send_response(caller, build_response());
-      });
-  rpc_node_.register_handler<proto::LeadershipHistoryRequest>(
-      [this](const proto::LeadershipHistoryRequest&, RpcCaller caller) {
-        proto::ConfirmationResponse response = build_response();
-        response.set_history_nanoseconds(std::min<uint64_t>(
-            response.history_nanoseconds(), election_.get_leadership_duration().count()));
-        rpc_node_.send_response(caller, response);
       });
   loop_.spawn_task(run_queries());
 }
@@ -69,8 +60,9 @@ Task<> ConfirmationHistory::run_queries() {
     // Only the leader writes.
     const bool has_unconfirmed_shard =
         last_write_time_ != previous_write_time &&
-        (std::ranges::any_of(state_.shards, &proto::ClusterShardRecord::is_unconfirmed) ||
-         !monitor_.get_term_reports().has_confirmed_shard(state_));
+        std::ranges::any_of(state_.shards, [this](const proto::ClusterShardRecord& shard) {
+          return !monitor_.get_term_reports().is_confirmed(state_, shard);
+        });
     // The workers need one interval to list their controllers.
     if (std::exchange(had_unconfirmed_shard, has_unconfirmed_shard) && has_unconfirmed_shard) {
       co_await query_controllers();

@@ -4,7 +4,6 @@
 #include <span>
 #include <vector>
 
-#include "controller/leader_election.h"
 #include "controller/node_monitor.h"
 
 namespace tessera {
@@ -16,8 +15,7 @@ namespace tessera {
 // published. This holds after an outage of the metadata store, but not after a restore.
 class ConfirmationHistory {
  public:
-  ConfirmationHistory(RpcNode& rpc_node, const ClusterState& state, NodeMonitor& monitor,
-                      const LeaderElection& election);
+  ConfirmationHistory(RpcNode& rpc_node, const ClusterState& state, NodeMonitor& monitor);
 
   // A write of the leader has succeeded, so no other leader had written at its `start_time`.
   void record_write(TimePoint start_time);
@@ -36,7 +34,6 @@ class ConfirmationHistory {
   EventLoop& loop_;
   const ClusterState& state_;
   NodeMonitor& monitor_;
-  const LeaderElection& election_;
   TimePoint start_time_;
   TimePoint last_write_time_ = TimePoint::min();
   // Indexed by ShardId.

@@ -124,7 +124,7 @@ class Controller::Service {
                   options.name),
         rpc_server_(create_rpc_server(runtime, options.listen_address, options.cluster_name)),
         rpc_node_(rpc_server_->get_node(0)),
-        confirmation_history_(rpc_node_, state_, monitor_, election_),
+        confirmation_history_(rpc_node_, state_, monitor_),
         admin_service_(
             rpc_node_, state_, monitor_,
             [this] { return is_leader() && monitor_.has_initial_reports(state_); },
@@ -397,6 +397,8 @@ class Controller::Service {
     if (registration == RegistrationStatus::kRegistered && !is_outdated) {
       monitor_.get_term_reports().record_heartbeat(heartbeat);
       response.set_has_confirmed_shard(monitor_.get_term_reports().has_confirmed_shard(state_));
+      response.set_grants_registration_lease(
+          monitor_.get_term_reports().can_grant_lease(state_, heartbeat.node()));
     }
     failure_detector_.record_heartbeat(heartbeat, loop_.get_time());
     if (!heartbeat.peer_health().suspicions().empty()) suspicion_reported_.notify_all();

@@ -9,9 +9,8 @@
 namespace tessera {
 namespace {
 
-constexpr Duration kLeaseDuration = 2s;
 // For monotonic clocks whose rates differ by up to 10%.
-constexpr Duration kLeaseDriftMargin = kLeaseDuration / 9;
+constexpr Duration kLeaseDriftMargin = kLeaderLeaseDuration / 9;
 constexpr Duration kRenewalInterval = 400ms;
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kStandbyPollInterval = 400ms;
@@ -62,16 +61,16 @@ Task<bool> LeaderElection::acquire_leadership() {
       is_continuous = false;
       lease_expiry_ = TimePoint::min();
     }
-    if (!is_own || leader.write_count() < acknowledged_write_count_) leadership_start_time_.reset();
     // A restarted leader replaces its predecessor at once. It does so only once, so that two
     // processes with one name do not keep deposing each other.
     const bool is_predecessor = leader.name() == name_ && write_count_ == 0;
     const bool has_leader_failed = read_time - last_unneeded_time >= kPreemptionDelay ||
                                    is_majority(unreachable_leader_times_);
-    if (is_vacant || is_own || is_predecessor || read_time - observation_time >= kLeaseDuration ||
+    if (is_vacant || is_own || is_predecessor ||
+        read_time - observation_time >= kLeaderLeaseDuration ||
         (has_leader_failed && read_time - term_start_time >= kMinTermDuration)) {
       if (!is_vacant && !is_own && !(is_predecessor && leader.has_exclusive_lease())) {
-        earlier_lease_expiry_ = observation_time + kLeaseDuration + kLeaseDriftMargin;
+        earlier_lease_expiry_ = observation_time + kLeaderLeaseDuration + kLeaseDriftMargin;
       }
       expected_value_ = value;
       if (co_await write_as_leader({})) co_return is_continuous;
@@ -114,20 +113,13 @@ Task<bool> LeaderElection::write_as_leader(MetadataRecords values) {
   const TimePoint start_time = loop_.get_time();
   if (!co_await store_.write_records({key_, expected_value_, std::move(values)})) co_return false;
   expected_value_ = new_value;
-  acknowledged_write_count_ = leader.write_count();
-  if (!leadership_start_time_) leadership_start_time_ = start_time;
   has_lease_lapsed_ |= !has_lease();
-  lease_expiry_ = start_time + kLeaseDuration;
+  lease_expiry_ = start_time + kLeaderLeaseDuration;
   co_return true;
 }
 
-Duration LeaderElection::get_leadership_duration() const {
-  if (!has_lease() || !leadership_start_time_) return 0s;
-  return loop_.get_time() - *leadership_start_time_;
-}
-
 bool LeaderElection::needs_renewal() const {
-  return loop_.get_time() + (kLeaseDuration - kRenewalInterval) >= lease_expiry_;
+  return loop_.get_time() + (kLeaderLeaseDuration - kRenewalInterval) >= lease_expiry_;
 }
 
 }  // namespace tessera

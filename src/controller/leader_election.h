@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <map>
-#include <optional>
 #include <string>
 #include <utility>
 
@@ -12,6 +11,8 @@
 #include "runtime/wait_queue.h"
 
 namespace tessera {
+
+inline constexpr Duration kLeaderLeaseDuration = 2s;
 
 // Elects one controller through a single key. Each write of the leader is conditional on the key's
 // value and gives it a new one, so all writes form one chain: a deposed leader's write, or a
@@ -39,9 +40,6 @@ class LeaderElection {
   // Returns whether this process has been without the lease at any time since the last call.
   bool take_lease_lapse() { return std::exchange(has_lease_lapsed_, false) || !has_lease(); }
   [[nodiscard]] bool needs_renewal() const;
-  // Returns for how long the key has had no other writer and has lost no write of this process.
-  // Returns 0 without the lease, because either can have happened since the last write.
-  [[nodiscard]] Duration get_leadership_duration() const;
 
  private:
   using WorkerTimes = std::map<NodeId, TimePoint>;
@@ -57,9 +55,6 @@ class LeaderElection {
   uint64_t process_token_;
   std::string expected_value_;
   uint64_t write_count_ = 0;
-  // The `write_count_` of the last successful write.
-  uint64_t acknowledged_write_count_ = 0;
-  std::optional<TimePoint> leadership_start_time_;
   TimePoint lease_expiry_ = TimePoint::min();
   TimePoint earlier_lease_expiry_ = TimePoint::min();
   bool has_lease_lapsed_ = false;

@@ -83,6 +83,8 @@ class MovePlanner {
       if (can_roll_back(move, shard)) set_replicas(shard, move.old_replicas(), 0);
       return false;
     }
+    // Abandoned replicas would otherwise replace the missing one that has the later commits.
+    if (!change_.monitor.get_term_reports().is_confirmed(state_, shard)) return false;
     const std::vector<NodeId> added_ids = subtract_nodes(move.new_replicas(), move.old_replicas());
     if (move.phase() == ShardMove::QUEUED) {
       if (has_capacity(move, shard) && can_start(move, shard)) start_move(move, shard, added_ids);

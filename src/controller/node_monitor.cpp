@@ -26,6 +26,7 @@ constexpr Duration kPersistentSuspicionDuration = 10s;
 
 void NodeMonitor::start_term(uint64_t term_token, uint64_t map_version) {
   stopped_ids_.clear();
+  term_start_time_ = time_;
   term_reports_ = TermReports(term_token, map_version);
 }
 
@@ -343,6 +344,20 @@ bool NodeMonitor::is_redundant_worker(const ClusterState& state,
          !state.shards.empty() && std::ranges::none_of(state.shards, is_needed);
 }
 
+void NodeMonitor::report_unconfirmed_shards(const ClusterState& state,
+                                            proto::ClusterStatusResponse& response) const {
+  std::set<std::string> awaited_names;
+  for (const proto::ClusterShardRecord& shard : state.shards) {
+    if (term_reports_.is_confirmed(state, shard)) continue;
+    response.set_unconfirmed_shard_count(response.unconfirmed_shard_count() + 1);
+    for (const NodeId id : get_old_replicas(shard)) {
+      const proto::ClusterNodeRecord& node = state.nodes.at(id);
+      if (!node.is_abandoned() && !is_responsive(node)) awaited_names.insert(node.name());
+    }
+  }
+  response.mutable_awaited_workers()->Add(awaited_names.begin(), awaited_names.end());
+}
+
 proto::ClusterStatusResponse NodeMonitor::build_status(const ClusterState& state) const {
   proto::ClusterStatusResponse response;
   response.set_is_leader(true);
@@ -379,6 +394,7 @@ proto::ClusterStatusResponse NodeMonitor::build_status(const ClusterState& state
     }
   }
   for (const NodeId id : lagging_ids) response.add_lagging_nodes(state.nodes.at(id).name());
+  report_unconfirmed_shards(state, response);
   response.set_serving_shard_count(
       std::ranges::count_if(state.shards, [&](const proto::ClusterShardRecord& shard) {
         const proto::ClusterNodeRecord& primary = state.nodes.at(shard.primary());

@@ -54,6 +54,7 @@ class NodeMonitor {
   // Returns the highest frame count that the process of `node` has reported to any leader.
   [[nodiscard]] uint64_t get_frame_count(const proto::ClusterNodeRecord& node) const;
   [[nodiscard]] const TermReports& get_term_reports() const { return term_reports_; }
+  [[nodiscard]] Duration get_term_duration() const { return time_ - term_start_time_; }
   // Returns the open connection of the process that `node` describes, or 0.
   [[nodiscard]] ConnectionId get_connection(const proto::ClusterNodeRecord& node) const;
   // True once every node that `state` records as alive has reported or has had time to.
@@ -155,10 +156,13 @@ class NodeMonitor {
   // See ClusterStatusResponse.redundant_workers.
   [[nodiscard]] bool is_redundant_worker(const ClusterState& state,
                                          const proto::ClusterNodeRecord& node) const;
+  void report_unconfirmed_shards(const ClusterState& state,
+                                 proto::ClusterStatusResponse& response) const;
   // Returns null unless the last heartbeat came from the process that `node` describes.
   [[nodiscard]] const NodeStatus* find_status(const proto::ClusterNodeRecord& node) const;
 
   Duration time_{};
+  Duration term_start_time_{};
   std::map<NodeId, NodeStatus> statuses_;
   // Of each worker's last registered process. It outlasts the first heartbeats of a successor.
   std::map<NodeId, proto::LogPosition> log_positions_;

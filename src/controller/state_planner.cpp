@@ -80,7 +80,7 @@ class StatePlanner {
         continue;
       }
       if (can_predecessor_run) record_departure(change_, node);
-      has_registered_worker_ |= get_node_role(process) == NodeRole::kWorker;
+      has_registered_node_ = true;
       if (get_node_role(process) == NodeRole::kWorker) record_succession(change_, node, *heartbeat);
       const proto::ClusterNodeRecord previous = std::exchange(node, process);
       node.set_is_draining(previous.is_draining());
@@ -179,7 +179,7 @@ class StatePlanner {
   // Only a new process and a new primary rely on the record being the latest one.
   void update_confirmations() {
     for (proto::ClusterShardRecord& shard : next_.shards) {
-      if (!shard.is_unconfirmed() && !has_registered_worker_ && shard.epoch() != epoch_) continue;
+      if (!shard.is_unconfirmed() && !has_registered_node_ && shard.epoch() != epoch_) continue;
       const bool is_unconfirmed = !monitor_.get_term_reports().is_confirmed(next_, shard);
       if (shard.is_unconfirmed() == is_unconfirmed) continue;
       shard.set_is_unconfirmed(is_unconfirmed);
@@ -355,7 +355,7 @@ class StatePlanner {
   std::map<NodeId, int> primary_counts_;
   // The epoch of all appointments in this change, or 0 before the first.
   Epoch epoch_ = 0;
-  bool has_registered_worker_ = false;
+  bool has_registered_node_ = false;
 };
 
 }  // namespace

@@ -9,7 +9,7 @@ void TermReports::record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat)
       heartbeat.cluster_id() == 0 || heartbeat.is_starting() || heartbeat.has_unmapped_epoch()) {
     return;
   }
-  if (!heartbeat.has_resumed()) unpaused_ids_.insert(heartbeat.node().id());
+  if (heartbeat.has_registration_lease()) lease_holder_ids_.insert(heartbeat.node().id());
   const auto& shard_ids = heartbeat.unverified_shards();
   const auto entry =
       unverified_shards_.try_emplace(heartbeat.node().id(), shard_ids.begin(), shard_ids.end())
@@ -27,9 +27,10 @@ bool TermReports::is_confirmed(const ClusterState& state,
            !std::ranges::binary_search(entry->second, shard.id());
   };
   const auto has_majority = [&](std::span<const NodeId> ids) {
-    return std::ranges::count_if(ids, is_verified) * 2 > std::ssize(ids) &&
-           std::ranges::any_of(
-               ids, [&](NodeId id) { return is_verified(id) && unpaused_ids_.contains(id); });
+    const auto is_counted = [&](NodeId id) {
+      return is_verified(id) && lease_holder_ids_.contains(id);
+    };
+    return std::ranges::count_if(ids, is_counted) * 2 > std::ssize(ids);
   };
   const std::span<const NodeId> replicas = get_old_replicas(shard);
   if (has_majority(replicas) || has_majority(get_replicas(shard))) return true;
@@ -54,6 +55,15 @@ bool TermReports::has_confirmed_shard(const ClusterState& state) const {
   return std::ranges::any_of(state.shards, [&](const proto::ClusterShardRecord& shard) {
     return is_confirmed(state, shard);
   });
+}
+
+bool TermReports::can_grant_lease(const ClusterState& state,
+                                  const proto::ClusterNodeRecord& node) const {
+  if (lease_holder_ids_.contains(node.id())) return true;
+  return get_node_role(node) == NodeRole::kWorker &&
+         std::ranges::all_of(state.shards, [&](const proto::ClusterShardRecord& shard) {
+           return !has_replica(shard, node.id()) || is_confirmed(state, shard);
+         });
 }
 
 }  // namespace tessera

@@ -13,7 +13,6 @@
 #include "metadata/map_file.h"
 #include "metadata/map_history.h"
 #include "metadata/membership.pb.h"
-#include "metadata/pause_monitor.h"
 #include "metadata/usage_marker.h"
 
 namespace tessera {
@@ -121,10 +120,6 @@ class HeartbeatClient final : public ClusterClient {
           wake_sender();
           prober_.watch_target(request.node_id());
         });
-    rpc_node_.register_handler<proto::AbandonmentRequest>(
-        [this](const proto::AbandonmentRequest& request, RpcCaller caller) {
-          rpc_node_.send_response(caller, report_abandonment(request));
-        });
     if (role == NodeRole::kWorker) {
       rpc_node_.register_handler<proto::ClusterMapRequest>(
           [this](const proto::ClusterMapRequest& request, RpcCaller caller) {
@@ -216,8 +211,6 @@ class HeartbeatClient final : public ClusterClient {
       has_running_statement_ = std::exchange(has_reported_statement_, false);
       if (std::exchange(is_active_, false)) prober_.mark_active();
       *request_.mutable_peer_health() = peer_health_;
-      request_.set_has_resumed(detect_pause());
-      pause_monitor_.request_evidence(node_, newest_map_.map().history());
       if (loop_.get_time() < idle_deadline_ && is_idle_heartbeat(request_)) {
         // An omitted heartbeat lacks no response.
         leader_response_time_ = loop_.get_time();
@@ -228,12 +221,6 @@ class HeartbeatClient final : public ClusterClient {
              co_await progress_.wait_for_notification(loop_, next_heartbeat_time)) {
       }
     }
-  }
-
-  // Returns true if this process can have been abandoned during a pause.
-  bool detect_pause() {
-    if (!is_coordinator()) pause_monitor_.detect_pause(map_);
-    return pause_monitor_.get_map_before_pause() != nullptr;
   }
 
   // A blocked loop delays the heartbeat, so the controller treats it as a failure of the node. For
@@ -250,7 +237,8 @@ class HeartbeatClient final : public ClusterClient {
     request_.set_leader_term_token(leader_term_token_);
     request_.mutable_unverified_shards()->Add(unverified_shards_.begin(), unverified_shards_.end());
     request_.set_cluster_id(newest_map_.map().cluster_id());
-    if (has_unconfirmed_shard_ || pause_monitor_.get_map_before_pause() != nullptr) {
+    request_.set_has_registration_lease(loop_.get_time() < registration_lease_expiry_);
+    if (!is_coordinator() && (has_unconfirmed_shard_ || !request_.has_registration_lease())) {
       request_.mutable_controller_addresses()->Add(controller_addresses_.begin(),
                                                    controller_addresses_.end());
     }
@@ -324,15 +312,22 @@ class HeartbeatClient final : public ClusterClient {
               [this, index, now](const RpcResult<proto::NodeHeartbeatResponse>& result) {
                 if (result.status == RpcStatus::kOk && result.response.is_leader()) {
                   receive_response(index, result.response);
-                  if (result.response.has_confirmed_shard() &&
-                      result.response.delta().version() <= map_->version) {
-                    pause_monitor_.record_confirmation(controller_addresses_[index], now);
-                  }
+                  record_confirmations(result.response, now);
                 } else if (last_leader_index_ == index) {
                   record_leader_failure(result.status);
                 }
               });
     }
+  }
+
+  // `response` is the leader's answer to the heartbeat that was sent at `request_time`.
+  void record_confirmations(const proto::NodeHeartbeatResponse& response, TimePoint request_time) {
+    if (response.grants_registration_lease()) {
+      registration_lease_expiry_ =
+          std::max(registration_lease_expiry_, request_time + kRegistrationLeaseDuration);
+    }
+    if (response.has_confirmed_shard() && response.delta().version() <= map_->version)
+      map_confirmation_time_ = std::max(map_confirmation_time_, request_time);
   }
 
   void record_leader_failure(RpcStatus status) {
@@ -346,33 +341,16 @@ class HeartbeatClient final : public ClusterClient {
 
   proto::MembershipResponse report_membership(const proto::MembershipRequest& request) {
     proto::MembershipResponse response;
-    const auto is_member = [&](const ClusterMap& map) {
-      const auto node = map.nodes.find(request.node_id());
-      return node != map.nodes.end() && node->second.incarnation == request.incarnation();
-    };
-    // Only a coordinator that ran during the pause would have learned of an abandonment.
-    if (detect_pause() && !is_member(*pause_monitor_.get_map_before_pause())) return response;
+    const auto node = map_->nodes.find(request.node_id());
     response.set_map_version(map_->version);
-    response.set_is_member(is_member(*map_));
+    response.set_is_member(node != map_->nodes.end() &&
+                           node->second.incarnation == request.incarnation());
     if (request.shard_id() < map_->shards.size())
       response.set_replicas_version(map_->shards[request.shard_id()].replicas_version);
-    const TimePoint confirmation_time = pause_monitor_.get_confirmation_time();
-    if (confirmation_time == TimePoint::min()) return response;
-    const Duration age = loop_.get_time() - confirmation_time;
+    if (map_confirmation_time_ == TimePoint::min()) return response;
+    const Duration age = loop_.get_time() - map_confirmation_time_;
     response.set_map_age_nanoseconds(age.count());
     if (age > kHeartbeatInterval && loop_.get_time() < idle_deadline_) wake_sender();
-    return response;
-  }
-
-  proto::AbandonmentResponse report_abandonment(const proto::AbandonmentRequest& request) {
-    proto::AbandonmentResponse response;
-    const auto node = map_->nodes.find(request.node_id());
-    if (node == map_->nodes.end() || request.shard_id() >= map_->shards.size()) return response;
-    response.set_is_member(node->second.incarnation == request.incarnation() &&
-                           node->second.abandonment_version <= request.incarnation());
-    response.set_is_epoch_verified(!map_->shards[request.shard_id()].is_epoch_unverified);
-    response.set_has_resumed(detect_pause());
-    response.set_registration_age_nanoseconds((loop_.get_time() - registration_time_).count());
     return response;
   }
 
@@ -554,7 +532,6 @@ class HeartbeatClient final : public ClusterClient {
     recorded_log_id_ = node.final_log_id();
     if (node_.incarnation() == 0) {
       spdlog::info("registered {} with incarnation {}", node.name(), node.incarnation());
-      registration_time_ = loop_.get_time();
       node_.set_incarnation(node.incarnation());
       node_.set_incarnation_term_token(node.incarnation_term_token());
     }
@@ -571,7 +548,6 @@ class HeartbeatClient final : public ClusterClient {
   std::atomic<Timestamp> min_clock_timestamp_ = 0;
 
   proto::ClusterNodeRecord node_;
-  TimePoint registration_time_;
   uint64_t replaced_incarnation_ = 0;
   std::shared_ptr<const ClusterMap> map_ = std::make_shared<ClusterMap>();
   uint32_t worker_count_ = 0;
@@ -587,7 +563,9 @@ class HeartbeatClient final : public ClusterClient {
   // The last process that has saved a map in the data directory before this one.
   proto::ClusterNodeRecord predecessor_;
   bool is_unclosed_copy_ = false;
-  PauseMonitor pause_monitor_{rpc_node_};
+  TimePoint registration_lease_expiry_ = TimePoint::min();
+  // The last time at which `map_` is known to have been the leader's map.
+  TimePoint map_confirmation_time_ = TimePoint::min();
   bool must_save_map_ = false;
   bool has_progress_ = false;
   bool is_stopping_ = false;

@@ -72,7 +72,7 @@ struct ShardPlacement {
   // The placement can come from outdated metadata, so no takeover starts.
   bool is_unconfirmed = false;
   // It has been unconfirmed in every map of this process, so an earlier process of this worker can
-  // have accepted a higher epoch than `epoch`.
+  // have accepted a higher epoch than `epoch`, and `primary` can be an abandoned worker.
   bool is_epoch_unverified = false;
   // The shard has served with all of its replicas caught up, so an empty replica has lost data.
   bool is_initialized = false;

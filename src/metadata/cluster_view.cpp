@@ -7,6 +7,9 @@
 namespace tessera {
 namespace {
 
+// No node has this address. Error messages show it.
+constexpr const char* kUnconfirmedPrimaryAddress = "unconfirmed-primary:0";
+
 void update_map_metrics(const ClusterMap& map, NodeId local_node_id) {
   get_gauge("map_version", "Version of this node's cluster map.")
       .Set(static_cast<double>(map.version));
@@ -38,7 +41,13 @@ RpcPeer& ClusterView::get_shard_peer(NodeId node_id, ShardId shard_id) {
 RpcPeer& ClusterView::get_primary_peer(ShardId shard_id) {
   is_used_ = true;
   RpcPeer*& peer = primary_peers_[shard_id];
-  if (peer == nullptr) peer = &get_shard_peer(map_->shards[shard_id].primary, shard_id);
+  if (peer != nullptr) return *peer;
+  if (const ShardPlacement& shard = map_->shards[shard_id]; shard.is_epoch_unverified) {
+    rpc_node_.set_address_blocked(kUnconfirmedPrimaryAddress, true);
+    peer = &rpc_node_.get_peer(kUnconfirmedPrimaryAddress, 0);
+  } else {
+    peer = &get_shard_peer(shard.primary, shard_id);
+  }
   return *peer;
 }
 

@@ -31,7 +31,8 @@ class ClusterView {
   [[nodiscard]] uint64_t get_local_incarnation() const { return local_incarnation_; }
   // Returns the loop of worker `node_id` that owns `shard_id`.
   RpcPeer& get_shard_peer(NodeId node_id, ShardId shard_id);
-  // Like get_shard_peer for the shard's primary, in constant time.
+  // Like get_shard_peer for the shard's primary, in constant time. While the placement has
+  // `is_epoch_unverified`, all requests to the result fail with RpcStatus::kNotDelivered.
   RpcPeer& get_primary_peer(ShardId shard_id);
   // Returns whether get_primary_peer has been called since the last call of this method.
   bool take_usage_flag() { return std::exchange(is_used_, false); }

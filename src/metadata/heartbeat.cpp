@@ -23,10 +23,10 @@ bool is_idle_heartbeat(const proto::NodeHeartbeatRequest& heartbeat) {
   return heartbeat.node().incarnation() != 0 && !heartbeat.is_starting() &&
          !heartbeat.is_stopping() && heartbeat.final_log_id() == 0 && !heartbeat.is_disk_full() &&
          heartbeat.foreground_delay_nanoseconds() == 0 && !heartbeat.has_progress() &&
-         !heartbeat.has_newest_map() && !heartbeat.has_resumed() &&
-         !heartbeat.has_unmapped_epoch() && heartbeat.lagging_followers().empty() &&
-         heartbeat.lagging_shards().empty() && heartbeat.unserved_shards().empty() &&
-         heartbeat.shard_progress().empty() && heartbeat.peer_health().suspicions().empty();
+         !heartbeat.has_newest_map() && !heartbeat.has_unmapped_epoch() &&
+         heartbeat.lagging_followers().empty() && heartbeat.lagging_shards().empty() &&
+         heartbeat.unserved_shards().empty() && heartbeat.shard_progress().empty() &&
+         heartbeat.peer_health().suspicions().empty();
 }
 
 void apply_map_delta(const proto::ClusterMapDelta& delta, ClusterMap& map) {

@@ -11,8 +11,11 @@
 
 namespace tessera {
 
-inline constexpr uint32_t kHeartbeatProtocolVersion = 3;
+inline constexpr uint32_t kHeartbeatProtocolVersion = 4;
 inline constexpr Duration kHeartbeatInterval = 200ms;
+// The leader's promise that no controller abandons a worker for this long. A worker with that lease
+// therefore knows that it is not abandoned, even if the metadata store has been restored.
+inline constexpr Duration kRegistrationLeaseDuration = 16s;
 inline constexpr const char* kRemovalReason = "it has been removed from the cluster";
 inline constexpr const char* kAbandonmentReason =
     "its data has been abandoned; start it with an empty data directory";

@@ -100,8 +100,7 @@ void print_table_status(const ClusterLayout& layout) {
                pid.has_value() ? std::to_string(*pid) : "-", get_client_port(node), node.http_port);
   }
   if (const auto status = fetch_controller_status(load_controller_endpoints(layout))) {
-    fmt::print("\n{} of {} shards accept writes.\n", status->serving_shard_count(),
-               layout.shard_count);
+    fmt::print("\n{}.\n", describe_shards(*status));
   } else {
     fmt::print("\nThe state of the shards is unknown: no controller is the leader.\n");
   }
