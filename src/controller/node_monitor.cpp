@@ -39,8 +39,10 @@ void NodeMonitor::record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat,
 
   if (heartbeat.final_log_id() != 0) stopped_ids_.insert(heartbeat.node().id());
   if (heartbeat.node().incarnation() != 0 && heartbeat.node().has_log_position()) {
-    log_positions_[heartbeat.node().id()] = heartbeat.node().log_position();
+    record_log_position(heartbeat.node().log_position());
   }
+  for (const proto::LogPosition& position : heartbeat.witnessed_positions())
+    record_log_position(position);
 
   NodeStatus& status = statuses_[heartbeat.node().id()];
   if (heartbeat.node().incarnation() == 0 ||
@@ -175,12 +177,13 @@ const proto::NodeHeartbeatRequest* NodeMonitor::find_heartbeat(NodeId node_id) c
 
 uint64_t NodeMonitor::get_frame_count(const proto::ClusterNodeRecord& node) const {
   const proto::LogPosition& recorded = node.log_position();
-  const auto reported = log_positions_.find(node.id());
-  if (reported == log_positions_.end() ||
-      reported->second.first_segment_id() != recorded.first_segment_id()) {
-    return recorded.frame_count();
-  }
-  return std::max(recorded.frame_count(), reported->second.frame_count());
+  const auto reported = frame_counts_.find(recorded.first_segment_id());
+  return std::max(recorded.frame_count(), reported == frame_counts_.end() ? 0 : reported->second);
+}
+
+void NodeMonitor::record_log_position(const proto::LogPosition& position) {
+  uint64_t& frame_count = frame_counts_[position.first_segment_id()];
+  frame_count = std::max(frame_count, position.frame_count());
 }
 
 const NodeMonitor::NodeStatus* NodeMonitor::find_status(

@@ -51,7 +51,7 @@ class NodeMonitor {
   // Returns the last heartbeat of any process of the node, or null.
   [[nodiscard]] const proto::NodeHeartbeatRequest* find_heartbeat(NodeId node_id) const;
   [[nodiscard]] const ReportedMaxima& get_reported_maxima() const { return maxima_; }
-  // Returns the highest frame count that the process of `node` has reported to any leader.
+  // Returns the highest frame count that the process of `node` is known to have synced.
   [[nodiscard]] uint64_t get_frame_count(const proto::ClusterNodeRecord& node) const;
   [[nodiscard]] const TermReports& get_term_reports() const { return term_reports_; }
   [[nodiscard]] Duration get_term_duration() const { return time_ - term_start_time_; }
@@ -148,6 +148,7 @@ class NodeMonitor {
     std::map<ShardId, Duration> unserved_start_times;
   };
 
+  void record_log_position(const proto::LogPosition& position);
   // True if `status` has reported since `start_time`, and `shard_id` has not lagged since.
   [[nodiscard]] static bool has_no_lag_since(const NodeStatus& status, ShardId shard_id,
                                              Duration start_time);
@@ -164,8 +165,8 @@ class NodeMonitor {
   Duration time_{};
   Duration term_start_time_{};
   std::map<NodeId, NodeStatus> statuses_;
-  // Of each worker's last registered process. It outlasts the first heartbeats of a successor.
-  std::map<NodeId, proto::LogPosition> log_positions_;
+  // The highest count that a worker's process or a witness has reported, by `first_segment_id`.
+  std::map<uint64_t, uint64_t> frame_counts_;
   std::set<NodeId> absent_ids_;
   std::set<NodeId> stopped_ids_;
   ReportedMaxima maxima_;

@@ -13,8 +13,7 @@ constexpr Duration kLogPositionInterval = 2s;
 // True if the process with `incarnation` and `position` was the last one to write `directory`.
 bool has_log(const proto::RecoveredDirectory& directory, uint64_t incarnation,
              const proto::LogPosition& position) {
-  // Recovery drops a corrupt last frame like a torn one.
-  if (directory.frame_count() + 1 < position.frame_count()) return false;
+  if (directory.frame_count() < position.frame_count()) return false;
   // A directory that has lost its maps cannot name a first segment that has been released.
   if (directory.incarnation() == 0 && directory.frame_count() > 0) return true;
   return directory.incarnation() <= incarnation &&

@@ -10,6 +10,7 @@
 #include "metadata/health/failed_worker_filter.h"
 #include "metadata/health/peer_prober.h"
 #include "metadata/heartbeat.h"
+#include "metadata/log_witnesses.h"
 #include "metadata/map_file.h"
 #include "metadata/map_history.h"
 #include "metadata/membership.pb.h"
@@ -97,6 +98,7 @@ class HeartbeatClient final : public ClusterClient {
         rpc_server_(rpc_server),
         rpc_node_(rpc_server.get_node(0)),
         controller_addresses_(options.controller_addresses),
+        log_witnesses_(rpc_node_, derive_node_id(options.name)),
         prober_(rpc_server.get_monitor_node(), role, [this](PeerProber::Suspicions suspicions) {
           loop_.post_callback(
               [this, suspicions = std::move(suspicions)] { receive_suspicions(suspicions); });
@@ -150,6 +152,9 @@ class HeartbeatClient final : public ClusterClient {
       has_progress_ = true;
       wake_sender();
     });
+  }
+  void record_synced_frame(uint64_t first_segment_id, uint64_t frame_count) override {
+    log_witnesses_.record_synced_frame(first_segment_id, frame_count);
   }
   Task<> hand_over_primaries() override {
     is_stopping_ = is_handover_pending_ = true;
@@ -244,6 +249,7 @@ class HeartbeatClient final : public ClusterClient {
     }
     if (std::exchange(is_newest_map_needed_, false))
       *request_.mutable_newest_map() = newest_map_.map();
+    log_witnesses_.add_witnessed_positions(request_);
     request_.set_worker_count(worker_count_);
     request_.set_has_progress(std::exchange(has_progress_, false));
     request_.set_is_stopping(is_stopping_);
@@ -505,6 +511,7 @@ class HeartbeatClient final : public ClusterClient {
         std::vector<NodeInfo> targets = list_probe_targets(*map, node_.id(), get_node_role(node_));
         peer_health_.set_target_count(targets.size());
         prober_.set_targets(std::move(targets));
+        if (!is_coordinator()) log_witnesses_.choose_witnesses(*map);
       }
       installed_version_ = map->version;
     }
@@ -593,6 +600,7 @@ class HeartbeatClient final : public ClusterClient {
   bool is_heartbeat_requested_ = false;
   WaitQueue progress_;
 
+  LogWitnesses log_witnesses_;
   PeerProber prober_;
   proto::PeerHealthReport peer_health_;
   bool is_active_ = false;

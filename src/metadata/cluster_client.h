@@ -110,6 +110,8 @@ class ClusterClient {
   virtual void add_reporter(size_t loop_index, std::function<void(LoopReport&)> reporter) = 0;
   // Collects the reports and sends a heartbeat now instead of at the next interval. Thread-safe.
   virtual void request_heartbeat() = 0;
+  // See LogWitnesses. Thread-safe.
+  virtual void record_synced_frame(uint64_t first_segment_id, uint64_t frame_count) = 0;
   // Asks the controller to give this worker's primaries to other replicas. Returns when an exit
   // would interrupt nothing, when waiting cannot achieve that, or after 10 s. Run it on loop 0.
   virtual Task<> hand_over_primaries() = 0;

@@ -1,6 +1,6 @@
 #include "metadata/usage_marker.h"
 
-#include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -8,9 +8,10 @@ namespace tessera {
 namespace {
 
 constexpr std::string_view kMarkerPrefix = "in_use.";
+constexpr const char* kMapFileName = "cluster_map.0";
 
 std::string get_marker_name(FileSystem& file_system) {
-  return fmt::format("{}{}", kMarkerPrefix, file_system.get_creation_time("cluster_map.0"));
+  return fmt::format("{}{}", kMarkerPrefix, file_system.get_creation_time(kMapFileName));
 }
 
 std::vector<std::string> list_markers(FileSystem& file_system) {
@@ -22,6 +23,11 @@ std::vector<std::string> list_markers(FileSystem& file_system) {
 }  // namespace
 
 bool is_unclosed_copy(FileSystem& file_system) {
+  if (file_system.get_creation_time(kMapFileName) == 0) {
+    spdlog::warn(
+        "the file system of the data directory has no creation times, so an outdated copy of its "
+        "files is detected only by the frame count of its log");
+  }
   return std::ranges::any_of(list_markers(file_system), [&](const std::string& name) {
     return name != get_marker_name(file_system);
   });

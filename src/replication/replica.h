@@ -113,7 +113,11 @@ struct ReplicationLoopContext {
   std::function<void()> request_report = [] {};
 };
 
+// Called on the log's thread after each sync, with the fields of a proto::LogPosition.
+using SyncedFrameListener = std::function<void(uint64_t first_segment_id, uint64_t frame_count)>;
+
 struct ReplicationOptions {
+  SyncedFrameListener synced_frame_listener = [](uint64_t, uint64_t) {};
   size_t segment_size = size_t{64} << 20;
   // A checkpoint starts after this many bytes have been logged since the previous one.
   size_t checkpoint_interval_bytes = size_t{512} << 20;

@@ -1,6 +1,7 @@
 #include "worker/worker.h"
 
 #include <deque>
+#include <functional>
 
 #include "sql/executor/spill/spill_storage.h"
 #include "worker/checksum_service.h"
@@ -84,8 +85,11 @@ Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOpt
     parts.cluster_client->add_reporter(
         index, [&parts, index](LoopReport& report) { parts.fill_report(index, report); });
   }
+  ReplicationOptions replication_options = options.replication;
+  replication_options.synced_frame_listener =
+      std::bind_front(&ClusterClient::record_synced_frame, parts.cluster_client.get());
   parts.replication =
-      create_replication_service(runtime, std::move(loop_contexts), options.replication);
+      create_replication_service(runtime, std::move(loop_contexts), replication_options);
 }
 
 Worker::~Worker() = default;

@@ -26,6 +26,7 @@ constexpr size_t kTargetFrameSize = size_t{4} << 20;
 
 SharedLog::SharedLog(Runtime& runtime, const ReplicationOptions& options)
     : runtime_(runtime),
+      synced_frame_listener_(options.synced_frame_listener),
       checkpoint_interval_bytes_(options.checkpoint_interval_bytes),
       segment_size_(options.segment_size),
       files_(runtime.get_file_system(), options, runtime.get_loop(0).generate_random(), recovered_),
@@ -76,7 +77,7 @@ void SharedLog::write_batches() {
     const auto start_time = std::chrono::steady_clock::now();
     const SegmentFiles::WriteResult result = files_.write_frame(body_parts, timestamp_ceiling);
     frame_id_ = result.frame_id;
-    ++frame_count_;
+    synced_frame_listener_(recovered_.segment_ids.back(), ++frame_count_);
     record_frame(result.byte_count, std::chrono::steady_clock::now() - start_time);
     for (size_t loop_index = 0; loop_index < listeners_.size(); ++loop_index) {
       const size_t batch_count = std::exchange(batch_counts[loop_index], 0);

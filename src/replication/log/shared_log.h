@@ -62,6 +62,7 @@ class SharedLog {
   void submit_file_work(size_t loop_index, BlockingPool pool, Callback work);
 
   Runtime& runtime_;
+  const SyncedFrameListener synced_frame_listener_;
   const size_t checkpoint_interval_bytes_;
   const size_t segment_size_;
   std::atomic<bool> is_disk_full_ = false;
