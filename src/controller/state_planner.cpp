@@ -14,6 +14,7 @@
 #include "controller/move_planner.h"
 #include "controller/placement.h"
 #include "controller/worker_succession.h"
+#include "metadata/id_block_allocator.h"
 
 namespace tessera {
 namespace {
@@ -143,6 +144,9 @@ class StatePlanner {
     }
     if (workers.size() < bootstrap.worker_count) return;
     next_.cluster_id = cluster_id;
+    next_.skipped_id_block =
+        std::max(next_.skipped_id_block, 1 + cluster_id % kMaxInitialSkippedBlock);
+    next_.max_id_block = std::max(next_.max_id_block, next_.skipped_id_block);
     std::ranges::sort(workers, {}, &NodeInfo::name);
     workers.resize(bootstrap.worker_count);
     spdlog::info("placing {} shards with {} replicas on {} workers", bootstrap.shard_count,

@@ -15,6 +15,10 @@ inline constexpr ShardId kIdBlockShardId = 0;
 inline constexpr uint64_t kIdBlockMargin = 1024;
 // A restore skips at least this many, to cover those that the source allocated after the backup.
 inline constexpr uint64_t kRestoreIdBlockMargin = 2 * kIdBlockMargin;
+// A new cluster skips a random number of blocks up to this one, so that the ids of a cluster that
+// it replaces are not its own. Ids stay below 2^53, and exact in JavaScript, also after one
+// restore.
+inline constexpr uint64_t kMaxInitialSkippedBlock = 512;
 
 // Allocates ids from a sequence of blocks of 2^block_bit_count ids. allocate_id and is_future_id
 // are thread-safe; the other methods belong to one thread.
@@ -39,12 +43,15 @@ class IdBlockAllocator {
     return (block << block_bit_count_) | (sequence_number & (get_block_size() - 1));
   }
 
-  // Never true for an id that was allocated before the call.
+  // Also true for the ids before the first offset. Never true for an id that was allocated before
+  // the call.
   [[nodiscard]] bool is_future_id(uint64_t id) const {
+    const uint64_t first_number = first_sequence_number_.load();
     const uint64_t next_number = next_sequence_number_.load();
     for (uint64_t index = next_number >> block_bit_count_; index < block_count_.load(); ++index) {
       if (blocks_[index % blocks_.size()].load() != id >> block_bit_count_) continue;
-      return ((index << block_bit_count_) | (id & (get_block_size() - 1))) >= next_number;
+      const uint64_t number = (index << block_bit_count_) | (id & (get_block_size() - 1));
+      return number >= next_number || number < first_number;
     }
     return false;
   }
@@ -61,13 +68,19 @@ class IdBlockAllocator {
     ++block_count_;
   }
 
-  // Makes needs_block() true. allocate_id throws until the next add_block.
-  void discard_blocks() { next_sequence_number_.store(block_count_.load() * get_block_size()); }
+  // Makes needs_block() true. allocate_id throws until the next add_block, and then starts at an
+  // offset in the first quarter of that block, which `random_number` selects.
+  void discard_blocks(uint64_t random_number) {
+    next_sequence_number_.store(block_count_.load() * get_block_size() +
+                                random_number % (get_block_size() / 4));
+    first_sequence_number_.store(next_sequence_number_.load());
+  }
 
  private:
   [[nodiscard]] uint64_t get_block_size() const { return uint64_t{1} << block_bit_count_; }
 
   int block_bit_count_;
+  std::atomic<uint64_t> first_sequence_number_ = 0;
   std::atomic<uint64_t> next_sequence_number_ = 0;
   std::atomic<uint64_t> block_count_ = 0;
   std::array<std::atomic<uint64_t>, 2> blocks_{};

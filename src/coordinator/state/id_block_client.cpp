@@ -58,7 +58,7 @@ Task<> IdBlockClient::request_blocks() {
     if (result.status == RpcStatus::kOk) {
       if (has_lost_block) {
         first_block = result.response.block();
-        allocator_.discard_blocks();
+        allocator_.discard_blocks(loop_.generate_random());
       }
       allocator_.add_block(result.response.block());
       has_block_ = true;

@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from harness.promises import check_equal, check_promise, known_bug
+from harness.promises import check_equal, check_promise
 from harness.statements import run_statement
 
 PAYMENT = "INSERT INTO payments VALUES (txid_current()) RETURNING id"
@@ -52,7 +52,6 @@ def test_etcd_loss_forgets_skipped_ids(start_cluster, tmp_path):
     check_equal(run_statement(target.open_connection(), query), [(None, 1)])
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_new_cluster_gives_verdict_for_foreign_id(start_cluster):
     """TX-3: before a restore, a new cluster has no verdict for the source's committed payment."""

@@ -83,6 +83,18 @@ TEST(IdBlocks, LookupDoesNotAbortAnIdOfTheNextBlock) {
   EXPECT_EQ(look_up_status(block), "aborted");
 }
 
+TEST(IdBlocks, NewClusterHasNoVerdictForAnIdOfAnotherCluster) {
+  for (const uint64_t seed : list_seeds(3)) {
+    const std::string foreign_id =
+        ScenarioCluster({}, 2 * seed).run_with_retries("SELECT txid_current()");
+    ScenarioCluster cluster({}, 2 * seed + 1);
+    for (int count = 0; count < 50; ++count) cluster.run_with_retries("SELECT txid_current()");
+    EXPECT_THAT(cluster.run_with_retries(fmt::format("SELECT txid_status({})", foreign_id)),
+                testing::AnyOf("", "error 22023"))
+        << "seed=" << seed;
+  }
+}
+
 TEST(IdBlocks, CoordinatorThatMissesAnAbandonmentReplacesItsBlock) {
   ScenarioCluster cluster({.worker_count = 4});
   cluster.simulator.isolate_process(cluster.coordinators[1].process);
