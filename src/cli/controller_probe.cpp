@@ -92,6 +92,10 @@ std::string wait_for_replicas(const ControllerEndpoints& controllers,
       condition = fmt::format("these nodes are down or have not caught up: {}",
                               fmt::join(status->lagging_nodes(), ", "));
     }
+    if (condition.empty() && status && status->concentrated_shard_count() > 0) {
+      condition = fmt::format("{} shards have yet to be spread over more zones",
+                              status->concentrated_shard_count());
+    }
     if (condition.empty() || std::chrono::steady_clock::now() >= deadline) return condition;
     std::this_thread::sleep_for(kPollInterval);
   }

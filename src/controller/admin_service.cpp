@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "controller/move_creation.h"
+#include "controller/zone_spread.h"
 #include "metadata/admin_client.h"
 
 namespace tessera {
@@ -64,7 +65,8 @@ Task<> AdminService::prepare_request(AdminRequest request, RpcCaller caller) {
     if (static_cast<uint64_t>(request.shard_id()) < state_.shards.size()) {
       co_await refresh_loads(state_.shards[request.shard_id()].primary());
     }
-  } else if (kind != AdminRequest::CANCEL_MOVE && kind != AdminRequest::CANCEL_ALL_MOVES) {
+  } else if (kind != AdminRequest::CANCEL_MOVE && kind != AdminRequest::CANCEL_ALL_MOVES &&
+             kind != AdminRequest::ABANDON_WORKER) {
     co_await refresh_loads();
   }
   const auto moves = std::make_shared<std::vector<ShardMove>>();
@@ -111,11 +113,13 @@ Task<> AdminService::refresh_loads(NodeId worker_id) {
 Task<> AdminService::refresh_loads_for_evacuations() {
   while (true) {
     co_await rpc_node_.get_loop().sleep_for(kLoadRefreshInterval);
-    if (can_respond_() && std::ranges::any_of(state_.shards, [this](const auto& shard) {
-          return std::ranges::any_of(shard.replicas(), [this](NodeId id) {
-            return !accepts_replicas(state_.nodes.at(id), monitor_);
-          });
-        })) {
+    const auto needs_evacuation = [this](const proto::ClusterShardRecord& shard) {
+      return std::ranges::any_of(shard.replicas(), [this](NodeId id) {
+        return !accepts_replicas(state_.nodes.at(id), monitor_);
+      });
+    };
+    if (can_respond_() && (std::ranges::any_of(state_.shards, needs_evacuation) ||
+                           count_concentrated_shards(state_, monitor_) > 0)) {
       co_await refresh_loads();
     }
   }

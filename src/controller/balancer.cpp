@@ -181,12 +181,25 @@ bool Balancer::improve_primary(ShardId shard_id) {
   return true;
 }
 
-bool Balancer::improve_replica(ShardId shard_id) {
+std::optional<Balancer::Candidate> Balancer::find_best_candidate(ShardId shard_id,
+                                                                 bool is_required) const {
   std::optional<Candidate> best;
   for (size_t index = 0; index < shards_[shard_id].replicas.size(); ++index) {
-    const std::optional<Candidate> candidate = find_best_target(shard_id, index, false);
+    const std::optional<Candidate> candidate = find_best_target(shard_id, index, is_required);
     if (candidate && (!best || candidate->score < best->score)) best = candidate;
   }
+  return best;
+}
+
+std::optional<NodeId> Balancer::improve_zone_spread(ShardId shard_id) {
+  const std::optional<Candidate> best = find_best_candidate(shard_id, true);
+  if (!best || std::get<0>(best->score) >= 0) return std::nullopt;
+  apply_candidate(shard_id, *best);
+  return workers_[best->target].id;
+}
+
+bool Balancer::improve_replica(ShardId shard_id) {
+  const std::optional<Candidate> best = find_best_candidate(shard_id, false);
   if (best) apply_candidate(shard_id, *best);
   return best.has_value();
 }

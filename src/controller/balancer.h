@@ -45,6 +45,8 @@ class Balancer {
   void rebalance_shards();
   // Gives the replica of `node_id` to the best other worker. Returns false if none can take it.
   bool replace_replica(ShardId shard_id, NodeId node_id);
+  // Moves one replica to a zone that has fewer. Returns the target, unless none can take it.
+  std::optional<NodeId> improve_zone_spread(ShardId shard_id);
 
   [[nodiscard]] std::vector<NodeId> get_replicas(ShardId shard_id) const;
   [[nodiscard]] const std::vector<BalancerShard>& get_original_shards() const {
@@ -89,6 +91,9 @@ class Balancer {
   bool improve_replica(ShardId shard_id);
   [[nodiscard]] std::optional<Candidate> find_best_target(ShardId shard_id, size_t replica_index,
                                                           bool is_required) const;
+  // Returns the best result of find_best_target for any replica.
+  [[nodiscard]] std::optional<Candidate> find_best_candidate(ShardId shard_id,
+                                                             bool is_required) const;
   void apply_candidate(ShardId shard_id, const Candidate& candidate);
   // Returns the change of the imbalance if `source` gave its `role` in `shard` to `target`.
   [[nodiscard]] double compute_cost(const Shard& shard, Role role, size_t source,

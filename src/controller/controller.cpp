@@ -6,6 +6,7 @@
 #include <set>
 #include <stdexcept>
 
+#include "common/metrics.h"
 #include "controller/abandonment.h"
 #include "controller/admin_service.h"
 #include "controller/cluster_state.h"
@@ -20,6 +21,7 @@
 #include "controller/node_monitor.h"
 #include "controller/state_planner.h"
 #include "controller/stored_state.h"
+#include "controller/zone_spread.h"
 #include "rpc/busy_peer_tracker.h"
 #include "rpc/rpc_node.h"
 #include "runtime/wait_queue.h"
@@ -40,6 +42,7 @@ constexpr Duration kMaxReceiverHeartbeatAge = 3s;
 // A node whose heartbeat is this old is asked whether it is busy.
 constexpr Duration kLateHeartbeatAge = 500ms;
 constexpr Duration kMaxBusyResponseAge = 300ms;
+constexpr Duration kMetricsInterval = 5s;
 
 // Returns why the sender of `heartbeat` cannot be a member of the cluster, or an empty string.
 std::string find_rejection_reason(const ClusterState& state, const NodeMonitor& monitor,
@@ -135,8 +138,7 @@ class Controller::Service {
         });
     rpc_node_.register_handler<proto::ClusterStatusRequest>(
         [this](const proto::ClusterStatusRequest&, RpcCaller caller) {
-          rpc_node_.send_response(
-              caller, is_leader() ? monitor_.build_status(state_) : proto::ClusterStatusResponse());
+          rpc_node_.send_response(caller, build_status());
         });
     rpc_node_.add_disconnect_handler([this](ConnectionId connection_id) {
       const NodeId node_id = monitor_.record_disconnect(connection_id);
@@ -151,12 +153,33 @@ class Controller::Service {
     loop_.spawn_task(detect_failures());
     loop_.spawn_task(serve_control_node_requests(rpc_node_, store, options.name,
                                                  [this] { return is_leader(); }));
+    loop_.spawn_task(update_metrics());
   }
 
  private:
   [[nodiscard]] bool is_leader() const { return has_state_ && election_.has_lease(); }
 
   void start_term() { monitor_.start_term(loop_.generate_random(), state_.version); }
+
+  [[nodiscard]] proto::ClusterStatusResponse build_status() const {
+    if (!is_leader()) return {};
+    proto::ClusterStatusResponse status = monitor_.build_status(state_);
+    status.set_concentrated_shard_count(count_concentrated_shards(state_, monitor_));
+    return status;
+  }
+
+  Task<> update_metrics() {
+    prometheus::Gauge& unconfirmed_gauge =
+        get_gauge("unconfirmed_shards", "Shards that wait for a report of all their replicas.");
+    prometheus::Gauge& concentrated_gauge =
+        get_gauge("concentrated_shards", "Shards whose replicas could be spread over more zones.");
+    while (true) {
+      co_await loop_.sleep_for(kMetricsInterval);
+      const proto::ClusterStatusResponse status = build_status();
+      unconfirmed_gauge.Set(status.unconfirmed_shard_count());
+      concentrated_gauge.Set(status.concentrated_shard_count());
+    }
+  }
 
   Task<> run_terms() {
     // The role's constructor must return before the store is used.

@@ -58,7 +58,9 @@ class EvacuationPlanner {
       if (move.reason() == ShardMove::REPLACEMENT) {
         if (has_lost_worker(move.old_replicas())) continue;
         cancel_move(change_, move, "the lost worker has returned");
-      } else if (has_lost_worker(move.old_replicas()) && move.reason() == ShardMove::REBALANCE) {
+      } else if (has_lost_worker(move.old_replicas()) &&
+                 (move.reason() == ShardMove::REBALANCE ||
+                  move.reason() == ShardMove::ZONE_SPREAD)) {
         cancel_move(change_, move, "a replica of the shard has to be replaced first");
       }
     }

@@ -161,8 +161,9 @@ class MovePlanner {
   }
 
   [[nodiscard]] bool has_capacity(const ShardMove& move, const proto::ClusterShardRecord& shard) {
-    const bool is_paced =
-        move.reason() == ShardMove::REBALANCE || move.reason() == ShardMove::DRAIN;
+    const bool is_paced = move.reason() == ShardMove::REBALANCE ||
+                          move.reason() == ShardMove::DRAIN ||
+                          move.reason() == ShardMove::ZONE_SPREAD;
     const auto is_free = [&](NodeId id) {
       const WorkerUsage& usage = usages_[id];
       if (is_paced && usage.move_count >= change_.monitor.get_move_capacity(change_.get_node(id)))

@@ -247,6 +247,11 @@ bool NodeMonitor::has_reported_on(const proto::ClusterNodeRecord& node,
   return status != nullptr && status->heartbeat.map_version() >= map_version;
 }
 
+bool NodeMonitor::has_reported_for(const proto::ClusterNodeRecord& node, Duration duration) const {
+  const NodeStatus* status = find_status(node);
+  return status != nullptr && status->reporting_start_time <= status->heartbeat_time - duration;
+}
+
 bool NodeMonitor::has_reported_departure(const proto::ClusterNodeRecord& node,
                                          uint64_t departure_version, Duration duration) const {
   const NodeStatus* status = find_status(node);

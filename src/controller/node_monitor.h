@@ -88,6 +88,9 @@ class NodeMonitor {
   // True if the last heartbeat of `node` was built from a map of at least `map_version`.
   [[nodiscard]] bool has_reported_on(const proto::ClusterNodeRecord& node,
                                      uint64_t map_version) const;
+  // True if the process of `node` has sent heartbeats for `duration`, without a long gap.
+  [[nodiscard]] bool has_reported_for(const proto::ClusterNodeRecord& node,
+                                      Duration duration) const;
   // True if the heartbeats of `node` have had `departure_version` for at least `duration`.
   [[nodiscard]] bool has_reported_departure(const proto::ClusterNodeRecord& node,
                                             uint64_t departure_version, Duration duration) const;

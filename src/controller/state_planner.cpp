@@ -14,6 +14,7 @@
 #include "controller/move_planner.h"
 #include "controller/placement.h"
 #include "controller/worker_succession.h"
+#include "controller/zone_spread.h"
 #include "metadata/id_block_allocator.h"
 
 namespace tessera {
@@ -50,6 +51,7 @@ class StatePlanner {
     for (PendingOperation& operation : operations) start_operation(change_, operation);
     if (next_.shards.empty()) return;
     plan_evacuations(change_, options.replacement_delay);
+    plan_zone_spread(change_);
     advance_moves(change_);
     advance_operations(change_);
     update_transfer_targets();
