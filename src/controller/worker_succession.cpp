@@ -130,7 +130,9 @@ void record_missing_logs(StateChange& change, const proto::ClusterNodeRecord& pr
     return;
   }
   for (proto::ClusterShardRecord& shard : change.next.shards) {
-    if (!shard.is_initialized() || !has_replica(shard, log.node_id())) continue;
+    // A new shard commits for up to one heartbeat interval before `is_initialized` is recorded.
+    const bool can_have_commits = shard.is_initialized() || log.position().frame_count() > 0;
+    if (!can_have_commits || !has_replica(shard, log.node_id())) continue;
     auto& logs = *shard.mutable_missing_logs();
     const auto earlier_log = std::ranges::find(logs, log.node_id(), &proto::MissingLog::node_id);
     if (earlier_log == logs.end()) {

@@ -130,10 +130,10 @@ std::optional<ShardTakeover::Result> ShardTakeover::count_votes(
   // An abandonment empties `outdated_replicas`, so a forced takeover accepts no later loss.
   const size_t incomplete_count = std::ranges::count_if(result.members, [&](NodeId node_id) {
     const proto::ShardVote& vote = *find_vote(node_id);
-    return (vote.is_incomplete() && result.lost_id_block == 0) ||
+    return (placement.is_initialized && vote.is_incomplete() && result.lost_id_block == 0) ||
            (contains_node(placement.outdated_replicas, node_id) && !vote.is_current());
   });
-  if (placement.is_initialized && incomplete_count > result.members.size() / 2) {
+  if (incomplete_count > result.members.size() / 2) {
     if (!std::exchange(has_logged_data_loss_, true)) {
       spdlog::error(
           "shard {} is unavailable because {} of its {} replicas have lost their data: restore "
