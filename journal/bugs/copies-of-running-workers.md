@@ -15,7 +15,7 @@ could not be abandoned.
 
 An inode number was rejected because some file systems change it between mounts, and the change time because `chown` does.
 
-**Still open:** an image that keeps the creation time, such as a block-level snapshot or a copy onto the existing files.
+**Left open,** until [witnesses](../proof-of-current-replicas.md) reduced it to the death of all processes: an image that keeps the creation time, such as a block-level snapshot or a copy onto the existing files.
 No fix is possible under REP-19. Take two runs that are equal until the images are taken, with the controllers and the
 third worker down. In the first, all machines lose power at that moment. In the second, a row is committed, all machines
 lose power, and the images are restored. Only the two workers wrote that commit, which REP-1 and REP-6 let them do, so all
@@ -24,5 +24,4 @@ loses two disks of one shard, which the assumptions of the promises exclude.
 
 **Cost:** If two of three directories are copied after a crash, the shard refuses until one marker is deleted.
 
-**Tests:** tests/integration/recovery/test_copied_directories.py, in which
-`test_block_images_of_running_workers_lose_commits` is an expected failure.
+**Tests:** tests/integration/recovery/test_copied_directories.py.

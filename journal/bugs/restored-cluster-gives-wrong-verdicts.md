@@ -19,8 +19,13 @@ A random first block below 514 was built, with a random offset from which a clus
 `test_new_cluster_gives_verdict_for_foreign_id`, an expected failure, passed. It was left out because the new ids change the simulation's schedule, and
 `Failover.HungDiskHasPriorityOverABrokenLink` then gets 08007 where it expects 40001. With the old ids, 2 of 30 seeds do so too.
 
+It was built again, with a random first block up to 513 and a random offset in each coordinator's first block. The 08007 proved to be right.
+It showed in 1 of 40 seeds, in a transaction whose two accounts were on one shard, so that its last statement also committed. The followers synced that commit,
+the primary with the hung disk never answered, and the new primary reported `committed`. The statement's result was lost, and 40001 would have made the client pay
+twice. The first guess, that the broken link hid the new primary, was wrong. The test now accepts 08007 only for a single-shard transaction that has committed.
+
 **Cost:** A restore needs a controller, and ids can exceed 2^53 from a cluster's second restore on. Lookups in the new
-cluster before the restore has begun are still wrong, and after `pg_restore` the operator must call
+cluster before the restore has begun are wrong with a probability of 1 in 512 per restart of a coordinator, so after `pg_restore` the operator should call
 `tessera_skip_xact_ids`. Two clusters that are restored from one backup share a block with a probability of about 1 in
 1,024 for each block that they use.
 

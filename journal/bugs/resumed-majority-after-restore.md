@@ -1,5 +1,7 @@
 # Two abandoned workers resumed after a restore of etcd
 
+The fix below, with its open cases, was later replaced by [registration leases](../proof-of-current-replicas.md).
+
 **Found by:** a review of the fix for [replaced processes](replaced-worker-and-uninformed-replica.md).
 
 **Symptom:** Two paused workers were abandoned, and the third committed 20 rows. All other nodes died, etcd was restored from

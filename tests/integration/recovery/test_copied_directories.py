@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from harness.concurrency import poll_until
-from harness.promises import check_equal, intermittent_bug
+from harness.promises import check_equal
 from harness.session import retry_query
 from integration.recovery.test_lost_majorities import (
     LOST_WORKERS, abandon_worker, check_row_or_refusal,
@@ -109,7 +109,6 @@ def test_moved_directories_serve(start_partitioned_cluster, copy_count, signal_n
     check_committed_row(cluster)
 
 
-@intermittent_bug
 @pytest.mark.exclusive
 def test_block_images_of_running_workers_lose_commits(start_partitioned_cluster):
     """P1: a shard refuses two images that preserve the creation times of their files."""

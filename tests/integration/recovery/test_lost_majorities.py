@@ -12,7 +12,7 @@ import pytest
 from harness.concurrency import poll_until
 from harness.preload import build_clock_environment
 from harness.programs import REPOSITORY_ROOT
-from harness.promises import check_promise, known_bug
+from harness.promises import check_promise
 from harness.session import retry_query
 
 ARCHIVED_PORT = 9700
@@ -115,10 +115,14 @@ def test_snapshot_sees_commit_after_abandonment(start_partitioned_cluster, tmp_p
 
 
 @pytest.mark.parametrize(
-    "stops_controller", [False, pytest.param(True, marks=[known_bug, pytest.mark.exclusive])]
+    "stops_controller", [False, pytest.param(True, marks=pytest.mark.exclusive)]
 )
 def test_restarted_follower_waits_after_etcd_restart(start_partitioned_cluster, stops_controller):
-    """REP-1: a running primary and a restarted follower serve after etcd restarts with its data."""
+    """REP-1: a running primary and a restarted follower serve after etcd restarts with its data.
+
+    P7: a stopped controller can have published a failover that a restore of etcd and of the
+    follower's disk has erased, so the shard then refuses until its third worker returns.
+    """
     cluster = start_partitioned_cluster(workers=3, shards=1)
     session = cluster.open_session()
     session.run_query("CREATE TABLE items (id int)")
@@ -131,6 +135,10 @@ def test_restarted_follower_waits_after_etcd_restart(start_partitioned_cluster, 
     # Outlasts the leading controller's lease of 2 s.
     time.sleep(2.5)
     cluster.restart_nodes("etcd-1", "worker-2")
+    if stops_controller:
+        result = retry_query(session, "TABLE items", 15)
+        check_promise(result.sqlstate == "40001", f"expected 40001; got {result}")
+        cluster.restart_nodes("worker-3")
     result = retry_query(session, "TABLE items", 15)
     check_promise(result.sqlstate is None, f"the shard is still unavailable: {result}")
 

@@ -6,7 +6,7 @@ import time
 import pytest
 
 from harness.concurrency import poll_until
-from harness.promises import check_equal, check_promise, intermittent_bug, known_bug
+from harness.promises import check_equal, check_promise
 from harness.session import retry_query
 
 ROW_COUNT = 20
@@ -110,7 +110,7 @@ def test_replaced_worker_votes_after_etcd_restore(start_partitioned_cluster):
 @pytest.mark.parametrize(
     ("fault", "requires_availability"),
     [
-        pytest.param("pause", True, marks=[pytest.mark.exclusive, known_bug], id="pause"),
+        pytest.param("pause", True, marks=pytest.mark.exclusive, id="pause"),
         pytest.param("pause", False, id="pause_durability_only"),
         pytest.param("partition", True, marks=pytest.mark.exclusive, id="partition"),
     ],
@@ -229,7 +229,7 @@ def test_abandonment_waits_for_removed_worker(start_partitioned_cluster):
 
 
 @pytest.mark.exclusive
-@pytest.mark.parametrize("fault", ["pause", pytest.param("partition", marks=intermittent_bug)])
+@pytest.mark.parametrize("fault", ["pause", "partition"])
 def test_replaced_majority_loses_commits(start_partitioned_cluster, fault):
     """P1, REP-7: a restore of etcd loses no commit if two abandoned processes return."""
     cluster = start_partitioned_cluster(workers=3, shards=1)

@@ -6,17 +6,14 @@ import time
 import pytest
 
 from harness.concurrency import poll_until
-from harness.promises import check_promise, intermittent_bug
+from harness.promises import check_promise
 from harness.session import retry_query
 
 pytestmark = [pytest.mark.namespaces]
 
 
 @pytest.mark.exclusive
-@pytest.mark.parametrize(
-    "survivor",
-    ["paused_leader", "deposed_leader", pytest.param("paused_coordinator", marks=intermittent_bug)],
-)
+@pytest.mark.parametrize("survivor", ["paused_leader", "deposed_leader", "paused_coordinator"])
 def test_survivor_readmits_abandoned_majority(start_partitioned_cluster, survivor):
     """P1, REP-7: a restore of etcd loses no commit if two abandoned processes resume."""
     cluster = start_partitioned_cluster(workers=3, shards=1)

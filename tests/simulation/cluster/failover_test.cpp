@@ -1,5 +1,6 @@
 // How soon a worker's shards are served again after each kind of fault, and when they must stay.
 
+#include <absl/strings/ascii.h>
 #include <gtest/gtest.h>
 
 #include "simulation/cluster/scenario_cluster.h"
@@ -52,12 +53,26 @@ class LoadedCluster : public ScenarioCluster {
           make_deposit(accounts[account_index]) + make_deposit(accounts[account_index + 1]);
       start_times_[&client] = simulator.get_elapsed_time();
       for (bool has_committed = false; !has_committed;) {
+        std::string unknown_id;
         try {
           co_await client.execute_query(text);
           has_committed = true;
         } catch (const SqlError& error) {
-          EXPECT_EQ(error.sqlstate, SqlState::kSerializationFailure) << error.message;
+          if (error.sqlstate == SqlState::kTransactionResolutionUnknown) {
+            std::ranges::copy_if(error.message, std::back_inserter(unknown_id),
+                                 absl::ascii_isdigit);
+          }
+          EXPECT_TRUE(error.sqlstate == SqlState::kSerializationFailure || !unknown_id.empty())
+              << error.message;
         }
+        if (unknown_id.empty()) continue;
+        // On a single shard, the last statement also commits. 08007 is right only if it has done
+        // so, and its result was lost with the primary.
+        EXPECT_EQ(accounts[account_index].shard_id, accounts[account_index + 1].shard_id);
+        const std::string lookup = fmt::format("SELECT txid_status({})", unknown_id);
+        const TextRows status = co_await client.execute_query(lookup);
+        EXPECT_EQ(status[0][0], "committed");
+        has_committed = true;
       }
       max_latency_ = std::max(max_latency_, simulator.get_elapsed_time() - start_times_[&client]);
       start_times_.erase(&client);
@@ -162,16 +177,19 @@ TEST(Failover, DemotesNoWorkerThatOnlyOneCoordinatorSuspects) {
 }
 
 TEST(Failover, HungDiskHasPriorityOverABrokenLink) {
-  LoadedCluster cluster;
-  const std::string query = "SELECT name FROM tessera_nodes WHERE is_suspected";
-  SimulatedProcess& unreachable_worker = *cluster.accounts[0].followers[0];
-  cluster.simulator.partition_processes(unreachable_worker, cluster.coordinators[0].process);
-  cluster.simulator.run_for(8s);
-  ASSERT_EQ(cluster.run_with_retries(query), unreachable_worker.get_name());
-  cluster.worker.set_delays({.log = 1h});
-  cluster.simulator.run_for(6s);
-  EXPECT_EQ(cluster.run_with_retries(query), cluster.worker.get_name());
-  EXPECT_EQ(cluster.count_primaries(), "0");
+  for (const uint64_t seed : list_seeds(3)) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    LoadedCluster cluster(seed);
+    const std::string query = "SELECT name FROM tessera_nodes WHERE is_suspected";
+    SimulatedProcess& unreachable_worker = *cluster.accounts[0].followers[0];
+    cluster.simulator.partition_processes(unreachable_worker, cluster.coordinators[0].process);
+    cluster.simulator.run_for(8s);
+    ASSERT_EQ(cluster.run_with_retries(query), unreachable_worker.get_name());
+    cluster.worker.set_delays({.log = 1h});
+    cluster.simulator.run_for(6s);
+    EXPECT_EQ(cluster.run_with_retries(query), cluster.worker.get_name());
+    EXPECT_EQ(cluster.count_primaries(), "0");
+  }
 }
 
 TEST(Failover, WorkerWithABrokenLinkAcceptsReplicas) {

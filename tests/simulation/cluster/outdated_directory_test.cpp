@@ -86,6 +86,16 @@ TEST_F(OutdatedDirectory, CopiesFromAnOutageAreRefusedAfterACrashOfAllProcesses)
   expect_refusal_until_latest_disk_returns();
 }
 
+TEST_F(OutdatedDirectory, CopiesAreRefusedIfOnlyAWitnessKnowsOfALaterFrame) {
+  for (SimulatedProcess* controller : controllers) controller->crash_process();
+  survivor.process.crash_process();
+  save_disks();
+  run_deposit();
+  first.process.crash_process();
+  second.process.crash_process();
+  expect_refusal_until_latest_disk_returns();
+}
+
 TEST_F(OutdatedDirectory, AbandonmentAcceptsOnlyEarlierLosses) {
   save_disks();
   const std::string lost_id = lose_deposit();

@@ -105,6 +105,7 @@ TestNode& ControllerTestCluster::add_node(const std::string& name, NodeRole role
 void ControllerTestCluster::start_node(TestNode& node, const std::string& host) {
   SimulatedProcess& process = *node.process;
   const NodeOptions options{.name = node.name,
+                            .zone = node.zone,
                             .listen_address = host + ":1",
                             .controller_addresses = controller_addresses_};
   RpcServer& server =

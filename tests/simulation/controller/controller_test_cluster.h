@@ -24,6 +24,7 @@ struct TestNode {
   // Valid while the process is running.
   ClusterClient* client = nullptr;
   // The values that it reports. They survive restarts.
+  std::string zone{};
   bool is_lagging = false;
   bool can_drain = true;
   // If false, the members of its shards stay those from before a move.
