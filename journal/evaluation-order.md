@@ -53,3 +53,10 @@ Development builds, three workers and one coordinator on four shared cores, 200,
 | `unnest` of 3 values with 60,000 unindexed matches, `LIMIT 10` | 16 to 49 | 43 to 55 | 0.6 to 1.0 |
 | A join above one advisory lock, which now passes single rows | 278 to 346 | 451 to 546 | 169 to 179 |
 | `lag(v / 2)` and `sum(v * 2)` in a window | 369 to 453 | 326 to 392 | 285 to 339 |
+| Insert 100,000 rows with a serial default | 233 to 287 | 255 to 309 | 230 to 312 |
+| The same from a subquery that calls `nextval` | 284 to 429 | 409 to 554 | 282 to 362 |
+| The same with that `nextval` in the select list | 373 to 400 | 442 to 470 | 328 to 390 |
+
+The first two inserts have six runs. The first takes 110 ms of the coordinator's CPU time in both builds, and the second 225 instead of 180.
+The second took 2.4 s at first: its calls now alternate between two sequences, and a session cached only the last one. It now caches eight,
+which is also the gain of the third.

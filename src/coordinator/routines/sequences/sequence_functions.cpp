@@ -215,10 +215,36 @@ std::shared_ptr<SequenceRange> open_range(SequenceRanges& ranges, RelationId id)
   return range;
 }
 
-// Takes the next value of `values.resolved_name` from its range.
-int64_t take_value(SessionSequenceValues& values) {
-  const DescriptorPtr& relation = values.resolved_name.sequence;
-  SequenceRange& range = *values.resolved_name.range;
+using ResolvedName = SessionSequenceValues::ResolvedName;
+
+// Returns null if `values` has no entry for `argument`.
+ResolvedName* find_resolved_name(SessionSequenceValues& values, const SequenceArgument& argument) {
+  const auto entry = std::ranges::find_if(values.resolved_names, [&](const ResolvedName& resolved) {
+    return resolved.text.empty() ? !argument.name && resolved.sequence->oid == argument.oid
+                                 : argument.name == resolved.text;
+  });
+  return entry == values.resolved_names.end() ? nullptr : &*entry;
+}
+
+// Makes `resolved` the entry for `argument`, and returns that entry.
+const ResolvedName& store_resolved_name(SessionSequenceValues& values,
+                                        const SequenceArgument& argument, ResolvedName resolved) {
+  constexpr size_t kMaxNameCount = 8;
+  // Another name of the sequence must not return values of a range that the loop has replaced.
+  std::erase_if(values.resolved_names, [&](const ResolvedName& other) {
+    return other.sequence->oid == resolved.sequence->oid && other.range != resolved.range;
+  });
+  if (ResolvedName* entry = find_resolved_name(values, argument))
+    return *entry = std::move(resolved);
+  std::vector<ResolvedName>& names = values.resolved_names;
+  if (names.size() == kMaxNameCount) names.erase(names.begin());
+  return names.emplace_back(std::move(resolved));
+}
+
+// Takes the next value from the range of `resolved`.
+int64_t take_value(SessionSequenceValues& values, const ResolvedName& resolved) {
+  const DescriptorPtr& relation = resolved.sequence;
+  SequenceRange& range = *resolved.range;
   const int64_t value =
       compute_value({relation, &get_sequence(*relation)}, range.base, range.next_index++);
   values.last_oid = relation->oid;
@@ -240,12 +266,10 @@ Task<uint32_t> resolve_sequence_oid(SessionContext& session, SequenceArgument ar
 }
 
 std::optional<int64_t> try_advance_sequence(SessionContext& session, SequenceArgument argument) {
-  const SessionSequenceValues::ResolvedName& resolved = session.sequence_values.resolved_name;
-  if (!resolved.range) return std::nullopt;
-  const bool is_same_sequence = argument.name
-                                    ? !resolved.text.empty() && resolved.text == *argument.name
-                                    : resolved.sequence->oid == argument.oid;
-  if (!is_same_sequence || (argument.needs_privilege && !resolved.has_privilege) ||
+  const ResolvedName* entry = find_resolved_name(session.sequence_values, argument);
+  if (entry == nullptr) return std::nullopt;
+  const ResolvedName& resolved = *entry;
+  if ((argument.needs_privilege && !resolved.has_privilege) ||
       resolved.catalog_stamp != session.catalog.get_stamp() ||
       resolved.range->next_index == resolved.range->end_index ||
       resolved.range->verification_time < session.get_time() - kVerificationInterval ||
@@ -253,7 +277,7 @@ std::optional<int64_t> try_advance_sequence(SessionContext& session, SequenceArg
     return std::nullopt;
   }
   check_writable(session, *resolved.sequence, "nextval()");
-  return take_value(session.sequence_values);
+  return take_value(session.sequence_values, resolved);
 }
 
 Task<int64_t> advance_sequence(SessionContext& session, SequenceArgument argument) {
@@ -292,10 +316,10 @@ Task<int64_t> advance_sequence(SessionContext& session, SequenceArgument argumen
         continue;
       }
     }
+    ResolvedName resolved{std::string(argument.name.value_or("")), stamp, sequence.relation, range,
+                          argument.needs_privilege};
     SessionSequenceValues& values = session.sequence_values;
-    values.resolved_name = {std::string(argument.name.value_or("")), stamp, sequence.relation,
-                            range, argument.needs_privilege};
-    co_return take_value(values);
+    co_return take_value(values, store_resolved_name(values, argument, std::move(resolved)));
   }
 }
 

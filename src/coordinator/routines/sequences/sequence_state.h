@@ -57,7 +57,7 @@ struct SessionSequenceValues {
   std::map<RelationId, bool> new_ids;
   TransactionId defining_transaction_id = 0;
 
-  // What the argument of the last nextval has resolved to, and the catalog's state then.
+  // What the argument of a nextval has resolved to, and the catalog's state then.
   struct ResolvedName {
     // Empty for a call with an OID.
     std::string text;
@@ -66,7 +66,8 @@ struct SessionSequenceValues {
     std::shared_ptr<SequenceRange> range;
     bool has_privilege = false;
   };
-  ResolvedName resolved_name;
+  // One for each recent argument, oldest first. The calls for one row can use several sequences.
+  std::vector<ResolvedName> resolved_names;
 };
 
 }  // namespace tessera
