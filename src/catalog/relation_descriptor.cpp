@@ -321,8 +321,8 @@ std::string encode_relation_descriptor(const RelationDescriptor& descriptor) {
   for (const ColumnDescriptor& column : descriptor.columns) {
     auto& stored_column = *stored.add_columns();
     stored_column.set_name(column.name);
-    stored_column.set_type_oid(get_type_oid(column.type.id));
-    stored_column.set_type_definition(encode_type_definition(column.type.id));
+    stored_column.set_type_oid(get_type_oid(column.type.get_declared_type()));
+    stored_column.set_type_definition(encode_type_definition(column.type.get_declared_type()));
     stored_column.set_type_modifier(column.type.typmod);
     stored_column.set_collation(static_cast<uint32_t>(column.type.collation));
     stored_column.set_is_not_null(column.is_not_null);
@@ -386,8 +386,8 @@ RelationDescriptor decode_relation_descriptor(std::string_view bytes) {
   for (const auto& column : stored.columns()) {
     descriptor.columns.push_back(
         {.name = column.name(),
-         .type = {decode_type_definition(column.type_oid(), column.type_definition()),
-                  column.type_modifier()},
+         .type = resolve_domain(decode_type_definition(column.type_oid(), column.type_definition()),
+                                column.type_modifier()),
          .is_not_null = column.is_not_null(),
          .default_expression = column.default_expression(),
          .is_escrow = column.is_escrow(),

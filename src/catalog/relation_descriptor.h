@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <vector>
 
 #include "catalog/object_definitions.h"
@@ -36,7 +37,15 @@ struct ColumnDescriptor {
   bool is_generated = false;
   std::string comment{};
 
-  bool operator==(const ColumnDescriptor&) const = default;
+  // Unlike the equality of DataType, this includes the version of the domain.
+  bool operator==(const ColumnDescriptor& other) const {
+    const auto tie_members = [](const ColumnDescriptor& column) {
+      return std::tie(column.name, column.type, column.type.domain, column.is_not_null,
+                      column.default_expression, column.is_escrow, column.identity,
+                      column.is_dropped, column.is_generated, column.comment);
+    };
+    return tie_members(*this) == tie_members(other);
+  }
 };
 
 struct CheckConstraint {

@@ -4,6 +4,7 @@
 #include "types/byte_order.h"
 #include "types/defined_types.h"
 #include "types/large_value_scope.h"
+#include "types/record_io.h"
 #include "types/text_scanning.h"
 
 namespace tessera {
@@ -221,6 +222,22 @@ void append_sized_binary(const Value& value, TypeId type_id, std::string& output
   std::ranges::copy(size, output.data() + start);
 }
 
+void consume_type_oid(std::string_view& bytes, TypeId type, std::string_view description) {
+  const uint32_t oid = consume_integer(bytes);
+  // The OID of a user-defined type can be that of another server, or of a domain over `type`.
+  if (oid == get_type_oid(type) || oid >= kFirstUserTypeOid) return;
+  throw SqlError(SqlState::kDatatypeMismatch, "binary data has {} {} instead of expected {} ({})",
+                 description, oid, get_type_oid(type), format_type_name(type));
+}
+
+Value consume_sized_binary(std::string_view& bytes, DataType type) {
+  const int32_t size = consume_integer(bytes);
+  if (size == -1) return {};
+  if (size < 0 || size > std::ssize(bytes))
+    throw_invalid_binary("insufficient data left in message");
+  return parse_binary_value(std::exchange(bytes, bytes.substr(size)).substr(0, size), type);
+}
+
 }  // namespace
 
 Value parse_array_text(std::string_view text, DataType type, const FormatContext& context) {
@@ -236,29 +253,33 @@ Value parse_array_binary(std::string_view bytes, TypeId type_id) {
   if (dimension_count < 0) throw_invalid_binary("invalid number of dimensions");
   check_dimension_count(dimension_count);
   if ((consume_integer(bytes) & ~1) != 0) throw_invalid_binary("invalid array flags");
-  const uint32_t oid = consume_integer(bytes);
-  // The OID of a user-defined type can be that of another server.
-  if (oid != get_type_oid(element_type) &&
-      !(is_enum_type(element_type) && oid >= kFirstUserTypeOid)) {
-    throw SqlError(SqlState::kDatatypeMismatch,
-                   "binary data has array element type {} instead of expected {} ({})", oid,
-                   get_type_oid(element_type), format_type_name(element_type));
-  }
+  consume_type_oid(bytes, element_type, "array element type");
   ArrayShape shape(dimension_count);
   for (ArrayDimension& dimension : shape)
     dimension = {consume_integer(bytes), consume_integer(bytes)};
   ArrayBuilder builder;
   for (size_t count = count_array_elements(shape); count > 0; --count) {
-    const int32_t size = consume_integer(bytes);
-    if (size < -1 || size > std::ssize(bytes))
-      throw_invalid_binary("insufficient data left in message");
-    if (size < 0 && is_vector_type(type_id)) throw_invalid_binary("invalid vector data");
-    builder.append_element(size < 0 ? Value()
-                                    : parse_binary_value(bytes.substr(0, size), element_type));
-    bytes.remove_prefix(std::max(size, 0));
+    const Value element = consume_sized_binary(bytes, element_type);
+    if (element.is_null() && is_vector_type(type_id)) throw_invalid_binary("invalid vector data");
+    builder.append_element(element);
   }
   if (!bytes.empty()) throw_invalid_binary("incorrect binary data format");
   return is_vector_type(type_id) ? builder.build_array(0) : builder.build_array(shape);
+}
+
+Value parse_record_binary(std::string_view bytes, TypeId type_id) {
+  const std::span<const RecordField> fields = get_record_fields(type_id);
+  if (const int32_t field_count = consume_integer(bytes); field_count != std::ssize(fields)) {
+    throw SqlError(SqlState::kDatatypeMismatch, "wrong number of columns: {}, expected {}",
+                   field_count, fields.size());
+  }
+  ArrayBuilder record;
+  for (const RecordField& field : fields) {
+    consume_type_oid(bytes, field.type.id, "type");
+    record.append_element(consume_sized_binary(bytes, field.type));
+  }
+  if (!bytes.empty()) throw_invalid_binary("incorrect binary data format");
+  return record.build_array();
 }
 
 void append_array_text(const Value& array, TypeId type_id, const FormatContext& context,
@@ -288,7 +309,7 @@ void append_record_text(const Value& record, TypeId type_id, const FormatContext
   const std::span<const RecordField> fields = get_record_fields(type_id);
   output += '(';
   size_t index = 0;
-  for (const Value& value : ArrayView(record)) {
+  for (const Value& value : read_record(record, type_id)) {
     if (index > 0) output += ',';
     const TypeId field_type = fields[index++].type.id;
     if (value.is_null()) continue;
@@ -323,10 +344,10 @@ void append_record_binary(const Value& record, TypeId type_id, std::string& outp
   const std::span<const RecordField> fields = get_record_fields(type_id);
   append_big_endian(fields.size(), 4, output);
   size_t index = 0;
-  for (const Value& value : ArrayView(record)) {
-    const TypeId field_type = fields[index++].type.id;
-    append_big_endian(get_type_oid(field_type), 4, output);
-    append_sized_binary(value, field_type, output);
+  for (const Value& value : read_record(record, type_id)) {
+    const DataType field_type = fields[index++].type;
+    append_big_endian(get_type_oid(field_type.get_declared_type()), 4, output);
+    append_sized_binary(value, field_type.id, output);
   }
 }
 

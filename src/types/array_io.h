@@ -11,6 +11,7 @@ namespace tessera {
 // These apply `type.typmod` to no element, but pass it to the parser of an interval.
 Value parse_array_text(std::string_view text, DataType type, const FormatContext& context);
 Value parse_array_binary(std::string_view bytes, TypeId type_id);
+Value parse_record_binary(std::string_view bytes, TypeId type_id);
 
 void append_array_text(const Value& array, TypeId type_id, const FormatContext& context,
                        std::string& output);

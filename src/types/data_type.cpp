@@ -305,7 +305,8 @@ std::optional<TypeId> find_type_by_name(std::string_view name) {
 
 bool is_column_type(TypeId id) {
   if (is_array_type(id)) return is_column_type(get_element_type(id));
-  return id != kUnknown && get_type_info(id).category != Category::kPseudo && !is_record_type(id);
+  if (is_record_type(id)) return is_composite_type(id);
+  return id != kUnknown && get_type_info(id).category != Category::kPseudo;
 }
 
 DataType resolve_type_name(std::string_view name, std::span<const int32_t> modifiers) {
@@ -324,8 +325,8 @@ DataType resolve_type_name(std::string_view name, std::span<const int32_t> modif
 }
 
 std::string format_type_name(DataType type) {
-  const std::string_view name = get_type_info(type.id).display_name;
-  if (type.typmod < 0) return std::string(name);
+  const std::string_view name = get_type_info(type.get_declared_type()).display_name;
+  if (type.get_declared_typmod() < 0) return std::string(name);
   if (is_array_type(type.id))
     return format_type_name({get_element_type(type.id), type.typmod}) + "[]";
   switch (type.id) {

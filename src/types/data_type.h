@@ -13,7 +13,7 @@
 namespace tessera {
 
 // The numbers are PostgreSQL's type OIDs. They are sent to clients and stored on disk. Not every
-// array type has an enumerator: see get_array_type. Enums and records are in defined_types.h.
+// array type has an enumerator: see get_array_type. The others are in defined_types.h.
 enum class TypeId : uint32_t {
   kNone = 0,
   kBool = 16,
@@ -106,6 +106,8 @@ enum class TypeCategory : char {
   kUser = 'U',
   kUnknown = 'X',
   kInternal = 'Z',
+  // pg_type has the category of the base type instead.
+  kDomain = 'd',
 };
 
 inline constexpr int32_t kNoTypmod = -1;
@@ -142,12 +144,27 @@ struct DataType {
   // Implicit, because most types have no modifier.
   constexpr DataType(TypeId type_id, int32_t modifier = kNoTypmod)
       : id(type_id), typmod(modifier) {}
-  // Ignores the collation, which affects no value.
+  // Ignores the collation and the domain, which affect no value.
   bool operator==(const DataType& other) const { return id == other.id && typmod == other.typmod; }
 
+  [[nodiscard]] TypeId get_declared_type() const { return domain != TypeId::kNone ? domain : id; }
+  // The modifier of a domain is part of its definition.
+  [[nodiscard]] int32_t get_declared_typmod() const {
+    return domain != TypeId::kNone ? kNoTypmod : typmod;
+  }
+  [[nodiscard]] DataType get_base_type() const {
+    DataType base_type = *this;
+    base_type.domain = TypeId::kNone;
+    return base_type;
+  }
+
+  // Never a domain or an array of one, so only the binder and the catalogs deal with those.
   TypeId id = TypeId::kUnknown;
   int32_t typmod = kNoTypmod;
   Collation collation = Collation::kDefault;
+  // The domain or array of a domain whose base type is `id` with `typmod`, or kNone. The value of
+  // an expression with a domain has passed its constraints.
+  TypeId domain = TypeId::kNone;
 };
 
 struct TypeInfo {
@@ -194,6 +211,13 @@ TypeId get_array_type(TypeId id);
 inline bool is_enum_type(TypeId id) { return get_type_info(id).category == TypeCategory::kEnum; }
 inline bool is_record_type(TypeId id) {
   return get_type_info(id).category == TypeCategory::kComposite;
+}
+// Whether `id` is a record type with a name: that of CREATE TYPE, or the row type of a relation.
+inline bool is_composite_type(TypeId id) {
+  return is_record_type(id) && get_type_oid(id) != static_cast<uint32_t>(TypeId::kRecord);
+}
+inline bool is_domain_type(TypeId id) {
+  return is_defined_type(id) && get_type_info(id).category == TypeCategory::kDomain;
 }
 inline bool is_collatable_type(TypeId id) {
   return get_type_info(is_array_type(id) ? get_element_type(id) : id).category ==

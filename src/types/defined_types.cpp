@@ -1,6 +1,7 @@
 #include "types/defined_types.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <algorithm>
 #include <array>
@@ -8,6 +9,7 @@
 #include <deque>
 #include <memory>
 #include <mutex>
+#include <variant>
 
 #include "common/sql_error.h"
 #include "types/record_type_scope.h"
@@ -36,7 +38,8 @@ struct DefinedType : std::enable_shared_from_this<DefinedType> {
   std::vector<RecordField> fields;
   RecordTypeReferences field_references;
   int depth = 0;
-  EnumDefinition enumeration;
+  // A record without a name has an empty CompositeDefinition.
+  std::variant<CompositeDefinition, EnumDefinition, DomainDefinition> definition;
   absl::flat_hash_map<std::string_view, int64_t> label_positions;
   std::string array_name;
   std::string array_display_name;
@@ -69,6 +72,12 @@ class TypeTable {
     entry.is_permanent |= references == nullptr;
     if (references != nullptr) references->insert(entry.type);
     return entry.type->infos[0].id;
+  }
+
+  void pin_type(TypeId id) {
+    const std::string& encoding = get_type(id).encoding;
+    const std::lock_guard lock(mutex_);
+    entries_.at(encoding).is_permanent = true;
   }
 
  private:
@@ -166,39 +175,146 @@ void encode_string(std::string_view text, std::string& output) {
   throw SqlError(SqlState::kDataCorrupted, "invalid definition of the type with OID {}", oid);
 }
 
+// The first integer of an encoding, unless that is the OID of an enum. The numbers are stored.
+constexpr int64_t kRecordTag = 0;
+constexpr int64_t kDomainTag = -1;
+constexpr int64_t kCompositeTag = -2;
+
+void encode_identity(const TypeIdentity& identity, std::string& output) {
+  encode_integer(identity.oid, output);
+  encode_string(identity.schema, output);
+  encode_string(identity.name, output);
+  encode_integer(identity.array_oid, output);
+}
+
+// Encodes a type that contains other types.
+struct NestedTypeEncoder {
+  explicit NestedTypeEncoder(int64_t tag) { encode_integer(tag, encoding); }
+
+  void append_type(DataType type) {
+    const TypeId id = type.get_declared_type();
+    if (is_defined_type(id)) depth = std::max(depth, get_table().get_type(id).depth + 1);
+    if (depth > kMaxRecordDepth) {
+      throw SqlError(SqlState::kProgramLimitExceeded,
+                     "records and domains can be nested {} levels deep", kMaxRecordDepth);
+    }
+    if (encoding.size() > kMaxDefinitionByteCount) return;
+    add_type_reference(id, references);
+    encode_integer(type.typmod + static_cast<int64_t>(type.collation) * kCollationFactor, encoding);
+    encode_integer(get_type_oid(id), encoding);
+    encode_string(encode_type_definition(id), encoding);
+  }
+
+  void append_fields(std::span<const RecordField> fields) {
+    for (const auto& [name, type] : fields) {
+      encode_string(name, encoding);
+      append_type(type);
+    }
+  }
+
+  TypeId intern_type(RecordTypeReferences* owner,
+                     absl::FunctionRef<void(DefinedType&)> initialize) {
+    return get_table().intern_type(std::move(encoding), owner, [&](DefinedType& type) {
+      type.depth = depth;
+      type.field_references = std::move(references);
+      initialize(type);
+    });
+  }
+
+  std::string encoding;
+  RecordTypeReferences references;
+  int depth = 1;
+};
+
+template <typename Definition>
+const Definition& set_definition(Definition definition, TypeInfo info, DefinedType& type) {
+  const Definition& stored = type.definition.emplace<Definition>(std::move(definition));
+  info.name = info.display_name = stored.name;
+  info.oid = stored.oid;
+  type.infos[0] = info;
+  type.infos[1].oid = stored.array_oid;
+  return stored;
+}
+
+template <typename Definition>
+const Definition& get_definition(TypeId id, std::string_view kind_name) {
+  if (const auto* definition = std::get_if<Definition>(&get_table().get_type(id).definition))
+    return *definition;
+  throw SqlError(SqlState::kWrongObjectType, "{} is not {}", format_type_name(id), kind_name);
+}
+
+TypeId decode_definition(uint32_t oid, std::string_view input, int depth);
+
+class TypeDecoder {
+ public:
+  TypeDecoder(std::string_view input, int depth) : input_(input), depth_(depth) {}
+
+  TypeId read_definition() {
+    const int64_t tag = read_integer();
+    if (tag == kRecordTag) return intern_record_type(read_fields());
+    if (tag == kDomainTag) return intern_domain_type(read_domain());
+    if (tag == kCompositeTag)
+      return intern_composite_type({read_identity(read_oid()), read_fields()});
+    EnumDefinition definition{read_identity(static_cast<uint32_t>(tag))};
+    while (!input_.empty()) definition.labels.push_back({read_string(), read_integer()});
+    return intern_enum_type(std::move(definition));
+  }
+
+ private:
+  int64_t read_integer() { return decode_value(input_).get_integer(); }
+  uint32_t read_oid() { return static_cast<uint32_t>(read_integer()); }
+  std::string read_string() { return std::string(decode_value(input_).get_string()); }
+  TypeIdentity read_identity(uint32_t oid) {
+    return {read_string(), read_string(), oid, read_oid()};
+  }
+
+  DataType read_type() {
+    const int64_t modifiers = read_integer();
+    const auto typmod = static_cast<int32_t>(modifiers);
+    const uint32_t oid = read_oid();
+    DataType type = resolve_domain(decode_definition(oid, read_string(), depth_ + 1), typmod);
+    type.collation = static_cast<Collation>((modifiers - typmod) / kCollationFactor);
+    return type;
+  }
+
+  std::vector<RecordField> read_fields() {
+    std::vector<RecordField> fields;
+    while (!input_.empty()) fields.push_back({read_string(), read_type()});
+    return fields;
+  }
+
+  DomainDefinition read_domain() {
+    DomainDefinition domain{read_identity(read_oid()), read_type(), read_integer() != 0,
+                            read_string()};
+    for (int64_t check_count = read_integer(); check_count > 0; --check_count)
+      domain.checks.push_back({read_string(), read_string(), read_oid(), read_integer() != 0});
+    domain.default_relation_oids.resize(read_integer());
+    for (uint32_t& oid : domain.default_relation_oids) oid = read_oid();
+    while (!input_.empty()) domain.expression_types.push_back(read_type().get_declared_type());
+    return domain;
+  }
+
+  std::string_view input_;
+  int depth_;
+};
+
 TypeId decode_definition(uint32_t oid, std::string_view input, int depth) {
   if (input.empty()) {
     if (const std::optional<TypeId> id = find_type_by_oid(oid)) return *id;
     throw SqlError(SqlState::kDataCorrupted, "unknown type OID {}", oid);
   }
   if (depth > kMaxRecordDepth) throw_invalid_definition(oid);
-  const auto read_integer = [&] { return decode_value(input).get_integer(); };
-  const auto read_string = [&] { return std::string(decode_value(input).get_string()); };
-  TypeId id{};
-  if (const auto enum_oid = static_cast<uint32_t>(read_integer()); enum_oid != 0) {
-    EnumDefinition definition{
-        read_string(), read_string(), enum_oid, static_cast<uint32_t>(read_integer()), {}};
-    while (!input.empty()) definition.labels.push_back({read_string(), read_integer()});
-    id = intern_enum_type(std::move(definition));
-  } else {
-    std::vector<RecordField> fields;
-    while (!input.empty()) {
-      RecordField& field = fields.emplace_back(RecordField{read_string(), {}});
-      const int64_t modifiers = read_integer();
-      field.type.typmod = static_cast<int32_t>(modifiers);
-      field.type.collation =
-          static_cast<Collation>((modifiers - field.type.typmod) / kCollationFactor);
-      const auto field_oid = static_cast<uint32_t>(read_integer());
-      field.type.id = decode_definition(field_oid, read_string(), depth + 1);
-    }
-    id = intern_record_type(std::move(fields));
-  }
+  TypeId id = TypeDecoder(input, depth).read_definition();
   if (get_type_oid(id) != oid) id = get_array_type(id);
   if (get_type_oid(id) != oid) throw_invalid_definition(oid);
   return id;
 }
 
 }  // namespace
+
+void pin_type(TypeId id) {
+  if (is_defined_type(id)) get_table().pin_type(id);
+}
 
 void add_type_reference(TypeId id, RecordTypeReferences& references) {
   if (is_defined_type(id)) references.insert(get_table().get_type(id).shared_from_this());
@@ -211,54 +327,68 @@ void add_type_reference(TypeId id, RecordTypeReferences& references) {
 [[gnu::noinline]] RecordTypeScope::~RecordTypeScope() { scope_references = outer_references_; }
 
 [[gnu::noinline]] TypeId intern_record_type(std::vector<RecordField> fields) {
-  for (auto& [name, type] : fields)
+  for (auto& [name, type] : fields) {
     type.collation = has_ascii_letters(type.collation) ? Collation::kC : Collation::kDefault;
-  std::string encoding;
-  encode_integer(0, encoding);
-  int depth = 1;
-  for (const auto& [name, type] : fields) {
-    if (is_defined_type(type.id)) depth = std::max(depth, get_table().get_type(type.id).depth + 1);
-    if (encoding.size() > kMaxDefinitionByteCount) break;
-    encode_string(name, encoding);
-    encode_integer(type.typmod + static_cast<int64_t>(type.collation) * kCollationFactor, encoding);
-    encode_integer(get_type_oid(type.id), encoding);
-    encode_string(encode_type_definition(type.id), encoding);
+    // The casts between such records test no constraints.
+    type.domain = TypeId::kNone;
   }
-  if (depth > kMaxRecordDepth) {
-    throw SqlError(SqlState::kProgramLimitExceeded, "records can be nested {} levels deep",
-                   kMaxRecordDepth);
-  }
-  return get_table().intern_type(std::move(encoding), scope_references, [&](DefinedType& type) {
+  NestedTypeEncoder encoder(kRecordTag);
+  encoder.append_fields(fields);
+  return encoder.intern_type(scope_references, [&](DefinedType& type) {
     type.fields = std::move(fields);
-    for (const RecordField& field : type.fields)
-      add_type_reference(field.type.id, type.field_references);
-    type.depth = depth;
     type.infos[0] = get_type_info(TypeId::kRecord);
     type.infos[0].category = TypeCategory::kComposite;
     type.infos[1].oid = get_type_oid(TypeId::kRecordArray);
   });
 }
 
+[[gnu::noinline]] TypeId intern_composite_type(CompositeDefinition definition) {
+  NestedTypeEncoder encoder(kCompositeTag);
+  encode_identity(definition, encoder.encoding);
+  encoder.append_fields(definition.attributes);
+  // Queries can use the row types of any number of temporary tables.
+  RecordTypeReferences* owner = definition.oid >= kRowTypeOidOffset ? scope_references : nullptr;
+  return encoder.intern_type(owner, [&](DefinedType& type) {
+    type.fields = definition.attributes;
+    std::erase_if(type.fields, [](const RecordField& field) { return field.name.empty(); });
+    set_definition(std::move(definition),
+                   {.category = TypeCategory::kComposite, .value_kind = ValueKind::kArray}, type);
+  });
+}
+
+TypeId intern_domain_type(DomainDefinition definition) {
+  NestedTypeEncoder encoder(kDomainTag);
+  encode_identity(definition, encoder.encoding);
+  encoder.append_type(definition.base_type);
+  encode_integer(definition.is_not_null, encoder.encoding);
+  encode_string(definition.default_expression, encoder.encoding);
+  encode_integer(std::ssize(definition.checks), encoder.encoding);
+  for (const DomainCheck& check : definition.checks) {
+    encode_string(check.name, encoder.encoding);
+    encode_string(check.expression, encoder.encoding);
+    encode_integer(check.oid, encoder.encoding);
+    encode_integer(check.is_validated, encoder.encoding);
+  }
+  encode_integer(std::ssize(definition.default_relation_oids), encoder.encoding);
+  for (const uint32_t oid : definition.default_relation_oids) encode_integer(oid, encoder.encoding);
+  for (const TypeId type : definition.expression_types) encoder.append_type(resolve_domain(type));
+  return encoder.intern_type(nullptr, [&](DefinedType& type) {
+    set_definition(std::move(definition), {.category = TypeCategory::kDomain}, type);
+  });
+}
+
 TypeId intern_enum_type(EnumDefinition definition) {
   std::string encoding;
-  encode_integer(definition.oid, encoding);
-  encode_string(definition.schema, encoding);
-  encode_string(definition.name, encoding);
-  encode_integer(definition.array_oid, encoding);
+  encode_identity(definition, encoding);
   for (const auto& [name, position] : definition.labels) {
     encode_string(name, encoding);
     encode_integer(position, encoding);
   }
   return get_table().intern_type(std::move(encoding), nullptr, [&](DefinedType& type) {
-    const EnumDefinition& stored = type.enumeration = std::move(definition);
+    const EnumDefinition& stored = set_definition(
+        std::move(definition),
+        {.length = 4, .category = TypeCategory::kEnum, .value_kind = ValueKind::kInteger}, type);
     for (const auto& [name, position] : stored.labels) type.label_positions.emplace(name, position);
-    type.infos[0] = {.name = stored.name,
-                     .display_name = stored.name,
-                     .length = 4,
-                     .category = TypeCategory::kEnum,
-                     .value_kind = ValueKind::kInteger,
-                     .oid = stored.oid};
-    type.infos[1].oid = stored.array_oid;
   });
 }
 
@@ -267,7 +397,48 @@ std::span<const RecordField> get_record_fields(TypeId id) {
 }
 
 const EnumDefinition& get_enum_definition(TypeId id) {
-  return get_table().get_type(id).enumeration;
+  return get_definition<EnumDefinition>(id, "an enum");
+}
+
+const DomainDefinition& get_domain_definition(TypeId id) {
+  return get_definition<DomainDefinition>(id, "a domain");
+}
+
+const CompositeDefinition& get_composite_definition(TypeId id) {
+  return get_definition<CompositeDefinition>(id, "a composite type");
+}
+
+const TypeIdentity& get_type_identity(TypeId id) {
+  return *std::visit([](const TypeIdentity& identity) { return &identity; },
+                     get_table().get_type(id).definition);
+}
+
+TypeId find_named_type(DataType type) {
+  TypeId id = type.get_declared_type();
+  if (!is_defined_type(id)) return TypeId::kNone;
+  if (is_array_type(id)) id = get_element_type(id);
+  return is_record_type(id) && !is_composite_type(id) ? TypeId::kNone : id;
+}
+
+TypeId find_element_domain(DataType array_type) {
+  TypeId domain = array_type.domain;
+  while (is_domain_type(domain)) domain = get_domain_definition(domain).base_type.domain;
+  return domain == TypeId::kNone ? domain : get_element_type(domain);
+}
+
+DataType resolve_domain(TypeId declared_type, int32_t typmod) {
+  const TypeId domain = find_named_type(declared_type);
+  if (!is_domain_type(domain)) return {declared_type, typmod};
+  DataType type = get_domain_definition(domain).base_type;
+  type.domain = declared_type;
+  if (declared_type == domain) return type;
+  if (is_array_type(type.id)) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "type {} is not supported, because it is an array of arrays",
+                   format_type_name(declared_type));
+  }
+  type.id = get_array_type(type.id);
+  return type;
 }
 
 int64_t parse_enum_label(std::string_view label, TypeId id) {
@@ -275,7 +446,7 @@ int64_t parse_enum_label(std::string_view label, TypeId id) {
   const auto entry = type.label_positions.find(label);
   if (entry != type.label_positions.end()) return entry->second;
   throw SqlError(SqlState::kInvalidTextRepresentation, R"(invalid input value for enum {}: "{}")",
-                 type.enumeration.name, label);
+                 type.infos[0].name, label);
 }
 
 std::string_view get_enum_label(int64_t position, TypeId id) {

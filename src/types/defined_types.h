@@ -8,12 +8,14 @@
 
 #include "types/data_type.h"
 
-// Enum and record types, and their arrays. Each distinct definition is interned (see
+// Enums, domains, record types and their arrays. Each distinct definition is interned (see
 // record_type_scope.h), and its TypeId is a handle that means nothing to another process: send the
 // result of encode_type_definition instead. All functions are thread-safe.
 namespace tessera {
 
 inline constexpr uint32_t kFirstUserTypeOid = 16384;
+// The OID of a relation's row type is the sum of this and the relation's OID.
+inline constexpr uint32_t kRowTypeOidOffset = 1U << 29;
 
 struct RecordField {
   std::string name;
@@ -28,24 +30,74 @@ struct EnumLabel {
   bool operator==(const EnumLabel&) const = default;
 };
 
-// One version of an enum. All versions have the same `oid`.
-struct EnumDefinition {
+// An enum, a domain or a composite type is a named type. All of its versions have the same OIDs.
+struct TypeIdentity {
   std::string schema;
   std::string name;
   uint32_t oid = 0;
   uint32_t array_oid = 0;
+};
+
+struct EnumDefinition : TypeIdentity {
   // In ascending order of position.
-  std::vector<EnumLabel> labels;
+  std::vector<EnumLabel> labels{};
+};
+
+struct DomainCheck {
+  std::string name;
+  std::string expression;
+  uint32_t oid = 0;
+  // False after NOT VALID.
+  bool is_validated = true;
+};
+
+// The expressions are stored text (sql/plan/stored_text.h), with VALUE as column 0.
+struct DomainDefinition : TypeIdentity {
+  DataType base_type{};
+  bool is_not_null = false;
+  std::string default_expression{};
+  // Sorted by name, which is the order of evaluation.
+  std::vector<DomainCheck> checks{};
+  // The named types whose OIDs are in the expressions.
+  std::vector<TypeId> expression_types{};
+  // The sequences and other relations that the default depends on.
+  std::vector<uint32_t> default_relation_oids{};
+};
+
+struct CompositeDefinition : TypeIdentity {
+  // An attribute has the same index in all versions. A dropped one has an empty name, and is not a
+  // field of the values.
+  std::vector<RecordField> attributes{};
 };
 
 // These throw 54000 if the definition is too large or too deeply nested, or if the process has too
 // many. Records have the OID of `record`.
 TypeId intern_record_type(std::vector<RecordField> fields);
 TypeId intern_enum_type(EnumDefinition definition);
+TypeId intern_domain_type(DomainDefinition definition);
+TypeId intern_composite_type(CompositeDefinition definition);
 
 // `id` must be a result of the respective function above.
 std::span<const RecordField> get_record_fields(TypeId id);
 const EnumDefinition& get_enum_definition(TypeId id);
+const DomainDefinition& get_domain_definition(TypeId id);
+const CompositeDefinition& get_composite_definition(TypeId id);
+// `id` must be a named type.
+const TypeIdentity& get_type_identity(TypeId id);
+
+inline bool is_not_null_domain(DataType type) {
+  return is_domain_type(type.domain) && get_domain_definition(type.domain).is_not_null;
+}
+inline bool is_row_type(TypeId id) {
+  return is_composite_type(id) && get_type_oid(id) >= kRowTypeOidOffset;
+}
+// Returns the named type that `type` is declared as or has as its elements, or kNone.
+TypeId find_named_type(DataType type);
+// Returns the domain of the elements of `array_type`, or kNone.
+TypeId find_element_domain(DataType array_type);
+// Returns the type of a column that is declared as `declared_type`. A domain ignores `typmod`.
+// Throws 0A000 for an array of a domain over an array.
+DataType resolve_domain(TypeId declared_type, int32_t typmod = kNoTypmod);
 
 // Convert between a label and a value of the enum `id`. An unknown label gives 22P02.
 int64_t parse_enum_label(std::string_view label, TypeId id);

@@ -13,7 +13,8 @@ namespace tessera {
 // Keeps record types, and the types of their fields, from being freed.
 using RecordTypeReferences = absl::flat_hash_set<std::shared_ptr<const void>>;
 
-// Does nothing for a built-in type.
+// These do nothing for a built-in type. A descriptor has no references, so its types are pinned.
+void pin_type(TypeId id);
 void add_type_reference(TypeId id, RecordTypeReferences& references);
 
 // While it is the innermost scope of its thread, each record type that the thread interns is added

@@ -17,6 +17,7 @@
 #include "types/network_address.h"
 #include "types/numeric.h"
 #include "types/oid_alias.h"
+#include "types/record_io.h"
 #include "types/short_numeric_text.h"
 #include "types/text_scanning.h"
 #include "types/time_of_day.h"
@@ -110,6 +111,7 @@ void append_character(std::string_view byte, std::string& output) {
 Value parse_text_by_category(std::string_view text, DataType type, const FormatContext& context) {
   if (is_array_type(type.id)) return parse_array_text(text, type, context);
   if (is_enum_type(type.id)) return Value::from_integer(parse_enum_label(text, type.id));
+  if (is_composite_type(type.id)) return parse_record_text(text, type.id, context);
   if (is_record_type(type.id)) throw_record_input();
   if (!is_oid_alias_type(type.id)) return Value::from_string(text);
   if (text == "-") return make_oid_alias(0);
@@ -291,6 +293,7 @@ Value parse_binary_without_typmod(std::string_view bytes, TypeId type_id) {
                                    parse_binary_integer<int32_t>(bytes.substr(12))});
     default:
       if (is_array_type(type_id)) return parse_array_binary(bytes, type_id);
+      if (is_composite_type(type_id)) return parse_record_binary(bytes, type_id);
       if (is_oid_alias_type(type_id)) return make_oid_alias(parse_binary_integer<uint32_t>(bytes));
       return parse_text_value(bytes, type_id, {});
   }

@@ -30,10 +30,17 @@ std::optional<Value> run_parser(size_t parser_index, std::string_view input, Typ
   return std::nullopt;
 }
 
+TypeId select_type(uint8_t selector) {
+  static const TypeId kPairType = intern_composite_type(
+      {{"public", "pair", 20000, 20001}, {{"a", TypeId::kText}, {"b", TypeId::kText}}});
+  const std::span<const TypeInfo> types = get_all_types();
+  if (selector < types.size()) return types[selector].id;
+  return selector % 2 == 0 ? kPairType : get_array_type(kPairType);
+}
+
 void check_input(uint8_t parser_selector, uint8_t type_selector, std::string_view input) {
   static const FormatContext context{parse_time_zone_setting("America/Chicago").time_zone};
-  const std::span<const TypeInfo> types = get_all_types();
-  const TypeId type = types[type_selector % types.size()].id;
+  const TypeId type = select_type(type_selector);
   if (!is_column_type(type)) return;
   const std::optional<Value> value = run_parser(parser_selector % 5, input, type, context);
   // The binary format of regclass and its like has only the OID.
@@ -43,7 +50,8 @@ void check_input(uint8_t parser_selector, uint8_t type_selector, std::string_vie
   append_binary_value(*value, type, bytes);
   TESSERA_CHECK(are_values_equal(parse_binary_value(bytes, type), *value),
                 "binary format changes {}", text);
-  if (value->get_kind() == ValueKind::kJsonb || type == TypeId::kTextArray) {
+  if (value->get_kind() == ValueKind::kJsonb || type == TypeId::kTextArray ||
+      is_defined_type(type)) {
     TESSERA_CHECK(are_values_equal(parse_text_value(text, type, context), *value),
                   "text format changes {}", text);
   }

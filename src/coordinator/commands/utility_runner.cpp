@@ -20,6 +20,7 @@
 #include "coordinator/state/session_identity.h"
 #include "coordinator/state/shared_snapshots.h"
 #include "sql/binder/type_binder.h"
+#include "types/type_dependencies.h"
 
 namespace tessera {
 
@@ -205,12 +206,21 @@ Task<> UtilityRunner::bind_execute_statement(Portal& portal,
   if (!compiler_.is_current(*target)) co_await compiler_.refresh_statement(*target);
   // The arguments can call functions, but not functions that run statements of their own.
   session_.statement_uses_tables = true;
+  const std::vector<DataType> types = target->compiled->parameter_types;
   std::shared_ptr<const StatementPlan> plan;
   co_await run_binding(session_, [&](const BindingContext& context) {
-    plan = plan_execute_arguments(statement, target->compiled->parameter_types, context);
+    plan = plan_execute_arguments(statement, types, context);
   });
   std::optional<Row> arguments = co_await session_.transaction.run_plan(plan);
   portal.parameters = std::move(arguments).value_or(Row());
+  for (size_t index = 0; index < portal.parameters.size(); ++index) {
+    // If ALTER TYPE forces a new plan, an argument with the old fields must not be stored.
+    const TypeId type = types[index].id;
+    if (portal.parameters[index].is_null() || !contains_type(type, is_composite_type)) continue;
+    std::string bytes;
+    append_binary_value(portal.parameters[index], type, bytes);
+    portal.enum_parameters.push_back({index, std::move(bytes), WireFormat::kBinary});
+  }
   portal.statement = std::move(target);
 }
 
@@ -263,7 +273,8 @@ Task<> UtilityRunner::prepare_statement(const CompiledStatement& compiled,
       co_await session_.catalog.find_tables(compiled.syntax->referenced_tables);
   // As in PostgreSQL, a parameter has no type modifier.
   for (const ast::TypeName& type : statement.parameter_types) {
-    parameter_types.emplace_back(bind_type(type, session_.create_binding_context(entries)).id);
+    parameter_types.push_back(resolve_domain(
+        bind_type(type, session_.create_binding_context(entries)).get_declared_type()));
   }
   compiler_.add_statement(
       statement.name, co_await compiler_.compile_statement(

@@ -247,7 +247,8 @@ void start_execution(SessionContext& session, Portal& portal, bool is_last_state
   }
   for (const auto& [index, bytes, format] : portal.enum_parameters) {
     portal.parameters[index] =
-        decode_wire_value(bytes, format, portal.statement->compiled->parameter_types[index], {});
+        decode_wire_value(bytes, format, portal.statement->compiled->parameter_types[index],
+                          session.transaction.get_format_context());
   }
   if (const std::optional<ShardId> shard_id = find_selected_shard(session, portal)) {
     portal.execution.reset();

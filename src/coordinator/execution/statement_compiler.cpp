@@ -5,6 +5,7 @@
 #include "common/allocation_tracking.h"
 #include "coordinator/commands/ddl/enums.h"
 #include "coordinator/commands/explain_runner.h"
+#include "coordinator/schema/catalog/parameter_types.h"
 #include "coordinator/schema/statistics/planning_statistics.h"
 #include "coordinator/session/portal_names.h"
 #include "coordinator/state/session_computation.h"
@@ -311,7 +312,7 @@ Task<PlannedStatement> StatementCompiler::plan_query_with_enums(const ast::State
     PlannedStatement planned =
         co_await plan_query(query, compiled.declared_types, kPolicy, compiled);
     const auto is_declared_type = [](uint32_t oid, DataType type) {
-      return !is_user_type_oid(oid) || oid == get_type_oid(type.id);
+      return !is_user_type_oid(oid) || oid == get_type_oid(type.get_declared_type());
     };
     if (std::ranges::equal(type_oids,
                            std::span(planned.plan->parameter_types).first(type_oids.size()),
@@ -433,7 +434,8 @@ Task<> StatementCompiler::refresh_statement(PreparedStatement& statement) {
   const bool has_changed_table = !std::ranges::equal(tables, old->relations, is_same_version);
   if (has_changed_table) co_await verify_parsed_types(statement, tables);
   if (has_changed_table || statement.is_evicted || has_outdated_statistics(*old) ||
-      parameter_types != old->parameter_types) {
+      !std::ranges::equal(parameter_types, old->parameter_types, {}, &DataType::get_declared_type,
+                          &DataType::get_declared_type)) {
     const auto literal_context = has_changed_table ? nullptr : old->literal_context;
     Task<PreparedStatementPtr> compilation =
         statement.literal_text.empty()

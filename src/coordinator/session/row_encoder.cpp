@@ -8,10 +8,13 @@ std::span<const FieldDescription> RowEncoder::describe_columns(
     std::span<const ResultColumn> columns, std::span<const WireFormat> formats) {
   fields_.clear();
   for (const ResultColumn& column : columns) {
+    // PostgreSQL reports the base type of a domain, but not that of an array of a domain.
+    const TypeId domain = find_element_domain(column.type);
     fields_.push_back({.name = column.name,
                        .table_oid = column.relation_oid,
                        .column_number = column.column_number,
-                       .type_oid = get_type_oid(column.type.id),
+                       .type_oid = get_type_oid(domain == TypeId::kNone ? column.type.id
+                                                                        : get_array_type(domain)),
                        .type_size = get_type_info(column.type.id).length,
                        .type_modifier = column.type.typmod,
                        .format = get_wire_format(formats, fields_.size())});

@@ -523,7 +523,8 @@ void SqlSession::describe_statement(std::string_view name) {
   admit_statement(compiled.returns_rows ? compiled.syntax : nullptr);
   std::vector<uint32_t> type_oids;
   type_oids.reserve(compiled.parameter_types.size());
-  for (const DataType type : compiled.parameter_types) type_oids.push_back(get_type_oid(type.id));
+  for (const DataType type : compiled.parameter_types)
+    type_oids.push_back(get_type_oid(type.get_declared_type()));
   context_.client.send_parameter_description(type_oids);
   send_description(compiled, {});
 }

@@ -193,7 +193,8 @@ ExpressionPtr ExpressionBinder::bind_aggregate_call(
   const AggregateFunction& function = *resolved.aggregate;
   validate_call_form(call, function);
   builder_.coerce_arguments(arguments, resolved.argument_types);
-  const DataType result_type = derive_collation(resolved.result_type, arguments);
+  DataType result_type = derive_collation(resolved.result_type, arguments);
+  result_type.domain = derive_result_domain(function, arguments);
   AggregateCall aggregate{.function = &function, .is_distinct = clauses.is_distinct};
   for (const ExpressionPtr& argument : arguments) {
     if (clauses.is_distinct) require_comparable_type(argument->type.id);

@@ -67,12 +67,15 @@ ExpressionPtr build_subscript(ExpressionBuilder& builder, ExpressionPtr containe
                builder.build_internal_call(kMakeArray, TypeId::kTextArray, std::move(arguments))});
   }
   arguments.insert(arguments.begin(), std::move(container));
-  const TypeId element_type = get_element_type(type.id);
-  return has_slice
-             ? build_ordered_call(builder, kGetArraySlice,
-                                  {get_array_type(element_type), type.typmod}, std::move(arguments))
-             : builder.build_internal_call(kGetArrayElement, {element_type, type.typmod},
-                                           std::move(arguments));
+  const TypeId domain = find_element_domain(type);
+  const TypeId element_type = domain != TypeId::kNone ? domain : get_element_type(type.id);
+  if (has_slice) {
+    return build_ordered_call(builder, kGetArraySlice,
+                              resolve_domain(get_array_type(element_type), type.typmod),
+                              std::move(arguments));
+  }
+  return builder.build_internal_call(kGetArrayElement, resolve_domain(element_type, type.typmod),
+                                     std::move(arguments));
 }
 
 }  // namespace
@@ -102,7 +105,10 @@ ExpressionPtr ExpressionBinder::bind_array(const ast::Expression& array,
         .with_hint("Explicitly cast to the desired type, for example ARRAY[]::integer[].");
   } else {
     type = builder_.unify_types(elements, "ARRAY");
-    if (!is_nested) type.id = get_array_type(type.id);
+    // An array of a domain over an array gets 0A000.
+    if (!is_nested || is_domain_type(type.domain))
+      type = inherit_collation(
+          resolve_domain(get_array_type(type.get_declared_type()), type.typmod), type);
   }
   return builder_.build_internal_call(is_nested ? kStackArrays : kMakeArray, type,
                                       std::move(elements));
@@ -182,25 +188,19 @@ ExpressionPtr ExpressionBinder::bind_subscript(const ast::Expression& subscript)
 }
 
 ExpressionPtr ExpressionBinder::bind_subscript_assignment(const ast::Expression& assignment,
-                                                          ExpressionPtr container) {
-  const DataType type = container->type;
+                                                          const ExpressionPtr& container,
+                                                          const ExpressionPtr& value) {
+  // As in PostgreSQL, the other elements are not tested again, but a domain over the array is.
+  DataType type = container->type.get_base_type();
+  if (const TypeId domain = find_element_domain(container->type); domain != TypeId::kNone)
+    type.domain = get_array_type(domain);
   ExpressionList arguments = bind_subscripts(assignment, type.id);
   const bool is_jsonb = type.id == TypeId::kJsonb;
-  if (assignment.arguments.back().kind == Syntax::kDefault || is_vector_type(type.id)) {
-    throw SqlError(SqlState::kFeatureNotSupported,
-                   "cannot set an array element to DEFAULT or an element of a vector");
-  }
-  const DataType value_type(is_jsonb || is_slice(assignment) ? type.id : get_element_type(type.id),
-                            type.typmod);
-  const ExpressionPtr value = bind_expression(assignment.arguments.back());
-  arguments.insert(
-      arguments.begin(),
-      {std::move(container), builder_.try_coerce(value, value_type, CastContext::kAssignment)});
-  if (arguments[1] == nullptr) {
-    throw SqlError(SqlState::kDatatypeMismatch,
-                   "subscripted assignment requires type {} but expression is of type {}",
-                   format_type_name(value_type.id), format_type_name(value->type.id));
-  }
+  if (is_vector_type(type.id))
+    throw SqlError(SqlState::kFeatureNotSupported, "cannot set an element of a vector");
+  const ExpressionPtr old_part =
+      build_subscript(builder_, container, arguments, is_slice(assignment));
+  arguments.insert(arguments.begin(), {container, bind_assigned_part(assignment, old_part, value)});
   return build_ordered_call(builder_,
                             is_jsonb               ? kSetJsonbElement
                             : is_slice(assignment) ? kSetArraySlice

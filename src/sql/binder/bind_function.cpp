@@ -9,6 +9,7 @@
 #include "sql/binder/window_binder.h"
 #include "sql/functions/registry.h"
 #include "sql/plan/stored_text.h"
+#include "types/oid_alias.h"
 
 namespace tessera {
 namespace {
@@ -142,15 +143,29 @@ ExpressionPtr ExpressionBinder::bind_function(const ast::Expression& call) {
     function.result_type = std::exchange(rules_.record_type, TypeId::kRecord);
   }
   reject_aggregate_clauses(call);
-  const bool names_enum =
-      call.text == "pg_typeof" && find_base_enum(arguments[0]->type.id) != TypeId::kNone;
+  const TypeId described_type =
+      call.text == "pg_typeof" ? arguments[0]->type.get_declared_type() : TypeId::kNone;
+  const TypeId domain = derive_result_domain(*function.scalar, arguments);
   ExpressionPtr result = builder_.build_call(function, std::move(arguments));
+  if (is_domain_type(find_named_type(described_type))) {
+    // Functions see only base types.
+    const Value name =
+        make_oid_alias(get_type_oid(described_type), format_type_name(described_type));
+    result = make_expression(ExpressionKind::kLet, result->type,
+                             {result, make_constant(name, result->type)});
+  }
+  const bool returns_set = function.scalar->returns_set;
+  if (domain != TypeId::kNone)
+    result = set_domain(std::move(result), returns_set ? get_array_type(domain) : domain);
+  if (function.scalar->parses_result) result = builder_.check_input(std::move(result));
   // The cast from oid qualifies a name outside the search path. Workers, which evaluate stored
   // expressions and ON CONFLICT, have no search path.
-  if (names_enum && rules_.allows_subqueries && state_.conflict_clause == nullptr)
+  if (find_named_type(described_type) != TypeId::kNone && rules_.allows_subqueries &&
+      state_.conflict_clause == nullptr)
     return builder_.coerce(builder_.coerce(std::move(result), TypeId::kOid), TypeId::kRegtype);
-  if (!function.scalar->returns_set) return result;
-  return add_set_returning_call({call.text, {std::move(result)}}, function.result_type);
+  if (!returns_set) return result;
+  return set_domain(add_set_returning_call({call.text, {std::move(result)}}, function.result_type),
+                    domain);
 }
 
 ExpressionList ExpressionBinder::bind_builtin_arguments(const ast::Expression& call) {

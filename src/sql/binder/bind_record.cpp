@@ -1,5 +1,6 @@
 #include <absl/algorithm/container.h>
 
+#include "catalog/entry_types.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/record_uses.h"
 #include "sql/binder/view_binder.h"
@@ -90,7 +91,14 @@ ExpressionPtr ExpressionBinder::bind_whole_row(std::string_view relation_name) {
     values.push_back(column.make_value());
     names.push_back(column.declared_name.empty() ? column.name : column.declared_name);
   }
-  ExpressionPtr record = builder_.build_record(std::move(values), names);
+  // A row in stored text has no type name, so that its owner does not depend on the row type.
+  const bool has_row_type = row.table != nullptr && row.table->version != 0 &&
+                            rules_.allows_subqueries && state_.view_recorder == nullptr &&
+                            state_.find_text_owner() == nullptr;
+  ExpressionPtr record = has_row_type
+                             ? builder_.build_internal_call(
+                                   kMakeRecord, find_entry_type(*row.table), std::move(values))
+                             : builder_.build_record(std::move(values), names);
   if (row.presence_marker == nullptr) return record;
   const DataType type = record->type;
   return make_expression(

@@ -141,7 +141,20 @@ class Deparser {
 
   // Prints `expression`, converted to `target` if it has another type.
   Term print_as(const ast::Expression& expression, DataType target) {
+    if (expression.kind == Syntax::kRow && is_composite_type(target.id) &&
+        expression.arguments.size() == get_record_fields(target.id).size() &&
+        std::ranges::none_of(expression.arguments, is_field_expansion)) {
+      std::vector<std::string> texts;
+      for (const RecordField& field : get_record_fields(target.id)) {
+        // An explicit cast to varchar(n) would truncate where the implicit one fails.
+        const ast::Expression& argument = expression.arguments[texts.size()];
+        texts.push_back(enclose(print_as(argument, get_literal_type(field.type)), Form::kPrimary));
+      }
+      return {fmt::format("ROW({})::{}", fmt::join(texts, ", "), options_.format_type(target))};
+    }
     const ExpressionPtr bound = bind_expression(expression);
+    if (bound->type.id == TypeId::kUnknown && is_domain_type(target.domain))
+      return print_cast(print_as(expression, get_literal_type(target)), target);
     if (bound->type.id == TypeId::kUnknown && target.id != TypeId::kUnknown) {
       if (target.id == TypeId::kAny) return print_term(expression);
       const ExpressionPtr constant = state_.builder.coerce(bound, target, CastContext::kExplicit);
@@ -150,7 +163,15 @@ class Deparser {
       return {quote_string(expression.text) + "::" + options_.format_type(target)};
     }
     const Term term = print_term(expression);
-    if (target.id == TypeId::kAny || bound->type == target || target == bound->type.id) return term;
+    const bool has_type =
+        (bound->type == target || target == bound->type.id) && bound->type.domain == target.domain;
+    // A record without a name has no cast syntax.
+    const bool is_anonymous =
+        is_defined_type(target.id) && find_named_type(target) == TypeId::kNone;
+    return target.id == TypeId::kAny || has_type || is_anonymous ? term : print_cast(term, target);
+  }
+
+  [[nodiscard]] Term print_cast(const Term& term, DataType target) const {
     const std::string operand =
         options_.is_pretty ? enclose(term, Form::kCast) : '(' + enclose(term, Form::kCast) + ')';
     return {operand + "::" + options_.format_type(target)};
@@ -278,14 +299,14 @@ class Deparser {
   // For the forms whose operands get no types. The casts and the extensions' objects within them
   // still have the usual syntax.
   Term print_verbatim(const ast::Expression& expression) {
-    const auto print_cast = [&](const ast::Expression& node) {
+    const auto replace_cast = [&](const ast::Expression& node) {
       if (&node == &expression) return std::string();
       return node.kind == Syntax::kCast || can_need_qualifier(node)
                  ? '(' + print_term(node).text + ')'
                  : "";
     };
-    return {
-        remove_unneeded_quotes(format_expression(expression, {.replace_expression = print_cast}))};
+    return {remove_unneeded_quotes(
+        format_expression(expression, {.replace_expression = replace_cast}))};
   }
 
   Term print_array_comparison(const ast::Expression& comparison) {
@@ -329,6 +350,7 @@ class Deparser {
         return print_constant(constant->value, constant->type);
       }
       case Syntax::kColumn:
+        if (state_.stored_table->kind == RelationKind::kEnum) return {"VALUE"};
         return {quote_identifier(expression.text)};
       case Syntax::kValueFunction:
         return {to_upper_case(format_expression(expression))};
@@ -340,6 +362,11 @@ class Deparser {
         if (arguments[0].kind == Syntax::kArray)
           return print_array(arguments[0], get_type(expression));
         return print_as(arguments[0], get_type(expression));
+      case Syntax::kField:
+        if (!is_composite_type(get_type(arguments[0]).id) || arguments.size() > 1)
+          return print_verbatim(expression);
+        return {fmt::format("({}).{}", print_term(arguments[0]).text,
+                            quote_identifier(expression.text))};
       case Syntax::kCollate:
         return {enclose(print_as(arguments[0], get_type(expression)), Form::kOperator) +
                     " COLLATE " + format_name(expression.text),
@@ -369,6 +396,7 @@ class Deparser {
       return element.kind == Syntax::kArray || is_array_type(get_type(element).id);
     };
     const bool is_plain = is_array_type(type.id) && type.typmod == kNoTypmod &&
+                          type.domain == TypeId::kNone &&
                           std::ranges::none_of(array.arguments, is_nested);
     if (!is_plain) return {print_verbatim(array).text + "::" + options_.format_type(type)};
     const TypeId element_type = get_element_type(type.id);

@@ -128,7 +128,7 @@ ExpressionPtr ExpressionBinder::bind_node(const ast::Expression& expression) {
       throw SqlError(SqlState::kFeatureNotSupported,
                      "named arguments are not supported for this function");
     case Syntax::kRow:
-      return builder_.build_record(bind_row_fields(expression.arguments));
+      return builder_.build_row_constructor(bind_row_fields(expression.arguments));
     case Syntax::kField:
       return bind_field(expression);
     case Syntax::kArray:
@@ -138,6 +138,7 @@ ExpressionPtr ExpressionBinder::bind_node(const ast::Expression& expression) {
     case Syntax::kArrayComparison:
       return bind_array_comparison(expression);
     case Syntax::kSubscriptAssignment:
+    case Syntax::kFieldAssignment:
       break;
   }
   throw SqlError(SqlState::kFeatureNotSupported, "assignment to an element is not supported here");
@@ -156,11 +157,9 @@ ExpressionPtr ExpressionBinder::bind_column(const ast::Expression& reference) {
 ExpressionPtr ExpressionBinder::bind_cast(const ast::Expression& cast) {
   const DataType target = rules_.allows_subqueries ? bind_query_type(state_, *cast.type)
                                                    : bind_stored_type(state_, scope_, *cast.type);
-  if (is_record_type(target.id) && cast.arguments[0].kind != Syntax::kNull) {
-    throw SqlError(SqlState::kFeatureNotSupported, "only NULL can be cast to a table's row type");
-  }
   if (cast.arguments[0].kind == Syntax::kArray && is_array_type(target.id)) {
-    if (!is_vector_type(target.id)) return bind_array(cast.arguments[0], target);
+    if (!is_vector_type(target.id))
+      return builder_.coerce(bind_array(cast.arguments[0], target.get_base_type()), target);
     // The input function of the vector sets its lower bound, and rejects NULL.
     const ExpressionList arguments = {
         bind_array(cast.arguments[0], get_array_type(get_element_type(target.id))),
@@ -170,7 +169,9 @@ ExpressionPtr ExpressionBinder::bind_cast(const ast::Expression& cast) {
         builder_.build_call(resolve_function("array_to_string", list_types(arguments)), arguments),
         target, CastContext::kExplicit);
   }
-  return builder_.coerce(bind_expression(cast.arguments[0]), target, CastContext::kExplicit);
+  return set_domain(
+      builder_.coerce(bind_expression(cast.arguments[0]), target, CastContext::kExplicit),
+      target.domain);
 }
 
 ExpressionPtr ExpressionBinder::bind_connective(const ast::Expression& expression,
@@ -241,7 +242,7 @@ ExpressionPtr ExpressionBinder::bind_nullif(const ast::Expression& expression) {
   const bool keeps_type =
       operands[0]->type.id == TypeId::kDate || operands[0]->type.id == TypeId::kTimestamp;
   if (!keeps_type) builder_.coerce_arguments(operands, equality.argument_types);
-  const DataType type = inherit_collation(operands[0]->type, operands[1]->type);
+  const DataType type = inherit_collation(operands[0]->type.get_base_type(), operands[1]->type);
   const ExpressionPtr value = make_expression(ExpressionKind::kLetValue, type);
   ExpressionPtr result = make_expression(
       ExpressionKind::kCase, type,

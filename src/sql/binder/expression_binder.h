@@ -49,9 +49,11 @@ class ExpressionBinder {
   ExpressionList bind_row_fields(std::span<const ast::Expression> expressions);
   // Binds the boolean argument of `construct`.
   ExpressionPtr bind_condition(const ast::Expression& expression, std::string_view construct);
-  // Returns `container` after the kSubscriptAssignment `assignment`.
-  ExpressionPtr bind_subscript_assignment(const ast::Expression& assignment,
-                                          ExpressionPtr container);
+  // Returns `container`, without its domain, after the partial `assignment`. If `value` is not
+  // null, it replaces the value in `assignment`.
+  ExpressionPtr bind_partial_assignment(const ast::Expression& assignment,
+                                        const ExpressionPtr& container,
+                                        const ExpressionPtr& value = nullptr);
   // Like list_field_names, for a `node` whose first argument has been bound to `record`.
   std::vector<std::string> list_operand_fields(const ast::Expression& node,
                                                const Expression& record);
@@ -121,7 +123,14 @@ class ExpressionBinder {
   ExpressionPtr bind_subscript(const ast::Expression& subscript);
   ExpressionList bind_subscripts(const ast::Expression& subscript, TypeId container_type);
   ExpressionList bind_jsonb_subscripts(const ast::Expression& subscript);
+  ExpressionPtr bind_subscript_assignment(const ast::Expression& assignment,
+                                          const ExpressionPtr& container,
+                                          const ExpressionPtr& value);
   ExpressionPtr bind_array_comparison(const ast::Expression& comparison);
+
+  // bind_assignment.cpp. Returns the replacement for the field or element `old_part`.
+  ExpressionPtr bind_assigned_part(const ast::Expression& assignment, const ExpressionPtr& old_part,
+                                   ExpressionPtr value);
 
   // bind_record.cpp
   ExpressionPtr bind_whole_row(std::string_view relation_name);

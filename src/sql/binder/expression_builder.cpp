@@ -14,7 +14,9 @@ constexpr size_t kMaxFoldedValueSize = 1024;
 constexpr size_t kMaxSmallOperandNodeCount = 16;
 constexpr size_t kMaxRepeatedNodeCount = size_t{1} << 18;
 
-std::string_view get_display_name(DataType type) { return get_type_info(type.id).display_name; }
+std::string_view get_display_name(DataType type) {
+  return get_type_info(type.get_declared_type()).display_name;
+}
 
 bool casts_arguments_to_text(const ScalarFunction& function) {
   return function.name == "||" || function.name == "quote_literal" ||
@@ -38,11 +40,12 @@ std::string_view find_date_conversion(TypeId source, TypeId target) {
 ExpressionBuilder::ExpressionBuilder(const BindingContext& context,
                                      std::span<const DataType> parameter_types,
                                      bool allows_undeclared_parameters)
-    : function_context_{context.format_context},
-      session_functions_(context.session_functions),
+    : context_(context),
+      function_context_{context.format_context},
       allows_undeclared_parameters_(allows_undeclared_parameters) {
   // Parameters have no type modifier.
-  for (const DataType type : parameter_types) parameter_types_.emplace_back(type.id);
+  for (const DataType type : parameter_types)
+    parameter_types_.push_back(resolve_domain(type.get_declared_type()));
 }
 
 void ExpressionBuilder::count_repeated_operand(const Expression& operand) {
@@ -71,7 +74,8 @@ ExpressionPtr ExpressionBuilder::build_parameter(int number, int position) {
   }
   ExpressionPtr parameter = make_parameter(index, parameter_types_[index]);
   if (parameter->type.id == TypeId::kUnknown) untyped_leaves_.emplace(parameter, position);
-  return resolve_oid_alias(std::move(parameter));
+  if (parameter->type.id == TypeId::kText) ++text_parameter_counts_[index];
+  return check_input(resolve_oid_alias(std::move(parameter)));
 }
 
 ExpressionPtr ExpressionBuilder::assign_leaf_type(const ExpressionPtr& leaf, DataType target) {
@@ -88,6 +92,7 @@ ExpressionPtr ExpressionBuilder::assign_leaf_type(const ExpressionPtr& leaf, Dat
       throw error;
     }
     type = target.id;
+    if (type.id == TypeId::kText) ++text_parameter_counts_[leaf->index];
     return make_parameter(leaf->index, type);
   }
   if (leaf->value.is_null()) return make_constant({}, target);
@@ -97,7 +102,7 @@ ExpressionPtr ExpressionBuilder::assign_leaf_type(const ExpressionPtr& leaf, Dat
   Value value = run_at_position(position, [&] {
     return parse_text_value(leaf->value.get_string(), type, function_context_);
   });
-  if (is_enum_type(scalar_type) || is_oid_alias_type(scalar_type))
+  if (is_defined_type(scalar_type) || is_oid_alias_type(scalar_type))
     catalog_literals_[position] = type.id;
   auto& types = literal_types_[position];
   if (std::ranges::count(types, type.id) == 0) types.push_back(type.id);
@@ -107,7 +112,7 @@ ExpressionPtr ExpressionBuilder::assign_leaf_type(const ExpressionPtr& leaf, Dat
 ExpressionPtr ExpressionBuilder::resolve_oid_alias(ExpressionPtr value) const {
   const TypeId type = value->type.id;
   if (!is_oid_alias_type(is_array_type(type) ? get_element_type(type) : type)) return value;
-  for (const SessionFunctionDefinition& function : session_functions_) {
+  for (const SessionFunctionDefinition& function : context_.session_functions) {
     if (function.result_type == type && function.name == kAliasResolverName) {
       return make_session_call(function, {std::move(value)});
     }
@@ -117,6 +122,8 @@ ExpressionPtr ExpressionBuilder::resolve_oid_alias(ExpressionPtr value) const {
 
 ExpressionPtr ExpressionBuilder::try_coerce(ExpressionPtr operand, DataType target,
                                             CastContext context) {
+  if (is_defined_type(target.get_declared_type()))
+    return coerce_to_defined_type(std::move(operand), target, context);
   const bool changes_type = operand->type.id != target.id;
   ExpressionPtr result = apply_conversion(std::move(operand), target, context);
   return result && changes_type ? resolve_oid_alias(std::move(result)) : result;
@@ -250,6 +257,10 @@ ExpressionPtr ExpressionBuilder::build_record(ExpressionList values,
   return build_internal_call(kMakeRecord, intern_record_type(std::move(fields)), std::move(values));
 }
 
+ExpressionPtr ExpressionBuilder::build_row_constructor(const ExpressionList& values) {
+  return row_constructors_.emplace(build_record(values), values).first->first;
+}
+
 ExpressionPtr ExpressionBuilder::build_field(const ExpressionPtr& record, size_t index) {
   has_field_selection_ = true;
   if (record->kind == ExpressionKind::kCall && record->function->name == kMakeRecord &&
@@ -287,8 +298,11 @@ ExpressionPtr ExpressionBuilder::fold_constants(ExpressionPtr expression) {
       get_type_info(expression->type.id).category != TypeCategory::kNumeric) {
     return expression;
   }
-  for (const ExpressionPtr& child : expression->children) {
-    if (child->kind != ExpressionKind::kConstant) return expression;
+  for (size_t index = 0; index < expression->children.size(); ++index) {
+    if (expression->is_let_body(index)
+            ? !expression->is_row_independent()
+            : expression->children[index]->kind != ExpressionKind::kConstant)
+      return expression;
   }
   try {
     Value value = evaluate_constant_expression(*expression, function_context_);

@@ -64,6 +64,8 @@ class ExpressionBuilder {
   // `description` names the operand in the error message.
   ExpressionPtr coerce_to_column(ExpressionPtr operand, const ColumnDescriptor& column,
                                  std::string_view description = "expression");
+  // Tests all constraints of the type of `value`, which an input function has produced.
+  ExpressionPtr check_input(ExpressionPtr value);
   // Gives an operand of type kUnknown the type text.
   ExpressionPtr resolve_unknown(ExpressionPtr operand);
   // Coerces `operands` to their common type, and returns it.
@@ -79,6 +81,8 @@ class ExpressionBuilder {
   ExpressionPtr build_internal_call(std::string_view name, DataType type, ExpressionList arguments);
   // Without `names`, the fields are called f1, f2 and so on.
   ExpressionPtr build_record(ExpressionList values, std::span<const std::string_view> names = {});
+  // For ROW(...). A conversion to a composite type gives its untyped `values` the fields' types.
+  ExpressionPtr build_row_constructor(const ExpressionList& values);
   ExpressionPtr build_field(const ExpressionPtr& record, size_t index);
   // Returns all fields. Throws 42809 if `record` has another type.
   ExpressionList expand_record(const ExpressionPtr& record);
@@ -99,9 +103,32 @@ class ExpressionBuilder {
   [[nodiscard]] ExpressionPtr resolve_oid_alias(ExpressionPtr value) const;
   ExpressionPtr fold_constants(ExpressionPtr expression);
 
+  // coerce_defined_types.cpp. The methods that check `value` return it, or raise a violation.
+  ExpressionPtr coerce_to_defined_type(ExpressionPtr operand, DataType target, CastContext context);
+  ExpressionPtr coerce_to_composite(const ExpressionPtr& record, TypeId target,
+                                    CastContext context);
+  // Undoes the effects of resolve_unknown on `leaf`, whose result the caller discards.
+  void revert_leaf_type(const ExpressionPtr& leaf);
+  // Returns NULL if `record` is NULL, and otherwise `build_result` of its fields.
+  ExpressionPtr transform_record(const ExpressionPtr& record,
+                                 absl::FunctionRef<ExpressionPtr(ExpressionList)> build_result);
+  ExpressionPtr build_let(ExpressionKind kind, DataType type, ExpressionPtr value,
+                          ExpressionPtr body);
+  // Tests the fields of a composite value or of the elements of an array.
+  ExpressionPtr check_fields(ExpressionPtr value);
+  // `domain` is as in DataType.
+  ExpressionPtr check_domain(ExpressionPtr value, TypeId domain);
+  // Returns the body of a kLet that checks the constraints of `domain`, without inherited ones.
+  ExpressionPtr bind_domain_tests(const DomainDefinition& domain);
+
+  const BindingContext& context_;
   FunctionContext function_context_;
-  std::span<const SessionFunctionDefinition> session_functions_;
   std::vector<DataType> parameter_types_;
+  // By index, the number of references to a parameter that have the type text.
+  absl::flat_hash_map<uint32_t, int> text_parameter_counts_;
+  // The arguments of build_row_constructor, by its result.
+  absl::flat_hash_map<ExpressionPtr, ExpressionList> row_constructors_;
+  absl::flat_hash_map<TypeId, ExpressionPtr> domain_tests_;
   bool allows_undeclared_parameters_;
   // The positions of the string literals, and of the parameter references that have no type yet.
   absl::flat_hash_map<ExpressionPtr, int> untyped_leaves_;
@@ -113,6 +140,12 @@ class ExpressionBuilder {
   // Raised last, because PostgreSQL folds constants after it has checked the whole statement.
   std::optional<SqlError> folding_error_;
 };
+
+// Returns `value` with another DataType::domain, without testing any constraint.
+ExpressionPtr set_domain(ExpressionPtr value, TypeId domain);
+// Returns the DataType::domain of the result of a polymorphic `function`, such as array_agg.
+TypeId derive_result_domain(const FunctionSignature& function,
+                            std::span<const ExpressionPtr> arguments);
 
 using TypeList = absl::InlinedVector<TypeId, 4>;
 TypeList list_types(std::span<const ExpressionPtr> expressions);

@@ -57,7 +57,7 @@ BoundSource FromClause::bind_function(const ast::Expression& call, const ast::Fr
         {item.column_aliases[defined_fields.size()], bind_query_type(state_, type)});
   }
   const TypeId record_type =
-      defined_fields.empty() ? TypeId::kRecord : intern_record_type(std::move(defined_fields));
+      defined_fields.empty() ? TypeId::kRecord : intern_record_type(defined_fields);
   ExpressionBinder binder(
       state_, lateral_scope,
       {.name = kFromFunctionClause, .set_returning_calls = &calls, .record_type = record_type});
@@ -92,6 +92,11 @@ BoundSource FromClause::bind_function(const ast::Expression& call, const ast::Fr
                                                           : function_name),
                        value->type});
     outputs.push_back(value);
+  }
+  for (size_t index = 0; index < defined_fields.size(); ++index) {
+    if (!is_defined_type(defined_fields[index].type.get_declared_type())) continue;
+    columns[index].type = defined_fields[index].type;
+    outputs[index] = state_.builder.coerce(outputs[index], columns[index].type);
   }
   const bool is_scalar =
       values.size() == 1 && !is_record_type(values[0]->type.id) && !item.has_ordinality;

@@ -4,6 +4,7 @@
 #include <chrono>
 
 #include "common/sql_error.h"
+#include "types/type_dependencies.h"
 
 namespace tessera {
 namespace {
@@ -32,8 +33,8 @@ bool has_value(std::string_view text, TypeId type, const Value& expected) {
 }  // namespace
 
 bool has_session_dependent_input(TypeId type) {
-  return get_type_info(is_array_type(type) ? get_element_type(type) : type).category ==
-         TypeCategory::kDatetime;
+  return contains_type(
+      type, [](TypeId part) { return get_type_info(part).category == TypeCategory::kDatetime; });
 }
 
 std::string make_session_independent_literal(std::string_view text, std::span<const TypeId> types,

@@ -3,6 +3,7 @@
 #include <map>
 #include "sql/binder/binder.h"
 #include "sql/binder/conflict_target.h"
+#include "sql/binder/domains.h"
 #include "sql/binder/errors.h"
 #include "sql/binder/from_binder.h"
 #include "sql/binder/returned_xmax.h"
@@ -33,6 +34,25 @@ void validate_value_count(const ast::InsertStatement& insert, size_t target_coun
 // Returns null for DEFAULT.
 ExpressionPtr bind_assigned_value(ExpressionBinder& binder, const ast::Expression& value) {
   return value.kind == ast::ExpressionKind::kDefault ? nullptr : binder.bind_expression(value);
+}
+
+bool has_domain_default(const ColumnDescriptor& column) {
+  return is_domain_type(column.type.domain) && !column.is_generated &&
+         !get_domain_definition(column.type.domain).default_expression.empty();
+}
+
+// As in PostgreSQL, a view's column has the default of its domain, which hides that of the table.
+std::shared_ptr<const StoredExpressions> load_target_expressions(const BindingContext& context,
+                                                                 const ModificationTarget& target) {
+  auto stored = StoredExpressionCache::load_expressions(context, target.get_table());
+  if (!target.is_view()) return stored;
+  const auto result = std::make_shared<StoredExpressions>(*stored);
+  for (uint32_t index = 0; index < result->defaults.size(); ++index) {
+    const ColumnDescriptor& column = target.get_table()->columns[index];
+    if (has_domain_default(column) && target.is_view_column(index))
+      result->defaults[index] = bind_inherited_default(context, column);
+  }
+  return result;
 }
 
 ExpressionPtr use_default(StatementState& state, const RelationDescriptor& relation,
@@ -93,6 +113,7 @@ class RowBuilder {
   // Returns all columns. A null or missing element of `values` gives the default. `syntax` is
   // empty or parallel to `values`, and provides the positions of errors.
   ExpressionList build_row(ExpressionList values, std::span<const ast::Expression> syntax = {}) {
+    if (insert_ != nullptr) combine_column_parts(values);
     ExpressionList row(relation_.columns.size());
     for (size_t index = 0; index < values.size(); ++index) {
       if (values[index] == nullptr) continue;
@@ -115,6 +136,23 @@ class RowBuilder {
   }
 
  private:
+  // For INSERT INTO t (a.x, a.y): gives the first of a column's `values` the whole column, and
+  // clears the others.
+  void combine_column_parts(ExpressionList& values) {
+    for (size_t index = 0; index < std::min(insert_->columns.size(), values.size()); ++index) {
+      const ast::Expression* part = insert_->columns[index].part.get();
+      if (part == nullptr) continue;
+      const Scope scope(state_.command_scope);
+      const ExpressionPtr value = std::exchange(values[index], nullptr);
+      ExpressionPtr& container =
+          values[std::ranges::find(targets_, targets_[index]) - targets_.begin()];
+      if (container == nullptr)
+        container = make_constant({}, relation_.columns[targets_[index]].type);
+      container = ExpressionBinder(state_, scope, {.name = "INSERT"})
+                      .bind_partial_assignment(*part, container, value);
+    }
+  }
+
   // Returns false if the column gets its default although the statement supplies a value.
   [[nodiscard]] bool accepts_value(const ColumnDescriptor& column) const {
     if (column.is_generated && !allows_generated_values_) {
@@ -188,8 +226,13 @@ BoundSelect bind_inserted_values(StatementState& state, const RelationDescriptor
   const auto has_listed_call = [&](const ExpressionList& row) {
     return std::ranges::any_of(targets, [&](uint32_t index) { return row[index]->can_suspend(); });
   };
-  if (std::ranges::any_of(values.rows, has_listed_call))
-    return evaluate_defaults_last(std::move(values), targets);
+  if (std::ranges::any_of(values.rows, has_listed_call)) {
+    std::vector<uint32_t> distinct_targets;
+    for (const uint32_t target : targets) {
+      if (std::ranges::count(distinct_targets, target) == 0) distinct_targets.push_back(target);
+    }
+    return evaluate_defaults_last(std::move(values), distinct_targets);
+  }
   ExpressionList outputs;
   for (const auto& column : relation.columns) {
     outputs.push_back(make_column(outputs.size(), column.type));
@@ -257,18 +300,18 @@ std::vector<Assignment> bind_assignments(StatementState& state, const Scope& sco
   std::vector<Assignment> assignments;
   assignments.reserve(syntax.size());
   for (const ast::Assignment& assignment : syntax) {
-    if (assignment.value.kind == ast::ExpressionKind::kSubscriptAssignment) continue;
+    if (ast::is_partial_assignment(assignment.value)) continue;
     assignments.push_back({.value = bind_assigned_value(binder, assignment.value)});
   }
   std::vector<bool> is_assigned(relation.columns.size());
-  // The columns whose elements are assigned, with their new values.
+  // The columns whose fields or elements are assigned, with their new values.
   std::map<uint32_t, ExpressionPtr> containers;
   auto next_assignment = assignments.begin();
   for (const ast::Assignment& assignment : syntax) {
     const uint32_t column_index = target.resolve_column(assignment.column);
     const ColumnDescriptor& column = relation.columns[column_index];
-    const bool has_subscripts = assignment.value.kind == ast::ExpressionKind::kSubscriptAssignment;
-    if (is_assigned[column_index] && !(has_subscripts && containers.contains(column_index))) {
+    const bool is_partial = ast::is_partial_assignment(assignment.value);
+    if (is_assigned[column_index] && !(is_partial && containers.contains(column_index))) {
       throw SqlError(SqlState::kSyntaxError, "multiple assignments to same column \"{}\"",
                      column.name);
     }
@@ -278,25 +321,26 @@ std::vector<Assignment> bind_assignments(StatementState& state, const Scope& sco
       throw SqlError(SqlState::kGeneratedAlways, R"(column "{}" can only be updated to DEFAULT)",
                      column.name);
     }
-    if (has_subscripts) {
+    if (is_partial) {
       ExpressionPtr& container =
           containers.try_emplace(column_index, make_column(column_index, column.type))
               .first->second;
-      container = binder.bind_subscript_assignment(assignment.value, container);
+      container = binder.bind_partial_assignment(assignment.value, container);
       continue;
     }
     next_assignment->column_index = column_index;
     ExpressionPtr& value = next_assignment++->value;
-    // As in PostgreSQL, UPDATE uses the view's own default, and it has none.
-    if (value == nullptr && target.is_view() && !column.is_generated)
-      value = make_constant({}, column.type);
+    // As in PostgreSQL, UPDATE uses the view's own default, which only a domain provides.
+    if (value == nullptr && target.is_view() && !column.is_generated && !has_domain_default(column))
+      value = make_constant({}, column.type.get_base_type());
     value = run_at_position(assignment.value.position, [&] {
       return value == nullptr ? use_default(state, relation, stored, column_index)
                               : state.builder.coerce_to_column(value, column);
     });
   }
   for (auto& [column_index, value] : containers)
-    assignments.push_back({column_index, std::move(value)});
+    assignments.push_back({column_index, state.builder.coerce_to_column(
+                                             std::move(value), relation.columns[column_index])});
   // PostgreSQL evaluates the assignments in the order of the columns.
   std::ranges::sort(assignments, {}, &Assignment::column_index);
   assign_generated_columns(relation, stored, is_assigned, assignments);
@@ -360,7 +404,7 @@ void unshare_single_use_subqueries(StatementState& state, const ExpressionPtr& w
 BoundStatement bind_insert(StatementState& state, const ast::InsertStatement& insert) {
   const ModificationTarget target(state, insert.table, get_insert_privileges(insert));
   const auto& relation = target.get_table();
-  const auto stored = StoredExpressionCache::load_expressions(state.context, relation);
+  const auto stored = load_target_expressions(state.context, target);
   const bool has_cte_side_effects = !state.side_effects.empty();
   BoundSelect rows = compute_generated_columns(bind_inserted_rows(state, insert, target, *stored),
                                                *relation, *stored);
@@ -383,7 +427,7 @@ BoundStatement bind_insert(StatementState& state, const ast::InsertStatement& in
 BoundStatement bind_update(StatementState& state, const ast::UpdateStatement& update) {
   const ModificationTarget target(state, update.table, kUpdatePrivilege);
   const auto& relation = target.get_table();
-  const auto stored = StoredExpressionCache::load_expressions(state.context, relation);
+  const auto stored = load_target_expressions(state.context, target);
   FromClause from_clause(state, state.command_scope);
   auto from = from_clause.bind_target(target, update.alias, update.from);
   const Scope& scope = from_clause.get_scope();
@@ -426,7 +470,8 @@ BoundCopy bind_copy_from(const ast::CopyStatement& copy, const BindingContext& c
   }
   ExpressionList values;
   for (const uint32_t target : targets) {
-    values.push_back(make_column(values.size(), relation->columns[target].type));
+    values.push_back(
+        state.builder.check_input(make_column(values.size(), relation->columns[target].type)));
   }
   const auto stored = StoredExpressionCache::load_expressions(state.context, relation);
   RowBuilder builder(state, *relation, *stored, targets);

@@ -143,7 +143,8 @@ std::vector<uint32_t> ModificationTarget::resolve_columns(std::span<const ast::C
   }
   const auto add_column = [&](const ast::ColumnName& column) {
     const uint32_t index = resolve_column(column);
-    if (absl::c_linear_search(indexes, index)) {
+    const size_t first_use = absl::c_find(indexes, index) - indexes.begin();
+    if (first_use < indexes.size() && !(column.part && columns[first_use].part)) {
       throw_at_position(column.position, SqlState::kDuplicateColumn,
                         R"(column "{}" specified more than once)", column.name);
     }

@@ -31,6 +31,13 @@ class ModificationTarget {
       flags.push_back(value->kind == ExpressionKind::kColumn);
     return flags;
   }
+  // Whether the target is a view that shows this column of the table.
+  [[nodiscard]] bool is_view_column(uint32_t index) const {
+    return std::ranges::any_of(view_values_, [&](const ExpressionPtr& value) {
+      return value->kind == ExpressionKind::kColumn && value->index == index &&
+             value->type.domain == table_->columns[index].type.domain;
+    });
+  }
   [[nodiscard]] uint32_t resolve_column(const ast::ColumnName& column) const;
   // An empty list stands for all columns, or for the first `max_count` of a view.
   [[nodiscard]] std::vector<uint32_t> resolve_columns(std::span<const ast::ColumnName> columns,

@@ -116,6 +116,8 @@ class Scope {
     bool is_scalar = false;
     // Null unless the relation is nullable.
     ExpressionPtr presence_marker = nullptr;
+    // Null unless it is a table.
+    const RelationDescriptor* table = nullptr;
   };
   // For the tables that a view names.
   struct ColumnAccess {

@@ -1,6 +1,7 @@
 #include "sql/binder/stored_expressions.h"
 
 #include "runtime/computation.h"
+#include "sql/binder/domains.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/index_definition.h"
 #include "sql/binder/type_binder.h"
@@ -23,6 +24,10 @@ std::shared_ptr<const StoredExpressions> bind_stored_expressions(
   expressions->defaults.reserve(relation.columns.size());
   for (const ColumnDescriptor& column : relation.columns) {
     const std::string& text = column.default_expression;
+    if (text.empty() && is_domain_type(column.type.domain)) {
+      expressions->defaults.push_back(bind_inherited_default(context, column));
+      continue;
+    }
     expressions->defaults.push_back(
         text.empty() ? nullptr
         : column.is_generated

@@ -8,6 +8,7 @@
 #include "sql/parser/parser.h"
 #include "sql/plan/stored_text.h"
 #include "types/array.h"
+#include "types/type_dependencies.h"
 
 namespace tessera {
 namespace {
@@ -121,9 +122,14 @@ std::string StoredTextWriter::replace_literal(const ast::Expression& node) {
   const bool is_cast = node.kind == Syntax::kCast;
   const ast::Expression& literal = is_cast ? node.arguments[0] : node;
   if (literal.kind != Syntax::kString) return {};
+  // The replacement of a cast has only the base type, so a cast to a domain must remain.
+  if (is_cast) {
+    const auto target = named_enums_.find({node.type->schema, node.type->name});
+    if (target != named_enums_.end() && is_domain_type(find_named_type(target->second))) return {};
+  }
   const auto recorded = catalog_literals_.find(literal.position);
   const TypeId type = recorded == catalog_literals_.end() ? TypeId::kNone : recorded->second;
-  if (find_base_enum(type) != TypeId::kNone) return write_enum_literal(literal.text, type);
+  if (find_named_type(type) != TypeId::kNone) return write_enum_literal(literal.text, type);
   if (const std::optional<Kind> kind = find_alias_kind(type); kind && kind != Kind::kRegclass)
     return format_placeholder({*kind, 0, literal.text});
   if (type != TypeId::kNone && is_array_type(type))
@@ -144,7 +150,7 @@ std::string StoredTextWriter::replace_literal(const ast::Expression& node) {
 std::string StoredTextWriter::replace_type(const ast::TypeName& type_name) {
   const auto match = named_enums_.find({type_name.schema, type_name.name});
   if (match != named_enums_.end())
-    return write_enum(find_base_enum(match->second)) + (is_array_type(match->second) ? "[]" : "");
+    return write_enum(find_named_type(match->second)) + (is_array_type(match->second) ? "[]" : "");
   // The schema of the extension can be renamed.
   return type_name.name == "citext" ? format_name(type_name.name) : "";
 }
@@ -160,9 +166,9 @@ std::string StoredTextWriter::write_enum(TypeId type) {
 
 std::string StoredTextWriter::write_enum_literal(const std::string& text, TypeId type) {
   const bool is_array = is_array_type(type);
-  const TypeId enum_type = find_base_enum(type);
-  const std::string positions =
-      format_value(parse_text_value(text, type, {}), is_array ? TypeId::kInt8Array : TypeId::kInt8);
+  const TypeId enum_type = find_named_type(type);
+  const std::string positions = format_value(parse_text_value(text, type, format_context_),
+                                             replace_enums_with_positions(type));
   return fmt::format("CAST({} AS {}{})",
                      format_placeholder({is_array ? Kind::kLabelArray : Kind::kLabel,
                                          get_type_oid(enum_type), positions}),

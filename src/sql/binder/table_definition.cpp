@@ -10,6 +10,7 @@
 #include "sql/binder/stored_expressions.h"
 #include "sql/binder/stored_text_writer.h"
 #include "types/defined_types.h"
+#include "types/record_type_scope.h"
 #include "types/utf8.h"
 
 namespace tessera {
@@ -51,7 +52,7 @@ void check_column_type(std::string_view name, DataType type, bool is_stored = tr
   if (is_record_type(type.id) && is_defined_type(type.id) &&
       std::ranges::count(get_record_fields(type.id), "f1", &RecordField::name) == 0) {
     throw SqlError(SqlState::kFeatureNotSupported,
-                   R"(column "{}" with the row type of a table is not supported)", name);
+                   R"(column "{}" with a record of this query is not supported)", name);
   }
   throw SqlError(SqlState::kInvalidTableDefinition, "column \"{}\" has pseudo-type {}", name,
                  format_type_name(type));
@@ -146,6 +147,7 @@ uint32_t add_column(ColumnDescriptor column, RelationDescriptor& relation) {
   }
   check_column_type(name, column.type, relation.kind != RelationKind::kView);
   column.type.collation = make_implicit(column.type.collation);
+  pin_type(column.type.id);
   relation.columns.push_back(std::move(column));
   return relation.columns.size() - 1;
 }
@@ -182,7 +184,9 @@ Volatility bind_column_default(const ast::Expression& value, const BindingContex
   ColumnDescriptor& column = relation.columns[column_index];
   const ExpressionPtr bound = column.is_generated ? bind_generation(state, relation, column, value)
                                                   : bind_default(state, column, value);
-  const bool is_null = value.kind == ast::ExpressionKind::kNull && !column.is_generated;
+  // DEFAULT NULL overrides the default of a domain.
+  const bool is_null = value.kind == ast::ExpressionKind::kNull && !column.is_generated &&
+                       !is_domain_type(column.type.domain);
   StoredTextWriter writer(state);
   column.default_expression = is_null ? "" : writer.write_expression(value, relation);
   writer.add_references(relation);

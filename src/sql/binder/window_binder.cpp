@@ -209,8 +209,13 @@ DataType resolve_window_call(ExpressionBuilder& builder, WindowCall& call) {
   if (is_shift && arguments.size() == 1) {
     arguments.push_back(make_constant(Value::from_integer(1), kInt4));
   }
+  const bool keeps_domain =
+      !arguments.empty() && call.function != kNtile &&
+      (arguments.size() < 3 || arguments[2]->type.domain == arguments[0]->type.domain);
   if (is_shift && arguments.size() == 2) arguments.push_back(make_constant({}, type));
-  return derive_collation(result_type, arguments);
+  DataType result = derive_collation(result_type, arguments);
+  if (keeps_domain) result.domain = arguments[0]->type.domain;
+  return result;
 }
 
 }  // namespace tessera

@@ -103,8 +103,10 @@ std::string format_case(const Texts& operands) {
                          node.index == 0 ? "ANY" : "ALL", operands[1]);
     case ExpressionKind::kLet:
       return fmt::format("(LET value = {} IN {})", operands[0], operands[1]);
+    case ExpressionKind::kMapArray:
+      return fmt::format("ARRAY({} FOR value IN {})", operands[1], operands[0]);
     case ExpressionKind::kLetValue:
-      return "value";
+      return node.index == 0 ? "value" : fmt::format("outer_value{}", node.index);
     case ExpressionKind::kSubquery:
       return fmt::format("(InitPlan {})", node.index + 1);
     case ExpressionKind::kInSubquery:

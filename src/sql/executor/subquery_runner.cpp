@@ -171,7 +171,7 @@ Task<> SubqueryRunner::prefetch_results(const ExpressionList& expressions, const
     const Subquery& subquery = context_.plan->subqueries[subplan->index];
     if (subquery.is_cacheable && can_prefetch_rows(*subquery.root) &&
         !has_operations(subplan->children) && !can_any_suspend(subplan->children) &&
-        !subplan->has_free_let_value) {
+        subplan->free_let_depth == 0) {
       co_await prefetch_subplan(*subplan, rows);
     }
   }

@@ -34,8 +34,9 @@ DataType decode_type(const Message::Type& message) {
 }
 
 ExpressionKind decode_expression_kind(uint32_t number) {
-  if (number == static_cast<uint32_t>(ExpressionKind::kArrayComparison))
-    return ExpressionKind::kArrayComparison;
+  for (const ExpressionKind kind : {ExpressionKind::kArrayComparison, ExpressionKind::kMapArray}) {
+    if (number == static_cast<uint32_t>(kind)) return kind;
+  }
   return decode_enum(number, ExpressionKind::kInSubquery, "expression kind");
 }
 

@@ -9,6 +9,7 @@
 #include "types/network_address.h"
 #include "types/numeric.h"
 #include "types/oid_alias.h"
+#include "types/record_io.h"
 #include "types/time_of_day.h"
 #include "types/utf8.h"
 
@@ -184,10 +185,43 @@ Value convert_array(const Value& value, const Cast& cast, const FormatContext& c
 Value convert_record(const Value& value, const Cast& cast, const FormatContext& context) {
   const RecordField* source = get_record_fields(cast.source.id).data();
   const RecordField* target = get_record_fields(cast.target.id).data();
-  return transform_array(value, [&](const Value& field) {
-    return apply_cast(find_cast(source++->type.id, target++->type.id, cast.context).value(), field,
-                      context);
-  });
+  ArrayBuilder record;
+  for (const Value& field : read_record(value, cast.source.id)) {
+    record.append_element(apply_cast(
+        find_cast(source++->type.id, target++->type.id, cast.context).value(), field, context));
+  }
+  return record.build_array();
+}
+
+// Between two versions of a composite type. An attribute that the source lacks is NULL.
+Value convert_composite(const Value& value, const Cast& cast, const FormatContext& context) {
+  const std::vector<RecordField>& sources = get_composite_definition(cast.source.id).attributes;
+  const std::vector<RecordField>& targets = get_composite_definition(cast.target.id).attributes;
+  const ArrayView fields = read_record(value, cast.source.id);
+  ArrayBuilder record;
+  for (size_t index = 0, field_index = 0; index < targets.size(); ++index) {
+    const bool has_source = index < sources.size() && !sources[index].name.empty();
+    Value field = has_source ? fields.get_element(field_index++) : Value();
+    if (targets[index].name.empty()) continue;
+    if (has_source) {
+      field = apply_cast(find_cast(sources[index].type, targets[index].type, kImplicit).value(),
+                         std::move(field), context);
+    }
+    record.append_element(field);
+  }
+  return record.build_array();
+}
+
+std::optional<Conversion> find_composite_conversion(TypeId source, TypeId target) {
+  if (get_type_oid(source) != get_type_oid(target)) return std::nullopt;
+  const std::vector<RecordField>& sources = get_composite_definition(source).attributes;
+  const std::vector<RecordField>& targets = get_composite_definition(target).attributes;
+  for (size_t index = 0; index < std::min(sources.size(), targets.size()); ++index) {
+    if (!sources[index].name.empty() && !targets[index].name.empty() &&
+        !find_cast(sources[index].type, targets[index].type, kImplicit))
+      return std::nullopt;
+  }
+  return Conversion{kImplicit, convert_composite};
 }
 
 Value convert_oid_alias(const Value& value, const Cast& cast, const FormatContext& context) {
@@ -236,6 +270,8 @@ std::optional<Conversion> find_container_conversion(TypeId source, TypeId target
   if (is_enum_type(source) && get_type_oid(source) == get_type_oid(target))
     return Conversion{kImplicit};
   if (!is_record_type(source) || !is_record_type(target)) return std::nullopt;
+  // The binder converts a record without a name, because its fields can have constraints.
+  if (is_composite_type(target)) return find_composite_conversion(source, target);
   Conversion result{kImplicit};
   const auto add_fields = [&](const RecordField& source_field, const RecordField& target_field) {
     const std::optional<Conversion> conversion =

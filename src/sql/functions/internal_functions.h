@@ -28,6 +28,8 @@ inline constexpr std::string_view kSetJsonbElement = "set jsonb element";
 inline constexpr std::string_view kTestRecordFields = "test fields";
 // (value, value): whether their representations are identical.
 inline constexpr std::string_view kTestIdentity = "test identity";
+// (value, schema, domain, the constraint or an empty string for NOT NULL): raises the violation.
+inline constexpr std::string_view kRejectDomainValue = "reject domain value";
 // (whether a view has the row that ON CONFLICT would update, the view's name): true, or an error.
 inline constexpr std::string_view kCheckViewRow = "check view row";
 // (whether the parameters in a conflict target select its arbiters): true, or an error.

@@ -74,6 +74,19 @@ Value split_name(std::string_view name) {
 // For functions that describe a kind of object that does not exist here.
 Value return_null(std::span<const Value> /*arguments*/, FunctionContext& /*context*/) { return {}; }
 
+Value reject_domain_value(std::span<const Value> arguments) {
+  const std::string domain = quote_identifier(arguments[2].get_string());
+  const std::string_view constraint = arguments[3].get_string();
+  SqlError error =
+      constraint.empty()
+          ? SqlError(SqlState::kNotNullViolation, "domain {} does not allow null values", domain)
+          : SqlError(SqlState::kCheckViolation,
+                     R"(value for domain {} violates check constraint "{}")", domain, constraint);
+  error.schema_name = arguments[1].get_string();
+  error.constraint_name = constraint;
+  throw error;
+}
+
 }  // namespace
 
 void register_introspection_functions(RegistryBuilder& builder) {
@@ -84,6 +97,8 @@ void register_introspection_functions(RegistryBuilder& builder) {
         throw SqlError(SqlState::kObjectNotInPrerequisiteState,
                        R"(conflicting row is not visible through view "{}")", name);
       });
+  builder.add_internal_function(kRejectDomainValue, kFunction<reject_domain_value>).is_strict =
+      false;
   builder.add_function(kCheckArbiter, {kBool}, kBool, [](bool is_selected) {
     if (is_selected) return true;
     throw SqlError(SqlState::kInvalidColumnReference, "{}", kMissingArbiterMessage);

@@ -115,6 +115,10 @@ Value list_keys(const Value& object) {
 template <typename View>
 Value convert_to_sql(const std::optional<View>& part, DataType type, const FormatContext& context);
 
+template <typename View>
+Value convert_to_record(View object, TypeId record_type, const Value& base,
+                        const FormatContext& context);
+
 // Appends the elements of `part`, which must have the dimensions `shape`.
 template <typename View>
 void append_sql_elements(View part, std::span<const ArrayDimension> shape, DataType element_type,
@@ -147,6 +151,8 @@ Value convert_to_sql(const std::optional<View>& part, DataType type, const Forma
   if (!part || part->get_type() == JsonType::kNull) return {};
   if (is_array_type(type.id) && part->get_type() == JsonType::kArray)
     return convert_to_sql_array(*part, type, context);
+  if (is_record_type(type.id) && part->get_type() != JsonType::kString)
+    return convert_to_record(*part, type.id, {}, context);
   const Value text =
       type.id == kJson || type.id == kJsonb ? format_document(*part) : convert_part<true>(part);
   return parse_text_value(text.get_string(), type, context);
@@ -160,9 +166,12 @@ Value convert_to_record(View object, TypeId record_type, const Value& base,
   ArrayBuilder record;
   for (const auto& [name, type] : get_record_fields(record_type)) {
     const std::optional<View> member = object.find_member(name);
-    record.append_element(member || base.is_null()
-                              ? convert_to_sql(member, type, context)
-                              : ArrayView(base).get_element(record.get_size()));
+    const Value old_field = base.is_null() ? base : ArrayView(base).get_element(record.get_size());
+    if (member && member->get_type() == JsonType::kObject && is_record_type(type.id)) {
+      record.append_element(convert_to_record(*member, type.id, old_field, context));
+    } else {
+      record.append_element(member ? convert_to_sql(member, type, context) : old_field);
+    }
   }
   return record.build_array();
 }
@@ -187,12 +196,16 @@ template <typename View, bool kReturnsSet>
 void add_record_functions(RegistryBuilder& builder, TypeId type, const std::string& prefix) {
   const std::string noun = kReturnsSet ? "recordset" : "record";
   constexpr auto kPopulate = kFunction<populate_records<View, kReturnsSet>>;
-  builder.add_typed_function(prefix + "to_" + noun, {type}, kRecord, kPopulate).returns_set =
-      kReturnsSet;
-  ScalarFunction& function = builder.add_typed_function(
-      prefix + "populate_" + noun, {kAnyElement, type}, kAnyElement, kPopulate);
-  function.is_strict = false;
-  function.returns_set = kReturnsSet;
+  const auto add_function = [&](const std::string& verb, std::vector<TypeId> types,
+                                TypeId result_type) {
+    ScalarFunction& function =
+        builder.add_typed_function(prefix + verb + noun, std::move(types), result_type, kPopulate);
+    function.is_strict = result_type == kRecord;
+    function.returns_set = kReturnsSet;
+    function.parses_result = true;
+  };
+  add_function("to_", {type}, kRecord);
+  add_function("populate_", {kAnyElement, type}, kAnyElement);
 }
 
 template <typename View, bool kAsText>

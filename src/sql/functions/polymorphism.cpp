@@ -24,6 +24,21 @@ bool unify_with_casts(TypeId type, TypeId& actual_type) {
   return common_type.has_value();
 }
 
+TypeId remove_type_name(TypeId record_type) {
+  if (!is_composite_type(record_type)) return record_type;
+  const std::span<const RecordField> fields = get_record_fields(record_type);
+  return intern_record_type({fields.begin(), fields.end()});
+}
+
+// Records of different types are compared without the modifiers and constraints of either.
+bool unify_records(TypeId type, TypeId& actual_type) {
+  if (actual_type != kUnknown && get_type_oid(type) != get_type_oid(actual_type)) {
+    type = remove_type_name(type);
+    actual_type = remove_type_name(actual_type);
+  }
+  return unify_with_casts(type, actual_type);
+}
+
 TypeId require_known_type(TypeId type) {
   if (type != kUnknown) return type;
   throw SqlError(SqlState::kDatatypeMismatch,
@@ -52,7 +67,7 @@ bool PolymorphicTypes::add_argument(TypeId argument, TypeId parameter) {
     case kAnyCompatibleArray:
       return is_array_type(argument) && unify_with_casts(get_element_type(argument), compatible_);
     case kRecord:
-      return is_record_type(argument) && unify_with_casts(argument, record_);
+      return is_record_type(argument) && unify_records(argument, record_);
     default:
       return unify_exactly(argument, element_);
   }

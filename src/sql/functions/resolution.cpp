@@ -29,6 +29,12 @@ bool can_cast_implicitly(TypeId source, TypeId target) {
   return find_cast(source, target, CastContext::kImplicit).has_value();
 }
 
+// Also accepts a row constructor for a composite type, whose fields the binder converts.
+bool can_pass_argument(TypeId argument, TypeId parameter) {
+  return can_cast_implicitly(argument, parameter) ||
+         (is_composite_type(parameter) && is_record_type(argument) && !is_composite_type(argument));
+}
+
 TypeCategory get_category(TypeId type) { return get_type_info(type).category; }
 
 // Counts the positions at which `predicate`(argument type, parameter type) holds.
@@ -52,7 +58,7 @@ void keep_callable_candidates(std::vector<Candidate>& candidates, std::span<cons
       const TypeId parameter = candidate.get_type(position);
       if (is_operator && parameter == kAny && is_array_type(argument)) return true;
       if (!(is_polymorphic_type(parameter) ? polymorphic_types.add_argument(argument, parameter)
-                                           : can_cast_implicitly(argument, parameter))) {
+                                           : can_pass_argument(argument, parameter))) {
         return true;
       }
     }
@@ -292,20 +298,23 @@ DataType select_common_type(std::span<const DataType> types, std::string_view co
   if (common == kUnknown) return kText;
   for (const DataType& type : types) {
     if (!can_cast_implicitly(type.id, common)) {
-      if (is_record_type(common))
+      if (is_record_type(common) && !is_composite_type(common))
         throw SqlError(SqlState::kFeatureNotSupported,
                        "{} of records with different field types is not supported", construct);
       throw SqlError(SqlState::kCannotCoerce, "{} could not convert type {} to {}", construct,
                      format_type_name(type.id), format_type_name(common));
     }
   }
-  if (is_defined_type(common) && !std::ranges::all_of(types, [&](DataType type) {
-        return have_same_field_names(type.id, common);
-      })) {
+  if (is_defined_type(common) && find_named_type(common) == kNone &&
+      !std::ranges::all_of(types,
+                           [&](DataType type) { return have_same_field_names(type.id, common); })) {
     return remove_field_names(common);
   }
   DataType result = std::ranges::count(types, types[0]) == std::ssize(types) ? types[0] : common;
-  for (const DataType& type : types) result = inherit_collation(result, type);
+  for (const DataType& type : types) {
+    result = inherit_collation(result, type);
+    if (type.domain != result.domain) result.domain = kNone;
+  }
   return result;
 }
 

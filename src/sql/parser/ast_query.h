@@ -72,6 +72,7 @@ enum class ExpressionKind : uint8_t {
   kField,               // (arguments[0]).`text`, which is empty for *
   kSubscript,  // container, bounds...; `text` has a subscript form for each pair of brackets
   kSubscriptAssignment,  // in SET: like kSubscript with NULL as the container, then the value
+  kFieldAssignment,      // in SET: field `text` gets the value arguments[0]
 };
 
 // The forms of a subscript. A slice adds 1 for a lower bound and 2 for an upper bound.
@@ -98,6 +99,12 @@ struct Expression {
   std::shared_ptr<const AggregateClauses> call;
   std::shared_ptr<const SelectStatement> subquery;
 };
+
+// In `SET a[1].b = c`, the value of the kSubscriptAssignment is a kFieldAssignment.
+inline bool is_partial_assignment(const Expression& node) {
+  return node.kind == ExpressionKind::kSubscriptAssignment ||
+         node.kind == ExpressionKind::kFieldAssignment;
+}
 
 struct SortItem {
   Expression expression;
@@ -134,6 +141,8 @@ struct TableName {
 struct ColumnName {
   std::string name;
   int position = 0;
+  // For a field or element in the column list of INSERT: a partial assignment of DEFAULT.
+  std::shared_ptr<const Expression> part = nullptr;
 };
 
 // Queries and data modification.

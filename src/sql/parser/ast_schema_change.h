@@ -16,6 +16,7 @@ enum class ObjectKind : uint8_t {
   kType,
   kSchema,
   kDatabase,
+  kDomain,
 };
 
 // A schema or a database has only `name.name`.
@@ -164,6 +165,18 @@ struct CreateEnumStatement {
   std::vector<std::string> labels;
 };
 
+struct CreateDomainStatement {
+  TableName name;
+  // The base type, the collation, NOT NULL and the default.
+  ColumnDefinition value;
+  std::vector<CheckConstraint> checks;
+};
+
+struct CreateCompositeStatement {
+  TableName name;
+  std::vector<ColumnDefinition> attributes;
+};
+
 // ADD VALUE, or RENAME VALUE if `old_label` is set.
 struct AlterEnumStatement {
   ObjectName object;
@@ -193,7 +206,8 @@ struct SchemaChange {
   std::variant<DropStatement, AlterStatement, RenameStatement, AlterSequenceStatement,
                CommentStatement, AccessChangeStatement, CreateSchemaStatement,
                CreateDatabaseStatement, CreateViewStatement, CreateEnumStatement,
-               AlterEnumStatement, CreateTableAsStatement, ExtensionStatement, LabelStatement>
+               AlterEnumStatement, CreateDomainStatement, CreateCompositeStatement,
+               CreateTableAsStatement, ExtensionStatement, LabelStatement>
       node;
 };
 

@@ -25,9 +25,9 @@ std::vector<std::string> convert_privileges(const List* list) {
 
 ast::GrantStatement convert_grant(const GrantStmt& node) {
   const std::optional<ast::ObjectKind> kind = convert_object_kind(node.objtype);
-  if (node.targtype == ACL_TARGET_OBJECT && (!kind || kind == ast::ObjectKind::kType)) {
+  if (node.targtype == ACL_TARGET_OBJECT && !kind) {
     throw_unsupported(
-        "a privilege on other objects than tables, views, sequences, schemas and databases");
+        "a privilege on other objects than tables, views, sequences, types, schemas and databases");
   }
   ast::GrantStatement statement{
       .is_revoke = !node.is_grant,
@@ -41,8 +41,11 @@ ast::GrantStatement convert_grant(const GrantStmt& node) {
       .is_cascading = node.behavior == DROP_CASCADE};
   for (const ListCell& cell : get_cells(node.objects)) {
     const auto* relation = get_if_tagged<RangeVar>(cell.ptr_value, T_RangeVar);
-    statement.objects.push_back(relation != nullptr ? convert_table_name(*relation)
-                                                    : convert_qualified_name({&cell, 1}));
+    statement.objects.push_back(relation != nullptr
+                                    ? convert_table_name(*relation)
+                                    : convert_qualified_name(IsA(cell.ptr_value, List)
+                                                                 ? get_cells(cell.ptr_value)
+                                                                 : std::span(&cell, 1)));
   }
   return statement;
 }

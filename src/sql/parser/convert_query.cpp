@@ -16,9 +16,6 @@ std::string get_alias_name(const RangeVar& table) {
 }
 
 ast::ColumnName convert_target_column(const ResTarget& target) {
-  if (target.indirection != nullptr) {
-    throw_unsupported("assignment to a field or an array element", target.location);
-  }
   return {target.name, target.location + 1};
 }
 
@@ -265,7 +262,11 @@ ast::InsertStatement Converter::convert_insert(const InsertStmt& node) {
   const WithScope with_scope(*this, node.withClause, insert.with);
   insert.columns.reserve(list_length(node.cols));
   for (const ListCell& cell : get_cells(node.cols)) {
-    insert.columns.push_back(convert_target_column(cast_node<ResTarget>(cell.ptr_value)));
+    const auto& target = cast_node<ResTarget>(cell.ptr_value);
+    insert.columns.push_back(convert_target_column(target));
+    if (target.indirection == nullptr) continue;
+    insert.columns.back().part = std::make_shared<ast::Expression>(
+        convert_partial_assignment(target, {.kind = ast::ExpressionKind::kDefault}));
   }
   if (node.selectStmt != nullptr) insert.source = convert_nested_select(node.selectStmt);
   if (node.onConflictClause != nullptr) {
@@ -318,15 +319,14 @@ ast::Assignment Converter::convert_assignment(const ResTarget& target) {
     const auto* row = get_if_tagged<RowExpr>(multiple->source, T_RowExpr);
     const bool is_subquery = link != nullptr && link->subLinkType == EXPR_SUBLINK;
     // Only the binder knows the columns of these sources.
-    if ((is_subquery ||
-         (row != nullptr && std::ranges::any_of(get_cells(row->args), is_star_expansion))) &&
-        target.indirection == nullptr) {
+    if (is_subquery ||
+        (row != nullptr && std::ranges::any_of(get_cells(row->args), is_star_expansion))) {
       ast::Expression source = is_subquery
                                    ? convert_expression(link)
                                    : convert_unary(ast::ExpressionKind::kField, row, row->location);
       for (const int number : {multiple->colno - 1, multiple->ncolumns})
         source.arguments.push_back({.kind = ast::ExpressionKind::kInteger, .integer = number});
-      return {convert_target_column(target), std::move(source)};
+      return {convert_target_column(target), convert_partial_assignment(target, std::move(source))};
     }
     if (row == nullptr) {
       throw_unsupported("a multiple-column assignment from anything but a row or a subquery",
@@ -339,17 +339,23 @@ ast::Assignment Converter::convert_assignment(const ResTarget& target) {
     }
     value = list_nth(row->args, multiple->colno - 1);
   }
-  if (target.indirection == nullptr)
-    return {convert_target_column(target), convert_expression(value)};
-  ast::Expression assignment =
-      convert_indirection({.position = target.location + 1}, target.indirection);
-  if (assignment.kind != ast::ExpressionKind::kSubscript ||
-      assignment.arguments[0].kind != ast::ExpressionKind::kNull) {
-    throw_unsupported("assignment to a field", target.location);
+  return {convert_target_column(target),
+          convert_partial_assignment(target, convert_expression(value))};
+}
+
+ast::Expression Converter::convert_partial_assignment(const ResTarget& target,
+                                                      ast::Expression value) {
+  using Kind = ast::ExpressionKind;
+  ast::Expression part = convert_indirection({.position = target.location + 1}, target.indirection);
+  while (part.kind != Kind::kNull) {
+    ast::Expression container = std::exchange(part.arguments[0], {});
+    if (part.text.empty()) throw_unsupported(R"(assignment to "*")", target.location);
+    if (part.kind == Kind::kField) part.arguments.clear();
+    part.kind = part.kind == Kind::kField ? Kind::kFieldAssignment : Kind::kSubscriptAssignment;
+    part.arguments.push_back(std::move(value));
+    value = std::exchange(part, std::move(container));
   }
-  assignment.kind = ast::ExpressionKind::kSubscriptAssignment;
-  assignment.arguments.push_back(convert_expression(value));
-  return {{target.name, target.location + 1}, std::move(assignment)};
+  return value;
 }
 
 ast::UpdateStatement Converter::convert_update(const UpdateStmt& node) {

@@ -49,13 +49,16 @@ Change convert_drop_database(const DropdbStmt& node) {
 
 Change convert_rename(const RenameStmt& node) {
   using Part = ast::RenameStatement::Part;
-  const Part part = node.renameType == OBJECT_COLUMN          ? Part::kColumn
-                    : node.renameType == OBJECT_TABCONSTRAINT ? Part::kConstraint
-                                                              : Part::kName;
-  const std::optional<ObjectKind> kind =
-      part == Part::kConstraint
-          ? ObjectKind::kTable
-          : convert_object_kind(part == Part::kColumn ? node.relationType : node.renameType);
+  constexpr std::tuple<ObjectType, Part, ObjectKind> kMembers[] = {
+      {OBJECT_TABCONSTRAINT, Part::kConstraint, ObjectKind::kTable},
+      {OBJECT_DOMCONSTRAINT, Part::kConstraint, ObjectKind::kDomain},
+      {OBJECT_ATTRIBUTE, Part::kColumn, ObjectKind::kType}};
+  Part part = node.renameType == OBJECT_COLUMN ? Part::kColumn : Part::kName;
+  std::optional<ObjectKind> kind =
+      convert_object_kind(part == Part::kColumn ? node.relationType : node.renameType);
+  for (const auto& [type, member_part, owner_kind] : kMembers) {
+    if (type == node.renameType) std::tie(part, kind) = std::pair(member_part, owner_kind);
+  }
   if (!kind) return std::nullopt;
   ast::TableName name = node.relation != nullptr ? convert_table_name(*node.relation)
                         : node.object != nullptr ? convert_object_name(node.object)
@@ -125,6 +128,12 @@ Change convert_comment(const CommentStmt& node) {
                                      .names = {convert_object_name(node.object).name},
                                      .comment = statement.text}}};
   }
+  if (node.objtype == OBJECT_DOMCONSTRAINT) {
+    const auto parts = get_cells(node.object);
+    statement.object = {ObjectKind::kDomain, convert_object_name(parts[0].ptr_value)};
+    statement.constraint_name = get_string(parts[1]);
+    return {{std::move(statement)}};
+  }
   if (node.objtype == OBJECT_COLUMN || node.objtype == OBJECT_TABCONSTRAINT) {
     (node.objtype == OBJECT_COLUMN ? statement.column_name : statement.constraint_name) =
         convert_member_name(node.object, statement.object.name);
@@ -157,10 +166,10 @@ ast::CreateSchemaStatement convert_create_schema(const CreateSchemaStmt& node) {
 
 std::optional<ObjectKind> convert_object_kind(ObjectType type) {
   constexpr std::pair<ObjectType, ObjectKind> kKinds[] = {
-      {OBJECT_TABLE, ObjectKind::kTable},      {OBJECT_SEQUENCE, ObjectKind::kSequence},
-      {OBJECT_VIEW, ObjectKind::kView},        {OBJECT_INDEX, ObjectKind::kIndex},
-      {OBJECT_TYPE, ObjectKind::kType},        {OBJECT_SCHEMA, ObjectKind::kSchema},
-      {OBJECT_DATABASE, ObjectKind::kDatabase}};
+      {OBJECT_TABLE, ObjectKind::kTable},       {OBJECT_SEQUENCE, ObjectKind::kSequence},
+      {OBJECT_VIEW, ObjectKind::kView},         {OBJECT_INDEX, ObjectKind::kIndex},
+      {OBJECT_TYPE, ObjectKind::kType},         {OBJECT_SCHEMA, ObjectKind::kSchema},
+      {OBJECT_DATABASE, ObjectKind::kDatabase}, {OBJECT_DOMAIN, ObjectKind::kDomain}};
   for (const auto& [known_type, kind] : kKinds) {
     if (known_type == type) return kind;
   }
@@ -185,7 +194,7 @@ Change SchemaChangeConverter::convert_change(const Node* node) {
     case T_AlterTableStmt: {
       const auto& alter = cast_node<AlterTableStmt>(node);
       const std::optional<ObjectKind> kind = convert_object_kind(alter.objtype);
-      if (!kind || kind == ObjectKind::kType) return std::nullopt;
+      if (!kind) return std::nullopt;
       for (const ListCell& cell : get_cells(alter.cmds)) {
         if (kind == ObjectKind::kIndex &&
             cast_node<AlterTableCmd>(cell.ptr_value).subtype == AT_SetStatistics)
@@ -212,6 +221,12 @@ Change SchemaChangeConverter::convert_change(const Node* node) {
     }
     case T_AlterEnumStmt:
       return {{convert_alter_enum(cast_node<AlterEnumStmt>(node))}};
+    case T_CreateDomainStmt:
+      return {{convert_create_domain(cast_node<CreateDomainStmt>(node))}};
+    case T_AlterDomainStmt:
+      return {{convert_alter_domain(cast_node<AlterDomainStmt>(node))}};
+    case T_CompositeTypeStmt:
+      return {{convert_create_composite(cast_node<CompositeTypeStmt>(node))}};
     case T_CommentStmt:
       return convert_comment(cast_node<CommentStmt>(node));
     case T_SecLabelStmt:

@@ -104,6 +104,7 @@ class ExpressionFormatter {
         return append("(", arguments[0], " ", expression.text,
                       expression.integer != 0 ? " ALL (" : " ANY (", arguments[1], "))");
       case Kind::kField:
+      case Kind::kFieldAssignment:
         append("(", arguments[0], ").");
         return expression.text.empty() ? append("*") : append_quoted(expression.text, '"');
       case Kind::kSubscript:

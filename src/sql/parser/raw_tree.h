@@ -140,6 +140,8 @@ class Converter {
   ast::SetOperation convert_set_operation(const SelectStmt& node);
   ast::WindowDefinition convert_window(const WindowDef& node);
   ast::Assignment convert_assignment(const ResTarget& target);
+  // Returns `value` itself if `target` is a whole column.
+  ast::Expression convert_partial_assignment(const ResTarget& target, ast::Expression value);
   ast::TableName reference_table(const RangeVar& table);
 
   // convert_definition.cpp

@@ -32,6 +32,13 @@ class SchemaChangeConverter {
   void convert_operands(const AlterTableCmd& command, std::string_view table_name,
                         ast::AlterAction& action);
 
+  // convert_type_definition.cpp
+  ast::CreateDomainStatement convert_create_domain(const CreateDomainStmt& node);
+  ast::AlterStatement convert_alter_domain(const AlterDomainStmt& node);
+  ast::CreateCompositeStatement convert_create_composite(const CompositeTypeStmt& node);
+  ast::ColumnDefinition convert_attribute(const ColumnDef& node, std::string_view type_name,
+                                          ast::TableConstraints& constraints);
+
   Converter& converter_;
 };
 

@@ -7,6 +7,7 @@
 
 #include "runtime/computation.h"
 #include "sql/plan/session_accesses.h"
+#include "types/array.h"
 #include "types/comparison.h"
 
 namespace tessera {
@@ -25,6 +26,11 @@ struct CallLog {
   SessionServices& services;
   Row& results;
   size_t next_index = 0;
+};
+
+struct LetFrame {
+  const Value& value;
+  const LetFrame* outer_frame;
 };
 
 // The functions for single kinds are not inlined, which keeps the recursion's frames small.
@@ -84,7 +90,9 @@ class Evaluator {
       case ExpressionKind::kLet:
         return evaluate_let(node);
       case ExpressionKind::kLetValue:
-        return *let_value_;
+        return get_let_value(node);
+      case ExpressionKind::kMapArray:
+        return evaluate_array_map(node);
       case ExpressionKind::kSubquery:
         return context_.subqueries[node.index].get_values()[0];
       case ExpressionKind::kVariable:
@@ -318,18 +326,36 @@ class Evaluator {
     return result;
   }
 
-  [[gnu::noinline]] Value evaluate_let(const Expression& node) {
-    const Value value = evaluate_node(*node.children[0]);
-    const Value* outer_value = std::exchange(let_value_, &value);
+  [[nodiscard]] const Value& get_let_value(const Expression& node) const {
+    const LetFrame* frame = let_frame_;
+    for (uint32_t depth = node.index; depth > 0; --depth) frame = frame->outer_frame;
+    return frame->value;
+  }
+
+  Value evaluate_let_body(const Expression& node, const Value& value) {
+    const LetFrame frame{value, let_frame_};
+    let_frame_ = &frame;
     Value result = evaluate_node(*node.children[1]);
-    let_value_ = outer_value;
+    let_frame_ = frame.outer_frame;
     return result;
+  }
+
+  [[gnu::noinline]] Value evaluate_let(const Expression& node) {
+    return evaluate_let_body(node, evaluate_node(*node.children[0]));
+  }
+
+  [[gnu::noinline]] Value evaluate_array_map(const Expression& node) {
+    const Value array = evaluate_node(*node.children[0]);
+    if (array.is_null()) return {};
+    reject_long_call({&array, 1});
+    return transform_array(array,
+                           [&](const Value& element) { return evaluate_let_body(node, element); });
   }
 
   std::span<const Value> row_;
   EvaluationContext& context_;
   CallLog* call_log_;
-  const Value* let_value_ = nullptr;
+  const LetFrame* let_frame_ = nullptr;
 };
 
 }  // namespace

@@ -61,15 +61,16 @@ ExpressionPtr make_expression(Expression node) {
   node.kind_mask = 1U << static_cast<int>(node.kind);
   node.height = 1;
   node.volatility = get_node_volatility(node);
-  node.has_free_let_value = node.kind == ExpressionKind::kLetValue;
+  node.free_let_depth = node.kind == ExpressionKind::kLetValue ? node.index + 1 : 0;
   uint64_t node_count = 1;
   for (size_t index = 0; index < node.children.size(); ++index) {
     const Expression& child = *node.children[index];
     node.kind_mask |= child.kind_mask;
     node.height = std::max(node.height, child.height + 1);
     node.volatility = std::max(node.volatility, child.volatility);
-    const bool is_let_body = node.kind == ExpressionKind::kLet && index == 1;
-    node.has_free_let_value |= child.has_free_let_value && !is_let_body;
+    const bool is_let_body = node.is_let_body(index);
+    node.free_let_depth =
+        std::max<int>(node.free_let_depth, child.free_let_depth - (is_let_body ? 1 : 0));
     if (node.kind == ExpressionKind::kLet ? is_let_body : node.kind != ExpressionKind::kSubplan)
       node.type = inherit_collation(node.type, child.type);
     node_count += child.node_count;

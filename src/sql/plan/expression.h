@@ -76,6 +76,7 @@ enum class ExpressionKind : uint8_t {
   // innermost kLet). CASE x WHEN 1 ... is let(x, case(let_value = 1, ...)), and NULLIF(a, b) is
   // let(a, case(let_value = b, NULL, let_value)).
   kLet = 17,
+  // `index` is the number of enclosing kLets to skip.
   kLetValue = 18,
   // The result of the scalar or EXISTS subquery StatementDefinition::subqueries[index].
   kSubquery = 19,
@@ -96,6 +97,9 @@ enum class ExpressionKind : uint8_t {
   kSetReturningCall = 26,
   // children[0] `function` ANY (the array children[1]), or ALL if `index` is 1.
   kArrayComparison = 27,
+  // The array children[0] with each element replaced by children[1], which is like the body of a
+  // kLet of that element.
+  kMapArray = 28,
 };
 
 struct Expression;
@@ -126,11 +130,14 @@ struct Expression {
   uint32_t node_count = 0;
   // The maximum over all nodes. Parameters and subqueries are kStable; columns are kImmutable.
   Volatility volatility = Volatility::kImmutable;
-  // The subtree has a kLetValue whose kLet is outside it.
-  bool has_free_let_value = false;
+  // The number of kLets around the subtree that its kLetValues require.
+  uint16_t free_let_depth = 0;
   // For a kInList of constants only: the constants in compare_values order.
   Row sorted_constants;
 
+  [[nodiscard]] bool is_let_body(size_t child_index) const {
+    return child_index == 1 && (kind == ExpressionKind::kLet || kind == ExpressionKind::kMapArray);
+  }
   [[nodiscard]] bool contains_kind(ExpressionKind node_kind) const {
     return ((kind_mask >> static_cast<int>(node_kind)) & 1) != 0;
   }
@@ -143,7 +150,7 @@ struct Expression {
     return volatility != Volatility::kVolatile && !contains_kind(ExpressionKind::kColumn) &&
            !contains_kind(ExpressionKind::kAggregate) && !contains_kind(ExpressionKind::kSubplan) &&
            !contains_kind(ExpressionKind::kWindowCall) &&
-           !contains_kind(ExpressionKind::kSetReturningCall) && !has_free_let_value;
+           !contains_kind(ExpressionKind::kSetReturningCall) && free_let_depth == 0;
   }
 };
 

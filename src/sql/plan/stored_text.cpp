@@ -8,7 +8,8 @@
 
 #include "common/sql_error.h"
 #include "sql/functions/quoting.h"
-#include "types/defined_types.h"
+#include "types/record_type_scope.h"
+#include "types/type_dependencies.h"
 #include "types/value_io.h"
 
 namespace tessera {
@@ -55,16 +56,16 @@ TypeId resolve_enum(const RelationDescriptor& owner, const Placeholder& placehol
 }
 
 std::string expand_enum_name(const RelationDescriptor& owner, const Placeholder& placeholder) {
-  const EnumDefinition& definition = get_enum_definition(resolve_enum(owner, placeholder));
+  const TypeIdentity& definition = get_type_identity(resolve_enum(owner, placeholder));
   return quote_qualified_name(definition.schema, definition.name);
 }
 
 std::string expand_labels(const RelationDescriptor& owner, const Placeholder& placeholder) {
-  const TypeId type = resolve_enum(owner, placeholder);
-  const bool is_array = placeholder.kind == Kind::kLabelArray;
-  const Value positions =
-      parse_text_value(placeholder.argument, is_array ? TypeId::kInt8Array : TypeId::kInt8, {});
-  return quote_string(format_value(positions, is_array ? get_array_type(type) : type));
+  TypeId type = resolve_enum(owner, placeholder);
+  if (placeholder.kind == Kind::kLabelArray) type = get_array_type(type);
+  const Value value =
+      parse_text_value(placeholder.argument, replace_enums_with_positions(type), {});
+  return quote_string(format_value(value, type));
 }
 
 std::string expand_placeholder(const RelationDescriptor& owner, const Placeholder& placeholder,
@@ -177,25 +178,10 @@ bool mentions_object(std::string_view text, uint32_t oid) {
   });
 }
 
-TypeId find_base_enum(TypeId type) {
-  if (!is_defined_type(type)) return TypeId::kNone;
-  if (is_array_type(type)) type = get_element_type(type);
-  return is_enum_type(type) ? type : TypeId::kNone;
-}
-
-std::vector<TypeId> list_used_enums(const RelationDescriptor& owner) {
-  std::vector<TypeId> types;
-  const auto add_enum = [&](TypeId type) {
-    if (find_base_enum(type) != TypeId::kNone) types.push_back(find_base_enum(type));
-  };
-  for (const ObjectReference& reference : owner.references) add_enum(reference.enum_type);
-  for (const ColumnDescriptor& column : owner.columns) add_enum(column.type.id);
-  return types;
-}
-
-void add_enum_reference(TypeId type, RelationDescriptor& owner) {
-  type = find_base_enum(type);
+void add_enum_reference(DataType used_type, RelationDescriptor& owner) {
+  const TypeId type = find_named_type(used_type);
   if (type == TypeId::kNone) return;
+  pin_type(type);
   const uint32_t oid = get_type_oid(type);
   if (std::ranges::count(owner.references, oid, &ObjectReference::oid) == 0)
     owner.references.push_back({.oid = oid, .enum_type = type});

@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "catalog/relation_descriptor.h"
+#include "catalog/entry_types.h"
 
 // The SQL text in descriptors has a placeholder with an id, such as {column 2}, wherever its
 // statement had a name that DDL can change. For the FROM items of views, see ViewSource.
@@ -18,7 +18,8 @@ struct Placeholder {
     kColumn,
     // The descriptor's own name.
     kTable,
-    // `id` is the OID of an enum. `argument` is an EnumLabel::position, or an int8[] of them.
+    // `id` is the OID of a named type. `argument` is a value of it or an array, with the
+    // EnumLabel::position of each label.
     kEnum,
     kLabel,
     kLabelArray,
@@ -62,12 +63,8 @@ bool mentions_column(std::string_view text, uint32_t column_index);
 bool mentions_whole_row(std::string_view text);
 bool mentions_object(std::string_view text, uint32_t oid);
 
-// Returns the enum that `type` is or has as its elements, or kNone.
-TypeId find_base_enum(TypeId type);
-// Returns the enums that the columns and the stored text of `owner` use. They can repeat.
-std::vector<TypeId> list_used_enums(const RelationDescriptor& owner);
-// Keeps the enum of `type`, if it has one, available to the stored text of `owner`.
-void add_enum_reference(TypeId type, RelationDescriptor& owner);
+// Keeps the named type of `type`, if it has one, available to the stored text of `owner`.
+void add_enum_reference(DataType used_type, RelationDescriptor& owner);
 ObjectReference make_relation_reference(const RelationDescriptor& relation);
 // An entry needs no reference to itself or to its own indexes.
 void add_relation_reference(const ObjectReference& reference, RelationDescriptor& owner);

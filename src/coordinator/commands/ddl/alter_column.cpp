@@ -14,6 +14,7 @@
 #include "sql/parser/parser.h"
 #include "sql/plan/stored_text.h"
 #include "sql/planner/planner.h"
+#include "types/type_dependencies.h"
 
 namespace tessera {
 namespace {
@@ -25,6 +26,7 @@ bool is_stored_alike(DataType source, DataType target) {
   const auto is_string = [](DataType type) {
     return type.id == TypeId::kText || type.id == TypeId::kVarchar;
   };
+  if (source.domain != target.domain && has_domain_constraints(target.domain)) return false;
   if (source == target) return true;
   if (is_string(source) && is_string(target)) {
     return target.typmod < 0 || (source.typmod >= 0 && source.typmod <= target.typmod);
@@ -38,8 +40,10 @@ bool is_stored_alike(DataType source, DataType target) {
 // Whether `expression` is the column itself, or a cast of it that changes no value.
 bool is_plain_conversion(const ast::Expression& expression, const std::string& column_name,
                          DataType type, const BindingContext& context) {
-  const bool is_cast =
-      expression.kind == ast::ExpressionKind::kCast && bind_type(*expression.type, context) == type;
+  const DataType target = expression.kind == ast::ExpressionKind::kCast
+                              ? bind_type(*expression.type, context)
+                              : DataType();
+  const bool is_cast = target == type && target.domain == type.domain;
   const ast::Expression& operand = is_cast ? expression.arguments[0] : expression;
   return operand.kind == ast::ExpressionKind::kColumn && operand.text == column_name;
 }
@@ -132,6 +136,11 @@ Task<> TableAlteration::add_column(const ast::AlterAction& action) {
         session_, [&] { plan = plan_execute_arguments(evaluation, {&type, 1}, context); });
     const std::optional<Row> row = co_await session_.transaction.run_plan(plan);
     if (row) missing_value = row->front();
+  } else if (is_domain_type(type.domain) &&
+             (has_domain_constraints(type.domain) ||
+              !get_domain_definition(type.domain).default_expression.empty())) {
+    needs_rewrite_ = true;
+    co_return;
   }
   if (!missing_value.is_null()) {
     table_.missing_values.resize(index);
@@ -160,7 +169,7 @@ Task<> TableAlteration::drop_column(const ast::AlterAction& action) {
   std::erase_if(table_.check_constraints, [&](const CheckConstraint& check) {
     return mentions_column(check.expression, index);
   });
-  add_enum_reference(table_.columns[index].type.id, table_);
+  add_enum_reference(table_.columns[index].type, table_);
   // No name and no type may remain in use. Stored values decode without their type.
   table_.columns[index] = {.name = fmt::format("........pg.dropped.{}........", index + 1),
                            .type = TypeId::kInt4,
@@ -244,7 +253,7 @@ Task<> TableAlteration::change_column_type(const ast::AlterAction& action) {
                                quote_identifier(column.name), format_type_name(type)));
   }
   co_await check_type_change(index);
-  add_enum_reference(column.type.id, table_);
+  add_enum_reference(column.type, table_);
   if (type.id != column.type.id) add_explicit_casts(table_, *stored_, index, context);
   const bool keeps_values =
       !conversion || is_plain_conversion(*conversion, column.name, type, context);

@@ -1,10 +1,13 @@
 #include "coordinator/commands/ddl/alter_table.h"
 
+#include "coordinator/commands/ddl/composite_types.h"
+#include "coordinator/commands/ddl/domains.h"
 #include "coordinator/commands/ddl/key_ddl.h"
 #include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/commands/ddl/sequence_ddl.h"
 #include "coordinator/commands/ddl/table_alteration.h"
 #include "coordinator/commands/ddl/table_options.h"
+#include "coordinator/commands/ddl/type_users.h"
 #include "coordinator/schema/catalog/stored_sql.h"
 #include "coordinator/state/session_computation.h"
 #include "sql/binder/scope.h"
@@ -61,6 +64,12 @@ bool uses_whole_row(const IndexDescriptor& index) {
 Task<> alter_object(SessionContext& session, const ast::AlterStatement& statement) {
   DescriptorPtr entry = co_await lock_object(session, statement.object, /*requires_kind=*/false);
   if (!entry) co_return;
+  if (const TypeId type = entry->get_defined_type(); type != TypeId::kNone) {
+    if (is_domain_type(type) && statement.object.kind == ast::ObjectKind::kDomain)
+      co_return co_await alter_domain(session, std::move(entry), statement.actions[0]);
+    if (is_composite_type(type))
+      co_return co_await alter_composite_type(session, std::move(entry), statement.actions);
+  }
   if (entry->kind != RelationKind::kTable) {
     co_return co_await alter_other_object(session, std::move(entry), statement.actions);
   }
@@ -92,6 +101,11 @@ Task<> TableAlteration::run_actions(std::span<const ast::AlterAction> actions) {
     }
   }
   co_await store_changes();
+  const auto changes_row_type = [](Kind kind) {
+    return kind == Kind::kAddColumn || kind == Kind::kDropColumn || kind == Kind::kAlterType;
+  };
+  if (std::ranges::any_of(actions, changes_row_type, &ast::AlterAction::kind))
+    co_await follow_row_type_change(session_, stored_);
 }
 
 Task<> TableAlteration::run_action(const ast::AlterAction& action) {

@@ -8,6 +8,11 @@ namespace tessera {
 namespace {
 
 uint32_t get_constraint_oid(const RelationDescriptor& table, const std::string& name) {
+  if (const TypeId type = table.get_defined_type(); is_domain_type(type)) {
+    for (const DomainCheck& check : get_domain_definition(type).checks) {
+      if (check.name == name) return check.oid;
+    }
+  }
   if (!has_constraint(table, name)) throw make_undefined_constraint_error(table, name);
   for (const CheckConstraint& check : table.check_constraints) {
     if (check.name == name) return check.oid;
@@ -23,8 +28,13 @@ uint32_t get_constraint_oid(const RelationDescriptor& table, const std::string& 
 
 Task<> store_comment(SessionContext& session, const ast::CommentStatement& statement) {
   const bool is_column = !statement.column_name.empty();
-  DescriptorPtr entry =
-      co_await lock_object(session, statement.object, /*requires_kind=*/!is_column);
+  ast::ObjectName object = statement.object;
+  if (is_column && !co_await session.catalog.find_relation(object.name) &&
+      co_await session.catalog.find_type(object.name))
+    object.kind = ast::ObjectKind::kType;
+  DescriptorPtr entry = co_await lock_object(session, object, /*requires_kind=*/!is_column);
+  if (object.kind != statement.object.kind)
+    (co_await session.access.load_rights()).require_ownership(*entry);
   const uint32_t oid = statement.constraint_name.empty()
                            ? entry->oid
                            : get_constraint_oid(*entry, statement.constraint_name);

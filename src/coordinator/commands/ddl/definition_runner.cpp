@@ -20,8 +20,13 @@ Task<std::optional<std::string_view>> dispatch_definition(SessionContext& sessio
   const ast::Statement& statement = *compiled.syntax;
   const absl::Cleanup cleanup = [&] { session.catalog.clear_definition_types(); };
   if (std::holds_alternative<ast::CreateTableStatement>(statement.node) ||
+      std::holds_alternative<ast::CreateIndexStatement>(statement.node) ||
       std::holds_alternative<ast::SchemaChangeStatement>(statement.node)) {
     co_await session.catalog.lock_definition_types(statement.referenced_tables);
+    for (const DescriptorPtr& type : session.catalog.get_definition_types()) {
+      if (type && type->kind == RelationKind::kEnum)
+        co_await session.access.require_privilege(type, kUsagePrivilege);
+    }
   }
   if (const auto* create = std::get_if<ast::CreateTableStatement>(&statement.node)) {
     session.transaction.check_writable("CREATE TABLE");

@@ -63,13 +63,14 @@ Task<std::string> resolve_type_literal(SessionContext& session, RelationDescript
                                        std::string text) {
   const auto reader = co_await session.system_catalog.load_reader();
   const uint32_t oid = resolve_alias_name(*reader, TypeId::kRegtype, text);
-  for (const DescriptorPtr& listed : reader->get_objects().get_enum_entries()) {
-    const bool is_array = oid == get_type_oid(get_array_type(listed->get_defined_type()));
-    if (oid != listed->oid && !is_array) continue;
+  for (const DescriptorPtr& listed : reader->get_objects().get_entries()) {
+    const TypeIdentity identity = make_type_identity(*listed);
+    const bool is_array = oid == identity.array_oid;
+    if (oid != identity.oid && !is_array) continue;
     const DescriptorPtr type = co_await session.catalog.lock_entry(get_oid_key(*listed));
     if (!type) throw SqlError(SqlState::kUndefinedObject, R"(type "{}" does not exist)", text);
-    add_enum_reference(type->get_defined_type(), entry);
-    co_return format_placeholder({Placeholder::Kind::kRegtype, type->oid, is_array ? "[]" : ""});
+    add_enum_reference(find_entry_type(*type), entry);
+    co_return format_placeholder({Placeholder::Kind::kRegtype, identity.oid, is_array ? "[]" : ""});
   }
   co_return expand_stored_text(entry, format_placeholder({Placeholder::Kind::kRegtype, 0, text}));
 }

@@ -2,11 +2,11 @@
 
 #include <set>
 #include "catalog/object_dependencies.h"
-#include "coordinator/commands/ddl/enums.h"
 #include "coordinator/commands/ddl/key_ddl.h"
 #include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/commands/ddl/sequence_ddl.h"
 #include "coordinator/commands/ddl/table_storage.h"
+#include "coordinator/commands/ddl/type_users.h"
 #include "coordinator/routines/sequences/sequence_functions.h"
 #include "coordinator/schema/locks/definition_locks.h"
 #include "sql/functions/quoting.h"
@@ -46,7 +46,8 @@ class DropList {
           cascade_.add_dependent("extension " + extension_name, describe_entry(*entry));
       }
       for (const DescriptorPtr& dependent : dependents) {
-        if (!is_schema && dependent->kind == RelationKind::kTable) {
+        if (!is_schema &&
+            (dependent->kind == RelationKind::kTable || survives_drop(*dependent, *entry))) {
           table_dependencies_.emplace_back(entry->oid, dependent->oid);
           continue;
         }
@@ -64,17 +65,18 @@ class DropList {
     std::ranges::partition(entries_, [](const DescriptorPtr& entry) {
       return entry->kind != RelationKind::kSequence && entry->kind != RelationKind::kEnum;
     });
-    for (const DescriptorPtr& listed : entries_) {
-      // Dropping a foreign key has changed its tables.
-      const DescriptorPtr entry = co_await session_.catalog.lock_entry(get_oid_key(*listed));
-      if (entry->kind == RelationKind::kEnum) co_await drop_enum_uses(session_, *entry, cascade_);
-      if (entry->kind == RelationKind::kSequence) co_await free_sequence_state(session_, *entry);
-      if (entry->kind == RelationKind::kTable) co_await drop_from_shards(session_, *entry);
-      co_await session_.catalog.delete_entry(*entry);
-    }
     std::set<uint32_t> used_oids;
     for (const auto& [referenced_oid, table_oid] : table_dependencies_) {
       if (!oids_.contains(table_oid)) used_oids.insert(referenced_oid);
+    }
+    for (const DescriptorPtr& listed : entries_) {
+      if (used_oids.contains(listed->oid))
+        co_await drop_type_uses(session_, *listed, oids_, cascade_);
+      // Dropping a foreign key has changed its tables.
+      const DescriptorPtr entry = co_await session_.catalog.lock_entry(get_oid_key(*listed));
+      if (entry->kind == RelationKind::kSequence) co_await free_sequence_state(session_, *entry);
+      if (entry->kind == RelationKind::kTable) co_await drop_from_shards(session_, *entry);
+      co_await session_.catalog.delete_entry(*entry);
     }
     for (const DescriptorPtr& entry : entries_) {
       if (!used_oids.contains(entry->oid)) continue;
@@ -87,7 +89,7 @@ class DropList {
   SessionContext& session_;
   DropCascade& cascade_;
   std::set<uint32_t> oids_;
-  // (referenced, dependent) OIDs of tables, which lose only the columns or defaults that depend.
+  // (referenced, dependent) OIDs of tables and types that lose only the parts that depend.
   std::vector<std::pair<uint32_t, uint32_t>> table_dependencies_;
   std::vector<DescriptorPtr> entries_;
 };

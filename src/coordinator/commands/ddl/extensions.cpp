@@ -7,6 +7,7 @@
 #include "coordinator/schema/access_control/role_directory.h"
 #include "coordinator/schema/catalog/installed_extension.h"
 #include "sql/parser/extension_list.h"
+#include "types/type_dependencies.h"
 
 namespace tessera {
 namespace {
@@ -45,9 +46,12 @@ Task<> create_extension(SessionContext& session, std::string name, std::string s
 
 Task<> check_extension_is_unused(SessionContext& session, std::string name, bool is_cascading) {
   const bool has_type = name == format_type_name(TypeId::kCitext);
-  const auto has_citext_type = [](const ColumnDescriptor& column) {
-    return !column.is_dropped && (column.type.id == TypeId::kCitext ||
-                                  get_element_type(column.type.id) == TypeId::kCitext);
+  const auto has_citext_type = [](const RelationDescriptor& entry) {
+    std::vector<TypeId> types{entry.get_defined_type()};
+    for (const ColumnDescriptor& column : entry.columns) types.push_back(column.type.id);
+    return std::ranges::any_of(types, [](TypeId type) {
+      return type != TypeId::kNone && contains_type(type, get_type_oid(TypeId::kCitext));
+    });
   };
   // pgcrypto's gen_random_uuid is hidden by PostgreSQL's own.
   const RE2 call(fmt::format(R"re("({})"\()re",
@@ -55,7 +59,7 @@ Task<> check_extension_is_unused(SessionContext& session, std::string name, bool
                                                  {{"gen_random_uuid ", ""}, {" ", "|"}})),
                  RE2::Latin1);
   for (const DescriptorPtr& entry : co_await session.catalog.list_entries()) {
-    if (has_type ? std::ranges::none_of(entry->columns, has_citext_type)
+    if (has_type ? !has_citext_type(*entry)
                  : !RE2::PartialMatch(encode_relation_descriptor(*entry), call)) {
       continue;
     }

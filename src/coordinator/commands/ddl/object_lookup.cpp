@@ -11,6 +11,7 @@ SqlError make_undefined_object_error(const ast::ObjectName& object) {
     case ast::ObjectKind::kDatabase:
       return {SqlState::kInvalidCatalogName, R"(database "{}" does not exist)", name};
     case ast::ObjectKind::kType:
+    case ast::ObjectKind::kDomain:
       return {SqlState::kUndefinedObject, R"(type "{}" does not exist)", name};
     default:
       return make_undefined_table_error(object.name);
@@ -27,7 +28,7 @@ Task<DescriptorPtr> lock_named_entry(SessionCatalog& catalog, const ast::ObjectN
                      R"(permission denied: "{}" is a system schema)", key.name);
     }
     key.database_oid = catalog.get_database_oid();
-  } else if (object.kind == ast::ObjectKind::kType) {
+  } else if (convert_object_kind(object.kind) == RelationKind::kEnum) {
     co_return co_await catalog.lock_type(object.name);
   } else if (object.kind != ast::ObjectKind::kDatabase) {
     co_return co_await catalog.lock_relation(object.name);
@@ -43,7 +44,8 @@ std::string_view get_kind_name(RelationKind kind) {
 
 RelationKind convert_object_kind(ast::ObjectKind kind) {
   using enum RelationKind;
-  constexpr RelationKind kKinds[] = {kTable, kSequence, kView, kIndex, kEnum, kSchema, kDatabase};
+  constexpr RelationKind kKinds[] = {kTable, kSequence, kView,     kIndex,
+                                     kEnum,  kSchema,   kDatabase, kEnum};
   return kKinds[static_cast<size_t>(kind)];
 }
 
@@ -69,6 +71,8 @@ Task<DescriptorPtr> lock_object(SessionContext& session, const ast::ObjectName& 
     throw SqlError(SqlState::kWrongObjectType, R"("{}" is not {} {})", entry->name,
                    kind == RelationKind::kIndex ? "an" : "a", get_kind_name(kind));
   }
+  if (object.kind == ast::ObjectKind::kDomain && !is_domain_type(entry->get_defined_type()))
+    throw SqlError(SqlState::kWrongObjectType, R"("{}" is not a domain)", entry->name);
   co_return entry;
 }
 

@@ -2,12 +2,13 @@
 
 #include "catalog/object_dependencies.h"
 #include "catalog/table_indexes.h"
-#include "coordinator/commands/ddl/enums.h"
+#include "coordinator/commands/ddl/domains.h"
 #include "coordinator/commands/ddl/key_ddl.h"
 #include "coordinator/commands/ddl/namespaces.h"
 #include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/commands/ddl/sequence_ddl.h"
 #include "coordinator/commands/ddl/table_alteration.h"
+#include "coordinator/commands/ddl/type_users.h"
 #include "sql/binder/scope.h"
 
 namespace tessera {
@@ -31,7 +32,7 @@ Task<> move_entry(SessionContext& session, DescriptorPtr entry, QualifiedName na
   changed.name = name.name;
   if (name == entry->get_qualified_name()) throw make_duplicate_entry_error(changed);
   const DescriptorPtr moved = co_await store_entry(session, entry, std::move(changed));
-  if (entry->kind == RelationKind::kEnum) co_await follow_enum_rename(session, moved);
+  co_await follow_type_rename(session, moved);
   if (name.schema == entry->schema) co_return;
   const std::vector<DescriptorPtr> sequences = co_await lock_owned_sequences(session, *entry);
   for (const DescriptorPtr& sequence : sequences) {
@@ -77,7 +78,7 @@ Task<> rename_schema(SessionContext& session, DescriptorPtr schema, std::string 
 
 Task<> rename_column(SessionContext& session, DescriptorPtr entry, std::string old_name,
                      std::string new_name) {
-  if (entry->kind != RelationKind::kTable && entry->kind != RelationKind::kView) {
+  if (entry->kind != RelationKind::kTable && entry->columns.empty()) {
     throw SqlError(SqlState::kWrongObjectType, "cannot rename columns of {}",
                    describe_entry(*entry));
   }
@@ -89,7 +90,8 @@ Task<> rename_column(SessionContext& session, DescriptorPtr entry, std::string o
   }
   RelationDescriptor changed = *entry;
   changed.columns[*index].name = new_name;
-  co_await store_entry(session, entry, std::move(changed));
+  entry = co_await store_entry(session, entry, std::move(changed));
+  co_await follow_type_rename(session, std::move(entry));
 }
 
 SqlError make_duplicate_constraint_error(const RelationDescriptor& table, std::string_view name) {
@@ -147,6 +149,8 @@ Task<> rename_object(SessionContext& session, const ast::RenameStatement& statem
     co_await change_schema(session, entry, name);
   } else if (statement.part == Part::kColumn) {
     co_await rename_column(session, entry, statement.old_name, name);
+  } else if (statement.part == Part::kConstraint && object.kind == ast::ObjectKind::kDomain) {
+    co_await rename_domain_constraint(session, entry, statement.old_name, name);
   } else if (statement.part == Part::kConstraint) {
     co_await rename_constraint(session, entry, statement.old_name, name);
   } else if (entry->kind == RelationKind::kSchema) {

@@ -3,7 +3,9 @@
 #include <absl/strings/ascii.h>
 #include "coordinator/commands/ddl/alter_table.h"
 #include "coordinator/commands/ddl/comment.h"
+#include "coordinator/commands/ddl/composite_types.h"
 #include "coordinator/commands/ddl/create_table.h"
+#include "coordinator/commands/ddl/domains.h"
 #include "coordinator/commands/ddl/drop.h"
 #include "coordinator/commands/ddl/enums.h"
 #include "coordinator/commands/ddl/extensions.h"
@@ -53,6 +55,12 @@ class ChangeRunner {
   }
   Task<std::string> operator()(const ast::CreateEnumStatement& statement) {
     return run_command("CREATE TYPE", create_enum(session_, statement));
+  }
+  Task<std::string> operator()(const ast::CreateDomainStatement& statement) {
+    return run_command("CREATE DOMAIN", create_domain(session_, statement));
+  }
+  Task<std::string> operator()(const ast::CreateCompositeStatement& statement) {
+    return run_command("CREATE TYPE", create_composite_type(session_, statement));
   }
   Task<std::string> operator()(const ast::AlterEnumStatement& statement) {
     return run_command("ALTER TYPE", alter_enum(session_, statement));
@@ -122,6 +130,7 @@ class ChangeRunner {
   }
 
   static std::string make_tag(std::string_view verb, ast::ObjectKind kind) {
+    if (kind == ast::ObjectKind::kDomain) return fmt::format("{} DOMAIN", verb);
     return fmt::format(
         "{} {}", verb,
         absl::AsciiStrToUpper(std::string(get_kind_name(convert_object_kind(kind)))));

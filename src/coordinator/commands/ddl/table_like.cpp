@@ -14,10 +14,12 @@ namespace {
 using Generation = ast::ColumnDefinition::Generation;
 
 ast::TypeName make_type_name(DataType type) {
-  const TypeId enum_type = find_base_enum(type.id);
+  const TypeId enum_type = find_named_type(type);
   if (enum_type == TypeId::kNone) return *parse_expression("NULL::" + format_type_name(type)).type;
-  const EnumDefinition& definition = get_enum_definition(enum_type);
-  return {.name = definition.name, .is_array = type.id != enum_type, .schema = definition.schema};
+  const TypeIdentity& definition = get_type_identity(enum_type);
+  return {.name = definition.name,
+          .is_array = type.get_declared_type() != enum_type,
+          .schema = definition.schema};
 }
 
 // Locks the enums of `table`, as if the statement had named them.

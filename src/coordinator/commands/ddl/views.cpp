@@ -31,7 +31,7 @@ void check_replacement(const RelationDescriptor& old_view, const RelationDescrip
       throw SqlError(SqlState::kInvalidTableDefinition,
                      R"(cannot change collation of view column "{}")", column.name);
     }
-    if (column.type != old_column.type) {
+    if (column.type != old_column.type || column.type.domain != old_column.type.domain) {
       throw SqlError(SqlState::kInvalidTableDefinition,
                      R"(cannot change data type of view column "{}" from {} to {})", column.name,
                      format_type_name(old_column.type), format_type_name(column.type));

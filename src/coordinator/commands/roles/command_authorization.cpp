@@ -115,6 +115,8 @@ class CommandAuthorizer {
     return check_creation(ast::ObjectKind::kDatabase);
   }
   Task<> operator()(const ast::CreateEnumStatement& /*statement*/) { co_return; }
+  Task<> operator()(const ast::CreateDomainStatement& /*statement*/) { co_return; }
+  Task<> operator()(const ast::CreateCompositeStatement& /*statement*/) { co_return; }
   Task<> operator()(const ast::CreateViewStatement& /*statement*/) { co_return; }
   Task<> operator()(const ast::CreateTableAsStatement& /*statement*/) { co_return; }
   Task<> operator()(const ast::AccessChangeStatement& /*statement*/) { co_return; }

@@ -5,6 +5,7 @@
 #include "coordinator/introspection/system_catalogs/type_properties.h"
 #include "coordinator/state/session_context.h"
 #include "coordinator/state/shared_snapshots.h"
+#include "sql/binder/domains.h"
 #include "types/array.h"
 #include "types/oid_alias.h"
 
@@ -56,11 +57,16 @@ SystemValue format_type(const CatalogCall& call) {
 }
 
 SystemValue get_expression(const CatalogCall& call) {
+  const ExpressionTree tree = decode_expression_tree(call.arguments[0]);
+  const bool is_pretty = call.arguments[2].get_bool();
+  if (const TypeObject* domain = find_object(call.catalog.get_objects().types, tree.domain_oid);
+      domain != nullptr && is_domain_type(domain->id)) {
+    return format_expression_tree(
+        call.catalog, make_domain_table(get_domain_definition(domain->id)), tree, is_pretty);
+  }
   const RelationObject* table = find_relation(call, 1);
   if (table == nullptr) return {};
-  return format_expression_tree(call.catalog, *table->descriptor,
-                                decode_expression_tree(call.arguments[0]),
-                                call.arguments[2].get_bool());
+  return format_expression_tree(call.catalog, *table->descriptor, tree, is_pretty);
 }
 
 SystemValue get_index_definition(const CatalogCall& call) {
@@ -73,6 +79,8 @@ SystemValue get_index_definition(const CatalogCall& call) {
 }
 
 SystemValue get_constraint_definition(const CatalogCall& call) {
+  if (const auto* check = find_argument<&CatalogSnapshot::domain_constraints>(call))
+    return format_constraint(call.catalog, *check, call.arguments[1].get_bool());
   const ConstraintObject* constraint = find_argument<&CatalogSnapshot::constraints>(call);
   if (constraint == nullptr) return {};
   return format_constraint(call.catalog, *constraint, call.arguments[1].get_bool());

@@ -105,6 +105,7 @@ std::string CatalogReader::format_relation(const RelationObject& relation) const
 }
 
 std::string CatalogReader::format_type(DataType type) const {
+  if (type.domain != TypeId::kNone) type = type.domain;
   if (is_array_type(type.id) && !is_vector_type(type.id)) {
     return format_type({get_element_type(type.id), type.typmod}) + "[]";
   }

@@ -75,10 +75,27 @@ void CatalogSnapshot::add_type(TypeId id, const SchemaObject* schema,
       &(types[type.oid] = {type.oid, type.name, schema, id, descriptor});
 }
 
+void CatalogSnapshot::add_entry_type(const RelationDescriptor& entry, const SchemaObject* schema) {
+  TypeId id = entry.get_defined_type();
+  if (entry.kind == RelationKind::kTable || entry.kind == RelationKind::kView) {
+    const RecordTypeScope type_scope(&row_types_);
+    id = intern_composite_type({make_type_identity(entry)});
+  }
+  if (id == TypeId::kNone) return;
+  add_type(get_array_type(id), schema, nullptr);
+  add_type(id, schema, &entry);
+  TypeObject& type = types[get_type_oid(id)];
+  if (is_composite_type(id)) type.relation_oid = get_relation_oid(entry);
+  if (!is_domain_type(id)) return;
+  for (const DomainCheck& check : get_domain_definition(id).checks)
+    domain_constraints[check.oid] = {&type, &check};
+}
+
 void CatalogSnapshot::add_entry(const DescriptorPtr& entry) {
   using Kind = RelationObject::Kind;
   const SchemaObject* schema = find_schema(entry->schema);
   if (schema == nullptr) return;
+  add_entry_type(*entry, schema);
   switch (entry->kind) {
     case RelationKind::kTable:
       return add_table(add_relation({entry->oid, entry->name, schema, Kind::kTable, entry.get()}));
@@ -89,8 +106,10 @@ void CatalogSnapshot::add_entry(const DescriptorPtr& entry) {
       return;
     case RelationKind::kEnum:
       enum_entries_.push_back(entry);
-      add_type(entry->get_defined_type(), schema, entry.get());
-      return add_type(get_array_type(entry->get_defined_type()), schema, nullptr);
+      if (is_composite_type(entry->get_defined_type()))
+        add_relation(
+            {get_relation_oid(*entry), entry->name, schema, Kind::kCompositeType, entry.get()});
+      return;
     case RelationKind::kView:
       add_relation({entry->oid, entry->name, schema, Kind::kView, entry.get()});
       return;

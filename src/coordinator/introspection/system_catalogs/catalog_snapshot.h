@@ -9,9 +9,11 @@
 #include <string>
 #include <vector>
 
+#include "catalog/entry_types.h"
 #include "coordinator/introspection/system_catalogs/system_table.h"
 #include "coordinator/schema/access_control/acl.h"
 #include "coordinator/schema/catalog/descriptor_cache.h"
+#include "types/record_type_scope.h"
 
 namespace tessera {
 
@@ -40,7 +42,13 @@ struct SchemaObject {
 // A row of pg_class.
 struct RelationObject {
   // The characters are those of pg_class.relkind.
-  enum class Kind : char { kTable = 'r', kIndex = 'i', kSequence = 'S', kView = 'v' };
+  enum class Kind : char {
+    kTable = 'r',
+    kIndex = 'i',
+    kSequence = 'S',
+    kView = 'v',
+    kCompositeType = 'c'
+  };
 
   uint32_t oid = 0;
   std::string_view name;
@@ -101,9 +109,21 @@ struct TypeObject {
   std::string_view name;
   const SchemaObject* schema = nullptr;
   TypeId id = TypeId::kNone;
-  // Set for an enum, but not for its array.
+  // The entry that defines a named type, but not its array. `id` of a row type has no fields.
   const RelationDescriptor* descriptor = nullptr;
+  // pg_type.typrelid.
+  uint32_t relation_oid = 0;
 };
+
+struct DomainConstraintObject {
+  const TypeObject* domain = nullptr;
+  const DomainCheck* check = nullptr;
+};
+
+// Returns pg_class.oid for an entry with columns.
+inline uint32_t get_relation_oid(const RelationDescriptor& entry) {
+  return entry.oid + (entry.kind == RelationKind::kEnum ? 2 : 0);
+}
 
 struct CachedRows {
   // Null until a statement has needed all rows.
@@ -152,6 +172,7 @@ class CatalogSnapshot {
   ObjectMap<RelationObject> relations;
   ObjectMap<ConstraintObject> constraints;
   ObjectMap<TypeObject> types;
+  ObjectMap<DomainConstraintObject> domain_constraints;
   std::vector<DefaultObject> defaults;
   // By table, SessionCatalog::get_scope_id and revision of the roles.
   mutable absl::flat_hash_map<std::tuple<RelationId, uint64_t, uint64_t>, CachedRows> cached_rows;
@@ -162,6 +183,7 @@ class CatalogSnapshot {
   void add_schema(SchemaObject schema);
   const RelationObject& add_relation(RelationObject relation);
   void add_type(TypeId id, const SchemaObject* schema, const RelationDescriptor* descriptor);
+  void add_entry_type(const RelationDescriptor& entry, const SchemaObject* schema);
   void add_entry(const DescriptorPtr& entry);
   void add_table(const RelationObject& table);
   void add_index(const RelationObject& table, const IndexDescriptor& index);
@@ -170,6 +192,7 @@ class CatalogSnapshot {
   std::vector<DescriptorPtr> entries_;
   std::vector<DescriptorPtr> queryable_entries_;
   std::vector<DescriptorPtr> enum_entries_;
+  RecordTypeReferences row_types_;
   std::deque<IndexDescriptor> primary_keys_;
   absl::flat_hash_map<std::string_view, const SchemaObject*> schemas_by_name_;
   absl::flat_hash_map<NameKey, const RelationObject*> relations_by_name_;

@@ -96,6 +96,20 @@ void write_constraints(const CatalogReader& catalog, SystemRows& rows) {
                        {"confdelsetcols", make_column_numbers(key->delete_set_columns)}});
     }
   }
+  for (const auto& [oid, constraint] : catalog.get_objects().domain_constraints) {
+    const auto& [domain, check] = constraint;
+    rows.add_row(
+        {{"oid", oid},
+         {"conname", check->name},
+         {"connamespace", domain->schema->oid},
+         {"contype", 'c'},
+         {"convalidated", check->is_validated},
+         {"contypid", domain->oid},
+         {"confupdtype", ' '},
+         {"confdeltype", ' '},
+         {"confmatchtype", ' '},
+         {"conbin", encode_expression_tree({{check->expression}, std::nullopt, domain->oid})}});
+  }
 }
 
 }  // namespace

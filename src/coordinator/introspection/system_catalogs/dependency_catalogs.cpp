@@ -2,6 +2,7 @@
 
 #include "coordinator/introspection/system_catalogs/object_definitions.h"
 #include "coordinator/schema/catalog/stored_sql.h"
+#include "sql/binder/domains.h"
 #include "sql/binder/view_binder.h"
 #include "sql/parser/ast_schema_change.h"
 #include "sql/parser/parser.h"
@@ -35,7 +36,14 @@ class DependencyWriter {
     for (const auto& [oid, type] : objects_.types) {
       if (type.descriptor == nullptr) continue;
       const ObjectAddress address{kTypeCatalogOid, oid};
-      add_row(address, {kSchemaCatalogOid, type.schema->oid}, kNormal);
+      if (is_row_type(type.id)) {
+        add_row(address, {kRelationCatalogOid, type.relation_oid}, kInternal);
+      } else {
+        add_row(address, {kSchemaCatalogOid, type.schema->oid}, kNormal);
+        if (type.relation_oid != 0)
+          add_row({kRelationCatalogOid, type.relation_oid}, address, kInternal);
+      }
+      if (is_domain_type(type.id)) add_domain(get_domain_definition(type.id));
       add_row({kTypeCatalogOid, get_type_oid(get_array_type(type.id))}, address, kInternal);
     }
     for (const auto& [oid, relation] : objects_.relations) {
@@ -75,6 +83,22 @@ class DependencyWriter {
     }
   }
 
+  void add_domain(const DomainDefinition& domain) {
+    const ObjectAddress address{kTypeCatalogOid, domain.oid};
+    const RelationDescriptor table = make_domain_table(domain);
+    add_type(address, domain.base_type);
+    add_named_objects(address, table, domain.default_expression);
+    for (const DomainCheck& check : domain.checks) {
+      add_row({kConstraintCatalogOid, check.oid}, address, kAutomatic);
+      add_named_objects({kConstraintCatalogOid, check.oid}, table, check.expression);
+    }
+  }
+
+  void add_type(ObjectAddress dependent, DataType type) {
+    if (const TypeId id = type.get_declared_type(); is_defined_type(id))
+      add_row(dependent, {kTypeCatalogOid, get_type_oid(id)}, kNormal);
+  }
+
   void add_relation(const RelationObject& relation) {
     const RelationDescriptor& descriptor = *relation.descriptor;
     if (const IndexDescriptor* index = relation.index) {
@@ -90,10 +114,7 @@ class DependencyWriter {
     for (uint32_t index = 0; index < descriptor.columns.size(); ++index) {
       const ColumnDescriptor& column = descriptor.columns[index];
       if (column.is_dropped) continue;
-      if (is_defined_type(column.type.id)) {
-        add_row({kRelationCatalogOid, relation.oid, index + 1},
-                {kTypeCatalogOid, get_type_oid(column.type.id)}, kNormal);
-      }
+      add_type({kRelationCatalogOid, relation.oid, index + 1}, column.type);
     }
     if (const SequenceDefinition* sequence = descriptor.find_sequence()) {
       if (const RelationObject* table =
@@ -145,11 +166,13 @@ void write_descriptions(const CatalogReader& catalog, SystemRows& rows) {
   for (const DescriptorPtr& entry : objects.get_entries()) {
     const bool is_schema = entry->kind == RelationKind::kSchema;
     for (const auto& [oid, comment] : entry->comments) {
-      const uint32_t catalog_oid = is_schema && oid == entry->oid      ? kSchemaCatalogOid
-                                   : is_schema                         ? kExtensionCatalogOid
-                                   : objects.types.contains(oid)       ? kTypeCatalogOid
-                                   : objects.constraints.contains(oid) ? kConstraintCatalogOid
-                                                                       : kRelationCatalogOid;
+      const uint32_t catalog_oid =
+          is_schema && oid == entry->oid ? kSchemaCatalogOid
+          : is_schema                    ? kExtensionCatalogOid
+          : objects.types.contains(oid)  ? kTypeCatalogOid
+          : objects.constraints.contains(oid) || objects.domain_constraints.contains(oid)
+              ? kConstraintCatalogOid
+              : kRelationCatalogOid;
       rows.add_values({oid, catalog_oid, 0, comment});
     }
     if (is_schema && entry->name == "public" && !entry->comments.contains(entry->oid)) {
@@ -158,7 +181,7 @@ void write_descriptions(const CatalogReader& catalog, SystemRows& rows) {
     for (size_t index = 0; index < entry->columns.size(); ++index) {
       const ColumnDescriptor& column = entry->columns[index];
       if (column.comment.empty() || column.is_dropped) continue;
-      rows.add_values({entry->oid, kRelationCatalogOid, index + 1, column.comment});
+      rows.add_values({get_relation_oid(*entry), kRelationCatalogOid, index + 1, column.comment});
     }
   }
 }

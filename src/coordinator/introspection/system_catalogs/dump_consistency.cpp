@@ -1,6 +1,7 @@
 #include "coordinator/introspection/system_catalogs/dump_consistency.h"
 
 #include "sql/plan/stored_text.h"
+#include "types/type_dependencies.h"
 
 namespace tessera {
 namespace {
@@ -39,10 +40,12 @@ Task<std::vector<ResultColumn>> resolve_dumped_columns(SessionContext& session,
   }
   std::vector<ResultColumn> columns = compiled.plan->result_columns;
   for (ResultColumn& column : columns) {
-    if (find_base_enum(column.type.id) == TypeId::kNone) continue;
+    if (!contains_type(column.type.id, is_enum_type)) continue;
     // A stored label is the same position in all versions of its enum.
-    if (const auto* type = find_object(catalog->objects->types, get_type_oid(column.type.id)))
-      column.type = type->id;
+    for (const DescriptorPtr& entry : catalog->objects->get_enum_entries()) {
+      if (is_enum_type(entry->get_defined_type()))
+        column.type = replace_type_version(column.type, entry->get_defined_type());
+    }
   }
   co_return columns;
 }

@@ -122,16 +122,6 @@ void add_empty_catalogs(SystemTableList& list) {
                 "umid oid, srvid oid, srvname name, umuser oid, usename name, umoptions _text");
   list.add_catalog(6243, "pg_parameter_acl", "oid oid, parname text, paracl _aclitem");
   list.add_view(
-      kInformationSchemaName, "domains",
-      "domain_catalog name, domain_schema name, domain_name name, data_type varchar, "
-      "character_maximum_length int4, character_octet_length int4, character_set_catalog name, "
-      "character_set_schema name, character_set_name name, collation_catalog name, "
-      "collation_schema name, collation_name name, numeric_precision int4, "
-      "numeric_precision_radix int4, numeric_scale int4, datetime_precision int4, "
-      "interval_type varchar, interval_precision int4, domain_default varchar, "
-      "udt_catalog name, udt_schema name, udt_name name, scope_catalog name, scope_schema name, "
-      "scope_name name, maximum_cardinality int4, dtd_identifier name");
-  list.add_view(
       kInformationSchemaName, "triggers",
       "trigger_catalog name, trigger_schema name, trigger_name name, "
       "event_manipulation varchar, event_object_catalog name, event_object_schema name, "

@@ -37,6 +37,7 @@ class FunctionList {
     }
     for (const TypeInfo& type : get_all_types()) add_io_functions(type);
     add_io_functions({.id = TypeId::kAnyEnum, .category = TypeCategory::kEnum});
+    add_io_functions({.id = TypeId::kAny, .category = TypeCategory::kDomain});
   }
 
   ObjectMap<FunctionObject> functions;
@@ -89,6 +90,8 @@ std::string get_io_function_name(const TypeInfo& type, std::string_view suffix) 
   using enum TypeId;
   using Category = TypeCategory;
   if (type.category == Category::kEnum) return fmt::format("enum_{}", suffix);
+  if (type.category == Category::kComposite) return fmt::format("record_{}", suffix);
+  if (type.category == Category::kDomain) return fmt::format("domain_{}", suffix);
   if (type.element_type != kNone && !is_vector_type(type.id))
     return fmt::format("array_{}", suffix);
   const bool has_separator =

@@ -1,10 +1,9 @@
 // The views of the SQL standard. Their columns have the base types of PostgreSQL's domains.
 
+#include "coordinator/introspection/system_catalogs/data_type_columns.h"
 #include "coordinator/introspection/system_catalogs/object_definitions.h"
 #include "coordinator/schema/catalog/stored_sql.h"
-#include "sql/binder/collation.h"
 #include "sql/binder/modification_target.h"
-#include "types/typmod.h"
 
 namespace tessera {
 namespace {
@@ -104,54 +103,14 @@ void write_standard_views(const CatalogReader& catalog, SystemRows& rows) {
   }
 }
 
-void set_numeric_precision(DataType type, SystemRows& rows) {
-  if (is_integer_type(type.id)) {
-    rows.set_fields({{"numeric_precision", get_type_info(type.id).length * 8},
-                     {"numeric_precision_radix", 2},
-                     {"numeric_scale", 0}});
-  } else if (type.id == TypeId::kFloat4 || type.id == TypeId::kFloat8) {
-    rows.set_fields({{"numeric_precision", type.id == TypeId::kFloat4 ? 24 : 53},
-                     {"numeric_precision_radix", 2}});
-  } else if (type.id == TypeId::kNumeric) {
-    rows.set_fields({{"numeric_precision_radix", 10}});
-    if (type.typmod == kNoTypmod) return;
-    rows.set_fields({{"numeric_precision", get_typmod_precision(type.typmod)},
-                     {"numeric_scale", get_typmod_scale(type.typmod)}});
-  }
-}
-
 void set_column_type(const CatalogReader& catalog, DataType type, SystemRows& rows) {
-  constexpr int kMaxCharacterSize = 4;
-  constexpr int kMaxTextSize = 1 << 30;
-  const TypeInfo& info = get_type_info(type.id);
-  const TypeObject* object = find_object(catalog.get_objects().types, info.oid);
-  const bool has_typmod = type.typmod != kNoTypmod;
-  rows.set_fields(
-      {{"data_type", is_array_type(type.id)                                ? "ARRAY"
-                     : is_enum_type(type.id) || type.id == TypeId::kCitext ? "USER-DEFINED"
-                                                                           : info.display_name},
-       {"udt_catalog", catalog.get_database_name()},
-       {"udt_schema", object == nullptr ? kSystemSchemaName : object->schema->name},
-       {"udt_name", object == nullptr ? info.name : object->name}});
-  if (has_ascii_letters(type.collation)) {
-    rows.set_fields({{"collation_catalog", catalog.get_database_name()},
-                     {"collation_schema", kSystemSchemaName},
-                     {"collation_name", get_collation_name(type.collation)}});
-  }
-  set_numeric_precision(type, rows);
-  if (info.category == TypeCategory::kString && has_typmod) {
-    const int length = type.typmod - kTypmodOffset;
-    rows.set_fields({{"character_maximum_length", length},
-                     {"character_octet_length", length * kMaxCharacterSize}});
-  } else if (info.category == TypeCategory::kString && type.id != TypeId::kName) {
-    rows.set_fields({{"character_octet_length", kMaxTextSize}});
-  } else if (info.category == TypeCategory::kDatetime) {
-    const int default_precision = type.id == TypeId::kDate ? 0 : kMaxSecondsPrecision;
-    rows.set_fields({{"datetime_precision", has_typmod ? type.typmod : default_precision}});
-  } else if (type.id == TypeId::kInterval) {
-    const int precision = has_typmod ? get_interval_precision(type.typmod) : kMaxSecondsPrecision;
-    rows.set_fields({{"datetime_precision", std::min(precision, kMaxSecondsPrecision)}});
-  }
+  if (!is_domain_type(type.domain)) return set_data_type(catalog, type, rows);
+  const DomainDefinition& domain = get_domain_definition(type.domain);
+  type.domain = domain.base_type.domain;
+  set_data_type(catalog, type, rows);
+  rows.set_fields({{"domain_catalog", catalog.get_database_name()},
+                   {"domain_schema", domain.schema},
+                   {"domain_name", domain.name}});
 }
 
 void set_column_generation(const CatalogReader& catalog, const RelationObject& table,
@@ -189,7 +148,7 @@ void write_columns(const CatalogReader& catalog, SystemRows& rows) {
       rows.set_fields(
           {{"column_name", column.name},
            {"ordinal_position", index + 1},
-           {"is_nullable", format_flag(!column.is_not_null)},
+           {"is_nullable", format_flag(!column.is_not_null && !is_not_null_domain(column.type))},
            {"dtd_identifier", std::to_string(index + 1)},
            {"is_updatable", format_flag(updatable_columns && (*updatable_columns)[index])}});
       set_column_type(catalog, column.type, rows);
@@ -258,11 +217,20 @@ void write_table_constraints(const CatalogReader& catalog, SystemRows& rows) {
 }
 
 void write_check_constraints(const CatalogReader& catalog, SystemRows& rows) {
+  const auto set_clause = [&](const auto& constraint) {
+    rows.set_fields({{"check_clause", format_constraint(catalog, constraint, /*is_pretty=*/false)
+                                          .substr(std::string_view("CHECK ").size())}});
+  };
   for (const auto& [oid, constraint] : catalog.get_objects().constraints) {
     if (constraint.check == nullptr || !is_owned(catalog, *constraint.table)) continue;
     add_named_row(catalog, *constraint.table->schema, constraint.name, rows);
-    rows.set_fields({{"check_clause", format_constraint(catalog, constraint, /*is_pretty=*/false)
-                                          .substr(std::string_view("CHECK ").size())}});
+    set_clause(constraint);
+  }
+  for (const auto& [oid, constraint] : catalog.get_objects().domain_constraints) {
+    if (!catalog.get_current_rights().has_rights_of(get_owner_oid(*constraint.domain->descriptor)))
+      continue;
+    add_named_row(catalog, *constraint.domain->schema, constraint.check->name, rows);
+    set_clause(constraint);
   }
   write_not_null_constraints(catalog, rows, /*privileges=*/0,
                              [&](const auto& /*table*/, const ColumnDescriptor& column) {

@@ -9,6 +9,7 @@
 #include "coordinator/introspection/system_catalogs/oid_aliases.h"
 #include "coordinator/schema/catalog/session_catalog.h"
 #include "sql/binder/deparser.h"
+#include "sql/binder/domains.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/functions/quoting.h"
 #include "sql/parser/comments.h"
@@ -18,7 +19,8 @@
 namespace tessera {
 namespace {
 
-// Separates the fields of a pg_node_tree: the target column's number or 0, then the expressions.
+// Separates the fields of a pg_node_tree: the target column's number or 0, the domain's OID, then
+// the expressions.
 constexpr char kTreeSeparator = '\n';
 
 const RelationObject* find_named_relation(const CatalogReader& catalog, std::string_view text) {
@@ -80,6 +82,13 @@ std::string_view format_timing(ConstraintTiming timing) {
   return timing == ConstraintTiming::kDeferred ? " DEFERRABLE INITIALLY DEFERRED" : " DEFERRABLE";
 }
 
+std::string format_check(const CatalogReader& catalog, const RelationDescriptor& table,
+                         std::string_view text, bool is_validated, bool is_pretty) {
+  return fmt::format("CHECK ({}){}",
+                     deparse_text(catalog, table, text, is_pretty, TypeId::kBool).text,
+                     is_validated ? "" : " NOT VALID");
+}
+
 std::string format_foreign_key(const CatalogReader& catalog, const ConstraintObject& constraint) {
   const ForeignKey& key = *constraint.foreign_key;
   const RelationDescriptor& table = *constraint.table->descriptor;
@@ -137,7 +146,8 @@ void collect_columns(const RelationDescriptor& table, const ast::Expression& exp
 
 Value encode_expression_tree(const ExpressionTree& tree) {
   if (tree.expressions.empty()) return {};
-  std::string text = std::to_string(tree.target_column ? *tree.target_column + 1 : 0);
+  std::string text = fmt::format("{}{}{}", tree.target_column ? *tree.target_column + 1 : 0,
+                                 kTreeSeparator, tree.domain_oid);
   for (const std::string& expression : tree.expressions) {
     text += kTreeSeparator + absl::CEscape(expression);
   }
@@ -151,9 +161,10 @@ ExpressionTree decode_expression_tree(const Value& value) {
       absl::StrSplit(std::string(value.get_string()), kTreeSeparator);
   ExpressionTree tree;
   uint32_t column_number = 0;
-  bool is_valid = absl::SimpleAtoi(fields[0], &column_number);
+  bool is_valid = fields.size() > 2 && absl::SimpleAtoi(fields[0], &column_number) &&
+                  absl::SimpleAtoi(fields[1], &tree.domain_oid);
   if (column_number > 0) tree.target_column = column_number - 1;
-  for (const std::string& field : std::span(fields).subspan(1)) {
+  for (const std::string& field : std::span(fields).subspan(is_valid ? 2 : 0)) {
     is_valid = is_valid && absl::CUnescape(field, &tree.expressions.emplace_back());
   }
   if (!is_valid) throw SqlError(SqlState::kInvalidParameterValue, "invalid pg_node_tree value");
@@ -246,17 +257,19 @@ std::string format_constraint(const CatalogReader& catalog, const ConstraintObje
                               bool is_pretty) {
   const RelationDescriptor& table = *constraint.table->descriptor;
   if (constraint.foreign_key != nullptr) return format_foreign_key(catalog, constraint);
-  if (const CheckConstraint* check = constraint.check) {
-    return fmt::format(
-        "CHECK ({}){}",
-        deparse_text(catalog, table, check->expression, is_pretty, TypeId::kBool).text,
-        check->is_validated ? "" : " NOT VALID");
-  }
+  if (const CheckConstraint* check = constraint.check)
+    return format_check(catalog, table, check->expression, check->is_validated, is_pretty);
   const IndexDescriptor& index = *constraint.index->index;
   return fmt::format("{}{} {}{}{}", constraint.index->is_primary_key() ? "PRIMARY KEY" : "UNIQUE",
                      index.has_equal_nulls ? " NULLS NOT DISTINCT" : "",
                      format_columns(table, list_key_columns(index)),
                      format_included_columns(*constraint.index), format_timing(index.timing));
+}
+
+std::string format_constraint(const CatalogReader& catalog,
+                              const DomainConstraintObject& constraint, bool is_pretty) {
+  return format_check(catalog, make_domain_table(get_domain_definition(constraint.domain->id)),
+                      constraint.check->expression, constraint.check->is_validated, is_pretty);
 }
 
 std::string_view format_referential_action(ReferentialAction action) {

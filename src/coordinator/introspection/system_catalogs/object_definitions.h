@@ -17,6 +17,8 @@ struct ExpressionTree {
   std::vector<std::string> expressions;
   // The column that the only expression is the default of.
   std::optional<uint32_t> target_column = std::nullopt;
+  // The domain that has the expressions, or 0 for those of a table.
+  uint32_t domain_oid = 0;
 };
 
 // Returns NULL for a tree without expressions.
@@ -42,6 +44,8 @@ std::string format_index_column(const CatalogReader& catalog, const RelationObje
                                 size_t number, bool is_pretty);
 std::string format_constraint(const CatalogReader& catalog, const ConstraintObject& constraint,
                               bool is_pretty);
+std::string format_constraint(const CatalogReader& catalog,
+                              const DomainConstraintObject& constraint, bool is_pretty);
 std::string format_view(const CatalogReader& catalog, const RelationObject& view);
 
 std::string_view format_referential_action(ReferentialAction action);

@@ -66,8 +66,12 @@ std::vector<TypeId> parse_types(const CatalogReader& catalog, std::string_view t
     for (const ast::TypeName& name : prepare->parameter_types) {
       check_schema(catalog, name.schema);
       const RelationObject* table = catalog.find_relation(name.schema, name.name);
-      if (table != nullptr && table->has_rows() &&
-          catalog.find_type(name.schema, name.name) == nullptr) {
+      if (const TypeObject* type = catalog.find_type(name.schema, name.name)) {
+        if (is_defined_type(type->id) && name.modifiers.empty()) {
+          types.push_back(name.is_array ? get_array_type(type->id) : type->id);
+          continue;
+        }
+      } else if (table != nullptr && table->has_rows()) {
         throw SqlError(SqlState::kFeatureNotSupported,
                        R"(the row type of "{}" is not supported here)", name.name);
       }

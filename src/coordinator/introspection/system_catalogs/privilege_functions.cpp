@@ -136,8 +136,13 @@ SystemValue test_privilege(const CatalogCall& call) {
   const RelationDescriptor* entry = nullptr;
   if (function.alias_type == kRegclass) entry = objects.relations.at(oid).descriptor;
   if (function.alias_type == kRegnamespace) entry = objects.schemas.at(oid).descriptor;
+  if (function.alias_type == kRegtype) {
+    const TypeId type = find_named_type(objects.types.at(oid).id);
+    if (type != kNone && !is_row_type(type))
+      entry = objects.types.at(get_type_oid(type)).descriptor;
+  }
   if (entry != nullptr) return has_any_privilege(rights, *entry, requests);
-  // Every role can use the types, the functions and the system schemas.
+  // Every role can use the other types, the functions and the system schemas.
   return rights.is_superuser() || std::ranges::any_of(requests, [](const auto& request) {
            return !request.needs_grant_option && request.name != "CREATE";
          });

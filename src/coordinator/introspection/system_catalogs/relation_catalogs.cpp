@@ -10,9 +10,6 @@
 namespace tessera {
 namespace {
 
-// The sums lie between the allocated OIDs and the derived ones.
-constexpr uint32_t kRowTypeOidOffset = 1U << 29;
-
 using Kind = RelationObject::Kind;
 
 constexpr uint32_t kHeapMethodOid = 2;
@@ -60,11 +57,13 @@ void write_relations(const CatalogReader& catalog, SystemRows& rows) {
                        {"relnatts", index->keys.size() + index->included_columns.size()}});
       continue;
     }
-    rows.set_fields({{"relnatts", relation.has_rows() ? relation.count_columns() : 3},
-                     {"relacl", format_acl(descriptor, catalog.get_roles())},
+    rows.set_fields(
+        {{"relnatts", relation.kind == Kind::kSequence ? 3 : relation.count_columns()}});
+    if (relation.kind != Kind::kSequence)
+      rows.set_fields({{"reltype", make_type_identity(descriptor).oid}});
+    if (relation.kind == Kind::kCompositeType) continue;
+    rows.set_fields({{"relacl", format_acl(descriptor, catalog.get_roles())},
                      {"reloptions", format_options(descriptor)}});
-    // Clients test it to find the relations with columns. pg_type has no such row.
-    if (relation.has_rows()) rows.set_fields({{"reltype", oid + kRowTypeOidOffset}});
     if (relation.kind != Kind::kTable) continue;
     if (const auto statistics = catalog.find_statistics(descriptor))
       rows.set_fields({{"reltuples", double{static_cast<float>(statistics->row_count)}}});
@@ -88,8 +87,8 @@ void write_attribute(uint32_t relation_oid, int number, const ColumnDescriptor& 
   rows.add_row({{"attrelid", relation_oid},
                 {"attnum", number},
                 {"attlen", type.length},
-                {"attndims", is_array_type(type.id) ? 1 : 0},
-                {"atttypmod", column.type.typmod},
+                {"attndims", is_array_type(column.type.get_declared_type()) ? 1 : 0},
+                {"atttypmod", column.type.get_declared_typmod()},
                 {"attbyval", properties.is_passed_by_value},
                 {"attalign", properties.alignment},
                 {"attstorage", properties.storage},
@@ -101,7 +100,7 @@ void write_attribute(uint32_t relation_oid, int number, const ColumnDescriptor& 
     return;
   }
   rows.set_fields({{"attname", column.name},
-                   {"atttypid", type.oid},
+                   {"atttypid", get_type_oid(column.type.get_declared_type())},
                    {"attnotnull", column.is_not_null},
                    {"atthasdef", has_visible_default(column)},
                    {"attidentity", get_identity_code(column.identity)},

@@ -2,9 +2,10 @@
 
 #include <absl/strings/ascii.h>
 
-#include "coordinator/introspection/system_catalogs/catalog_reader.h"
 #include "coordinator/introspection/system_catalogs/function_list.h"
+#include "coordinator/introspection/system_catalogs/object_definitions.h"
 #include "coordinator/introspection/system_catalogs/type_properties.h"
+#include "sql/binder/domains.h"
 #include "sql/functions/registry.h"
 #include "types/array.h"
 #include "types/defined_types.h"
@@ -20,34 +21,65 @@ Value make_io_function(const TypeInfo& type, std::string_view suffix) {
 
 char get_type_kind(const TypeInfo& type) {
   if (type.category == TypeCategory::kEnum) return 'e';
+  if (type.category == TypeCategory::kComposite) return 'c';
+  if (type.category == TypeCategory::kDomain) return 'd';
   return type.category == TypeCategory::kPseudo || type.id == TypeId::kUnknown ? 'p' : 'b';
+}
+
+// Returns a type without a domain that has the physical properties of `type`.
+DataType get_storage_type(TypeId type) {
+  const TypeId domain = find_named_type(type);
+  const bool has_array_base = is_domain_type(domain) && is_array_type(resolve_domain(domain).id);
+  return resolve_domain(has_array_base ? domain : type);
+}
+
+void set_domain_fields(const CatalogReader& catalog, const DomainDefinition& domain,
+                       SystemRows& rows) {
+  const TypeId base_type = domain.base_type.get_declared_type();
+  rows.set_fields({{"typnotnull", domain.is_not_null},
+                   {"typbasetype", get_type_oid(base_type)},
+                   {"typtypmod", domain.base_type.get_declared_typmod()},
+                   {"typndims", is_array_type(base_type) ? 1 : 0}});
+  if (domain.default_expression.empty()) return;
+  rows.set_fields(
+      {{"typdefaultbin", encode_expression_tree({{domain.default_expression}, 0, domain.oid})},
+       {"typdefault", format_column_default(catalog, make_domain_table(domain), 0)}});
 }
 
 void write_types(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, object] : catalog.get_objects().types) {
     const TypeInfo& type = get_type_info(object.id);
-    const TypeProperties properties = get_type_properties(type);
+    const DataType base_type = get_storage_type(object.id);
+    const TypeInfo& base = get_type_info(base_type.id);
+    const TypeProperties properties = get_type_properties(base);
+    const RelationDescriptor* entry =
+        is_defined_type(type.element_type)
+            ? catalog.get_objects().types.at(get_type_oid(type.element_type)).descriptor
+            : object.descriptor;
     rows.add_row(
         {{"oid", oid},
          {"typname", object.name},
          {"typnamespace", object.schema->oid},
-         {"typowner",
-          object.descriptor == nullptr ? kBootstrapRoleOid : get_owner_oid(*object.descriptor)},
-         {"typlen", type.length},
+         {"typowner", entry == nullptr ? kBootstrapRoleOid : get_owner_oid(*entry)},
+         {"typlen", base.length},
          {"typbyval", properties.is_passed_by_value},
          {"typtype", get_type_kind(type)},
-         {"typcategory", static_cast<char>(type.category)},
+         {"typcategory", static_cast<char>(base.category)},
          {"typispreferred", type.is_preferred},
          {"typdelim", ','},
          {"typelem", get_type_oid(type.id == TypeId::kName ? TypeId::kChar : type.element_type)},
          {"typarray", get_type_oid(type.array_type)},
          {"typinput", make_io_function(type, "in")},
-         {"typoutput", make_io_function(type, "out")},
+         {"typoutput", make_io_function(base, "out")},
          {"typreceive", make_io_function(type, "recv")},
-         {"typsend", make_io_function(type, "send")},
+         {"typsend", make_io_function(base, "send")},
          {"typalign", properties.alignment},
          {"typstorage", properties.storage},
-         {"typcollation", properties.collation_oid}});
+         {"typcollation", get_collation_oid(base_type)},
+         {"typrelid", object.relation_oid}});
+    if (object.descriptor != nullptr && entry->kind == RelationKind::kEnum)
+      rows.set_fields({{"typacl", format_acl(*entry, catalog.get_roles())}});
+    if (is_domain_type(type.id)) set_domain_fields(catalog, get_domain_definition(type.id), rows);
   }
   // No value has this type, but tools look it up.
   rows.add_row({{"oid", 2281},
@@ -64,7 +96,7 @@ void write_types(const CatalogReader& catalog, SystemRows& rows) {
 void write_enum_labels(const CatalogReader& catalog, SystemRows& rows) {
   absl::flat_hash_set<uint32_t> used_oids;
   for (const auto& [oid, type] : catalog.get_objects().types) {
-    if (type.descriptor == nullptr) continue;
+    if (!is_enum_type(type.id)) continue;
     const std::vector<EnumLabel>& labels = get_enum_definition(type.id).labels;
     std::vector<uint32_t> label_oids;
     label_oids.reserve(labels.size());

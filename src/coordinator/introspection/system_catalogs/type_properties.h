@@ -27,6 +27,7 @@ inline TypeProperties get_type_properties(const TypeInfo& type) {
   if (type.id == TypeId::kNumeric || type.category == TypeCategory::kNetwork)
     return {.storage = 'm'};
   if (type.category == TypeCategory::kString) return {.collation_oid = kDefaultCollationOid};
+  if (type.category == TypeCategory::kComposite) return {.alignment = 'd'};
   if (type.length < 0) return {};
   const char alignment = type.length == 1   ? 'c'
                          : type.length == 2 ? 's'

@@ -123,6 +123,8 @@ Privileges get_all_privileges(RelationKind kind) {
   switch (kind) {
     case RelationKind::kSequence:
       return kSelectPrivilege | kUpdatePrivilege | kUsagePrivilege;
+    case RelationKind::kEnum:
+      return kUsagePrivilege;
     case RelationKind::kSchema:
       return kUsagePrivilege | kCreatePrivilege;
     case RelationKind::kDatabase:
@@ -147,6 +149,8 @@ Acl get_acl(const RelationDescriptor& entry) {
   if (entry.kind == RelationKind::kDatabase) {
     return {{kPublicRoleOid, owner_oid, kTemporaryPrivilege | kConnectPrivilege}, for_owner};
   }
+  if (entry.kind == RelationKind::kEnum)
+    return {{kPublicRoleOid, owner_oid, kUsagePrivilege}, for_owner};
   if (is_initial_public_schema(entry) ||
       (is_built_in(entry) && std::ranges::count(kRestrictedSystemTables, entry.name) == 0)) {
     return {

@@ -285,9 +285,14 @@ Task<> CatalogStore::retain_dependencies(const RelationDescriptor* old_entry,
     if (oid == get_owner_table_oid(entry)) continue;
     const CatalogKey key{.database_oid = entry.database_oid, .oid = oid};
     bool is_current = false;
-    if (const auto type = std::ranges::find(types, oid, get_type_oid); type != types.end()) {
+    if (const auto type = std::ranges::find(types, oid, get_type_entry_oid); type != types.end()) {
       const DescriptorPtr current = co_await lock_object(key, EntryLock::kReference);
-      is_current = current && current->get_defined_type() == *type;
+      if (current && current->kind == RelationKind::kView) {
+        throw SqlError(SqlState::kFeatureNotSupported,
+                       R"(the row type of view "{}" is not supported in a definition)",
+                       current->name);
+      }
+      is_current = current && find_entry_type(*current) == *type;
     } else if (const auto change = changes_.find(key); change != changes_.end()) {
       is_current = change->second != nullptr;
     } else {
@@ -446,6 +451,10 @@ Task<> CatalogStore::assign_oids(RelationDescriptor& entry) {
   for (CheckConstraint& check : entry.check_constraints) oids.push_back(&check.oid);
   for (IndexDescriptor& index : entry.indexes) oids.push_back(&index.oid);
   for (ForeignKey& key : entry.foreign_keys) oids.push_back(&key.oid);
+  std::vector<DomainCheck> domain_checks;
+  if (is_domain_type(entry.get_defined_type()))
+    domain_checks = get_domain_definition(entry.get_defined_type()).checks;
+  for (DomainCheck& check : domain_checks) oids.push_back(&check.oid);
   // A foreign key selects its index by the order of the OIDs.
   const uint32_t max_index_oid = get_max_index_oid(entry);
   for (uint32_t* oid : oids) {

@@ -7,17 +7,23 @@
 #include "sql/binder/stored_text_writer.h"
 #include "sql/parser/parser.h"
 #include "sql/plan/stored_text.h"
-#include "types/defined_types.h"
+#include "types/type_dependencies.h"
 
 namespace tessera {
 
 std::vector<DescriptorPtr> list_enum_entries(const RelationDescriptor& table) {
   std::vector<DescriptorPtr> entries;
-  for (const TypeId type : list_used_enums(table)) {
+  std::set<TypeId> visited_types;
+  for (std::vector<TypeId> pending_types = list_used_enums(table); !pending_types.empty();) {
+    const TypeId type = pending_types.back();
+    pending_types.pop_back();
+    if (!visited_types.insert(type).second) continue;
+    // A printed expression casts a value of a domain to the base type.
+    std::ranges::copy(list_component_types(type), std::back_inserter(pending_types));
     const auto entry = std::make_shared<RelationDescriptor>();
     entry->kind = RelationKind::kEnum;
-    entry->schema = get_enum_definition(type).schema;
-    entry->name = get_enum_definition(type).name;
+    entry->schema = get_type_identity(type).schema;
+    entry->name = get_type_identity(type).name;
     entry->definition = TypeEntry{type};
     entries.push_back(entry);
   }
@@ -25,11 +31,12 @@ std::vector<DescriptorPtr> list_enum_entries(const RelationDescriptor& table) {
 }
 
 std::string format_stored_type(DataType type) {
-  const bool is_array = is_array_type(type.id);
-  const TypeId scalar_type = is_array ? get_element_type(type.id) : type.id;
+  const TypeId declared_type = type.get_declared_type();
+  const bool is_array = is_array_type(declared_type);
+  const TypeId scalar_type = is_array ? get_element_type(declared_type) : declared_type;
   const std::string suffix = is_array ? "[]" : "";
-  if (is_enum_type(scalar_type)) {
-    const EnumDefinition& definition = get_enum_definition(scalar_type);
+  if (find_named_type(type) != TypeId::kNone) {
+    const TypeIdentity& definition = get_type_identity(scalar_type);
     return format_name(definition.schema) + '.' + format_name(definition.name) + suffix;
   }
   // The SQL name `character` implies the length 1.

@@ -1,0 +1,28 @@
+# Domains and composite types
+
+## Problem
+
+Ledgers declare amounts and codes as domains, and routines pass rows. Workers have no catalog, and a concurrent
+`ALTER DOMAIN` must not admit a violating value.
+
+## Options
+
+| Question | Options | Choice |
+|---|---|---|
+| What a domain is | A `TypeId` of its own, or an annotation of the base type | The annotation `DataType::domain`. With its own id, routing, key ranges, colocation, foreign keys and each switch on a type would need to unwrap it |
+| Where constraints run | In input functions, as in PostgreSQL, or in expressions | Expressions that the binder adds after each conversion and input. The type library then needs no evaluator. Arrays needed the node `kMapArray`, and `VALUE` within `CASE x WHEN` needed a depth in `kLetValue` |
+| How a change reaches writers | A lock on the type in each statement, or a copy of the definition in each user | The copy, as for enums. Shards already reject plans of an old table version, so statements pay nothing. The cost is that `ALTER DOMAIN` excludes readers too |
+| `ADD ATTRIBUTE` | Pad short values when reading, or rewrite the tables | Rewrite. Values are compared, hashed and routed without their type, so `(1,2)` and `(1,2,NULL)` would be on different shards |
+| Expressions that name a changed attribute | Placeholders for fields in stored text, or 0A000 | 0A000, unless the expression still binds |
+
+The risk of the annotation is that a computed value inherits it and skips the check. `NULLIF`, element assignment,
+common types and anonymous records copied their operand's type, and now remove the domain.
+
+## Evidence
+
+PostgreSQL's `domain.sql` and `rowtypes.sql` were run on both systems, without their `COPY`, `EXPLAIN` and transaction
+statements. 333 of 407 and 132 of 212 statements gave the same rows or SQLSTATE. The others need functions, rules,
+ranges, `point`, inheritance or the record image operators, give 0A000, name another error, or are refused only by
+PostgreSQL.
+
+Comparing further statements found that an insert through a view takes the domain's default before the table's.

@@ -1,0 +1,43 @@
+#include "catalog/entry_types.h"
+
+#include "types/type_dependencies.h"
+
+namespace tessera {
+
+TypeIdentity make_type_identity(const RelationDescriptor& entry) {
+  const uint32_t oid = entry.oid + (entry.kind == RelationKind::kEnum ? 0 : kRowTypeOidOffset);
+  return {entry.schema, entry.name, oid, oid + 1};
+}
+
+uint32_t get_type_entry_oid(TypeId type) {
+  return get_type_oid(type) - (is_row_type(type) ? kRowTypeOidOffset : 0);
+}
+
+TypeId intern_row_type(const RelationDescriptor& entry) {
+  CompositeDefinition definition{make_type_identity(entry)};
+  for (const ColumnDescriptor& column : entry.columns)
+    definition.attributes.push_back({column.is_dropped ? "" : column.name, column.type});
+  return intern_composite_type(std::move(definition));
+}
+
+TypeId find_entry_type(const RelationDescriptor& entry) {
+  const bool has_rows = entry.kind == RelationKind::kTable || entry.kind == RelationKind::kView;
+  return has_rows ? intern_row_type(entry) : entry.get_defined_type();
+}
+
+std::vector<TypeId> list_used_enums(const RelationDescriptor& entry) {
+  std::vector<TypeId> types;
+  if (entry.get_defined_type() != TypeId::kNone)
+    types = list_component_types(entry.get_defined_type());
+  for (const ObjectReference& reference : entry.references) types.push_back(reference.enum_type);
+  for (const ColumnDescriptor& column : entry.columns)
+    types.push_back(find_named_type(column.type));
+  std::erase(types, TypeId::kNone);
+  return types;
+}
+
+bool uses_entry_type(const RelationDescriptor& user, const RelationDescriptor& entry) {
+  return std::ranges::count(list_used_enums(user), entry.oid, get_type_entry_oid) > 0;
+}
+
+}  // namespace tessera

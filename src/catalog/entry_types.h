@@ -1,0 +1,24 @@
+#pragma once
+
+#include "catalog/relation_descriptor.h"
+#include "types/defined_types.h"
+
+// The types that catalog entries define.
+namespace tessera {
+
+// `entry` is a type, a table or a view.
+TypeIdentity make_type_identity(const RelationDescriptor& entry);
+// Returns the OID of the entry that defines the named type `type`.
+uint32_t get_type_entry_oid(TypeId type);
+
+// Returns the composite type whose attributes are the columns of `entry`.
+TypeId intern_row_type(const RelationDescriptor& entry);
+// Returns the type that `entry` defines, which is the row type for a table or view, or kNone.
+TypeId find_entry_type(const RelationDescriptor& entry);
+
+// Returns the named types that the definition of `entry` uses directly. They can repeat.
+std::vector<TypeId> list_used_enums(const RelationDescriptor& entry);
+// Whether the type that `entry` defines is among those.
+bool uses_entry_type(const RelationDescriptor& user, const RelationDescriptor& entry);
+
+}  // namespace tessera

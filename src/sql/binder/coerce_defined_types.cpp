@@ -1,0 +1,196 @@
+// Conversions to domains and composite types.
+
+#include "sql/binder/domains.h"
+#include "sql/binder/stored_expressions.h"
+#include "sql/functions/internal_functions.h"
+#include "types/type_dependencies.h"
+
+namespace tessera {
+namespace {
+
+ExpressionPtr make_let_value(DataType type, uint32_t depth = 0) {
+  return make_expression(ExpressionKind::kLetValue, type, {}, depth);
+}
+
+ExpressionPtr make_text(std::string_view text) {
+  return make_constant(Value::from_string(text), TypeId::kText);
+}
+
+// Replaces the column VALUE with the value of a kLet around `node`, with `depth` others between.
+ExpressionPtr replace_value_column(const ExpressionPtr& node, uint32_t depth) {
+  if (!node->contains_kind(ExpressionKind::kColumn)) return node;
+  if (node->kind == ExpressionKind::kColumn) return make_let_value(node->type, depth);
+  auto copy = std::make_unique<Expression>(*node);
+  for (size_t index = 0; index < node->children.size(); ++index) {
+    copy->children[index] =
+        replace_value_column(node->children[index], depth + (node->is_let_body(index) ? 1 : 0));
+  }
+  return make_expression(std::move(*copy));
+}
+
+}  // namespace
+
+ExpressionPtr set_domain(ExpressionPtr value, TypeId domain) {
+  if (value->type.domain == domain) return value;
+  auto result = std::make_shared<Expression>(*value);
+  result->type.domain = domain;
+  if (domain != TypeId::kNone)
+    result->type = inherit_collation(result->type, resolve_domain(domain));
+  return result;
+}
+
+TypeId derive_result_domain(const FunctionSignature& function,
+                            std::span<const ExpressionPtr> arguments) {
+  using enum TypeId;
+  const auto is_array = [](TypeId type) {
+    return type == kAnyArray || type == kAnyCompatibleArray;
+  };
+  const auto is_element = [](TypeId type) {
+    return type == kAnyElement || type == kAnyNonArray || type == kAnyCompatible;
+  };
+  if (!is_array(function.result_type) && !is_element(function.result_type)) return kNone;
+  TypeId result = kNone;
+  for (size_t index = 0; index < function.argument_types.size(); ++index) {
+    TypeId domain = arguments[index]->type.domain;
+    if (is_array(function.argument_types[index])) {
+      domain = find_element_domain(arguments[index]->type);
+    } else if (!is_element(function.argument_types[index])) {
+      continue;
+    }
+    if (!is_domain_type(domain) || (result != kNone && domain != result)) return kNone;
+    result = domain;
+  }
+  if (result == kNone || is_element(function.result_type)) return result;
+  return is_array_type(resolve_domain(result).id) ? kNone : get_array_type(result);
+}
+
+ExpressionPtr ExpressionBuilder::coerce_to_defined_type(ExpressionPtr operand, DataType target,
+                                                        CastContext context) {
+  if (target.domain != TypeId::kNone) {
+    // As in PostgreSQL, a value of the domain is not tested again.
+    if (operand->type.domain == target.domain) return operand;
+    const ExpressionPtr value = try_coerce(std::move(operand), target.get_base_type(), context);
+    return value ? set_domain(check_domain(value, target.domain), target.domain) : nullptr;
+  }
+  if (is_composite_type(target.id) && is_record_type(operand->type.id) &&
+      !is_composite_type(operand->type.id)) {
+    return coerce_to_composite(operand, target.id, context);
+  }
+  const bool changes_type = operand->type.id != target.id;
+  ExpressionPtr value = apply_conversion(std::move(operand), target, context);
+  return value && changes_type ? check_fields(std::move(value)) : value;
+}
+
+ExpressionPtr ExpressionBuilder::coerce_to_composite(const ExpressionPtr& record, TypeId target,
+                                                     CastContext context) {
+  const auto make_error = [&](std::string detail) {
+    return SqlError(SqlState::kCannotCoerce, "cannot cast type record to {}",
+                    format_type_name(target))
+        .with_detail(std::move(detail));
+  };
+  const auto convert_fields = [&](ExpressionList values) {
+    const std::span<const RecordField> fields = get_record_fields(target);
+    if (values.size() != fields.size()) {
+      throw make_error(
+          fmt::format("Input has too {} columns.", values.size() < fields.size() ? "few" : "many"));
+    }
+    for (size_t index = 0; index < fields.size(); ++index) {
+      const DataType source = values[index]->type;
+      if (source.id == TypeId::kUnknown) revert_leaf_type(values[index]);
+      values[index] = try_coerce(values[index], fields[index].type, context);
+      if (values[index] != nullptr) continue;
+      throw make_error(fmt::format(
+          "Cannot cast type {} to {} in column {}.", format_type_name(source.get_declared_type()),
+          format_type_name(fields[index].type.get_declared_type()), index + 1));
+    }
+    return build_internal_call(kMakeRecord, target, std::move(values));
+  };
+  const auto constructor = row_constructors_.find(record);
+  return constructor != row_constructors_.end() ? convert_fields(constructor->second)
+                                                : transform_record(record, convert_fields);
+}
+
+void ExpressionBuilder::revert_leaf_type(const ExpressionPtr& leaf) {
+  if (leaf->kind == ExpressionKind::kParameter) {
+    // In `VALUES (ROW($1), $1 || 'a')`, another expression relies on the type text.
+    if (text_parameter_counts_[leaf->index] == 1) parameter_types_[leaf->index] = TypeId::kUnknown;
+  } else if (const auto entry = untyped_leaves_.find(leaf); entry != untyped_leaves_.end()) {
+    auto& types = literal_types_[entry->second];
+    if (types.size() == 1 && types[0] == TypeId::kText) types.clear();
+  }
+}
+
+ExpressionPtr ExpressionBuilder::transform_record(
+    const ExpressionPtr& record, absl::FunctionRef<ExpressionPtr(ExpressionList)> build_result) {
+  const ExpressionPtr value = make_let_value(record->type);
+  const ExpressionPtr result = build_result(expand_record(value));
+  const DataType type = result->type;
+  const ExpressionPtr is_null = make_expression(ExpressionKind::kIsNull, TypeId::kBool, {value});
+  return build_let(
+      ExpressionKind::kLet, type, record,
+      make_expression(ExpressionKind::kCase, type, {is_null, make_constant({}, type), result}));
+}
+
+ExpressionPtr ExpressionBuilder::build_let(ExpressionKind kind, DataType type, ExpressionPtr value,
+                                           ExpressionPtr body) {
+  // A violation is an error only if a row needs the value, as in UPDATE without matching rows.
+  const ConditionalRegion region(*this);
+  return fold_constants(make_expression(kind, type, {std::move(value), std::move(body)}));
+}
+
+ExpressionPtr ExpressionBuilder::check_fields(ExpressionPtr value) {
+  const DataType type = value->type;
+  if (!has_domain_constraints(type.id)) return value;
+  if (is_array_type(type.id)) {
+    return build_let(ExpressionKind::kMapArray, type, std::move(value),
+                     check_fields(make_let_value(get_element_type(type.id))));
+  }
+  return transform_record(value, [&](ExpressionList fields) {
+    for (ExpressionPtr& field : fields) field = check_input(std::move(field));
+    return build_internal_call(kMakeRecord, type, std::move(fields));
+  });
+}
+
+ExpressionPtr ExpressionBuilder::check_input(ExpressionPtr value) {
+  const TypeId domain = value->type.domain;
+  return check_domain(check_fields(std::move(value)), domain);
+}
+
+ExpressionPtr ExpressionBuilder::check_domain(ExpressionPtr value, TypeId domain) {
+  if (!is_defined_type(domain)) return value;
+  const DataType type = value->type;
+  if (is_array_type(domain)) {
+    const ExpressionPtr element = make_let_value(get_element_type(type.id));
+    const ExpressionPtr body = check_domain(element, get_element_type(domain));
+    return body == element ? value : build_let(ExpressionKind::kMapArray, type, value, body);
+  }
+  const DomainDefinition& definition = get_domain_definition(domain);
+  value = check_domain(std::move(value), definition.base_type.domain);
+  if (!definition.is_not_null && definition.checks.empty()) return value;
+  if (!domain_tests_.contains(domain)) domain_tests_.emplace(domain, bind_domain_tests(definition));
+  return build_let(ExpressionKind::kLet, type, std::move(value), domain_tests_[domain]);
+}
+
+ExpressionPtr ExpressionBuilder::bind_domain_tests(const DomainDefinition& domain) {
+  const ExpressionPtr value = make_let_value(domain.base_type);
+  ExpressionList branches;
+  const auto add_test = [&](ExpressionKind test, ExpressionPtr operand, std::string_view name) {
+    branches.push_back(make_expression(test, TypeId::kBool, {std::move(operand)}));
+    branches.push_back(build_internal_call(
+        kRejectDomainValue, value->type,
+        {value, make_text(domain.schema), make_text(domain.name), make_text(name)}));
+  };
+  if (domain.is_not_null) add_test(ExpressionKind::kIsNull, value, "");
+  const RelationDescriptor table = make_domain_table(domain);
+  StatementState state(context_);
+  state.stored_table = &table;
+  for (const DomainCheck& check : domain.checks) {
+    const ExpressionPtr condition =
+        bind_check(state, table, parse_stored_expression(table, check.expression));
+    add_test(ExpressionKind::kIsFalse, replace_value_column(condition, 0), check.name);
+  }
+  branches.push_back(value);
+  return make_expression(ExpressionKind::kCase, value->type, std::move(branches));
+}
+
+}  // namespace tessera

@@ -1,0 +1,30 @@
+#include "sql/binder/domains.h"
+
+#include "sql/binder/stored_expressions.h"
+#include "sql/plan/stored_text.h"
+
+namespace tessera {
+
+RelationDescriptor make_domain_table(const DomainDefinition& domain) {
+  RelationDescriptor table;
+  table.kind = RelationKind::kEnum;
+  table.name = "value";
+  table.columns = {
+      {.name = "value", .type = domain.base_type, .default_expression = domain.default_expression}};
+  for (const DomainCheck& check : domain.checks)
+    table.check_constraints.push_back({check.name, check.expression});
+  for (const TypeId type : domain.expression_types) add_enum_reference(type, table);
+  return table;
+}
+
+ExpressionPtr bind_inherited_default(const BindingContext& context,
+                                     const ColumnDescriptor& column) {
+  const RelationDescriptor table = make_domain_table(get_domain_definition(column.type.domain));
+  const std::string& text = table.columns[0].default_expression;
+  StatementState state(context);
+  state.stored_table = &table;
+  return bind_default(state, column,
+                      text.empty() ? ast::Expression() : parse_stored_expression(table, text));
+}
+
+}  // namespace tessera
