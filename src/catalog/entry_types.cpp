@@ -5,7 +5,7 @@
 namespace tessera {
 
 TypeIdentity make_type_identity(const RelationDescriptor& entry) {
-  const uint32_t oid = entry.oid + (entry.kind == RelationKind::kEnum ? 0 : kRowTypeOidOffset);
+  const uint32_t oid = entry.oid + (entry.kind == RelationKind::kType ? 0 : kRowTypeOidOffset);
   return {entry.schema, entry.name, oid, oid + 1};
 }
 
@@ -25,11 +25,11 @@ TypeId find_entry_type(const RelationDescriptor& entry) {
   return has_rows ? intern_row_type(entry) : entry.get_defined_type();
 }
 
-std::vector<TypeId> list_used_enums(const RelationDescriptor& entry) {
+std::vector<TypeId> list_used_types(const RelationDescriptor& entry) {
   std::vector<TypeId> types;
   if (entry.get_defined_type() != TypeId::kNone)
     types = list_component_types(entry.get_defined_type());
-  for (const ObjectReference& reference : entry.references) types.push_back(reference.enum_type);
+  for (const ObjectReference& reference : entry.references) types.push_back(reference.named_type);
   for (const ColumnDescriptor& column : entry.columns)
     types.push_back(find_named_type(column.type));
   std::erase(types, TypeId::kNone);
@@ -37,7 +37,7 @@ std::vector<TypeId> list_used_enums(const RelationDescriptor& entry) {
 }
 
 bool uses_entry_type(const RelationDescriptor& user, const RelationDescriptor& entry) {
-  return std::ranges::count(list_used_enums(user), entry.oid, get_type_entry_oid) > 0;
+  return std::ranges::count(list_used_types(user), entry.oid, get_type_entry_oid) > 0;
 }
 
 }  // namespace tessera

@@ -17,7 +17,7 @@ TypeId intern_row_type(const RelationDescriptor& entry);
 TypeId find_entry_type(const RelationDescriptor& entry);
 
 // Returns the named types that the definition of `entry` uses directly. They can repeat.
-std::vector<TypeId> list_used_enums(const RelationDescriptor& entry);
+std::vector<TypeId> list_used_types(const RelationDescriptor& entry);
 // Whether the type that `entry` defines is among those.
 bool uses_entry_type(const RelationDescriptor& user, const RelationDescriptor& entry);
 

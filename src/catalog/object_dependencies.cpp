@@ -6,9 +6,9 @@ namespace tessera {
 
 std::set<uint32_t> list_dependencies(const RelationDescriptor& entry) {
   std::set<uint32_t> oids;
-  for (const TypeId type : list_used_enums(entry)) oids.insert(get_type_entry_oid(type));
+  for (const TypeId type : list_used_types(entry)) oids.insert(get_type_entry_oid(type));
   for (const ObjectReference& reference : entry.references) {
-    if (reference.enum_type == TypeId::kNone)
+    if (reference.named_type == TypeId::kNone)
       oids.insert(reference.relation_oid != 0 ? reference.relation_oid : reference.oid);
   }
   if (const TypeId type = entry.get_defined_type(); is_domain_type(type)) {

@@ -244,7 +244,7 @@ ObjectDefinition decode_definition(const proto::StoredRelation& stored) {
       return decode_view(stored);
     case RelationKind::kIndex:
       return IndexLocation{stored.indexed_table_oid()};
-    case RelationKind::kEnum:
+    case RelationKind::kType:
       return TypeEntry{decode_type_definition(stored.oid(), stored.enum_definition())};
     case RelationKind::kRoleList:
       return RoleListDefinition{stored.encoded_roles()};
@@ -258,7 +258,7 @@ void encode_entry_fields(const RelationDescriptor& descriptor, proto::StoredRela
     auto& stored_reference = *stored.add_references();
     stored_reference.set_oid(reference.oid);
     stored_reference.set_relation_oid(reference.relation_oid);
-    stored_reference.set_enum_definition(encode_type_definition(reference.enum_type));
+    stored_reference.set_enum_definition(encode_type_definition(reference.named_type));
   }
   stored.set_kind(static_cast<uint32_t>(descriptor.kind));
   stored.set_database_oid(descriptor.database_oid);

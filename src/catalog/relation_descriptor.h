@@ -183,13 +183,13 @@ struct RelationPlacement {
   bool operator==(const RelationPlacement&) const = default;
 };
 
-// A relation, index or enum whose OID is in stored text.
+// A relation, index or named type whose OID is in stored text.
 struct ObjectReference {
   uint32_t oid = 0;
-  // The table of an index, `oid` for another relation, and 0 for an enum.
+  // The table of an index, `oid` for another relation, and 0 for a named type.
   uint32_t relation_oid = 0;
-  // The current version of the enum.
-  TypeId enum_type = TypeId::kNone;
+  // The current version of the named type.
+  TypeId named_type = TypeId::kNone;
 
   bool operator==(const ObjectReference&) const = default;
 };
@@ -200,7 +200,7 @@ enum class RelationKind : uint8_t {
   kSequence = 1,
   kView = 2,
   kIndex = 3,
-  kEnum = 4,
+  kType = 4,
   // These two have an empty `schema`, and a database has no `database_oid`.
   kSchema = 5,
   kDatabase = 6,

@@ -89,4 +89,5 @@ def test_restored_types_equal_source(databases, is_export, tmp_path):
         ALTER DOMAIN currency ADD CONSTRAINT recent CHECK (VALUE <> 'CHF') NOT VALID;""")
     copy_database(source, target, "plain", tmp_path / "dump")
     assert_equal_output(dump_schema(source, "--no-owner"), dump_schema(target, "--no-owner"))
-    assert target.run_psql("TABLE sales; TABLE audit") == source.run_psql("TABLE sales; TABLE audit")
+    queries = "TABLE sales; TABLE audit"
+    assert_equal_output(source.run_psql(queries), target.run_psql(queries))

@@ -188,10 +188,11 @@ Task<PreparedStatementPtr> StatementCompiler::compile_statement(
     const uint64_t unchecked_count = session_.catalog.get_unchecked_lookup_count();
     const std::span<const uint32_t> type_oids =
         cache_key != nullptr ? cache_key->parameter_type_oids : std::span<const uint32_t>();
-    Task<PlannedStatement> planning = policy == ParameterPolicy::kInferUndeclared &&
-                                              std::ranges::any_of(type_oids, is_user_type_oid)
-                                          ? plan_query_with_enums(*query, type_oids, *compiled)
-                                          : plan_query(*query, declared_types, policy, *compiled);
+    Task<PlannedStatement> planning =
+        policy == ParameterPolicy::kInferUndeclared &&
+                std::ranges::any_of(type_oids, is_user_type_oid)
+            ? plan_query_with_named_types(*query, type_oids, *compiled)
+            : plan_query(*query, declared_types, policy, *compiled);
     PlannedStatement planned = co_await planning;
     compiled->has_unchecked_names =
         unchecked_count != session_.catalog.get_unchecked_lookup_count();
@@ -298,15 +299,14 @@ Task<PlannedStatement> StatementCompiler::plan_query(const ast::Statement& query
       if (!std::ranges::equal(tables, locked_tables, is_same_version)) continue;
     }
     if (!failure) co_return planned;
-    co_await reject_enum_call(catalog, *failure);
+    co_await reject_type_name_call(catalog, *failure);
     throw SqlError(std::move(*failure));
   }
 }
 
 // Finding a type by its OID reads the whole catalog, so inference is tried first.
-Task<PlannedStatement> StatementCompiler::plan_query_with_enums(const ast::Statement& query,
-                                                                std::span<const uint32_t> type_oids,
-                                                                CompiledStatement& compiled) {
+Task<PlannedStatement> StatementCompiler::plan_query_with_named_types(
+    const ast::Statement& query, std::span<const uint32_t> type_oids, CompiledStatement& compiled) {
   constexpr auto kPolicy = ParameterPolicy::kInferUndeclared;
   try {
     PlannedStatement planned =
@@ -321,7 +321,7 @@ Task<PlannedStatement> StatementCompiler::plan_query_with_enums(const ast::State
   } catch (const SqlError& error) {
     if (!is_compilation_error(error)) throw;
   }
-  co_await resolve_enum_oids(session_.catalog, type_oids, compiled.declared_types);
+  co_await resolve_type_oids(session_.catalog, type_oids, compiled.declared_types);
   co_return co_await plan_query(query, compiled.declared_types, kPolicy, compiled);
 }
 
@@ -335,9 +335,9 @@ Task<PlannedStatement> StatementCompiler::plan_resolved_query(
   if (query.source_length > kMaxInlineTextSize) context.stored_expression_cache = nullptr;
   PlanningStatistics statistics(session_.loop);
   context.statistics = &statistics;
-  // An enum can have changed while the statement waited for its tables.
+  // A named type can have changed while the statement waited for its tables.
   std::vector<DataType> current_types(declared_types.begin(), declared_types.end());
-  for (DataType& type : current_types) adopt_enum_version(compiled.relations, type);
+  for (DataType& type : current_types) adopt_type_version(compiled.relations, type);
   PlannedStatement planned;
   const auto make_plan = [&] {
     compiled.relation_uses.clear();
@@ -425,7 +425,7 @@ Task<> StatementCompiler::refresh_statement(PreparedStatement& statement) {
   const std::vector<DescriptorPtr> tables =
       co_await session_.catalog.find_tables(find_query(*old->syntax)->referenced_tables);
   const std::vector<DataType> parameter_types =
-      co_await refresh_enum_types(session_.catalog, tables, old->parameter_types);
+      co_await refresh_named_types(session_.catalog, tables, old->parameter_types);
   if (!old->statistics_uses.empty()) {
     PlanningStatistics statistics(session_.loop);
     for (const StatisticsUse& use : old->statistics_uses) statistics.find_statistics(use.table);

@@ -117,11 +117,11 @@ class StatementCompiler {
   Task<PlannedStatement> plan_query(const ast::Statement& query,
                                     std::span<const DataType> declared_types,
                                     ParameterPolicy policy, CompiledStatement& compiled);
-  // The same for a Parse message with enums among `type_oids`, for which `compiled.declared_types`
-  // has kUnknown.
-  Task<PlannedStatement> plan_query_with_enums(const ast::Statement& query,
-                                               std::span<const uint32_t> type_oids,
-                                               CompiledStatement& compiled);
+  // The same for a Parse message with named types among `type_oids`, for which
+  // `compiled.declared_types` has kUnknown.
+  Task<PlannedStatement> plan_query_with_named_types(const ast::Statement& query,
+                                                     std::span<const uint32_t> type_oids,
+                                                     CompiledStatement& compiled);
   // Plans `query` over `compiled.relations`.
   Task<PlannedStatement> plan_resolved_query(const ast::Statement& query,
                                              std::span<const DataType> declared_types,

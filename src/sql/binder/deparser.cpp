@@ -350,7 +350,7 @@ class Deparser {
         return print_constant(constant->value, constant->type);
       }
       case Syntax::kColumn:
-        if (state_.stored_table->kind == RelationKind::kEnum) return {"VALUE"};
+        if (state_.stored_table->kind == RelationKind::kType) return {"VALUE"};
         return {quote_identifier(expression.text)};
       case Syntax::kValueFunction:
         return {to_upper_case(format_expression(expression))};

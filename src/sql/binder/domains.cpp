@@ -7,13 +7,13 @@ namespace tessera {
 
 RelationDescriptor make_domain_table(const DomainDefinition& domain) {
   RelationDescriptor table;
-  table.kind = RelationKind::kEnum;
+  table.kind = RelationKind::kType;
   table.name = "value";
   table.columns = {
       {.name = "value", .type = domain.base_type, .default_expression = domain.default_expression}};
   for (const DomainCheck& check : domain.checks)
     table.check_constraints.push_back({check.name, check.expression});
-  for (const TypeId type : domain.expression_types) add_enum_reference(type, table);
+  for (const TypeId type : domain.expression_types) add_named_type_reference(type, table);
   return table;
 }
 

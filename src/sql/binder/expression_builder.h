@@ -91,7 +91,7 @@ class ExpressionBuilder {
   std::vector<DataType> finish_statement();
 
   LiteralTypes& get_literal_types() { return literal_types_; }
-  // The types of the literals so far that are enums, arrays of them or regclass, by position.
+  // The types of the literals so far that are named types, arrays of them or regclass, by position.
   absl::btree_map<int, TypeId>& get_catalog_literals() { return catalog_literals_; }
   // Whether build_field has been called.
   [[nodiscard]] bool has_field_selection() const { return has_field_selection_; }

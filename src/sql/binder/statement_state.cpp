@@ -30,7 +30,7 @@ ResolvedTable resolve_table(const BindingContext& context, const ast::TableName&
        name.schema.empty() || is_temporary ? context.search_path : std::span(&name.schema, 1)) {
     if (is_temporary && !is_temporary_schema(schema)) continue;
     for (const auto& relation : context.tables) {
-      if (relation != nullptr && relation->kind != RelationKind::kEnum &&
+      if (relation != nullptr && relation->kind != RelationKind::kType &&
           relation->name == name.name && relation->schema == schema) {
         return {relation, false};
       }

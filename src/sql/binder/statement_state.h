@@ -91,8 +91,8 @@ struct StatementState {
   // See MissingPresenceMarker.
   bool adds_presence_markers = false;
 
-  // The enums that type names have meant so far, by the name as it is written.
-  std::map<QualifiedName, TypeId> named_enums;
+  // The named types that type names have meant so far, by the name as it is written.
+  std::map<QualifiedName, TypeId> named_types;
   // The table whose stored expressions are being bound, or null.
   const RelationDescriptor* stored_table = nullptr;
   // Not null while the query of a new view is bound.

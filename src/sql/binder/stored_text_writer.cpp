@@ -93,7 +93,7 @@ StoredTextWriter::StoredTextWriter(StatementState& state)
     : format_context_(state.context.format_context),
       literal_types_(std::exchange(state.builder.get_literal_types(), {})),
       catalog_literals_(std::exchange(state.builder.get_catalog_literals(), {})),
-      named_enums_(std::exchange(state.named_enums, {})) {}
+      named_types_(std::exchange(state.named_types, {})) {}
 
 std::string StoredTextWriter::write_expression(const ast::Expression& expression,
                                                const RelationDescriptor& table) {
@@ -124,12 +124,12 @@ std::string StoredTextWriter::replace_literal(const ast::Expression& node) {
   if (literal.kind != Syntax::kString) return {};
   // The replacement of a cast has only the base type, so a cast to a domain must remain.
   if (is_cast) {
-    const auto target = named_enums_.find({node.type->schema, node.type->name});
-    if (target != named_enums_.end() && is_domain_type(find_named_type(target->second))) return {};
+    const auto target = named_types_.find({node.type->schema, node.type->name});
+    if (target != named_types_.end() && is_domain_type(find_named_type(target->second))) return {};
   }
   const auto recorded = catalog_literals_.find(literal.position);
   const TypeId type = recorded == catalog_literals_.end() ? TypeId::kNone : recorded->second;
-  if (find_named_type(type) != TypeId::kNone) return write_enum_literal(literal.text, type);
+  if (find_named_type(type) != TypeId::kNone) return write_typed_literal(literal.text, type);
   if (const std::optional<Kind> kind = find_alias_kind(type); kind && kind != Kind::kRegclass)
     return format_placeholder({*kind, 0, literal.text});
   if (type != TypeId::kNone && is_array_type(type))
@@ -148,31 +148,32 @@ std::string StoredTextWriter::replace_literal(const ast::Expression& node) {
 }
 
 std::string StoredTextWriter::replace_type(const ast::TypeName& type_name) {
-  const auto match = named_enums_.find({type_name.schema, type_name.name});
-  if (match != named_enums_.end())
-    return write_enum(find_named_type(match->second)) + (is_array_type(match->second) ? "[]" : "");
+  const auto match = named_types_.find({type_name.schema, type_name.name});
+  if (match != named_types_.end())
+    return write_named_type(find_named_type(match->second)) +
+           (is_array_type(match->second) ? "[]" : "");
   // The schema of the extension can be renamed.
   return type_name.name == "citext" ? format_name(type_name.name) : "";
 }
 
 void StoredTextWriter::add_references(RelationDescriptor& owner) const {
-  for (const TypeId type : used_enums_) add_enum_reference(type, owner);
+  for (const TypeId type : used_types_) add_named_type_reference(type, owner);
 }
 
-std::string StoredTextWriter::write_enum(TypeId type) {
-  used_enums_.push_back(type);
-  return format_placeholder({Kind::kEnum, get_type_oid(type)});
+std::string StoredTextWriter::write_named_type(TypeId type) {
+  used_types_.push_back(type);
+  return format_placeholder({Kind::kType, get_type_oid(type)});
 }
 
-std::string StoredTextWriter::write_enum_literal(const std::string& text, TypeId type) {
+std::string StoredTextWriter::write_typed_literal(const std::string& text, TypeId type) {
   const bool is_array = is_array_type(type);
-  const TypeId enum_type = find_named_type(type);
+  const TypeId named_type = find_named_type(type);
   const std::string positions = format_value(parse_text_value(text, type, format_context_),
                                              replace_enums_with_positions(type));
   return fmt::format("CAST({} AS {}{})",
                      format_placeholder({is_array ? Kind::kLabelArray : Kind::kLabel,
-                                         get_type_oid(enum_type), positions}),
-                     write_enum(enum_type), is_array ? "[]" : "");
+                                         get_type_oid(named_type), positions}),
+                     write_named_type(named_type), is_array ? "[]" : "");
 }
 
 }  // namespace tessera

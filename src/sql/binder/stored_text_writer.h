@@ -20,20 +20,20 @@ class StoredTextWriter {
   std::string replace_literal(const ast::Expression& node);
   std::string replace_type(const ast::TypeName& type_name);
 
-  // Adds the enums that the text so far uses.
+  // Adds the named types that the text so far uses.
   void add_references(RelationDescriptor& owner) const;
 
  private:
-  std::string write_enum(TypeId type);
-  std::string write_enum_literal(const std::string& text, TypeId type);
+  std::string write_named_type(TypeId type);
+  std::string write_typed_literal(const std::string& text, TypeId type);
 
   FormatContext format_context_;
   LiteralTypes literal_types_;
   absl::btree_map<int, TypeId> catalog_literals_;
-  std::map<QualifiedName, TypeId> named_enums_;
+  std::map<QualifiedName, TypeId> named_types_;
   // The first arguments of the sequence functions so far.
   absl::flat_hash_set<const ast::Expression*> sequence_arguments_;
-  std::vector<TypeId> used_enums_;
+  std::vector<TypeId> used_types_;
 };
 
 }  // namespace tessera

@@ -49,8 +49,8 @@ TypeId find_catalog_type(const BindingContext& context, ast::TypeName type_name)
   return element_type != TypeId::kNone ? get_array_type(element_type) : TypeId::kNone;
 }
 
-TypeId find_enum(std::span<const TypeId> enum_types, const ast::TypeName& type_name) {
-  for (const TypeId type : enum_types) {
+TypeId find_matching_type(std::span<const TypeId> named_types, const ast::TypeName& type_name) {
+  for (const TypeId type : named_types) {
     if (type == TypeId::kNone) continue;
     const TypeIdentity& definition = get_type_identity(type);
     if (type_name.name == definition.name &&
@@ -61,15 +61,15 @@ TypeId find_enum(std::span<const TypeId> enum_types, const ast::TypeName& type_n
   return TypeId::kNone;
 }
 
-// `find_other_type` is for a name in a statement that is not among the enums of the context.
+// `find_other_type` is for a name in a statement that is not among the named types of the context.
 DataType bind_expression_type(StatementState& state, const ast::TypeName& type_name,
                               absl::FunctionRef<TypeId()> find_other_type) {
   const RelationDescriptor* owner = state.find_text_owner();
   return bind_type_name(type_name, [&] {
-    if (owner != nullptr) return find_enum(list_used_enums(*owner), type_name);
+    if (owner != nullptr) return find_matching_type(list_used_types(*owner), type_name);
     TypeId type = find_catalog_type(state.context, type_name);
     if (type == TypeId::kNone) type = find_other_type();
-    if (type != TypeId::kNone) state.named_enums[{type_name.schema, type_name.name}] = type;
+    if (type != TypeId::kNone) state.named_types[{type_name.schema, type_name.name}] = type;
     return type;
   });
 }
@@ -94,7 +94,7 @@ DataType bind_stored_type(StatementState& state, const Scope& scope,
     std::vector<TypeId> types{find_named_type(state.assigned_type)};
     for (const Scope::Column& column : scope.list_columns({}, scope.get_mark()))
       types.push_back(find_named_type(column.type.id));
-    return find_enum(types, type_name);
+    return find_matching_type(types, type_name);
   });
 }
 

@@ -134,7 +134,7 @@ struct TableName {
   std::string schema;
   std::string name;
   int position = 0;
-  // In Statement::referenced_tables: it is the name of a type, which may be an enum.
+  // In Statement::referenced_tables: it is the name of a type, which may be a named type.
   bool is_type = false;
 };
 

@@ -48,20 +48,20 @@ std::string quote_qualified_name(std::string_view schema, std::string_view name)
   return quote_identifier(schema) + '.' + quote_identifier(name);
 }
 
-TypeId resolve_enum(const RelationDescriptor& owner, const Placeholder& placeholder) {
-  for (const TypeId type : list_used_enums(owner)) {
+TypeId resolve_named_type(const RelationDescriptor& owner, const Placeholder& placeholder) {
+  for (const TypeId type : list_used_types(owner)) {
     if (get_type_oid(type) == placeholder.id) return type;
   }
   throw make_placeholder_error(format_placeholder(placeholder));
 }
 
-std::string expand_enum_name(const RelationDescriptor& owner, const Placeholder& placeholder) {
-  const TypeIdentity& definition = get_type_identity(resolve_enum(owner, placeholder));
+std::string expand_type_name(const RelationDescriptor& owner, const Placeholder& placeholder) {
+  const TypeIdentity& definition = get_type_identity(resolve_named_type(owner, placeholder));
   return quote_qualified_name(definition.schema, definition.name);
 }
 
 std::string expand_labels(const RelationDescriptor& owner, const Placeholder& placeholder) {
-  TypeId type = resolve_enum(owner, placeholder);
+  TypeId type = resolve_named_type(owner, placeholder);
   if (placeholder.kind == Kind::kLabelArray) type = get_array_type(type);
   const Value value =
       parse_text_value(placeholder.argument, replace_enums_with_positions(type), {});
@@ -79,12 +79,12 @@ std::string expand_placeholder(const RelationDescriptor& owner, const Placeholde
       if (!placeholder.is_qualifier && owner.find_column(owner.name))
         return fmt::format("COALESCE({}.*)", quote_identifier(owner.name));
       return quote_identifier(owner.name);
-    case Kind::kEnum:
-      return expand_enum_name(owner, placeholder);
+    case Kind::kType:
+      return expand_type_name(owner, placeholder);
     case Kind::kRegtype:
       return fmt::format(
           "CAST({} AS regtype)",
-          quote_string((placeholder.id == 0 ? "" : expand_enum_name(owner, placeholder)) +
+          quote_string((placeholder.id == 0 ? "" : expand_type_name(owner, placeholder)) +
                        placeholder.argument));
     case Kind::kLabel:
     case Kind::kLabelArray:
@@ -178,13 +178,13 @@ bool mentions_object(std::string_view text, uint32_t oid) {
   });
 }
 
-void add_enum_reference(DataType used_type, RelationDescriptor& owner) {
+void add_named_type_reference(DataType used_type, RelationDescriptor& owner) {
   const TypeId type = find_named_type(used_type);
   if (type == TypeId::kNone) return;
   pin_type(type);
   const uint32_t oid = get_type_oid(type);
   if (std::ranges::count(owner.references, oid, &ObjectReference::oid) == 0)
-    owner.references.push_back({.oid = oid, .enum_type = type});
+    owner.references.push_back({.oid = oid, .named_type = type});
 }
 
 ObjectReference make_relation_reference(const RelationDescriptor& relation) {

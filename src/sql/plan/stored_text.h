@@ -20,10 +20,11 @@ struct Placeholder {
     kTable,
     // `id` is the OID of a named type. `argument` is a value of it or an array, with the
     // EnumLabel::position of each label.
-    kEnum,
+    kType,
     kLabel,
     kLabelArray,
-    // `id` is the OID of an enum, and `argument` is "[]" or empty. Until DDL has resolved it, `id`
+    // `id` is the OID of a named type, and `argument` is "[]" or empty. Until DDL has resolved it,
+    // `id`
     // is 0 and `argument` is the name of any type.
     kRegtype,
     // `id` is the OID of a schema or a role, which can have been dropped. Until DDL has resolved
@@ -42,7 +43,7 @@ struct Placeholder {
   bool is_qualifier = false;
 
   [[nodiscard]] bool is_relation() const { return kind >= Kind::kSequence; }
-  [[nodiscard]] bool has_oid() const { return kind >= Kind::kEnum; }
+  [[nodiscard]] bool has_oid() const { return kind >= Kind::kType; }
 };
 
 std::string format_placeholder(const Placeholder& placeholder);
@@ -64,7 +65,7 @@ bool mentions_whole_row(std::string_view text);
 bool mentions_object(std::string_view text, uint32_t oid);
 
 // Keeps the named type of `type`, if it has one, available to the stored text of `owner`.
-void add_enum_reference(DataType used_type, RelationDescriptor& owner);
+void add_named_type_reference(DataType used_type, RelationDescriptor& owner);
 ObjectReference make_relation_reference(const RelationDescriptor& relation);
 // An entry needs no reference to itself or to its own indexes.
 void add_relation_reference(const ObjectReference& reference, RelationDescriptor& owner);

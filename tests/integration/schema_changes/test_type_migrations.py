@@ -96,6 +96,7 @@ def test_definitions_need_usage_on_the_type(connections):
                       "ALTER TYPE pair ADD ATTRIBUTE c text", "COMMENT ON COLUMN pair.a IS 'x'"):
         with pytest.raises(psycopg.errors.InsufficientPrivilege):
             user.execute(statement)
-    assert user.execute("SELECT has_type_privilege('fee', 'USAGE'), 1::fee").fetchone() == (False, 1)
+    cursor = user.execute("SELECT has_type_privilege('fee', 'USAGE'), 1::fee")
+    assert cursor.fetchone() == (False, 1)
     owner.execute("GRANT USAGE ON DOMAIN fee TO type_user")
     user.execute("CREATE TEMPORARY TABLE fees (fee fee[])")

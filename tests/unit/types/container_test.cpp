@@ -73,16 +73,16 @@ TEST(Containers, BuilderLimitsTheDepthOfNestedDocuments) {
 }
 
 TEST(DefinedTypes, DefinitionsIdentifyTheirTypes) {
-  const TypeId enum_type =
+  const TypeId named_type =
       intern_enum_type({{"public", "mood", 20000, 20001}, {{"sad", -1}, {"ok", 5}}});
   const TypeId record_type =
-      intern_record_type({{"a", get_array_type(enum_type)}, {"b", {TypeId::kVarchar, 9}}});
+      intern_record_type({{"a", get_array_type(named_type)}, {"b", {TypeId::kVarchar, 9}}});
   for (const TypeId type :
-       {enum_type, record_type, get_array_type(enum_type), get_array_type(record_type)}) {
+       {named_type, record_type, get_array_type(named_type), get_array_type(record_type)}) {
     EXPECT_EQ(decode_type_definition(get_type_oid(type), encode_type_definition(type)), type);
   }
-  EXPECT_NE(intern_enum_type({{"public", "mood", 20000, 20001}, {{"sad", -1}}}), enum_type);
-  EXPECT_THROW(decode_type_definition(20002, encode_type_definition(enum_type)), SqlError);
+  EXPECT_NE(intern_enum_type({{"public", "mood", 20000, 20001}, {{"sad", -1}}}), named_type);
+  EXPECT_THROW(decode_type_definition(20002, encode_type_definition(named_type)), SqlError);
 }
 
 }  // namespace

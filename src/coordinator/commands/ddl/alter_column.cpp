@@ -169,7 +169,7 @@ Task<> TableAlteration::drop_column(const ast::AlterAction& action) {
   std::erase_if(table_.check_constraints, [&](const CheckConstraint& check) {
     return mentions_column(check.expression, index);
   });
-  add_enum_reference(table_.columns[index].type, table_);
+  add_named_type_reference(table_.columns[index].type, table_);
   // No name and no type may remain in use. Stored values decode without their type.
   table_.columns[index] = {.name = fmt::format("........pg.dropped.{}........", index + 1),
                            .type = TypeId::kInt4,
@@ -253,7 +253,7 @@ Task<> TableAlteration::change_column_type(const ast::AlterAction& action) {
                                quote_identifier(column.name), format_type_name(type)));
   }
   co_await check_type_change(index);
-  add_enum_reference(column.type, table_);
+  add_named_type_reference(column.type, table_);
   if (type.id != column.type.id) add_explicit_casts(table_, *stored_, index, context);
   const bool keeps_values =
       !conversion || is_plain_conversion(*conversion, column.name, type, context);

@@ -154,7 +154,7 @@ Task<bool> is_creation_skipped(SessionContext& session, const RelationDescriptor
   const DescriptorPtr existing =
       co_await session.catalog.find_entry(get_name_key(entry), SessionCatalog::Source::kCatalog);
   if (!existing) co_return false;
-  if (existing->kind == RelationKind::kEnum) throw make_duplicate_entry_error(*existing);
+  if (existing->kind == RelationKind::kType) throw make_duplicate_entry_error(*existing);
   if (!if_not_exists) throw make_duplicate_entry_error(entry);
   send_skip_notice(session, make_duplicate_entry_error(entry));
   co_return true;

@@ -24,7 +24,7 @@ Task<std::optional<std::string_view>> dispatch_definition(SessionContext& sessio
       std::holds_alternative<ast::SchemaChangeStatement>(statement.node)) {
     co_await session.catalog.lock_definition_types(statement.referenced_tables);
     for (const DescriptorPtr& type : session.catalog.get_definition_types()) {
-      if (type && type->kind == RelationKind::kEnum)
+      if (type && type->kind == RelationKind::kType)
         co_await session.access.require_privilege(type, kUsagePrivilege);
     }
   }
@@ -77,7 +77,7 @@ Task<std::optional<std::string_view>> run_definition(SessionContext& session,
     if (error.sqlstate != SqlState::kUndefinedFunction) throw;
     failure = std::make_unique<SqlError>(std::move(error));
   }
-  co_await reject_enum_call(session.catalog, *failure);
+  co_await reject_type_name_call(session.catalog, *failure);
   throw SqlError(std::move(*failure));
 }
 

@@ -57,8 +57,8 @@ uint32_t resolve_alias_name(const CatalogReader& reader, TypeId type, const std:
   return get_alias_oid(resolve_oid_alias(reader, type, parse_text_value(text, type, {})));
 }
 
-// Returns the replacement for the unresolved regtype constant `text` of `entry`, whose enum it
-// locks.
+// Returns the replacement for the unresolved regtype constant `text` of `entry`, whose named type
+// it locks.
 Task<std::string> resolve_type_literal(SessionContext& session, RelationDescriptor& entry,
                                        std::string text) {
   const auto reader = co_await session.system_catalog.load_reader();
@@ -69,7 +69,7 @@ Task<std::string> resolve_type_literal(SessionContext& session, RelationDescript
     if (oid != identity.oid && !is_array) continue;
     const DescriptorPtr type = co_await session.catalog.lock_entry(get_oid_key(*listed));
     if (!type) throw SqlError(SqlState::kUndefinedObject, R"(type "{}" does not exist)", text);
-    add_enum_reference(find_entry_type(*type), entry);
+    add_named_type_reference(find_entry_type(*type), entry);
     co_return format_placeholder({Placeholder::Kind::kRegtype, identity.oid, is_array ? "[]" : ""});
   }
   co_return expand_stored_text(entry, format_placeholder({Placeholder::Kind::kRegtype, 0, text}));

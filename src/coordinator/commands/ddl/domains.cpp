@@ -55,7 +55,7 @@ Task<std::string> add_check(SessionContext& session, DomainDefinition& domain,
        ++number)
     check.name = join_name(domain.name, "", number == 0 ? "check" : fmt::format("check{}", number));
   insert_check(domain, check);
-  domain.expression_types = list_used_enums(table);
+  domain.expression_types = list_used_types(table);
   co_return check.expression;
 }
 
@@ -71,7 +71,7 @@ Task<> set_default(SessionContext& session, DomainDefinition& domain,
   });
   co_await resolve_relation_placeholders(session, table);
   domain.default_expression = table.columns[0].default_expression;
-  domain.expression_types = list_used_enums(table);
+  domain.expression_types = list_used_types(table);
   for (const ObjectReference& reference : table.references) {
     if (reference.relation_oid != 0) domain.default_relation_oids.push_back(reference.relation_oid);
   }
@@ -81,7 +81,7 @@ TypeId intern_domain(DomainDefinition domain) {
   RelationDescriptor table = make_domain_table(domain);
   remove_unused_references(table);
   table.columns.clear();
-  domain.expression_types = list_used_enums(table);
+  domain.expression_types = list_used_types(table);
   return intern_domain_type(std::move(domain));
 }
 
@@ -108,7 +108,7 @@ Task<> validate_columns(SessionContext& session, DescriptorPtr table,
     const std::string query = fmt::format(
         "SELECT FROM (SELECT {} AS value FROM {}.{}) AS source WHERE {} LIMIT 1",
         format_name(column.name), format_name(table->schema), format_name(table->name), violation);
-    std::vector<DescriptorPtr> entries = list_enum_entries(domain_table);
+    std::vector<DescriptorPtr> entries = list_type_entries(domain_table);
     entries.push_back(table);
     const auto plan = co_await plan_definition_query(session, query, std::move(entries));
     if (!co_await session.transaction.run_plan(plan, {}, IsolationLevel::kReadCommitted)) continue;

@@ -61,9 +61,9 @@ class DropList {
   Task<> delete_entries() {
     for (DescriptorPtr& entry : entries_) entry = co_await exclude_table_readers(session_, entry);
     co_await drop_table_foreign_keys(session_, entries_, cascade_.is_cascading());
-    // Sequences and enums are last, because only the tables that remain depend on them.
+    // Sequences and named types are last, because only the tables that remain depend on them.
     std::ranges::partition(entries_, [](const DescriptorPtr& entry) {
-      return entry->kind != RelationKind::kSequence && entry->kind != RelationKind::kEnum;
+      return entry->kind != RelationKind::kSequence && entry->kind != RelationKind::kType;
     });
     std::set<uint32_t> used_oids;
     for (const auto& [referenced_oid, table_oid] : table_dependencies_) {

@@ -81,7 +81,7 @@ Task<> drop_domain_checks(SessionContext& session, DescriptorPtr domain,
 }  // namespace
 
 bool survives_drop(const RelationDescriptor& dependent, const RelationDescriptor& entry) {
-  if (dependent.kind != RelationKind::kEnum) return false;
+  if (dependent.kind != RelationKind::kType) return false;
   if (!is_domain_type(dependent.get_defined_type())) return true;
   const DomainDefinition& domain = get_domain_definition(dependent.get_defined_type());
   const uint32_t oid = make_type_identity(entry).oid;
@@ -104,7 +104,7 @@ Task<> drop_type_uses(SessionContext& session, const RelationDescriptor& entry,
     const std::vector<ast::AlterAction> actions = list_column_drops(*user, entry, cascade);
     if (is_domain_type(user->get_defined_type())) {
       co_await drop_domain_checks(session, user, entry, cascade);
-    } else if (user->kind == RelationKind::kEnum) {
+    } else if (user->kind == RelationKind::kType) {
       co_await alter_composite_type(session, user, actions);
     } else {
       if (cascade.is_cascading()) user = co_await exclude_table_readers(session, user);

@@ -51,7 +51,7 @@ void insert_label(EnumDefinition& definition, size_t index, const std::string& l
 
 }  // namespace
 
-Task<> reject_enum_call(SessionCatalog& catalog, const SqlError& failure) {
+Task<> reject_type_name_call(SessionCatalog& catalog, const SqlError& failure) {
   if (failure.cause != ErrorCause::kUndefinedUnaryFunction) co_return;
   const ast::TableName name{.name = failure.cause_data};
   if (!co_await catalog.find_type(name)) co_return;

@@ -10,6 +10,6 @@ Task<> alter_enum(SessionContext& session, const ast::AlterEnumStatement& statem
 
 // PostgreSQL treats the call of an undefined function that has an enum's name as a cast. Such a
 // name is looked up only after `failure`, so that other calls cost no catalog request.
-Task<> reject_enum_call(SessionCatalog& catalog, const SqlError& failure);
+Task<> reject_type_name_call(SessionCatalog& catalog, const SqlError& failure);
 
 }  // namespace tessera

@@ -28,7 +28,7 @@ Task<DescriptorPtr> lock_named_entry(SessionCatalog& catalog, const ast::ObjectN
                      R"(permission denied: "{}" is a system schema)", key.name);
     }
     key.database_oid = catalog.get_database_oid();
-  } else if (convert_object_kind(object.kind) == RelationKind::kEnum) {
+  } else if (convert_object_kind(object.kind) == RelationKind::kType) {
     co_return co_await catalog.lock_type(object.name);
   } else if (object.kind != ast::ObjectKind::kDatabase) {
     co_return co_await catalog.lock_relation(object.name);
@@ -45,7 +45,7 @@ std::string_view get_kind_name(RelationKind kind) {
 RelationKind convert_object_kind(ast::ObjectKind kind) {
   using enum RelationKind;
   constexpr RelationKind kKinds[] = {kTable, kSequence, kView,     kIndex,
-                                     kEnum,  kSchema,   kDatabase, kEnum};
+                                     kType,  kSchema,   kDatabase, kType};
   return kKinds[static_cast<size_t>(kind)];
 }
 

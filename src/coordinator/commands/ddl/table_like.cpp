@@ -14,18 +14,18 @@ namespace {
 using Generation = ast::ColumnDefinition::Generation;
 
 ast::TypeName make_type_name(DataType type) {
-  const TypeId enum_type = find_named_type(type);
-  if (enum_type == TypeId::kNone) return *parse_expression("NULL::" + format_type_name(type)).type;
-  const TypeIdentity& definition = get_type_identity(enum_type);
+  const TypeId named_type = find_named_type(type);
+  if (named_type == TypeId::kNone) return *parse_expression("NULL::" + format_type_name(type)).type;
+  const TypeIdentity& definition = get_type_identity(named_type);
   return {.name = definition.name,
-          .is_array = type.get_declared_type() != enum_type,
+          .is_array = type.get_declared_type() != named_type,
           .schema = definition.schema};
 }
 
-// Locks the enums of `table`, as if the statement had named them.
-Task<> lock_enums(SessionContext& session, const RelationDescriptor& table) {
+// Locks the named types of `table`, as if the statement had named them.
+Task<> lock_used_types(SessionContext& session, const RelationDescriptor& table) {
   std::vector<ast::TableName> names;
-  for (const DescriptorPtr& entry : list_enum_entries(table))
+  for (const DescriptorPtr& entry : list_type_entries(table))
     names.push_back({.schema = entry->schema, .name = entry->name, .is_type = true});
   co_await session.catalog.lock_definition_types(names);
 }
@@ -118,7 +118,7 @@ Task<std::vector<LikeSource>> expand_like_clauses(SessionContext& session,
       throw SqlError(SqlState::kWrongObjectType, R"(relation "{}" is invalid in LIKE clause)",
                      entry->name);
     co_await session.access.require_privilege(source.table, kSelectPrivilege);
-    co_await lock_enums(session, *source.table);
+    co_await lock_used_types(session, *source.table);
     for (const ColumnDescriptor& column : source.table->columns) {
       if (column.is_dropped) continue;
       ast::ColumnDefinition copy = co_await copy_column(session, source, column);
@@ -160,7 +160,7 @@ Task<> copy_like_details(SessionContext& session, const LikeSource& source,
       return format_placeholder(placeholder);
     });
   };
-  for (const TypeId type : list_used_enums(*source.table)) add_enum_reference(type, table);
+  for (const TypeId type : list_used_types(*source.table)) add_named_type_reference(type, table);
   for (IndexDescriptor index : source.table->indexes) {
     map_columns(index.predicate);
     std::vector<std::string> key_names;

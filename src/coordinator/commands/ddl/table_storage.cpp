@@ -107,7 +107,7 @@ Task<std::shared_ptr<const StatementPlan>> plan_definition_query(
   std::ranges::copy(session.catalog.get_definition_types(), std::back_inserter(tables));
   for (size_t index = 0; index < table_count; ++index) {
     if (tables[index])
-      std::ranges::copy(list_enum_entries(*tables[index]), std::back_inserter(tables));
+      std::ranges::copy(list_type_entries(*tables[index]), std::back_inserter(tables));
   }
   // A dump adds a primary key, which rewrites the table, after it has loaded the rows.
   const bool is_restore = is_restore_session(session.settings);

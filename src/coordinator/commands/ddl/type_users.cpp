@@ -64,7 +64,7 @@ void reject_recursive_type(const RelationDescriptor& entry) {
     throw SqlError(SqlState::kInvalidTableDefinition,
                    "composite type {} cannot be made a member of itself", entry.name);
   }
-  for (const TypeId type : list_used_enums(entry)) {
+  for (const TypeId type : list_used_types(entry)) {
     if (!depends_on_type(type, oid)) continue;
     throw SqlError(SqlState::kFeatureNotSupported,
                    "an expression of {} that depends on its own type is not supported",
@@ -78,7 +78,7 @@ class TypeUserUpdate {
   TypeUserUpdate(SessionContext& session, TypeId type, const RelationDescriptor& direct_user)
       : session_(session), type_(type) {
     if (!is_composite_type(type)) return;
-    const std::vector<TypeId> old_types = list_used_enums(direct_user);
+    const std::vector<TypeId> old_types = list_used_types(direct_user);
     change_ =
         compare_attributes(*std::ranges::find(old_types, get_type_oid(type), get_type_oid), type);
   }
@@ -88,8 +88,8 @@ class TypeUserUpdate {
     for (ColumnDescriptor& column : changed.columns)
       column.type = replace_type_version(column.type, type_);
     for (ObjectReference& reference : changed.references)
-      reference.enum_type = replace_type_version(reference.enum_type, type_);
-    if (user->kind == RelationKind::kEnum)
+      reference.named_type = replace_type_version(reference.named_type, type_);
+    if (user->kind == RelationKind::kType)
       changed.definition = TypeEntry{replace_type_version(user->get_defined_type(), type_)};
     if (change_ != AttributeChange::kNone) co_await validate_expressions(changed);
     if (user->kind != RelationKind::kTable)
@@ -165,7 +165,7 @@ Definition copy_with_name(Definition definition, const RelationDescriptor& entry
 }  // namespace
 
 Task<RelationDescriptor> prepare_type_entry(SessionContext& session, const ast::TableName& name) {
-  RelationDescriptor entry = co_await session.catalog.prepare_entry(name, RelationKind::kEnum);
+  RelationDescriptor entry = co_await session.catalog.prepare_entry(name, RelationKind::kType);
   if (co_await session.catalog.find_entry(get_name_key(entry), SessionCatalog::Source::kCatalog))
     throw make_duplicate_entry_error(entry);
   entry.oid = co_await session.catalog.allocate_oid();
@@ -181,7 +181,7 @@ Task<std::vector<DescriptorPtr>> replace_type(SessionContext& session, Descripto
 
 Task<> follow_type_rename(SessionContext& session, DescriptorPtr entry) {
   if (entry->kind == RelationKind::kTable) co_await follow_row_type_change(session, entry);
-  if (entry->kind != RelationKind::kEnum) co_return;
+  if (entry->kind != RelationKind::kType) co_return;
   TypeId type = entry->get_defined_type();
   if (is_enum_type(type)) {
     type = intern_enum_type(copy_with_name(get_enum_definition(type), *entry));

@@ -174,7 +174,7 @@ class CommandAuthorizer {
           !owner.is_superuser())
         reject_system_sources(*view);
       for (const DescriptorPtr& source : relations) {
-        if (source->kind != RelationKind::kEnum &&
+        if (source->kind != RelationKind::kType &&
             std::ranges::count(view->get_view().sources, source->oid, &ViewSource::oid) > 0) {
           owner.require_privilege(*source, privileges);
         }

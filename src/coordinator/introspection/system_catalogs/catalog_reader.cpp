@@ -54,7 +54,7 @@ std::vector<std::string_view> CatalogReader::list_schemas(bool includes_implicit
 }
 
 BindingContext CatalogReader::create_binding_context() const {
-  BindingContext context = session_.create_binding_context(snapshot_->get_enum_entries());
+  BindingContext context = session_.create_binding_context(snapshot_->get_type_entries());
   // The cache belongs to the loop's thread.
   context.stored_expression_cache = nullptr;
   return context;

@@ -104,8 +104,8 @@ void CatalogSnapshot::add_entry(const DescriptorPtr& entry) {
           get_owner_table_oid(*entry),
           &add_relation({entry->oid, entry->name, schema, Kind::kSequence, entry.get()}));
       return;
-    case RelationKind::kEnum:
-      enum_entries_.push_back(entry);
+    case RelationKind::kType:
+      type_entries_.push_back(entry);
       if (is_composite_type(entry->get_defined_type()))
         add_relation(
             {get_relation_oid(*entry), entry->name, schema, Kind::kCompositeType, entry.get()});

@@ -122,7 +122,7 @@ struct DomainConstraintObject {
 
 // Returns pg_class.oid for an entry with columns.
 inline uint32_t get_relation_oid(const RelationDescriptor& entry) {
-  return entry.oid + (entry.kind == RelationKind::kEnum ? 2 : 0);
+  return entry.oid + (entry.kind == RelationKind::kType ? 2 : 0);
 }
 
 struct CachedRows {
@@ -159,7 +159,7 @@ class CatalogSnapshot {
   [[nodiscard]] const std::vector<DescriptorPtr>& get_queryable_entries() const {
     return queryable_entries_;
   }
-  [[nodiscard]] std::span<const DescriptorPtr> get_enum_entries() const { return enum_entries_; }
+  [[nodiscard]] std::span<const DescriptorPtr> get_type_entries() const { return type_entries_; }
   [[nodiscard]] const SchemaObject* find_schema(std::string_view name) const;
   [[nodiscard]] const RelationObject* find_relation(std::string_view schema,
                                                     std::string_view name) const;
@@ -191,7 +191,7 @@ class CatalogSnapshot {
 
   std::vector<DescriptorPtr> entries_;
   std::vector<DescriptorPtr> queryable_entries_;
-  std::vector<DescriptorPtr> enum_entries_;
+  std::vector<DescriptorPtr> type_entries_;
   RecordTypeReferences row_types_;
   std::deque<IndexDescriptor> primary_keys_;
   absl::flat_hash_map<std::string_view, const SchemaObject*> schemas_by_name_;

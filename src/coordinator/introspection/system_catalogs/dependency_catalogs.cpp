@@ -78,7 +78,7 @@ class DependencyWriter {
     for (const RelationObject* relation : list_named_relations(catalog_, text))
       add_row(dependent, get_address(*relation), kNormal);
     for (const ObjectReference& reference : owner.references) {
-      if (reference.enum_type != TypeId::kNone && mentions_object(text, reference.oid))
+      if (reference.named_type != TypeId::kNone && mentions_object(text, reference.oid))
         add_row(dependent, {kTypeCatalogOid, reference.oid}, kNormal);
     }
   }

@@ -42,7 +42,7 @@ Task<std::vector<ResultColumn>> resolve_dumped_columns(SessionContext& session,
   for (ResultColumn& column : columns) {
     if (!contains_type(column.type.id, is_enum_type)) continue;
     // A stored label is the same position in all versions of its enum.
-    for (const DescriptorPtr& entry : catalog->objects->get_enum_entries()) {
+    for (const DescriptorPtr& entry : catalog->objects->get_type_entries()) {
       if (is_enum_type(entry->get_defined_type()))
         column.type = replace_type_version(column.type, entry->get_defined_type());
     }

@@ -77,7 +77,7 @@ void write_types(const CatalogReader& catalog, SystemRows& rows) {
          {"typstorage", properties.storage},
          {"typcollation", get_collation_oid(base_type)},
          {"typrelid", object.relation_oid}});
-    if (object.descriptor != nullptr && entry->kind == RelationKind::kEnum)
+    if (object.descriptor != nullptr && entry->kind == RelationKind::kType)
       rows.set_fields({{"typacl", format_acl(*entry, catalog.get_roles())}});
     if (is_domain_type(type.id)) set_domain_fields(catalog, get_domain_definition(type.id), rows);
   }

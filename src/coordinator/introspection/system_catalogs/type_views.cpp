@@ -13,7 +13,7 @@ bool is_accessible(const CatalogReader& catalog, const RelationDescriptor& entry
 }
 
 void write_domains(const CatalogReader& catalog, SystemRows& rows) {
-  for (const DescriptorPtr& entry : catalog.get_objects().get_enum_entries()) {
+  for (const DescriptorPtr& entry : catalog.get_objects().get_type_entries()) {
     if (!is_domain_type(entry->get_defined_type()) || !is_accessible(catalog, *entry)) continue;
     const DomainDefinition& domain = get_domain_definition(entry->get_defined_type());
     rows.add_values({catalog.get_database_name(), entry->schema, entry->name});
@@ -54,7 +54,7 @@ void write_domain_columns(const CatalogReader& catalog, SystemRows& rows) {
 }
 
 void write_attributes(const CatalogReader& catalog, SystemRows& rows) {
-  for (const DescriptorPtr& entry : catalog.get_objects().get_enum_entries()) {
+  for (const DescriptorPtr& entry : catalog.get_objects().get_type_entries()) {
     if (!is_accessible(catalog, *entry)) continue;
     for (size_t index = 0; index < entry->columns.size(); ++index) {
       const ColumnDescriptor& attribute = entry->columns[index];

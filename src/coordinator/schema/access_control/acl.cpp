@@ -123,7 +123,7 @@ Privileges get_all_privileges(RelationKind kind) {
   switch (kind) {
     case RelationKind::kSequence:
       return kSelectPrivilege | kUpdatePrivilege | kUsagePrivilege;
-    case RelationKind::kEnum:
+    case RelationKind::kType:
       return kUsagePrivilege;
     case RelationKind::kSchema:
       return kUsagePrivilege | kCreatePrivilege;
@@ -149,7 +149,7 @@ Acl get_acl(const RelationDescriptor& entry) {
   if (entry.kind == RelationKind::kDatabase) {
     return {{kPublicRoleOid, owner_oid, kTemporaryPrivilege | kConnectPrivilege}, for_owner};
   }
-  if (entry.kind == RelationKind::kEnum)
+  if (entry.kind == RelationKind::kType)
     return {{kPublicRoleOid, owner_oid, kUsagePrivilege}, for_owner};
   if (is_initial_public_schema(entry) ||
       (is_built_in(entry) && std::ranges::count(kRestrictedSystemTables, entry.name) == 0)) {

@@ -95,7 +95,7 @@ SqlError make_duplicate_entry_error(const RelationDescriptor& entry) {
       return {SqlState::kDuplicateSchema, R"(schema "{}" already exists)", entry.name};
     case RelationKind::kDatabase:
       return {SqlState::kDuplicateDatabase, R"(database "{}" already exists)", entry.name};
-    case RelationKind::kEnum:
+    case RelationKind::kType:
       return {SqlState::kDuplicateObject, R"(type "{}" already exists)", entry.name};
     default:
       return make_duplicate_table_error(entry.name);

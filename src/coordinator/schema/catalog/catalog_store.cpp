@@ -277,7 +277,7 @@ Task<> CatalogStore::retain_dependencies(const RelationDescriptor* old_entry,
                                          const RelationDescriptor& entry) {
   const std::set<uint32_t> old_oids =
       old_entry != nullptr ? list_dependencies(*old_entry) : std::set<uint32_t>();
-  const std::vector<TypeId> types = list_used_enums(entry);
+  const std::vector<TypeId> types = list_used_types(entry);
   for (const uint32_t oid : list_dependencies(entry)) {
     if (old_oids.contains(oid)) continue;
     new_dependencies_.emplace(oid, entry.oid);

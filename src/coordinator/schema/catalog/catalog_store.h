@@ -156,8 +156,8 @@ class CatalogStore {
   Task<DescriptorPtr> lock_row(const CatalogKey& key, EntryLock mode);
   // Takes EntryLock::kReference, and returns false if there is no such entry.
   Task<bool> retain_row(const CatalogKey& key);
-  // Throws 40001 if a new dependency has been dropped, or an enum has changed, since `entry` was
-  // bound.
+  // Throws 40001 if a new dependency has been dropped, or a named type has changed, since `entry`
+  // was bound.
   Task<> retain_dependencies(const RelationDescriptor* old_entry, const RelationDescriptor& entry);
   Task<> assign_oids(RelationDescriptor& entry);
   void record_name_changes(const RelationDescriptor* old_entry,

@@ -18,7 +18,7 @@ FormatHooks make_enum_hooks(std::span<const DescriptorPtr> entries) {
   hooks.replace_type = [entries](const ast::TypeName& name) {
     if (name.name != "citext" || !name.schema.empty()) return std::string();
     for (const DescriptorPtr& entry : entries) {
-      if (entry->kind == RelationKind::kEnum && entry->name == name.name)
+      if (entry->kind == RelationKind::kType && entry->name == name.name)
         return format_qualified_name(entry->get_qualified_name());
     }
     return std::string();
@@ -76,7 +76,7 @@ void resolve_literals(std::span<const DescriptorPtr> entries, RelationDescriptor
 // An expression that no longer binds keeps its text, so that DDL can still drop it.
 void bind_table(BindingContext context, RelationDescriptor& table) {
   const RelationDescriptor old_table = table;
-  const std::vector<DescriptorPtr> enums = list_enum_entries(old_table);
+  const std::vector<DescriptorPtr> enums = list_type_entries(old_table);
   context.tables = enums;
   const auto expand_valid_text = [&](const std::string& text) {
     try {
@@ -109,7 +109,7 @@ void bind_view(BindingContext context, std::span<const DescriptorPtr> entries,
   // The enums that the query names without a schema are among its sources.
   std::vector<std::string> search_path;
   for (const DescriptorPtr& entry : entries) {
-    const bool is_enum = entry->kind == RelationKind::kEnum;
+    const bool is_enum = entry->kind == RelationKind::kType;
     if (std::ranges::count(sources, entry->oid, &ViewSource::oid) == 0) {
       tables.push_back(make_queryable(entry));
       continue;

@@ -5,11 +5,11 @@
 
 namespace tessera {
 
-bool adopt_enum_version(std::span<const DescriptorPtr> relations, DataType& type) {
+bool adopt_type_version(std::span<const DescriptorPtr> relations, DataType& type) {
   const TypeId named_type = find_named_type(type);
   if (named_type == TypeId::kNone) return false;
   for (const DescriptorPtr& relation : relations) {
-    for (const TypeId used_type : list_used_enums(*relation)) {
+    for (const TypeId used_type : list_used_types(*relation)) {
       if (get_type_oid(used_type) != get_type_oid(named_type)) continue;
       type = replace_type_version(type, used_type);
       return true;
@@ -18,11 +18,11 @@ bool adopt_enum_version(std::span<const DescriptorPtr> relations, DataType& type
   return false;
 }
 
-Task<std::vector<DataType>> refresh_enum_types(SessionCatalog& catalog,
-                                               std::span<const DescriptorPtr> relations,
-                                               std::vector<DataType> types) {
+Task<std::vector<DataType>> refresh_named_types(SessionCatalog& catalog,
+                                                std::span<const DescriptorPtr> relations,
+                                                std::vector<DataType> types) {
   for (DataType& type : types) {
-    if (find_named_type(type) == TypeId::kNone || adopt_enum_version(relations, type)) continue;
+    if (find_named_type(type) == TypeId::kNone || adopt_type_version(relations, type)) continue;
     const DescriptorPtr entry =
         co_await catalog.find_object(get_type_entry_oid(find_named_type(type)));
     if (entry) type = replace_type_version(type, find_entry_type(*entry));
@@ -30,7 +30,7 @@ Task<std::vector<DataType>> refresh_enum_types(SessionCatalog& catalog,
   co_return types;
 }
 
-Task<> resolve_enum_oids(SessionCatalog& catalog, std::span<const uint32_t> type_oids,
+Task<> resolve_type_oids(SessionCatalog& catalog, std::span<const uint32_t> type_oids,
                          std::span<DataType> types) {
   for (size_t index = 0; index < type_oids.size(); ++index) {
     const uint32_t oid = type_oids[index];

@@ -255,7 +255,7 @@ Task<DescriptorPtr> SessionCatalog::search_schemas(const ast::TableName& name, b
     if (entry && name.schema.empty()) {
       if (!co_await access_.has_schema_privilege(schema, kUsagePrivilege)) continue;
     }
-    if (!entry || (entry->kind == RelationKind::kEnum) != is_type) continue;
+    if (!entry || (entry->kind == RelationKind::kType) != is_type) continue;
     if (absent_schema != nullptr) {
       CatalogKey schema_key = make_key({"", *absent_schema});
       if (co_await find_entry(std::move(schema_key), Source::kCache, get_min_absence_time(*entry)))

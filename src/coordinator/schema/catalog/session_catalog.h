@@ -112,7 +112,7 @@ class SessionCatalog : public CatalogStore {
   Task<DescriptorPtr> find_type(const ast::TableName& name, Source source = Source::kCache);
   // Like find_relation, but throws 42809 for an index, and describes a sequence as a view.
   Task<DescriptorPtr> find_table(const ast::TableName& name, Source source = Source::kCache);
-  // Returns the tables, views and enums among `names`, and those that the views use, without
+  // Returns the tables, views and named types among `names`, and those that the views use, without
   // duplicates.
   Task<std::vector<DescriptorPtr>> find_tables(std::span<const ast::TableName> names,
                                                Source source = Source::kCache);
@@ -122,7 +122,7 @@ class SessionCatalog : public CatalogStore {
   // Like find_table, but also takes ACCESS SHARE, and returns the definition under that lock.
   Task<DescriptorPtr> open_table(const ast::TableName& name);
 
-  // Locks the enums among `names` for a DDL statement, which binds its type names with them.
+  // Locks the named types among `names` for a DDL statement, which binds its type names with them.
   Task<> lock_definition_types(std::span<const ast::TableName> names);
   [[nodiscard]] std::span<const DescriptorPtr> get_definition_types() const {
     return definition_types_;

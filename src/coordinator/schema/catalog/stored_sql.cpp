@@ -11,17 +11,17 @@
 
 namespace tessera {
 
-std::vector<DescriptorPtr> list_enum_entries(const RelationDescriptor& table) {
+std::vector<DescriptorPtr> list_type_entries(const RelationDescriptor& table) {
   std::vector<DescriptorPtr> entries;
   std::set<TypeId> visited_types;
-  for (std::vector<TypeId> pending_types = list_used_enums(table); !pending_types.empty();) {
+  for (std::vector<TypeId> pending_types = list_used_types(table); !pending_types.empty();) {
     const TypeId type = pending_types.back();
     pending_types.pop_back();
     if (!visited_types.insert(type).second) continue;
     // A printed expression casts a value of a domain to the base type.
     std::ranges::copy(list_component_types(type), std::back_inserter(pending_types));
     const auto entry = std::make_shared<RelationDescriptor>();
-    entry->kind = RelationKind::kEnum;
+    entry->kind = RelationKind::kType;
     entry->schema = get_type_identity(type).schema;
     entry->name = get_type_identity(type).name;
     entry->definition = TypeEntry{type};
@@ -76,7 +76,7 @@ void add_explicit_casts(RelationDescriptor& table, const RelationDescriptor& old
                         uint32_t column_index, BindingContext context) {
   // Stored literals must not depend on DateStyle or TimeZone.
   context.format_context = {};
-  const std::vector<DescriptorPtr> enums = list_enum_entries(old_table);
+  const std::vector<DescriptorPtr> enums = list_type_entries(old_table);
   context.tables = enums;
   const DeparseOptions options{.format_type = format_stored_type};
   rebind_conditions(table, old_table, context, [&](const std::string& text) {

@@ -9,8 +9,8 @@
 // Converts the stored expressions of a table for DDL that binds them again.
 namespace tessera {
 
-// Returns entries for the enums that the stored expressions of `table` can name.
-std::vector<std::shared_ptr<const RelationDescriptor>> list_enum_entries(
+// Returns entries for the named types that the stored expressions of `table` can name.
+std::vector<std::shared_ptr<const RelationDescriptor>> list_type_entries(
     const RelationDescriptor& table);
 // Returns a name that denotes exactly `type` in any session.
 std::string format_stored_type(DataType type);
