@@ -57,6 +57,6 @@ Development builds, three workers and one coordinator on four shared cores, 200,
 | The same from a subquery that calls `nextval` | 284 to 429 | 409 to 554 | 282 to 362 |
 | The same with that `nextval` in the select list | 373 to 400 | 442 to 470 | 328 to 390 |
 
-The first two inserts have six runs. The first takes 110 ms of the coordinator's CPU time in both builds, and the second 225 instead of 180.
-The second took 2.4 s at first: its calls now alternate between two sequences, and a session cached only the last one. It now caches eight,
-which is also the gain of the third.
+The first two inserts have six runs. The first takes 110 ms of the coordinator's CPU time in both builds. The others take about 0.4 µs more
+for each row, because the two calls could use one sequence and therefore alternate. The second took 2.4 s at first, because a session cached
+only the sequence of its last call. It now caches eight.
