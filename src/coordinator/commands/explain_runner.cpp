@@ -5,7 +5,8 @@
 #include <map>
 
 #include "common/allocation_tracking.h"
-#include "coordinator/execution/query_runner.h"
+#include "coordinator/execution/execute_statement.h"
+#include "coordinator/execution/statement_locks.h"
 #include "coordinator/schema/statistics/planning_statistics.h"
 #include "coordinator/state/session_computation.h"
 #include "sql/executor/explain.h"
@@ -67,7 +68,8 @@ Task<std::vector<Row>> run_explain(SessionContext& session, StatementCompiler& c
   const TimePoint start_time = session.get_time();
   if (flags["analyze"] == true) {
     target.statistics = &statistics;
-    co_await run_query(session, compiler, target, kNoRowLimit, /*is_last_statement=*/false);
+    DiscardingRowSink sink;
+    co_await execute_statement(session, compiler, target, sink);
   }
   ExplainOptions options{target.statistics, flags["timing"] != false};
   if (target.statistics != nullptr && flags["summary"] != false)

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "coordinator/session/portal.h"
+#include "coordinator/session/portal_table.h"
 
 namespace tessera {
 

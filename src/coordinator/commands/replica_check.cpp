@@ -66,7 +66,7 @@ class ReplicaComparison {
     session_.transaction.begin_statement();
     DistributedTransaction& transaction = session_.transaction.get_distributed_transaction();
     co_await transaction.acquire_snapshot(relation_ids_, shard_ids_);
-    snapshot_ = transaction.get_statement_view().snapshot;
+    snapshot_ = transaction.get_statement_snapshot().timestamp;
     TaskGroup tasks(session_.loop.event_loop);
     for (size_t count = 0; count < kConcurrentShardCount; ++count)
       tasks.start_task(compare_remaining_shards(tasks));

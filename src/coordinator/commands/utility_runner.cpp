@@ -13,9 +13,11 @@
 #include "coordinator/commands/table_locks.h"
 #include "coordinator/commands/vacuum_runner.h"
 #include "coordinator/execution/buffered_rows.h"
-#include "coordinator/execution/query_runner.h"
+#include "coordinator/execution/execute_statement.h"
+#include "coordinator/execution/statement_locks.h"
 #include "coordinator/schema/access_control/query_authorization.h"
 #include "coordinator/schema/locks/definition_locks.h"
+#include "coordinator/session/cursor_row_sink.h"
 #include "coordinator/state/session_computation.h"
 #include "coordinator/state/session_identity.h"
 #include "coordinator/state/shared_snapshots.h"
@@ -42,7 +44,7 @@ Task<std::string_view> UtilityRunner::run_command(const CompiledStatement& compi
     co_return *tag;
   if (const auto* set = compiled.find_node<ast::SetConstraintsStatement>()) {
     block_.warn_outside_block("SET CONSTRAINTS");
-    co_await session_.foreign_keys.set_constraints(*set);
+    co_await session_.deferred_events.set_constraints(*set);
     co_return "SET CONSTRAINTS";
   }
   if (const auto* lock = compiled.find_node<ast::LockTableStatement>()) {
@@ -113,12 +115,11 @@ Task<> UtilityRunner::declare_cursor(Portal& portal, const ast::DeclareCursorSta
       statement, std::make_shared<RowSpool>(std::move(file), settings.work_memory));
   cursor->source = std::make_shared<Portal>(
       Portal{.statement = std::make_shared<PreparedStatement>(*portal.statement),
-             .parameters = portal.parameters,
-             .cursor = cursor.get()});
+             .parameters = portal.parameters});
   portals_.attach_to_savepoint(*cursor->source);
   if (plan.takes_locks) {
     // FETCH locks the rows, and skips those that the transaction has changed by then.
-    co_await acquire_portal_view(session_, compiler_, *cursor->source);
+    co_await acquire_portal_snapshot(session_, compiler_, *cursor->source);
     cursor->set_columns(cursor->source->statement->compiled->plan->result_columns);
   } else {
     // The first rows fix the snapshot. A plan that cannot be suspended would buffer the others.
@@ -136,7 +137,8 @@ Task<> UtilityRunner::fill_cursor(Cursor& cursor, size_t row_count) {
   if (!cursor.source || row_count == 0) co_return;
   cursor.has_failed = true;
   const std::shared_ptr<Portal> source = std::move(cursor.source);
-  co_await run_query(session_, compiler_, *source, row_count, /*is_last_statement=*/false);
+  CursorRowSink sink(session_, *source, cursor);
+  co_await execute_statement(session_, compiler_, *source, sink, {.max_row_count = row_count});
   if (source->execution) cursor.source = source;
   cursor.has_failed = false;
 }
@@ -152,11 +154,10 @@ Task<uint64_t> UtilityRunner::move_portal(const ast::FetchStatement& fetch) {
         fetch.name);
   }
   const bool is_first_run = !portal->has_started;
-  portal->discards_rows = true;
+  DiscardingRowSink sink;
   try {
-    const QueryProgress progress =
-        co_await run_query(session_, compiler_, *portal, fetch.count, /*is_last_statement=*/false);
-    portal->discards_rows = false;
+    const QueryProgress progress = co_await execute_statement(
+        session_, compiler_, *portal, sink, {.max_row_count = static_cast<size_t>(fetch.count)});
     if (is_first_run) portals_.record_first_run(*portal);
     co_return progress.row_count;
   } catch (const SqlError&) {
@@ -205,7 +206,7 @@ Task<> UtilityRunner::bind_execute_statement(Portal& portal,
   // The arguments can have new labels of an enum.
   if (!compiler_.is_current(*target)) co_await compiler_.refresh_statement(*target);
   // The arguments can call functions, but not functions that run statements of their own.
-  session_.statement_uses_tables = true;
+  session_.statement->uses_tables = true;
   const std::vector<DataType> types = target->compiled->parameter_types;
   std::shared_ptr<const StatementPlan> plan;
   co_await run_binding(session_, [&](const BindingContext& context) {

@@ -2,7 +2,7 @@
 
 #include <string_view>
 
-#include "coordinator/session/portal.h"
+#include "coordinator/session/portal_table.h"
 #include "coordinator/state/transaction_block.h"
 
 namespace tessera {

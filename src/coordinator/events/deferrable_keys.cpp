@@ -11,7 +11,7 @@
 namespace tessera {
 
 bool DeferrableKeys::is_deferred(const IndexDescriptor& index) const {
-  return session_.foreign_keys.get_deferred_checks().is_deferred(index.oid, index.timing);
+  return session_.deferred_events.get_foreign_key_checks().is_deferred(index.oid, index.timing);
 }
 
 Task<> DeferrableKeys::enforce_keys(std::span<const DescriptorPtr> tables,
@@ -36,7 +36,7 @@ Task<> DeferrableKeys::enforce_keys(std::span<const DescriptorPtr> tables,
       if (pending.operations.size() > kMaxPendingKeySize) {
         // If the write fails, the earlier statements' keys must remain.
         pending.spilled_operations.push_back(
-            co_await write_block(session_.foreign_keys.open_key_file(), pending.operations));
+            co_await write_block(session_.deferred_events.open_key_file(), pending.operations));
         pending.operations.clear();
       }
     }

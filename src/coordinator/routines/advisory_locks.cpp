@@ -64,7 +64,7 @@ Task<std::unique_ptr<DistributedTransaction>> AdvisoryLocks::acquire_separate_lo
     throw SqlError(SqlState::kProgramLimitExceeded, "a session can hold at most {} advisory locks",
                    kMaxSessionLockCount);
   }
-  auto holder = transaction_.get_distributed_transaction().create_group_member();
+  auto holder = transaction_.get_distributed_transaction().create_lock_holder();
   holder->begin_statement({.lock_timeout = settings_.get_values().lock_timeout});
   transaction_.throw_if_canceled();
   if (!co_await request_advisory_lock(*holder, id, waits)) holder.reset();

@@ -45,7 +45,7 @@ SequenceArgument get_sequence_argument(const Call& call) {
     return {.oid = static_cast<uint32_t>(call.arguments[0].get_integer()),
             .needs_privilege = !function.is_identity_default};
   }
-  if (const PortalNames* names = call.session.portal_names) {
+  if (const PortalNames* names = call.session.statement->portal_names) {
     if (const uint32_t oid = names->find_sequence_oid(call.get_text(0))) return {.oid = oid};
   }
   return {.name = call.get_text(0)};
@@ -84,7 +84,7 @@ Task<Value> get_shard_id(Call call) {
 
 // The function's own statements would replace the snapshot that the calling statement reads with.
 void reject_statement_with_tables(const SessionContext& session, std::string_view function_name) {
-  if (!session.statement_uses_tables) return;
+  if (!session.statement->uses_tables) return;
   throw SqlError(SqlState::kFeatureNotSupported,
                  "{}() in a statement that uses a table is not supported", function_name);
 }
@@ -545,7 +545,7 @@ FunctionTable::FunctionTable() {
 }
 
 const Value* find_portal_alias(const Call& call) {
-  const PortalNames* names = call.session.portal_names;
+  const PortalNames* names = call.session.statement->portal_names;
   return names == nullptr ? nullptr : names->find_alias(call.function, call.arguments);
 }
 

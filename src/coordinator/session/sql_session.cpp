@@ -6,9 +6,11 @@
 #include "common/prefetch.h"
 #include "coordinator/commands/copy/copy_from.h"
 #include "coordinator/commands/utility_runner.h"
-#include "coordinator/execution/query_runner.h"
+#include "coordinator/execution/execute_statement.h"
+#include "coordinator/execution/statement_locks.h"
 #include "coordinator/schema/catalog/lost_invalidations.h"
 #include "coordinator/schema/locks/target_locks.h"
+#include "coordinator/session/client_row_sink.h"
 #include "coordinator/session/literals/literal_statement.h"
 #include "coordinator/session/pipelines/statement_group.h"
 #include "coordinator/state/membership_lease.h"
@@ -98,7 +100,7 @@ CommandTag make_query_tag(const CompiledStatement& compiled, uint64_t row_count)
   return {.command = compiled.find_node<ast::ShowStatement>() != nullptr ? "SHOW" : "EXPLAIN"};
 }
 
-// run_query examines the plannable statements.
+// execute_statement examines the plannable statements.
 bool is_order_dependent_command(const CompiledStatement& compiled) {
   using enum ast::TransactionStatement::Kind;
   if (const auto* control = compiled.find_node<ast::TransactionStatement>()) {
@@ -112,7 +114,7 @@ bool is_any_statement_of(const CompiledStatement& compiled) {
   return ((compiled.find_node<Nodes>() != nullptr) || ...);
 }
 
-// run_query checks the lease for a FETCH that continues the query of its cursor.
+// execute_statement checks the lease for a FETCH that continues the query of its cursor.
 bool can_use_relations(const CompiledStatement& compiled) {
   if (compiled.syntax == nullptr) return false;
   if (compiled.syntax->is_plannable()) return !compiled.relations.empty();
@@ -231,9 +233,9 @@ class SqlSession final : public Session {
   std::shared_ptr<Portal> create_group_portal(const PipelinedStatement& statement, GroupKind kind);
   Task<> run_portal(Portal& portal, size_t max_row_count, bool ends_implicit_transaction);
   // Removes `starting_portal` and closed portals from `bound_queries_`. Returns whether others
-  // remain, and can get their views now.
+  // remain, and can get their snapshots now.
   bool prune_bound_queries(const Portal* starting_portal);
-  Task<> acquire_bound_views();
+  Task<> acquire_bound_snapshots();
   void defer_transaction_snapshot(const CompiledStatement& compiled) {
     if (context_.transaction.is_repeatable_read() && fixes_transaction_snapshot(compiled))
       deferring_transaction_number_ = context_.access_share_locks.get_transaction_number();
@@ -481,13 +483,13 @@ bool SqlSession::prune_bound_queries(const Portal* starting_portal) {
   return !bound_queries_.empty() && block_.get_status() != BlockStatus::kFailed;
 }
 
-Task<> SqlSession::acquire_bound_views() {
+Task<> SqlSession::acquire_bound_snapshots() {
   co_await context_.transaction.get_speculation().require_exclusive_locks();
   for (; !bound_queries_.empty(); bound_queries_.pop_back()) {
     const std::shared_ptr<Portal> portal = bound_queries_.back().lock();
     if (!portal) continue;
     portal->statement = std::make_shared<PreparedStatement>(*portal->statement);
-    co_await acquire_portal_view(context_, compiler_, *portal);
+    co_await acquire_portal_snapshot(context_, compiler_, *portal);
   }
 }
 
@@ -554,7 +556,7 @@ bool SqlSession::can_start_group(bool has_row_limit) {
     return false;
   }
   const Portal& portal = *portals_.get_portal("");
-  if (portal.view || prune_bound_queries(&portal)) return false;
+  if (portal.snapshot || prune_bound_queries(&portal)) return false;
   return !(has_row_limit && portal.statement->compiled->returns_rows) &&
          block_.get_status() != BlockStatus::kFailed &&
          find_group_kind(context_, compiler_, portal) && check_membership_lease(context_.loop);
@@ -644,7 +646,7 @@ Task<> SqlSession::run_portal(Portal& portal, size_t max_row_count,
       !compiled->syntax->is_plannable() && !is_commit_or_rollback(*compiled))
     co_await context_.transaction.fix_snapshot();
   if (prune_bound_queries(&portal) && !is_commit_or_rollback(*compiled))
-    co_await acquire_bound_views();
+    co_await acquire_bound_snapshots();
   const auto* discard = compiled->find_node<ast::DiscardStatement>();
   if (discard != nullptr && discard->target == ast::DiscardStatement::Target::kAll &&
       block_.has_single_statement()) {
@@ -680,9 +682,12 @@ Task<> SqlSession::run_portal(Portal& portal, size_t max_row_count,
     const bool is_last_statement = ends_implicit_transaction && block_.has_implicit_transaction() &&
                                    block_.can_commit_in_statement();
     QueryProgress progress;
+    // The earlier statements of a Query can have filled the output.
+    if (context_.client.is_output_full()) co_await context_.client.flush_output();
     try {
+      ClientRowSink sink(context_, portal);
       progress = co_await context_.transaction.verify_violations(
-          run_query(context_, compiler_, portal, max_row_count, is_last_statement));
+          execute_statement(context_, compiler_, portal, sink, {max_row_count, is_last_statement}));
     } catch (const SqlError& error) {
       const TransactionId id =
           context_.transaction.get_distributed_transaction().get_committed_id();
@@ -752,7 +757,7 @@ Task<> SqlSession::acquire_deferred_snapshots() {
   const absl::Cleanup restore_interruption = [this] { interrupt_if_terminating(); };
   const SessionTransaction::StatementScope scope(context_.transaction);
   try {
-    co_await (has_bound_queries ? acquire_bound_views() : context_.transaction.fix_snapshot());
+    co_await (has_bound_queries ? acquire_bound_snapshots() : context_.transaction.fix_snapshot());
   } catch (SqlError& error) {
     translate_error(error, "");
     throw;

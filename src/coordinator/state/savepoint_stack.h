@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "common/pool_charge.h"
-#include "coordinator/session/portal.h"
+#include "coordinator/session/portal_table.h"
 #include "coordinator/state/session_context.h"
 
 namespace tessera {

@@ -1,5 +1,6 @@
 #include "coordinator/state/session_context.h"
 
+#include "coordinator/events/event_queue.h"
 #include "coordinator/routines/session_functions.h"
 
 namespace tessera {
@@ -42,6 +43,10 @@ Task<Value> SessionContext::call_function(const SessionFunction& function,
   }(client.flush_output(), [this, &function, arguments] {
            return call_session_function(*this, function, arguments);
          });
+}
+
+Task<> SessionContext::run_statement_events(StatementEvents events) {
+  return run_or_queue_events(*this, std::move(events));
 }
 
 void SessionContext::update_format_context(FormatContext& context) const {

@@ -3,8 +3,8 @@
 #include <memory>
 
 #include "coordinator/commands/copy/copy_ordinals.h"
-#include "coordinator/events/deferrable_keys.h"
-#include "coordinator/events/foreign_keys/enforcement.h"
+#include "coordinator/events/deferred_events.h"
+#include "coordinator/execution/statement_context.h"
 #include "coordinator/introspection/session_activity.h"
 #include "coordinator/introspection/system_catalogs/session_system_catalog.h"
 #include "coordinator/routines/advisory_locks.h"
@@ -22,7 +22,6 @@ namespace tessera {
 
 class PortalTable;
 class TargetLocks;
-class PortalNames;
 
 // The state of one session that statements work with.
 struct SessionContext final : SessionServices {
@@ -53,21 +52,19 @@ struct SessionContext final : SessionServices {
   CursorTable cursors;
   // Null in a session that has no client.
   const PortalTable* portals = nullptr;
-  ForeignKeyEnforcer foreign_keys{*this};
+  DeferredEvents deferred_events{*this};
   AdvisoryLocks advisory_locks{transaction, settings};
   AccessShareLocks access_share_locks{loop, transaction, settings};
-  // Those of the running statement, or null.
+  // The innermost level of the stack of running statements. Never null.
+  StatementContext* statement = &client_statement_;
+  // The table locks of the innermost running statement, or null.
   TargetLocks* target_locks = nullptr;
-  const PortalNames* portal_names = nullptr;
-  DeferrableKeys deferrable_keys{*this};
   SessionSequenceValues sequence_values;
   // Keeps the text of the last schema change's command tag.
   std::string command_tag;
   // Set by COPY FROM for its plan.
   std::unique_ptr<RowSource> copy_source;
   CopyOrdinals* copy_ordinals = nullptr;
-  // Whether the running statement reads or writes a stored table.
-  bool statement_uses_tables = false;
 
  private:
   // Only the executor calls these, through SessionServices.
@@ -82,14 +79,9 @@ struct SessionContext final : SessionServices {
   }
   std::unique_ptr<RowSource> open_copy_source() override { return std::move(copy_source); }
   int64_t take_copy_ordinal() override { return copy_ordinals->take_ordinal(); }
-  Task<> enforce_deferrable_keys(std::span<const DescriptorPtr> tables,
-                                 std::string_view operations) override {
-    return deferrable_keys.enforce_keys(tables, operations);
-  }
-  Task<> enforce_foreign_keys(std::vector<ReferenceChange> changes) override {
-    return foreign_keys.enforce_changes(std::move(changes));
-  }
+  Task<> run_statement_events(StatementEvents events) override;
 
+  StatementContext client_statement_;
   uint64_t irreversible_call_count_ = 0;
 };
 

@@ -129,6 +129,12 @@ void SessionTransaction::begin_statement(bool is_last_statement, IsolationLevel 
        .allows_parallel_commit = settings_.get_values().allows_parallel_commit});
 }
 
+void SessionTransaction::resume_statement(const StatementRecord& state) {
+  transaction_->resume_statement(state);
+  // The undo of a nested statement has cleared the driver's cancellation.
+  if (cancellation_) transaction_->cancel_statement(*cancellation_);
+}
+
 Task<> SessionTransaction::fix_snapshot() {
   begin_statement();
   if (is_repeatable_read()) co_await transaction_->acquire_snapshot({}, {});

@@ -61,12 +61,14 @@ class SessionTransaction {
   // Sets the innermost savepoint for later statements; 0 means none.
   void set_savepoint_id(uint32_t savepoint_id) { savepoint_id_ = savepoint_id; }
   [[nodiscard]] bool has_savepoint() const { return savepoint_id_ != 0; }
-  // Calls DistributedTransaction::begin_statement, or throws if the client statement is canceled.
+  // Calls StatementDriver::begin_statement, or throws if the client statement is canceled.
   // `level` replaces the transaction's isolation level.
   void begin_statement(bool is_last_statement = false,
                        std::optional<IsolationLevel> level = std::nullopt);
   // The same for a statement that gets 55P03 instead of waiting for a lock.
   void begin_statement_without_waits();
+  // Calls StatementDriver::resume_statement.
+  void resume_statement(const StatementRecord& state);
   // Begins a statement, and takes the transaction's snapshot if all of its statements share one.
   Task<> fix_snapshot();
   // Begins a statement that runs `plan`.

@@ -124,15 +124,13 @@ bool TransactionBlock::can_commit_in_statement() const {
 }
 
 bool TransactionBlock::has_precommit_work() const {
-  return session_.foreign_keys.get_deferred_checks().has_checks() ||
-         session_.deferrable_keys.has_pending_keys() || session_.catalog.has_revoked_locks() ||
+  return session_.deferred_events.has_events() || session_.catalog.has_revoked_locks() ||
          !session_.catalog.get_temporary_schema().commit_actions.empty();
 }
 
 Task<CommitActionKeys> TransactionBlock::run_precommit_work() {
   co_await session_.transaction.get_speculation().require_exclusive_locks();
-  co_await session_.foreign_keys.run_deferred_checks();
-  co_await session_.deferrable_keys.verify_pending_keys(/*includes_deferred=*/true);
+  co_await session_.deferred_events.run_all_events();
   CommitActionKeys obsolete_actions = co_await run_commit_actions(session_);
   if (session_.catalog.has_revoked_locks()) co_await record_lost_invalidation(session_);
   co_return obsolete_actions;
@@ -162,8 +160,7 @@ Task<> TransactionBlock::commit_transaction(bool is_chained) {
       throw;
     }
   }
-  session_.foreign_keys.end_transaction();
-  session_.deferrable_keys.end_transaction();
+  session_.deferred_events.end_transaction();
   reset_state(BlockStatus::kIdle);
   start_undone_state_removal(session_, /*is_commit=*/true);
   std::exception_ptr error;
@@ -221,8 +218,7 @@ void TransactionBlock::abort_transaction(bool keeps_modes) {
   reset_state(BlockStatus::kIdle);
   start_undone_state_removal(session_, /*is_commit=*/false);
   session_.transaction.abort_transaction();
-  session_.foreign_keys.end_transaction();
-  session_.deferrable_keys.end_transaction();
+  session_.deferred_events.end_transaction();
   session_.access_share_locks.end_transaction(/*is_outcome_known=*/true);
   session_.advisory_locks.release_portal_locks(/*savepoint_number=*/0);
   session_.cursors.end_transaction(/*is_committed=*/false);

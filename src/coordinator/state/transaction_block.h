@@ -3,7 +3,7 @@
 #include <string_view>
 
 #include "coordinator/commands/ddl/temporary_tables.h"
-#include "coordinator/session/portal.h"
+#include "coordinator/session/portal_table.h"
 #include "coordinator/state/savepoint_stack.h"
 #include "coordinator/state/session_context.h"
 

@@ -8,8 +8,8 @@
 #include "common/sql_error.h"
 #include "runtime/event_loop.h"
 #include "sql/plan/expression.h"
-#include "sql/plan/reference_changes.h"
 #include "sql/plan/row_batch.h"
+#include "sql/plan/statement_events.h"
 
 namespace tessera {
 
@@ -50,16 +50,10 @@ class SessionServices {
   virtual std::unique_ptr<RowSource> open_copy_source() = 0;
   // Returns the ordinal (row_errors.h) of the next row that a COPY's source has returned.
   virtual int64_t take_copy_ordinal() { return 0; }
-  // Takes the encoded kVerify operations (index_entries.h) of a statement that has written
-  // `tables`.
-  virtual Task<> enforce_deferrable_keys(
-      std::span<const std::shared_ptr<const RelationDescriptor>> /*tables*/,
-      std::string_view /*operations*/) {
-    throw SqlError(SqlState::kFeatureNotSupported, "deferrable constraints are not supported here");
-  }
-  // Checks the foreign keys and runs their actions, once a statement has made all of its changes.
-  virtual Task<> enforce_foreign_keys(std::vector<ReferenceChange> /*changes*/) {
-    throw SqlError(SqlState::kFeatureNotSupported, "foreign keys are not supported here");
+  // Runs or defers `events`, before the statement returns a row. That can run other statements.
+  virtual Task<> run_statement_events(StatementEvents /*events*/) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "foreign keys and deferrable constraints are not supported here");
   }
   // Reads the monotonic clock.
   [[nodiscard]] virtual TimePoint get_time() const = 0;

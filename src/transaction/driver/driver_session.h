@@ -72,8 +72,8 @@ struct TransactionRecord {
   Timestamp oldest_snapshot = 0;
   // Sorted. `snapshot` can miss acknowledged commits on these shards, so they cannot be used.
   std::vector<ShardId> missed_shard_ids;
-  // The same for the StatementViews of READ COMMITTED, by their command ids.
-  absl::btree_map<uint32_t, std::vector<ShardId>> view_missed_shard_ids;
+  // The same for the StatementSnapshots of READ COMMITTED, by their command ids.
+  absl::btree_map<uint32_t, std::vector<ShardId>> statement_missed_shard_ids;
   absl::btree_map<ShardId, ParticipantShard> participants;
   bool is_serializable = false;
   absl::btree_map<ShardId, ReadSet> read_sets;
@@ -101,28 +101,17 @@ struct TransactionRecord {
   }
 };
 
-struct StatementRecord {
-  StatementOptions options;
-  // 0 unless the coordinator has fixed the snapshot.
-  Timestamp snapshot = 0;
-  // If not 0, the statement sees only the writes of the commands before this one.
-  uint32_t view_command_id = 0;
-  // A rollback is in progress, and cannot be canceled.
-  bool is_rollback = false;
-  std::unique_ptr<SqlError> cancellation;
-  bool allows_speculation = false;
-  // See TimeSlice::is_long.
-  bool is_long = false;
-};
-
 // What a session's transaction, streams and commit protocol share.
 struct DriverSession {
   DriverContext& context;
   TransactionRecord transaction;
   StatementRecord statement;
+  // A rollback is in progress, and cannot be canceled.
+  bool is_rolling_back = false;
+  std::unique_ptr<SqlError> cancellation;
   // Increase with each transaction and statement.
   uint64_t transaction_number = 0;
-  uint32_t command_id = 0;
+  uint32_t last_command_id = 0;
   // The highest timestamp that the session has seen. Its later reads and commits are above it.
   // It is the snapshot of a round that reaches no shard, so it is never 0, which means no snapshot.
   Timestamp latest_timestamp = 1;
@@ -175,8 +164,7 @@ struct DriverSession {
     request.mutable_lock_tokens()->Add(lock_tokens.begin(), lock_tokens.end());
   }
   void throw_if_canceled() const {
-    if (statement.cancellation && !transaction.is_committed)
-      throw SqlError(*statement.cancellation);
+    if (cancellation && !transaction.is_committed) throw SqlError(*cancellation);
   }
 };
 

@@ -23,11 +23,11 @@ bool is_refusal(const SqlError& error) {
   return error.sqlstate == SqlState::kNotPrimary || error.sqlstate == SqlState::kShardDraining;
 }
 
-// Returns null if the view of `view_command_id` covers all shards, or if that id is 0.
+// Returns null if the snapshot of `snapshot_command_id` covers all shards, or if that id is 0.
 const std::vector<ShardId>* find_missed_shards(const TransactionRecord& transaction,
-                                               uint32_t view_command_id) {
-  const auto entry = transaction.view_missed_shard_ids.find(view_command_id);
-  return entry == transaction.view_missed_shard_ids.end() ? nullptr : &entry->second;
+                                               uint32_t snapshot_command_id) {
+  const auto entry = transaction.statement_missed_shard_ids.find(snapshot_command_id);
+  return entry == transaction.statement_missed_shard_ids.end() ? nullptr : &entry->second;
 }
 
 void reject_missed_shards(std::span<const ShardInput> shards,
@@ -74,8 +74,8 @@ RequestStream::RequestStream(DriverSession& session, ShardRequest request,
       request_(std::move(request)),
       new_relation_version_(new_relation_version),
       transaction_number_(session.transaction_number),
-      command_id_(session.command_id),
-      view_command_id_(session.statement.view_command_id),
+      command_id_(session.statement.command_id),
+      snapshot_command_id_(session.statement.snapshot_command_id),
       snapshot_(session.statement.snapshot),
       shard_count_(request_.shards.size()),
       savepoint_id_(rollback_savepoint_id),
@@ -94,7 +94,7 @@ RequestStream::RequestStream(DriverSession& session, ShardRequest request,
   if (!needs_snapshot_ && !follows_refused_call() &&
       session.context.snapshot_validity.try_use_snapshot(session.context.cluster_view.get_map(),
                                                          snapshot_) &&
-      find_missed_shards(session.transaction, view_command_id_) == nullptr)
+      find_missed_shards(session.transaction, snapshot_command_id_) == nullptr)
     send_calls(std::exchange(request_.shards, {}));
 }
 
@@ -263,7 +263,7 @@ void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_othe
   request.set_snapshot(snapshot_);
   request.set_min_timestamp(session_.latest_timestamp);
   request.set_transaction_id(transaction.id);
-  request.set_command_id(view_command_id_ != 0 ? view_command_id_ : command_id_);
+  request.set_command_id(snapshot_command_id_ != 0 ? snapshot_command_id_ : command_id_);
   request.set_is_pipelined(follows_call_without_response());
   session_.add_predecessor_ids(request);
   // The version of a transaction's only table changes with its revocation count.
@@ -404,7 +404,7 @@ Task<RequestStream::CallPointer> RequestStream::wait_for_result() {
       calls_.erase(ready);
       co_return call;
     }
-    if (session_.statement.cancellation) cancel_call(*calls_.front());
+    if (session_.cancellation) cancel_call(*calls_.front());
     co_await session_.wakeup.wait_for_notification(session_.context.loop);
   }
 }
@@ -417,7 +417,7 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
     snapshot_ = co_await acquire_transaction_snapshot(session_);
     reject_missed_shards(request_.shards, session_.transaction.missed_shard_ids);
   }
-  if (const auto* shard_ids = find_missed_shards(session_.transaction, view_command_id_))
+  if (const auto* shard_ids = find_missed_shards(session_.transaction, snapshot_command_id_))
     reject_missed_shards(request_.shards, *shard_ids);
   if (!request_.shards.empty()) send_calls(std::exchange(request_.shards, {}));
   while (!calls_.empty() && (withheld_batches_.empty() || withholding_budget_ > 0)) {

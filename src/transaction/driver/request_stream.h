@@ -27,6 +27,9 @@ class RequestStream final : public ShardStream {
 
   Task<bool> read_batch(std::string& batch) override;
   [[nodiscard]] size_t count_open_calls() const override { return calls_.size(); }
+  [[nodiscard]] bool is_locking_rows() const {
+    return request_.takes_locks && !request_.program.empty() && !calls_.empty();
+  }
   [[nodiscard]] bool has_call_without_response() const;
   [[nodiscard]] bool can_commit() const { return can_commit_; }
   [[nodiscard]] bool takes_locks() const { return request_.takes_locks; }
@@ -98,7 +101,7 @@ class RequestStream final : public ShardStream {
   std::optional<uint64_t> new_relation_version_;
   uint64_t transaction_number_;
   uint32_t command_id_;
-  uint32_t view_command_id_;
+  uint32_t snapshot_command_id_;
   Timestamp snapshot_;
   size_t shard_count_;
   // The undo mark that the shards record before the request, or roll back to. 0 means none.

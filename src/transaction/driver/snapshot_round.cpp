@@ -256,7 +256,7 @@ Task<Timestamp> collect_snapshot(DriverSession& session, std::span<const Relatio
   co_return snapshot;
 }
 
-Task<Timestamp> collect_view_snapshot(DriverSession& session) {
+Task<Timestamp> collect_available_snapshot(DriverSession& session) {
   const ClusterView& view = session.context.cluster_view;
   const std::vector<ShardId> all_shard_ids = list_all_shards(view);
   std::vector<ShardId> shard_ids = all_shard_ids;
@@ -268,7 +268,8 @@ Task<Timestamp> collect_view_snapshot(DriverSession& session) {
       co_await agree_on_snapshot(session, {}, shard_ids, /*requires_all_shards=*/false);
   std::ranges::set_difference(
       all_shard_ids, shard_ids,
-      std::back_inserter(session.transaction.view_missed_shard_ids[session.command_id]));
+      std::back_inserter(
+          session.transaction.statement_missed_shard_ids[session.statement.command_id]));
   session.retain_snapshot(snapshot);
   co_return snapshot;
 }

@@ -14,7 +14,7 @@ Task<Timestamp> collect_snapshot(DriverSession& session, std::span<const Relatio
 
 // The same for all relations and shards. If a shard has no majority, the unavailable shards are
 // left out, and listed in the transaction under the current command id.
-Task<Timestamp> collect_view_snapshot(DriverSession& session);
+Task<Timestamp> collect_available_snapshot(DriverSession& session);
 
 // Returns the transaction's cluster-wide snapshot, taking it on the first call. Commits that start
 // after that call are above it. Unavailable shards are left out, and listed in the transaction.

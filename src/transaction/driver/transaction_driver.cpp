@@ -20,8 +20,8 @@ namespace tessera {
 namespace {
 
 void cancel_session(DriverSession& session, const SqlError& error) {
-  if (session.statement.is_rollback) return;
-  session.statement.cancellation = std::make_unique<SqlError>(error);
+  if (session.is_rolling_back) return;
+  session.cancellation = std::make_unique<SqlError>(error);
   session.wakeup.notify_all();
 }
 
@@ -29,14 +29,14 @@ void encode_holder_id(const DriverSession& holder, std::string& output) {
   encode_value(Value::from_integer(static_cast<int64_t>(holder.transaction.id)), output);
 }
 
-class SessionTransaction final : public DistributedTransaction {
+class DriverTransaction final : public DistributedTransaction {
  public:
-  SessionTransaction(DriverContext& context, SessionIndex& session_index)
+  DriverTransaction(DriverContext& context, SessionIndex& session_index)
       : session_{.context = context}, session_index_(session_index), time_slice_(context.loop) {}
-  SessionTransaction(const SessionTransaction&) = delete;
-  SessionTransaction& operator=(const SessionTransaction&) = delete;
-  ~SessionTransaction() override {
-    SessionTransaction::abort_transaction();
+  DriverTransaction(const DriverTransaction&) = delete;
+  DriverTransaction& operator=(const DriverTransaction&) = delete;
+  ~DriverTransaction() override {
+    DriverTransaction::abort_transaction();
     if (session_.lock_group) std::erase(session_.lock_group->members, &session_);
   }
 
@@ -46,15 +46,25 @@ class SessionTransaction final : public DistributedTransaction {
 
   void begin_statement(const StatementOptions& options) override {
     const bool has_own_snapshot = options.isolation_level == IsolationLevel::kReadCommitted;
-    session_.statement = {.options = options,
-                          .snapshot = has_own_snapshot ? 0 : session_.transaction.snapshot};
+    reset_statement({.options = options,
+                     .command_id = ++session_.last_command_id,
+                     .snapshot = has_own_snapshot ? 0 : session_.transaction.snapshot});
     session_.transaction.allows_parallel_commit &= options.allows_parallel_commit;
     session_.transaction.is_serializable |=
         options.isolation_level == IsolationLevel::kSerializable;
-    ++session_.command_id;
     time_slice_.restart_slice();
     session_.context.loop.record_short_request();
   }
+
+  StatementRecord suspend_statement() override {
+    if (std::ranges::any_of(session_.streams, &RequestStream::is_locking_rows)) {
+      throw SqlError(SqlState::kInternalError, "cannot suspend command {} while it is locking rows",
+                     session_.statement.command_id);
+    }
+    return session_.statement;
+  }
+
+  void resume_statement(const StatementRecord& state) override { session_.statement = state; }
 
   uint32_t begin_attempt() override {
     session_.transaction.retry_policy.record_attempt(get_savepoint_id());
@@ -62,7 +72,7 @@ class SessionTransaction final : public DistributedTransaction {
   }
 
   [[nodiscard]] bool requires_lock_order() const override {
-    return session_.transaction.retry_policy.follows_deadlock(session_.command_id);
+    return session_.transaction.retry_policy.follows_deadlock(session_.statement.command_id);
   }
 
   Task<bool> try_undo_statement(uint32_t savepoint_id, UndoReason reason) override {
@@ -114,11 +124,11 @@ class SessionTransaction final : public DistributedTransaction {
 
   Task<> acquire_snapshot(std::span<const RelationId> relations,
                           std::span<const ShardId> shard_ids) override {
-    if (session_.statement.view_command_id != 0) co_return;
+    if (session_.statement.snapshot_command_id != 0) co_return;
     if (session_.statement.options.isolation_level != IsolationLevel::kReadCommitted) {
       session_.statement.snapshot = co_await acquire_transaction_snapshot(session_);
     } else if (std::ranges::equal(shard_ids, kAllAvailableShards)) {
-      session_.statement.snapshot = co_await collect_view_snapshot(session_);
+      session_.statement.snapshot = co_await collect_available_snapshot(session_);
     } else {
       session_.statement.snapshot = co_await collect_snapshot(session_, relations, shard_ids);
     }
@@ -134,13 +144,13 @@ class SessionTransaction final : public DistributedTransaction {
     session_.transaction.snapshot = snapshot;
   }
 
-  [[nodiscard]] StatementView get_statement_view() const override {
-    return {session_.statement.snapshot, session_.command_id};
+  [[nodiscard]] StatementSnapshot get_statement_snapshot() const override {
+    return {session_.statement.snapshot, session_.statement.command_id};
   }
 
-  void adopt_statement_view(StatementView view) override {
-    session_.statement.snapshot = view.snapshot;
-    session_.statement.view_command_id = view.command_id;
+  void adopt_statement_snapshot(StatementSnapshot snapshot) override {
+    session_.statement.snapshot = snapshot.timestamp;
+    session_.statement.snapshot_command_id = snapshot.command_id;
   }
 
   std::unique_ptr<ShardStream> start_request(ShardRequest request) override {
@@ -163,7 +173,7 @@ class SessionTransaction final : public DistributedTransaction {
       session_.transaction.created_relation_ids.insert(change.relation_id);
   }
 
-  [[nodiscard]] uint32_t get_savepoint_id() const override { return session_.command_id + 1; }
+  [[nodiscard]] uint32_t get_savepoint_id() const override { return session_.last_command_id + 1; }
 
   void start_rollback(uint32_t savepoint_id) override {
     send_rollback(savepoint_id, /*keeps_locks=*/false);
@@ -193,7 +203,7 @@ class SessionTransaction final : public DistributedTransaction {
     co_await finish_home_request();
     std::string batch;
     if (stream) co_await stream->read_batch(batch);
-    session_.statement.is_rollback = false;
+    session_.is_rolling_back = false;
   }
 
   void allow_speculation() override { session_.statement.allows_speculation = true; }
@@ -222,7 +232,7 @@ class SessionTransaction final : public DistributedTransaction {
     // A late refusal must not remove a participant from now on.
     transaction.detached_calls.reset();
     if (!transaction.is_committed) {
-      session_.statement = {};
+      reset_statement({.command_id = session_.last_command_id});
       try {
         if (home_request_ || !session_.transaction.has_home_participant())
           co_await join_home_shard();
@@ -255,8 +265,8 @@ class SessionTransaction final : public DistributedTransaction {
       co_await session_.pending_aborts->answered.wait_for_notification(loop, deadline);
   }
 
-  std::unique_ptr<DistributedTransaction> create_group_member() override {
-    auto group_member = std::make_unique<SessionTransaction>(session_.context, session_index_);
+  std::unique_ptr<DistributedTransaction> create_lock_holder() override {
+    auto group_member = std::make_unique<DriverTransaction>(session_.context, session_index_);
     session_.open_lock_group().members.push_back(&group_member->session_);
     group_member->session_.lock_group = session_.lock_group;
     group_member->session_.pending_aborts = session_.open_pending_aborts();
@@ -357,7 +367,7 @@ class SessionTransaction final : public DistributedTransaction {
   // id after the statement could overtake `home_request_`, and abort the transaction.
   class HomeAwaitingStream final : public ShardStream {
    public:
-    HomeAwaitingStream(SessionTransaction& owner, std::unique_ptr<ShardStream> stream)
+    HomeAwaitingStream(DriverTransaction& owner, std::unique_ptr<ShardStream> stream)
         : owner_(owner), stream_(std::move(stream)) {}
 
     Task<bool> read_batch(std::string& batch) override {
@@ -368,14 +378,20 @@ class SessionTransaction final : public DistributedTransaction {
     [[nodiscard]] size_t count_open_calls() const override { return stream_->count_open_calls(); }
 
    private:
-    SessionTransaction& owner_;
+    DriverTransaction& owner_;
     const std::unique_ptr<ShardStream> stream_;
   };
 
+  void reset_statement(const StatementRecord& state) {
+    session_.statement = state;
+    session_.is_rolling_back = false;
+    session_.cancellation.reset();
+  }
+
   // Keeps the statement's snapshot and options, which a suspended portal can still use.
   void enter_rollback() {
-    session_.statement.is_rollback = true;
-    session_.statement.cancellation.reset();
+    session_.is_rolling_back = true;
+    session_.cancellation.reset();
   }
 
   ShardId choose_random_shard() {
@@ -479,7 +495,7 @@ class SessionTransaction final : public DistributedTransaction {
       snapshots.erase(snapshots.find(transaction.oldest_snapshot));
     }
     transaction = {};
-    session_.command_id = 0;
+    session_.last_command_id = session_.statement.command_id = 0;
     ++session_.transaction_number;
     id_reservation_.end_transaction();
   }
@@ -522,7 +538,7 @@ class LoopTransactionDriver final : public TransactionDriver {
   }
 
   std::unique_ptr<DistributedTransaction> create_transaction() override {
-    return std::make_unique<SessionTransaction>(context_, session_index_);
+    return std::make_unique<DriverTransaction>(context_, session_index_);
   }
 
   void fill_report(LoopReport& report) override {

@@ -129,6 +129,32 @@ TEST_F(DriverTest, UndoWaitsForAShardThatHasNotRespondedToTheWrite) {
   EXPECT_EQ(poll_outcome(undo), "true");
 }
 
+TEST_F(DriverTest, ResumedStatementHasItsOwnCommandIdSnapshotAndOptions) {
+  transaction_->begin_statement({.lock_timeout = 7s});
+  ASSERT_EQ(poll_outcome(start_task(transaction_->acquire_snapshot({}, {}))), "ok");
+  const StatementRecord outer = transaction_->suspend_statement();
+  const Outcome nested_write = start_write({0});
+  auto nested_call = take_call(0);
+  EXPECT_EQ(nested_call.request.command_id(), 2);
+  EXPECT_EQ(nested_call.request.snapshot(), 0);
+  nested_call.send_response(proto::ExecuteResponse());
+  ASSERT_EQ(poll_outcome(nested_write), "ok");
+
+  transaction_->resume_statement(outer);
+  start_task(read_stream(*transaction_, {.program = "write", .shards = {{}}, .takes_locks = true}));
+  const auto outer_call = take_call(0);
+  EXPECT_EQ(outer_call.request.command_id(), 1);
+  EXPECT_NE(outer_call.request.snapshot(), 0);
+  EXPECT_EQ(Duration(outer_call.request.locking().lock_timeout_nanoseconds()), 7s);
+  EXPECT_EQ(transaction_->get_savepoint_id(), 3);
+}
+
+TEST_F(DriverTest, StatementCannotBeSuspendedWhileItLocksRows) {
+  start_write({0});
+  take_call(0);
+  EXPECT_THROW(transaction_->suspend_statement(), SqlError);
+}
+
 TEST_F(DriverTest, UndoWithoutAnAcknowledgementFailsTheTransaction) {
   fail_write_halfway();
   const Outcome undo = start_undo();

@@ -271,7 +271,7 @@ Task<uint64_t> copy_from_client(SessionContext& session, const ast::CopyStatemen
   session.copy_ordinals = &ordinals;
   const absl::Cleanup reset_ordinals = [&session] { session.copy_ordinals = nullptr; };
   ClientRowSource input(session, format, ordinals);
-  session.statement_uses_tables = true;
+  session.statement->uses_tables = true;
   session.client.send_copy_in_response(format->get_field_format(), column_names.size());
   try {
     co_return co_await insert_copy_rows(session, statement, copy, input);

@@ -7,7 +7,7 @@
 #include "coordinator/commands/copy/restore_mode.h"
 #include "coordinator/commands/ddl/table_loader.h"
 #include "coordinator/commands/ddl/table_storage.h"
-#include "coordinator/session/portal.h"
+#include "coordinator/session/portal_table.h"
 #include "coordinator/state/session_computation.h"
 
 namespace tessera {
@@ -39,7 +39,7 @@ class CopyInsertion {
     return session_.catalog.has_created_relation(table_->id) && can_load_indexes(table_->indexes) &&
            table_->foreign_keys.empty() && session_.cursors.is_empty() &&
            (session_.portals == nullptr || !session_.portals->has_open_query()) &&
-           !session_.foreign_keys.get_deferred_checks().has_checks();
+           !session_.deferred_events.get_foreign_key_checks().has_checks();
   }
 
   bool try_charge_rows(PoolCharge& charge) const {

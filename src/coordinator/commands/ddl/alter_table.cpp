@@ -78,7 +78,7 @@ Task<> alter_object(SessionContext& session, const ast::AlterStatement& statemen
 
 Task<> alter_table(SessionContext& session, DescriptorPtr table,
                    std::span<const ast::AlterAction> actions) {
-  session.foreign_keys.get_deferred_checks().reject_pending_checks(*table, "ALTER TABLE");
+  session.deferred_events.get_foreign_key_checks().reject_pending_checks(*table, "ALTER TABLE");
   TableAlteration alteration(session, std::move(table));
   co_await alteration.run_actions(actions);
 }
@@ -197,7 +197,7 @@ Task<> TableAlteration::store_changes() {
   if (std::exchange(needs_rewrite_, false)) {
     stored_ = co_await rewrite_table(session_, stored_, table_, "rewriting",
                                      std::exchange(new_values_, {}));
-    co_await session_.deferrable_keys.verify_table_keys(stored_);
+    co_await session_.deferred_events.get_deferrable_keys().verify_table_keys(stored_);
   } else if (table_ != *stored_) {
     stored_ = co_await store_table_version(session_, stored_, table_);
   }

@@ -102,12 +102,13 @@ class TableCopy {
   Task<Timestamp> take_snapshot() {
     session_.transaction.begin_statement();
     co_await transaction_.acquire_snapshot({&source_->id, 1}, {&source_shard_, 1});
-    co_return transaction_.get_statement_view().snapshot;
+    co_return transaction_.get_statement_snapshot().timestamp;
   }
 
   void begin_statement_at_snapshot() {
     session_.transaction.begin_statement();
-    transaction_.adopt_statement_view({snapshot_, transaction_.get_statement_view().command_id});
+    transaction_.adopt_statement_snapshot(
+        {snapshot_, transaction_.get_statement_snapshot().command_id});
   }
 
   Task<std::string> send_source_request(ShardOperation operation, std::string input) {

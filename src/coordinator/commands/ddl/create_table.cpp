@@ -119,7 +119,7 @@ Task<std::optional<uint64_t>> create_table_from_query(SessionContext& session,
     // The entry is inserted after the query has run, which is too late to report a duplicate name.
     if (!statement.definition.if_not_exists)
       co_await is_creation_skipped(session, *table, /*if_not_exists=*/false);
-    session.statement_uses_tables = true;
+    session.statement->uses_tables = true;
     const SessionProgress::Scope progress(session.progress, "CREATE TABLE AS", &*table);
     const auto plan =
         co_await plan_query_insertion(session, query, parameter_types, tables, *table);

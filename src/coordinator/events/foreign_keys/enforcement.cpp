@@ -1,10 +1,7 @@
 #include "coordinator/events/foreign_keys/enforcement.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 
-#include "catalog/table_indexes.h"
 #include "coordinator/events/foreign_keys/key_definition.h"
 #include "coordinator/events/foreign_keys/key_statements.h"
 #include "coordinator/schema/access_control/query_authorization.h"
@@ -187,47 +184,12 @@ bool is_key_dropped(const SessionCatalog& catalog, const ReferenceChange& change
   });
 }
 
-// Returns the OIDs of the foreign keys and indexes that are called `name`, in the first schema that
-// has such a constraint.
-Task<std::vector<uint32_t>> resolve_constraint(SessionContext& session,
-                                               std::span<const DescriptorPtr> entries,
-                                               const ast::TableName& name,
-                                               bool must_be_deferrable) {
-  co_await session.catalog.check_schema(name);
-  for (const std::string& schema :
-       name.schema.empty() ? session.catalog.get_search_path() : std::span(&name.schema, 1)) {
-    bool is_found = false;
-    std::vector<uint32_t> oids;
-    for (const DescriptorPtr& table : entries) {
-      if (table->schema != schema || !has_constraint(*table, name.name)) continue;
-      const ForeignKey* key = find_foreign_key(*table, name.name);
-      const IndexDescriptor* index = find_index(*table, name.name);
-      if (must_be_deferrable &&
-          (key == nullptr || key->timing == ConstraintTiming::kNotDeferrable) &&
-          (index == nullptr || !index->is_deferrable())) {
-        throw SqlError(SqlState::kWrongObjectType, R"(constraint "{}" is not deferrable)",
-                       name.name);
-      }
-      is_found = true;
-      if (key != nullptr) oids.push_back(key->oid);
-      if (index != nullptr) oids.push_back(index->oid);
-    }
-    if (is_found) co_return oids;
-  }
-  throw SqlError(SqlState::kUndefinedObject, R"(constraint "{}" does not exist)", name.name);
-}
-
 }  // namespace
 
-const std::shared_ptr<SpillFile>& ForeignKeyEnforcer::open_key_file() {
-  if (!file_) {
-    file_ = session_.loop.spill_storage->create_file(
-        create_spill_quota(session_.settings.get_values().temp_file_limit));
-  }
-  return file_;
-}
+ForeignKeyEnforcer::ForeignKeyEnforcer(SessionContext& session)
+    : session_(session), deferred_(session.deferred_events.get_foreign_key_checks()) {}
 
-Task<> ForeignKeyEnforcer::enforce_changes(std::vector<ReferenceChange> changes) {
+Task<> ForeignKeyEnforcer::queue_changes(std::vector<ReferenceChange> changes) {
   // PostgreSQL's order: the tables by their first change, and the keys to a table before its own,
   // each in order of creation.
   std::map<uint32_t, size_t> table_ranks;
@@ -237,30 +199,26 @@ Task<> ForeignKeyEnforcer::enforce_changes(std::vector<ReferenceChange> changes)
     return std::tuple(table_ranks.at(change.relation->oid), change.kind == Kind::kReferencingWrite,
                       change.key_index, change.kind);
   });
-  if (is_enforcing_) {
+  if (has_run_action_) {
     size_t byte_count = 0;
     for (const ReferenceChange& change : changes) byte_count += get_memory_size(change);
     queued_byte_count_ += byte_count;
     if (queued_byte_count_ > kMaxPendingKeySize && byte_count > kMinSpilledSize) {
       for (ReferenceChange& change : changes) {
-        if (!is_update_cascade(change)) co_await spill_values(change, open_key_file());
+        if (!is_update_cascade(change))
+          co_await spill_values(change, session_.deferred_events.open_key_file());
       }
     }
   }
   std::ranges::move(changes, std::back_inserter(queued_changes_));
-  // The statement of an action returns to the loop below, so a long cascade needs no deep stack.
-  if (std::exchange(is_enforcing_, true)) co_return;
-  const absl::Cleanup reset_state = [this] {
-    queued_changes_.clear();
-    queued_byte_count_ = 0;
-    first_violation_.reset();
-    is_enforcing_ = has_run_action_ = false;
-  };
-  if (queued_changes_.size() > 1 || queued_changes_.front().values.size() > 1)
-    co_await try_concurrent_checks();
-  while (!queued_changes_.empty() &&
-         (!first_violation_ || queued_changes_.front().kind == Kind::kReferencingWrite))
-    co_await enforce_first_changes();
+}
+
+bool ForeignKeyEnforcer::has_queued_changes() const {
+  return !queued_changes_.empty() &&
+         (!first_violation_ || queued_changes_.front().kind == Kind::kReferencingWrite);
+}
+
+void ForeignKeyEnforcer::throw_first_violation() const {
   if (first_violation_) throw SqlError(first_violation_->error);
 }
 
@@ -300,6 +258,9 @@ Task<> ForeignKeyEnforcer::try_concurrent_checks() {
 }
 
 Task<> ForeignKeyEnforcer::enforce_first_changes() {
+  if (!std::exchange(has_started_, true) &&
+      (queued_changes_.size() > 1 || queued_changes_.front().values.size() > 1))
+    co_return co_await try_concurrent_checks();
   std::vector<ReferenceChange> group;
   group.push_back(std::move(queued_changes_.front()));
   queued_changes_.pop_front();
@@ -379,7 +340,7 @@ Task<> ForeignKeyEnforcer::enforce_change(ReferenceChange change) {
   } else if (action == ReferentialAction::kNoAction) {
     if (deferred_.get_memory_size() > kMaxPendingKeySize &&
         get_memory_size(change) > kMinSpilledSize)
-      co_await spill_values(change, open_key_file());
+      co_await spill_values(change, session_.deferred_events.open_key_file());
     deferred_.add_check(std::move(change));
   } else {
     for (ValueSetReader reader(change); co_await reader.load_next_set();)
@@ -423,7 +384,6 @@ Task<> ForeignKeyEnforcer::run_check(const ReferenceChange& change, bool can_be_
                            ? co_await find_unreferenced_value(statements, change.get_key(), values)
                            : values.data();
     if (value == nullptr) co_return;
-    if (!is_enforcing_) throw statements.make_missing_row_error(*value);
     first_violation_ = std::make_unique<Violation>(statements.make_missing_row_error(*value),
                                                    get_position(change, *value));
     co_return;
@@ -443,32 +403,12 @@ Task<> ForeignKeyEnforcer::run_check(const ReferenceChange& change, bool can_be_
   throw statements.make_referenced_row_error(*value);
 }
 
-Task<> ForeignKeyEnforcer::run_undeferred_checks() {
-  for (ReferenceChange& check : deferred_.take_immediate_checks()) {
-    if (is_key_dropped(session_.catalog, check)) continue;
-    for (ValueSetReader reader(check); co_await reader.load_next_set();)
-      co_await run_hiding_row_values(session_, run_check(check, /*can_be_outdated=*/true));
+Task<> ForeignKeyEnforcer::run_deferred_check(ReferenceChange check) {
+  if (is_key_dropped(session_.catalog, check)) co_return;
+  for (ValueSetReader reader(check); co_await reader.load_next_set();) {
+    co_await run_check(check, /*can_be_outdated=*/true);
+    throw_first_violation();
   }
-}
-
-Task<> ForeignKeyEnforcer::run_deferred_checks() {
-  deferred_.get_modes() = {.for_all = false};
-  return run_undeferred_checks();
-}
-
-Task<> ForeignKeyEnforcer::set_constraints(const ast::SetConstraintsStatement& statement) {
-  if (statement.constraints.empty()) {
-    deferred_.get_modes() = {.for_all = statement.is_deferred};
-  } else {
-    const std::vector<DescriptorPtr> entries = co_await session_.catalog.list_entries();
-    for (const ast::TableName& name : statement.constraints) {
-      const std::vector<uint32_t> oids =
-          co_await resolve_constraint(session_, entries, name, statement.is_deferred);
-      for (const uint32_t oid : oids) deferred_.get_modes().by_oid[oid] = statement.is_deferred;
-    }
-  }
-  co_await session_.deferrable_keys.verify_pending_keys(/*includes_deferred=*/false);
-  co_await run_undeferred_checks();
 }
 
 }  // namespace tessera

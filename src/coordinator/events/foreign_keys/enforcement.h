@@ -8,29 +8,26 @@
 #include "common/sql_error.h"
 #include "coordinator/events/foreign_keys/deferred_checks.h"
 #include "runtime/event_loop.h"
-#include "sql/parser/ast_constraint.h"
 
 namespace tessera {
 
 struct SessionContext;
 
-// Enforces the foreign keys for the statements of one session (docs/reference/foreign-keys.md).
+// The part of an EventQueue that enforces foreign keys (docs/reference/foreign-keys.md).
 class ForeignKeyEnforcer {
  public:
-  explicit ForeignKeyEnforcer(SessionContext& session) : session_(session) {}
+  explicit ForeignKeyEnforcer(SessionContext& session);
 
-  // Runs the actions and immediate checks for the changes of a statement, and defers the others.
-  Task<> enforce_changes(std::vector<ReferenceChange> changes);
-  Task<> set_constraints(const ast::SetConstraintsStatement& statement);
-  // Call it before committing.
-  Task<> run_deferred_checks();
-  void end_transaction() {
-    deferred_ = {};
-    file_.reset();
-  }
-  // Returns the transaction's temporary file for keys that await a check.
-  const std::shared_ptr<SpillFile>& open_key_file();
-  DeferredChecks& get_deferred_checks() { return deferred_; }
+  // Takes the changes of one statement.
+  Task<> queue_changes(std::vector<ReferenceChange> changes);
+  // False also if no queued change could replace the violation that has been found.
+  [[nodiscard]] bool has_queued_changes() const;
+  // Runs the next actions and immediate checks, or defers the next check.
+  Task<> enforce_first_changes();
+  // Call it once has_queued_changes is false. Throws 23503 if a check has failed.
+  void throw_first_violation() const;
+  // Runs a result of DeferredChecks::take_immediate_checks.
+  Task<> run_deferred_check(ReferenceChange check);
 
  private:
   // A referencing value without a row, and its position as in ReferenceChange::Values.
@@ -42,8 +39,6 @@ class ForeignKeyEnforcer {
   // If the queue starts with checks of a few referencing values, runs them in one round trip, and
   // dequeues them if all succeed. Otherwise it has no effect.
   Task<> try_concurrent_checks();
-  // Dequeues and enforces the first change, and those whose result depends on its row order.
-  Task<> enforce_first_changes();
   // All `changes` are deletions of the rows with `values`, which are sorted.
   Task<> enforce_in_row_order(std::span<const ReferenceChange> changes,
                               std::span<const Row> values);
@@ -53,18 +48,16 @@ class ForeignKeyEnforcer {
   Task<> run_action(const ReferenceChange& change, ReferentialAction action);
   // `can_be_outdated`: a later statement can have changed the rows again.
   Task<> run_check(const ReferenceChange& change, bool can_be_outdated);
-  Task<> run_undeferred_checks();
 
   SessionContext& session_;
-  DeferredChecks deferred_;
+  DeferredChecks& deferred_;
   // The changes of a statement and of its actions, which are enforced breadth first.
   std::deque<ReferenceChange> queued_changes_;
   // Of the values that actions have added to the queue during this statement.
   size_t queued_byte_count_ = 0;
-  std::shared_ptr<SpillFile> file_;
   // The remaining referencing values are checked only if their rows precede this one.
   std::unique_ptr<Violation> first_violation_;
-  bool is_enforcing_ = false;
+  bool has_started_ = false;
   bool has_run_action_ = false;
 };
 

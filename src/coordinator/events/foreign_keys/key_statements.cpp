@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "coordinator/events/foreign_keys/key_definition.h"
-#include "coordinator/execution/statement_compiler.h"
+#include "coordinator/execution/execute_statement.h"
 #include "coordinator/schema/locks/target_locks.h"
 #include "sql/executor/execution_context.h"
 #include "sql/functions/quoting.h"
@@ -17,8 +17,8 @@ namespace {
 
 constexpr size_t kMaxChunkValueCount = 65536;
 constexpr size_t kMaxChunkByteCount = size_t{4} << 20;
-// Each further attempt needs a lock wait or another concurrent change of a table's definition.
-constexpr int kMaxAttemptCount = 12;
+// Each further compilation needs a lock wait or another concurrent change of a table's definition.
+constexpr int kMaxCompilationCount = 12;
 
 std::string quote_table(const RelationDescriptor& table) {
   return absl::StrCat(quote_identifier(table.schema), ".", quote_identifier(table.name));
@@ -203,42 +203,49 @@ Task<std::vector<size_t>> KeyStatements::run_for_values(Kind kind, std::span<con
 
 Task<std::vector<Row>> KeyStatements::run_statement(Kind kind, Form form, Row parameters,
                                                     std::optional<IsolationLevel> level) {
+  int compilation_count = 0;
+  const auto lock_plan = [&](TargetLocks& locks) {
+    return compile_and_lock(kind, form, locks, compilation_count);
+  };
+  const SystemStatement statement{.lock_plan = lock_plan,
+                                  .isolation_level = level,
+                                  .ignores_own_writes = kind == Kind::kLockUnwritten};
+  StatementCompiler compiler(session_);
+  Portal portal{.parameters = std::move(parameters)};
+  CollectingRowSink sink;
+  try {
+    co_await execute_statement(session_, compiler, portal, sink, {.system_statement = &statement});
+  } catch (SqlError& error) {
+    if (error.sqlstate == SqlState::kStalePlan) throw make_changed_table_error(key_);
+    error.position = 0;
+    throw;
+  }
+  co_return sink.take_rows();
+}
+
+Task<PreparedStatementPtr> KeyStatements::compile_and_lock(Kind kind, Form form, TargetLocks& locks,
+                                                           int& compilation_count) {
   std::vector<DataType> parameter_types = value_types_;
   if (form != Form::kSingle) {
     for (DataType& type : parameter_types) type = get_array_type(type.id);
   }
-  TargetLocks target_locks(session_);
   bool has_failed_to_compile = false;
-  for (int attempt_count = 1; attempt_count <= kMaxAttemptCount; ++attempt_count) {
+  while (++compilation_count <= kMaxCompilationCount) {
     const SessionCatalog::Stamp stamp = session_.catalog.get_stamp();
-    co_await load_tables(/*bypasses_cache=*/attempt_count > 1);
+    co_await load_tables(/*bypasses_cache=*/compilation_count > 1);
     const std::string text = format_statement(kind, form);
-    DistributedTransaction& transaction = session_.transaction.get_distributed_transaction();
-    const uint32_t savepoint_id = transaction.get_savepoint_id();
-    std::shared_ptr<const StatementPlan> plan;
+    PreparedStatementPtr statement;
     try {
-      const auto compiled = (co_await compile_text(session_, text, parameter_types))->compiled;
-      plan = compiled->plan;
-      if (!are_loaded_versions(compiled->relations)) continue;
-      if (!co_await target_locks.lock_relations(plan->relations, compiled->relation_uses, stamp))
-        continue;
-      const StatementView first_view{transaction.get_statement_view().snapshot, /*command_id=*/1};
-      const auto execution =
-          session_.transaction.start_plan(plan, parameters, /*is_last_statement=*/false, level);
-      if (kind == Kind::kLockUnwritten) transaction.adopt_statement_view(first_view);
-      co_return co_await read_all_rows(*execution);
-    } catch (SqlError& error) {
-      error.position = 0;
+      statement = co_await compile_text(session_, text, parameter_types);
+    } catch (const SqlError& error) {
       // The names in `text` can come from an outdated descriptor.
-      if (!plan && !std::exchange(has_failed_to_compile, true) && is_compilation_error(error))
-        continue;
-      if (error.sqlstate != SqlState::kStalePlan) throw;
+      if (std::exchange(has_failed_to_compile, true) || !is_compilation_error(error)) throw;
+      continue;
     }
-    for (const DescriptorPtr& relation : plan->relations) {
-      session_.loop.descriptor_cache.invalidate_descriptor(relation);
-    }
-    if (!co_await transaction.try_undo_statement(savepoint_id, UndoReason::kDiscardedAttempt))
-      break;
+    const CompiledStatement& compiled = *statement->compiled;
+    if (are_loaded_versions(compiled.relations) &&
+        co_await locks.lock_relations(compiled.plan->relations, compiled.relation_uses, stamp))
+      co_return statement;
   }
   throw make_changed_table_error(key_);
 }

@@ -11,6 +11,8 @@
 
 namespace tessera {
 
+class TargetLocks;
+struct PreparedStatement;
 struct SessionContext;
 
 // The ordinary SQL statements that enforce one foreign key. Each handles thousands of values, which
@@ -75,6 +77,10 @@ class KeyStatements {
                                            std::optional<IsolationLevel> level);
   Task<std::vector<Row>> run_statement(Kind kind, Form form, Row parameters,
                                        std::optional<IsolationLevel> level);
+  // Implements SystemStatement::lock_plan. `compilation_count` includes the earlier attempts.
+  Task<std::shared_ptr<PreparedStatement>> compile_and_lock(Kind kind, Form form,
+                                                            TargetLocks& locks,
+                                                            int& compilation_count);
   Task<> load_tables(bool bypasses_cache);
   // DDL since load_tables can have given the names in a statement to other tables or columns.
   [[nodiscard]] bool are_loaded_versions(std::span<const DescriptorPtr> relations) const;

@@ -243,7 +243,7 @@ Task<AccessShareLocks::Holder> AccessShareLocks::acquire_shared_lock(uint32_t ta
                                                                      Duration lock_timeout,
                                                                      bool waits) {
   const AdvisoryLocks::LockId id = make_lock_id(table_oid, /*is_shared=*/true);
-  Holder holder = transaction_.get_distributed_transaction().create_group_member();
+  Holder holder = transaction_.get_distributed_transaction().create_lock_holder();
   holder->begin_statement({.lock_timeout = lock_timeout});
   if (!co_await request_advisory_lock(*holder, id, waits, overtakes_)) holder.reset();
   co_return holder;

@@ -25,7 +25,7 @@ std::string make_statement_key(uint32_t table_oid, LockMode target_mode,
 
 std::unique_ptr<DistributedTransaction> create_holder(SessionContext& session,
                                                       Duration lock_timeout) {
-  auto holder = session.transaction.get_distributed_transaction().create_group_member();
+  auto holder = session.transaction.get_distributed_transaction().create_lock_holder();
   holder->begin_statement({.lock_timeout = lock_timeout});
   return holder;
 }

@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "coordinator/session/literals/literal_lexer.h"
-#include "coordinator/session/portal.h"
+#include "coordinator/session/portal_table.h"
 
 namespace tessera {
 

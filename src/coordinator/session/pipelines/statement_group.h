@@ -5,7 +5,7 @@
 #include <optional>
 #include <span>
 
-#include "coordinator/session/portal.h"
+#include "coordinator/session/portal_table.h"
 #include "coordinator/state/session_context.h"
 
 // Consecutive statements of a pipeline send their requests together if their results cannot depend
@@ -25,7 +25,8 @@ enum class GroupKind : uint8_t {
 // A smaller group saves too little, because reads need a round for their snapshot.
 inline constexpr size_t kMinGroupSize = 4;
 
-// Returns nothing if the statement must run alone. Otherwise it has passed the checks of run_query.
+// Returns nothing if the statement must run alone. Otherwise it has passed the checks of
+// execute_statement.
 std::optional<GroupKind> find_group_kind(SessionContext& session, const StatementCompiler& compiler,
                                          const Portal& portal);
 

@@ -132,15 +132,12 @@ Task<> PendingKeys::enforce_keys() {
     if (is_update_cascade(change) && !change.spilled_values.empty())
       co_await restore_chained_updates(change);
   }
-  SessionServices& services = *context_.services;
-  for (const SpilledBlock& block : std::exchange(spilled_deferrable_keys_, {})) {
-    const std::string operations = co_await read_block(block);
-    co_await services.enforce_deferrable_keys(context_.plan->relations, operations);
-  }
-  if (const std::string operations = std::exchange(deferrable_keys_, {}); !operations.empty())
-    co_await services.enforce_deferrable_keys(context_.plan->relations, operations);
-  if (!reference_changes_.empty())
-    co_await services.enforce_foreign_keys(std::exchange(reference_changes_, {}));
+  StatementEvents events{
+      .deferrable_keys = {.operations = std::exchange(deferrable_keys_, {}),
+                          .spilled_operations = std::exchange(spilled_deferrable_keys_, {})},
+      .reference_changes = std::exchange(reference_changes_, {})};
+  if (!events.deferrable_keys.is_empty()) events.deferrable_keys.tables = context_.plan->relations;
+  co_await context_.services->run_statement_events(std::move(events));
   memory_.release_all_bytes();
   file_.reset();
 }

@@ -1,57 +1,14 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <map>
 #include <memory>
 #include <string>
 #include <string_view>
 
-#include "coordinator/execution/statement_compiler.h"
-#include "transaction/distributed_transaction.h"
+#include "coordinator/execution/portal.h"
 
 namespace tessera {
-
-class PortalNames;
-
-// A parameter that is decoded with each plan, because the labels of its enum can have changed.
-struct EnumParameter {
-  size_t index = 0;
-  std::string bytes;
-  WireFormat format = WireFormat::kText;
-};
-
-// A statement with its parameters, and the state of its execution.
-struct Portal {
-  PreparedStatementPtr statement;
-  Row parameters;
-  std::vector<EnumParameter> enum_parameters;
-  // As in BindRequest.
-  absl::InlinedVector<WireFormat, 16> result_formats;
-  // A simple query sends RowDescription with its result.
-  bool sends_description = false;
-  bool has_started = false;
-  // A rollback to a savepoint with this number or a lower one closes the portal.
-  uint64_t savepoint_number = 0;
-  // Set if `execution` does not use the transaction directly.
-  std::unique_ptr<ShardDispatcher> dispatcher;
-  // Not null while rows remain to be read.
-  std::unique_ptr<StatementExecution> execution;
-  // For DECLARE: receives the rows instead of the client.
-  Cursor* cursor = nullptr;
-  // For a query that locks rows after other statements have run: what it saw at its start.
-  std::optional<StatementView> view = std::nullopt;
-  // Set if `view` was acquired before the start: the session's settings at that time.
-  std::unique_ptr<BindingSettings> view_settings{};
-  // Set for a plan with session calls once other statements can run before its end.
-  std::shared_ptr<PortalNames> names{};
-  // For EXPLAIN ANALYZE, whose rows are discarded.
-  PlanStatistics* statistics = nullptr;
-  // Set during MOVE.
-  bool discards_rows = false;
-  RetainedMemory parameter_memory{};
-};
 
 // The open portals of one session. A running portal is also owned by its caller, so it survives
 // the end of its transaction.
@@ -85,7 +42,7 @@ class PortalTable {
   // Whether a portal has a snapshot, and can still read rows.
   [[nodiscard]] bool has_open_query() const {
     const auto is_open = [](const std::shared_ptr<Portal>& portal) {
-      return portal && (portal->execution || (portal->view && !portal->has_started));
+      return portal && (portal->execution || (portal->snapshot && !portal->has_started));
     };
     return is_open(unnamed_portal_) || std::ranges::any_of(named_portals_, [&](const auto& entry) {
              return is_open(entry.second);

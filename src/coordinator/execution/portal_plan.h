@@ -1,14 +1,14 @@
 #pragma once
 
-#include "coordinator/session/portal.h"
+#include "coordinator/execution/portal.h"
 
 namespace tessera {
 
 // Throws 55006 if this transaction has changed a relation of `declared`.
 void reject_changed_relations(const SessionCatalog& catalog, const CompiledStatement& declared);
 
-// Prepares the start of a portal with a view. Its query keeps the meaning and the authorization
-// that it had when the view was acquired, and gets a plan that the shards accept now.
+// Prepares the start of a portal with a snapshot. Its query keeps the meaning and the authorization
+// that it had when the snapshot was acquired, and gets a plan that the shards accept now.
 //
 // Returns false if another transaction had changed a definition that the plan depends on; the names
 // must then be resolved again. Throws 55006 if this transaction has dropped or rewritten a table.

@@ -1,11 +1,11 @@
-#include "coordinator/session/portal_plan.h"
+#include "coordinator/execution/portal_plan.h"
 
 #include <algorithm>
 
 namespace tessera {
 namespace {
 
-// Whether `declared` describes the rows that the portal's view has in the storage of `current`.
+// Whether `declared` describes the rows that the portal's snapshot has in the storage of `current`.
 bool is_definition_usable(const SessionCatalog& catalog, const RelationDescriptor& declared,
                           const RelationDescriptor& current) {
   // The portal's table lock excludes a later change of the columns by another transaction.
@@ -17,7 +17,7 @@ bool is_definition_usable(const SessionCatalog& catalog, const RelationDescripto
 }
 
 // Returns `declared` with the version of `current`, and with the indexes that are valid in both. A
-// later index has no entries in the portal's view.
+// later index has no entries in the portal's snapshot.
 DescriptorPtr merge_definitions(const RelationDescriptor& declared,
                                 const RelationDescriptor& current) {
   const auto merged = std::make_shared<RelationDescriptor>(declared);
@@ -60,7 +60,7 @@ Task<bool> try_refresh_portal_plan(SessionContext& session, StatementCompiler& c
   locks_on_demand |= declared->locks_on_demand;
   if (relations != declared->relations || locks_on_demand != declared->locks_on_demand) {
     statement.compiled = co_await compiler.compile_with_relations(
-        *declared, std::move(relations), *portal.view_settings, locks_on_demand);
+        *declared, std::move(relations), *portal.binding_settings, locks_on_demand);
   }
   co_return true;
 }

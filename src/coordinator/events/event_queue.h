@@ -1,0 +1,16 @@
+#pragma once
+
+#include "runtime/task.h"
+#include "sql/plan/statement_events.h"
+
+namespace tessera {
+
+struct SessionContext;
+
+// Runs the `events` of the current statement as nested statements, or passes them to
+// DeferredEvents. If that statement is itself an event, such as a cascade, its `events` only join
+// the queue of the outer statement. So events run breadth first, as in PostgreSQL, and a long
+// cascade needs no deep stack.
+Task<> run_or_queue_events(SessionContext& session, StatementEvents events);
+
+}  // namespace tessera

@@ -1,0 +1,342 @@
+#include "coordinator/execution/execute_statement.h"
+
+#include "common/prefetch.h"
+#include "coordinator/commands/copy/copy_options.h"
+#include "coordinator/commands/copy/single_shard_dispatcher.h"
+#include "coordinator/execution/portal_plan.h"
+#include "coordinator/execution/statement_attempts.h"
+#include "coordinator/execution/statement_locks.h"
+#include "coordinator/introspection/system_catalogs/dump_consistency.h"
+#include "coordinator/schema/access_control/query_authorization.h"
+#include "coordinator/schema/locks/target_locks.h"
+#include "coordinator/session/portal_names.h"
+#include "coordinator/state/membership_lease.h"
+#include "sql/parser/copy_statement.h"
+
+namespace tessera {
+namespace {
+
+std::optional<ShardId> find_selected_shard(const SessionContext& session, const Portal& portal) {
+  const CompiledStatement& compiled = *portal.statement->compiled;
+  const auto* copy = compiled.find_node<ast::CopyStatement>();
+  if (copy == nullptr) return std::nullopt;
+  return find_copied_shard(*copy, compiled.relations, session.loop.cluster_view.get_shard_count());
+}
+
+// A read-only transaction permits such a statement.
+bool writes_only_temporary_tables(const CompiledStatement& compiled) {
+  bool has_write = false;
+  for (const RelationUse& use : compiled.relation_uses) {
+    if (use.privileges == kSelectPrivilege || use.relation->kind != RelationKind::kTable) continue;
+    if (use.relation->persistence != RelationPersistence::kTemporary) return false;
+    has_write = true;
+  }
+  return has_write;
+}
+
+bool is_modifying_plan(const StatementPlan& plan) {
+  return plan.command != CommandKind::kSelect ||
+         std::ranges::any_of(plan.ctes, &CtePlan::is_modifying);
+}
+
+// Whether the plan could lock rows beyond the first `max_row_count`.
+bool locks_unread_rows(const CompiledStatement& compiled, size_t max_row_count) {
+  return max_row_count < compiled.max_row_count && !compiled.locks_on_demand &&
+         compiled.find_node<ast::SelectStatement>() != nullptr && compiled.plan->takes_locks;
+}
+
+void start_execution(SessionContext& session, Portal& portal, bool is_last_statement) {
+  const std::shared_ptr<const StatementPlan>& plan = portal.statement->compiled->plan;
+  if (plan->takes_locks && !writes_only_temporary_tables(*portal.statement->compiled)) {
+    session.transaction.check_writable(plan->command == CommandKind::kSelect
+                                           ? "SELECT FOR UPDATE"
+                                           : format_command(plan->command));
+  }
+  for (const auto& [index, bytes, format] : portal.enum_parameters) {
+    portal.parameters[index] =
+        decode_wire_value(bytes, format, portal.statement->compiled->parameter_types[index],
+                          session.transaction.get_format_context());
+  }
+  if (const std::optional<ShardId> shard_id = find_selected_shard(session, portal)) {
+    portal.execution.reset();
+    portal.dispatcher = std::make_unique<SingleShardDispatcher>(
+        session.transaction.get_distributed_transaction(), *shard_id);
+    session.transaction.begin_statement(is_last_statement);
+    portal.execution = session.transaction.start_execution(plan, {}, *portal.dispatcher);
+  } else {
+    portal.execution = session.transaction.start_plan(plan, portal.parameters, is_last_statement);
+  }
+  if (portal.snapshot) {
+    session.transaction.get_distributed_transaction().adopt_statement_snapshot(*portal.snapshot);
+  }
+  if (portal.statistics != nullptr) portal.execution->collect_statistics(*portal.statistics);
+}
+
+// Throws unless `current`, the new plan of a portal with a snapshot, has the relations of
+// `declared`.
+void check_cursor_relations(const CompiledStatement& declared, const CompiledStatement& current) {
+  if (!std::ranges::equal(declared.relations, current.relations, {}, &RelationDescriptor::oid,
+                          &RelationDescriptor::oid)) {
+    throw SqlError(SqlState::kObjectNotInPrerequisiteState,
+                   "a name in the cursor's query refers to another relation than at DECLARE");
+  }
+}
+
+// One call of execute_statement. Steps that rarely suspend have a test that avoids their coroutine.
+class PortalRun {
+ public:
+  PortalRun(SessionContext& session, StatementCompiler& compiler, Portal& portal,
+            const ExecuteOptions& options)
+      : session_(session),
+        compiler_(compiler),
+        portal_(portal),
+        options_(options),
+        starts_plan_(!std::exchange(portal.has_started, true)),
+        declared_(starts_plan_ && portal.snapshot ? portal.statement->compiled : nullptr),
+        keeps_names_(declared_ != nullptr),
+        can_precede_savepoint_((!starts_plan_ || portal.snapshot) &&
+                               session.transaction.has_savepoint()) {
+    if (can_precede_savepoint_) session.advisory_locks.set_portal_number(portal.savepoint_number);
+  }
+  PortalRun(const PortalRun&) = delete;
+  PortalRun& operator=(const PortalRun&) = delete;
+  ~PortalRun() {
+    session_.statement->portal_names = nullptr;
+    if (can_precede_savepoint_) session_.advisory_locks.set_portal_number(std::nullopt);
+  }
+
+  // False if the call continues a suspended portal.
+  [[nodiscard]] bool starts_plan() const { return starts_plan_; }
+
+  [[nodiscard]] bool needs_on_demand_plan() const {
+    return options_.max_row_count != kNoRowLimit && starts_plan_ &&
+           locks_unread_rows(get_compiled(), options_.max_row_count);
+  }
+  Task<> select_on_demand_plan() {
+    if (keeps_names_)
+      keeps_names_ =
+          co_await try_refresh_portal_plan(session_, compiler_, portal_, /*locks_on_demand=*/true);
+    if (!keeps_names_)
+      portal_.statement = co_await compiler_.compile_on_demand_variant(*portal_.statement);
+  }
+
+  // Returns false if the attempt needs lock_plan.
+  bool try_lock_plan(TargetLocks& locks) const {
+    return !starts_plan_ || (is_user_statement() && !keeps_names_ &&
+                             try_lock_statement(session_, compiler_, *portal_.statement, locks));
+  }
+  Task<> lock_plan(TargetLocks& locks) {
+    if (!is_user_statement()) {
+      portal_.statement = co_await options_.system_statement->lock_plan(locks);
+      co_return;
+    }
+    if (keeps_names_)
+      keeps_names_ =
+          co_await try_refresh_portal_plan(session_, compiler_, portal_, /*locks_on_demand=*/false);
+    if (!keeps_names_) co_await lock_statement(session_, compiler_, *portal_.statement, locks);
+  }
+
+  void prepare_attempt(RowSink& sink) {
+    const StatementPlan* plan = get_compiled().plan.get();
+    session_.statement->uses_tables = plan != nullptr && !plan->relations.empty();
+    session_.statement->portal_names = portal_.names.get();
+    sink.start_attempt(get_compiled());
+    if (declared_) check_cursor_relations(*declared_, get_compiled());
+    is_locked_write_ = starts_plan_ && is_user_statement() && portal_.statistics == nullptr &&
+                       plan != nullptr &&
+                       plan->speculation.role != SpeculationRole::kOrderDependent;
+  }
+
+  [[nodiscard]] bool reads_dumped_table() const {
+    return starts_plan_ && session_.system_catalog.is_dump_transaction() &&
+           (get_compiled().find_node<ast::CopyStatement>() != nullptr ||
+            get_compiled().find_node<ast::DeclareCursorStatement>() != nullptr);
+  }
+
+  [[nodiscard]] bool depends_on_increment_order() const {
+    return !is_locked_write_ && is_user_statement() && speculation_.has_candidates();
+  }
+
+  // The first query fixes the transaction's snapshot even if it reads no shard.
+  [[nodiscard]] bool fixes_transaction_snapshot() const {
+    return starts_plan_ && !options_.is_last_statement && is_user_statement() &&
+           session_.transaction.is_repeatable_read() && transaction_.get_shareable_snapshot() == 0;
+  }
+
+  void begin_statement() {
+    nextval_count_ = session_.sequence_values.nextval_count;
+    const std::shared_ptr<const StatementPlan>& plan = get_compiled().plan;
+    allows_speculation_ = is_locked_write_ && speculation_.allows_speculation(*plan);
+    if (const SystemStatement* statement = options_.system_statement) {
+      const StatementSnapshot first_snapshot{transaction_.get_statement_snapshot().timestamp,
+                                             /*command_id=*/1};
+      portal_.execution = session_.transaction.start_plan(
+          plan, portal_.parameters, /*is_last_statement=*/false, statement->isolation_level);
+      if (statement->ignores_own_writes) transaction_.adopt_statement_snapshot(first_snapshot);
+    } else if (starts_plan_) {
+      // A write after a speculative increment must not commit before its row count is known.
+      start_execution(session_, portal_,
+                      options_.is_last_statement && !speculation_.has_increments());
+      if (allows_speculation_) transaction_.allow_speculation();
+    } else if (portal_.snapshot || (plan && plan->has_session_calls)) {
+      // Its requests must not have the options of the session's last statement.
+      session_.transaction.begin_statement();
+      if (portal_.snapshot) transaction_.adopt_statement_snapshot(*portal_.snapshot);
+    }
+  }
+
+  // These two must be false before rows that have been read, or a row count, reach the user.
+  [[nodiscard]] bool needs_membership_lease() const {
+    return is_user_statement() && session_.statement->uses_tables &&
+           transaction_.get_committed_id() == 0 && !check_membership_lease(session_.loop);
+  }
+  // The commit verifies the locks of a write that returns nothing, except for `locks`.
+  [[nodiscard]] bool has_unverified_advisory_locks(const TargetLocks& locks) const {
+    return is_user_statement() && transaction_.has_advisory_locks() &&
+           transaction_.get_committed_id() == 0 &&
+           (session_.statement->uses_tables ||
+            session_.sequence_values.nextval_count != nextval_count_) &&
+           (get_compiled().plan->returns_rows() || locks.has_transferred_lock());
+  }
+
+  void record_results(const RowBatch& batch) {
+    if (allows_speculation_)
+      speculation_.record_results(get_compiled().plan, portal_.parameters, batch);
+  }
+
+  // Returns false for a write that has matched no row after a possible speculative increment. No
+  // lock protects the absence of that row.
+  bool try_record_locked_write() {
+    if (!is_locked_write_) return true;
+    if (portal_.execution->get_affected_row_count() == 0) return !speculation_.has_candidates();
+    speculation_.record_locked_write(*get_compiled().plan);
+    return true;
+  }
+
+  // Destroys the execution, which has returned `row_count` rows in this call and has ended. Returns
+  // the count for the command tag.
+  uint64_t finish_execution(uint64_t row_count, TargetLocks& locks) {
+    if (get_compiled().find_node<ast::SelectStatement>() == nullptr) {
+      row_count = portal_.execution->get_affected_row_count();
+      if (row_count > 0 && !session_.statement->is_within_plan) locks.record_write();
+    }
+    portal_.execution.reset();
+    return row_count;
+  }
+
+  // See TargetLocks::retain_targets.
+  [[nodiscard]] bool must_retain_targets(uint64_t row_count) const {
+    return starts_plan_ && row_count == 0 && !options_.is_last_statement && is_user_statement() &&
+           can_read_before_locking(*get_compiled().plan);
+  }
+
+  // A write that has locked nothing must not leave its reserved id to the next one.
+  [[nodiscard]] bool must_take_reserved_id() const {
+    return starts_plan_ && transaction_.get_id_reservation().get_pending_id() != 0 &&
+           is_modifying_plan(*get_compiled().plan) && !transaction_.has_transaction_id();
+  }
+
+  // Saves what the portal needs to continue after other statements.
+  Task<> suspend_portal() {
+    const StatementPlan* plan = get_compiled().plan.get();
+    if (!portal_.snapshot && plan != nullptr && plan->takes_locks && can_suspend_plan(*plan))
+      portal_.snapshot = transaction_.get_statement_snapshot();
+    if (starts_plan_) co_await resolve_portal_names(session_, portal_);
+  }
+
+ private:
+  [[nodiscard]] bool is_user_statement() const { return options_.system_statement == nullptr; }
+  [[nodiscard]] const CompiledStatement& get_compiled() const {
+    return *portal_.statement->compiled;
+  }
+
+  SessionContext& session_;
+  DistributedTransaction& transaction_ = session_.transaction.get_distributed_transaction();
+  TransactionSpeculation& speculation_ = session_.transaction.get_speculation();
+  StatementCompiler& compiler_;
+  Portal& portal_;
+  const ExecuteOptions& options_;
+  const bool starts_plan_;
+  // For a portal that has got its snapshot before its start: its statement at that time.
+  const std::shared_ptr<const CompiledStatement> declared_;
+  // The names in `declared_` are not resolved again: see try_refresh_portal_plan.
+  bool keeps_names_;
+  const bool can_precede_savepoint_;
+  // The rest describes the current attempt.
+  bool is_locked_write_ = false;
+  bool allows_speculation_ = false;
+  uint64_t nextval_count_ = 0;
+};
+
+}  // namespace
+
+std::string_view format_command(CommandKind command) {
+  constexpr std::string_view kNames[] = {"SELECT", "INSERT", "UPDATE", "DELETE", "COPY"};
+  return kNames[static_cast<size_t>(command)];
+}
+
+Task<QueryProgress> execute_statement(SessionContext& session, StatementCompiler& compiler,
+                                      Portal& portal, RowSink& sink, ExecuteOptions options) {
+  if (portal.has_started && !portal.execution) co_return QueryProgress{};
+  DistributedTransaction& transaction = session.transaction.get_distributed_transaction();
+  TransactionSpeculation& speculation = session.transaction.get_speculation();
+  PortalRun run(session, compiler, portal, options);
+  if (run.needs_on_demand_plan()) co_await run.select_on_demand_plan();
+  TargetLocks locks(session);
+  StatementAttempts attempts(session, portal, locks);
+  RowBatch batch;
+  while (true) {
+    if (!run.try_lock_plan(locks)) co_await run.lock_plan(locks);
+    const CompiledStatement& compiled = *portal.statement->compiled;
+    if (run.starts_plan() && compiled.has_sequence_names)
+      co_await resolve_portal_names(session, portal);
+    run.prepare_attempt(sink);
+    if (run.reads_dumped_table())
+      sink.replace_columns(co_await resolve_dumped_columns(session, compiled));
+    if (run.depends_on_increment_order()) co_await speculation.require_exclusive_locks();
+    if (run.starts_plan()) attempts.begin_attempt();
+    run.begin_statement();
+    if (run.fixes_transaction_snapshot()) co_await transaction.acquire_snapshot({}, {});
+    uint64_t row_count = 0;
+    std::unique_ptr<SqlError> failure;
+    try {
+      const size_t row_limit = options.max_row_count;
+      bool has_more = true;
+      while (has_more && row_count < row_limit) {
+        has_more = co_await portal.execution->read_rows(
+            batch, row_limit == kNoRowLimit ? kNoRowLimit : row_limit - row_count);
+        prefetch_object(session);
+        if (run.needs_membership_lease()) co_await acquire_membership_lease(session);
+        if (run.has_unverified_advisory_locks(locks)) co_await transaction.verify_advisory_locks();
+        run.record_results(batch);
+        row_count += batch.get_row_count();
+        if (!sink.try_write_rows(batch, has_more && row_count < row_limit))
+          co_await sink.finish_rows(batch);
+      }
+      if (!run.try_record_locked_write()) {
+        // The statement has had no effect, so it needs no undo.
+        const bool must_repeat = speculation.has_increments();
+        co_await speculation.require_exclusive_locks();
+        if (must_repeat) continue;
+      }
+      QueryProgress progress{.is_suspended = row_count == row_limit, .row_count = row_count};
+      if (has_more) {
+        co_await run.suspend_portal();
+        co_return progress;
+      }
+      progress.row_count = run.finish_execution(row_count, locks);
+      if (run.must_retain_targets(progress.row_count))
+        co_await locks.retain_targets(compiled.relation_uses);
+      if (run.must_take_reserved_id()) co_await transaction.acquire_transaction_id();
+      sink.finish_result();
+      co_return progress;
+    } catch (SqlError& error) {
+      if (options.system_statement == nullptr) hide_row_values(session, compiled, error);
+      if (!attempts.is_retryable(error)) throw;
+      failure = std::make_unique<SqlError>(std::move(error));
+    }
+    co_await attempts.undo_attempt(*failure, row_count > 0 && !sink.try_discard_rows());
+  }
+}
+
+}  // namespace tessera

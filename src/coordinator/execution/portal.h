@@ -1,0 +1,49 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <memory>
+#include <string>
+
+#include "coordinator/execution/statement_compiler.h"
+#include "transaction/statement_driver.h"
+
+namespace tessera {
+
+class PortalNames;
+
+// A parameter that is decoded with each plan, because the labels of its enum can have changed.
+struct EnumParameter {
+  size_t index = 0;
+  std::string bytes;
+  WireFormat format = WireFormat::kText;
+};
+
+// A statement with its parameters, and the state of its execution.
+struct Portal {
+  PreparedStatementPtr statement;
+  Row parameters;
+  std::vector<EnumParameter> enum_parameters;
+  // As in BindRequest.
+  absl::InlinedVector<WireFormat, 16> result_formats;
+  // A simple query sends RowDescription with its result.
+  bool sends_description = false;
+  bool has_started = false;
+  // A rollback to a savepoint with this number or a lower one closes the portal.
+  uint64_t savepoint_number = 0;
+  // Set if `execution` does not use the transaction directly.
+  std::unique_ptr<ShardDispatcher> dispatcher;
+  // Not null while rows remain to be read.
+  std::unique_ptr<StatementExecution> execution;
+  // For a query that locks rows after other statements have run: what it saw at its start.
+  std::optional<StatementSnapshot> snapshot = std::nullopt;
+  // Set if `snapshot` was acquired before the start: the session's settings at that time.
+  std::unique_ptr<BindingSettings> binding_settings{};
+  // Set for a plan with session calls once other statements can run before its end.
+  std::shared_ptr<PortalNames> names{};
+  // For EXPLAIN ANALYZE.
+  PlanStatistics* statistics = nullptr;
+  RetainedMemory parameter_memory{};
+};
+
+}  // namespace tessera

@@ -1,0 +1,33 @@
+#include "coordinator/execution/statement_context.h"
+
+#include "coordinator/state/session_context.h"
+
+namespace tessera {
+namespace {
+
+constexpr uint32_t kMaxStatementDepth = 256;
+
+}  // namespace
+
+NestedStatementScope::NestedStatementScope(SessionContext& session, StatementCaller caller)
+    : session_(session),
+      caller_(caller),
+      outer_context_(session.statement),
+      outer_state_(session.transaction.get_distributed_transaction().suspend_statement()),
+      context_{
+          .depth = outer_context_->depth + 1,
+          .is_within_plan = outer_context_->is_within_plan || caller == StatementCaller::kPlan} {
+  if (context_.depth > kMaxStatementDepth) {
+    throw SqlError(SqlState::kStatementTooComplex, "stack depth limit exceeded")
+        .with_detail(fmt::format("Statements can be nested {} levels deep.", kMaxStatementDepth));
+  }
+  session.statement = &context_;
+}
+
+NestedStatementScope::~NestedStatementScope() {
+  session_.statement = outer_context_;
+  // A command sends no further request, and its transaction can have ended.
+  if (caller_ == StatementCaller::kPlan) session_.transaction.resume_statement(outer_state_);
+}
+
+}  // namespace tessera

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+
+#include "transaction/statement_driver.h"
+
+namespace tessera {
+
+class EventQueue;
+class PortalNames;
+struct SessionContext;
+
+// One level of a session's stack of running statements. The client's statements run at the
+// outermost level. The statements of one level run one after another.
+struct StatementContext {
+  uint32_t depth = 0;
+  // An outer level has a plan that has not ended. Only the undo of that plan can resolve a
+  // deadlock, because the cycle can go through its locks.
+  bool is_within_plan = false;
+  // Whether the running statement reads or writes a stored table.
+  bool uses_tables = false;
+  // Portal::names of the running statement.
+  const PortalNames* portal_names = nullptr;
+  // Set if this level runs the events of an outer statement. Its own statements append theirs.
+  EventQueue* event_queue = nullptr;
+};
+
+// What runs the statements of a nested level.
+enum class StatementCaller : uint8_t {
+  // A plan, through SessionServices.
+  kPlan,
+  // A command that has no plan, such as COMMIT.
+  kCommand,
+};
+
+// Adds a level to the stack. Each of its statements gets its own command id and, under READ
+// COMMITTED, its own snapshot. The outer statement continues with its own once this is destroyed.
+class [[nodiscard]] NestedStatementScope {
+ public:
+  // Throws 54001 if the stack is too deep.
+  NestedStatementScope(SessionContext& session, StatementCaller caller);
+  NestedStatementScope(const NestedStatementScope&) = delete;
+  NestedStatementScope& operator=(const NestedStatementScope&) = delete;
+  ~NestedStatementScope();
+
+ private:
+  SessionContext& session_;
+  const StatementCaller caller_;
+  StatementContext* const outer_context_;
+  const StatementRecord outer_state_;
+  StatementContext context_;
+};
+
+}  // namespace tessera
