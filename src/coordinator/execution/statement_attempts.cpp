@@ -9,8 +9,9 @@ namespace {
 // Each further attempt needs another concurrent change of a table's definition.
 constexpr int kMaxPlanAttemptCount = 8;
 // A recheck error repeats its statement this often, and more often only shortly after the first.
-// A large statement could otherwise meet another changed row in every attempt.
-constexpr int kMinRecheckRetryCount = 4;
+// A shard on which the statement has spilled releases its locks with the undo, so a large statement
+// could meet another changed row in every attempt.
+constexpr int kMinRecheckRetryCount = 8;
 constexpr Duration kRecheckRetryPeriod = 2s;
 
 void invalidate_plan(SessionContext& session, PreparedStatement& statement) {

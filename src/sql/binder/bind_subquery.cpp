@@ -392,15 +392,8 @@ ExpressionPtr ExpressionBinder::bind_subquery(const ast::Expression& expression)
   const uint32_t index =
       subquery.add_subquery(Subquery::Kind::kIn, project_select(std::move(select), {operands[1]}));
   state_.subqueries[index].is_joinable |= is_joinable;
-  // `value` is TRUE unless PostgreSQL certainly plans the test as a join. Rechecks depend on that.
-  const auto& set_operation = expression.subquery->set_operation;
-  const bool is_join = is_joinable && !(set_operation && set_operation->is_all);
-  return negate_if(expression.is_negated,
-                   make_expression({.kind = ExpressionKind::kInSubquery,
-                                    .type = TypeId::kBool,
-                                    .index = index,
-                                    .children = {operands[0]},
-                                    .value = is_join ? Value() : Value::from_bool(true)}));
+  return negate_if(expression.is_negated, make_expression(ExpressionKind::kInSubquery,
+                                                          TypeId::kBool, {operands[0]}, index));
 }
 
 ExpressionPtr ExpressionBinder::compare_with_subquery(const ast::Expression& expression,

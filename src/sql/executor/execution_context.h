@@ -70,8 +70,12 @@ struct ExecutionContext : EvaluationContext {
   std::vector<const RowBatch*> work_tables;
   // Encoded GlobalEntryOperations of the kinds kRetryRow and kRelocateRow.
   std::string upsert_operations;
+  // The client can stop reading before the last row.
+  bool has_row_limit = false;
   // Cleared by the first request.
   bool allows_whole_statement = false;
+  // That request had ShardRequest::is_whole_statement, so it can have committed.
+  bool has_sent_whole_statement = false;
 
   [[nodiscard]] TimePoint get_time() const {
     return access != nullptr ? access->get_time() : services->get_time();

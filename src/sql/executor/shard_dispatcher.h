@@ -54,6 +54,9 @@ struct ShardRequest {
   // This is the statement's only request, and the coordinator cannot fail while processing its
   // results. An autocommit statement on one shard then commits within the request.
   bool is_whole_statement = false;
+  // Even with `is_whole_statement`, the shard must be able to undo the request after a recheck
+  // error.
+  bool needs_undo_mark = false;
   // The inputs are rows, which the statement can also send in order: see requires_lock_order.
   bool has_ordered_rows = false;
   // A worker starts the program only after the transaction's earlier requests with this flag.

@@ -40,6 +40,7 @@ std::unique_ptr<ShardStream> send_fragment(const PlanNode& node, const Fragment&
   const bool is_whole_statement = std::exchange(context.allows_whole_statement, false) &&
                                   is_last_request && &node == context.plan->root.get() &&
                                   !fragment.changes_global_indexes;
+  context.has_sent_whole_statement = is_whole_statement;
   const bool is_load =
       fragment.takes_locks && context.dispatcher->is_loading(fragment.relation->id);
   const bool has_ordered_rows = std::holds_alternative<RoutedInsertNode>(node.operation);
@@ -51,6 +52,7 @@ std::unique_ptr<ShardStream> send_fragment(const PlanNode& node, const Fragment&
        .joined_relations = list_joined_versions(fragment),
        .takes_locks = fragment.takes_locks,
        .is_whole_statement = is_whole_statement,
+       .needs_undo_mark = !context.plan->subqueries.empty(),
        .has_ordered_rows = has_ordered_rows,
        .is_sequential = context.first_row_error != nullptr && has_ordered_rows &&
                         &fragment == &std::get<RoutedInsertNode>(node.operation).fragment,

@@ -52,7 +52,9 @@ class PlanExecution final : public StatementExecution {
       batch.reset_rows(plan_->result_columns.size());
       co_return false;
     }
+    bool withholds_rows = false;
     if (!root_) {
+      context_.has_row_limit = max_row_count != kNoRowLimit && can_suspend_plan(*plan_);
       if (plan_->has_several_cursors) co_await acquire_snapshot();
       if (!plan_->subqueries.empty()) {
         subqueries_ = std::make_unique<SubqueryRunner>(context_);
@@ -70,11 +72,25 @@ class PlanExecution final : public StatementExecution {
         // The buffer can exceed the memory limit, so the request must not commit by itself.
         context_.allows_whole_statement = false;
         root_ = create_sort_operator({}, std::move(root_), context_);
+      } else if (plan_->takes_locks && plan_->returns_rows() && !plan_->scans.empty() &&
+                 max_row_count == kNoRowLimit) {
+        // A recheck error can repeat the statement only while it has returned no row.
+        withholds_rows = true;
+        context_.allows_whole_statement &=
+            std::ranges::all_of(plan_->subqueries, &Subquery::is_hoisted_call);
       }
     }
     do {
       is_complete_ = !co_await root_->read_batch(batch, std::min(max_row_count, kBatchRowCount));
     } while (!is_complete_ && batch.get_row_count() == 0);
+    if (withholds_rows && !is_complete_ && !context_.has_sent_whole_statement) {
+      // Most results have one batch, and need no buffer.
+      RowBatch next_batch;
+      do {
+        is_complete_ = !co_await root_->read_batch(next_batch, kBatchRowCount);
+      } while (!is_complete_ && next_batch.get_row_count() == 0);
+      if (next_batch.get_row_count() > 0) co_await buffer_remaining_rows(next_batch);
+    }
     if (std::exchange(has_pending_modifications_, false)) co_await ctes_->finish_modifications();
     if (!context_.global_entry_changes.empty()) co_await write_global_entries(context_);
     if (unique_key_changes_.has_changes()) co_await unique_key_changes_.verify_row_order();
@@ -102,6 +118,23 @@ class PlanExecution final : public StatementExecution {
   [[nodiscard]] bool writes_global_entries() const {
     return std::ranges::any_of(plan_->global_entry_fragments,
                                [](const auto& entry) { return entry.second.takes_locks; });
+  }
+
+  // Runs the plan to its end. `root_` then returns `batch`, which has been read last, and the other
+  // rows.
+  Task<> buffer_remaining_rows(RowBatch& batch) {
+    result_buffer_ = std::make_unique<BudgetedSpool>(context_);
+    RowSpool& spool = *result_buffer_->get_spool();
+    const size_t column_count = batch.get_column_count();
+    for (bool has_more = !std::exchange(is_complete_, false);;) {
+      for (size_t index = 0; index < batch.get_row_count(); ++index)
+        spool.append_row(batch.get_row(index));
+      spool.close_block();
+      co_await result_buffer_->enforce_budget();
+      if (!has_more) break;
+      has_more = co_await root_->read_batch(batch, kBatchRowCount);
+    }
+    root_ = create_spool_operator(result_buffer_->get_spool(), column_count, context_);
   }
 
   // Covers every shard that a scan can select, whatever the subqueries return.
@@ -134,6 +167,7 @@ class PlanExecution final : public StatementExecution {
   std::unique_ptr<CteStore> ctes_;
   std::unique_ptr<SubqueryRunner> subqueries_;
   bool has_pending_modifications_ = false;
+  std::unique_ptr<BudgetedSpool> result_buffer_;
   OperatorPtr root_;
   uint64_t returned_row_count_ = 0;
   bool is_complete_ = false;

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "common/sql_error.h"
+#include "sql/plan/subquery_comparison.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/keyed_scan.h"
 
@@ -113,7 +114,8 @@ Pipeline plan_locked_join(BoundSelect& select, LockPolicy policy, PlanningContex
   for (const ExpressionPtr& conjunct : conjuncts) {
     if (!join.uses_several_tables(conjunct)) {
       add_conjunct(conjunct, scan_condition);
-    } else if (is_movable(*conjunct) && conjunct->kind != ExpressionKind::kInSubquery) {
+    } else if (is_movable(*conjunct) &&
+               !has_subquery_operand_column(*conjunct, [](uint32_t /*index*/) { return true; })) {
       add_conjunct(map_columns(conjunct), final_condition);
     } else {
       guarded_uses.push_back(conjunct);

@@ -170,12 +170,6 @@ StatementDefinition plan_with_returning(Command& command, PlanningContext& conte
   return plan_node(std::move(command), context);
 }
 
-bool has_recheck_guard(const PlanNode& node) {
-  const auto* scan = std::get_if<ScanNode>(&node.operation);
-  return (scan != nullptr && scan->recheck_guard) ||
-         absl::c_any_of(node.inputs, [](const auto& input) { return has_recheck_guard(*input); });
-}
-
 StatementDefinition plan_command(BoundCommand& command, PlanningContext& context,
                                  RowDemand demand) {
   return std::visit(
@@ -275,11 +269,6 @@ std::shared_ptr<const StatementPlan> plan_bound_statement(
   StatementDefinition definition = plan_command(statement.node, context, demand);
   if (auto* insert = std::get_if<RoutedInsertNode>(&definition.root->operation))
     insert->is_restore = binding_context.is_restore;
-  // A query can run again after a recheck error only if it has returned no row. A sort without keys
-  // takes all locks first.
-  if (demand == RowDemand::kAllRows && definition.command == CommandKind::kSelect &&
-      has_recheck_guard(*definition.root))
-    definition.root = make_plan_node(SortNode{}, std::move(definition.root));
   plan_nested_queries(definition, context);
   if (!context.broadcasts.empty()) {
     definition.fallback = plan_bound_statement(bind_again(binding_context), binding_context,

@@ -106,7 +106,7 @@ void RequestStream::choose_undo_mark() {
       request_.operation != ShardOperation::kAcquireAdvisoryLock) {
     return;
   }
-  is_unmarked_ = shard_count_ == 1 && request_.is_whole_statement &&
+  is_unmarked_ = shard_count_ == 1 && request_.is_whole_statement && !request_.needs_undo_mark &&
                  session_.statement.options.savepoint_id == 0 && !policy.is_attempt_unordered();
   if (is_unmarked_) return policy.record_unmarked_request(command_id_);
   savepoint_id_ = command_id_;
@@ -427,6 +427,11 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
     RpcResult<proto::ExecuteResponse> result = std::move(*call->result);
     call->result.reset();
     can_commit_ = false;
+    if (result.error && result.error->cause == ErrorCause::kChangedRow && !calls_.empty()) {
+      recheck_error_ = std::move(result.error);
+      withheld_batches_.clear();
+      continue;
+    }
     if (result.status != RpcStatus::kOk) {
       const Duration wait_duration = session_.context.loop.get_time() - wait_start_time;
       retry_pacer_.record_unreachable_primary(
@@ -456,7 +461,7 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
       send_rpc(call, fetch);
       calls_.push_back(call);
     }
-    if (response.batch().empty()) continue;
+    if (response.batch().empty() || recheck_error_) continue;
     if (withholding_budget_ == 0) {
       batch = std::move(*response.mutable_batch());
       co_return true;
@@ -464,6 +469,7 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
     withholding_budget_ -= std::min(withholding_budget_, response.batch().size());
     withheld_batches_.push_back(std::move(*response.mutable_batch()));
   }
+  if (recheck_error_) throw SqlError(*recheck_error_);
   if (withheld_batches_.empty()) co_return false;
   batch = std::move(withheld_batches_.front());
   withheld_batches_.pop_front();

@@ -114,6 +114,9 @@ class RequestStream final : public ShardStream {
   // withholds this many more bytes of results until it has completed.
   size_t withholding_budget_ = 0;
   std::list<std::string> withheld_batches_;
+  // It is thrown once the other calls have locked their rows, which then cannot fail the next
+  // attempt.
+  std::unique_ptr<SqlError> recheck_error_;
   // A request that can commit is outstanding, so only its answer may end the stream.
   bool can_commit_ = false;
   // The transaction's snapshot must be taken or checked before the request is sent.

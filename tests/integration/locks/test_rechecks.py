@@ -1,11 +1,12 @@
-"""After a lock wait, a READ COMMITTED statement has the result that it has in PostgreSQL."""
+"""After a lock wait, a READ COMMITTED statement has the result that it has in PostgreSQL, or
+that of running entirely after the awaited commit."""
 
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness.concurrency import wait_until
-from harness.promises import check_equal, known_bug
+from harness.promises import check_equal
 from harness.statements import get_sqlstate
 
 SCHEMA = """
@@ -34,33 +35,6 @@ CHANGE_AND_INSERT = f"{CHANGE_ORDER}; INSERT INTO orders VALUES (20, 100)"
 SELF_JOIN = "DELETE FROM orders o USING orders p WHERE"
 DELETE_DUPLICATES = f"{SELF_JOIN} o.id > p.id AND o.cents = p.cents"
 CASES = {
-    "in_delete": (CHANGE_FEE, f"DELETE FROM orders WHERE cents {IN_FEES}"),
-    "in_update": (CHANGE_FEE, f"UPDATE orders SET cents = 1 WHERE id = 6 AND cents {IN_FEES}"),
-    "in_lock": (CHANGE_FEE, f"SELECT id FROM orders WHERE cents {IN_FEES} FOR UPDATE"),
-    "in_ordered_lock": (
-        CHANGE_FEE, f"SELECT id FROM orders WHERE cents {IN_FEES} ORDER BY id LIMIT 6 FOR SHARE"
-    ),
-    "in_join": (CHANGE_FEE, f"{JOIN} + 30 AND o.cents {IN_FEES} FOR UPDATE"),
-    "in_several_locked_tables": (
-        CHANGE_FEE, f"{JOIN} + 30 AND least(o.cents, p.cents) {IN_FEES} FOR UPDATE"
-    ),
-    "in_as_any": (
-        CHANGE_FEE, "DELETE FROM orders WHERE cents = ANY (SELECT cents FROM fees WHERE fee < 50)"
-    ),
-    "in_unchanged_operand": (
-        CHANGE_FEE, f"DELETE FROM orders WHERE greatest(cents, 100) {IN_FEES}"
-    ),
-    "in_union_all": (
-        CHANGE_ORDER,
-        "UPDATE orders SET cents = 1 WHERE cents IN (SELECT cents FROM fees UNION ALL SELECT 5)",
-    ),
-    "in_derived_column": (
-        CHANGE_ORDER,
-        f"SELECT id FROM (SELECT id, cents {IN_FEES} AS is_found FROM orders) o"
-        " WHERE id = 6 AND is_found FOR UPDATE",
-    ),
-    "in_disjunction": (CHANGE_FEE, f"DELETE FROM orders WHERE id = 1 OR cents {IN_FEES}"),
-    "in_negated": (CHANGE_FEE, f"DELETE FROM orders WHERE cents + 1 NOT {IN_FEES}"),
     "update_matches": (
         CHANGE_ORDER, f"UPDATE orders o SET cents = o.cents + 1 FROM {SEVERAL_MATCHES}"
     ),
@@ -108,6 +82,58 @@ CASES = {
     "moved_row_by_key": (CHANGE_KEY, "UPDATE orders SET cents = cents + 1 WHERE id = 6"),
     "many_key_changes": (CHANGE_MANY_KEYS, "UPDATE orders SET cents = cents + 1 WHERE id = 6"),
 }
+# The awaited transaction changes the operand of a comparison with a subquery.
+SUBQUERY_CASES = {
+    "in_delete": (CHANGE_FEE, f"DELETE FROM orders WHERE cents {IN_FEES}"),
+    "in_update": (CHANGE_FEE, f"UPDATE orders SET cents = 1 WHERE id = 6 AND cents {IN_FEES}"),
+    "in_lock": (CHANGE_FEE, f"SELECT id FROM orders WHERE cents {IN_FEES} FOR UPDATE"),
+    "in_ordered_lock": (
+        CHANGE_FEE, f"SELECT id FROM orders WHERE cents {IN_FEES} ORDER BY id LIMIT 6 FOR SHARE"
+    ),
+    "in_join": (CHANGE_FEE, f"{JOIN} + 30 AND o.cents {IN_FEES} FOR UPDATE"),
+    "in_several_locked_tables": (
+        CHANGE_FEE, f"{JOIN} + 30 AND least(o.cents, p.cents) {IN_FEES} FOR UPDATE"
+    ),
+    "in_as_any": (
+        CHANGE_FEE, "DELETE FROM orders WHERE cents = ANY (SELECT cents FROM fees WHERE fee < 50)"
+    ),
+    "in_unchanged_operand": (
+        CHANGE_FEE, f"DELETE FROM orders WHERE greatest(cents, 100) {IN_FEES}"
+    ),
+    "in_union_all": (
+        CHANGE_ORDER,
+        "UPDATE orders SET cents = 1 WHERE cents IN (SELECT cents FROM fees UNION ALL SELECT 5)",
+    ),
+    "in_derived_column": (
+        CHANGE_ORDER,
+        f"SELECT id FROM (SELECT id, cents {IN_FEES} AS is_found FROM orders) o"
+        " WHERE id = 6 AND is_found FOR UPDATE",
+    ),
+    "in_disjunction": (CHANGE_FEE, f"DELETE FROM orders WHERE id = 1 OR cents {IN_FEES}"),
+    "in_negated": (CHANGE_FEE, f"DELETE FROM orders WHERE cents + 1 NOT {IN_FEES}"),
+}
+SUBQUERY_CONDITIONS = {
+    "nested_union_all": "cents IN (SELECT * FROM (SELECT cents FROM fees UNION ALL SELECT 5) u)",
+    "volatile": "cents IN (SELECT cents FROM fees WHERE random() < 2)",
+    "limited": "cents IN (SELECT cents FROM fees ORDER BY 1 LIMIT 5)",
+    "without_table": "cents IN (SELECT unnest('{70,100}'::int[]))",
+    "any": "-cents <= ANY (SELECT -cents FROM fees)",
+    "all": "cents >= ALL (SELECT fee FROM fees)",
+    "row": "(cents, 1) IN (SELECT cents, 1 FROM fees)",
+    "exists": "EXISTS (SELECT FROM fees WHERE fees.cents = orders.cents)",
+}
+SUBQUERY_STATEMENTS = {
+    "update": "UPDATE orders SET cents = cents + 1 WHERE {} RETURNING *",
+    "cte": "WITH deleted AS (DELETE FROM orders WHERE {} RETURNING *) TABLE deleted",
+    "lock": "SELECT * FROM orders WHERE {} ORDER BY id FOR UPDATE",
+}
+SUBQUERY_CASES |= {
+    f"{condition_name}_{statement_name}": (
+        f"{CHANGE_AND_INSERT}; DELETE FROM fees WHERE cents = 70", statement.format(condition)
+    )
+    for condition_name, condition in SUBQUERY_CONDITIONS.items()
+    for statement_name, statement in SUBQUERY_STATEMENTS.items()
+}
 
 
 def run_after_wait(server, setup, write, statement):
@@ -136,31 +162,83 @@ def test_result_after_lock_wait(database, postgres, case, distribution):
     check_equal(run_after_wait(database, f"{SCHEMA}; {distribution}", *CASES[case]), expected)
 
 
-@known_bug
+@pytest.mark.parametrize("case", SUBQUERY_CASES)
+def test_changed_subquery_operand(database, postgres, case):
+    """ISO-1, SQL-1: the result is PostgreSQL's or the serial one, and never a mixture or 40001."""
+    write, statement = SUBQUERY_CASES[case]
+    allowed_results = [
+        run_after_wait(postgres, SCHEMA, write, statement),
+        run_after_wait(postgres, f"{SCHEMA}; {write}", "", statement),
+    ]
+    for setup in SCHEMA, f"{SCHEMA}; {DISTRIBUTE}":
+        assert run_after_wait(database, setup, write, statement) in allowed_results
+
+
+def test_unrepeatable_statement_gets_40001(database):
+    """ISO-1: a statement that has changed the session does not run a second time."""
+    blocker, waiter = database.open_session(), database.open_session()
+    blocker.run_query(SCHEMA)
+    blocker.run_query(f"BEGIN; {CHANGE_ORDER}")
+    future = waiter.start_blocked_query(
+        f"DELETE FROM orders WHERE cents {IN_FEES} AND (SELECT pg_try_advisory_lock(1))")
+    blocker.run_query("COMMIT")
+    check_equal(future.result(), "ERROR 40001")
+
+
+@pytest.mark.parametrize("distribution", ["", DISTRIBUTE], ids=["one_shard", "distributed"])
 @pytest.mark.parametrize(
     "statement",
     [
-        "UPDATE orders SET cents = 1"
-        " WHERE cents IN (SELECT * FROM (SELECT cents FROM fees UNION ALL SELECT 5) u)",
-        "UPDATE orders SET cents = 1 WHERE cents IN (SELECT cents FROM fees WHERE random() < 2)",
+        f"UPDATE orders SET cents = 1 WHERE cents {IN_FEES} RETURNING id, repeat('x', 100)",
+        f"UPDATE orders SET cents = {FEE} RETURNING id, repeat('x', 100)",
+        f"SELECT id, repeat('x', 100) FROM orders WHERE cents {IN_FEES} FOR UPDATE",
     ],
-    ids=["nested_union_all", "volatile"],
+    ids=["in", "correlated", "lock"],
 )
-def test_in_recheck_has_other_join_rule(database, postgres, statement):
-    """SQL-1: a row whose IN operand has changed is skipped exactly if PostgreSQL skips it."""
-    expected = run_after_wait(postgres, SCHEMA, CHANGE_ORDER, statement)
-    actual = run_after_wait(database, f"{SCHEMA}; {DISTRIBUTE}", CHANGE_ORDER, statement)
-    check_equal(actual, expected)
+def test_large_result_is_repeatable(database, statement, distribution):
+    """ISO-1: rows are withheld, beyond work_mem too, until the last one has been locked."""
+    row_count = 20000
+    blocker, waiter = database.open_session(), database.open_session()
+    blocker.run_query(f"{SCHEMA}; {distribution}")
+    blocker.run_query(f"INSERT INTO orders SELECT generate_series(9, {row_count}), 100")
+    waiter.run_query("SET work_mem = '256kB'")
+    blocker.run_query(f"BEGIN; UPDATE orders SET cents = 70 WHERE id = {row_count}")
+    future = waiter.start_blocked_query(statement)
+    blocker.run_query("COMMIT")
+    check_equal(sorted(row[0] for row in future.result()), list(range(1, row_count + 1)))
 
 
-@known_bug
-def test_any_recheck_matches_other_row(database, postgres):
-    """SQL-1: an updated row does not match a subquery row that the same commit has removed."""
-    statement = "DELETE FROM orders WHERE cents <= ANY (SELECT cents FROM fees)"
-    setup = f"{SCHEMA}; UPDATE orders SET cents = 70"
-    write = "UPDATE orders SET cents = 100 WHERE id = 6; DELETE FROM fees WHERE cents = 100"
-    expected = run_after_wait(postgres, setup, write, statement)
-    check_equal(run_after_wait(database, setup, write, statement), expected)
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE jobs SET claim_count = claim_count + 1 WHERE id IN ({}) RETURNING id",
+        "UPDATE jobs SET claim_count = claim_count + 1 FROM ({}) next WHERE next.id = jobs.id"
+        " RETURNING jobs.id",
+        "WITH next AS ({}), claimed AS (UPDATE jobs SET claim_count = claim_count + 1"
+        " WHERE id IN (TABLE next) RETURNING id) TABLE claimed",
+    ],
+    ids=["in", "from", "cte"],
+)
+def test_job_is_claimed_once(database, statement):
+    """ISO-1: concurrent consumers of a queue get each job once, and no error."""
+    consumer_count, job_count = 6, 300
+    statement = statement.format(
+        "SELECT id FROM jobs WHERE claim_count = 0 ORDER BY id LIMIT 3 FOR UPDATE SKIP LOCKED")
+
+    def claim_jobs(connection):
+        job_ids = []
+        while rows := connection.execute(statement).fetchall():
+            job_ids += [job_id for job_id, in rows]
+        return job_ids
+
+    connections = [database.open_connection() for _ in range(consumer_count)]
+    connections[0].execute(f"""
+        CREATE TABLE jobs (id int PRIMARY KEY, claim_count int);
+        SELECT create_distributed_table('jobs', 'id');
+        INSERT INTO jobs SELECT generate_series(1, {job_count}), 0""")
+    with ThreadPoolExecutor(consumer_count) as executor:
+        job_ids = sum(executor.map(claim_jobs, connections), [])
+    check_equal(sorted(job_ids), list(range(1, job_count + 1)))
 
 
 @pytest.mark.parametrize("condition", ["id = 1", "id <= 4"])
@@ -210,18 +288,55 @@ def test_repeated_statement_keeps_lastval(database):
     check_equal(waiter.run_query("SELECT order_id, previous_id FROM lines"), [(500, 1)])
 
 
-def test_slow_repetitions_end(database):
-    """A statement whose every attempt is slow and meets another changed row gives 40001."""
+@pytest.mark.parametrize("distribution", ["", DISTRIBUTE], ids=["one_shard", "distributed"])
+@pytest.mark.parametrize(
+    "statement",
+    [
+        f"UPDATE orders SET cents = {FEE} WHERE {{}}",
+        f"DELETE FROM orders WHERE cents {IN_FEES} AND {{}}",
+        f"SELECT FROM orders WHERE cents {IN_FEES} AND {{}} ORDER BY id FOR UPDATE",
+        f"SELECT FROM orders WHERE {FEE} > 0 AND {{}} ORDER BY id FOR UPDATE",
+    ],
+    ids=["update", "delete", "ordered_in", "ordered_correlated"],
+)
+def test_first_attempt_locks_all_rows(database, statement, distribution):
+    """ISO-1: a statement that waits for a change of each of its rows needs only two attempts."""
     waiter, *blockers = (database.open_connection() for _ in range(9))
-    waiter.execute(SCHEMA)
+    waiter.execute(f"{SCHEMA}; CREATE SEQUENCE attempts CACHE 1; {distribution}")
     for order_id, blocker in enumerate(blockers, 1):
         blocker.execute(f"BEGIN; UPDATE orders SET cents = 70 WHERE id = {order_id}")
     query = f"SELECT pg_backend_pid() = ANY (pg_blocking_pids({waiter.info.backend_pid}))"
+
+    def commit_awaited_blockers():
+        for blocker in blockers:
+            if blocker.execute(query).fetchone()[0]:
+                blocker.execute("COMMIT")
+        return future.done()
+
+    statement = "WITH attempt AS (SELECT nextval('attempts')) " + statement.format(
+        "id > (SELECT -nextval FROM attempt)")
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(waiter.execute, statement)
+        wait_until(commit_awaited_blockers)
+    check_equal(future.result().rowcount, 8)
+    check_equal(waiter.execute("SELECT currval('attempts')").fetchall(), [(2,)])
+
+
+def test_slow_repetitions_end(database):
+    """A statement whose every attempt is slow and meets a new changed row gives 40001."""
+    waiter, inserter, *blockers = (database.open_connection() for _ in range(4))
+    waiter.execute(SCHEMA)
+    blockers[0].execute(f"BEGIN; {CHANGE_ORDER}")
+    query = f"SELECT pg_backend_pid() = ANY (pg_blocking_pids({waiter.info.backend_pid}))"
     with ThreadPoolExecutor() as executor:
         future = executor.submit(get_sqlstate, waiter, f"UPDATE orders SET cents = {FEE}")
-        for blocker in blockers:
-            wait_until(lambda: future.done() or blocker.execute(query).fetchone()[0])
-            blocker.execute("SELECT pg_sleep(0.6); COMMIT")
+        for order_id in range(10, 20):
+            wait_until(lambda: future.done() or blockers[0].execute(query).fetchone()[0])
+            inserter.execute(f"INSERT INTO orders VALUES ({order_id}, 100)")
+            blockers[1].execute(f"BEGIN; UPDATE orders SET cents = 70 WHERE id = {order_id}")
+            blockers[0].execute("SELECT pg_sleep(0.3); COMMIT")
+            blockers.reverse()
+        blockers[0].execute("COMMIT")
     check_equal(future.result(), "40001")
 
 

@@ -10,6 +10,7 @@
 #include "sql/executor/operator.h"
 #include "sql/executor/operators/batch_sizer.h"
 #include "sql/executor/operators/buffered_input.h"
+#include "sql/executor/operators/row_locking_operator.h"
 #include "sql/executor/ordered_locks.h"
 #include "sql/executor/shard_requests.h"
 #include "sql/plan/plan_traversal.h"
@@ -137,15 +138,16 @@ class GatherOperator final : public Operator {
 // Applications order their locks with ORDER BY to avoid deadlocks, so requests are sent one at a
 // time, each for consecutive input rows of one shard. SKIP LOCKED does not wait, so it locks all
 // the rows that the parent requests at once.
-class RoutedLockOperator final : public Operator {
+class RoutedLockOperator final : public RowLockingOperator {
  public:
   RoutedLockOperator(const PlanNode& node, OperatorPtr input, ExecutionContext& context)
-      : node_(node),
+      : RowLockingOperator(node, context),
+        node_(node),
         lock_(std::get<RoutedLockNode>(node.operation)),
         input_(std::move(input)),
         context_(context) {}
 
-  Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+  Task<bool> lock_next_rows(RowBatch& batch, size_t max_row_count) override {
     if (next_index_ == input_rows_.get_row_count()) {
       next_index_ = 0;
       has_more_input_ = co_await input_->read_batch(input_rows_, max_row_count);
@@ -157,9 +159,13 @@ class RoutedLockOperator final : public Operator {
       const bool has_several_shards = shards.size() > 1;
       const std::unique_ptr<ShardStream> stream = send_fragment(
           node_, lock_.fragment, std::move(shards), /*is_last_request=*/false, context_);
-      while (co_await stream->read_batch(decoder_.get_buffer())) {
-        decoder_.start_batch(context_);
-        decoder_.decode_rows(batch, max_row_count);
+      try {
+        while (co_await stream->read_batch(decoder_.get_buffer())) {
+          decoder_.start_batch(context_);
+          decoder_.decode_rows(batch, max_row_count);
+        }
+      } catch (const SqlError& error) {
+        if (!try_defer_error(error)) throw;
       }
       if (has_several_shards) restore_input_order(first_index, batch);
     }
@@ -217,16 +223,17 @@ class RoutedLockOperator final : public Operator {
   ResultDecoder decoder_;
 };
 
-class KeyedGatherOperator final : public Operator {
+class KeyedGatherOperator final : public RowLockingOperator {
  public:
   KeyedGatherOperator(const PlanNode& node, OperatorPtr input, ExecutionContext& context)
-      : node_(node),
+      : RowLockingOperator(node, context),
+        node_(node),
         gather_(std::get<KeyedGatherNode>(node.operation)),
         input_(std::move(input), context),
         context_(context),
         memory_(context) {}
 
-  Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+  Task<bool> lock_next_rows(RowBatch& batch, size_t max_row_count) override {
     if (next_index_ == results_.get_row_count()) {
       if (!input_.has_next_row()) {
         input_.clear_rows();
@@ -278,10 +285,14 @@ class KeyedGatherOperator final : public Operator {
       co_await lock_input_rows_in_order(node_, std::exchange(locations_, {}), context_);
     const std::unique_ptr<ShardStream> stream = send_fragment(
         node_, gather_.fragment, std::move(inputs), /*is_last_request=*/false, context_);
-    while (co_await stream->read_batch(decoder_.get_buffer())) {
-      memory_.reserve_bytes(decoder_.get_buffer().size());
-      decoder_.start_batch(context_);
-      decoder_.decode_rows(results_, std::numeric_limits<size_t>::max());
+    try {
+      while (co_await stream->read_batch(decoder_.get_buffer())) {
+        memory_.reserve_bytes(decoder_.get_buffer().size());
+        decoder_.start_batch(context_);
+        decoder_.decode_rows(results_, std::numeric_limits<size_t>::max());
+      }
+    } catch (const SqlError& error) {
+      if (!try_defer_error(error)) throw;
     }
   }
 

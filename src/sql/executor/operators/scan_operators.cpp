@@ -12,6 +12,7 @@
 #include "sql/executor/operators/scan_cursors.h"
 #include "sql/executor/operators/update_lock_operator.h"
 #include "sql/plan/reference_changes.h"
+#include "sql/plan/subquery_comparison.h"
 #include "types/row_codec.h"
 
 namespace tessera {
@@ -166,35 +167,19 @@ void resolve_key_share(const ScanNode& scan, LockedRow& row) {
   row.state = is_key_changed ? kUpdated : kUnchanged;
 }
 
-// Whether `x` is equal in both rows for each conjunct `x IN (SELECT ...)` of `condition`. If it
-// differs in one that PostgreSQL may not plan as a join, the statement must run again.
-bool has_equal_join_operands(const ExpressionPtr& condition, std::span<const Value> old_row,
-                             std::span<const Value> new_row, ExecutionContext& context) {
-  if (!condition || !condition->contains_kind(ExpressionKind::kInSubquery)) return true;
-  if (condition->kind == ExpressionKind::kAnd) {
-    return std::ranges::all_of(condition->children, [&](const ExpressionPtr& child) {
-      return has_equal_join_operands(child, old_row, new_row, context);
-    });
-  }
-  if (condition->kind != ExpressionKind::kInSubquery) return true;
-  const Expression& operand = *condition->children[0];
-  if (operand.volatility == Volatility::kVolatile ||
-      are_rows_equal(Row{evaluate_expression(operand, old_row, context)},
-                     Row{evaluate_expression(operand, new_row, context)}))
-    return true;
-  if (condition->value.is_true()) throw make_recheck_error("The operand of an IN has changed.");
-  return false;
-}
-
-// Replaces the scanned version in `row` with `stored_row`. Returns whether that still matches. As
-// in a join, it must match the same row of an IN subquery: the concurrent transaction can have
-// changed the subquery's other rows too.
+// Replaces the scanned version in `row` with `stored_row`. Returns whether that still matches.
+// Throws a recheck error where PostgreSQL's answer depends on its plan: as a join, `x IN (SELECT
+// ...)` compares a changed `x` only with the subquery row that matched before, and as a subplan
+// with all of them.
 bool recheck_updated_row(const ScanNode& scan, std::string_view stored_row, std::span<Value> row,
                          std::span<const Value> scanned_row, ExecutionContext& context) {
   if (!decode_matching_row(scan, scan.filter, stored_row, row, context)) return false;
-  if (!evaluate_condition(scan.recheck_guard, row, context))
+  const auto is_changed = [&](uint32_t index) { return row[index] != scanned_row[index]; };
+  if (!evaluate_condition(scan.recheck_guard, row, context) ||
+      (!scanned_row.empty() && has_subquery_operand_column(*scan.filter, is_changed))) {
     throw make_recheck_error("A column that a subquery or an outer join uses has changed.");
-  return has_equal_join_operands(scan.filter, scanned_row, row, context);
+  }
+  return true;
 }
 
 // Implements READ COMMITTED: after a lock wait, the row's newest version replaces the scanned one
@@ -210,7 +195,10 @@ class LockOperator final : public Operator {
         input_(std::move(input)),
         context_(context) {}
 
+  void set_row_limit(uint64_t /*row_count*/) override { has_row_limit_ = true; }
+
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+    has_row_limit_ |= max_row_count < kBatchRowCount;
     const bool has_more = co_await input_->read_batch(batch, max_row_count);
     size_t kept_count = 0;
     for (size_t index = 0; index < batch.get_row_count(); ++index) {
@@ -227,6 +215,7 @@ class LockOperator final : public Operator {
         locked_row = co_await context_.access->lock_row(get_scanned_shard(row), scan_.relation->id,
                                                         get_scanned_key(row), policy);
       } catch (SqlError& error) {
+        if (try_defer_error(error)) continue;
         if (error.sqlstate == SqlState::kLockNotAvailable &&
             policy_.wait_policy == LockWaitPolicy::kNoWait) {
           error.message =
@@ -234,17 +223,23 @@ class LockOperator final : public Operator {
         }
         throw;
       }
+      if (recheck_error_) continue;
       if (policy_.mode == kKeyShareLock) resolve_key_share(scan_, locked_row);
       bool is_matching = locked_row.state == LockedRow::State::kUnchanged;
       if (locked_row.state == LockedRow::State::kUpdated) {
         // A copy, because `step` overwrites `row` and can run twice.
         Row scanned_row;
-        if (scan_.filter && scan_.filter->contains_kind(ExpressionKind::kInSubquery))
+        if (scan_.filter &&
+            has_subquery_operand_column(*scan_.filter, [](uint32_t /*index*/) { return true; }))
           scanned_row.assign(row.begin(), row.end());
         const auto step = [&] {
           is_matching = recheck_updated_row(scan_, locked_row.value, row, scanned_row, context_);
         };
-        co_await ComputationStep(context_, step);
+        try {
+          co_await ComputationStep(context_, step);
+        } catch (const SqlError& error) {
+          if (!try_defer_error(error)) throw;
+        }
       }
       if (is_matching) {
         if (locked_row.new_key) row.back() = Value::from_string(*locked_row.new_key);
@@ -253,11 +248,20 @@ class LockOperator final : public Operator {
         co_await context_.access->confirm_provisional_versions();
       }
     }
-    batch.truncate_rows(kept_count);
+    if (recheck_error_ && !has_more) throw SqlError(*recheck_error_);
+    batch.truncate_rows(recheck_error_ ? 0 : kept_count);
     co_return has_more;
   }
 
  private:
+  // After a recheck error, the remaining rows are locked but not returned. Otherwise each of them
+  // could fail another attempt of the statement.
+  bool try_defer_error(const SqlError& error) {
+    if (error.cause != ErrorCause::kChangedRow || has_row_limit_) return false;
+    recheck_error_ = std::make_unique<SqlError>(error);
+    return true;
+  }
+
   bool needs_update_lock(std::span<const Value> row) {
     if (!key_change_condition_)
       return predict_key_change(*scan_.relation, assignments_, row, context_);
@@ -275,6 +279,8 @@ class LockOperator final : public Operator {
   std::span<const Assignment> assignments_;
   OperatorPtr input_;
   ExecutionContext& context_;
+  bool has_row_limit_ = false;
+  std::unique_ptr<SqlError> recheck_error_;
 };
 
 }  // namespace
