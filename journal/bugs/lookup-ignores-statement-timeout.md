@@ -7,7 +7,9 @@ after a shorter timeout.
 
 **Cause:** `fetch_transaction_status` does not observe the session's cancellation.
 
-**Fix:** None was attempted. Copies of [the earlier recipe](recipe-raises-timeout-after-commit.md) would report the 57014
-as a failed transaction in every failover, whereas they retry the 40001.
+**Fix:** The lookup runs as a separate task, and the statement stops waiting for it when it is canceled.
 
-**Tests:** `test_lookup_ignores_statement_timeout`, an expected failure.
+**Cost:** Copies of [the recipe of 0.2](recipe-raises-timeout-after-commit.md) report the 57014 as a failed transaction, whereas they
+retried the 40001. With a `statement_timeout` below 3 s, that can now happen in a failover, so they must be updated first.
+
+**Tests:** `test_lookup_ignores_statement_timeout`.

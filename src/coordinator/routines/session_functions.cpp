@@ -13,6 +13,7 @@
 #include "coordinator/introspection/monitoring/statistics_views.h"
 #include "coordinator/introspection/system_catalogs/catalog_functions.h"
 #include "coordinator/routines/sequences/sequence_functions.h"
+#include "coordinator/routines/status_lookup.h"
 #include "coordinator/schema/access_control/query_authorization.h"
 #include "coordinator/schema/access_control/role_directory.h"
 #include "coordinator/session/portal_names.h"
@@ -178,8 +179,7 @@ Task<Value> resolve_transaction_status(Call call) {
   }
   // Without the lease, the map can name abandoned replicas of the home shard.
   co_await acquire_membership_lease(call.session);
-  switch (co_await call.session.transaction.get_distributed_transaction().resolve_transaction(
-      id, kForcesAbort)) {
+  switch (co_await look_up_status(call.session, id, kForcesAbort)) {
     case TransactionStatus::kInProgress:
       co_return Value::from_string("in progress");
     case TransactionStatus::kCommitted:

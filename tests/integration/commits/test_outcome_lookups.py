@@ -10,7 +10,7 @@ import pytest
 
 from harness.concurrency import wait_until
 from harness.programs import REPOSITORY_ROOT
-from harness.promises import check_equal, known_bug
+from harness.promises import check_equal
 from harness.statements import get_sqlstate
 
 
@@ -70,8 +70,6 @@ def test_explain_takes_reserved_id(database):
     check_equal(connection.execute(insertion).fetchone(), reserved_id)
 
 
-@known_bug
-@pytest.mark.exclusive
 def test_lookup_ignores_statement_timeout(start_cluster):
     """PRO-3: statement_timeout ends a lookup whose home shard is unavailable."""
     cluster = start_cluster()
