@@ -1,11 +1,10 @@
 // Runs the statements that change the cluster, and reports their outcomes above the list of moves.
 
-import { runStatement } from "./api.js";
+import { QUERY_CANCELED, runStatement } from "./api.js";
 import { createElement, createLink, getElement } from "./elements.js";
 
 // Connection failures, timeouts, shutdowns and internal errors can follow a delivered request.
 const UNKNOWN_OUTCOME_PATTERN = /^(08|40003|57|XX)/;
-const QUERY_CANCELED = "57014";
 
 // The error stays until it is dismissed, also when other actions follow.
 function showActionError(text) {

@@ -3,6 +3,7 @@ const TOKEN_KEY = "tessera-token";
 const EXPIRY_REASON_KEY = "tessera-expiry-reason";
 // Above the statement_timeout of the console's sessions.
 const REQUEST_TIMEOUT_MILLISECONDS = 7000;
+export const QUERY_CANCELED = "57014";
 
 export class ApiError extends Error {
   constructor(status, { message, sqlstate }) {

@@ -5,6 +5,7 @@ import {
 } from "./activity.js";
 import {
   discardToken, hasToken, logIn, revokeToken, runStatement, storeExpiryReason, takeExpiryReason,
+  QUERY_CANCELED,
 } from "./api.js";
 import { renderThroughput } from "./charts.js";
 import { renderMoves, renderShards, setMovePermission } from "./cluster.js";
@@ -51,7 +52,8 @@ async function refreshPanel(name, renderRows, intervalSeconds) {
           storeExpiryReason(error.message);
           return location.reload();
         }
-        failure = error.message;
+        const isControllerTimeout = name === "moves" && error.sqlstate === QUERY_CANCELED;
+        failure = isControllerTimeout ? "no leading controller has answered" : error.message;
       }
     }
     setRefreshFailure(name, failure);

@@ -128,6 +128,7 @@ def test_move_without_controllers_has_unknown_outcome(cluster, page):
     page.wait_for_text("#control_nodes .node.down", "controller-1: down")
     page.wait_for_text("#control_nodes .summary", "etcd: unknown")
     page.wait_for_text("#control_nodes .alert", "No controller leads")
+    page.wait_for_text("#moves > .error", "no leading controller has answered")
 
 
 def test_move_through_paused_coordinator_has_unknown_outcome(cluster, page):

@@ -85,17 +85,20 @@ Task<> write_shards(SessionContext& session, SystemRows& rows) {
   }
 }
 
-Task<proto::AdminResponse> fetch_moves(LoopContext& loop, proto::AdminRequest::Kind kind) {
+Task<proto::AdminResponse> fetch_moves(SessionContext& session, proto::AdminRequest::Kind kind) {
+  LoopContext& loop = session.loop;
   proto::AdminRequest request;
   request.set_kind(kind);
   return run_admin_request(
       loop.rpc_node, request,
-      {.controller_addresses = loop.options.node.controller_addresses, .leader_timeout = 10s});
+      {.controller_addresses = loop.options.node.controller_addresses,
+       .leader_timeout = 10s,
+       .sleep_for = std::bind_front(&SessionTransaction::sleep_for, &session.transaction)});
 }
 
 Task<> write_moves(SessionContext& session, SystemRows& rows) {
-  LoopContext& loop = session.loop;
-  const proto::AdminResponse response = co_await fetch_moves(loop, proto::AdminRequest::LIST_MOVES);
+  const proto::AdminResponse response =
+      co_await fetch_moves(session, proto::AdminRequest::LIST_MOVES);
   const auto make_time = [](uint64_t nanoseconds) {
     if (nanoseconds == 0) return Value();
     return Value::from_integer(
@@ -112,9 +115,8 @@ Task<> write_moves(SessionContext& session, SystemRows& rows) {
 }
 
 Task<> write_planned_moves(SessionContext& session, SystemRows& rows) {
-  LoopContext& loop = session.loop;
   const proto::AdminResponse response =
-      co_await fetch_moves(loop, proto::AdminRequest::PLAN_REBALANCE);
+      co_await fetch_moves(session, proto::AdminRequest::PLAN_REBALANCE);
   const auto node_names = index_node_names(response);
   for (const proto::ShardMove& move : response.moves()) {
     const MoveDescription text = describe_move(move, node_names);
