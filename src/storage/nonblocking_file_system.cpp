@@ -2,12 +2,14 @@
 
 #include <fcntl.h>
 #include <rocksdb/table.h>
+#include <spdlog/spdlog.h>
 #include <sys/uio.h>
 #include <unistd.h>
 #include <xxhash.h>
 #include <boost/endian/conversion.hpp>
 
 #include <array>
+#include <atomic>
 #include <cerrno>
 #include <string>
 #include <system_error>
@@ -62,6 +64,15 @@ rocksdb::IOStatus verify_footer(const rocksdb::FSRandomAccessFile& file, uint64_
 
 using FailureHandler = std::function<void(std::string_view)>;
 
+void log_missing_nowait_support(const std::string& path) {
+  static std::atomic<bool> has_logged = false;
+  if (has_logged.exchange(true)) return;
+  spdlog::warn(
+      "the file system of \"{}\" lacks RWF_NOWAIT, so reads from the page cache use the slower "
+      "thread pool",
+      path);
+}
+
 // An immutable file. Readahead is a property of a descriptor, and only scans and compactions gain
 // from it, so reads on event loops use a second one.
 class TableFile final : public rocksdb::FSRandomAccessFile {
@@ -99,6 +110,8 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
         is_read_refused = true;
         if (count < 0 && errno == EAGAIN) {
           pending_reads.push_back({random_descriptor_, offset + byte_count - 1});
+        } else if (count < 0 && errno == EOPNOTSUPP) {
+          log_missing_nowait_support(path_);
         }
         return rocksdb::IOStatus::Busy();
       } else if (count == 0) {

@@ -1,6 +1,7 @@
 #include "storage/rocksdb_store.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/numbers.h>
 #include <fmt/core.h>
 #include <rocksdb/cache.h>
 #include <rocksdb/compaction_filter.h>
@@ -267,7 +268,7 @@ class GarbageFilter final : public rocksdb::CompactionFilter {
       if (!is_removing_shadowed_versions_) return false;
       if (!cursor_) cursor_ = store_.open_cursor({.is_point_lookup = true});
       return is_version_shadowed(*cursor_, key.ToStringView(), horizon_);
-    } catch (const std::runtime_error& error) {
+    } catch (const std::exception& error) {
       // RocksDB is not exception-safe, and keeping an entry is always correct.
       spdlog::error("garbage collection kept a tombstone: {}", error.what());
       return false;
@@ -540,10 +541,13 @@ class RocksDbStore final : public KeyValueStore {
     const std::lock_guard lock(overload_mutex_);
     std::map<std::string, std::string> statistics;
     database.GetMapProperty(rocksdb::DB::Properties::kCFStats, &statistics);
-    // An empty level can be missing.
-    statistics.insert({{"compaction.L0.NumFiles", "0"}, {"compaction.L0.SizeBytes", "0"}});
-    const int level0_file_count = std::stoi(statistics["compaction.L0.NumFiles"]);
-    level0_size_ = std::stoull(statistics["compaction.L0.SizeBytes"]);
+    // An empty level can be missing. RocksDB's listeners call this function, and must not throw.
+    const auto get_statistic = [&](const char* name) {
+      double value = 0;
+      return absl::SimpleAtod(statistics[name], &value) ? value : 0;
+    };
+    const auto level0_file_count = static_cast<int>(get_statistic("compaction.L0.NumFiles"));
+    level0_size_ = static_cast<uint64_t>(get_statistic("compaction.L0.SizeBytes"));
     uint64_t compaction_byte_count = 0;
     database.GetIntProperty(rocksdb::DB::Properties::kEstimatePendingCompactionBytes,
                             &compaction_byte_count);

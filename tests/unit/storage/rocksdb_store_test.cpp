@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <filesystem>
 #include <fstream>
 #include <random>
@@ -139,6 +140,22 @@ TEST(RocksDbStore, NeverOmitsEntriesOfACorruptBlock) {
     const auto cursor = store->open_cursor({.may_block = false});
     cursor->seek_key("");
     EXPECT_TRUE(cursor->is_incomplete());
+  }
+  std::filesystem::remove_all(directory);
+}
+
+// A compaction that skipped the block would drop its entries, and write valid checksums.
+TEST(RocksDbStore, CompactionReportsACorruptBlock) {
+  std::string directory = testing::TempDir() + "rocksdb_store_test.XXXXXX";
+  ASSERT_NE(mkdtemp(directory.data()), nullptr);
+  {
+    std::atomic<bool> is_reported = false;
+    const auto store = open_rocksdb_store(
+        directory, {.corruption_handler = [&](std::string_view) { is_reported = true; }});
+    for (const auto& path : replace_keys(*store, directory)) std::fstream(path).seekp(16) << "xxxx";
+    EXPECT_THROW(store->compact_entries(), CorruptionError);
+    EXPECT_TRUE(is_reported);
+    EXPECT_THROW(store->open_cursor({})->seek_key(""), CorruptionError);
   }
   std::filesystem::remove_all(directory);
 }
