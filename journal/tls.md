@@ -42,3 +42,12 @@ cannot resolve 3%. The ratio of the coordinators' CPU time to that of the worker
 
 So TLS for clients adds about 14% to the coordinators, or 4% to the cluster. The cost of encryption
 between machines has not been measured.
+
+## Host verification
+
+Until 0.3, any certificate of the authority was accepted for any address. The connecting side now requires the host that it
+was given. `tessera certificates` has always listed the hosts, `localhost` and `127.0.0.1`, so existing certificates pass.
+
+- Accepting a certificate for the address to which a name resolves would spare some upgrades a step, but would trust DNS.
+- A node checks its own `--advertise` at startup. Otherwise it would register, and then be unreachable.
+- The accepting side still checks no host or role, because source addresses change behind NAT. So the authority must not be shared.

@@ -44,3 +44,12 @@ They were taken under the marketplace mix with 2,048 shards, on 4 and on 40 work
   The join now omits statements that began after the console's.
 - The heat map's linear color scale stayed: about ten of 2,048 shards stand out, and they are the ones
   to move.
+
+## Failures of controllers and coordinators
+
+- A statement timeout was taken for a move in progress, and a lost response for a failure. Now only a move in the controller's
+  list is in progress, and only an SQL error outside the classes 08, 57 and XX is a failure. Everything else is unknown.
+- Controllers and etcd are not in the cluster map, which could not report their death anyway. `tessera_control_nodes` asks them on
+  each query. Further rows in `tessera_nodes` would have changed the results of programs that count nodes.
+- A screenshot without controllers said "the coordinator is unreachable", because `tessera_moves` ignored `statement_timeout`.
+- Refreshes patch rows by key. Pausing a panel while it has the focus would be simpler, but one click would then freeze it.
