@@ -8,6 +8,13 @@
 **Cause:** By reading, a worker charges a stream's batches only after it has produced them, and does not limit the number of
 streams. The coordinator's cause is unknown.
 
-**Fix:** None was attempted.
+**Fix:** Before a scan without locks exceeds a batch of 8 KiB, it reserves 2 MiB. If less than three eighths of the pool would
+stay free, it keeps returning such small batches. With 600 scans and a budget of 256 MiB, a worker peaked at 115 to 153 MiB in
+three runs, against 555 MiB in one run of 0.3. A reservation of 1.5 MiB gave 244 MiB in one run. Two hundred open cursors no longer get 53200.
 
-**Tests:** `test_concurrent_scans_exceed_worker_budget`, an expected failure.
+**Cost:** With little free memory, a scan needs up to 32 times as many round trips.
+
+**Still open:** Small batches are not charged. A scan's buffer of stored rows still grows to 256 KiB as the client fetches more.
+Scans that lock, sort or join keep their large batches. The coordinator's case was not examined, and has no test.
+
+**Tests:** `test_concurrent_scans_exceed_worker_budget` and `test_small_batches_return_all_rows`.

@@ -13,8 +13,9 @@ them. The 40 statements then peaked at 196 MiB with lines of 1 MB, and at 223 Mi
 
 **Cost:** With little free memory, further concurrent statements convert one block at a time.
 
-**Still open:** Lines of 500 KB peak at 300 MiB, down from 447 MiB. An attempt with `kMaxUnchargedChunkSize` at 256 KiB reached 242 MiB.
+**Lines of 500 KB** still peaked at 300 MiB. An attempt with `kMaxUnchargedChunkSize` at 256 KiB reached 242 MiB.
 It was undone: every ordinary `COPY` without a charge would have a single request in flight, and would split the groups of rows
-that decide which error it reports.
+that decide which error it reports. That limit now applies only to a chunk whose last row has 64 KiB, which ends a group of text
+rows anyway. Lines of 250 and 500 KB peak at 199 to 245 MiB.
 
-**Tests:** `test_medium_copy_lines_exceed_budget`. Its case of 500 KB is an expected failure.
+**Tests:** `test_medium_copy_lines_exceed_budget`.

@@ -5,11 +5,14 @@
 #include <exception>
 #include <utility>
 
+#include "common/pool_charge.h"
+#include "common/shared_memory_pool.h"
 #include "sql/executor/computation_step.h"
 #include "sql/executor/dml/row_errors.h"
 #include "sql/executor/fragment_messages.h"
 #include "sql/executor/index/global_index_requests.h"
 #include "sql/executor/operator.h"
+#include "sql/executor/spill/spill_storage.h"
 #include "sql/fragment/fragment_codec.h"
 #include "sql/plan/plan_traversal.h"
 #include "sql/plan/shard_access.h"
@@ -61,12 +64,24 @@ bool has_several_sources(const PlanNode& node) {
          (node.inputs.size() == 1 && has_several_sources(*node.inputs[0]));
 }
 
+// Whether `node` returns rows as it reads them, and locks none.
+bool is_plain_scan(const PlanNode& node) {
+  if (std::holds_alternative<ScanNode>(node.operation)) return true;
+  return (std::holds_alternative<FilterNode>(node.operation) ||
+          std::holds_alternative<ProjectNode>(node.operation) ||
+          std::holds_alternative<LimitNode>(node.operation)) &&
+         is_plain_scan(*node.inputs[0]);
+}
+
 class FragmentExecution final : public ProgramExecution {
  public:
   FragmentExecution(ProgramCache& cache, std::string_view program, std::string_view arguments,
                     std::span<const std::string_view> inputs, ShardAccess& access,
                     SpillStorage* spill_storage)
-      : cache_(cache), program_bytes_(program), arguments_(arguments) {
+      : cache_(cache),
+        program_bytes_(program),
+        arguments_(arguments),
+        memory_pool_(spill_storage == nullptr ? nullptr : spill_storage->get_memory_pool()) {
     context_.access = &access;
     context_.inputs = inputs;
     context_.spill_storage = spill_storage;
@@ -90,6 +105,7 @@ class FragmentExecution final : public ProgramExecution {
         co_await context_.access->fix_snapshot(context_.access->get_shards()[0],
                                                find_scan(*program_->root)->relation->id);
       }
+      is_plain_scan_ = is_plain_scan(*program_->root);
       root_ = create_operator(*program_->root, context_);
     }
     begin_result_batch(batch);
@@ -98,6 +114,7 @@ class FragmentExecution final : public ProgramExecution {
                    context_.global_entry_changes.size() <
                kBatchByteCount &&
            context_.affected_row_count < get_max_affected_row_count()) {
+      if (batch.size() >= kSmallBatchByteCount && !try_reserve_large_batches()) break;
       if (next_index_ < rows_.get_row_count()) {
         const std::span<const Value> row = rows_.get_row(next_index_++);
         if (next_index_ == 1) batch.reserve(batch.size() + 2 * get_row_memory_size(row));
@@ -105,7 +122,8 @@ class FragmentExecution final : public ProgramExecution {
       } else {
         next_index_ = 0;
         try {
-          has_more_input_ = co_await root_->read_batch(rows_, kBatchRowCount);
+          has_more_input_ = co_await root_->read_batch(
+              rows_, has_memory_for_large_batches() ? kBatchRowCount : kSmallBatchRowCount);
         } catch (const SqlError& error) {
           if (context_.global_entry_changes.empty() || !error.row_ordinal) throw;
           row_error_ = std::current_exception();
@@ -118,7 +136,9 @@ class FragmentExecution final : public ProgramExecution {
     finish_result_batch(context_, batch);
     if (changes_global_indexes(*program_->root)) append_global_entry_changes(context_, batch);
     // The rows exist as stored, as decoded and as encoded.
-    buffer_charge_.set_size(argument_byte_count_ + (has_more_rows() ? 3 * batch.size() : 0));
+    const size_t buffer_size = has_more_rows() ? 3 * batch.size() : 0;
+    const size_t reserved_size = has_scan_charge_ ? std::min(buffer_size, kScanChargeSize) : 0;
+    buffer_charge_.set_size(argument_byte_count_ + buffer_size - reserved_size);
     co_return has_more_rows();
   }
 
@@ -127,6 +147,32 @@ class FragmentExecution final : public ProgramExecution {
   static constexpr uint64_t kMaxAffectedRowCount = uint64_t{1} << 31;
   static constexpr uint64_t kProgressRowCount = 16384;
   static constexpr size_t kMaxShortArgumentSize = 4096;
+
+  // Hundreds of scans can wait for their clients at once. Each reserves the memory for its rows as
+  // stored, decoded, encoded and in transit, or else returns small batches.
+  static constexpr size_t kScanChargeSize = 8 * kBatchByteCount;
+  static constexpr size_t kSmallBatchByteCount = kBatchByteCount / 32;
+  static constexpr size_t kSmallBatchRowCount = kBatchRowCount / 32;
+
+  // Returns null if the batches are large without a reservation.
+  [[nodiscard]] const SharedMemoryPool* find_limiting_pool() const {
+    return is_plain_scan_ && !has_scan_charge_ ? memory_pool_ : nullptr;
+  }
+  // Sorts and transactions spill while half of the pool is in use, so they alone slow no scan.
+  static size_t get_scan_headroom(const SharedMemoryPool& pool) { return pool.capacity / 8 * 3; }
+
+  [[nodiscard]] bool has_memory_for_large_batches() const {
+    const SharedMemoryPool* pool = find_limiting_pool();
+    return pool == nullptr ||
+           pool->get_unreserved_size() >= kScanChargeSize + get_scan_headroom(*pool);
+  }
+
+  bool try_reserve_large_batches() {
+    const SharedMemoryPool* pool = find_limiting_pool();
+    if (pool == nullptr) return true;
+    has_scan_charge_ = scan_charge_.try_grow_to(kScanChargeSize, get_scan_headroom(*pool));
+    return has_scan_charge_;
+  }
 
   void decode_request() {
     if (!program_)
@@ -152,11 +198,15 @@ class FragmentExecution final : public ProgramExecution {
   ProgramCache& cache_;
   std::string_view program_bytes_;
   std::string_view arguments_;
+  SharedMemoryPool* const memory_pool_;
   std::shared_ptr<const FragmentProgram> program_;
   ExecutionContext context_;
   size_t argument_byte_count_ = 0;
   // For the arguments, and for the rows that wait for the coordinator.
   StatementCharge buffer_charge_{context_};
+  PoolCharge scan_charge_{memory_pool_, "worker"};
+  bool is_plain_scan_ = false;
+  bool has_scan_charge_ = false;
   OperatorPtr root_;
   RowBatch rows_;
   size_t next_index_ = 0;

@@ -34,6 +34,9 @@ constexpr size_t kChunkChargeSize = 2 * kMaxChunksInFlight * kChunkByteCount;
 constexpr size_t kSmallChunkByteCount = size_t{256} << 10;
 // A COPY sends a chunk of this size at once if it is not charged, and waits for its response.
 constexpr size_t kMaxUnchargedChunkSize = 2 * kSmallChunkByteCount;
+// So it does with a small chunk that ends with a row of this size. Such a row also ends its group,
+// which therefore stays in one request.
+constexpr size_t kMinLongRowSize = size_t{64} << 10;
 // The next chunk can have thousands of inputs although the previous one had a single large one.
 constexpr size_t kMaxReservedInputSize = 4096;
 // Locking in input order costs up to one round trip for each row.
@@ -70,11 +73,16 @@ class ChunkBuilder {
       check_row_size(row_size, is_restore_);
     }
     byte_count_ += data.size() - old_size;
+    last_row_size_ = data.size() - row_offset;
     entry_count_ += 1 + relation_.indexes.size();
   }
 
   [[nodiscard]] bool is_full() const {
     return byte_count_ >= kChunkByteCount || entry_count_ >= kChunkEntryCount;
+  }
+  [[nodiscard]] bool needs_charge() const {
+    return byte_count_ >=
+           (last_row_size_ >= kMinLongRowSize ? kSmallChunkByteCount : kMaxUnchargedChunkSize);
   }
   // Whether a request with `row` added could acquire its locks out of input order.
   [[nodiscard]] bool would_reorder_locks(std::span<const Value> row) const {
@@ -117,6 +125,7 @@ class ChunkBuilder {
   size_t expected_input_size_ = 0;
   int64_t row_count_ = 0;
   size_t byte_count_ = 0;
+  size_t last_row_size_ = 0;
   size_t entry_count_ = 0;
 };
 
@@ -197,8 +206,7 @@ class RoutedInsertOperator final : public Operator {
       }
       chunk_.add_row(row, ordinal);
     }
-    has_uncharged_chunk_ =
-        is_copy() && chunk_.get_byte_count() >= kMaxUnchargedChunkSize && !try_charge_chunks();
+    has_uncharged_chunk_ = is_copy() && chunk_.needs_charge() && !try_charge_chunks();
     if (has_more && (node_.is_row_by_row || has_uncharged_chunk_) && batch.get_row_count() > 0)
       send_chunk(/*is_last=*/false);
     if (has_more) return;
