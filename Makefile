@@ -19,7 +19,7 @@ LINT_PACKAGES := clang-format-19 clang-tidy-19 flake8 mypy python3-pytest shellc
 
 JOBS ?= $(shell nproc)
 # Each pytest process runs clusters of about ten nodes.
-CLUSTER_JOBS ?= $(shell echo $$(($(JOBS) / 5)))
+CLUSTER_JOBS ?= $(shell echo $$(($(JOBS) * 2 / 5)))
 # OFF omits ThinLTO and the execution profile, for a quicker edit-build cycle.
 OPTIMIZE ?= ON
 # What `make build-dev` builds.
@@ -32,18 +32,22 @@ MUTATIONS ?= statement_repeated_without_undo commit_ignores_precommit_work \
   worker_snapshot_from_clock_alone result_without_lease
 # The test programs that start threads of their own.
 THREADED_TESTS := runtime_test rpc_test metadata_test pgwire_test
+# The test programs that run in virtual time, and so have no timeouts.
+SIMULATION_TESTS := '^(.*simulation|model|session)_test\.'
 
 CXX_FILES = $(shell find src tests bench -name '*.cpp' -o -name '*.h')
 TIDY_FILES ?= $(CXX_FILES)
 SHELL_FILES = $(shell grep -rlE '^.!/usr/bin/env bash' .ci scripts workload bench packaging \
   tests/integration)
 PYTHON_FILES = $(shell find tests bench -name '*.py' -not -path '*/node_modules/*')
-TYPED_PYTHON_FILES = $(filter bench/%,$(PYTHON_FILES)) tests/simulation/mutations/mutation_check.py
+TYPED_PYTHON_FILES = $(filter bench/% tests/harness/%,$(PYTHON_FILES)) \
+  tests/simulation/mutations/mutation_check.py
 PROFILE_DIRECTORY := build/instrumented/profiles
 CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error
+ASAN_CTEST = TESSERA_SEED_COUNT=$(SANITIZER_SEED_COUNT) $(CTEST) --test-dir build/asan
 
 .PHONY: build build-dev build-tests build-asan build-tsan deb demo packages test test-asan test-tsan fuzz \
-  test-exclusive test-mutations lint format clean execution-profile
+  test-asan-units test-asan-simulations test-exclusive test-mutations lint format clean execution-profile
 .NOTPARALLEL:
 
 build:
@@ -99,15 +103,20 @@ $(NODE_MODULES): tests/clients/node/package-lock.json
 test: build-tests $(NODE_MODULES)
 	@scripts/install-packages $(TEST_PACKAGES)
 	$(CTEST) --test-dir build/release
-	/usr/bin/python3 -m pytest --numprocesses=$(CLUSTER_JOBS) --dist=loadfile -m 'not exclusive'
+	/usr/bin/python3 -m pytest --numprocesses=$(CLUSTER_JOBS) --dist=loadgroup -m 'not exclusive'
 
 # The tests that need much memory, much time or exact timing, one at a time.
 test-exclusive: build
 	@scripts/install-packages $(TEST_PACKAGES)
 	/usr/bin/python3 -m pytest -m exclusive
 
-test-asan: build-asan
-	TESSERA_SEED_COUNT=$(SANITIZER_SEED_COUNT) $(CTEST) --test-dir build/asan
+test-asan: test-asan-units test-asan-simulations
+
+test-asan-units: build-asan
+	$(ASAN_CTEST) --exclude-regex $(SIMULATION_TESTS)
+
+test-asan-simulations: build-asan
+	$(ASAN_CTEST) --tests-regex $(SIMULATION_TESTS)
 
 test-tsan: build-tsan
 	$(CTEST) --test-dir build/tsan --tests-regex '^($(shell echo $(THREADED_TESTS) | tr ' ' '|'))\.'

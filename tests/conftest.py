@@ -9,8 +9,10 @@ import pytest
 
 from harness.client_database import ClientDatabase
 from harness.local_cluster import ClusterFactory, LocalCluster
-from harness.ports import SQL_PORT_RANGE, lock_port
+from harness.ports import SQL_PORT_RANGE, lock_port, release_port
 from harness.postgres_server import PostgresServer, run_postgres_server
+
+pytest_plugins = ["harness.scheduling"]
 
 LOG_EXCERPT_LINE_COUNT = 15
 
@@ -35,6 +37,8 @@ def manage_clusters(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluste
         if (port := settings.get("port")) and port not in SQL_PORT_RANGE:
             lock_fixed_port(port)
         cluster = cluster_type(tmp_path_factory.mktemp("cluster"), **settings)
+        if not port:
+            cleanup.callback(release_port, cluster.port)
         cleanup.callback(remove_cluster, cluster)
         if start:
             cluster.start_nodes()
@@ -70,14 +74,14 @@ def shared_cluster(create_shared_cluster: ClusterFactory) -> LocalCluster:
     return create_shared_cluster()
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def postgres() -> Iterator[PostgresServer]:
     """A running PostgreSQL server, as the oracle."""
     with run_postgres_server() as server:
         yield server
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def client_databases(
     tmp_path_factory: pytest.TempPathFactory, postgres: PostgresServer
 ) -> Iterator[tuple[ClientDatabase, ClientDatabase]]:

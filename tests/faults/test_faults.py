@@ -6,6 +6,8 @@ from collections.abc import Iterable
 from contextlib import ExitStack
 from pathlib import Path
 
+import pytest
+
 from faults.checker import count_sqlstates, format_report
 from faults.history import COMMITTED, read_history
 from faults.runner import FaultRunner, run_cluster
@@ -15,6 +17,8 @@ from harness.local_cluster import LocalCluster
 from harness.namespace_cluster import NamespaceCluster
 from harness.seeds import list_seeds
 from harness.slow_nodes import enable_hung_disks, hang_disk
+
+pytestmark = pytest.mark.slow
 
 SEED = list_seeds().start
 

@@ -12,7 +12,7 @@ from typing import IO
 # SQL ports in this range lead to disjoint blocks of internal ports.
 SQL_PORT_RANGE = range(9000, 9700)
 
-_port_locks: list[IO[str]] = []
+_port_locks: dict[int, IO[str]] = {}
 
 
 def open_port_lock(port: int) -> IO[str]:
@@ -29,7 +29,7 @@ def lock_port(port: int) -> IO[str]:
 
 
 def reserve_ports(port_count: int = 1) -> list[int]:
-    """Returns consecutive free ports, which other test processes avoid until this one exits."""
+    """Returns consecutive free ports, which other tests avoid until release_port or exit."""
     first_ports = SQL_PORT_RANGE[:-port_count]
     for first_port in random.SystemRandom().sample(first_ports, len(first_ports)):
         ports = list(range(first_port, first_port + port_count))
@@ -38,6 +38,11 @@ def reserve_ports(port_count: int = 1) -> list[int]:
             for port, lock_file in zip(ports, lock_files):
                 fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 socket.create_server(("127.0.0.1", port)).close()
-            _port_locks.extend(lock_files)
+            _port_locks.update(zip(ports, lock_files))
             return ports
     raise RuntimeError(f"no {port_count} consecutive ports in {SQL_PORT_RANGE} are free")
+
+
+def release_port(port: int) -> None:
+    if lock_file := _port_locks.pop(port, None):
+        lock_file.close()

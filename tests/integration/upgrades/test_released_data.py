@@ -20,6 +20,8 @@ CHECKS = (DIRECTORY / "checks.sql").read_text()
 ROLE_CHECKS = (DIRECTORY / "role_checks.sql").read_text()
 DEFINITION_CHECKS = (DIRECTORY / "definition_checks.sql").read_text()
 
+pytestmark = pytest.mark.xdist_group("archived_ports")
+
 
 @pytest.fixture(scope="module")
 def expected_outputs(postgres):

@@ -16,6 +16,8 @@ ARCHIVE_DIRECTORY = Path(__file__).parent / "release_0_1"
 ARCHIVED_PORT = 9708
 RELEASE_0_1_BINARY = os.environ.get("TESSERA_0_1")
 
+pytestmark = pytest.mark.xdist_group("archived_ports")
+
 
 def extract_archive(cluster, archive_name):
     archive_path = ARCHIVE_DIRECTORY / f"{archive_name}.tar.xz"
