@@ -136,7 +136,7 @@ several connection strings to time servers alternately.
 | `GROUP BY`, 1 million groups, ms | 910, 1,068, 864 | 3,000 (PostgreSQL) | 2.8 to 3.5 |
 | The same by the distribution column, ms | 151, 153, 149 | | |
 
-`bench/marketplace/mix_variants.sh -c 320 -j 12 -T 4` on the same clusters ran the uniform mix at 30,000
+`bench/cluster/mix_variants.sh -c 320 -j 12 -T 4` on the same clusters ran the uniform mix at 30,000
 transactions/s while one client repeated a `GROUP BY` over all orders without a pause:
 
 | | p50, ms | p99, ms |
