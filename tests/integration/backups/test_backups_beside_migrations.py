@@ -1,7 +1,5 @@
 """The schema and the rows of a backup come from one snapshot."""
 
-import pytest
-
 from harness.concurrency import poll_until
 from harness.promises import check_equal, check_promise
 
@@ -61,7 +59,6 @@ MIGRATION = (
 QUERY = "SELECT enum_range(NULL::order_state), (SELECT array_agg(state ORDER BY id) FROM orders)"
 
 
-@pytest.mark.exclusive
 def test_backup_has_enum_labels_newer_than_schema(start_cluster, tmp_path):
     """BAK-1, BAK-2: a backup beside RENAME VALUE has the labels and rows of one point in time."""
     source = start_cluster(workers=3, threads=1)

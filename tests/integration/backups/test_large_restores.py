@@ -45,7 +45,6 @@ RESULT_QUERY = (
 )
 
 
-@pytest.mark.exclusive
 def test_restore_fails_when_worker_dies(start_cluster, tmp_path):
     """BAK-3: a restore survives the death of a worker during its validation of a foreign key."""
     source = start_cluster(workers=3, threads=1)

@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from harness.promises import check_equal, check_promise
 from harness.statements import run_statement
 
@@ -33,7 +31,6 @@ def test_restored_cluster_gives_wrong_verdicts(start_cluster, tmp_path):
     assert run_statement(client, "SELECT tessera_skip_xact_ids(0)") == "42501"
 
 
-@pytest.mark.exclusive
 def test_etcd_loss_forgets_skipped_ids(start_cluster, tmp_path):
     """TX-3, REP-7: the source's ids have no status after a crash that also loses etcd."""
     source, target = (start_cluster(workers=3, threads=1) for _ in range(2))
@@ -52,7 +49,6 @@ def test_etcd_loss_forgets_skipped_ids(start_cluster, tmp_path):
     check_equal(run_statement(target.open_connection(), query), [(None, 1)])
 
 
-@pytest.mark.exclusive
 def test_new_cluster_gives_verdict_for_foreign_id(start_cluster):
     """TX-3: before a restore, a new cluster has no verdict for the source's committed payment."""
     source, target = (start_cluster(workers=3, threads=1, coordinators=1) for _ in range(2))

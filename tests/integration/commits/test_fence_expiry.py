@@ -30,7 +30,6 @@ def test_fences_of_invented_ids_never_expire(start_cluster):
         )
 
 
-@pytest.mark.exclusive
 def test_fence_of_future_id_expires_no_live_ids(start_cluster):
     """TX-3: a lookup that a paused coordinator could not refuse does not expire its later ids."""
     cluster = start_cluster(shards=1, coordinators=2, decision_retention=1)

@@ -2,15 +2,12 @@
 
 import time
 
-import pytest
-
 from harness.concurrency import poll_until
 from harness.placements import read_placements
 from harness.promises import check_promise, require_timing
 from harness.statements import receive_sqlstate, run_statement, send_statement
 
 
-@pytest.mark.exclusive
 def test_skip_locked_finds_restored_lock(start_cluster, disk_faults):
     """LOCK-5: SKIP LOCKED does not skip a row that an acknowledged commit has only locked."""
     cluster = start_cluster(shards=8, threads=1, workers=3, replicas=1)

@@ -57,7 +57,6 @@ CREATE_INDEX = "CREATE UNIQUE INDEX CONCURRENTLY orders_code ON orders (code)"
 OUTAGE_SECONDS = 60
 
 
-@pytest.mark.exclusive
 @pytest.mark.namespaces
 def test_concurrent_index_error_hides_commit(start_partitioned_cluster):
     """TX-1: if CREATE INDEX CONCURRENTLY gives 40001 during an outage, its retry succeeds."""
@@ -97,7 +96,6 @@ def test_concurrent_index_error_hides_commit(start_partitioned_cluster):
 TIMEOUT_SECONDS = 20
 
 
-@pytest.mark.exclusive
 @pytest.mark.namespaces
 def test_lost_advisory_lock_allows_nextval(start_partitioned_cluster):
     """LOCK-11, LOCK-10: a partitioned session gets only errors once another session has its

@@ -83,7 +83,6 @@ def test_copies_of_running_workers_lose_commits(start_partitioned_cluster):
     check_committed_row(cluster)
 
 
-@pytest.mark.exclusive
 @pytest.mark.parametrize("resolution", ["marker_deletion", "abandonment"])
 def test_operator_accepts_copies_of_crashed_workers(start_partitioned_cluster, resolution):
     cluster = start_cluster_with_table(start_partitioned_cluster)
@@ -109,7 +108,6 @@ def test_moved_directories_serve(start_partitioned_cluster, copy_count, signal_n
     check_committed_row(cluster)
 
 
-@pytest.mark.exclusive
 def test_block_images_of_running_workers_lose_commits(start_partitioned_cluster):
     """P1: a shard refuses two images that preserve the creation times of their files."""
     cluster = start_cluster_with_table(start_partitioned_cluster)

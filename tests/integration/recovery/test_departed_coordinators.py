@@ -93,7 +93,6 @@ def check_resumed_reader(cluster, reader):
     assert not read.result().rows, "the reader saw the row twice"
 
 
-@pytest.mark.exclusive
 def test_successor_with_same_address_ignores_lease(start_partitioned_cluster):
     """LOCK-12, CLI-6: an address on another machine does not prove that its process has exited."""
     cluster = start_partitioned_cluster(workers=3, shards=1, coordinators=3)
@@ -116,7 +115,6 @@ def test_successor_with_same_address_ignores_lease(start_partitioned_cluster):
     check_resumed_reader(cluster, reader)
 
 
-@pytest.mark.exclusive
 def test_former_replicas_renew_lease(start_partitioned_cluster):
     """LOCK-12: workers that are unaware of having lost a shard confirm no removed coordinator."""
     cluster = start_partitioned_cluster(workers=5, shards=1)
@@ -133,7 +131,6 @@ def test_former_replicas_renew_lease(start_partitioned_cluster):
     check_resumed_reader(cluster, reader)
 
 
-@pytest.mark.exclusive
 @pytest.mark.parametrize("has_backup", [True, False])
 def test_restored_etcd_readmits_removed_coordinator(start_partitioned_cluster, has_backup):
     """LOCK-12, REP-7: the removal of a coordinator outlasts a restore or a loss of etcd."""

@@ -13,7 +13,6 @@ from integration.recovery.test_outdated_node_records import run_admin_until_acce
 pytestmark = pytest.mark.namespaces
 
 
-@pytest.mark.exclusive
 def test_stale_worker_renews_membership_lease(start_partitioned_cluster):
     """LOCK-12: a transaction that has lost its table lock does not read a moved row twice."""
     cluster = start_partitioned_cluster(workers=3, shards=1, coordinators=2)

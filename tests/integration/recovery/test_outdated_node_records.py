@@ -110,9 +110,9 @@ def test_replaced_worker_votes_after_etcd_restore(start_partitioned_cluster):
 @pytest.mark.parametrize(
     ("fault", "requires_availability"),
     [
-        pytest.param("pause", True, marks=pytest.mark.exclusive, id="pause"),
+        pytest.param("pause", True, id="pause"),
         pytest.param("pause", False, id="pause_durability_only"),
-        pytest.param("partition", True, marks=pytest.mark.exclusive, id="partition"),
+        pytest.param("partition", True, id="partition"),
     ],
 )
 def test_replaced_worker_and_uninformed_replica_lose_commits(
@@ -228,7 +228,6 @@ def test_abandonment_waits_for_removed_worker(start_partitioned_cluster):
     check_promise(result.sqlstate != "40001", f"the shard is still unavailable: {result}")
 
 
-@pytest.mark.exclusive
 @pytest.mark.parametrize("fault", ["pause", "partition"])
 def test_replaced_majority_loses_commits(start_partitioned_cluster, fault):
     """P1, REP-7: a restore of etcd loses no commit if two abandoned processes return."""

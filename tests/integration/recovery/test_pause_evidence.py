@@ -12,7 +12,6 @@ from harness.session import retry_query
 pytestmark = [pytest.mark.namespaces]
 
 
-@pytest.mark.exclusive
 @pytest.mark.parametrize("survivor", ["paused_leader", "deposed_leader", "paused_coordinator"])
 def test_survivor_readmits_abandoned_majority(start_partitioned_cluster, survivor):
     """P1, REP-7: a restore of etcd loses no commit if two abandoned processes resume."""

@@ -2,13 +2,10 @@
 
 import shutil
 
-import pytest
-
 from harness.concurrency import wait_until
 from harness.promises import check_equal
 
 
-@pytest.mark.exclusive
 def test_returning_worker_revives_removed_nodes(start_cluster):
     """REP-7: after a loss of etcd, a map from before the recovered one changes no membership."""
     cluster = start_cluster(workers=4, threads=1, shards=4)

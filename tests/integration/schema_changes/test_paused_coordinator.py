@@ -3,8 +3,6 @@
 import signal
 import time
 
-import pytest
-
 from harness.promises import check_equal
 
 PAUSE_SECONDS = 30
@@ -12,7 +10,6 @@ PAID_AT = "2027-01-08 12:30:00"
 EVENT_INSERT = "INSERT INTO events DEFAULT VALUES"
 
 
-@pytest.mark.exclusive
 def test_paused_coordinator_keeps_old_table_definition(start_cluster):
     """DDL-12, DDL-7, P6: a coordinator that was paused during DDL uses the new definitions."""
     cluster = start_cluster()

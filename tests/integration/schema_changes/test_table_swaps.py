@@ -40,7 +40,6 @@ def count_errors_beside_swaps(start_cluster):
     return sum((writer.result() for writer in writers), Counter())
 
 
-@pytest.mark.exclusive
 def test_update_beside_table_swap_loses_result(start_cluster):
     """An UPDATE that has committed without any fault returns its rows."""
     check_equal(count_errors_beside_swaps(start_cluster)["08007"], 0)

@@ -62,7 +62,6 @@ def test_slow_commits_starve_snapshots(disk_faults, start_cluster):
                 raise BrokenPromiseError("expected a snapshot within 15 s") from error
 
 
-@pytest.mark.exclusive
 def test_snapshot_misses_observed_commit(disk_faults, start_cluster, tmp_path):
     """ISO-2: a snapshot with a payment has the order that the client had read before paying."""
     environment = build_clock_environment(tmp_path, "worker-1", 500)

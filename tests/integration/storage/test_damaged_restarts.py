@@ -5,7 +5,6 @@ import threading
 import time
 
 import psycopg
-import pytest
 
 from harness.concurrency import poll_until
 from harness.power_loss import KILL_AFTER, PowerLossDisk
@@ -34,7 +33,6 @@ def insert_orders(connection, acknowledged_ids):
         return
 
 
-@pytest.mark.exclusive
 def test_torn_manifest_append_blocks_restart(start_cluster, tmp_path):
     """REP-19, P1, P3: every shard serves after a power loss that tears an unsynced MANIFEST record.
     """
@@ -100,7 +98,6 @@ def flip_log_byte(log_directory):
         segment.write(bytes([contents[offset] ^ 1]))
 
 
-@pytest.mark.exclusive
 def test_corrupt_worker_blocks_restart(start_cluster):
     """REP-8, REP-19: every shard serves if the log of one worker has a corrupt frame."""
     cluster = start_cluster(shards=8, memory_mib=256)

@@ -5,8 +5,6 @@ import os
 import threading
 import time
 
-import pytest
-
 from harness.concurrency import poll_until
 from harness.placements import read_placements
 from harness.power_loss import COUNT, FAIL, PowerLossDisk
@@ -16,7 +14,6 @@ from harness.statements import load_random_rows, try_statement
 OBSERVATION_SECONDS = 20
 
 
-@pytest.mark.exclusive
 def test_failed_compaction_sync_keeps_acknowledging(start_cluster, tmp_path):
     """REP-8: a worker exits if the directory sync of a compaction fails."""
     cluster = start_cluster(
