@@ -16,8 +16,8 @@ using ::testing::HasSubstr;
 using ::testing::ThrowsMessage;
 
 constexpr ShardId kShardId = 7;
-constexpr ReplicationOptions kOptions{.segment_size = 4 * kFrameAlignment,
-                                      .checkpoint_interval_bytes = 16 * kFrameAlignment};
+const ReplicationOptions kOptions{.segment_size = 4 * kFrameAlignment,
+                                  .checkpoint_interval_bytes = 16 * kFrameAlignment};
 
 class SegmentFilesTest : public ::testing::Test {
  protected:
