@@ -75,7 +75,7 @@ class CostFreeCluster final : public ShardDispatcher, public ShardAccess {
   std::unique_ptr<RowCursor> open_cursor(ShardId, RelationId, std::vector<KeyRange>) override {
     return std::make_unique<RepeatingCursor>(stored_row, rows_per_shard);
   }
-  Task<LockedRow> lock_row(ShardId, RelationId, std::string_view, LockPolicy) override {
+  Task<LockedRow> lock_row(ShardId, RelationId, std::string_view, RowLockPolicy) override {
     co_return LockedRow{};
   }
   void write_row(ShardId, RelationId, std::string_view, std::optional<std::string>) override {}

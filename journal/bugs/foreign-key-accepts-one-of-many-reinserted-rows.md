@@ -8,10 +8,10 @@
 
 **Fix:** Every level tests it, so a row that was merely updated in such a period gives 40001 too.
 
-**Still open:** The check succeeds directly after the large `INSERT` is acknowledged, before that has released its locks. From the code, its changes enter the history only then,
+**Later:** The check still succeeded directly after the large `INSERT` is acknowledged, before that has released its locks. From the code, its changes enter the history only then,
 and its locks do not conflict with `KEY SHARE`.
 
-**Tests:** `test_foreign_key_accepts_one_of_many_reinserted_rows`; the open case is an expected failure.
+**Tests:** `test_foreign_key_accepts_one_of_many_reinserted_rows`.
 
 **Cost:** Another model run got that needless 40001 after 700 key changes, and after one key change and a shard move.
-`test_foreign_key_fails_after_unrelated_key_changes` is an expected failure.
+The [version header](../row-identity.md#identity-in-the-version-header) has fixed both (`test_foreign_key_fails_after_unrelated_key_changes`).

@@ -12,7 +12,7 @@ write now records whether it precedes the lock.
 
 **Cost:** Such transactions get 40001, as in PostgreSQL.
 
-**Still open:** The history is in memory. After about 1,000 such writes on the shard, a spilled writer or a change of
-primary, the lock succeeds as before. Giving 40001 there would also fail transactions beside plain updates.
+**Later:** After about 1,000 such writes on the shard, a spilled writer or a change of primary, the lock still
+succeeded. The [version header](../row-identity.md#identity-in-the-version-header) has replaced the history.
 
-**Tests:** `test_key_share_ignores_exclusive_update`, and the expected failure `test_key_share_ignores_evicted_update`.
+**Tests:** `test_key_share_ignores_exclusive_update`, and `test_key_share_ignores_evicted_update`.

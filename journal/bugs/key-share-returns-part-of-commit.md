@@ -22,6 +22,7 @@ or after it has returned rows.
 
 **Tests:** `test_key_share_returns_part_of_commit` and the other `test_key_share_` cases in `test_key_locks.py`.
 
-**Still open:** An independent model run that tested the fix found that rows count as returned before they are sent. So a sorted query of 30 rows
+**Later:** An independent model run that tested the fix found that rows count as returned before they are sent. So a sorted query of 30 rows
 can get that 40001 (`test_ordered_key_share_fails_after_large_commit`), as 15 of 179 did beside shard moves. The fix stays, because without it
 21 of 219 returned a wrong sum.
+The [version header](../row-identity.md#identity-in-the-version-header) has replaced the history, and with it that 40001.

@@ -1,4 +1,4 @@
-# The assignment of an equal key takes another lock than in PostgreSQL (open)
+# The assignment of an equal key takes another lock than in PostgreSQL
 
 **Found by:** An independent model run that tested the fixes of rechecks and row locks.
 
@@ -7,6 +7,6 @@ PostgreSQL does the reverse. The first is a regression of [an earlier fix](key-s
 
 **Cause:** From the code, the `UPDATE` chooses its lock before it knows the value, and the upsert by the value.
 
-**Fix:** None was attempted.
+**Fix:** The `UPDATE` [corrects its lock](../row-identity.md#the-lock-mode-of-an-update), and the upsert chooses by the assigned columns.
 
-**Tests:** `test_unchanged_key_has_other_lock_mode`, an expected failure.
+**Tests:** `test_unchanged_key_has_other_lock_mode`.

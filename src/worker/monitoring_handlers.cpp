@@ -36,14 +36,14 @@ class LockLister {
 
  private:
   LockListResponse::Lock& add_lock(LockListResponse::Kind kind, const RowId& target,
-                                   const ShardTransaction& transaction, LockMode mode) {
+                                   const ShardTransaction& transaction, AnyLockMode mode) {
     LockListResponse::Lock& lock = *response_.add_locks();
     lock.set_kind(kind);
     lock.set_transaction_id(transaction.id);
     lock.set_shard_id(shard_id_);
     lock.set_relation_id(target.first);
     lock.set_key(target.second.substr(0, HotKeySampler::kMaxKeySize));
-    lock.set_mode(static_cast<uint32_t>(mode));
+    lock.set_mode(mode.number);
     return lock;
   }
 

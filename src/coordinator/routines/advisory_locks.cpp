@@ -17,7 +17,7 @@ ShardId get_lock_shard(const DistributedTransaction& transaction, const std::str
 Task<bool> request_advisory_lock(DistributedTransaction& transaction,
                                  const AdvisoryLocks::LockId& id, bool waits, bool overtakes) {
   const auto& [key, is_shared] = id;
-  const LockMode shared_mode = overtakes ? kShareLock : LockMode::kRowShare;
+  const LockMode shared_mode = overtakes ? LockMode::kShare : LockMode::kRowShare;
   const std::string policy{
       static_cast<char>(is_shared ? shared_mode : LockMode::kExclusive),
       static_cast<char>(waits ? LockWaitPolicy::kWait : LockWaitPolicy::kSkipLocked)};

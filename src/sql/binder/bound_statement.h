@@ -85,7 +85,7 @@ struct BoundSelect {
   std::vector<uint32_t> distinct_on;
   // False if DISTINCT ON has added all keys of `order_by`.
   bool has_order_by_clause = false;
-  std::optional<LockPolicy> lock_policy;
+  std::optional<RowLockPolicy> lock_policy;
   // If `source` is a join: the first column of each table to lock.
   std::vector<uint32_t> locked_tables;
   ExpressionPtr limit;

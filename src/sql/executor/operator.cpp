@@ -182,7 +182,8 @@ class OperatorFactory {
  private:
   OperatorPtr create_input() { return create_operator(*node_.inputs[0], context_); }
 
-  OperatorPtr create_locked_input(LockPolicy policy, ExpressionPtr key_change_condition = nullptr) {
+  OperatorPtr create_locked_input(RowLockPolicy policy,
+                                  ExpressionPtr key_change_condition = nullptr) {
     return create_lock_operator(get_scan(), policy, create_input(), context_,
                                 std::move(key_change_condition));
   }

@@ -17,7 +17,7 @@ constexpr size_t kMaxOrderedRowCount = 4096;
 constexpr size_t kMaxOrderedByteCount = size_t{1} << 20;
 
 // Returns the mode in which the fragment `node` waits for the lock of each row of its Scan.
-std::optional<LockMode> find_lock_mode(const PlanNode& node) {
+std::optional<RowLockMode> find_lock_mode(const PlanNode& node) {
   if (std::holds_alternative<ProjectNode>(node.operation)) return find_lock_mode(*node.inputs[0]);
   if (node.inputs.size() != 1 || !std::holds_alternative<ScanNode>(node.inputs[0]->operation))
     return std::nullopt;
@@ -66,7 +66,7 @@ Task<std::vector<RowLocation>> read_row_locations(const PlanNode& node,
 }
 
 // `original` is the fragment that needs the locks.
-Task<> lock_rows(const Fragment& original, LockMode mode, std::vector<RowLocation> rows,
+Task<> lock_rows(const Fragment& original, RowLockMode mode, std::vector<RowLocation> rows,
                  ExecutionContext& context) {
   PlanNodePtr scan =
       make_plan_node(ScanNode{.relation = original.relation, .reads_input_keys = true});
@@ -95,7 +95,7 @@ Task<> lock_rows(const Fragment& original, LockMode mode, std::vector<RowLocatio
 
 Task<> lock_scanned_rows_in_order(const PlanNode& node, std::vector<ShardInput> shards,
                                   ExecutionContext& context) {
-  const std::optional<LockMode> mode = find_lock_mode(*node.inputs[0]);
+  const std::optional<RowLockMode> mode = find_lock_mode(*node.inputs[0]);
   const ExpressionPtr& filter = find_scan(node)->filter;
   if (!mode || (filter && filter->volatility == Volatility::kVolatile)) co_return;
   std::vector<RowLocation> rows = co_await read_row_locations(node, std::move(shards), context);
@@ -105,7 +105,7 @@ Task<> lock_scanned_rows_in_order(const PlanNode& node, std::vector<ShardInput> 
 
 Task<> lock_input_rows_in_order(const PlanNode& node, std::vector<RowLocation> rows,
                                 ExecutionContext& context) {
-  const std::optional<LockMode> mode = find_lock_mode(*node.inputs[1]);
+  const std::optional<RowLockMode> mode = find_lock_mode(*node.inputs[1]);
   if (!mode || !find_scan(*node.inputs[1])->reads_input_keys || rows.size() > kMaxOrderedRowCount)
     co_return;
   co_await lock_rows(std::get<KeyedGatherNode>(node.operation).fragment, *mode, std::move(rows),

@@ -229,7 +229,7 @@ struct SetOperation {
 };
 
 struct LockingClause {
-  LockPolicy policy;
+  RowLockPolicy policy;
   // The list after OF.
   std::vector<TableName> tables;
 };

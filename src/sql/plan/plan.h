@@ -237,7 +237,7 @@ struct LimitNode {
 // FOR UPDATE. Fragments only. The input is a Scan, or a Sort of one. Locks rows as the parent
 // requests them. A concurrently updated row is replaced and tested with the scan's filter again.
 struct LockNode {
-  LockPolicy policy;
+  RowLockPolicy policy;
   // If set and TRUE for a scanned row, kUpdateLock replaces `policy.mode`. An error counts as
   // FALSE.
   ExpressionPtr key_change_condition{};
@@ -382,7 +382,7 @@ struct RoutedLockNode {
   // Indexes in the input rows.
   uint32_t shard_column = 0;
   uint32_t key_column = 0;
-  LockPolicy policy;
+  RowLockPolicy policy;
   Fragment fragment;
 };
 

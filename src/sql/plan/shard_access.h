@@ -161,7 +161,7 @@ class ShardAccess {
   // The rest requires ShardRequest::takes_locks.
   // Locks a row that a cursor returned, until the transaction ends.
   virtual Task<LockedRow> lock_row(ShardId shard_id, RelationId relation_id, std::string_view key,
-                                   LockPolicy policy) = 0;
+                                   RowLockPolicy policy) = 0;
   // For an UPDATE that locks its rows in this request and computes them afterwards. The statement's
   // next lock_row of such a row replaces the mode, instead of adding to it.
   virtual void make_row_locks_tentative() {}

@@ -62,7 +62,7 @@ struct LockedJoin {
 
 }  // namespace
 
-Pipeline plan_locked_join(BoundSelect& select, LockPolicy policy, PlanningContext& context,
+Pipeline plan_locked_join(BoundSelect& select, RowLockPolicy policy, PlanningContext& context,
                           RowDemand demand) {
   LockedJoin join{.locked_tables = select.locked_tables};
   if (std::holds_alternative<BoundTable>(select.source)) join.locked_tables = {0};

@@ -8,7 +8,7 @@ namespace tessera {
 // Plans the source, WHERE, ORDER BY and FOR UPDATE of `select`, whose source is a join or whose
 // condition has correlated subqueries. `select.outputs` are changed to be over the result's
 // columns, and `select.lock_policy` is reset. Throws SqlError.
-Pipeline plan_locked_join(BoundSelect& select, LockPolicy policy, PlanningContext& context,
+Pipeline plan_locked_join(BoundSelect& select, RowLockPolicy policy, PlanningContext& context,
                           RowDemand demand);
 
 }  // namespace tessera

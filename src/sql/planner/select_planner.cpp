@@ -441,7 +441,7 @@ class SelectPlanner {
   }
 
   // Rows are sorted first, and then locked one by one as LIMIT requests them.
-  void plan_locking(LockPolicy policy) {
+  void plan_locking(RowLockPolicy policy) {
     for (const BoundSortKey& key : select_.order_by) {
       if (key.output_index < select_.columns.size() && needs_projection(key)) {
         throw_unsupported_locking("ORDER BY a volatile output column");

@@ -145,6 +145,15 @@ TEST(RowIdentity, RollbackRestoresASpilledSuccessor) {
   EXPECT_EQ(cluster.run_query(cluster.follower, "FETCH c1"), "11");
 }
 
+TEST(RowIdentity, SpilledUpdateCorrectsItsPredictedLock) {
+  SeatCluster cluster({.spill = {.shard_memory_size = 1, .batch_row_count = 2}}, /*seed=*/1);
+  ASSERT_EQ(cluster.run_query(cluster.writer, "CREATE SEQUENCE numbers"), "");
+  ASSERT_EQ(
+      cluster.run_query(cluster.writer, "UPDATE seats SET id = greatest(id, -nextval('numbers'))"),
+      "");
+  cluster.check_row(/*label=*/1);
+}
+
 TEST(RowIdentity, SurvivesAFailover) {
   verify_histories([](SeatCluster& cluster) {
     cluster.owner.primary->crash_process();

@@ -270,7 +270,7 @@ class InMemoryCluster final : public ShardDispatcher, public SessionServices {
                              std::string_view /*key*/) override {}
 
     Task<LockedRow> lock_row(ShardId /*shard_id*/, RelationId /*relation_id*/, std::string_view key,
-                             LockPolicy policy) override {
+                             RowLockPolicy policy) override {
       check_contract(takes_locks_, "lock without takes_locks");
       cluster_.trace.locked_keys.emplace_back(key);
       co_return cluster_.lock_handler ? cluster_.lock_handler(key, policy.wait_policy)

@@ -203,7 +203,7 @@ class LockOperator final : public Operator {
     size_t kept_count = 0;
     for (size_t index = 0; index < batch.get_row_count(); ++index) {
       const std::span<Value> row = batch.get_row(index);
-      LockPolicy policy = policy_;
+      RowLockPolicy policy = policy_;
       if (!assignments_.empty() || key_change_condition_) {
         const auto step = [&] {
           if (needs_update_lock(row)) policy.mode = kUpdateLock;
@@ -273,7 +273,7 @@ class LockOperator final : public Operator {
   }
 
   const ScanNode& scan_;
-  LockPolicy policy_;
+  RowLockPolicy policy_;
   ExpressionPtr key_change_condition_;
   // Those of an update that assigns a key column, otherwise empty.
   std::span<const Assignment> assignments_;
@@ -293,7 +293,7 @@ OperatorPtr create_single_row_operator(std::span<const Value> row) {
   return std::make_unique<SingleRowOperator>(row);
 }
 
-OperatorPtr create_lock_operator(const ScanNode& scan, LockPolicy policy, OperatorPtr input,
+OperatorPtr create_lock_operator(const ScanNode& scan, RowLockPolicy policy, OperatorPtr input,
                                  ExecutionContext& context, ExpressionPtr key_change_condition) {
   return std::make_unique<LockOperator>(scan, LockNode{policy, std::move(key_change_condition)},
                                         std::move(input), context);

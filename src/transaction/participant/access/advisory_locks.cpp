@@ -32,7 +32,8 @@ Task<bool> acquire_advisory_lock(RequestContext& context, Locker& locker) {
   if (input.size() < 2 || static_cast<LockMode>(input[0]) > LockMode::kAccessExclusive) {
     throw SqlError(SqlState::kProtocolViolation, "malformed advisory lock request");
   }
-  const LockPolicy policy{static_cast<LockMode>(input[0]), static_cast<LockWaitPolicy>(input[1])};
+  const AnyLockPolicy policy{static_cast<LockMode>(input[0]),
+                             static_cast<LockWaitPolicy>(input[1])};
   co_return co_await locker.acquire_row_lock(target, kAdvisoryLockRelationId, input.substr(2),
                                              policy) != nullptr;
 }

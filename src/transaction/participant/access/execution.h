@@ -44,7 +44,7 @@ class Execution final : public ShardAccess {
   }
   void ignore_pending_increments() override { reader_.ignore_pending_increments(); }
   Task<LockedRow> lock_row(ShardId shard_id, RelationId relation_id, std::string_view key,
-                           LockPolicy policy) override {
+                           RowLockPolicy policy) override {
     if (policy.mode != kKeyShareLock && speculation_.has_claim(shard_id, {relation_id, key})) {
       return SpeculativeWriter::skip_row();
     }

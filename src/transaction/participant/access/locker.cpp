@@ -85,7 +85,7 @@ Task<> end_internal_holder(RequestContext& context, const RequestTarget& target,
 
 // `lock` and the result can be null.
 ShardTransactionPointer find_conflicting_holder(
-    const Lock* lock, LockMode mode, absl::FunctionRef<bool(const ShardTransaction&)> is_match) {
+    const Lock* lock, AnyLockMode mode, absl::FunctionRef<bool(const ShardTransaction&)> is_match) {
   if (lock == nullptr) return nullptr;
   for (const Lock::Holder& holder : lock->get_holders()) {
     if ((holder.modes & get_conflicting_modes(mode)) != 0 && is_match(*holder.transaction))
@@ -96,7 +96,8 @@ ShardTransactionPointer find_conflicting_holder(
 
 // `find_lock` returns the requested lock, or null.
 Task<> wait_for_finishing_holders(RequestContext& context, const RequestTarget& target,
-                                  LockPolicy policy, absl::FunctionRef<const Lock*()> find_lock) {
+                                  AnyLockPolicy policy,
+                                  absl::FunctionRef<const Lock*()> find_lock) {
   const auto is_match = [&](const ShardTransaction& holder) {
     return is_finishing(holder, context.environment.loop.get_time());
   };
@@ -145,7 +146,7 @@ Duration get_prior_wait_duration(const proto::ExecuteRequest& request, ShardId s
 
 Task<> Locker::lock_relation(const RequestTarget& target) {
   const RelationId relation_id = context_.request.relation_id();
-  const LockPolicy policy{
+  const AnyLockPolicy policy{
       context_.request.locking().has_relation_lock_mode()
           ? static_cast<LockMode>(context_.request.locking().relation_lock_mode())
           : LockMode::kRowExclusive,
@@ -174,7 +175,7 @@ Task<> Locker::lock_relation(const RequestTarget& target) {
 }
 
 Task<bool> Locker::acquire_lock(const RequestTarget& target, Lock& lock, const RowId* row_id,
-                                LockPolicy policy, absl::FunctionRef<void()> on_grant,
+                                AnyLockPolicy policy, absl::FunctionRef<void()> on_grant,
                                 bool ignores_queue) {
   ShardTransaction& transaction = *target.transaction;
   const LockModes held_modes = lock.get_modes(transaction);
@@ -324,7 +325,7 @@ Task<> Locker::wait_for_transaction_lock(const RequestTarget& target, ShardTrans
 }
 
 Task<bool> Locker::wait_for_spilled_locks(const RequestTarget& target, RowIdView row_id,
-                                          LockPolicy policy) {
+                                          AnyLockPolicy policy) {
   const TimePoint window_deadline = context_.environment.loop.get_time() + kMaxSpeculativeLockWait;
   TransactionId blocker_id = 0;
   uint64_t wait_id = 0;
@@ -361,7 +362,7 @@ Task<bool> Locker::wait_for_spilled_locks(const RequestTarget& target, RowIdView
 }
 
 Task<RowEntry*> Locker::acquire_row_lock(const RequestTarget& target, RelationId relation_id,
-                                         std::string_view key, LockPolicy policy,
+                                         std::string_view key, AnyLockPolicy policy,
                                          bool accepts_provisional_version) {
   TESSERA_CHECK(context_.request.has_locking(), "a request without takes_locks locked a row");
   context_.check_target(target);

@@ -6,6 +6,12 @@
 
 namespace tessera {
 
+// The union of LockPolicy and RowLockPolicy. An advisory lock is a row's lock with a LockMode.
+struct AnyLockPolicy {
+  AnyLockMode mode;
+  LockWaitPolicy wait_policy = LockWaitPolicy::kWait;
+};
+
 // Acquires the relation and row locks of a request, and waits for them.
 class Locker {
  public:
@@ -17,7 +23,7 @@ class Locker {
   // `on_grant` is called if the transaction did not hold `lock` before. Returns false if the lock
   // was skipped. `row_id` is null for a relation's lock.
   Task<bool> acquire_lock(const RequestTarget& target, Lock& lock, const RowId* row_id,
-                          LockPolicy policy, absl::FunctionRef<void()> on_grant,
+                          AnyLockPolicy policy, absl::FunctionRef<void()> on_grant,
                           bool ignores_queue = false);
   // `waiter` is in a queue. Returns when it has been granted. `prior_wait_duration` counts toward
   // lock_timeout.
@@ -26,12 +32,12 @@ class Locker {
   // Waits for `other` as for a lock, which deadlock detection and lock_timeout cover.
   Task<> wait_for_transaction_end(const RequestTarget& target, ShardTransactionPointer other);
   Task<RowEntry*> acquire_row_lock(const RequestTarget& target, RelationId relation_id,
-                                   std::string_view key, LockPolicy policy,
+                                   std::string_view key, AnyLockPolicy policy,
                                    bool accepts_provisional_version = false);
   // Call it directly before locking a row in the lock table, unless the shard has no spills. It
   // waits until no spill has a conflicting lock. Returns false if the lock is skipped.
   Task<bool> wait_for_spilled_locks(const RequestTarget& target, RowIdView row_id,
-                                    LockPolicy policy);
+                                    AnyLockPolicy policy);
   // Tells the shard's HotRowSet that the request is about to lock `row`.
   void record_contention(const RequestTarget& target, RowTable::iterator row);
 

@@ -1,6 +1,7 @@
 #include "transaction/participant/access/row_rechecker.h"
 
 #include "common/recheck_error.h"
+#include "transaction/participant/spill/spill_loader.h"
 
 namespace tessera {
 namespace {
@@ -11,10 +12,23 @@ LockModes get_held_modes(const RequestTarget& target, RowIdView row_id) {
   return row == rows.end() ? 0 : row->second.lock.get_modes(*target.transaction);
 }
 
+// Unlocks a key that the requested row has lost, because another row can have or get it. Does
+// nothing unless `row` is the only lock after the transaction's first `prior_lock_count`.
+void release_former_key(const RequestTarget& target, const RowEntry& row, size_t prior_lock_count) {
+  ShardTransaction& transaction = *target.transaction;
+  if (transaction.spill || transaction.requests.running_count != 1 ||
+      transaction.locks.rows.size() != prior_lock_count + 1)
+    return;
+  const auto last_row = transaction.locks.rows.back();
+  // The catalog locks keys whether or not they have a row.
+  if (&last_row->second == &row && last_row->first.first >= kFirstUserRelationId)
+    target.primary->get_locks().release_row_lock(transaction, last_row);
+}
+
 }  // namespace
 
 bool RowRechecker::revise_tentative_lock(const RequestTarget& target, RowIdView row_id,
-                                         LockMode mode) {
+                                         RowLockMode mode) {
   context_.check_target(target);
   ShardTransaction& transaction = *target.transaction;
   LockTable& locks = target.primary->get_locks();
@@ -33,7 +47,8 @@ bool RowRechecker::revise_tentative_lock(const RequestTarget& target, RowIdView 
     return false;
   }
   // Waiting for a KEY SHARE holder under the weaker lock would deadlock if that updates the row.
-  if (entry.lock.get_holders().size() == 1) return false;
+  // A spill would keep that lock anyway.
+  if (entry.lock.get_holders().size() == 1 || transaction.spill) return false;
   if (grant.prior_modes == 0 && transaction.undo_log)
     transaction.undo_log->remove_upgrades(entry.lock);
   locks.restore_row_lock(transaction, row, grant.prior_modes);
@@ -41,22 +56,26 @@ bool RowRechecker::revise_tentative_lock(const RequestTarget& target, RowIdView 
 }
 
 Task<LockedRow> RowRechecker::lock_row(ShardId shard_id, RelationId relation_id,
-                                       std::string_view key, LockPolicy policy) {
+                                       std::string_view key, RowLockPolicy policy) {
   const RequestTarget& target = context_.get_target(shard_id);
   const bool accepts_provisional_version = provisional_.accepts_versions(policy.mode);
   ShardTransaction& transaction = *target.transaction;
-  // The modes of a spilled row are unknown until acquire_row_lock has loaded it.
-  const bool is_tentative = are_locks_tentative_ && !transaction.spill;
-  const LockModes prior_modes = is_tentative ? get_held_modes(target, {relation_id, key}) : 0;
-  const Timestamp release_timestamp =
-      !are_locks_tentative_ && transaction.locks.has_tentative_rows && !transaction.spill &&
-              revise_tentative_lock(target, {relation_id, key}, policy.mode)
-          ? target.primary->get_state().get_max_timestamp()
-          : kMaxTimestamp;
-  RowEntry* row = co_await locker_.acquire_row_lock(target, relation_id, key, policy,
-                                                    accepts_provisional_version);
+  const bool uses_held_modes = are_locks_tentative_ || transaction.locks.has_tentative_rows;
+  if (uses_held_modes && transaction.spill)
+    co_await load_spilled_row(context_, target, {relation_id, key});
+  LockModes prior_modes = 0;
+  // A version above this is newer than the one from which the statement has computed the row.
+  Timestamp release_timestamp = kMaxTimestamp;
+  if (are_locks_tentative_) {
+    prior_modes = get_held_modes(target, {relation_id, key});
+  } else if (uses_held_modes && revise_tentative_lock(target, {relation_id, key}, policy.mode)) {
+    release_timestamp = target.primary->get_state().get_max_timestamp();
+  }
+  const size_t prior_lock_count = transaction.locks.rows.size();
+  RowEntry* row = co_await locker_.acquire_row_lock(
+      target, relation_id, key, {policy.mode, policy.wait_policy}, accepts_provisional_version);
   if (row == nullptr) co_return LockedRow{.state = LockedRow::State::kSkipped};
-  if (is_tentative && row->lock.get_modes(transaction) != prior_modes) {
+  if (are_locks_tentative_ && row->lock.get_modes(transaction) != prior_modes) {
     row->tentative_grant = {context_.request.command_id(), prior_modes,
                             row->lock.get_modes(transaction)};
     transaction.locks.has_tentative_rows = true;
@@ -120,8 +139,8 @@ Task<LockedRow> RowRechecker::lock_row(ShardId shard_id, RelationId relation_id,
                    "could not serialize access due to concurrent {}",
                    newest.value ? "update" : "delete");
   }
-  LockedRow result =
-      co_await follow_key_changes(target, relation_id, key, row, policy, std::move(history));
+  LockedRow result = co_await follow_key_changes(target, relation_id, key, row, policy,
+                                                 std::move(history), prior_lock_count);
   if (result.state == LockedRow::State::kSkipped) co_return result;
   if (result.new_key)
     newest = co_await context_.read_newest_version(target, relation_id, *result.new_key);
@@ -139,15 +158,18 @@ Task<LockedRow> RowRechecker::lock_row(ShardId shard_id, RelationId relation_id,
 
 Task<LockedRow> RowRechecker::follow_key_changes(const RequestTarget& target,
                                                  RelationId relation_id, std::string_view key,
-                                                 const RowEntry* row, LockPolicy policy,
-                                                 RowHistory history) {
+                                                 const RowEntry* row, RowLockPolicy policy,
+                                                 RowHistory history, size_t prior_lock_count) {
   LockedRow result{.state = LockedRow::State::kUpdated};
   while (history.successor_key) {
     if (history.successor_key == kRelocatedKey) {
       throw make_recheck_error("The row to be locked has been moved to another shard.");
     }
+    release_former_key(target, *row, prior_lock_count);
+    prior_lock_count = target.transaction->locks.rows.size();
     key = result.new_key.emplace(std::move(*history.successor_key));
-    row = co_await locker_.acquire_row_lock(target, relation_id, key, policy);
+    row = co_await locker_.acquire_row_lock(target, relation_id, key,
+                                            {policy.mode, policy.wait_policy});
     if (row == nullptr) co_return LockedRow{.state = LockedRow::State::kSkipped};
     const HistoryQuery query{{relation_id, key}, history.end_timestamp};
     history = {};
@@ -155,6 +177,7 @@ Task<LockedRow> RowRechecker::follow_key_changes(const RequestTarget& target,
       history = co_await read_row_history(context_, target, query);
   }
   const bool is_written = !row->writes.empty() && row->is_writer(*target.transaction);
+  if (history.end_timestamp != 0) release_former_key(target, *row, prior_lock_count);
   if (history.end_timestamp != 0 || is_written)
     co_return LockedRow{.state = LockedRow::State::kSkipped};
   co_return result;

@@ -16,19 +16,21 @@ class RowRechecker {
       : context_(context), locker_(locker), reader_(reader), provisional_(provisional) {}
 
   Task<LockedRow> lock_row(ShardId shard_id, RelationId relation_id, std::string_view key,
-                           LockPolicy policy);
+                           RowLockPolicy policy);
   // See ShardAccess.
   void make_row_locks_tentative() { are_locks_tentative_ = true; }
 
  private:
   // If the statement holds the row tentatively, gives up the part of that lock that `mode` does not
   // need, or all of it if `mode` has to wait. Returns true in the second case.
-  bool revise_tentative_lock(const RequestTarget& target, RowIdView row_id, LockMode mode);
+  bool revise_tentative_lock(const RequestTarget& target, RowIdView row_id, RowLockMode mode);
   // For a locked row with `history` since the snapshot: locks each key that the row has had
   // since. Returns kUpdated with the last key if it differs from `key`, and without a value.
+  // `prior_lock_count` is the number of the transaction's row locks before it locked `row`.
   Task<LockedRow> follow_key_changes(const RequestTarget& target, RelationId relation_id,
-                                     std::string_view key, const RowEntry* row, LockPolicy policy,
-                                     RowHistory history);
+                                     std::string_view key, const RowEntry* row,
+                                     RowLockPolicy policy, RowHistory history,
+                                     size_t prior_lock_count);
 
   RequestContext& context_;
   Locker& locker_;

@@ -38,7 +38,7 @@ class LoadAccess final : public ShardAccess {
   Task<> yield_if_needed() override;
 
   Task<LockedRow> lock_row(ShardId /*shard_id*/, RelationId /*relation_id*/,
-                           std::string_view /*key*/, LockPolicy /*policy*/) override {
+                           std::string_view /*key*/, RowLockPolicy /*policy*/) override {
     co_return LockedRow{};
   }
   void release_unused_lock(ShardId /*shard_id*/, RelationId /*relation_id*/,

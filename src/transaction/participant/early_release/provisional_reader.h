@@ -31,7 +31,7 @@ class ProvisionalReader {
   // Call it before sending a batch. Waits for the predecessors whose values the batch depends on,
   // and adds the others to `response`.
   Task<> prepare_response(proto::ExecuteResponse& response);
-  [[nodiscard]] bool accepts_versions(LockMode mode) const {
+  [[nodiscard]] bool accepts_versions(RowLockMode mode) const {
     return provisional_update_ != nullptr && mode == kNoKeyUpdateLock;
   }
   [[nodiscard]] bool has_provisional_reads() const { return has_provisional_reads_; }

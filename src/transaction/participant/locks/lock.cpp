@@ -13,7 +13,7 @@ bool Lock::is_same_owner(const ShardTransaction& left, const ShardTransaction& r
 }
 
 // Foreign key checks ignore the queue, so their transactions could otherwise overtake without end.
-bool Lock::is_upgrade(const ShardTransaction& transaction, LockMode mode) const {
+bool Lock::is_upgrade(const ShardTransaction& transaction, AnyLockMode mode) const {
   const bool ignores_key_share =
       !is_relation_ && !is_advisory_ &&
       ((queued_modes_ | get_mode_bit(mode)) & get_conflicting_modes(kKeyShareLock)) == 0;
@@ -30,7 +30,7 @@ constexpr uint8_t kHotLockWaitCount = 16;
 constexpr uint8_t kMaxOvertakenCount = 8;
 
 // Revalidation does not repeat foreign key checks, so a suspended holder keeps its key share lock.
-bool conflicts_with_holder(LockMode mode, const Lock::Holder& holder) {
+bool conflicts_with_holder(AnyLockMode mode, const Lock::Holder& holder) {
   const LockModes suspended_modes = holder.is_suspended ? get_mode_bit(kEscrowLock) : 0;
   return (holder.modes & ~suspended_modes & get_conflicting_modes(mode)) != 0;
 }
@@ -49,13 +49,13 @@ ShardTransaction* Lock::find_holder(LockModes modes) const {
   return nullptr;
 }
 
-bool Lock::has_conflicting_holder(const ShardTransaction& transaction, LockMode mode) const {
+bool Lock::has_conflicting_holder(const ShardTransaction& transaction, AnyLockMode mode) const {
   return std::ranges::any_of(holders_, [&](const Holder& holder) {
     return conflicts_with_holder(mode, holder) && !is_same_owner(transaction, *holder.transaction);
   });
 }
 
-const LockWaiter* Lock::find_conflicting_waiter(LockMode mode) const {
+const LockWaiter* Lock::find_conflicting_waiter(AnyLockMode mode) const {
   const LockModes conflicts = get_conflicting_modes(mode);
   if ((queued_modes_ & conflicts) == 0) return nullptr;
   for (const LockWaiter& waiter : waiters_) {
@@ -64,7 +64,7 @@ const LockWaiter* Lock::find_conflicting_waiter(LockMode mode) const {
   return nullptr;
 }
 
-void Lock::grant_lock(ShardTransaction& transaction, LockMode mode) {
+void Lock::grant_lock(ShardTransaction& transaction, AnyLockMode mode) {
   auto* holder = std::ranges::find(holders_, &transaction, &Holder::transaction);
   if (holder == holders_.end()) holder = &holders_.emplace_back(Holder{&transaction, 0});
   holder->modes |= get_mode_bit(mode);
@@ -81,7 +81,7 @@ bool Lock::try_overtake_as_holder(const ShardTransaction& transaction) {
   return true;
 }
 
-bool Lock::try_acquire(ShardTransaction& transaction, LockMode mode, bool ignores_queue) {
+bool Lock::try_acquire(ShardTransaction& transaction, AnyLockMode mode, bool ignores_queue) {
   if (has_conflicting_holder(transaction, mode)) return false;
   if (!ignores_queue && find_conflicting_waiter(mode) != nullptr &&
       !is_upgrade(transaction, mode) && !try_overtake_as_holder(transaction)) {

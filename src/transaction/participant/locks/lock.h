@@ -21,7 +21,7 @@ using TransactionList = absl::InlinedVector<ShardTransaction*, 1>;
 
 // A queued lock request. It is linked exactly while it waits.
 struct LockWaiter : boost::intrusive::list_base_hook<WaitQueue::AutoUnlink> {
-  LockWaiter(ShardTransaction& requester, Lock& requested_lock, LockMode requested_mode,
+  LockWaiter(ShardTransaction& requester, Lock& requested_lock, AnyLockMode requested_mode,
              absl::FunctionRef<void()> grant_callback)
       : transaction(requester),
         lock(requested_lock),
@@ -31,7 +31,7 @@ struct LockWaiter : boost::intrusive::list_base_hook<WaitQueue::AutoUnlink> {
   ShardTransaction& transaction;
   // Valid while this object is linked.
   Lock& lock;
-  LockMode mode;
+  AnyLockMode mode;
   // The RowId of a row lock, valid like `lock`. Otherwise null.
   const std::pair<RelationId, std::string>* row_id = nullptr;
   // Records a newly held lock in `transaction`, which can end before the waiter resumes.
@@ -67,7 +67,7 @@ class Lock {
   using Holders = absl::InlinedVector<Holder, 1>;
 
   // Grants the lock if it need not wait. With `ignores_queue`, only holders count.
-  bool try_acquire(ShardTransaction& transaction, LockMode mode, bool ignores_queue = false);
+  bool try_acquire(ShardTransaction& transaction, AnyLockMode mode, bool ignores_queue = false);
   // For a prepared transaction of the log, or one that inherits an advisory lock. Returns false if
   // `modes` conflict with a holder.
   bool restore_holder(ShardTransaction& transaction, LockModes modes);
@@ -115,16 +115,16 @@ class Lock {
  private:
   [[nodiscard]] bool is_same_owner(const ShardTransaction& left,
                                    const ShardTransaction& right) const;
-  [[nodiscard]] bool is_upgrade(const ShardTransaction& transaction, LockMode mode) const;
+  [[nodiscard]] bool is_upgrade(const ShardTransaction& transaction, AnyLockMode mode) const;
   // Counts a holder's request as overtaking the first waiter that is no upgrade, if it still may.
   bool try_overtake_as_holder(const ShardTransaction& transaction);
   using Waiters = boost::intrusive::list<LockWaiter, boost::intrusive::constant_time_size<false>>;
 
   [[nodiscard]] bool has_conflicting_holder(const ShardTransaction& transaction,
-                                            LockMode mode) const;
-  [[nodiscard]] const LockWaiter* find_conflicting_waiter(LockMode mode) const;
+                                            AnyLockMode mode) const;
+  [[nodiscard]] const LockWaiter* find_conflicting_waiter(AnyLockMode mode) const;
   Waiters::iterator find_queue_position(const LockWaiter& waiter);
-  void grant_lock(ShardTransaction& transaction, LockMode mode);
+  void grant_lock(ShardTransaction& transaction, AnyLockMode mode);
   void grant_waiter(LockWaiter& waiter);
   void grant_waiters();
 

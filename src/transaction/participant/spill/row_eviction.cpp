@@ -109,6 +109,12 @@ void RowEviction::encode_row(size_t row_index, proto::SpilledRow& spilled_row) c
 
   if (!entry.is_writer(transaction_)) return;
   spilled_row.set_prior_deletion(static_cast<uint32_t>(entry.prior_deletion));
+  if (const RowEntry::TentativeGrant& grant = entry.tentative_grant; grant.granted_modes != 0) {
+    proto::SpilledRow::TentativeGrant& saved = *spilled_row.mutable_tentative_grant();
+    saved.set_command_id(grant.command_id);
+    saved.set_prior_modes(grant.prior_modes);
+    saved.set_granted_modes(grant.granted_modes);
+  }
   const auto set_level = [this](auto* saved, uint32_t command_id) -> auto& {
     saved->set_level(find_level(transaction_, &UndoLog::Mark::savepoint_id, command_id));
     return *saved;

@@ -21,6 +21,9 @@ void restore_row(LockTable& locks, ShardTransaction& transaction, RowIdView row_
   transaction.spill->resident_rows[&entry].Swap(spilled_row.mutable_grants());
   if (!entry.is_writer(transaction)) return;
   entry.prior_deletion = static_cast<RowEntry::Deletion>(spilled_row.prior_deletion());
+  const proto::SpilledRow::TentativeGrant& grant = spilled_row.tentative_grant();
+  entry.tentative_grant = {grant.command_id(), static_cast<LockModes>(grant.prior_modes()),
+                           static_cast<LockModes>(grant.granted_modes())};
   const auto record_bytes = [&](size_t byte_count) {
     transaction.writes.record_write(byte_count);
     transaction.spill->kept_memory_size += byte_count * ShardTransaction::kCopyCount;
