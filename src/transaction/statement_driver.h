@@ -40,6 +40,8 @@ struct StatementRecord {
   // If not 0, the statement sees only the writes of the commands before this one.
   uint32_t snapshot_command_id = 0;
   bool allows_speculation = false;
+  // See ShardDispatcher::limit_snapshot_wait.
+  bool is_nowait = false;
   // See TimeSlice::is_long.
   bool is_long = false;
 };

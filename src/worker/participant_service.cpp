@@ -9,6 +9,9 @@
 namespace tessera {
 namespace {
 
+// For SnapshotRequest.limits_wait. A transaction that stays prepared for longer is probably in
+// doubt.
+constexpr Duration kLimitedSnapshotWait = 200ms;
 // Others often wait for a smaller transaction, such as DDL or a write to a reference table.
 constexpr size_t kMaxUnthrottledMemorySize = size_t{2} << 20;
 
@@ -183,11 +186,17 @@ Task<proto::SnapshotResponse> ParticipantService::take_snapshot(proto::SnapshotR
       undecided.emplace_back(shard_id, std::move(transaction));
     }
   }
+  const TimePoint deadline =
+      request.limits_wait() ? environment.loop.get_time() + kLimitedSnapshotWait : TimePoint::max();
   for (const auto& [shard_id, transaction] : undecided) {
     while (!transaction->commit.has_ended()) {
       const TimePoint now = environment.loop.get_time();
       if (transaction->resolution.is_home_unavailable) {
         response.add_missed_shard_ids(shard_id);
+        break;
+      }
+      if (now >= deadline) {
+        response.set_has_wait_expired(true);
         break;
       }
       co_await transaction->progress.wait_for_notification(environment.loop,

@@ -107,6 +107,8 @@ class ShardDispatcher {
   // then takes the snapshot on the worker.
   virtual Task<> acquire_snapshot(std::span<const RelationId> relations,
                                   std::span<const ShardId> shard_ids) = 0;
+  // For NOWAIT: the statement's acquire_snapshot avoids a long wait for a commit that is in doubt.
+  virtual void limit_snapshot_wait() {}
   // Sends `request`. Several streams can be open at once, and requests with takes_locks can be
   // pipelined: a shard starts them in order, but they interleave when one of them waits.
   virtual std::unique_ptr<ShardStream> start_request(ShardRequest request) = 0;

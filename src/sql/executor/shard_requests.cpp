@@ -78,6 +78,7 @@ Task<> acquire_statement_snapshot(std::span<const ShardId> shards, ExecutionCont
   };
   for (const ScanNode* scan : context.plan->scans) add_relation(scan->relation->id);
   for (const RelationId id : context.plan->joined_relation_ids) add_relation(id);
+  if (context.plan->has_nowait_lock) context.dispatcher->limit_snapshot_wait();
   co_await context.dispatcher->acquire_snapshot(relation_ids, shards);
 }
 

@@ -97,6 +97,11 @@ class PlanFinalizer {
                                 (keyed_gather != nullptr && input == node.inputs[1]));
     }
     nowait_relation_ids_.pop_back();
+    if (const auto* lock = std::get_if<LockNode>(&operation);
+        lock != nullptr && lock->policy.wait_policy == LockWaitPolicy::kNoWait) {
+      last_nowait_relation_id_ = find_scan(node)->relation->id;
+      plan_.has_nowait_lock = true;
+    }
     JoinDefinition* join = find_join(operation);
     has_fragment_join_ |= join != nullptr && is_in_fragment;
     repeats_scans_ |= (join != nullptr && !is_in_fragment) ||
@@ -187,8 +192,10 @@ class PlanFinalizer {
     const auto is_nowait = [&](const std::shared_ptr<const RelationDescriptor>& table) {
       return std::ranges::count(nowait_relation_ids_, table->id) > 0;
     };
-    if (is_nowait(relation) || std::ranges::any_of(fragment.joined_relations, is_nowait))
+    if (is_nowait(relation) || std::ranges::any_of(fragment.joined_relations, is_nowait)) {
       limit_commit_waits(fragment);
+      plan_.has_nowait_lock = true;
+    }
     plan_.takes_locks |= fragment.takes_locks;
     fragment.writes_rows = std::holds_alternative<InsertNode>(root.operation) ||
                            std::holds_alternative<UpdateNode>(root.operation) ||
@@ -210,6 +217,9 @@ class PlanFinalizer {
   void add_global_entry_fragment(const GlobalEntriesNode& node) {
     Fragment fragment = encode_fragment(*make_plan_node(node), node.relation);
     fragment.writes_rows = node.takes_locks;
+    if (node.relation->id == last_nowait_relation_id_ ||
+        std::ranges::count(nowait_relation_ids_, node.relation->id) > 0)
+      limit_commit_waits(fragment);
     plan_.global_entry_fragments.try_emplace({node.index.descriptor.id, node.takes_locks},
                                              std::move(fragment));
   }
@@ -225,6 +235,9 @@ class PlanFinalizer {
   std::vector<bool> is_cte_finalized_;
   // The results of find_nowait_relation for the ancestors of the current node.
   std::vector<std::optional<RelationId>> nowait_relation_ids_;
+  // The table of the last LockNode with NOWAIT. The Gather above the node can look up global
+  // entries.
+  std::optional<RelationId> last_nowait_relation_id_;
   // A fragment has several scans or can run several times.
   bool repeats_scans_ = false;
   // Since the last Gather.

@@ -519,6 +519,7 @@ struct StatementPlan : StatementDefinition {
   bool takes_locks = false;
   // The statement opens several cursors, even if it reads only one shard.
   bool has_several_cursors = false;
+  bool has_nowait_lock = false;
   bool has_session_calls = false;
   // The statement can change values on either side of a foreign key.
   bool changes_references = false;

@@ -27,13 +27,19 @@ void remove_shards(std::vector<ShardId>& shard_ids, std::vector<ShardId> removed
   });
 }
 
+struct RoundResult {
+  Duration min_primary_age = Duration::max();
+  // As in SnapshotResponse, for any worker.
+  bool has_wait_expired = false;
+};
+
 // The answers of one round. It outlives a canceled statement.
 struct Round {
   // Null while the session is not waiting.
   WaitQueue* wakeup = nullptr;
   size_t pending_count = 0;
   Timestamp max_timestamp = 0;
-  Duration min_primary_age = Duration::max();
+  RoundResult result;
   // Shards to ask again, and shards that `max_timestamp` will not cover.
   std::vector<ShardId> failed_shard_ids;
   std::vector<ShardId> missed_shard_ids;
@@ -74,9 +80,10 @@ void send_round(DriverSession& session, const proto::SnapshotRequest& prototype,
         [round, &loop, send_time, peer = peer,
          shard_ids = std::move(group)](RpcResult<proto::SnapshotResponse> result) {
           round->max_timestamp = std::max(round->max_timestamp, result.response.timestamp());
+          round->result.has_wait_expired |= result.response.has_wait_expired();
           if (result.response.has_primary_age_nanoseconds()) {
-            round->min_primary_age = std::min(round->min_primary_age,
-                                              Duration(result.response.primary_age_nanoseconds()));
+            round->result.min_primary_age = std::min(
+                round->result.min_primary_age, Duration(result.response.primary_age_nanoseconds()));
           }
           std::ranges::copy(result.response.missed_shard_ids(),
                             std::back_inserter(round->missed_shard_ids));
@@ -140,11 +147,10 @@ Task<bool> try_collect_all_clocks(DriverSession& session, proto::SnapshotRequest
 }
 
 // Raises the session's latest timestamp to the answers. Removes the missed shards from
-// `shard_ids`, or throws 40001 for one if `requires_all_shards`. Returns the lowest reported age of
-// a primary.
-Task<Duration> run_round(DriverSession& session, const proto::SnapshotRequest& prototype,
-                         std::vector<ShardId>& shard_ids, bool requires_all_shards,
-                         std::optional<RetryPacer> started_pacer = {}) {
+// `shard_ids`, or throws 40001 for one if `requires_all_shards`.
+Task<RoundResult> run_round(DriverSession& session, const proto::SnapshotRequest& prototype,
+                            std::vector<ShardId>& shard_ids, bool requires_all_shards,
+                            std::optional<RetryPacer> started_pacer = {}) {
   const auto round = std::make_shared<Round>();
   round->failed_shard_ids.assign(shard_ids.begin(), shard_ids.end());
   RetryPacer retry_pacer = started_pacer.value_or(RetryPacer(session.context));
@@ -167,7 +173,7 @@ Task<Duration> run_round(DriverSession& session, const proto::SnapshotRequest& p
                    round->missed_shard_ids.front());
   }
   remove_shards(shard_ids, round->missed_shard_ids);
-  co_return round->min_primary_age;
+  co_return round->result;
 }
 
 // Returns whether a primary of `shard_ids` can have started after `start_time`. Removes shards like
@@ -177,8 +183,8 @@ Task<bool> has_new_primary(DriverSession& session, std::vector<ShardId>& shard_i
   proto::SnapshotRequest request;
   request.set_is_announcement(true);
   request.set_reports_primary_age(true);
-  const Duration age = co_await run_round(session, request, shard_ids, requires_all_shards);
-  co_return age < add_delay_margin(session.context.loop.get_time() - start_time);
+  const RoundResult result = co_await run_round(session, request, shard_ids, requires_all_shards);
+  co_return result.min_primary_age < add_delay_margin(session.context.loop.get_time() - start_time);
 }
 
 // Collects the clocks of `shard_ids` and announces the highest. No commit above it is acknowledged
@@ -205,7 +211,17 @@ Task<Timestamp> agree_on_snapshot(DriverSession& session, std::span<const Relati
     request.set_acknowledgement_delay_nanoseconds(delay.count());
     has_missing_clock |= shard_ids.size() < requested_shard_count;
     if (!prefers_all_clocks || has_missing_clock) {
-      co_await run_round(session, request, shard_ids, requires_all_shards, clock_pacer);
+      // This round obeys neither NOWAIT nor lock_timeout. With the clocks of all shards, the
+      // statement instead waits where it reads, and only for the writers of its own key ranges.
+      const StatementRecord& statement = session.statement;
+      request.set_limits_wait((statement.is_nowait || statement.options.lock_timeout > 0s) &&
+                              requires_all_shards && !has_missing_clock &&
+                              session.transaction.predecessor_ids.empty());
+      if ((co_await run_round(session, request, shard_ids, requires_all_shards, clock_pacer))
+              .has_wait_expired) {
+        prefers_all_clocks = true;
+        continue;
+      }
     } else if (!co_await try_collect_all_clocks(session, request, shard_ids,
                                                 clock_pacer.emplace(context))) {
       // No later attempt repeats this wait, so it must not raise `delay`.

@@ -122,6 +122,8 @@ class DriverTransaction final : public DistributedTransaction {
     session_.throw_if_canceled();
   }
 
+  void limit_snapshot_wait() override { session_.statement.is_nowait = true; }
+
   Task<> acquire_snapshot(std::span<const RelationId> relations,
                           std::span<const ShardId> shard_ids) override {
     if (session_.statement.snapshot_command_id != 0) co_return;

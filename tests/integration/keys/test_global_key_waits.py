@@ -9,7 +9,7 @@ import psycopg
 import pytest
 
 from harness.local_cluster import LocalCluster
-from harness.promises import check_promise, intermittent_bug
+from harness.promises import check_promise
 from harness.statements import run_statement
 
 
@@ -33,7 +33,6 @@ def measure_wait_during_pause(cluster, connection):
 
 
 @pytest.mark.exclusive
-@intermittent_bug
 def test_global_key_ignores_nowait(tmp_path, request):
     """LOCK-6: NOWAIT does not wait for a paused coordinator's commit."""
     cluster = LocalCluster(tmp_path / "cluster", workers=3, coordinators=2)

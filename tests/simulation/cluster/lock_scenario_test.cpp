@@ -108,6 +108,33 @@ TEST(LockScenario, NowaitAndLockTimeoutEndTheWaitForAWriteInDoubt) {
             "error 55P03");
 }
 
+TEST(LockScenario, NowaitByGlobalKeyIgnoresAWriteOfAnotherRowInDoubt) {
+  ScenarioCluster cluster;
+  SqlClient& writer = open_client(cluster);
+  const Account& home = cluster.accounts[0];
+  const Account& participant = cluster.find_remote_account(home);
+  const Account& neighbor = *std::ranges::find_if(cluster.accounts, [&](const Account& account) {
+    return account.shard_id == participant.shard_id && account.id != participant.id;
+  });
+  ASSERT_EQ(cluster.run_query(writer, "UPDATE accounts SET note = id"), "");
+  ASSERT_EQ(cluster.run_query(writer, "CREATE UNIQUE INDEX ON accounts (note)"), "");
+  ASSERT_EQ(cluster.run_query(writer, "SET tessera.parallel_commit = off; BEGIN;" +
+                                          make_deposit(home) + make_deposit(participant)),
+            "");
+  cluster.intercept_request<proto::CommitRequest>(
+      [&] { cluster.simulator.block_link(cluster.coordinators[0].process, *home.primary); });
+  ScenarioCluster::start_query(writer, "COMMIT");
+  cluster.simulator.run_for(50ms);
+  const auto reply = ScenarioCluster::start_query(
+      open_client(cluster, 1),
+      fmt::format("SELECT balance FROM accounts WHERE note = '{}' FOR UPDATE NOWAIT", neighbor.id));
+  const auto blocked_reply =
+      ScenarioCluster::start_query(open_client(cluster, 1), make_balance_query(participant));
+  cluster.simulator.run_for(500ms);
+  EXPECT_EQ(*reply, "0");
+  EXPECT_EQ(*blocked_reply, std::nullopt);
+}
+
 // The UPDATE waits for row 1 while row 2 is replaced.
 TEST(LockScenario, UpdateSkipsARowThatWasReinsertedAfterItsSnapshot) {
   for (const std::string separator : {"", "COMMIT;"}) {
