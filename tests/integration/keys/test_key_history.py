@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.concurrency import wait_until
-from harness.promises import check_equal
+from harness.promises import check_equal, known_bug
 from harness.statements import run_statement
 
 TAKE_SNAPSHOT = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM orders"
@@ -82,3 +82,13 @@ def test_foreign_key_fails_after_unrelated_key_changes(connections):
     writer.execute("UPDATE orders SET id = -id WHERE id > 1000")
     writer.execute("SELECT FROM orders WHERE id = -3000 FOR SHARE")
     check_equal(run_statement(reader, INSERT_PAYMENT), "ok")
+
+
+@known_bug
+def test_lock_waits_for_new_row_at_former_key(connections):
+    """SQL-1: a lock of a deleted row does not conflict with the next row that has its key."""
+    writer, reader, _ = connections
+    reader.execute("BEGIN; DECLARE c CURSOR FOR SELECT FROM orders WHERE id = 9 FOR UPDATE NOWAIT")
+    writer.execute("DELETE FROM orders WHERE id = 9")
+    writer.execute("BEGIN; INSERT INTO orders VALUES (9)")
+    check_equal(run_statement(reader, "FETCH c"), "ok")
