@@ -85,7 +85,9 @@ def has_input(client):
     return False
 
 
-def test_statement_overtakes_queued_handshakes(cluster, session):
+@contextmanager
+def queue_handshakes(cluster):
+    """Yields sockets whose ClientHello messages the coordinator receives in one poll."""
     client_hello = create_client_hello()
     with ExitStack() as stack:
         clients = [stack.enter_context(socket.create_connection(("127.0.0.1", cluster.port)))
@@ -98,6 +100,18 @@ def test_statement_overtakes_queued_handshakes(cluster, session):
         for client in clients:
             client.sendall(client_hello)
         os.kill(pid, signal.SIGCONT)
+        yield clients
+
+
+def test_coordinator_stops_cleanly_during_handshakes(cluster):
+    with queue_handshakes(cluster):
+        cluster.signal_nodes(signal.SIGINT, "coordinator-1")
+        wait_until(lambda: "coordinator-1" not in cluster.get_pids())
+    assert cluster.read_log("coordinator-1").endswith('"message":"stopped"}\n')
+
+
+def test_statement_overtakes_queued_handshakes(cluster, session):
+    with queue_handshakes(cluster) as clients:
         session.execute("SELECT 1")
         assert not has_input(clients[len(clients) // 2])
         wait_until(lambda: all(map(has_input, clients)))

@@ -9,9 +9,11 @@ import struct
 import subprocess
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
+import psycopg
 import pytest
 
 from harness.certificates import create_certificates
@@ -58,6 +60,19 @@ def test_client_verifies_the_certificate_and_transfers_large_values(cluster):
         text = os.urandom(8 << 20).hex()
         assert connection.execute("SELECT %s::text", [text]).fetchall() == [(text,)]
         assert len(connection.execute("SELECT generate_series(1, 300000)").fetchall()) == 300000
+
+
+@pytest.mark.parametrize("version", ["TLSv1.2", "TLSv1.3"])
+def test_concurrent_logins_succeed_with_each_tls_version(cluster, version):
+    parameters = {**cluster.get_connection_parameters(), "sslmode": "require",
+                  "ssl_min_protocol_version": version, "ssl_max_protocol_version": version}
+
+    def select_value(value):
+        with psycopg.connect(**parameters) as connection:
+            return connection.execute("SELECT %s", [value]).fetchone()[0]
+
+    with ThreadPoolExecutor(40) as executor:
+        assert list(executor.map(select_value, range(80))) == list(range(80))
 
 
 def test_plaintext_after_ssl_request_is_refused(cluster):
