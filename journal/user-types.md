@@ -25,4 +25,12 @@ statements. 333 of 407 and 132 of 212 statements gave the same rows or SQLSTATE.
 ranges, `point`, inheritance or the record image operators, give 0A000, name another error, or are refused only by
 PostgreSQL.
 
-Comparing further statements found that an insert through a view takes the domain's default before the table's.
+With three quarters of the generated columns replaced by domains, 16,000 statements of `test_random_queries.py` equaled
+PostgreSQL's.
+
+Written comparisons found three wrong guesses. An insert through a view takes the domain's default before the table's.
+A literal for an array of a `char(n)` domain is not truncated by an explicit cast. `SET NOT NULL` must not test with
+`IS NULL`, which holds for `(NULL,NULL)`.
+
+PostgreSQL can store NULL in a `NOT NULL` domain, from an outer join or a new attribute, and its dump then fails to load.
+`tessera restore` therefore skips domain constraints.

@@ -69,6 +69,16 @@ ExpressionPtr ExpressionBuilder::coerce_to_defined_type(ExpressionPtr operand, D
   if (target.domain != TypeId::kNone) {
     // As in PostgreSQL, a value of the domain is not tested again.
     if (operand->type.domain == target.domain) return operand;
+    // The input function of an array gives each element the domain's modifier: it truncates no
+    // string, and selects the unit of an interval.
+    if (find_element_domain(target) != TypeId::kNone && operand->type.id == TypeId::kUnknown) {
+      context = get_element_type(target.id) == TypeId::kInterval ? CastContext::kExplicit
+                                                                 : CastContext::kAssignment;
+    } else if (find_element_domain(target) != TypeId::kNone && !is_array_type(operand->type.id)) {
+      operand = try_coerce(std::move(operand), target.id,
+                           std::exchange(context, CastContext::kAssignment));
+      if (operand == nullptr) return nullptr;
+    }
     const ExpressionPtr value = try_coerce(std::move(operand), target.get_base_type(), context);
     return value ? set_domain(check_domain(value, target.domain), target.domain) : nullptr;
   }

@@ -470,8 +470,9 @@ BoundCopy bind_copy_from(const ast::CopyStatement& copy, const BindingContext& c
   }
   ExpressionList values;
   for (const uint32_t target : targets) {
-    values.push_back(
-        state.builder.check_input(make_column(values.size(), relation->columns[target].type)));
+    const ExpressionPtr value = make_column(values.size(), relation->columns[target].type);
+    // A backup must restore values that fail their domain, such as the NULL of an outer join.
+    values.push_back(includes_generated_columns(copy) ? value : state.builder.check_input(value));
   }
   const auto stored = StoredExpressionCache::load_expressions(state.context, relation);
   RowBuilder builder(state, *relation, *stored, targets);

@@ -30,8 +30,10 @@ DataType bind_type_name(const ast::TypeName& type_name,
 
 TypeId search_schemas(const BindingContext& context, std::span<const std::string> schemas,
                       const ast::TypeName& type_name) {
+  const bool is_temporary = type_name.schema == kTemporarySchemaAlias;
   for (const std::string& schema :
-       type_name.schema.empty() ? schemas : std::span(&type_name.schema, 1)) {
+       type_name.schema.empty() || is_temporary ? schemas : std::span(&type_name.schema, 1)) {
+    if (is_temporary && !is_temporary_schema(schema)) continue;
     for (const auto& entry : context.tables) {
       if (!entry || entry->name != type_name.name || entry->schema != schema) continue;
       if (const TypeId type = find_entry_type(*entry); type != TypeId::kNone) return type;

@@ -42,6 +42,9 @@ INSERT INTO offers (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET fee.amount = (
 COPY offers (id, offer) FROM STDIN;
 6	(,"(1,GBP)",,,)
 \.
+CREATE TEMPORARY TABLE blank AS SELECT '(,)'::price;
+ALTER TABLE blank ALTER price SET NOT NULL;
+SELECT '()'::pg_temp.blank;
 SELECT id, (offer).*, fee FROM offers ORDER BY fee DESC, id;
 SELECT fee, count(*), array_agg((offer).price ORDER BY id) FROM offers GROUP BY fee ORDER BY 1;
 SELECT id, earlier.* FROM offers, unnest((offer).earlier) AS earlier ORDER BY 1, 2;

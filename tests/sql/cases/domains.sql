@@ -15,6 +15,8 @@ CREATE DOMAIN invalid AS integer DEFAULT 'x';
 
 -- Casts.
 SELECT 'A12345'::code, 9::small_quantity, '{1,2}'::pair, ARRAY[1, 2]::quantity[];
+SELECT '{A12345}'::code[];
+SELECT '{A12345}'::text::code[];
 SELECT 6::small_quantity;
 SELECT 0::small_quantity;
 SELECT NULL::small_quantity;
@@ -63,6 +65,8 @@ CREATE TABLE lines (n number, q quantity DEFAULT NULL, half quantity GENERATED A
 INSERT INTO lines (q, item) VALUES (2, 'A1') RETURNING n > 0, half;
 INSERT INTO lines (q) VALUES (1);
 INSERT INTO lines DEFAULT VALUES;
+-- A value that has the domain is not tested, so a backup must restore this NULL.
+CREATE TABLE unmatched AS SELECT (SELECT q FROM items WHERE false);
 CREATE TABLE copied AS SELECT id, q, array_agg(q) AS qs FROM items GROUP BY id;
 UPDATE copied SET qs = '{0}';
 DROP TABLE copied;

@@ -305,7 +305,8 @@ void TableAlteration::set_not_null(uint32_t index) {
   SqlError error = make_column_state_error(SqlState::kNotNullViolation, table_, column.name,
                                            "contains null values");
   error.column_name = column.name;
-  row_tests_.push_back({format_name(column.name) + " IS NULL", std::move(error)});
+  // IS NULL also holds for a composite value whose fields are NULL.
+  row_tests_.push_back({format_name(column.name) + " IS NOT DISTINCT FROM NULL", std::move(error)});
 }
 
 void TableAlteration::drop_not_null(uint32_t index) {
