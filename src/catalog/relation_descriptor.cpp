@@ -264,6 +264,11 @@ void encode_entry_fields(const RelationDescriptor& descriptor, proto::StoredRela
   stored.set_database_oid(descriptor.database_oid);
   stored.set_primary_key_oid(descriptor.primary_key_oid);
   stored.set_name_qualifier(descriptor.name_qualifier);
+  for (const auto& [key, encoding] : descriptor.bound_expressions) {
+    auto& expression = *stored.add_bound_expressions();
+    expression.set_key(key);
+    expression.set_encoding(encoding);
+  }
   stored.set_persistence(static_cast<uint32_t>(descriptor.persistence));
   for (const auto& [name, value] : descriptor.options) {
     auto& option = *stored.add_options();
@@ -290,6 +295,8 @@ void decode_entry_fields(const proto::StoredRelation& stored, RelationDescriptor
   descriptor.database_oid = stored.database_oid();
   descriptor.primary_key_oid = stored.primary_key_oid();
   descriptor.name_qualifier = stored.name_qualifier();
+  for (const auto& expression : stored.bound_expressions())
+    descriptor.bound_expressions[expression.key()] = expression.encoding();
   descriptor.persistence = static_cast<RelationPersistence>(stored.persistence());
   for (const auto& option : stored.options()) descriptor.options[option.name()] = option.value();
   for (const auto& comment : stored.comments()) descriptor.comments[comment.oid()] = comment.text();

@@ -267,6 +267,9 @@ struct RelationDescriptor {
   // Distinguishes objects that share a schema and a name, such as the overloads of a function or
   // the triggers of different tables. Empty for relations and types.
   std::string name_qualifier{};
+  // The defaults, checks and index expressions that statements evaluate, by a hash of their text
+  // and types: see sql/binder/bound_form.h.
+  std::map<uint64_t, std::string> bound_expressions{};
 
   bool operator==(const RelationDescriptor&) const = default;
 

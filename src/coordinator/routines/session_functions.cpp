@@ -518,6 +518,7 @@ FunctionTable::FunctionTable() {
     add_function("nextval", {kOid}, kInt8, kVolatile, call_nextval).is_identity_default = true;
     for (auto& definition : std::span(definitions).subspan(first_index))
       definition.takes_sequence_oid = true;
+    definitions.back().signature = "identity nextval(oid)";
   }
   add_function("lastval", {}, kInt8, kVolatile, call_lastval);
   add_function("pg_get_serial_sequence", {kText, kText}, kText, kStable, get_serial_sequence);

@@ -4,6 +4,7 @@
 #include <absl/strings/str_join.h>
 
 #include "catalog/table_indexes.h"
+#include "sql/binder/bound_form.h"
 #include "sql/binder/collation.h"
 #include "sql/binder/deparser.h"
 #include "sql/binder/errors.h"
@@ -195,15 +196,15 @@ ExpressionPtr bind_index_predicate(StatementState& state, const RelationDescript
 BoundIndex bind_table_index(const RelationDescriptor& table, uint32_t position,
                             const BindingContext& context) {
   BoundIndex index(table, position, {}, nullptr);
-  StatementState state(context);
-  state.stored_table = &table;
   for (const IndexKey& key : index.descriptor.keys) {
     index.keys.push_back(
         key.column ? make_column(*key.column, table.columns[*key.column].type)
-                   : bind_index_key(state, table, parse_stored_expression(table, key.expression)));
+                   : load_table_expression(context, table,
+                                           {ExpressionSite::Kind::kIndexKey, key.expression}));
   }
   if (const std::string& text = index.descriptor.predicate; !text.empty()) {
-    index.predicate = bind_index_predicate(state, table, parse_stored_expression(table, text));
+    index.predicate =
+        load_table_expression(context, table, {ExpressionSite::Kind::kIndexPredicate, text});
   }
   return index;
 }

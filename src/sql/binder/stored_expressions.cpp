@@ -2,6 +2,7 @@
 
 #include "runtime/computation.h"
 #include "sql/binder/domains.h"
+#include "sql/binder/bound_form.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/index_definition.h"
 #include "sql/binder/type_binder.h"
@@ -16,10 +17,6 @@ constexpr size_t kMaxCachedRelationCount = 1024;
 
 std::shared_ptr<const StoredExpressions> bind_stored_expressions(
     const BindingContext& context, const RelationDescriptor& relation) {
-  // Separate from the statement's: there are no parameters or subqueries, and date and time
-  // literals do not depend on the session.
-  StatementState state(context);
-  state.stored_table = &relation;
   auto expressions = std::make_shared<StoredExpressions>();
   expressions->defaults.reserve(relation.columns.size());
   for (const ColumnDescriptor& column : relation.columns) {
@@ -30,13 +27,12 @@ std::shared_ptr<const StoredExpressions> bind_stored_expressions(
     }
     expressions->defaults.push_back(
         text.empty() ? nullptr
-        : column.is_generated
-            ? bind_generation(state, relation, column, parse_stored_expression(relation, text))
-            : bind_default(state, column, parse_stored_expression(relation, text)));
+                     : load_table_expression(context, relation,
+                                             {ExpressionSite::Kind::kColumnValue, text, &column}));
   }
   for (const CheckConstraint& check : relation.check_constraints) {
     expressions->checks.push_back(
-        bind_check(state, relation, parse_stored_expression(relation, check.expression)));
+        load_table_expression(context, relation, {ExpressionSite::Kind::kCheck, check.expression}));
   }
   expressions->indexes = bind_maintained_indexes(relation, context);
   return expressions;

@@ -5,6 +5,7 @@
 #include "sql/fragment/fragment_codec.h"
 #include "sql/functions/registry.h"
 #include "sql/plan/escrow_update.h"
+#include "sql/plan/expression_codec.h"
 #include "sql/plan/plan_traversal.h"
 #include "sql/plan/provisional_update.h"
 #include "sql/plan/speculative_update.h"
@@ -27,10 +28,6 @@ template <typename Enum>
 Enum decode_enum(uint32_t number, Enum last_enumerator, std::string_view field_name) {
   check_field(number <= static_cast<uint32_t>(last_enumerator), field_name);
   return static_cast<Enum>(number);
-}
-
-DataType decode_type(const Message::Type& message) {
-  return {decode_type_definition(message.oid(), message.definition()), message.modifier() - 1};
 }
 
 ExpressionKind decode_expression_kind(uint32_t number) {
@@ -59,7 +56,7 @@ class FragmentDecoder {
   FragmentProgram decode_program() {
     expressions_.reserve(program_.expressions_size() + 1);
     expressions_.emplace_back();
-    for (const Message::Expression& message : program_.expressions()) {
+    for (const proto::ExpressionNode& message : program_.expressions()) {
       expressions_.push_back(decode_expression(message));
     }
     for (const std::string& bytes : program_.joined_relations()) {
@@ -117,39 +114,18 @@ class FragmentDecoder {
     return expressions;
   }
 
-  [[nodiscard]] ExpressionPtr decode_expression(const Message::Expression& message) const {
-    Expression node{.kind = decode_expression_kind(message.kind()),
-                    .type = decode_type(message.type()),
-                    .index = message.index(),
-                    .children = get_expressions(message.children())};
-    switch (node.kind) {
-      case ExpressionKind::kConstant: {
-        std::string_view bytes = message.value();
-        node.value = decode_value(bytes);
-        break;
-      }
+  [[nodiscard]] ExpressionPtr decode_expression(const proto::ExpressionNode& message) const {
+    const ExpressionKind kind = decode_expression_kind(message.kind());
+    Expression node = decode_expression_node(message);
+    node.children = get_expressions(message.children());
+    switch (kind) {
       case ExpressionKind::kParameter:
         check_field(node.index < program_.parameter_count(), "parameter index");
         break;
       case ExpressionKind::kSubquery:
       case ExpressionKind::kInSubquery:
         check_field(node.index < program_.subquery_count(), "subquery index");
-        if (std::string_view bytes = message.value(); !bytes.empty())
-          node.value = decode_value(bytes);
         break;
-      case ExpressionKind::kCall:
-      case ExpressionKind::kArrayComparison:
-        node.function = require_function(find_function_by_signature(message.function_signature()),
-                                         message.function_signature());
-        break;
-      case ExpressionKind::kCast: {
-        const std::optional<Cast> cast =
-            find_cast(decode_type(message.cast_source()), node.type,
-                      decode_enum(message.cast_context(), CastContext::kExplicit, "cast context"));
-        check_field(cast.has_value(), "cast");
-        node.cast = *cast;
-        break;
-      }
       default:
         break;
     }

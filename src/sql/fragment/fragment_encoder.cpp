@@ -6,6 +6,7 @@
 #include "common/sql_error.h"
 #include "sql/fragment/fragment.pb.h"
 #include "sql/fragment/fragment_codec.h"
+#include "sql/plan/expression_codec.h"
 #include "sql/plan/plan_traversal.h"
 #include "sql/plan/stored_text.h"
 #include "types/row_codec.h"
@@ -16,12 +17,6 @@ namespace {
 
 using Message = proto::FragmentProgram;
 using IdList = google::protobuf::RepeatedField<uint32_t>;
-
-void encode_type(DataType type, Message::Type& message) {
-  message.set_oid(get_type_oid(type.id));
-  message.set_modifier(type.typmod + 1);
-  if (is_defined_type(type.id)) message.set_definition(encode_type_definition(type.id));
-}
 
 // Maps a statement's indexes to consecutive ones, in the order of first use.
 struct Renumbering {
@@ -39,6 +34,7 @@ struct Renumbering {
 std::string encode_worker_descriptor(RelationDescriptor descriptor) {
   for (ColumnDescriptor& column : descriptor.columns) column.default_expression.clear();
   for (CheckConstraint& check : descriptor.check_constraints) check.expression.clear();
+  descriptor.bound_expressions.clear();
   remove_unused_references(descriptor);
   return encode_relation_descriptor(descriptor);
 }
@@ -78,14 +74,10 @@ class FragmentEncoder {
   }
 
   uint32_t append_expression(const Expression& node, const IdList& children) {
-    Message::Expression& message = *program_.add_expressions();
-    message.set_kind(static_cast<uint32_t>(node.kind));
-    encode_type(node.type, *message.mutable_type());
+    proto::ExpressionNode& message = *program_.add_expressions();
+    encode_expression_node(node, message);
     *message.mutable_children() = children;
     switch (node.kind) {
-      case ExpressionKind::kConstant:
-        encode_value(node.value, *message.mutable_value());
-        break;
       case ExpressionKind::kParameter:
         message.set_index(parameters_.map_index(node.index));
         break;
@@ -96,20 +88,9 @@ class FragmentEncoder {
       case ExpressionKind::kSubquery:
       case ExpressionKind::kInSubquery:
         message.set_index(subqueries_.map_index(node.index));
-        if (!node.value.is_null()) encode_value(node.value, *message.mutable_value());
-        break;
-      case ExpressionKind::kCall:
-      case ExpressionKind::kArrayComparison:
-        message.set_index(node.index);
-        message.set_function_signature(node.function->signature);
-        break;
-      case ExpressionKind::kCast:
-        encode_type(node.cast.source, *message.mutable_cast_source());
-        encode_type(node.cast.target, *message.mutable_type());
-        message.set_cast_context(static_cast<uint32_t>(node.cast.context));
         break;
       default:
-        message.set_index(node.index);
+        break;
     }
     return ids_[&node] = program_.expressions_size();
   }

@@ -40,7 +40,7 @@ struct SessionFunction : FunctionSignature {
   StateAccess state_access = StateAccess::kOpaque;
 };
 
-// The numbers are part of the plan format. Operands that are "comparable" have the same type, or
+// The numbers are stored (expression.proto). Operands that are "comparable" have the same type, or
 // all have integer types, and are compared with compare_values.
 enum class ExpressionKind : uint8_t {
   // `value`.

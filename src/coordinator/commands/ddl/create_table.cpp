@@ -50,6 +50,7 @@ void assign_storage(SessionContext& session, RelationDescriptor& table) {
 Task<DescriptorPtr> insert_table_entry(SessionContext& session, RelationDescriptor table,
                                        CommitAction commit_action) {
   co_await resolve_relation_placeholders(session, table);
+  co_await bind_table_expressions(session, table);
   DescriptorPtr stored = co_await session.catalog.insert_entry(std::move(table));
   if (commit_action == CommitAction::kDeleteRows || commit_action == CommitAction::kDrop) {
     session.catalog.get_temporary_schema().commit_actions[stored->oid] = commit_action;

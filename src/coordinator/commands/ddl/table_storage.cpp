@@ -7,6 +7,7 @@
 #include "coordinator/commands/ddl/table_loader.h"
 #include "coordinator/schema/catalog/stored_sql.h"
 #include "coordinator/state/session_computation.h"
+#include "sql/binder/bound_form.h"
 #include "sql/parser/parser.h"
 #include "sql/plan/speculative_update.h"
 #include "sql/planner/planner.h"
@@ -230,9 +231,16 @@ Task<> lock_table_rows(SessionContext& session, const RelationDescriptor& table,
   return change_version(session, table, table.version, table.version, mode);
 }
 
+Task<> bind_table_expressions(SessionContext& session, RelationDescriptor& table) {
+  if (list_stored_texts(table).empty() && table.bound_expressions.empty()) co_return;
+  co_await run_binding(
+      session, [&](const BindingContext& context) { update_bound_expressions(context, table); });
+}
+
 Task<DescriptorPtr> store_table_version(SessionContext& session, DescriptorPtr table,
                                         RelationDescriptor changed) {
   const LockMode mode = choose_lock_mode(*table, changed);
+  co_await bind_table_expressions(session, changed);
   if (mode == kOnlineChangeLock) {
     co_await session.access_share_locks.lock_table(*table);
     co_await lock_on_shards(session, *table, {mode});
@@ -260,6 +268,7 @@ Task<DescriptorPtr> rewrite_table(SessionContext& session, DescriptorPtr table,
   co_await lock_table_rows(session, *table, action);
   assign_relation_id(session, changed);
   changed.missing_values.clear();
+  co_await bind_table_expressions(session, changed);
   const auto plan = co_await plan_row_copy(session, *table, changed, new_values);
   co_await load_new_table(session, changed, plan);
   co_await drop_from_shards(session, *table);

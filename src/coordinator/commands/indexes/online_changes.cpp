@@ -46,6 +46,7 @@ class OnlineChange {
     co_await lock_table();
     RelationDescriptor changed = *table_;
     co_await change(changed);
+    co_await bind_table_expressions(session_, changed);
     ++changed.version;
     co_await change_version(changed.version | kAcceptsPreviousVersion);
     const DescriptorPtr old_table = table_;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "coordinator/commands/ddl/background_transaction.h"
+#include "coordinator/commands/ddl/table_storage.h"
 #include "coordinator/schema/catalog/catalog_rows.h"
 #include "coordinator/schema/catalog/legacy_text.h"
 #include "coordinator/state/session_context.h"
@@ -42,8 +43,12 @@ Task<> fill_empty_catalog(SessionContext& session) {
     co_await transaction.run_plan(plans.delete_legacy_entries);
   }
   const std::vector<DescriptorPtr> entries = co_await bind_legacy_text(session, std::move(catalog));
-  for (const DescriptorPtr& entry : entries)
-    co_await write_catalog_rows(transaction, plans, {}, {&entry, 1});
+  for (const DescriptorPtr& entry : entries) {
+    RelationDescriptor bound = *entry;
+    if (bound.kind == RelationKind::kTable) co_await bind_table_expressions(session, bound);
+    const DescriptorPtr stored = std::make_shared<RelationDescriptor>(std::move(bound));
+    co_await write_catalog_rows(transaction, plans, {}, {&stored, 1});
+  }
 }
 
 }  // namespace

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "sql/binder/binding_context.h"
+
+// A table stores each of its expressions twice: as text, which is displayed, and in bound form,
+// which is evaluated. The bound form keeps its operators, casts and literal types when a release or
+// a new overload would resolve the text differently. It is stored under a hash of the text and of
+// the types that it uses, so DDL that changes either has the text bound again.
+namespace tessera {
+
+// One default, generation expression, check, index key or index predicate of a table.
+struct ExpressionSite {
+  // The numbers are part of the stored hash.
+  enum class Kind : uint8_t { kColumnValue = 0, kCheck = 1, kIndexKey = 2, kIndexPredicate = 3 };
+
+  Kind kind = Kind::kColumnValue;
+  std::string_view text;
+  // For kColumnValue.
+  const ColumnDescriptor* column = nullptr;
+};
+
+// Decodes the bound form. Binds the text if `table` has none, because DDL has yet to store it.
+// Throws SqlError.
+ExpressionPtr load_table_expression(const BindingContext& context, const RelationDescriptor& table,
+                                    const ExpressionSite& site);
+
+// Adds the missing bound forms to `table`, and removes the unused ones. A text that does not bind
+// gets none, and keeps failing the statements that need it.
+void update_bound_expressions(const BindingContext& context, RelationDescriptor& table);
+
+}  // namespace tessera
