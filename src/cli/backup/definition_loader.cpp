@@ -31,8 +31,14 @@ void run_as_grantor(SqlConnection& connection, const ScriptStatement& statement)
   connection.run_query(cleanup_sql);
 }
 
+// As in pg_dump's own script, (alias).* then has the meaning that it had in the dumped view.
+void enable_dump_syntax(SqlConnection& connection) {
+  connection.run_query("SET LOCAL check_function_bodies = off");
+}
+
 // The query can name its own view in a regclass constant.
 void create_view_in_two_steps(SqlConnection& connection, const ScriptStatement& statement) {
+  enable_dump_syntax(connection);
   const TokenList tokens(statement.text);
   connection.run_single_statement(
       tokens.get_text(0, tokens.find_token(0, tokens.get_count(), {"AS"})) + " AS SELECT");
@@ -47,6 +53,7 @@ std::optional<QueryError> DefinitionLoader::try_statement(const ScriptStatement&
     return std::nullopt;
   std::optional<QueryError> error = session_.try_transaction([&](SqlConnection& connection) {
     if (!statement.grantor.empty()) return run_as_grantor(connection, statement);
+    if (is_view_definition(statement)) enable_dump_syntax(connection);
     connection.run_single_statement(statement.text);
   });
   if (!error) return error;

@@ -132,6 +132,11 @@ std::vector<std::string> list_ambiguous_defaults(const ScriptStatement& statemen
   return columns;
 }
 
+bool is_view_definition(const ScriptStatement& statement) {
+  return statement.text.starts_with("CREATE VIEW ") ||
+         statement.text.starts_with("CREATE OR REPLACE VIEW ");
+}
+
 bool adds_row_constraint(const ScriptStatement& statement) {
   const TokenList tokens(statement.text);
   const size_t index = tokens.find_token(0, tokens.get_count(), {"ADD"});
@@ -199,9 +204,7 @@ std::vector<ScriptStatement> split_identity_definition(const ScriptStatement& st
 
 // A `*` in the user's own query is printed as a list of columns.
 std::optional<ScriptStatement> unwrap_view_definition(const ScriptStatement& statement) {
-  if (!statement.text.starts_with("CREATE VIEW ") &&
-      !statement.text.starts_with("CREATE OR REPLACE VIEW "))
-    return std::nullopt;
+  if (!is_view_definition(statement)) return std::nullopt;
   const TokenList tokens(statement.text);
   const size_t end = tokens.get_count();
   const size_t name_end = tokens.find_token(0, end, {"WITH", "AS"});

@@ -50,6 +50,7 @@ void upgrade_statement(ScriptStatement& statement);
 // release read DEFAULT '{90}' in the unit of an interval array column, but printed it as seconds.
 std::vector<std::string> list_ambiguous_defaults(const ScriptStatement& statement);
 
+bool is_view_definition(const ScriptStatement& statement);
 // Whether `statement` adds a foreign key or a check to a table.
 bool adds_row_constraint(const ScriptStatement& statement);
 // Returns the schema of the relation in a GRANT or REVOKE as SQL text, or an empty string.

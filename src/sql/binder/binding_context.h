@@ -56,7 +56,7 @@ struct BindingContext {
   bool joins_in_subqueries = false;
   // Optional; see planner/table_statistics.h. It affects only the speed of the plan.
   StatisticsSource* statistics = nullptr;
-  // For RoutedInsertNode::is_restore of an INSERT.
+  // The statement restores a dump: see RoutedInsertNode::is_restore and bind_view_definition.
   bool is_restore = false;
 };
 

@@ -130,8 +130,8 @@ void bind_view_definition(const ast::Statement& query, std::span<const std::stri
   }
   ViewRecorder recorder;
   recorder.whole_row_uses.emplace();
-  // A view that has sources is a stored one, whose text keeps its meaning.
-  recorder.expands_aliased_rows = view.get_view().sources.empty();
+  // The text of a stored view, which has sources, or of a dumped one keeps its meaning.
+  recorder.expands_aliased_rows = view.get_view().sources.empty() && !context.is_restore;
   for (const ViewSource& source : view.get_view().sources)
     recorder.sources[source.local_name].column_count = source.column_count;
   StatementState state(context);

@@ -45,6 +45,22 @@ def test_restore_loses_default_with_unknown_cast(check_restored_writes):
 
 
 @pytest.mark.parametrize("copy_database", [restore_backup, load_dump])
+def test_restore_keeps_names_of_expanded_row(check_restored_writes, copy_database):
+    """BAK-2: (alias).* has the declared names in a dump of 0.3, and otherwise the aliases."""
+    definitions = """
+        CREATE TABLE items (id int, name text); INSERT INTO items VALUES (1, 'a');
+        CREATE VIEW new_view AS SELECT key FROM (SELECT (item).* FROM items item (key)) AS rows;
+        SET check_function_bodies = off;
+        CREATE VIEW old_view AS SELECT id FROM (SELECT (item).* FROM items item (key)) AS rows;
+        RESET check_function_bodies;
+        SELECT 'CREATE VIEW copied_view AS' || pg_get_viewdef('old_view') \\gexec"""
+    script = """
+        ALTER TABLE items RENAME id TO number;
+        SELECT key, old_view.id, copied_view.id FROM new_view, old_view, copied_view;"""
+    check_restored_writes(definitions, script, copy_database)
+
+
+@pytest.mark.parametrize("copy_database", [restore_backup, load_dump])
 def test_restore_loses_late_bound_default(check_restored_writes, copy_database):
     """BAK-2, BAK-6, DDL-6: a restored nextval('name'::text) resolves the name in each call."""
     definitions = """

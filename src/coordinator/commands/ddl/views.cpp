@@ -1,5 +1,6 @@
 #include "coordinator/commands/ddl/views.h"
 
+#include "coordinator/commands/copy/restore_mode.h"
 #include "coordinator/commands/ddl/create_table.h"
 #include "coordinator/commands/ddl/dependencies.h"
 #include "coordinator/commands/ddl/table_options.h"
@@ -70,9 +71,11 @@ Task<> create_view(SessionContext& session, const ast::CreateViewStatement& stat
       statement.query->referenced_tables, SessionCatalog::Source::kCatalog);
   RelationDescriptor view = co_await prepare_relation(session, statement.view, RelationKind::kView,
                                                       is_temporary ? 't' : 'p');
+  const bool is_restore = is_restore_session(session.settings);
   co_await run_binding(
       session,
-      [&](const BindingContext& context) {
+      [&](BindingContext context) {
+        context.is_restore = is_restore;
         // The view stores its query as text, and none of its columns is a record.
         RecordTypeReferences record_types;
         const RecordTypeScope type_scope(&record_types);
