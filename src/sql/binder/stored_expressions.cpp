@@ -1,8 +1,8 @@
 #include "sql/binder/stored_expressions.h"
 
 #include "runtime/computation.h"
-#include "sql/binder/domains.h"
 #include "sql/binder/bound_form.h"
+#include "sql/binder/domains.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/index_definition.h"
 #include "sql/binder/type_binder.h"

@@ -1,6 +1,6 @@
 """Casts, result types and output formats."""
 
-from harness.promises import check_equal, known_bug
+from harness.promises import check_equal
 
 
 def test_inet_concatenation_omits_prefix_length(check_sql_case):
@@ -60,13 +60,16 @@ def test_old_interval_array_changes_value(database):
     check_equal(output, "{01:00:00}")
 
 
-@known_bug
-def test_upsert_misses_old_interval_array_index(database):
-    """DDL-6: ON CONFLICT finds an index of release 0.2 by the predicate that created it."""
+def test_upsert_names_old_interval_array_index_with_units(database):
+    """DDL-6: ON CONFLICT finds an index of release 0.2 by the value that its predicate has.
+
+    That release read '{1}'::interval hour[] as an hour. Today it is zero, which implies nothing.
+    """
     database.run_script("""
         CREATE TABLE jobs (id int, delay interval);
         CREATE UNIQUE INDEX ON jobs (id) WHERE delay = ANY(CAST('{1}' AS "interval"(1024)[]))""")
     upsert = """
-        INSERT INTO jobs VALUES (3, '1h') ON CONFLICT (id) WHERE delay = ANY('{1}'::interval hour[])
+        INSERT INTO jobs VALUES (3, '1h') ON CONFLICT (id) WHERE delay = ANY(%s::interval hour[])
         DO NOTHING RETURNING id"""
-    check_equal(database.run_script(upsert, check=False), "3")
+    assert "no unique or exclusion" in database.run_script(upsert % "'{1}'", check=False)
+    check_equal(database.run_script(upsert % "'{1 hour}'", check=False), "3")

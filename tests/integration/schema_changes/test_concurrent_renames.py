@@ -103,6 +103,39 @@ def test_sequence_rename_before_first_nextval(database, ddl):
     check_equal(run_schedule(database, steps)[1], [(1,)])
 
 
+@pytest.mark.parametrize("ddl", [RENAME, SWAP], ids=["rename", "swap"])
+def test_literal_keeps_sequence_until_first_nextval(database, ddl):
+    """Each call of nextval('s') uses the sequence that had the name at the statement's start."""
+    query = """SELECT nextval('s') FROM generate_series(1, 2),
+        (SELECT pg_advisory_xact_lock(1) OFFSET 0) AS barrier"""
+    steps = [(2, "BEGIN; SELECT pg_advisory_xact_lock(1)"), (1, query), (0, ddl), (2, "END")]
+    check_equal(run_schedule(database, steps)[1], [(1,), (2,)])
+
+
+def test_renames_do_not_lock_users(database):
+    """Renaming a sequence or a table does not wait for the tables and views that refer to it."""
+    renames = f"SET lock_timeout = '2s'; {RENAME}; ALTER TABLE parent RENAME TO mother"
+    steps = [
+        (0, "BEGIN; LOCK orders, child; COMMENT ON VIEW next_id IS 'used'"),
+        (1, renames),
+        (0, "INSERT INTO child VALUES (1)"),
+        (0, "INSERT INTO orders DEFAULT VALUES RETURNING id"),
+    ]
+    check_equal(run_schedule(database, steps), ["ok", "ok", "ok", [(1,)]])
+
+
+def test_views_on_one_table_do_not_conflict(database):
+    """CREATE VIEW waits neither for another view nor for an index, but DROP waits for it."""
+    steps = [
+        (0, "BEGIN; CREATE VIEW first AS TABLE other"),
+        (1, "SET lock_timeout = '2s'; CREATE VIEW second AS TABLE other"),
+        (1, "CREATE INDEX ON other (id); DROP VIEW second"),
+        (2, "DROP TABLE other"),
+        (0, "END"),
+    ]
+    check_equal(run_schedule(database, steps), ["ok", "ok", "ok", "2BP01", "ok"])
+
+
 def test_child_insert_deadlocks_with_parent_rename(database):
     """An INSERT waits for a rename of the table that its foreign key references."""
     ddl = "ALTER TABLE parent RENAME TO z"
