@@ -1,12 +1,12 @@
-# A recheck of `<= ANY (SELECT ...)` matches another row (open)
+# A recheck of `<= ANY (SELECT ...)` matched another row
 
 **Found by:** An independent model run that tested the fixes of rechecks and row locks.
 
-**Symptom:** After a lock wait, `DELETE` removes a row whose new value matches only a subquery row that the same commit has deleted. PostgreSQL keeps it.
+**Symptom:** After a lock wait, `DELETE` removed a row whose new value matched only a subquery row that the same commit had deleted. PostgreSQL keeps it.
 
 **Cause:** The subquery is reduced to its extremes, so the row that matched first is unknown.
 
-**Fix:** None. Running the statement again when the operand has changed was built and undone: it kept a row that PostgreSQL deletes
-if the first match still holds.
+**Fix:** The statement [runs again](../lock-wait-rule.md) when the operand has changed. It can then keep a row that PostgreSQL deletes, which is
+the result of running after the commit.
 
-**Tests:** `test_any_recheck_matches_other_row`, an expected failure.
+**Tests:** The `any_` cases of `test_changed_subquery_operand`.

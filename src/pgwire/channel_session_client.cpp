@@ -59,8 +59,8 @@ void ChannelSessionClient::send_parameter_status(std::string_view name, std::str
 }
 
 void ChannelSessionClient::send_notice(NoticeSeverity severity, const SqlError& notice) {
-  write_error_message(output_, 'N', severity == NoticeSeverity::kWarning ? "WARNING" : "NOTICE",
-                      notice);
+  constexpr std::string_view kNames[] = {"DEBUG", "LOG", "NOTICE", "WARNING", "INFO"};
+  write_error_message(output_, 'N', kNames[static_cast<size_t>(severity)], notice);
   channel_.request_flush();
 }
 

@@ -18,7 +18,8 @@ namespace tessera {
 enum class WireFormat : uint8_t { kText = 0, kBinary = 1 };
 // The values are the status bytes of ReadyForQuery.
 enum class BlockStatus : char { kIdle = 'I', kInBlock = 'T', kFailed = 'E' };
-enum class NoticeSeverity : uint8_t { kNotice, kWarning };
+// In the order in which client_min_messages suppresses them. It never suppresses kInfo.
+enum class NoticeSeverity : uint8_t { kDebug, kLog, kNotice, kWarning, kInfo };
 
 // A parameter or result value in its wire format. An empty optional is NULL.
 using WireValue = std::optional<std::string_view>;

@@ -53,6 +53,17 @@ def test_output_equals_postgres(
     assert_equal_output(expected, actual)
 
 
+def test_do_block_notices_equal_postgres(shared_cluster: LocalCluster, postgres: PostgresServer):
+    def list_notices(is_distributed: bool, environment: dict[str, str]) -> list[str]:
+        script = read_case(CASE_PATHS[0].with_stem("do_blocks"), is_distributed)
+        lines = run_script(script, environment, verbosity="terse")
+        return [line for line in lines if line.startswith("NOTICE")]
+
+    expected = list_notices(False, postgres.get_environment())
+    assert "NOTICE:  nested" in expected
+    assert_equal_output(expected, list_notices(True, shared_cluster.get_environment()))
+
+
 def add_cache_warmup(match: re.Match[str]) -> str:
     """Precedes a statement with two runs that are rolled back, so that it uses a cached shape."""
     script = match.string[:match.start()]

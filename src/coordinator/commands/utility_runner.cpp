@@ -13,11 +13,12 @@
 #include "coordinator/commands/table_locks.h"
 #include "coordinator/commands/vacuum_runner.h"
 #include "coordinator/execution/buffered_rows.h"
+#include "coordinator/execution/cursor_row_sink.h"
 #include "coordinator/execution/execute_statement.h"
 #include "coordinator/execution/statement_locks.h"
+#include "coordinator/routines/procedural/do_block.h"
 #include "coordinator/schema/access_control/query_authorization.h"
 #include "coordinator/schema/locks/definition_locks.h"
-#include "coordinator/session/cursor_row_sink.h"
 #include "coordinator/state/session_computation.h"
 #include "coordinator/state/session_identity.h"
 #include "coordinator/state/shared_snapshots.h"
@@ -35,6 +36,10 @@ Task<std::string_view> UtilityRunner::run_command(const CompiledStatement& compi
     session_.settings.apply_statement(*set);
     if (set->snapshot_id) co_await import_snapshot(session_, *set->snapshot_id);
     co_return "SET";
+  }
+  if (const auto* block = compiled.find_node<ast::DoStatement>()) {
+    co_await run_do_block(session_, *this, block_, *block);
+    co_return "DO";
   }
   const SessionCatalog::CommandScope scope(session_.catalog);
   co_await lock_owned_tables(session_, *compiled.syntax);
@@ -108,11 +113,7 @@ Task<> UtilityRunner::declare_cursor(Portal& portal, const ast::DeclareCursorSta
                    "UPDATE together with WITH HOLD");
   }
   session_.cursors.check_name_is_unused(statement.name);
-  const SettingValues& settings = session_.settings.get_values();
-  auto file =
-      session_.loop.spill_storage->create_file(create_spill_quota(settings.temp_file_limit));
-  auto cursor = std::make_shared<Cursor>(
-      statement, std::make_shared<RowSpool>(std::move(file), settings.work_memory));
+  auto cursor = std::make_shared<Cursor>(statement, create_cursor_spool(session_));
   cursor->source = std::make_shared<Portal>(
       Portal{.statement = std::make_shared<PreparedStatement>(*portal.statement),
              .parameters = portal.parameters});

@@ -2,23 +2,23 @@
 
 #include <string_view>
 
+#include "coordinator/execution/command_runner.h"
 #include "coordinator/session/portal_table.h"
 #include "coordinator/state/transaction_block.h"
 
 namespace tessera {
 
 // Runs the statements that have no plan of their own, other than transaction control and COPY.
-class UtilityRunner {
+class UtilityRunner final : public CommandRunner {
  public:
   UtilityRunner(SessionContext& session, StatementCompiler& compiler, TransactionBlock& block,
                 PortalTable& portals)
       : session_(session), compiler_(compiler), block_(block), portals_(portals) {}
 
-  // Runs a statement that returns no rows, and returns its command tag.
-  Task<std::string_view> run_command(const CompiledStatement& compiled, const Row& parameters);
-  // For SHOW, EXPLAIN and FETCH, computes the rows and starts `portal` with them. For EXECUTE,
-  // replaces the portal's statement by the prepared one. Does nothing for other statements.
-  Task<> prepare_portal(Portal& portal);
+  StatementCompiler& get_compiler() override { return compiler_; }
+  Task<std::string_view> run_command(const CompiledStatement& compiled,
+                                     const Row& parameters) override;
+  Task<> prepare_portal(Portal& portal) override;
   // Runs the query of `portal`, whose statement is `statement`, into a new cursor.
   Task<> declare_cursor(Portal& portal, const ast::DeclareCursorStatement& statement);
   // Runs FETCH or MOVE, and returns the rows that it passes.

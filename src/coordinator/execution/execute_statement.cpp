@@ -142,8 +142,9 @@ class PortalRun {
     session_.statement->portal_names = portal_.names.get();
     sink.start_attempt(get_compiled());
     if (declared_) check_cursor_relations(*declared_, get_compiled());
-    is_locked_write_ = starts_plan_ && is_user_statement() && portal_.statistics == nullptr &&
-                       plan != nullptr &&
+    // A routine can open a savepoint at any time, which speculation excludes.
+    is_locked_write_ = starts_plan_ && is_user_statement() && session_.statement->depth == 0 &&
+                       portal_.statistics == nullptr && plan != nullptr &&
                        plan->speculation.role != SpeculationRole::kOrderDependent;
   }
 

@@ -29,7 +29,7 @@ struct StatementContext {
 enum class StatementCaller : uint8_t {
   // A plan, through SessionServices.
   kPlan,
-  // A command that has no plan, such as COMMIT.
+  // A command that has no plan, such as DO or COMMIT.
   kCommand,
 };
 

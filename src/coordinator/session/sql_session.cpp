@@ -6,6 +6,7 @@
 #include "common/prefetch.h"
 #include "coordinator/commands/copy/copy_from.h"
 #include "coordinator/commands/utility_runner.h"
+#include "coordinator/execution/client_error.h"
 #include "coordinator/execution/execute_statement.h"
 #include "coordinator/execution/statement_locks.h"
 #include "coordinator/schema/catalog/lost_invalidations.h"
@@ -30,15 +31,7 @@ constexpr size_t kMinCancelableTextSize = size_t{16} << 10;
 
 // Replaces internal SQLSTATEs, and converts the position from bytes of `text` to characters.
 void translate_error(SqlError& error, std::string_view text) {
-  if (error.cause == ErrorCause::kOutdatedSnapshot) error.routine = kOutdatedSnapshotRoutine;
-  if (error.sqlstate == SqlState::kStalePlan) {
-    error =
-        SqlError(SqlState::kSerializationFailure,
-                 "could not serialize access due to a concurrent change of a table's definition")
-            .with_hint("Retry the transaction.");
-  } else if (error.sqlstate == SqlState::kNotPrimary) {
-    error.sqlstate = SqlState::kSerializationFailure;
-  }
+  convert_to_client_error(error);
   if (error.position > 0) {
     error.position = static_cast<int>(count_characters(text.substr(0, error.position - 1)) + 1);
   }

@@ -15,10 +15,7 @@ SessionContext::SessionContext(LoopContext& loop_context, const SessionStartup& 
       catalog(loop, settings, transaction, access, access_share_locks) {}
 
 void SessionContext::send_notice(NoticeSeverity severity, const SqlError& notice) {
-  const SettingValues& values = settings.get_values();
-  if (severity == NoticeSeverity::kWarning ? values.sends_warnings : values.sends_notices) {
-    client.send_notice(severity, notice);
-  }
+  if (severity >= settings.get_values().min_notice_severity) client.send_notice(severity, notice);
 }
 
 BindingContext SessionContext::create_binding_context(

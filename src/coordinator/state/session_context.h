@@ -4,6 +4,7 @@
 
 #include "coordinator/commands/copy/copy_ordinals.h"
 #include "coordinator/events/deferred_events.h"
+#include "coordinator/execution/cursor.h"
 #include "coordinator/execution/statement_context.h"
 #include "coordinator/introspection/session_activity.h"
 #include "coordinator/introspection/system_catalogs/session_system_catalog.h"
@@ -11,7 +12,6 @@
 #include "coordinator/schema/access_control/session_access.h"
 #include "coordinator/schema/catalog/session_catalog.h"
 #include "coordinator/schema/locks/access_share_locks.h"
-#include "coordinator/session/cursor.h"
 #include "coordinator/state/loop_context.h"
 #include "coordinator/state/session_progress.h"
 #include "coordinator/state/session_transaction.h"

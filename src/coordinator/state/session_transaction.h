@@ -39,8 +39,14 @@ class SessionTransaction {
   // Reads the clock for statement_timestamp(), and for now() if this is a transaction's first call.
   void update_timestamps();
   [[nodiscard]] FormatContext get_format_context() const;
+  FunctionContext create_function_context();
   [[nodiscard]] int64_t get_statement_timestamp() const { return statement_timestamp_; }
-  // Counts the StatementScopes.
+  // Follows a statement of a routine. The next one shares only the cancellation and the timeout.
+  void end_nested_statement() {
+    ++statement_number_;
+    has_lowered_isolation_level_ = false;
+  }
+  // Counts the StatementScopes and the statements of routines.
   [[nodiscard]] uint64_t get_statement_number() const { return statement_number_; }
   // Whether the transaction has started a plan.
   [[nodiscard]] bool has_started() const { return has_started_; }
@@ -128,7 +134,6 @@ class SessionTransaction {
 
  private:
   void begin_statement(bool is_last_statement, IsolationLevel level, Duration lock_timeout);
-  FunctionContext create_function_context();
 
   LoopContext& loop_;
   SessionSettings& settings_;

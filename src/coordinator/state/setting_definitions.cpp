@@ -178,8 +178,12 @@ std::string parse_message_level(const SettingDefinition& definition, std::string
   std::string level = absl::AsciiStrToLower(std::string(text));
   if (level == "debug") level = "debug2";
   if (std::ranges::count(kLevels, level) == 0) throw make_invalid_value_error(definition, text);
-  values.sends_warnings = level != "error";
-  values.sends_notices = values.sends_warnings && level != "warning";
+  using enum NoticeSeverity;
+  values.min_notice_severity = level == "error"             ? kInfo
+                               : level == "warning"         ? kWarning
+                               : level == "log"             ? kLog
+                               : level.starts_with("debug") ? kDebug
+                                                            : kNotice;
   return level;
 }
 

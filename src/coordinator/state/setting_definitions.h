@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "pgwire/session.h"
 #include "runtime/event_loop.h"
 #include "sql/executor/statement_execution.h"
 #include "sql/parser/ast.h"
@@ -50,8 +51,7 @@ struct SettingValues {
   std::optional<std::string> zone_abbreviation;
   int extra_float_digits = 1;
   TextStyles styles;
-  bool sends_notices = true;
-  bool sends_warnings = true;
+  NoticeSeverity min_notice_severity = NoticeSeverity::kNotice;
   bool allows_parallel_commit = true;
   std::vector<std::string> search_path;
   TransactionModes default_modes;

@@ -193,6 +193,16 @@ Task<> TransactionBlock::commit_transaction(bool is_chained) {
   }
 }
 
+Task<> TransactionBlock::restart_transaction(bool is_commit, bool is_chained) {
+  if (is_commit) {
+    co_await commit_transaction(is_chained);
+  } else {
+    abort_transaction(is_chained);
+  }
+  admit_statement(/*syntax=*/nullptr);
+  mark_several_statements();
+}
+
 void TransactionBlock::fail_transaction() {
   if (savepoints_.is_empty()) return fail_whole_transaction();
   if (!std::exchange(is_recoverable_, true)) savepoints_.start_rollback();

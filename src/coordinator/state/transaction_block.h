@@ -44,6 +44,9 @@ class TransactionBlock {
   [[nodiscard]] bool can_commit_in_statement() const;
   // Ends the transaction, also when it throws.
   Task<> commit_transaction(bool is_chained = false);
+  // For COMMIT or ROLLBACK in a routine, which continues in a new implicit transaction.
+  Task<> restart_transaction(bool is_commit, bool is_chained);
+  SavepointStack& get_savepoints() { return savepoints_; }
   // Rolls back to the innermost savepoint or, without one, aborts. Either releases the locks at
   // once. A block then fails every statement until it ends or returns to a savepoint.
   void fail_transaction();

@@ -16,7 +16,7 @@ using Syntax = ast::ExpressionKind;
 
 // Returns the name of the FROM item that `node` is a whole-row reference to, or null.
 const std::string* find_row_name(const Scope& scope, const ast::Expression& node) {
-  if (!node.arguments.empty()) return nullptr;
+  if (!node.arguments.empty() || scope.resolves_to_variable(node)) return nullptr;
   if (node.kind == Syntax::kStar) return &node.qualifier;
   return node.kind == Syntax::kColumn && !scope.resolve_column(node) ? &node.text : nullptr;
 }

@@ -138,6 +138,8 @@ ExpressionPtr ExpressionBinder::bind_node(const ast::Expression& expression) {
     case Syntax::kArrayComparison:
       return bind_array_comparison(expression);
     case Syntax::kSubscriptAssignment:
+      if (expression.arguments[0].kind == Syntax::kNull) break;
+      return bind_partial_assignment(expression, bind_expression(expression.arguments[0]));
     case Syntax::kFieldAssignment:
       break;
   }
@@ -145,6 +147,7 @@ ExpressionPtr ExpressionBinder::bind_node(const ast::Expression& expression) {
 }
 
 ExpressionPtr ExpressionBinder::bind_column(const ast::Expression& reference) {
+  if (scope_.resolves_to_variable(reference)) return bind_node(reference.variable->value);
   if (!rules_.allows_columns) {
     throw SqlError(SqlState::kFeatureNotSupported, "cannot use column reference in {}",
                    rules_.name);

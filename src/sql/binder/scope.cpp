@@ -243,6 +243,19 @@ ExpressionPtr Scope::resolve_column(const ast::Expression& reference) const {
   throw SqlError(SqlState::kUndefinedColumn, "column \"{}\" does not exist", reference.text);
 }
 
+bool Scope::resolves_to_variable(const ast::Expression& reference) const {
+  if (!reference.variable) return false;
+  const VariableConflict conflict = reference.variable->conflict;
+  if (conflict == VariableConflict::kUseVariable) return true;
+  if (find_column(reference) == nullptr &&
+      (!reference.qualifier.empty() || find_relation(reference.text) == nullptr))
+    return parent_ == nullptr || parent_->resolves_to_variable(reference);
+  if (conflict == VariableConflict::kUseColumn) return false;
+  throw SqlError(SqlState::kAmbiguousColumn, R"(column reference "{}{}{}" is ambiguous)",
+                 reference.qualifier, reference.qualifier.empty() ? "" : ".", reference.text)
+      .with_detail("It could refer to either a PL/pgSQL variable or a table column.");
+}
+
 Scope::WholeRow Scope::resolve_whole_row(std::string_view relation_name) const {
   const Relation* relation = find_relation(relation_name);
   if (relation == nullptr) {

@@ -195,6 +195,9 @@ class Scope {
   // Also searches the enclosing queries. Returns null for the name of a relation, and throws
   // for any other name that is not a column.
   [[nodiscard]] ExpressionPtr resolve_column(const ast::Expression& reference) const;
+  // Whether the kColumn stands for its ast::Expression::variable. Throws 42702 if that is
+  // ambiguous.
+  [[nodiscard]] bool resolves_to_variable(const ast::Expression& reference) const;
   [[nodiscard]] WholeRow resolve_whole_row(std::string_view relation_name) const;
   // Returns the columns that a kStar stands for.
   [[nodiscard]] std::vector<Column> expand_star(const ast::Expression& star) const;

@@ -12,6 +12,11 @@ namespace tessera::ast {
 // UNLISTEN, which has no effect because no session can listen.
 struct UnlistenStatement {};
 
+struct DoStatement {
+  std::string body;
+  std::string language;
+};
+
 struct DeclareCursorStatement {
   std::string name;
   // False for NO SCROLL.
@@ -151,7 +156,7 @@ struct Statement {
                CopyStatement, TransactionStatement, SetTransactionStatement, SetStatement,
                ShowStatement, DiscardStatement, PrepareStatement, ExecuteStatement,
                DeallocateStatement, VacuumStatement, ExplainStatement, SetConstraintsStatement,
-               LockTableStatement, RejectedStatement>
+               LockTableStatement, DoStatement, RejectedStatement>
       node;
   // The statement's bytes in the parsed text, without the semicolon. A nested statement has the
   // range of the outermost one.

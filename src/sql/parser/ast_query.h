@@ -10,6 +10,7 @@
 
 #include "common/lock_mode.h"
 #include "common/sql_error.h"
+#include "sql/parser/variable_resolver.h"
 
 // The syntax tree of expressions, queries and data modification. Names are case-folded but not
 // resolved. Every `position` is a one-based byte offset in the parsed text, or 0.
@@ -71,7 +72,7 @@ enum class ExpressionKind : uint8_t {
   kArraySubquery,       // `subquery`
   kField,               // (arguments[0]).`text`, which is empty for *
   kSubscript,  // container, bounds...; `text` has a subscript form for each pair of brackets
-  kSubscriptAssignment,  // in SET: like kSubscript with NULL as the container, then the value
+  kSubscriptAssignment,  // like kSubscript, then the value; in SET, the container is NULL
   kFieldAssignment,      // in SET: field `text` gets the value arguments[0]
 };
 
@@ -84,6 +85,7 @@ constexpr bool has_lower_bound(char form) {
 constexpr bool has_upper_bound(char form) { return form >= kSliceSubscript + 2; }
 
 struct AggregateClauses;
+struct VariableReference;
 struct WindowDefinition;
 
 // Nesting is limited to kMaxExpressionDepth, subqueries included, so recursion over it is safe.
@@ -98,6 +100,14 @@ struct Expression {
   std::shared_ptr<const TypeName> type;
   std::shared_ptr<const AggregateClauses> call;
   std::shared_ptr<const SelectStatement> subquery;
+  // For a kColumn that is also the name of a routine's variable.
+  std::shared_ptr<const VariableReference> variable{};
+};
+
+struct VariableReference {
+  // A parameter, or a field of one.
+  Expression value;
+  VariableConflict conflict = VariableConflict::kError;
 };
 
 // In `SET a[1].b = c`, the value of the kSubscriptAssignment is a kFieldAssignment.

@@ -26,15 +26,42 @@ ast::Expression convert_constant(const A_Const& node) {
   }
 }
 
-ast::Expression convert_parameter(const ParamRef& node) {
-  if (node.number < 1 || node.number > kMaxParameterCount) {
+ast::Expression convert_parameter(const ParamRef& node, const VariableResolver* resolver) {
+  int number = node.number;
+  if (resolver != nullptr) {
+    const std::string name = fmt::format("${}", number);
+    number = (*resolver)({&name, 1}).value_or(VariableMatch{}).parameter_number;
+  }
+  if (number < 1 || number > kMaxParameterCount) {
     throw_at(SqlError(SqlState::kUndefinedParameter, "there is no parameter ${}", node.number),
              node.location);
   }
-  return {.kind = Kind::kParameter, .position = node.location + 1, .integer = node.number};
+  return {.kind = Kind::kParameter, .position = node.location + 1, .integer = number};
 }
 
-ast::Expression convert_column(const ColumnRef& node) {
+// `column` has the dotted name `fields`.
+void attach_variable(ast::Expression& column, std::span<const ListCell> fields,
+                     const VariableResolver& resolver) {
+  std::vector<std::string> names;
+  for (const ListCell& field : fields)
+    names.emplace_back(IsA(field.ptr_value, String) ? get_string(field) : "*");
+  const std::optional<VariableMatch> match = resolver(names);
+  if (!match) return;
+  if (column.kind == Kind::kStar) names.back().clear();
+  ast::Expression value{
+      .kind = Kind::kParameter, .position = column.position, .integer = match->parameter_number};
+  for (const std::string& name : std::span(names).subspan(match->name_count))
+    value = {.kind = Kind::kField, .position = column.position, .text = name, .arguments = {value}};
+  if (column.kind == Kind::kColumn) {
+    column.variable = std::make_shared<ast::VariableReference>(std::move(value), match->conflict);
+  } else if (match->conflict == VariableConflict::kUseColumn) {
+    throw_unsupported("expanding a record variable under use_column", column.position - 1);
+  } else {
+    column = std::move(value);
+  }
+}
+
+ast::Expression convert_column(const ColumnRef& node, const VariableResolver* resolver) {
   const auto fields = get_cells(node.fields);
   if (fields.size() > 3) throw_unsupported("a database-qualified name", node.location);
   ast::Expression column{.kind = Kind::kStar, .position = node.location + 1};
@@ -45,6 +72,7 @@ ast::Expression convert_column(const ColumnRef& node) {
     column.kind = Kind::kColumn;
     column.text = get_string(fields.back());
   }
+  if (resolver != nullptr) attach_variable(column, fields, *resolver);
   return column;
 }
 
@@ -135,9 +163,9 @@ ast::Expression Converter::convert_expression(const void* node) {
     case T_A_Const:
       return convert_constant(cast_node<A_Const>(node));
     case T_ParamRef:
-      return convert_parameter(cast_node<ParamRef>(node));
+      return convert_parameter(cast_node<ParamRef>(node), resolver_);
     case T_ColumnRef:
-      return convert_column(cast_node<ColumnRef>(node));
+      return convert_column(cast_node<ColumnRef>(node), resolver_);
     case T_SetToDefault:
       return {.kind = Kind::kDefault, .position = cast_node<SetToDefault>(node).location + 1};
     case T_A_Expr:

@@ -77,6 +77,17 @@ std::vector<ast::Option> convert_options(const List* list) {
 
 namespace {
 
+ast::DoStatement convert_do(const DoStmt& node) {
+  std::optional<std::string> body;
+  std::optional<std::string> language;
+  for (const ast::Option& option : convert_options(node.args)) {
+    if (std::exchange(option.name == "as" ? body : language, option.value))
+      throw SqlError(SqlState::kSyntaxError, "conflicting or redundant options");
+  }
+  if (!body) throw SqlError(SqlState::kSyntaxError, "no inline code specified");
+  return {std::move(*body), language.value_or("plpgsql")};
+}
+
 ast::TransactionModes convert_transaction_modes(const List* list) {
   using ast::IsolationLevel;
   ast::TransactionModes modes;
@@ -261,6 +272,9 @@ void Converter::convert_statement_node(const Node* node, ast::Statement& stateme
       return;
     case T_LockStmt:
       statement.node = convert_lock_table(cast_node<LockStmt>(node));
+      return;
+    case T_DoStmt:
+      statement.node = convert_do(cast_node<DoStmt>(node));
       return;
     case T_UnlistenStmt:
       statement.node = ast::UnlistenStatement{};

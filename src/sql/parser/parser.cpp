@@ -22,14 +22,16 @@ namespace {
 constexpr size_t kGrammarStackBytesPerTextByte = 32;
 constexpr size_t kMaxGrammarStackSize = size_t{2} << 20;
 
-ast::Statement convert_raw_statement(const RawStmt& raw_statement, std::string_view text) {
+ast::Statement convert_raw_statement(const RawStmt& raw_statement, std::string_view text,
+                                     const VariableResolver& resolver) {
   // A length of 0 extends to the end of the text.
   const size_t offset = raw_statement.stmt_location;
   const size_t length = raw_statement.stmt_len > 0 ? raw_statement.stmt_len : text.size() - offset;
   ast::Statement statement;
   try {
-    statement = raw_tree::Converter(text.substr(offset, length), offset)
-                    .convert_statement(raw_statement.stmt);
+    statement =
+        raw_tree::Converter(text.substr(offset, length), offset, resolver ? &resolver : nullptr)
+            .convert_statement(raw_statement.stmt);
   } catch (SqlError& error) {
     statement.node = ast::RejectedStatement{std::move(error)};
   }
@@ -92,14 +94,15 @@ void parse_raw_tree(std::string_view text, PgQuery__Token mode,
   convert_tree(result.tree);
 }
 
-std::vector<ast::Statement> parse_ignoring_comments(std::string_view text, PgQuery__Token mode) {
+std::vector<ast::Statement> parse_ignoring_comments(std::string_view text, PgQuery__Token mode,
+                                                    const VariableResolver& resolver) {
   std::vector<ast::Statement> statements;
   parse_raw_tree(text, mode, [&](const List* tree) {
     statements.reserve(list_length(tree));
     for (const ListCell& cell : raw_tree::get_cells(tree)) {
       check_allocations();
       statements.push_back(
-          convert_raw_statement(raw_tree::cast_node<RawStmt>(cell.ptr_value), text));
+          convert_raw_statement(raw_tree::cast_node<RawStmt>(cell.ptr_value), text, resolver));
     }
   });
   return statements;
@@ -131,9 +134,11 @@ SqlState classify_grammar_error(std::string_view message) {
   return SqlState::kSyntaxError;
 }
 
-std::vector<ast::Statement> parse_statements(std::string_view text) {
+std::vector<ast::Statement> parse_statements(std::string_view text,
+                                             const VariableResolver& resolver) {
   // A scan must not run within the grammar's memory context.
-  std::vector<ast::Statement> statements = parse_ignoring_comments(text, PG_QUERY__TOKEN__NUL);
+  std::vector<ast::Statement> statements =
+      parse_ignoring_comments(text, PG_QUERY__TOKEN__NUL, resolver);
   for (ast::Statement& statement : statements) {
     if (auto* creation = std::get_if<ast::CreateIndexStatement>(&statement.node)) {
       creation->index.has_global_option |= contains_comment(
@@ -155,8 +160,10 @@ ast::Expression parse_expression(std::string_view text) {
   throw SqlError(SqlState::kSyntaxError, "\"{}\" is not one expression", text);
 }
 
-ast::Statement parse_procedural_expression(std::string_view text) {
-  return std::move(parse_ignoring_comments(text, PG_QUERY__TOKEN__MODE_PLPGSQL_EXPR).front());
+ast::Statement parse_procedural_expression(std::string_view text,
+                                           const VariableResolver& resolver) {
+  return std::move(
+      parse_ignoring_comments(text, PG_QUERY__TOKEN__MODE_PLPGSQL_EXPR, resolver).front());
 }
 
 ast::TypeName parse_type_name(std::string_view text) {

@@ -18,14 +18,16 @@ inline constexpr int kMaxParameterCount = 65535;
 // Parses the semicolon-separated statements of `text`, which must be valid UTF-8. Empty statements
 // are omitted. Throws SqlError for an error of the grammar anywhere in `text`; any other problem
 // makes only its statement an ast::RejectedStatement. Thread-safe.
-std::vector<ast::Statement> parse_statements(std::string_view text);
+std::vector<ast::Statement> parse_statements(std::string_view text,
+                                             const VariableResolver& resolver = {});
 
 // Parses a result of format_expression. Throws SqlError.
 ast::Expression parse_expression(std::string_view text);
 
 // Parses an expression of PL/pgSQL, which is a SELECT without that keyword. Errors are reported as
 // by parse_statements.
-ast::Statement parse_procedural_expression(std::string_view text);
+ast::Statement parse_procedural_expression(std::string_view text,
+                                           const VariableResolver& resolver = {});
 
 // Throws SqlError.
 ast::TypeName parse_type_name(std::string_view text);

@@ -71,8 +71,9 @@ ast::LockTableStatement convert_lock_table(const LockStmt& node);
 class Converter {
  public:
   // `source` is the statement's text, which starts at `source_offset` of the parsed text.
-  Converter(std::string_view source, size_t source_offset)
-      : source_(source), source_offset_(source_offset) {}
+  Converter(std::string_view source, size_t source_offset,
+            const VariableResolver* resolver = nullptr)
+      : source_(source), source_offset_(source_offset), resolver_(resolver) {}
 
   ast::Statement convert_statement(const Node* node);
   ast::Expression convert_expression(const void* node);
@@ -176,6 +177,8 @@ class Converter {
 
   std::string_view source_;
   size_t source_offset_;
+  // Null outside a routine.
+  const VariableResolver* resolver_;
   int depth_ = 0;
   std::vector<ast::TableName> referenced_tables_;
   std::vector<std::string_view> common_table_names_;

@@ -80,9 +80,9 @@ Routine parse_routine(std::string_view body, const Signature& signature,
   return RoutineParser(body, signature, classify_type).parse_body();
 }
 
-ast::Statement parse_embedded_sql(const EmbeddedSql& sql) {
-  if (sql.is_expression) return parse_procedural_expression(sql.text);
-  std::vector<ast::Statement> statements = parse_statements(sql.text);
+ast::Statement parse_embedded_sql(const EmbeddedSql& sql, const VariableResolver& resolver) {
+  if (sql.is_expression) return parse_procedural_expression(sql.text, resolver);
+  std::vector<ast::Statement> statements = parse_statements(sql.text, resolver);
   if (statements.size() != 1)
     throw SqlError(SqlState::kSyntaxError, R"("{}" is not one statement)", sql.text);
   return std::move(statements[0]);

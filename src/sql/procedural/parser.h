@@ -54,6 +54,6 @@ Routine parse_routine(std::string_view body, const Signature& signature,
 
 // Returns the statement of `sql`, which is a SELECT for an expression, or an ast::RejectedStatement
 // if it is not supported. Positions are relative to `sql.text`.
-ast::Statement parse_embedded_sql(const EmbeddedSql& sql);
+ast::Statement parse_embedded_sql(const EmbeddedSql& sql, const VariableResolver& resolver = {});
 
 }  // namespace tessera::procedural

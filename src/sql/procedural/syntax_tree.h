@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/sql_state.h"
+#include "sql/parser/variable_resolver.h"
 
 // The syntax tree of a PL/pgSQL body. Targets, cursors and labels are resolved. Types and embedded
 // SQL are text, whose names a compiler resolves with a catalog. Every `position` is a one-based
@@ -98,6 +99,8 @@ struct Target {
   VariableIndex variable = 0;
   // Empty for the whole variable.
   std::string field;
+
+  bool operator==(const Target&) const = default;
 };
 
 // A single variable of a row type receives a whole row. Otherwise each target receives a column.
@@ -350,9 +353,6 @@ struct Statement {
   // For a block, that of BEGIN.
   int line_number = 0;
 };
-
-// The meaning of a name in embedded SQL that is both a variable and a column.
-enum class VariableConflict : uint8_t { kError, kUseVariable, kUseColumn };
 
 struct Routine {
   // The parameters are first.

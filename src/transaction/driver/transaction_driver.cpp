@@ -45,6 +45,10 @@ class DriverTransaction final : public DistributedTransaction {
   }
 
   void begin_statement(const StatementOptions& options) override {
+    // A loop in a routine can get here within hours. get_savepoint_id needs the next id too.
+    if (session_.last_command_id == UINT32_MAX - 1)
+      throw SqlError(SqlState::kProgramLimitExceeded,
+                     "cannot have more than 2^32-2 commands in a transaction");
     const bool has_own_snapshot = options.isolation_level == IsolationLevel::kReadCommitted;
     reset_statement({.options = options,
                      .command_id = ++session_.last_command_id,

@@ -7,22 +7,31 @@
 
 namespace tessera {
 
-// Appends the rows of `source`, the query of DECLARE, to its cursor.
+inline RowSpoolPtr create_cursor_spool(SessionContext& session) {
+  const SettingValues& settings = session.settings.get_values();
+  return std::make_shared<RowSpool>(
+      session.loop.spill_storage->create_file(create_spill_quota(settings.temp_file_limit)),
+      settings.work_memory);
+}
+
+// Appends the rows of `source` to its cursor.
 class CursorRowSink final : public RowSink {
  public:
   CursorRowSink(SessionContext& session, const Portal& source, Cursor& cursor)
       : session_(session), source_(source), cursor_(cursor) {}
 
   void start_attempt(const CompiledStatement& compiled) override {
+    // DECLARE itself returns no rows.
+    const auto& columns =
+        compiled.returns_rows ? compiled.result_columns : compiled.plan->result_columns;
     const auto is_same_column = [](const ResultColumn& left, const ResultColumn& right) {
       return left.name == right.name && left.type == right.type;
     };
-    if (source_.snapshot &&
-        !std::ranges::equal(cursor_.get_columns(), compiled.plan->result_columns, is_same_column)) {
+    if (source_.snapshot && !std::ranges::equal(cursor_.get_columns(), columns, is_same_column)) {
       throw SqlError(SqlState::kSerializationFailure,
                      "the cursor's result columns have changed since DECLARE");
     }
-    cursor_.set_columns(compiled.plan->result_columns);
+    cursor_.set_columns(columns);
   }
   void replace_columns(const std::vector<ResultColumn>& columns) override {
     cursor_.set_columns(columns);

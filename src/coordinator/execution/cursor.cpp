@@ -1,4 +1,4 @@
-#include "coordinator/session/cursor.h"
+#include "coordinator/execution/cursor.h"
 
 #include <algorithm>
 

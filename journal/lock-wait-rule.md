@@ -1,0 +1,33 @@
+# One rule after a lock wait
+
+## Problem
+
+After a lock wait, PostgreSQL evaluates the row's new version with its plan. As a join, `x IN (SELECT ...)` compares a changed `x`
+with the one subquery row that had matched; as a subplan, with all of them. The binder guessed which plan PostgreSQL would
+choose, and [41 of 124 cases differed](bugs/in-recheck-skips-matching-row.md). `<= ANY` [had no such guess](bugs/any-recheck-matches-other-row.md).
+
+## Options
+
+| Option | Result |
+|---|---|
+| Refine the guess | It cannot converge: it would be a copy of PostgreSQL's planner. |
+| Repeat the statement after every wait | Always serial, but each update of a hot row would need an undo and a second request. |
+| Repeat it only if a column of the operand has changed and the row still passes | Chosen. A row that fails against the whole subquery fails under every plan, and an unchanged operand matches as before. |
+
+The operand of a job queue's `id IN (SELECT ... FOR UPDATE SKIP LOCKED)` never changes, so it never repeats.
+
+## Progress
+
+An attempt used to end at the first changed row. Its undo kept only the locks up to there, so eight changed rows needed nine
+attempts. Now the worker, the driver and the coordinator's locking operators postpone the error until the attempt has locked its
+other rows, and the same case needs two. Below a `LIMIT` they do not, because that would lock rows that the statement never reaches.
+
+A shard on which the transaction has spilled releases its locks with the undo, and newly matching rows can keep arriving. So the
+limit remains, at nine attempts and 2 s.
+
+## Withholding results
+
+A statement that has returned a row cannot run again. The executor now reads a locking plan to its end first, and spills within
+`work_memory`. A result of one batch needs no buffer. The first version also buffered the result of a request that can commit by
+itself, and a unit test showed that a cancellation could then hide the commit. Such a request is now not buffered, and a plan with a
+subquery and a result does not send one.

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <string_view>
+
+#include "coordinator/execution/portal.h"
+
+namespace tessera {
+
+// Runs the statements that execute_statement cannot start, because they have no plan of their own.
+class CommandRunner {
+ public:
+  virtual ~CommandRunner() = default;
+
+  // Returns the compiler that has the session's prepared statements.
+  virtual StatementCompiler& get_compiler() = 0;
+  // Runs a statement that returns no rows, and returns its command tag.
+  virtual Task<std::string_view> run_command(const CompiledStatement& compiled,
+                                             const Row& parameters) = 0;
+  // For SHOW, EXPLAIN and FETCH, computes the rows and starts `portal` with them. For EXECUTE,
+  // replaces the portal's statement by the prepared one. Does nothing for other statements.
+  virtual Task<> prepare_portal(Portal& portal) = 0;
+};
+
+}  // namespace tessera

@@ -1,0 +1,299 @@
+#include "coordinator/routines/procedural/embedded_sql_runner.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <charconv>
+
+#include "coordinator/execution/execute_statement.h"
+#include "coordinator/state/membership_lease.h"
+#include "coordinator/state/session_computation.h"
+#include "sql/parser/ast_schema_change.h"
+#include "sql/parser/parser.h"
+#include "sql/procedural/parser.h"
+
+namespace tessera::procedural {
+namespace {
+
+class FirstRowSink final : public RowSink {
+ public:
+  explicit FirstRowSink(Row& row) : row_(row) {}
+
+  bool try_write_rows(RowBatch& batch, bool /*has_more*/) override {
+    if (row_.empty() && batch.get_row_count() > 0)
+      row_.assign(batch.get_row(0).begin(), batch.get_row(0).end());
+    return true;
+  }
+  bool try_discard_rows() override {
+    row_.clear();
+    return true;
+  }
+
+ private:
+  Row& row_;
+};
+
+// In other statements, such as CREATE VIEW, a name never refers to a variable.
+bool accepts_variables(const ast::Statement& statement) {
+  if (const auto* change = std::get_if<ast::SchemaChangeStatement>(&statement.node))
+    return std::holds_alternative<ast::CreateTableAsStatement>(change->change->node);
+  return statement.is_plannable() ||
+         std::holds_alternative<ast::ExplainStatement>(statement.node) ||
+         std::holds_alternative<ast::RejectedStatement>(statement.node);
+}
+
+// Returns null unless `compiled` has one row and one column, and uses neither the catalog nor the
+// session.
+ExpressionPtr find_simple_expression(const CompiledStatement& compiled) {
+  const StatementPlan* plan = compiled.plan.get();
+  if (plan == nullptr || !compiled.relations.empty() || !plan->subqueries.empty() ||
+      !plan->ctes.empty() || plan->has_session_calls || plan->result_columns.size() != 1)
+    return nullptr;
+  const auto* project = std::get_if<ProjectNode>(&plan->root->operation);
+  const PlanNode& source = project != nullptr ? *plan->root->inputs[0] : *plan->root;
+  const auto* values = std::get_if<ValuesNode>(&source.operation);
+  if (values == nullptr || values->rows.size() != 1) return nullptr;
+  if (project == nullptr) return values->rows[0][0];
+  return values->rows[0].empty() ? project->expressions[0] : nullptr;
+}
+
+void reject_unsupported_statement(const CompiledStatement& compiled) {
+  if (compiled.find_node<ast::TransactionStatement>() != nullptr)
+    throw SqlError(SqlState::kFeatureNotSupported, "unsupported transaction command in PL/pgSQL");
+  if (compiled.find_node<ast::CopyStatement>() != nullptr)
+    throw SqlError(SqlState::kFeatureNotSupported, "cannot COPY to/from client in PL/pgSQL");
+  if (compiled.find_node<ast::DeclareCursorStatement>() != nullptr ||
+      compiled.find_node<ast::FetchStatement>() != nullptr)
+    throw SqlError(SqlState::kFeatureNotSupported, "cursors are not supported in PL/pgSQL");
+}
+
+void append_sql_context(SqlError& error, std::string_view text) {
+  // The client would apply it to its own statement.
+  error.position = 0;
+  append_error_context(error, fmt::format(R"(SQL statement "{}")", text));
+}
+
+}  // namespace
+
+void append_error_context(SqlError& error, std::string_view line) {
+  if (!error.context.empty()) error.context += '\n';
+  error.context += line;
+}
+
+Task<TypedValue> EmbeddedSqlRunner::evaluate_expression(const EmbeddedSql& sql) {
+  CachedStatement& cached = statements_[&sql];
+  while (!try_bind_parameters(cached, evaluator_.get_parameters()))
+    co_await compile_statement(sql, cached);
+  if (const Expression* expression = cached.simple_expression.get())
+    co_return TypedValue{co_await evaluator_.evaluate_expression(*expression), expression->type};
+  SqlResult result = co_await read_first_row(
+      {.statement = cached.statement, .parameters = evaluator_.get_parameters()},
+      /*max_row_count=*/2);
+  const std::vector<ResultColumn>& columns = result.compiled->result_columns;
+  if (columns.size() != 1)
+    throw SqlError(SqlState::kSyntaxError, "query returned {} columns", columns.size());
+  if (result.row_count > 1)
+    throw SqlError(SqlState::kCardinalityViolation, "query returned more than one row");
+  co_return TypedValue{result.first_row.empty() ? Value() : std::move(result.first_row[0]),
+                       columns[0].type};
+}
+
+Task<Value> EmbeddedSqlRunner::evaluate_as_type(const EmbeddedSql& sql, DataType type) {
+  TypedValue result = co_await evaluate_expression(sql);
+  if (!ScalarEvaluator::needs_conversion(result, type)) co_return std::move(result.value);
+  co_return co_await evaluator_.convert_value(std::move(result), type);
+}
+
+Task<> EmbeddedSqlRunner::assign_element(const Target& target,
+                                         std::span<const Indirection> subscripts,
+                                         TypedValue value) {
+  const DataType type = variables_.get_type(target).get_base_type();
+  const bool is_array = is_array_type(type.id);
+  DataType value_type = type;
+  if (is_array && std::ranges::none_of(subscripts, &Indirection::is_slice))
+    value_type = {get_element_type(type.id), type.typmod};
+  // The container, the bounds and the value.
+  Row parameters(1);
+  std::vector<DataType> types{type};
+  ast::Expression assignment{.kind = ast::ExpressionKind::kSubscriptAssignment};
+  for (const Indirection& subscript : subscripts) {
+    if (!subscript.field.empty()) {
+      throw SqlError(SqlState::kFeatureNotSupported,
+                     R"(assignment to the nested field "{}" is not supported)", subscript.field);
+    }
+    const int slice_form =
+        ast::kSliceSubscript + (subscript.lower_bound ? 1 : 0) + (subscript.upper_bound ? 2 : 0);
+    assignment.text += subscript.is_slice ? static_cast<char>(slice_form) : ast::kPlainSubscript;
+    for (const auto* sql : {&subscript.lower_bound, &subscript.upper_bound}) {
+      if (!sql->has_value()) continue;
+      const TypedValue bound = co_await evaluate_expression(**sql);
+      types.push_back(is_array ? TypeId::kInt4 : bound.type);
+      parameters.push_back(co_await evaluator_.convert_value(bound, types.back()));
+    }
+  }
+  types.push_back(value_type);
+  parameters.push_back(co_await evaluator_.convert_value(std::move(value), value_type));
+  if (is_array && assignment.text == std::string{ast::kPlainSubscript} &&
+      variables_.try_set_element(target, parameters[1], parameters[2]))
+    co_return;
+  parameters[0] = variables_.get_value(target).value;
+  CachedStatement& cached = element_assignments_[subscripts.data()];
+  if (cached.parameter_types != types) {
+    for (int number = 1; number <= std::ssize(types); ++number)
+      assignment.arguments.push_back({.kind = ast::ExpressionKind::kParameter, .integer = number});
+    const auto source = std::make_shared<ParsedText>();
+    source->statements.push_back(
+        {.node = ast::SelectStatement{.items = {{.expression = std::move(assignment)}}}});
+    cached.statement = co_await compiler_.compile_statement(source, source->statements.data(),
+                                                            types, ParameterPolicy::kDeclaredOnly);
+    cached.parameter_types = std::move(types);
+  }
+  SqlResult result =
+      co_await read_first_row({.statement = cached.statement, .parameters = std::move(parameters)});
+  const TypedValue container{std::move(result.first_row[0]), type};
+  co_await variables_.assign_value(target, container);
+}
+
+bool EmbeddedSqlRunner::try_bind_parameters(const CachedStatement& cached, Row& parameters) const {
+  if (!cached.statement) return false;
+  parameters.clear();
+  for (const Target& parameter : cached.parameters) {
+    TypedValue current = variables_.get_value(parameter);
+    if (!is_same_type(current.type, cached.parameter_types[parameters.size()])) return false;
+    parameters.push_back(std::move(current.value));
+  }
+  return true;
+}
+
+Task<> EmbeddedSqlRunner::parse_statement(const EmbeddedSql& sql, CachedStatement& cached) {
+  const VariableResolver resolver =
+      [&](std::span<const std::string> names) -> std::optional<VariableMatch> {
+    std::optional<ResolvedVariable> resolved = resolve_variable(routine_, sql.scope, names);
+    if (!resolved) return std::nullopt;
+    Target parameter{.variable = resolved->variable};
+    // A field is a parameter of its own, so a request does not carry the whole row.
+    if (resolved->name_count < names.size() && names[resolved->name_count] != "*")
+      parameter.field = names[resolved->name_count++];
+    const auto index = std::ranges::find(cached.parameters, parameter) - cached.parameters.begin();
+    if (index == std::ssize(cached.parameters)) cached.parameters.push_back(std::move(parameter));
+    return VariableMatch{static_cast<int>(index + 1), resolved->name_count,
+                         routine_.variable_conflict.value_or(VariableConflict::kError)};
+  };
+  const auto source = std::make_shared<ParsedText>();
+  source->memory = co_await run_session_computation(session_, [&] {
+    source->text = sql.text;
+    source->statements.clear();
+    source->statements.push_back(parse_embedded_sql(sql, resolver));
+    if (cached.parameters.empty() || accepts_variables(source->statements[0])) return;
+    cached.parameters.clear();
+    source->statements[0] = parse_embedded_sql(sql);
+  });
+  cached.source = source;
+}
+
+Task<> EmbeddedSqlRunner::compile_statement(const EmbeddedSql& sql, CachedStatement& cached) {
+  try {
+    if (!cached.source) co_await parse_statement(sql, cached);
+    std::vector<DataType> types;
+    types.reserve(cached.parameters.size());
+    for (const Target& parameter : cached.parameters)
+      types.push_back(variables_.get_value(parameter).type);
+    cached.statement = co_await compiler_.compile_statement(
+        cached.source, cached.source->statements.data(), types, ParameterPolicy::kDeclaredOnly);
+    cached.statement->has_fixed_result = false;
+    cached.parameter_types = std::move(types);
+    cached.simple_expression = find_simple_expression(*cached.statement->compiled);
+  } catch (SqlError& error) {
+    append_sql_context(error, sql.text);
+    throw;
+  }
+}
+
+Task<Portal> EmbeddedSqlRunner::create_portal(const EmbeddedSql& sql) {
+  CachedStatement& cached = statements_[&sql];
+  Portal portal;
+  while (!try_bind_parameters(cached, portal.parameters)) co_await compile_statement(sql, cached);
+  portal.statement = cached.statement;
+  co_return portal;
+}
+
+Task<Portal> EmbeddedSqlRunner::create_portal(const DynamicSql& sql) {
+  const TypedValue text_value = co_await evaluate_expression(sql.text);
+  if (text_value.value.is_null())
+    throw SqlError(SqlState::kNullValueNotAllowed, "query string argument of EXECUTE is null");
+  const std::string text = co_await evaluator_.format_text(text_value);
+  Row parameters;
+  std::vector<DataType> types;
+  for (const EmbeddedSql& expression : sql.parameters) {
+    TypedValue parameter = co_await evaluate_expression(expression);
+    parameters.push_back(std::move(parameter.value));
+    types.push_back(parameter.type);
+  }
+  std::shared_ptr<const ParsedText> source;
+  for (size_t index = 0;; ++index) {
+    Portal portal{.parameters = parameters};
+    try {
+      if (!source) source = co_await compiler_.parse_text(text);
+      const ast::Statement* syntax =
+          source->statements.empty() ? nullptr : &source->statements[index];
+      portal.statement = co_await compiler_.compile_statement(source, syntax, types,
+                                                              ParameterPolicy::kDeclaredOnly);
+    } catch (SqlError& error) {
+      append_sql_context(error, text);
+      throw;
+    }
+    portal.statement->has_fixed_result = false;
+    if (index + 1 >= source->statements.size()) co_return portal;
+    co_await read_first_row(std::move(portal));
+  }
+}
+
+Task<SqlResult> EmbeddedSqlRunner::read_first_row(Portal portal, size_t max_row_count) {
+  // A limit that has no effect would cost another plan or a buffer.
+  if (const CompiledStatement& compiled = *portal.statement->compiled;
+      compiled.find_node<ast::SelectStatement>() == nullptr ||
+      compiled.max_row_count <= max_row_count)
+    max_row_count = kNoRowLimit;
+  SqlResult result;
+  FirstRowSink sink(result.first_row);
+  result.row_count = co_await run_portal(portal, sink, max_row_count);
+  result.compiled = portal.statement->compiled;
+  co_return result;
+}
+
+Task<uint64_t> EmbeddedSqlRunner::run_portal(Portal& portal, RowSink& sink, size_t max_row_count) {
+  const absl::Cleanup end_statement = [this] {
+    session_.transaction.end_nested_statement();
+    evaluator_.reload_settings();
+  };
+  try {
+    // A handler must not see a violation that only the loss of a lock has made possible.
+    co_return co_await session_.transaction.verify_violations(
+        dispatch_portal(portal, sink, max_row_count));
+  } catch (SqlError& error) {
+    append_sql_context(error, portal.statement->compiled->source->text);
+    throw;
+  }
+}
+
+Task<uint64_t> EmbeddedSqlRunner::dispatch_portal(Portal& portal, RowSink& sink,
+                                                  size_t max_row_count) {
+  const std::shared_ptr<const CompiledStatement> compiled = portal.statement->compiled;
+  if (compiled->syntax == nullptr) co_return 0;
+  if (!compiled->syntax->is_plannable() && !portal.has_started) {
+    reject_unsupported_statement(*compiled);
+    if (!check_membership_lease(session_.loop)) co_await acquire_membership_lease(session_);
+    if (!compiled->returns_rows && compiled->find_node<ast::ExecuteStatement>() == nullptr) {
+      const std::string_view tag = co_await commands_.run_command(*compiled, portal.parameters);
+      // The last word of a command tag is its row count, if it has one.
+      uint64_t row_count = 0;
+      std::from_chars(tag.begin() + (tag.rfind(' ') + 1), tag.end(), row_count);
+      co_return row_count;
+    }
+    co_await commands_.prepare_portal(portal);
+  }
+  const QueryProgress progress = co_await execute_statement(session_, compiler_, portal, sink,
+                                                            {.max_row_count = max_row_count});
+  co_return progress.row_count;
+}
+
+}  // namespace tessera::procedural

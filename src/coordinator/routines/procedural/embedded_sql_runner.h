@@ -1,0 +1,84 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <memory>
+#include <vector>
+
+#include "coordinator/execution/command_runner.h"
+#include "coordinator/execution/row_sink.h"
+#include "coordinator/routines/procedural/variable_store.h"
+
+namespace tessera::procedural {
+
+struct SqlResult {
+  // The statement that has run last. Null for an empty text.
+  std::shared_ptr<const CompiledStatement> compiled;
+  // The rows returned or modified.
+  uint64_t row_count = 0;
+  // Empty if there is none.
+  Row first_row;
+};
+
+// Compiles and runs the SQL of a routine at the innermost level of the session's statement stack.
+// The variables of a static statement become its parameters, so it is planned once for their types.
+class EmbeddedSqlRunner {
+ public:
+  EmbeddedSqlRunner(SessionContext& session, CommandRunner& commands, const Routine& routine,
+                    VariableStore& variables, ScalarEvaluator& evaluator)
+      : session_(session),
+        commands_(commands),
+        routine_(routine),
+        variables_(variables),
+        evaluator_(evaluator),
+        compiler_(commands.get_compiler()) {}
+
+  Task<TypedValue> evaluate_expression(const EmbeddedSql& sql);
+  Task<Value> evaluate_as_type(const EmbeddedSql& sql, DataType type);
+  // `target` is an array or jsonb.
+  Task<> assign_element(const Target& target, std::span<const Indirection> subscripts,
+                        TypedValue value);
+
+  // Both return a portal that has not started. The second runs the earlier statements of a text
+  // that has several.
+  Task<Portal> create_portal(const EmbeddedSql& sql);
+  Task<Portal> create_portal(const DynamicSql& sql);
+  // Writes the next rows to `sink`. Returns the count of the command tag.
+  Task<uint64_t> run_portal(Portal& portal, RowSink& sink, size_t max_row_count);
+  // A query ends after `max_row_count` rows.
+  Task<SqlResult> read_first_row(Portal portal, size_t max_row_count = kNoRowLimit);
+
+ private:
+  struct CachedStatement {
+    std::shared_ptr<const ParsedText> source;
+    // The variable or field of each parameter.
+    std::vector<Target> parameters;
+    // Null until it has been compiled.
+    PreparedStatementPtr statement;
+    // Those that `statement` was compiled for.
+    std::vector<DataType> parameter_types;
+    // Set if `statement` only evaluates this expression.
+    ExpressionPtr simple_expression;
+  };
+
+  // Stores the current values in `parameters`. Returns false if `cached` needs compile_statement.
+  bool try_bind_parameters(const CachedStatement& cached, Row& parameters) const;
+  Task<> parse_statement(const EmbeddedSql& sql, CachedStatement& cached);
+  Task<> compile_statement(const EmbeddedSql& sql, CachedStatement& cached);
+  Task<uint64_t> dispatch_portal(Portal& portal, RowSink& sink, size_t max_row_count);
+
+  SessionContext& session_;
+  CommandRunner& commands_;
+  const Routine& routine_;
+  VariableStore& variables_;
+  ScalarEvaluator& evaluator_;
+  StatementCompiler& compiler_;
+  absl::node_hash_map<const EmbeddedSql*, CachedStatement> statements_;
+  // For assign_element, by the first subscript.
+  absl::node_hash_map<const Indirection*, CachedStatement> element_assignments_;
+};
+
+// Adds `line` as the last line of the context of `error`.
+void append_error_context(SqlError& error, std::string_view line);
+
+}  // namespace tessera::procedural

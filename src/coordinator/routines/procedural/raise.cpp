@@ -1,0 +1,116 @@
+#include "coordinator/routines/procedural/raise.h"
+
+#include <set>
+
+#include "sql/procedural/conditions.h"
+
+namespace tessera::procedural {
+namespace {
+
+using OptionKind = Raise::OptionKind;
+
+struct OptionDefinition {
+  std::string_view name;
+  // Null if the option is not a text field of SqlError.
+  std::string SqlError::* field = nullptr;
+};
+
+// In the order of OptionKind.
+constexpr OptionDefinition kOptions[] = {{"ERRCODE"},
+                                         {"MESSAGE", &SqlError::message},
+                                         {"DETAIL", &SqlError::detail},
+                                         {"HINT", &SqlError::hint},
+                                         {"COLUMN", &SqlError::column_name},
+                                         {"CONSTRAINT", &SqlError::constraint_name},
+                                         {"DATATYPE"},
+                                         {"TABLE", &SqlError::table_name},
+                                         {"SCHEMA", &SqlError::schema_name}};
+
+SqlState resolve_error_code(const std::string& text) {
+  if (const std::optional<SqlState> sqlstate = parse_sqlstate(text)) return *sqlstate;
+  const std::vector<SqlState> codes = find_condition_codes(text);
+  if (codes.empty())
+    throw SqlError(SqlState::kUndefinedObject, R"(unrecognized exception condition "{}")", text);
+  return codes.front();
+}
+
+}  // namespace
+
+Task<SqlError> evaluate_raise(const Raise& raise, EmbeddedSqlRunner& sql,
+                              ScalarEvaluator& evaluator) {
+  SqlError error(raise.sqlstate.value_or(SqlState::kSuccessfulCompletion), "");
+  std::string condition_name = raise.condition_name;
+  std::set<OptionKind> given_options;
+  if (raise.sqlstate) given_options.insert(OptionKind::kErrorCode);
+  if (!raise.message_parts.empty()) given_options.insert(OptionKind::kMessage);
+  for (size_t index = 0; index < raise.message_parts.size(); ++index) {
+    error.message += raise.message_parts[index];
+    if (index == raise.arguments.size()) break;
+    const TypedValue argument = co_await sql.evaluate_expression(raise.arguments[index]);
+    if (argument.value.is_null()) {
+      error.message += "<NULL>";
+    } else {
+      error.message += co_await evaluator.format_text(argument);
+    }
+  }
+  for (const Raise::Option& option : raise.options) {
+    const OptionDefinition& definition = kOptions[static_cast<size_t>(option.kind)];
+    const TypedValue value = co_await sql.evaluate_expression(option.value);
+    if (value.value.is_null())
+      throw SqlError(SqlState::kNullValueNotAllowed, "RAISE statement option cannot be null");
+    if (!given_options.insert(option.kind).second)
+      throw SqlError(SqlState::kSyntaxError, "RAISE option already specified: {}", definition.name);
+    std::string text = co_await evaluator.format_text(value);
+    if (option.kind == OptionKind::kErrorCode) {
+      error.sqlstate = resolve_error_code(text);
+      condition_name = std::move(text);
+    } else if (definition.field != nullptr) {
+      error.*definition.field = std::move(text);
+    } else {
+      throw SqlError(SqlState::kFeatureNotSupported, "RAISE option {} is not supported",
+                     definition.name);
+    }
+  }
+  if (error.sqlstate == SqlState::kSuccessfulCompletion && raise.level == Raise::Level::kException)
+    error.sqlstate = SqlState::kRaiseException;
+  if (!given_options.contains(OptionKind::kMessage))
+    error.message = condition_name.empty() ? format_sqlstate(error.sqlstate) : condition_name;
+  if (error.sqlstate == SqlState::kSuccessfulCompletion && raise.level == Raise::Level::kWarning)
+    error.sqlstate = SqlState::kWarning;
+  co_return error;
+}
+
+NoticeSeverity get_notice_severity(Raise::Level level) {
+  using enum NoticeSeverity;
+  constexpr NoticeSeverity kSeverities[] = {kDebug, kLog, kInfo, kNotice, kWarning};
+  return kSeverities[static_cast<size_t>(level)];
+}
+
+std::string get_error_field(const SqlError& error, GetDiagnostics::ItemKind kind) {
+  using enum GetDiagnostics::ItemKind;
+  switch (kind) {
+    case kSqlState:
+      return format_sqlstate(error.sqlstate);
+    case kMessage:
+      return error.message;
+    case kDetail:
+      return error.detail;
+    case kHint:
+      return error.hint;
+    case kExceptionContext:
+      return error.context;
+    case kColumn:
+      return error.column_name;
+    case kConstraint:
+      return error.constraint_name;
+    case kTable:
+      return error.table_name;
+    case kSchema:
+      return error.schema_name;
+    default:
+      throw SqlError(SqlState::kFeatureNotSupported,
+                     "diagnostics item PG_DATATYPE_NAME is not supported");
+  }
+}
+
+}  // namespace tessera::procedural

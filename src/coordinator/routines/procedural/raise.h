@@ -1,0 +1,17 @@
+#pragma once
+
+#include "coordinator/routines/procedural/embedded_sql_runner.h"
+
+namespace tessera::procedural {
+
+// Returns the error or notice of `raise`, which is not a rethrow.
+Task<SqlError> evaluate_raise(const Raise& raise, EmbeddedSqlRunner& sql,
+                              ScalarEvaluator& evaluator);
+
+// `level` is not kException.
+NoticeSeverity get_notice_severity(Raise::Level level);
+
+// Returns an item of GET STACKED DIAGNOSTICS.
+std::string get_error_field(const SqlError& error, GetDiagnostics::ItemKind kind);
+
+}  // namespace tessera::procedural

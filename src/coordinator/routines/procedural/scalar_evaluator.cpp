@@ -1,0 +1,88 @@
+#include "coordinator/routines/procedural/scalar_evaluator.h"
+
+#include "sql/binder/expression_builder.h"
+#include "sql/executor/computation_step.h"
+#include "types/array.h"
+#include "types/defined_types.h"
+
+namespace tessera::procedural {
+
+ScalarEvaluator::ScalarEvaluator(SessionContext& session) : session_(session) {
+  context_.functions = session.transaction.create_function_context();
+  context_.memory_limit = kDefaultStatementMemoryLimit;
+  context_.dispatcher = &session.transaction.get_distributed_transaction();
+  context_.services = &session;
+}
+
+void ScalarEvaluator::reload_settings() {
+  context_.services->update_format_context(context_.functions);
+}
+
+Task<Value> ScalarEvaluator::evaluate_expression(const Expression& expression) {
+  // After COMMIT, only a new statement passes a cancellation on to ComputationStep.
+  if (!session_.transaction.has_started()) session_.transaction.begin_statement();
+  // These were built from earlier parameters.
+  context_.membership_indexes.clear();
+  context_.sorted_arrays.clear();
+  if (expression.can_suspend())
+    co_return co_await evaluate_session_expression(expression, {}, context_);
+  Value result;
+  const auto step = [&] { result = tessera::evaluate_expression(expression, {}, context_); };
+  co_await ComputationStep(context_, step, /*can_be_long=*/expression.node_count > 1);
+  co_return result;
+}
+
+bool ScalarEvaluator::needs_conversion(const TypedValue& source, DataType target) {
+  return (source.type != target && DataType(source.type.id) != target) ||
+         (target.domain != TypeId::kNone && target.domain != source.type.domain);
+}
+
+Task<Value> ScalarEvaluator::convert_value(TypedValue source, DataType target) {
+  if (!needs_conversion(source, target)) co_return std::move(source.value);
+  if (is_record_type(target.id) && source.value.is_null()) {
+    source.type = target.get_base_type();
+  } else if (is_record_type(target.id) && is_record_type(source.type.id)) {
+    const std::span<const RecordField> source_fields = get_record_fields(source.type.id);
+    const std::span<const RecordField> target_fields = get_record_fields(target.id);
+    Row fields = ArrayView(source.value).list_elements();
+    fields.resize(target_fields.size());
+    for (size_t index = 0; index < std::min(source_fields.size(), fields.size()); ++index) {
+      fields[index] = co_await convert_value({fields[index], source_fields[index].type},
+                                             target_fields[index].type);
+    }
+    source = {make_array(fields), target.get_base_type()};
+  }
+  if (!needs_conversion(source, target)) co_return std::move(source.value);
+  const ExpressionPtr conversion = find_or_bind_conversion(source.type, target);
+  context_.parameters.assign(1, source.value);
+  co_return co_await evaluate_expression(*conversion);
+}
+
+ExpressionPtr ScalarEvaluator::find_or_bind_conversion(DataType source, DataType target) {
+  for (const Conversion& conversion : conversions_) {
+    if (is_same_type(conversion.source, source) && is_same_type(conversion.target, target))
+      return conversion.expression;
+  }
+  const BindingContext context = session_.create_binding_context({});
+  ExpressionBuilder builder(context, {&source, 1},
+                            /*allows_undeclared_parameters=*/false);
+  const ExpressionPtr operand = builder.build_parameter(/*number=*/1, /*position=*/0);
+  ExpressionPtr expression = builder.try_coerce(operand, target, CastContext::kAssignment);
+  if (!expression) {
+    const ExpressionPtr text = builder.coerce(operand, TypeId::kText, CastContext::kExplicit);
+    // An explicit cast to `target` itself would truncate a string that is too long.
+    expression = builder.coerce(builder.coerce(text, target.id, CastContext::kExplicit), target,
+                                CastContext::kAssignment);
+  }
+  conversions_.push_back({source, target, expression});
+  return expression;
+}
+
+Task<std::string> ScalarEvaluator::format_text(const TypedValue& source) {
+  std::string text;
+  const auto step = [&] { text = format_value(source.value, source.type.id, context_.functions); };
+  co_await ComputationStep(context_, step);
+  co_return text;
+}
+
+}  // namespace tessera::procedural

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "coordinator/state/session_context.h"
+#include "sql/executor/execution_context.h"
+
+namespace tessera::procedural {
+
+struct TypedValue {
+  Value value;
+  DataType type;
+};
+
+inline bool is_same_type(DataType left, DataType right) {
+  return left == right && left.domain == right.domain;
+}
+
+// Evaluates the expressions of a routine that need no plan, and converts its values.
+class ScalarEvaluator {
+ public:
+  explicit ScalarEvaluator(SessionContext& session);
+
+  // Call it after anything that can change the session's settings or end its transaction.
+  void reload_settings();
+  // The caller sets these before evaluate_expression.
+  Row& get_parameters() { return context_.parameters; }
+  // `expression` has no column and no subquery.
+  Task<Value> evaluate_expression(const Expression& expression);
+
+  // False if convert_value would return `source.value`.
+  static bool needs_conversion(const TypedValue& source, DataType target);
+  // Uses the assignment cast or, if there is none, the text format. Rows are converted by position.
+  Task<Value> convert_value(TypedValue source, DataType target);
+  // `source` is not NULL.
+  Task<std::string> format_text(const TypedValue& source);
+
+ private:
+  struct Conversion {
+    DataType source;
+    DataType target;
+    // Over one parameter.
+    ExpressionPtr expression;
+  };
+
+  ExpressionPtr find_or_bind_conversion(DataType source, DataType target);
+
+  SessionContext& session_;
+  ExecutionContext context_;
+  std::vector<Conversion> conversions_;
+};
+
+}  // namespace tessera::procedural

@@ -1,0 +1,208 @@
+#include "coordinator/routines/procedural/variable_store.h"
+
+#include <absl/strings/str_join.h>
+
+#include "coordinator/execution/statement_compiler.h"
+#include "sql/binder/type_binder.h"
+#include "sql/parser/parser.h"
+#include "types/array.h"
+#include "types/defined_types.h"
+
+namespace tessera::procedural {
+namespace {
+
+std::string format_dotted_name(std::span<const std::string> names) {
+  return absl::StrJoin(names, ".", [](std::string* output, const std::string& name) {
+    *output += format_name(name);
+  });
+}
+
+// Returns a query whose only column has the type of `reference`.
+std::string format_type_query(const TypeReference& reference) {
+  const std::span<const std::string> names = reference.names;
+  if (reference.kind == TypeReference::Kind::kName) return "SELECT $1::" + reference.text;
+  if (reference.kind == TypeReference::Kind::kRowType)
+    return fmt::format("SELECT COALESCE(source.*) FROM {} AS source", format_dotted_name(names));
+  return fmt::format("SELECT source.{} FROM {} AS source", format_name(names.back()),
+                     format_dotted_name(names.first(names.size() - 1)));
+}
+
+}  // namespace
+
+Task<> VariableStore::resolve_types() {
+  for (const Variable& variable : routine_.variables) {
+    try {
+      declared_types_.push_back(co_await resolve_type(variable));
+    } catch (SqlError& error) {
+      error.position = 0;
+      error.context = fmt::format(R"(compilation of PL/pgSQL function "{}" near line {})",
+                                  routine_.scope_entries.front().name, variable.line_number);
+      throw;
+    }
+    values_.push_back({{}, declared_types_.back()});
+    byte_count_ += values_.back().value.get_memory_size();
+  }
+}
+
+Task<DataType> VariableStore::resolve_type(const Variable& variable) {
+  if (variable.type_class == TypeClass::kCursor || !variable.collation.empty()) {
+    throw SqlError(SqlState::kFeatureNotSupported, R"({} variable "{}" is not supported)",
+                   variable.collation.empty() ? "cursor" : "COLLATE for", variable.name);
+  }
+  const TypeReference& reference = variable.type;
+  if (reference.kind == TypeReference::Kind::kImplicit) co_return TypeId::kUnknown;
+  if (reference.kind == TypeReference::Kind::kVariableType)
+    co_return declared_types_[reference.variable];
+  if (reference.kind == TypeReference::Kind::kName) {
+    const ast::TypeName name = parse_type_name(reference.text);
+    if (name.schema.empty() && name.name == "record" && !name.is_array) co_return TypeId::kRecord;
+    if (name.schema.empty() && find_type_by_name(name.name)) co_return bind_type(name);
+  }
+  StatementCompiler compiler(session_);
+  const std::string text = format_type_query(reference);
+  const std::shared_ptr<const ParsedText> source = co_await compiler.parse_text(text);
+  const PreparedStatementPtr query = co_await compiler.compile_statement(
+      source, source->statements.data(), {}, ParameterPolicy::kInferUndeclared);
+  const DataType type = query->compiled->result_columns.front().type;
+  add_type_reference(type.id, record_types_);
+  co_return type;
+}
+
+TypedValue VariableStore::get_value(const Target& target) {
+  const TypedValue& whole = values_[target.variable];
+  if (const auto expanded = expanded_arrays_.find(target.variable);
+      expanded != expanded_arrays_.end())
+    set_value(target.variable, {make_array(expanded->second), whole.type});
+  // A plan cannot have a parameter of the type kRecord.
+  if (target.field.empty())
+    return whole.type.id == TypeId::kRecord ? TypedValue{{}, intern_row_type({})} : whole;
+  const size_t index = find_field_index(target);
+  return {whole.value.is_null() ? Value() : ArrayView(whole.value).get_element(index),
+          get_record_fields(whole.type.id)[index].type};
+}
+
+DataType VariableStore::get_type(const Target& target) const {
+  const DataType type = values_[target.variable].type;
+  if (target.field.empty()) return type;
+  const size_t index = find_field_index(target);
+  return get_record_fields(type.id)[index].type;
+}
+
+size_t VariableStore::find_field_index(const Target& target) const {
+  const TypeId type = values_[target.variable].type.id;
+  if (type == TypeId::kRecord) {
+    throw SqlError(SqlState::kObjectNotInPrerequisiteState, R"(record "{}" is not assigned yet)",
+                   routine_.variables[target.variable].name)
+        .with_detail("The tuple structure of a not-yet-assigned record is indeterminate.");
+  }
+  const std::span<const RecordField> fields =
+      is_record_type(type) ? get_record_fields(type) : std::span<const RecordField>();
+  const auto field = std::ranges::find(fields, target.field, &RecordField::name);
+  if (field == fields.end()) {
+    throw SqlError(SqlState::kUndefinedColumn, R"(record "{}" has no field "{}")",
+                   routine_.variables[target.variable].name, target.field);
+  }
+  return field - fields.begin();
+}
+
+void VariableStore::set_value(VariableIndex variable, TypedValue value) {
+  TypedValue& stored = values_[variable];
+  size_t old_byte_count = stored.value.get_memory_size();
+  const auto expanded = expanded_arrays_.find(variable);
+  if (expanded != expanded_arrays_.end()) old_byte_count += get_row_memory_size(expanded->second);
+  add_byte_count(value.value.get_memory_size(), old_byte_count);
+  if (expanded != expanded_arrays_.end()) expanded_arrays_.erase(expanded);
+  if (value.type.id != stored.type.id) add_type_reference(value.type.id, record_types_);
+  stored = std::move(value);
+}
+
+bool VariableStore::try_set_element(const Target& target, const Value& subscript,
+                                    const Value& element) {
+  const TypedValue& array = values_[target.variable];
+  if (!target.field.empty() || subscript.is_null() || array.type.domain != TypeId::kNone ||
+      is_vector_type(array.type.id))
+    return false;
+  if (!expanded_arrays_.contains(target.variable)) {
+    Row elements;
+    if (!array.value.is_null()) {
+      const ArrayView view(array.value);
+      const ArrayShape& shape = view.get_shape();
+      if (shape.size() > 1 || (shape.size() == 1 && shape[0].lower_bound != 1)) return false;
+      elements = view.list_elements();
+    } else if (subscript.get_integer() != 1) {
+      return false;
+    }
+    add_byte_count(get_row_memory_size(elements), 0);
+    expanded_arrays_[target.variable] = std::move(elements);
+  }
+  Row& elements = expanded_arrays_[target.variable];
+  const int64_t index = subscript.get_integer() - 1;
+  if (index < 0 || index > std::ssize(elements)) return false;
+  const bool is_appended = index == std::ssize(elements);
+  add_byte_count(element.get_memory_size(), is_appended ? 0 : elements[index].get_memory_size());
+  (is_appended ? elements.emplace_back() : elements[index]) = element;
+  return true;
+}
+
+void VariableStore::add_byte_count(size_t added_count, size_t removed_count) {
+  charge_.set_size(byte_count_ + added_count - removed_count);
+  byte_count_ = byte_count_ + added_count - removed_count;
+}
+
+Task<> VariableStore::assign_value(const Target& target, TypedValue value) {
+  const Variable& variable = routine_.variables[target.variable];
+  const DataType declared_type = declared_types_[target.variable];
+  if (!target.field.empty()) {
+    const size_t index = find_field_index(target);
+    const TypedValue& row = values_[target.variable];
+    const std::span<const RecordField> fields = get_record_fields(row.type.id);
+    Row values = row.value.is_null() ? Row(fields.size()) : ArrayView(row.value).list_elements();
+    values[index] = co_await evaluator_.convert_value(value, fields[index].type);
+    value = {make_array(values), row.type.get_base_type()};
+  }
+  if (declared_type.id != TypeId::kRecord) {
+    if (ScalarEvaluator::needs_conversion(value, declared_type))
+      value.value = co_await evaluator_.convert_value(value, declared_type);
+    value.type = declared_type;
+  } else if (!is_record_type(value.type.id)) {
+    if (!value.value.is_null())
+      throw SqlError(SqlState::kDatatypeMismatch,
+                     "cannot assign non-composite value to a record variable");
+    value.type = declared_type;
+  }
+  if (variable.is_not_null && value.value.is_null()) {
+    throw SqlError(SqlState::kNullValueNotAllowed,
+                   R"(null value cannot be assigned to variable "{}" declared NOT NULL)",
+                   variable.name);
+  }
+  set_value(target.variable, std::move(value));
+}
+
+Task<> VariableStore::assign_row(const TargetList& targets, std::span<const Value> row,
+                                 const std::vector<ResultColumn>& columns) {
+  const TypeId first_type = declared_types_[targets[0].variable].id;
+  if (targets.size() == 1 && targets[0].field.empty() &&
+      (first_type == TypeId::kRecord || is_record_type(first_type))) {
+    const TypedValue record{row.empty() ? make_array(Row(columns.size())) : make_array(row),
+                            intern_row_type(columns)};
+    co_return co_await assign_value(targets[0], record);
+  }
+  for (size_t index = 0; index < targets.size(); ++index) {
+    const TypedValue value = index < row.size() ? TypedValue{row[index], columns[index].type}
+                                                : TypedValue{{}, TypeId::kText};
+    co_await assign_value(targets[index], value);
+  }
+}
+
+TypeId VariableStore::intern_row_type(const std::vector<ResultColumn>& columns) {
+  if (row_type_ != TypeId::kNone && columns == row_columns_) return row_type_;
+  std::vector<RecordField> fields;
+  fields.reserve(columns.size());
+  for (const ResultColumn& column : columns) fields.push_back({column.name, column.type});
+  const RecordTypeScope scope(&record_types_);
+  row_type_ = intern_record_type(std::move(fields));
+  row_columns_ = columns;
+  return row_type_;
+}
+
+}  // namespace tessera::procedural

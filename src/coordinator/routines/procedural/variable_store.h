@@ -1,0 +1,66 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <span>
+#include <vector>
+
+#include "coordinator/routines/procedural/scalar_evaluator.h"
+#include "sql/procedural/syntax_tree.h"
+
+namespace tessera::procedural {
+
+// The variables of one call of a routine. A variable of type `record` has the type of its last
+// value.
+class VariableStore {
+ public:
+  VariableStore(SessionContext& session, const Routine& routine, ScalarEvaluator& evaluator)
+      : session_(session),
+        routine_(routine),
+        evaluator_(evaluator),
+        charge_(session.loop.get_memory_pool()) {}
+
+  // Looks up the declared types. Call it first.
+  Task<> resolve_types();
+
+  TypedValue get_value(const Target& target);
+  [[nodiscard]] DataType get_type(const Target& target) const;
+
+  // Stores `value` without a conversion or a check.
+  void set_value(VariableIndex variable, TypedValue value);
+  void reset_value(VariableIndex variable) { set_value(variable, {{}, declared_types_[variable]}); }
+  // Converts `value` to the target's type, and checks NOT NULL.
+  Task<> assign_value(const Target& target, TypedValue value);
+  // Replaces or appends an element of a one-dimensional array in constant time. `element` has the
+  // array's element type. Returns false, and has no effect, for any other assignment.
+  bool try_set_element(const Target& target, const Value& subscript, const Value& element);
+  // An empty `row` makes all `columns` NULL.
+  Task<> assign_row(const TargetList& targets, std::span<const Value> row,
+                    const std::vector<ResultColumn>& columns);
+
+ private:
+  void add_byte_count(size_t added_count, size_t removed_count);
+  TypeId intern_row_type(const std::vector<ResultColumn>& columns);
+  Task<DataType> resolve_type(const Variable& variable);
+  // Throws 42703 if the row has no such field, and 55000 for a `record` without a value.
+  [[nodiscard]] size_t find_field_index(const Target& target) const;
+
+  SessionContext& session_;
+  const Routine& routine_;
+  ScalarEvaluator& evaluator_;
+  // Both are parallel to Routine::variables.
+  std::vector<DataType> declared_types_;
+  std::vector<TypedValue> values_;
+  // The elements of the arrays that try_set_element has changed since they were last read, from
+  // subscript 1. They replace `values_`.
+  absl::flat_hash_map<VariableIndex, Row> expanded_arrays_;
+  RecordTypeReferences record_types_;
+  // The last argument and result of intern_row_type.
+  std::vector<ResultColumn> row_columns_;
+  TypeId row_type_ = TypeId::kNone;
+  // Of `values_` and `expanded_arrays_`.
+  size_t byte_count_ = 0;
+  PoolCharge charge_;
+};
+
+}  // namespace tessera::procedural
