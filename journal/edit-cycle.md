@@ -60,10 +60,13 @@ directory. It is now compiled from standard input in `/`.
 
 | Finding | Change |
 |---|---|
-| Six pytest processes took whole modules, and the fault tests are one module of about ten minutes | Two processes for every five cores. Tests with private clusters are distributed singly, the slow ones first |
+| Six pytest processes took whole modules, and the fault tests are one module of about ten minutes | Two processes for every five cores. Tests with private clusters are distributed singly, and the fault tests start first |
 | Nodes run expensive statements under `SCHED_IDLE`, whose weight is a fifth of nice 19. Beside about three compilers per core at nice 19, a test whose statement needs seconds took 617 s | Background jobs run under `SCHED_IDLE` too |
 | Mutations and the sanitized simulations ran after everything else, although they use virtual time | They run beside the cluster tests |
 | Modules shared a PostgreSQL server, so a result could depend on their order | Each module has its own |
 
 As a check of the margin, 14 pytest processes ran on 4 cores beside the compilers, nine times as dense as in CI.
 Three of about 2,000 tests failed: two lost a starved worker, and one missed a window of 0.7 s.
+
+Distributing the fault tests singly failed that check: with all seven at once, two workloads made no progress within
+30 s before any fault. They still run one at a time, which is now the lower bound for the time of pytest.

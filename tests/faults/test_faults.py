@@ -18,7 +18,8 @@ from harness.namespace_cluster import NamespaceCluster
 from harness.seeds import list_seeds
 from harness.slow_nodes import enable_hung_disks, hang_disk
 
-pytestmark = pytest.mark.slow
+# Each test keeps several cores busy, so they run one at a time.
+pytestmark = [pytest.mark.slow, pytest.mark.xdist_group("faults")]
 
 SEED = list_seeds().start
 

@@ -2,6 +2,8 @@
 
 import pytest
 
+FIRST_MARKERS = ("slow", "xdist_group")
+
 
 def uses_module_fixture(item: pytest.Function) -> bool:
     definitions = item._fixtureinfo.name2fixturedefs.values()
@@ -13,15 +15,7 @@ def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Func
     """Keeps the tests of a module that share a server together, and starts long work first."""
     if not config.getoption("loadgroup", False):
         return
-    slow_items, grouped_items, single_items = [], [], []
     for item in items:
-        if item.get_closest_marker("xdist_group"):
-            grouped_items.append(item)
-        elif uses_module_fixture(item):
+        if uses_module_fixture(item) and not item.get_closest_marker("xdist_group"):
             item.add_marker(pytest.mark.xdist_group(f"{item.path.parent.name}.{item.path.stem}"))
-            grouped_items.append(item)
-        elif item.get_closest_marker("slow"):
-            slow_items.append(item)
-        else:
-            single_items.append(item)
-    items[:] = slow_items + grouped_items + single_items
+    items.sort(key=lambda item: [not item.get_closest_marker(name) for name in FIRST_MARKERS])
