@@ -73,7 +73,9 @@ def test_concurrent_sorts_spill_within_the_node_budget(cluster):
 def test_statement_beyond_the_node_budget_fails_and_releases_its_memory(cluster):
     session = cluster.open_session()
     session.run_query(SCHEMA)
-    window_sql = f"SELECT length(max(body) OVER ()) FROM {WIDE_ROWS} LIMIT 1"
+    # Without OFFSET 0, the window would buffer only n, and compute each body when it uses it.
+    window_sql = (f"SELECT length(max(body) OVER ()) FROM (SELECT * FROM {WIDE_ROWS} OFFSET 0) w"
+                  " LIMIT 1")
     for _ in range(3):
         for role, sql in [("coordinator", window_sql.format(200000)),
                           ("worker", "SELECT repeat('x', 60000000 + id) FROM items WHERE id = 1")]:
