@@ -12,7 +12,9 @@ namespace {
 
 class RegistrationLease : public LostMember {
  protected:
-  RegistrationLease() : LostMember({.shard_count = 1}) { simulator.run_for(3s); }
+  RegistrationLease() : LostMember({.spare_worker_count = 1, .shard_count = 1}) {
+    simulator.run_for(3s);
+  }
 
   void crash_all_except(const std::vector<SimulatedProcess*>& surviving_processes) {
     for (SimulatedProcess* process : list_processes()) {
@@ -24,15 +26,20 @@ class RegistrationLease : public LostMember {
   void restart_coordinators() {
     for (CoordinatorNode& coordinator : coordinators) coordinator.process.restart_process();
   }
-  // Abandons `first` and `second`, commits a deposit on `survivor` alone, and then erases all
-  // knowledge of that outside the disk of `survivor`.
-  void lose_abandonment() {
+  // Cuts off `uninformed_processes`, abandons `first` and `second`, commits a deposit on `survivor`
+  // alone, and then erases all knowledge of that outside the disk of `survivor`.
+  void lose_abandonment(const std::vector<SimulatedProcess*>& uninformed_processes) {
     const MetadataRecords backup = metadata.get_records();
+    for (SimulatedProcess* process : list_processes()) {
+      if (std::ranges::count(uninformed_processes, process) > 0) continue;
+      for (SimulatedProcess* peer : uninformed_processes)
+        simulator.partition_processes(*process, *peer);
+    }
     simulator.run_for(4s);
     ASSERT_EQ(abandon_worker(first), "");
     ASSERT_EQ(abandon_worker(second), "");
     ASSERT_EQ(run_with_retries(make_deposit(account)), "");
-    crash_all_except({&first.process, &second.process});
+    crash_all_except(uninformed_processes);
     metadata.restore_records(backup);
     for (SimulatedProcess* controller : controllers) controller->restart_process();
     restart_coordinators();
@@ -57,23 +64,12 @@ class RegistrationLease : public LostMember {
 };
 
 TEST_F(RegistrationLease, IsolatedMajorityRefusesAfterALostAbandonment) {
-  for (SimulatedProcess* process : list_processes()) {
-    if (process == &first.process || process == &second.process) continue;
-    simulator.partition_processes(*process, first.process);
-    simulator.partition_processes(*process, second.process);
-  }
-  lose_abandonment();
+  lose_abandonment({&first.process, &second.process});
   expect_refusal_until_survivor_returns();
 }
 
-TEST_F(RegistrationLease, PausedMajorityDoesNotReplaceTheSurvivor) {
-  for (WorkerNode* worker : {&first, &second}) {
-    simulator.isolate_process(worker->process);
-    worker->process.pause_process();
-  }
-  lose_abandonment();
-  for (WorkerNode* worker : {&first, &second}) worker->process.resume_process();
-  add_worker();
+TEST_F(RegistrationLease, AbandonedMajorityDoesNotReplaceTheSurvivor) {
+  lose_abandonment({&first.process, &second.process, &workers.back().process});
   simulator.run_for(ControllerOptions().replacement_delay + 10s);
   expect_refusal_until_survivor_returns();
 }
