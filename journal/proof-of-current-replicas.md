@@ -28,7 +28,7 @@ Two more holes appeared while the proof was written down:
 - After the replacement delay, the abandoned majority would have replaced the missing survivor, and so confirmed itself. Moves now wait.
 
 The cost: after over 16 s without a leader, with a controller restarted or down and a worker dead, that worker's shards need it back or abandoned. Release 0.3
-failed over. That run is indistinguishable from the one that lost commits.
+failed over. That run is indistinguishable from the one that lost commits. Such a shard keeps a serving primary, because a failback would stop it.
 
 No protocol can stop a majority that keeps running with its own coordinator while traffic is promised to continue without controllers. That is an assumption.
 

@@ -186,7 +186,7 @@ class StatePlanner {
   void update_confirmations() {
     for (proto::ClusterShardRecord& shard : next_.shards) {
       if (!shard.is_unconfirmed() && !has_registered_node_ && shard.epoch() != epoch_) continue;
-      const bool is_unconfirmed = !monitor_.get_term_reports().is_confirmed(next_, shard);
+      const bool is_unconfirmed = !is_confirmed(shard);
       if (shard.is_unconfirmed() == is_unconfirmed) continue;
       shard.set_is_unconfirmed(is_unconfirmed);
       change_.mark_changed(shard);
@@ -227,6 +227,7 @@ class StatePlanner {
       if (target == 0 && is_stopping) {
         target = choose_successor(next_, monitor_, shard, primary_counts_);
       }
+      if (target != shard.transfer_target() && !is_confirmed(shard)) target = 0;
       if (target != 0 && target != shard.transfer_target() && !is_moving &&
           ++transfer_counts[shard.primary()] > kMaxConcurrentTransferCount) {
         target = 0;
@@ -298,6 +299,11 @@ class StatePlanner {
         !monitor_.is_stalled(next_.nodes.at(shard.primary()), shard.id());
     const NodeId preferred = shard.replicas(0);
     if (is_primary_intact && shard.transfer_target() == 0) return shard.primary();
+    // A successor could not start its takeover, so even a slow primary is better.
+    if (!is_confirmed(shard) &&
+        (is_primary_intact || monitor_.is_serving(next_.nodes.at(shard.primary()), shard))) {
+      return shard.primary();
+    }
 
     // The replicas that a move is still copying to probably cannot vote yet.
     const auto move = next_.active_moves.find(shard.id());
@@ -337,6 +343,10 @@ class StatePlanner {
   [[nodiscard]] bool is_caught_up(NodeId node_id, const proto::ClusterShardRecord& shard,
                                   Duration duration) const {
     return monitor_.is_caught_up(next_.nodes.at(node_id), shard.id(), duration);
+  }
+
+  [[nodiscard]] bool is_confirmed(const proto::ClusterShardRecord& shard) const {
+    return monitor_.get_term_reports().is_confirmed(next_, shard);
   }
 
   [[nodiscard]] bool is_disk_full(NodeId node_id) const {

@@ -101,6 +101,19 @@ TEST_F(RegistrationLease, ExpiryStopsNoRunningPrimaryOrCoordinator) {
   EXPECT_EQ(run_query(open_client(*this, 1), make_balance_query(account)), "1");
 }
 
+TEST_F(RegistrationLease, UnconfirmedShardDoesNotFailBack) {
+  first.process.pause_process();
+  simulator.run_for(3s);
+  for (SimulatedProcess* controller : controllers) controller->crash_process();
+  first.process.resume_process();
+  simulator.run_for(2s);
+  survivor.process.crash_process();
+  simulator.run_for(kRegistrationLeaseDuration);
+  for (SimulatedProcess* controller : controllers) controller->restart_process();
+  simulator.run_for(10s);
+  EXPECT_EQ(read_balance_once(), "0");
+}
+
 TEST_F(RegistrationLease, IsNotNeededWhileAllControllersRun) {
   // The controllers' uptime must cover the possible clock drift during the outage.
   simulator.run_for(10s);
