@@ -48,6 +48,8 @@ class RegistrationLease : public LostMember {
     EXPECT_EQ(read_balance_once(), "error 40001");
     EXPECT_EQ(run_query(open_client(*this), make_deposit(account)), "error 40001");
     survivor.process.restart_process();
+    // After the abandonment, the spare worker can have become a member of the log.
+    start_process(workers.back().process);
     simulator.run_for(5s);
     EXPECT_THAT(first.process.get_termination_reason(), testing::HasSubstr("abandoned"));
     ASSERT_EQ(abandon_worker(first), "");
