@@ -89,7 +89,7 @@ class BufferedMvccStore final : public MvccStore {
 
   Task<std::string> find_tail_start(TableShard table, const KeyRange& range,
                                     size_t key_count) override {
-    return version_reader_.find_tail_start(table, range, key_count);
+    return row_reader_.find_tail_start(table, range, key_count);
   }
 
   ShardMatches search_shards(const ShardSearch& search, std::span<const ShardId> shard_ids,

@@ -12,6 +12,8 @@ constexpr size_t kMinPageSize = 128;
 constexpr size_t kMaxPageSize = size_t{12} << 10;
 // A small cache has smaller pages, so that it can hold this many.
 constexpr size_t kMinPageCount = 256;
+// Bounds the time that find_tail_start spends on tombstones.
+constexpr size_t kMaxTailPageCount = 16;
 
 bool is_before_end(std::string_view key, std::string_view end_key) {
   return end_key.empty() || key < end_key;
@@ -64,6 +66,30 @@ KeyRange RowCache::find_gap(TableShard table, std::string_view key) {
   if (next != index->begin()) gap.start = std::prev(next)->page->get_end_key();
   if (next != index->end()) gap.end = next->page->start_key;
   return gap;
+}
+
+std::optional<std::string> RowCache::find_tail_start(TableShard table, const KeyRange& range,
+                                                     size_t key_count) {
+  const PageIndex* index = find_index(table);
+  if (index == nullptr) return std::nullopt;
+  auto next = range.end.empty() ? index->end()
+                                : index->lower_bound(SearchKey{KeyHead<2>(range.end), range.end});
+  std::optional<std::string_view> start_key;
+  std::string_view end_key = range.end;
+  for (size_t count = 0; next != index->begin() && count < kMaxTailPageCount; ++count) {
+    const CachePage& page = *(--next)->page;
+    if (!page.get_end_key().empty() && is_before_end(page.get_end_key(), end_key)) break;
+    size_t row_index = end_key.empty() ? page.get_row_count() : page.find_lower_bound(end_key);
+    while (row_index > 0) {
+      const CachedRow row = page.get_row(--row_index);
+      if (row.key <= range.start) return range.start;
+      start_key = row.key;
+      if ((row.value || row.is_value_omitted) && --key_count == 0) return std::string(row.key);
+    }
+    if (page.start_key <= range.start) return range.start;
+    end_key = page.start_key;
+  }
+  return std::optional<std::string>(start_key);
 }
 
 CachedRow RowCache::make_row(std::string_view key, Timestamp commit_timestamp,

@@ -29,6 +29,10 @@ class RowCache {
   const CachePage* find_page(TableShard table, std::string_view key);
   // Returns the largest uncached range that contains `key`, which no page contains.
   [[nodiscard]] KeyRange find_gap(TableShard table, std::string_view key);
+  // Like MvccStore::find_tail_start, but stops where the cached part of `range` starts. Returns
+  // nothing if the last key of `range` is not cached.
+  std::optional<std::string> find_tail_start(TableShard table, const KeyRange& range,
+                                             size_t key_count);
   // Caches `result`, the current newest versions from `start_key` to its resume key, or else to
   // `end_key`. It stops at the first key that is already cached.
   void insert_range(TableShard table, std::string_view start_key, std::string_view end_key,

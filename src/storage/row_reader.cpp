@@ -139,6 +139,13 @@ RowReader::RowReader(EngineContext& context, size_t loop_index, VersionReader& v
                                        context.runtime.get_loop_count() / 2),
       cache_(context, directories_.get_memory_size()) {}
 
+Task<std::string> RowReader::find_tail_start(TableShard table, const KeyRange& range,
+                                             size_t key_count) {
+  if (std::optional<std::string> start_key = cache_.find_tail_start(table, range, key_count))
+    co_return std::move(*start_key);
+  co_return co_await version_reader_.find_tail_start(table, range, key_count);
+}
+
 Task<RowVersion> RowReader::read_row(TableShard table, std::string_view key, Timestamp snapshot) {
   const CachePage* page = cache_.find_page(table, key);
   if (page == nullptr && should_fill_cache()) {

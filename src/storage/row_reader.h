@@ -18,7 +18,8 @@ class RowReader {
  public:
   RowReader(EngineContext& context, size_t loop_index, VersionReader& version_reader);
 
-  // See MvccStore for these four.
+  // See MvccStore for these five.
+  Task<std::string> find_tail_start(TableShard table, const KeyRange& range, size_t key_count);
   Task<RowVersion> read_row(TableShard table, std::string_view key, Timestamp snapshot);
   // Reads from `source` if it is not null.
   Task<std::optional<std::string>> scan_rows(TableShard table, const KeyRange& range,
