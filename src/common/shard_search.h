@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "common/ids.h"
@@ -20,10 +22,15 @@ struct ShardSearch {
 };
 
 struct ShardMatches {
-  // Indexes in the list, possibly repeated. The shards with the first keys usually come first.
+  // Whether the search tells anything about the shards that are not in `indexes`.
+  [[nodiscard]] bool excludes_other_shards() const { return is_complete || stop_key; }
+
+  // Indexes in the list, possibly repeated.
   std::vector<size_t> indexes;
   // The other shards have no rows in the ranges.
   bool is_complete = false;
+  // If set, the search gave up here. No row of the other shards precedes it in that direction.
+  std::optional<std::string> stop_key;
 };
 
 }  // namespace tessera

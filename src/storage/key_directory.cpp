@@ -50,7 +50,7 @@ ShardMatches KeyDirectory::search_shards(const ShardSearch& search,
   ShardMatches matches;
   if (entries_.empty() && tracked_count_ == 0) return matches;
   size_t key_count = 0;
-  for (size_t number = 0; number < search.ranges.size(); ++number) {
+  for (size_t number = 0; number < search.ranges.size() && !matches.stop_key; ++number) {
     const KeyRange& range =
         search.ranges[search.is_backward ? search.ranges.size() - 1 - number : number];
     if (!range.contains_key(range.start)) continue;
@@ -61,8 +61,11 @@ ShardMatches KeyDirectory::search_shards(const ShardSearch& search,
         : range.end.empty() ? entries_.end()
                             : entries_.lower_bound(EntryView(range.end, 0));
     while (first != last) {
-      if (++key_count > search.max_key_count) return matches;
-      const ShardId shard_id = (search.is_backward ? --last : first++)->second;
+      const auto& [key, shard_id] = *(search.is_backward ? --last : first++);
+      if (++key_count > search.max_key_count) {
+        matches.stop_key = key;
+        break;
+      }
       const auto found = std::ranges::lower_bound(shard_ids, shard_id);
       if (found != shard_ids.end() && *found == shard_id)
         matches.indexes.push_back(found - shard_ids.begin());
@@ -75,7 +78,7 @@ ShardMatches KeyDirectory::search_shards(const ShardSearch& search,
       matches.indexes.push_back(index);
     }
   }
-  matches.is_complete = true;
+  matches.is_complete = !matches.stop_key;
   return matches;
 }
 

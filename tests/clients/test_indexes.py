@@ -57,7 +57,7 @@ def check_indexes(connection: psycopg.Connection) -> int:
         ("(depot, weight)", "SELECT * FROM parcels WHERE depot = 1 ORDER BY weight DESC LIMIT 1",
          "Index Scan Backward using", "Sort"),
         ("(weight)", "SELECT * FROM parcels ORDER BY weight LIMIT 3",
-         "Rows per Shard: 3", "Seq Scan"),
+         "Index Scan using", "Seq Scan"),
         ("(weight)", "SELECT * FROM parcels ORDER BY weight", "Seq Scan", "Index Scan"),
         ("(weight)", "SELECT max(weight) FROM parcels", "Index Scan Backward using", "Seq Scan"),
         ("(label)", "SELECT * FROM parcels a JOIN parcels b ON b.label = a.label WHERE a.id = 1",

@@ -201,8 +201,7 @@ class FragmentDecoder {
     }
     node.is_ordered = scan.is_ordered();
     node.is_backward = scan.is_backward();
-    node.shard_row_limit = find_expression(scan.shard_row_limit());
-    node.shard_row_offset = find_expression(scan.shard_row_offset());
+    node.shard_row_limit = scan.shard_row_limit();
     node.input_use = decode_enum(scan.input_use(), ScanNode::InputUse::kStartKey, "input use");
     return node;
   }

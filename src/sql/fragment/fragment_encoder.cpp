@@ -119,8 +119,7 @@ class FragmentEncoder {
     }
     scan.set_is_ordered(node.is_ordered);
     scan.set_is_backward(node.is_backward);
-    scan.set_shard_row_limit(encode_expression(node.shard_row_limit));
-    scan.set_shard_row_offset(encode_expression(node.shard_row_offset));
+    scan.set_shard_row_limit(node.shard_row_limit);
     scan.set_input_use(static_cast<uint32_t>(node.input_use));
   }
 

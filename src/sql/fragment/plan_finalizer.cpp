@@ -26,7 +26,7 @@ std::optional<Fragment> create_shard_probe(const ScanNode& scan) {
                .filter = scan.filter,
                .restrictions = scan.restrictions,
                .index = scan.index,
-               .shard_row_limit = make_constant(Value::from_integer(1), TypeId::kInt8)});
+               .shard_row_limit = 1});
   const ProjectNode shard_id{{make_column(scan.relation->columns.size(), TypeId::kInt4)}};
   Fragment probe = encode_fragment(*make_plan_node(shard_id, std::move(first_rows)), scan.relation);
   limit_commit_waits(probe);

@@ -148,13 +148,12 @@ struct ScanNode {
   std::optional<IndexAccess> index;
   // A global index whose entries select the shards. The scan reads the same key ranges of it.
   std::optional<IndexAccess> shard_lookup;
-  // A parent relies on the rows of each shard being in key order, or with `is_backward` in its
+  // The rows of all shards of an event loop are merged in key order, or with `is_backward` in its
   // reverse.
   bool is_ordered = false;
   bool is_backward = false;
-  // If set, each shard gives at most their sum of rows. They are row-independent integers.
-  ExpressionPtr shard_row_limit;
-  ExpressionPtr shard_row_offset;
+  // If not 0, the most rows that each shard, or the merge of the shards, gives.
+  uint32_t shard_row_limit = 0;
   // What a shard's input is, if it has one: the indexes of the key ranges that have rows there, or
   // the key to start from.
   enum class InputUse : uint8_t { kNone, kRangeNumbers, kStartKey };

@@ -146,6 +146,8 @@ class ShardAccess {
 
   // Finds those of get_shards on which a cursor can return rows.
   virtual ShardMatches search_shards(const ShardSearch& /*search*/) { return {}; }
+  // Reports a read that search_shards could have avoided. A cursor without rows does so by itself.
+  virtual Task<> record_empty_read(ShardId /*shard_id*/, RelationId /*relation_id*/) { co_return; }
 
   // Whether the transaction has inserted a key on the shard whose deletion its snapshot does not
   // have. Those are two rows, and a cursor returns both, the older one first.

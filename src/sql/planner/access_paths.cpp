@@ -110,17 +110,11 @@ class IndexPlanner {
     if (!is_single_shard && (limit == nullptr || !limit->is_partial)) return false;
     OrderRequest order{keys};
     if (limit != nullptr) order.row_limit = count_limited_rows(limit->count, limit->offset);
-    if (!plan_scan(*scan, order, position)) return true;
-    if (is_single_shard) {
-      node = PlanNodePtr(std::move(node->inputs[0]));
-    } else if (limit->tie_keys.empty()) {
-      scan->shard_row_limit = limit->count;
-      scan->shard_row_offset = limit->offset;
-    }
+    if (plan_scan(*scan, order, position)) node = PlanNodePtr(std::move(node->inputs[0]));
     return true;
   }
 
-  // A lone min() or max() over a Scan needs only the first value of each shard, in the right order.
+  // A lone min() or max() over a Scan needs only the first value in the right order.
   // Returns false, without any change, for any other node or if no index has that order.
   bool plan_extreme_value(PlanNode& node, Position position) {
     const auto* aggregate = std::get_if<AggregateNode>(&node.operation);
@@ -142,7 +136,7 @@ class IndexPlanner {
         ordered_scan.filter);
     const SortKey key{.expression = value, .is_descending = is_maximum};
     if (!plan_scan(ordered_scan, {{&key, 1}, /*row_limit=*/1}, position)) return false;
-    ordered_scan.shard_row_limit = make_constant(Value::from_integer(1), TypeId::kInt8);
+    ordered_scan.shard_row_limit = 1;
     *scan = std::move(ordered_scan);
     return true;
   }

@@ -17,7 +17,7 @@ constexpr double kPredicateFraction = 0.1;
 constexpr double kLimitFraction = 0.1;
 // The rows that pass a filter are rarely spread evenly over the order.
 constexpr double kOneShardLimitFactor = 2;
-// Each worker event loop finds its own first rows, and replaces some of them with later shards'.
+// Each worker event loop finds its own first rows, and merging its shards adds to their cost.
 constexpr double kSeveralShardLimitFactor = 20;
 constexpr double kMaxLookupFraction = 0.99;
 

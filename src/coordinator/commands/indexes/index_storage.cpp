@@ -104,8 +104,7 @@ class Backfill {
     }
     ScanNode scan{.relation = table_};
     scan.input_use = ScanNode::InputUse::kStartKey;
-    scan.shard_row_limit =
-        make_integer(waits ? 1 : static_cast<int64_t>(kBackfillRowCount / shard_ids.size()));
+    scan.shard_row_limit = waits ? 1 : kBackfillRowCount / shard_ids.size();
     PlanNodePtr task = make_plan_node(
         IndexTaskNode{waits ? TaskKind::kWaitingBackfill : TaskKind::kBackfill, {index_}},
         make_plan_node(std::move(scan)));

@@ -12,8 +12,9 @@ namespace {
 constexpr size_t kShortRangeRowCount = 32;
 constexpr size_t kMaxWindowByteCount = size_t{4} << 20;
 
-// Reads short windows from the end of the ranges with ordinary cursors, and reverses each. Its
-// first cursor has all ranges, so the snapshot that it can take is valid for the later ones.
+// Reads short windows from the end of the ranges with ordinary cursors, and reverses each. On a
+// request's only shard, the first cursor has all ranges, so the snapshot that it can take is valid
+// for the later ones.
 class BackwardCursor final : public RowCursor {
  public:
   BackwardCursor(ShardAccess& access, ShardId shard_id, RelationId relation_id,
@@ -25,17 +26,20 @@ class BackwardCursor final : public RowCursor {
 
   Task<bool> read_rows(size_t max_row_count, RowBuffer& rows) override {
     if (window_key_count_ == 0) {
-      co_await read_short_ranges();
+      if (access_.get_shards().size() == 1) co_await read_short_ranges();
       window_key_count_ = 1;
     }
     if (unread_count_ == 0 && !ranges_.empty()) {
-      window_key_count_ = std::min(std::max(2 * window_key_count_, max_row_count), kBatchRowCount);
+      const size_t min_key_count = is_window_sparse_ ? 2 * window_key_count_ : 1;
+      window_key_count_ = std::min(std::max(min_key_count, max_row_count), kBatchRowCount);
       co_await read_window();
     }
     rows.clear_rows();
     for (; unread_count_ > 0 && rows.get_row_count() < max_row_count; --unread_count_) {
       rows.append_row(window_.get_key(unread_count_ - 1), window_.get_value(unread_count_ - 1));
     }
+    // A merge keeps one cursor for each shard. Unlike an assignment, the exchange frees the memory.
+    if (unread_count_ == 0) std::exchange(window_, {});
     co_return unread_count_ > 0 || !ranges_.empty();
   }
 
@@ -70,6 +74,7 @@ class BackwardCursor final : public RowCursor {
       if (has_more) co_await access_.yield_if_needed();
     }
     unread_count_ = window_.get_row_count();
+    is_window_sparse_ = 2 * unread_count_ < window_key_count_;
     range.end = std::move(tail.start);
     if (range.end == range.start) ranges_.pop_back();
   }
@@ -83,6 +88,8 @@ class BackwardCursor final : public RowCursor {
   RowBuffer window_;
   size_t unread_count_ = 0;
   size_t window_key_count_ = 0;
+  // Most keys of the last window had no visible row.
+  bool is_window_sparse_ = false;
 };
 
 }  // namespace

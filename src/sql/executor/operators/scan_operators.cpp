@@ -9,6 +9,7 @@
 #include "sql/executor/dml/row_updater.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/operators/batch_sizer.h"
+#include "sql/executor/operators/merging_cursor.h"
 #include "sql/executor/operators/scan_cursors.h"
 #include "sql/executor/operators/update_lock_operator.h"
 #include "sql/plan/reference_changes.h"
@@ -38,7 +39,13 @@ class ScanOperator final : public Operator {
       : node_(node), context_(context), shards_(context.access->get_shards()) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
-    if (!cursors_) co_await ComputationStep(context_, [&] { cursors_.emplace(node_, context_); });
+    if (!cursors_) {
+      co_await ComputationStep(context_, [&] { cursors_.emplace(node_, context_); });
+      if (merges_shards()) {
+        cursor_ = open_merging_cursor(node_, *cursors_, row_shard_ids_, context_);
+        reset_row_limit();
+      }
+    }
     if (std::exchange(has_started_, true)) {
       batch_sizer_.finish_batch(context_.get_time(), next_index_ - batch_start_index_);
       co_await context_.yield_if_needed();
@@ -65,10 +72,17 @@ class ScanOperator final : public Operator {
       next_index_ = stored_rows_.get_row_count();
     }
     co_return next_index_ < stored_rows_.get_row_count() || cursor_ || !input_keys_.empty() ||
-        cursors_->has_more_shards();
+        (!merges_shards() && cursors_->has_more_shards());
   }
 
  private:
+  [[nodiscard]] bool merges_shards() const { return node_.is_ordered && shards_.size() > 1; }
+
+  void reset_row_limit() {
+    remaining_row_count_ = node_.shard_row_limit == 0 ? UINT64_MAX : node_.shard_row_limit;
+    if (node_.shard_row_limit != 0) fetch_row_count_ = 0;
+  }
+
   // Returns false if there is none.
   bool open_next_cursor() {
     while (!cursor_) {
@@ -93,8 +107,7 @@ class ScanOperator final : public Operator {
         cursor_ = cursors_->open_shard_cursor(*shard_index);
       }
     }
-    remaining_row_count_ = cursors_->get_shard_row_limit();
-    if (node_.shard_row_limit) fetch_row_count_ = 0;
+    reset_row_limit();
     return true;
   }
 
@@ -110,11 +123,9 @@ class ScanOperator final : public Operator {
         batch.remove_last_row();
         continue;
       }
-      if (node_.shard_row_limit)
-        cursors_->record_output_row(stored_rows_.get_key(next_index_),
-                                    stored_rows_.get_value(next_index_));
       if (node_.outputs_row_identity) {
-        row[row.size() - 2] = Value::from_integer(shard_id_);
+        row[row.size() - 2] =
+            Value::from_integer(merges_shards() ? row_shard_ids_[next_index_] : shard_id_);
         row[row.size() - 1] = Value::from_string(stored_rows_.get_key(next_index_));
       }
     }
@@ -129,6 +140,8 @@ class ScanOperator final : public Operator {
   uint64_t remaining_row_count_ = 0;
   bool has_started_ = false;
   ShardId shard_id_ = 0;
+  // Replaces `shard_id_` in a merge. Parallel to `stored_rows_`.
+  std::vector<ShardId> row_shard_ids_;
   // For ScanNode::reads_input_keys: the current shard's remaining input.
   std::string_view input_keys_;
   std::unique_ptr<RowCursor> cursor_;

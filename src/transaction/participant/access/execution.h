@@ -42,6 +42,11 @@ class Execution final : public ShardAccess {
   ShardMatches search_shards(const ShardSearch& search) override {
     return reader_.search_shards(search);
   }
+  Task<> record_empty_read(ShardId shard_id, RelationId relation_id) override {
+    const RequestTarget& target = context_.get_target(shard_id);
+    context_.check_target(target);
+    return reader_.record_empty_read(target, relation_id);
+  }
   void ignore_pending_increments() override { reader_.ignore_pending_increments(); }
   Task<LockedRow> lock_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                            RowLockPolicy policy) override {

@@ -41,11 +41,8 @@ Task<bool> SnapshotCursor::read_rows(size_t max_row_count, RowBuffer& rows) {
     if (rows.get_row_count() >= max_row_count || rows.get_byte_count() >= kBatchSize) break;
   }
   has_found_row_ |= rows.get_row_count() > 0;
-  if (!has_found_row_ && range_index_ == ranges_.size() && target_.has_only_stored_rows &&
-      !target_.primary->is_stopped()) {
-    co_await context_.environment.store.record_empty_read(
-        {relation_id_, target_.primary->get_shard_id()});
-  }
+  if (!has_found_row_ && range_index_ == ranges_.size() && target_.has_only_stored_rows)
+    co_await reader_.record_empty_read(target_, relation_id_);
   // Readers take no relation lock, so the rows can have been dropped during the read.
   context_.check_target(target_);
   reader_.relations_.check_relation_version(target_, /*has_started=*/true);

@@ -38,11 +38,17 @@ ShardMatches SnapshotReader::search_shards(const ShardSearch& search) {
   }
   ShardMatches matches = context_.environment.store.search_shards(search, context_.get_shard_ids(),
                                                                   context_.get_snapshot());
-  for (size_t index = 0; index < targets.size() && matches.is_complete; ++index) {
+  for (size_t index = 0; index < targets.size() && matches.excludes_other_shards(); ++index) {
     if (!targets[index].has_only_stored_rows || !targets[index].is_stable)
       matches.indexes.push_back(index);
   }
   return matches;
+}
+
+Task<> SnapshotReader::record_empty_read(const RequestTarget& target, RelationId relation_id) {
+  if (!target.has_only_stored_rows || target.primary->is_stopped()) co_return;
+  co_await context_.environment.store.record_empty_read(
+      {relation_id, target.primary->get_shard_id()});
 }
 
 // A cursor waits only for the prepared writers of its own ranges before it takes the snapshot. A

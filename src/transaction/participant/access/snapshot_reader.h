@@ -21,6 +21,7 @@ class SnapshotReader {
                                          std::vector<KeyRange> ranges);
   Task<> fix_snapshot(ShardId shard_id, RelationId relation_id);
   ShardMatches search_shards(const ShardSearch& search);
+  Task<> record_empty_read(const RequestTarget& target, RelationId relation_id);
   void ignore_pending_increments();
   // Stabilizes all targets of a long read, because it can reach one after that has moved.
   Task<> stabilize_targets();
