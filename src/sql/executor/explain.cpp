@@ -265,7 +265,10 @@ class NodeDescriber {
       }
     }
     add_property("Sort Key", keys);
-    return "Sort";
+    if (node.presorted_key_count == 0) return "Sort";
+    keys.resize(node.presorted_key_count);
+    add_property("Presorted Key", keys);
+    return "Incremental Sort";
   }
   std::string operator()(const LimitNode& node) {
     add_expression("Count", node.count);

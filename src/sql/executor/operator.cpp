@@ -83,6 +83,8 @@ class OperatorFactory {
     return create_distinct_operator(distinct, create_input(), context_);
   }
   OperatorPtr operator()(const SortNode& sort) {
+    if (sort.presorted_key_count > 0)
+      return create_incremental_sort_operator(sort, create_input(), context_);
     return create_sort_operator(sort.keys, create_input(), context_);
   }
   OperatorPtr operator()(const LimitNode& /*limit*/) {

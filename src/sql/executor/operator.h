@@ -66,6 +66,10 @@ OperatorPtr create_limit_operator(const PlanNode& node, OperatorPtr input,
 OperatorPtr create_sort_operator(std::span<const SortKey> keys, OperatorPtr input,
                                  ExecutionContext& context);
 
+// incremental_sort_operator.cpp. For a `node` with presorted keys.
+OperatorPtr create_incremental_sort_operator(const SortNode& node, OperatorPtr input,
+                                             ExecutionContext& context);
+
 // aggregate_operator.cpp
 OperatorPtr create_aggregate_operator(const AggregateNode& node, OperatorPtr input,
                                       ExecutionContext& context);

@@ -290,6 +290,7 @@ class FragmentDecoder {
 
   [[nodiscard]] SortNode decode_sort(const Message::Sort& sort) const {
     SortNode node;
+    node.presorted_key_count = std::min<uint32_t>(sort.presorted_key_count(), sort.keys_size());
     for (const Message::SortKey& key : sort.keys()) {
       node.keys.push_back(
           {get_expression(key.expression()), key.is_descending(), key.is_nulls_first()});

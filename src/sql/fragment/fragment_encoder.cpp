@@ -227,6 +227,7 @@ class FragmentEncoder {
 
   void encode_operation(const SortNode& node, Message::Operation& operation) {
     Message::Sort& sort = *operation.mutable_sort();
+    sort.set_presorted_key_count(node.presorted_key_count);
     for (const SortKey& key : node.keys) {
       Message::SortKey& message = *sort.add_keys();
       message.set_expression(encode_expression(key.expression));

@@ -218,6 +218,8 @@ struct DistinctNode {
 // A stable sort of the input rows. Below a Limit (and any Projects), it keeps only the top N.
 struct SortNode {
   std::vector<SortKey> keys;
+  // The input is sorted by this many of the keys, so the first rows need only its start.
+  uint32_t presorted_key_count = 0;
 };
 
 // The expressions are integers without kColumn, and each can be null or evaluate to NULL.

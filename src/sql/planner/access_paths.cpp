@@ -78,11 +78,12 @@ class IndexPlanner {
   }
 
  private:
-  bool plan_scan(ScanNode& scan, const OrderRequest& order, Position position) {
+  // Returns the number of leading keys of `order` by which the rows are then sorted.
+  uint32_t plan_scan(ScanNode& scan, const OrderRequest& order, Position position) {
     const RelationDescriptor& table = *scan.relation;
     if (scan.reads_input_keys ||
         (table.indexes.empty() && order.keys.empty() && !has_global_primary_key(table))) {
-      return false;
+      return 0;
     }
     ScanMethods methods(scan.relation, scan.filter, order, position.selects_shards, estimator_);
     if (methods.has_choice() &&
@@ -93,7 +94,8 @@ class IndexPlanner {
 
   // Returns false, without any change, unless the input of the Sort `node` is a projected Scan.
   bool plan_sorted_scan(PlanNodePtr& node, Position position) {
-    std::vector<SortKey> keys = std::get<SortNode>(node->operation).keys;
+    auto& sort = std::get<SortNode>(node->operation);
+    std::vector<SortKey> keys = sort.keys;
     PlanNode* input = node->inputs[0].get();
     while (const auto* project = std::get_if<ProjectNode>(&input->operation)) {
       for (SortKey& key : keys) {
@@ -110,7 +112,9 @@ class IndexPlanner {
     if (!is_single_shard && (limit == nullptr || !limit->is_partial)) return false;
     OrderRequest order{keys};
     if (limit != nullptr) order.row_limit = count_limited_rows(limit->count, limit->offset);
-    if (plan_scan(*scan, order, position)) node = PlanNodePtr(std::move(node->inputs[0]));
+    sort.presorted_key_count = plan_scan(*scan, order, position);
+    if (sort.presorted_key_count > 0 && sort.presorted_key_count == keys.size())
+      node = PlanNodePtr(std::move(node->inputs[0]));
     return true;
   }
 
@@ -135,7 +139,7 @@ class IndexPlanner {
                         {make_expression(ExpressionKind::kIsNull, TypeId::kBool, {value})}),
         ordered_scan.filter);
     const SortKey key{.expression = value, .is_descending = is_maximum};
-    if (!plan_scan(ordered_scan, {{&key, 1}, /*row_limit=*/1}, position)) return false;
+    if (plan_scan(ordered_scan, {{&key, 1}, /*row_limit=*/1}, position) == 0) return false;
     ordered_scan.shard_row_limit = 1;
     *scan = std::move(ordered_scan);
     return true;

@@ -41,26 +41,29 @@ std::vector<SortKey> list_stored_order(const RelationDescriptor& table, const Bo
 
 }  // namespace
 
-ScanDirection find_scan_direction(const RelationDescriptor& table, const BoundIndex& index,
-                                  const ExpressionPtr& filter, std::span<const SortKey> keys) {
-  if (keys.empty()) return ScanDirection::kNone;
+ScanOrder find_scan_order(const RelationDescriptor& table, const BoundIndex& index,
+                          const ExpressionPtr& filter, std::span<const SortKey> keys) {
+  if (keys.empty()) return {};
   const std::vector<SortKey> stored_keys = list_stored_order(table, index, filter);
   size_t position = 0;
   bool is_backward = false;
-  const bool is_ordered = absl::c_all_of(keys, [&](const SortKey& key) {
+  const auto unordered_key = absl::c_find_if_not(keys, [&](const SortKey& key) {
     // With a primary key, the stored keys identify a row.
     if (position == stored_keys.size() && !table.primary_key.empty()) return true;
     if (has_one_value(filter, *key.expression)) return true;
     if (position == stored_keys.size()) return false;
     const SortKey& stored = stored_keys[position];
-    if (position++ == 0) is_backward = key.is_descending != stored.is_descending;
-    return are_expressions_equal(*key.expression, *stored.expression) &&
-           is_backward == (key.is_descending != stored.is_descending) &&
-           (is_backward == (key.is_nulls_first != stored.is_nulls_first) ||
-            !can_be_null(table, filter, *key.expression));
+    if (position == 0) is_backward = key.is_descending != stored.is_descending;
+    const bool is_matching = are_expressions_equal(*key.expression, *stored.expression) &&
+                             is_backward == (key.is_descending != stored.is_descending) &&
+                             (is_backward == (key.is_nulls_first != stored.is_nulls_first) ||
+                              !can_be_null(table, filter, *key.expression));
+    if (is_matching) ++position;
+    return is_matching;
   });
-  if (!is_ordered) return ScanDirection::kNone;
-  return is_backward ? ScanDirection::kBackward : ScanDirection::kForward;
+  // Leading keys with one value do not divide the rows.
+  if (position == 0 && unordered_key != keys.end()) return {};
+  return {static_cast<uint32_t>(unordered_key - keys.begin()), is_backward};
 }
 
 bool has_index_for_order(const std::shared_ptr<const RelationDescriptor>& table,
@@ -70,7 +73,7 @@ bool has_index_for_order(const std::shared_ptr<const RelationDescriptor>& table,
   return keys.empty() ||
          absl::c_any_of(bind_table_indexes(table, context), [&](const BoundIndex& index) {
            return can_scan_index(index, filter) &&
-                  find_scan_direction(*table, index, filter, keys.first(1)) != ScanDirection::kNone;
+                  find_scan_order(*table, index, filter, keys).key_count > 0;
          });
 }
 

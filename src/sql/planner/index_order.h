@@ -7,12 +7,16 @@
 
 namespace tessera {
 
-enum class ScanDirection : uint8_t { kNone, kForward, kBackward };
+struct ScanOrder {
+  // The scan sorts its rows by this many leading keys.
+  uint32_t key_count = 0;
+  bool is_backward = false;
+};
 
-// Returns the direction in which the entries of `index` that pass `filter`, which can be null, are
-// sorted by `keys` within each shard.
-ScanDirection find_scan_direction(const RelationDescriptor& table, const BoundIndex& index,
-                                  const ExpressionPtr& filter, std::span<const SortKey> keys);
+// Returns how far the entries of `index` that pass `filter`, which can be null, are sorted by
+// `keys`.
+ScanOrder find_scan_order(const RelationDescriptor& table, const BoundIndex& index,
+                          const ExpressionPtr& filter, std::span<const SortKey> keys);
 
 // Whether a usable index of `table` sorts the rows that pass `filter` by the first of `keys` that
 // has several values. PostgreSQL can then return the first rows without reading the others.

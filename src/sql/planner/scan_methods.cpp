@@ -5,7 +5,6 @@
 #include "sql/binder/index_definition.h"
 #include "sql/executor/restrictions.h"
 #include "sql/planner/costs.h"
-#include "sql/planner/index_order.h"
 #include "sql/planner/restrictions.h"
 
 namespace tessera {
@@ -15,6 +14,7 @@ namespace {
 // reads.
 constexpr double kPredicateFraction = 0.1;
 constexpr double kLimitFraction = 0.1;
+constexpr double kTiedLimitFraction = 0.15;
 // The rows that pass a filter are rarely spread evenly over the order.
 constexpr double kOneShardLimitFactor = 2;
 // Each worker event loop finds its own first rows, and merging its shards adds to their cost.
@@ -39,12 +39,12 @@ ScanMethods::ScanMethods(std::shared_ptr<const RelationDescriptor> table, Expres
   if (table_->primary_key.empty()) methods_.emplace_back();
   for (BoundIndex& index : bind_table_indexes(table_, estimator.get_context())) {
     if (!can_scan_index(index, filter_)) continue;
-    const ScanDirection direction = find_scan_direction(*table_, index, filter_, order.keys);
+    const ScanOrder scan_order = find_scan_order(*table_, index, filter_, order.keys);
     Method& method = methods_.emplace_back();
     for (const ExpressionPtr& key : index.keys) method.keys.push_back(make_key(*key));
-    // Without a limit, a forward scan and a sort are faster than a backward scan.
-    method.is_backward = direction == ScanDirection::kBackward && order.row_limit;
-    method.is_ordered = direction == ScanDirection::kForward || method.is_backward;
+    // Without a limit, a forward scan and a sort are faster than a backward or partial order.
+    if (order.row_limit || (scan_order.key_count == order.keys.size() && !scan_order.is_backward))
+      method.order = scan_order;
     method.index = std::move(index);
   }
   estimate_keys();
@@ -87,11 +87,13 @@ bool ScanMethods::has_choice() const {
   const auto is_secondary = [](const Method& method) {
     return method.index && !method.index->is_primary_key();
   };
-  if (!filter_ || absl::c_none_of(methods_, is_secondary) || selects_one_row(*table_, filter_))
+  if (absl::c_none_of(methods_, is_secondary) || (filter_ && selects_one_row(*table_, filter_)))
     return false;
   return absl::c_any_of(methods_, [&](const Method& method) {
     if (!is_secondary(method)) return false;
-    if (method.is_ordered && !is_equality(&distribution_key_.restriction)) return true;
+    if (reads_tied_rows(method)) return true;
+    if (!filter_) return false;
+    if (method.order.key_count > 0 && !is_equality(&distribution_key_.restriction)) return true;
     for (const Key& key : method.keys) {
       if (!is_restricted(key.restriction)) break;
       if (!key.column_index || key.column_index != distribution_key_.column_index) return true;
@@ -109,6 +111,24 @@ ScanMethods::Key ScanMethods::add_lookup(const Key& key,
           .column_index = key.column_index,
           .fraction = std::min(key.fraction, lookup->value_count / distinct_count),
           .range_count = lookup->value_count};
+}
+
+bool ScanMethods::reads_tied_rows(const Method& method) const {
+  return method.order.key_count > 0 && method.order.key_count < order_.keys.size();
+}
+
+double ScanMethods::estimate_limit_fraction(const Method& method, double shard_count) const {
+  if (method.order.key_count == 0 || !order_.row_limit) return 1;
+  if (!match_count_) return reads_tied_rows(method) ? kTiedLimitFraction : kLimitFraction;
+  const auto count_groups = [&](size_t key_count) {
+    ExpressionList keys;
+    for (const SortKey& key : order_.keys.first(key_count)) keys.push_back(key.expression);
+    return rows_.count_groups(keys);
+  };
+  const double factor = shard_count > 1 ? kSeveralShardLimitFactor : kOneShardLimitFactor;
+  double fraction = *order_.row_limit * factor / *match_count_;
+  if (reads_tied_rows(method)) fraction += 1 / count_groups(method.order.key_count);
+  return std::min(1.0, fraction);
 }
 
 ScanMethods::Cost ScanMethods::estimate_method(const Method& method,
@@ -150,14 +170,10 @@ ScanMethods::Cost ScanMethods::estimate_method(const Method& method,
     shard_count = std::min(shard_count, row_count);
     seek_count = range_count + std::min(seek_count, row_count);
   }
-  if (method.is_ordered && order_.row_limit) {
-    const double factor = shard_count > 1 ? kSeveralShardLimitFactor : kOneShardLimitFactor;
-    row_count *=
-        match_count_ ? std::min(1.0, *order_.row_limit * factor / *match_count_) : kLimitFraction;
-  }
+  row_count *= estimate_limit_fraction(method, shard_count);
   const bool is_secondary = method.index && !method.index->is_primary_key();
   const double row_cost = (is_secondary ? kIndexedRowCost : 1) +
-                          (order_.keys.empty() || method.is_ordered ? 0 : kSortedRowCost);
+                          (method.order.key_count == order_.keys.size() ? 0 : kSortedRowCost);
   // Between many ranges, a scan passes the entries instead of seeking.
   const double range_cost =
       std::min(seek_count * kSeekCost,
@@ -177,10 +193,10 @@ double ScanMethods::estimate_cost(std::span<const LookupKey> keys) const {
   return cost;
 }
 
-bool ScanMethods::apply_best_method(ScanNode& scan) {
+uint32_t ScanMethods::apply_best_method(ScanNode& scan) {
   Method& best = *std::ranges::min_element(
       methods_, {}, [&](const Method& method) { return estimate_method(method, {}).total; });
-  if (!best.index) return false;
+  if (!best.index) return 0;
   const bool selects_shards = estimate_method(best, {}).selects_shards;
   IndexAccess access{.index = std::move(*best.index)};
   for (Key& key : best.keys) {
@@ -196,9 +212,9 @@ bool ScanMethods::apply_best_method(ScanNode& scan) {
     scan.input_use = ScanNode::InputUse::kRangeNumbers;
   }
   if (!access.index.is_primary_key()) scan.index = std::move(access);
-  scan.is_ordered = best.is_ordered;
-  scan.is_backward = best.is_backward;
-  return best.is_ordered;
+  scan.is_ordered = best.order.key_count > 0;
+  scan.is_backward = best.order.is_backward;
+  return best.order.key_count;
 }
 
 }  // namespace tessera

@@ -4,10 +4,11 @@
 #include <span>
 
 #include "sql/planner/estimator.h"
+#include "sql/planner/index_order.h"
 
 namespace tessera {
 
-// What the operators above a Scan would gain from an order of its rows within each shard.
+// What the operators above a Scan would gain from an order of its rows.
 struct OrderRequest {
   // Over the table's columns.
   std::span<const SortKey> keys;
@@ -31,9 +32,9 @@ class ScanMethods {
 
   // Returns the cost of the best method if the filter also had `keys`.
   [[nodiscard]] double estimate_cost(std::span<const LookupKey> keys = {}) const;
-  // Sets the index and the direction of `scan`. Returns whether its rows then have the requested
-  // order within each shard.
-  bool apply_best_method(ScanNode& scan);
+  // Sets the index and the direction of `scan`. Returns the number of leading keys of the requested
+  // order that its rows then have.
+  uint32_t apply_best_method(ScanNode& scan);
   // Without this call, the costs are from assumptions.
   void use_statistics();
   // Whether the best method can depend on the statistics.
@@ -52,8 +53,7 @@ class ScanMethods {
     std::optional<BoundIndex> index;
     std::vector<Key> keys{};
     double predicate_fraction = 1;
-    bool is_ordered = false;
-    bool is_backward = false;
+    ScanOrder order{};
   };
   struct Cost {
     double total = 0;
@@ -63,6 +63,10 @@ class ScanMethods {
   [[nodiscard]] Key make_key(const Expression& expression) const;
   void estimate_keys();
   [[nodiscard]] Key add_lookup(const Key& key, std::span<const LookupKey> lookup_keys) const;
+  // Whether the rows that `method` reads for the row limit depend on the number of ties.
+  [[nodiscard]] bool reads_tied_rows(const Method& method) const;
+  // Returns the part of its key ranges that `method` reads for the row limit.
+  [[nodiscard]] double estimate_limit_fraction(const Method& method, double shard_count) const;
   [[nodiscard]] Cost estimate_method(const Method& method, std::span<const LookupKey> keys) const;
 
   std::shared_ptr<const RelationDescriptor> table_;
