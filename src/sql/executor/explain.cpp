@@ -273,7 +273,7 @@ class NodeDescriber {
   std::string operator()(const LimitNode& node) {
     add_expression("Count", node.count);
     add_expression("Offset", node.offset);
-    add_expressions("Tie Key", node.tie_keys);
+    add_expressions(node.counts_groups ? "Group Key" : "Tie Key", node.tie_keys);
     return node.is_partial ? "Partial Limit" : "Limit";
   }
   std::string operator()(const LockNode& /*node*/) { return "Lock Rows"; }

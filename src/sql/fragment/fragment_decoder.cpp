@@ -152,7 +152,7 @@ class FragmentDecoder {
         return LimitNode{find_expression(message.limit().count()),
                          find_expression(message.limit().offset()), message.limit().is_partial(),
                          get_expressions(message.limit().tie_keys()),
-                         message.limit().marks_last_row()};
+                         message.limit().marks_last_row(), message.limit().counts_groups()};
       case Message::Operation::kBroadcastScan: {
         const Message::BroadcastScan& scan = message.broadcast_scan();
         check_field(scan.subquery_index() < program_.subquery_count() && scan.column_count() > 0,

@@ -242,6 +242,7 @@ class FragmentEncoder {
     limit.set_offset(encode_expression(node.offset));
     limit.set_is_partial(node.is_partial);
     limit.set_marks_last_row(node.marks_last_row);
+    limit.set_counts_groups(node.counts_groups);
     encode_expressions(node.tie_keys, *limit.mutable_tie_keys());
   }
 

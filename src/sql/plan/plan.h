@@ -233,6 +233,8 @@ struct LimitNode {
   ExpressionList tie_keys{};
   // For a PagedReadNode: the row that reaches the count gets TRUE in its last column.
   bool marks_last_row = false;
+  // With `is_partial`: consecutive rows with equal `tie_keys` count as one.
+  bool counts_groups = false;
 };
 
 // FOR UPDATE. Fragments only. The input is a Scan, or a Sort of one. Locks rows as the parent

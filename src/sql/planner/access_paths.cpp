@@ -20,6 +20,8 @@ constexpr double kMaxSmallRowCount = 1000;
 struct Position {
   // A Limit that counts the node's rows, or those of them that can be locked.
   const LimitNode* limit = nullptr;
+  // Of a Distinct between `limit` and the node, or 0.
+  size_t distinct_key_count = 0;
   // The node's first Scan selects the shards of its fragment, and the others need no other shards.
   bool selects_shards = false;
 };
@@ -61,11 +63,14 @@ class IndexPlanner {
       return;
     }
     if (std::holds_alternative<SortNode>(operation) && plan_sorted_scan(node, position)) return;
-    if (plan_extreme_value(*node, position)) return;
+    if (plan_extreme_value(*node, position) || plan_group_limit(node, position)) return;
     attach_maintained_indexes(*node);
     auto* join = std::get_if<JoinNode>(&operation);
     if (const auto* limit = std::get_if<LimitNode>(&operation)) {
       position.limit = limit->count ? limit : nullptr;
+      position.distinct_key_count = 0;
+    } else if (const auto* distinct = std::get_if<DistinctNode>(&operation)) {
+      position.distinct_key_count = distinct->keys.size();
     } else if (!std::holds_alternative<ProjectNode>(operation) &&
                !std::holds_alternative<LockNode>(operation)) {
       position.limit = nullptr;
@@ -92,18 +97,24 @@ class IndexPlanner {
     return methods.apply_best_method(scan);
   }
 
-  // Returns false, without any change, unless the input of the Sort `node` is a projected Scan.
+  // Returns false, without any change, unless the input of the Sort `node` is a Scan below any
+  // Projects and Distincts, which keep its order.
   bool plan_sorted_scan(PlanNodePtr& node, Position position) {
     auto& sort = std::get<SortNode>(node->operation);
     std::vector<SortKey> keys = sort.keys;
     PlanNode* input = node->inputs[0].get();
-    while (const auto* project = std::get_if<ProjectNode>(&input->operation)) {
+    for (;; input = input->inputs[0].get()) {
+      if (std::holds_alternative<DistinctNode>(input->operation)) {
+        position.distinct_key_count = keys.size();
+        continue;
+      }
+      const auto* project = std::get_if<ProjectNode>(&input->operation);
+      if (project == nullptr) break;
       for (SortKey& key : keys) {
         key.expression = replace_columns(key.expression, [&](const Expression& column) {
           return project->expressions[column.index];
         });
       }
-      input = input->inputs[0].get();
     }
     auto* scan = std::get_if<ScanNode>(&input->operation);
     if (scan == nullptr) return false;
@@ -111,10 +122,25 @@ class IndexPlanner {
     const bool is_single_shard = is_single_shard_scan(*scan);
     if (!is_single_shard && (limit == nullptr || !limit->is_partial)) return false;
     OrderRequest order{keys};
-    if (limit != nullptr) order.row_limit = count_limited_rows(limit->count, limit->offset);
+    if (limit != nullptr)
+      order = {keys, count_limited_rows(limit->count, limit->offset), position.distinct_key_count};
     sort.presorted_key_count = plan_scan(*scan, order, position);
     if (sort.presorted_key_count > 0 && sort.presorted_key_count == keys.size())
       node = PlanNodePtr(std::move(node->inputs[0]));
+    return true;
+  }
+
+  // Returns false unless `node` is a Limit that counts groups, whose input is a Sort of a Scan.
+  // Removes that Sort, and also the Limit unless an index provides the order.
+  bool plan_group_limit(PlanNodePtr& node, Position position) {
+    auto* limit = std::get_if<LimitNode>(&node->operation);
+    if (limit == nullptr || !limit->counts_groups) return false;
+    const PlanNodePtr sort = std::move(node->inputs[0]);
+    const std::vector<SortKey>& keys = std::get<SortNode>(sort->operation).keys;
+    limit->tie_keys.resize(
+        plan_scan(std::get<ScanNode>(sort->inputs[0]->operation),
+                  {keys, count_limited_rows(limit->count, limit->offset), keys.size()}, position));
+    (limit->tie_keys.empty() ? node : node->inputs[0]) = std::move(sort->inputs[0]);
     return true;
   }
 

@@ -114,7 +114,8 @@ ScanMethods::Key ScanMethods::add_lookup(const Key& key,
 }
 
 bool ScanMethods::reads_tied_rows(const Method& method) const {
-  return method.order.key_count > 0 && method.order.key_count < order_.keys.size();
+  return method.order.key_count > 0 &&
+         (method.order.key_count < order_.keys.size() || order_.distinct_key_count > 0);
 }
 
 double ScanMethods::estimate_limit_fraction(const Method& method, double shard_count) const {
@@ -128,6 +129,8 @@ double ScanMethods::estimate_limit_fraction(const Method& method, double shard_c
   const double factor = shard_count > 1 ? kSeveralShardLimitFactor : kOneShardLimitFactor;
   double fraction = *order_.row_limit * factor / *match_count_;
   if (reads_tied_rows(method)) fraction += 1 / count_groups(method.order.key_count);
+  if (const size_t key_count = std::min<size_t>(order_.distinct_key_count, method.order.key_count))
+    fraction += *order_.row_limit / count_groups(key_count);
   return std::min(1.0, fraction);
 }
 

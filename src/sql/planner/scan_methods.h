@@ -14,6 +14,8 @@ struct OrderRequest {
   std::span<const SortKey> keys;
   // If set, only this many rows in that order are expected to be used.
   std::optional<double> row_limit = std::nullopt;
+  // If not 0, `row_limit` counts the distinct values of at most this many leading keys.
+  size_t distinct_key_count = 0;
 };
 
 // A column for which a join would give the scan `value_count` values.

@@ -8,6 +8,7 @@
 #include "sql/planner/disjunctions.h"
 #include "sql/planner/join_locking.h"
 #include "sql/planner/join_planner.h"
+#include "sql/planner/limit_pushdown.h"
 #include "sql/planner/order_pushdown.h"
 #include "sql/planner/output_pullup.h"
 #include "sql/planner/paging.h"
@@ -65,8 +66,9 @@ void replace_calls(const ExpressionUses& uses, ExpressionKind kind,
   }
 }
 
-Pipeline plan_set_operation(BoundSetOperation operation, PlanningContext& context,
-                            RowDemand demand) {
+// `operation` has been the source of `reader`.
+Pipeline plan_set_operation(BoundSetOperation operation, const BoundSelect& reader,
+                            PlanningContext& context, RowDemand demand) {
   const bool is_union_all =
       operation.operation.kind == SetOperationKind::kUnion && operation.operation.is_all;
   if (!is_union_all && !operation.work_table_index) demand = RowDemand::kAllRows;
@@ -84,6 +86,8 @@ Pipeline plan_set_operation(BoundSetOperation operation, PlanningContext& contex
     if (!operation.operation.is_all && input.get_location() != Location::kCoordinator) {
       input.add_operator(distinct);
     }
+    if (operation.operation.kind == SetOperationKind::kUnion && !operation.work_table_index)
+      limit_union_operand(reader, input);
   }
   if (operation.work_table_index) {
     Pipeline recursive_term = std::move(inputs.back());
@@ -173,7 +177,7 @@ class SelectPlanner {
     if (auto* operation = std::get_if<std::unique_ptr<BoundSetOperation>>(&select.source)) {
       if (select.lock_policy) throw_unsupported_locking("a set operation in FROM");
       restrict_source(select);
-      return plan_set_operation(std::move(**operation), context, source_demand);
+      return plan_set_operation(std::move(**operation), select, context, source_demand);
     }
     if (auto* table = std::get_if<VirtualTableNode>(&select.source)) {
       if (select.lock_policy) throw_unsupported_locking("a system view");
@@ -225,6 +229,7 @@ class SelectPlanner {
   }
 
   void plan_grouping(AggregateNode& grouping) {
+    if (!has_side_effects_) limit_grouped_rows(select_, pipeline_);
     const ExpressionUses uses = list_uses(grouping);
     // All grouping sets must see the same result of a volatile call.
     if (absl::c_any_of(uses, [&](const ExpressionPtr* use) {
@@ -342,6 +347,8 @@ class SelectPlanner {
     if (is_on_several_shards()) {
       add_sort(list_sort_keys(select_));
       pipeline_.add_operator(distinct);
+      if (can_push_limit(select_) && select_.set_returning_calls.empty())
+        pipeline_.add_operator(make_limit(/*is_partial=*/true));
       pipeline_.gather_rows();
     }
     add_sort(list_sort_keys(select_));
@@ -354,6 +361,7 @@ class SelectPlanner {
     if (has_side_effects_) pipeline_.add_operator(SortNode{});
     pipeline_.add_operator(DistinctNode{select_.outputs});
     if (is_on_several_shards()) {
+      limit_worker_rows();
       pipeline_.gather_rows();
       pipeline_.add_operator(DistinctNode{select_.outputs});
     }
@@ -376,9 +384,7 @@ class SelectPlanner {
         })) {
       return;
     }
-    if (select_.limit && select_.limit->is_row_independent() &&
-        select_.offset->is_row_independent())
-      pipeline_.add_operator(make_limit(/*is_partial=*/true));
+    if (can_push_limit(select_)) pipeline_.add_operator(make_limit(/*is_partial=*/true));
     pipeline_.compute_uses(list_uses(select_.outputs));
   }
 
@@ -390,6 +396,12 @@ class SelectPlanner {
 
   void add_sort(std::vector<SortKey> keys) {
     if (!keys.empty()) pipeline_.add_operator(SortNode{std::move(keys)});
+  }
+
+  void limit_worker_rows() {
+    if (!can_push_limit(select_)) return;
+    add_sort(list_sort_keys(select_));
+    pipeline_.add_operator(make_limit(/*is_partial=*/true));
   }
 
   // Whether the query is a sorted table, of which an enclosing LIMIT needs only the first rows. On
@@ -423,11 +435,7 @@ class SelectPlanner {
                            kMinLockedPageRowCount, context_);
     }
     if (is_on_several_shards()) {
-      if (select_.limit && select_.limit->is_row_independent() &&
-          (!select_.offset || select_.offset->is_row_independent())) {
-        add_sort(list_sort_keys(select_));
-        pipeline_.add_operator(make_limit(/*is_partial=*/true));
-      }
+      limit_worker_rows();
       if (absl::c_any_of(select_.outputs,
                          [](const auto& output) { return needs_coordinator(*output); })) {
         // Session functions can have effects, so they run only for the rows that pass LIMIT.

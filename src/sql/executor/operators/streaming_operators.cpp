@@ -125,9 +125,12 @@ class LimitOperator final : public Operator {
     if (!std::exchange(has_row_counts_, true)) {
       co_await ComputationStep(context_, [&] { evaluate_row_counts(); });
     }
-    if (!last_key_.empty()) {
-      const bool has_more = co_await input_->read_batch(batch, max_row_count);
-      co_return keep_ties(batch) && has_more;
+    if (!last_key_.empty() || remaining_group_count_ > 0) {
+      // The requests grow, because most groups of ties are small.
+      tie_batch_size_ = std::min(2 * tie_batch_size_ + 1, max_row_count);
+      bool has_more = co_await input_->read_batch(batch, tie_batch_size_);
+      co_await ComputationStep(context_, [&] { has_more &= keep_ties(batch); });
+      co_return has_more;
     }
     if (remaining_count_ == 0) {
       if (context_.dispatcher != nullptr) co_await check_relation_versions(node_, context_);
@@ -167,6 +170,7 @@ class LimitOperator final : public Operator {
       if (tie_keys_.empty()) input_->set_row_limit(remaining_count_);
     }
     if (limit.is_partial) skip_count_ = 0;
+    if (limit.counts_groups) remaining_group_count_ = remaining_count_;
   }
 
   // Returns whether all rows are kept.
@@ -174,9 +178,13 @@ class LimitOperator final : public Operator {
     Row key(tie_keys_.size());
     for (size_t index = 0; index < batch.get_row_count(); ++index) {
       evaluate_expressions(tie_keys_, batch.get_row(index), context_, key);
-      if (are_rows_equal(key, last_key_)) continue;
-      batch.truncate_rows(index);
-      return false;
+      if (!last_key_.empty() && are_rows_equal(key, last_key_)) continue;
+      if (remaining_group_count_ == 0) {
+        batch.truncate_rows(index);
+        return false;
+      }
+      --remaining_group_count_;
+      last_key_ = key;
     }
     return true;
   }
@@ -191,8 +199,11 @@ class LimitOperator final : public Operator {
 
   const PlanNode& node_;
   const ExpressionList& tie_keys_;
-  // Empty until the count is reached.
+  // Empty until the count is reached, or until the first counted group starts.
   Row last_key_;
+  // The groups that may still start. See LimitNode::counts_groups.
+  uint64_t remaining_group_count_ = 0;
+  size_t tie_batch_size_ = 0;
   OperatorPtr input_;
   ExecutionContext& context_;
   bool has_row_counts_ = false;

@@ -1,0 +1,54 @@
+#include "sql/planner/limit_pushdown.h"
+
+#include <absl/algorithm/container.h>
+
+#include "sql/planner/paging.h"
+
+namespace tessera {
+
+bool can_push_limit(const BoundSelect& select) {
+  return select.limit && select.limit->is_row_independent() &&
+         (!select.offset || select.offset->is_row_independent());
+}
+
+// An event loop can lack some of the first groups, and then sends its part of later ones. Their
+// aggregates are incomplete, so nothing may be computed from them before the LIMIT removes them.
+void limit_grouped_rows(const BoundSelect& select, Pipeline& source) {
+  if (source.find_top_scan() == nullptr || !can_push_limit(select) || !select.grouping ||
+      !select.grouping->omitted_keys.empty() || select.having || !select.windows.empty() ||
+      !select.set_returning_calls.empty() || select.is_distinct || !select.distinct_on.empty()) {
+    return;
+  }
+  const std::vector<SortKey> keys = list_sort_keys(select);
+  if (absl::c_any_of(keys, [](const SortKey& key) {
+        return key.expression->kind != ExpressionKind::kColumn;
+      })) {
+    return;
+  }
+  const ExpressionList& group_keys = select.grouping->group_keys;
+  SortNode sort;
+  LimitNode limit{
+      .count = select.limit, .offset = select.offset, .is_partial = true, .counts_groups = true};
+  for (const SortKey& key : keys) {
+    const uint32_t index = key.expression->index;
+    if (index >= group_keys.size() || !is_movable(*group_keys[index])) break;
+    sort.keys.push_back({group_keys[index], key.is_descending, key.is_nulls_first});
+    limit.tie_keys.push_back(group_keys[index]);
+  }
+  if (sort.keys.empty()) return;
+  source.add_operator(std::move(sort));
+  source.add_operator(std::move(limit));
+}
+
+void limit_union_operand(const BoundSelect& select, Pipeline& operand) {
+  if (operand.get_location() == Pipeline::Location::kCoordinator || select.where ||
+      select.has_ties || !can_push_limit(select)) {
+    return;
+  }
+  std::vector<SortKey> keys = list_limited_order(select);
+  if (keys.empty()) return;
+  operand.add_operator(SortNode{std::move(keys)});
+  operand.add_operator(LimitNode{select.limit, select.offset, /*is_partial=*/true});
+}
+
+}  // namespace tessera
