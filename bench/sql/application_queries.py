@@ -19,7 +19,7 @@ from harness.postgres_server import run_postgres_server
 
 # The first runs fill the caches and build the key directories.
 WARMUP_RUN_COUNT = 80
-WARMUP_SECONDS = 1.5
+WARMUP_SECONDS = 3
 MEASURED_SECONDS = 0.3
 TABLES = """
 DROP TABLE IF EXISTS regions, categories, products, customers, orders, items, payments, reviews;

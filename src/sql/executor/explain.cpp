@@ -189,7 +189,8 @@ class NodeDescriber {
   std::string operator()(const ScanNode& node) {
     columns_ = list_scan_columns(*node.relation);
     const char* direction = node.is_backward ? " Backward" : "";
-    if (node.shard_row_limit != 0) add_property("Row Limit", {std::to_string(node.shard_row_limit)});
+    if (node.shard_row_limit != 0)
+      add_property("Row Limit", {std::to_string(node.shard_row_limit)});
     if (node.index) {
       const ExpressionList& keys = node.index->index.keys;
       add_expressions("Key Columns",

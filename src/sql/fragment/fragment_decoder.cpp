@@ -150,9 +150,11 @@ class FragmentDecoder {
         return decode_sort(message.sort());
       case Message::Operation::kLimit:
         return LimitNode{find_expression(message.limit().count()),
-                         find_expression(message.limit().offset()), message.limit().is_partial(),
+                         find_expression(message.limit().offset()),
+                         message.limit().is_partial(),
                          get_expressions(message.limit().tie_keys()),
-                         message.limit().marks_last_row(), message.limit().counts_groups()};
+                         message.limit().marks_last_row(),
+                         message.limit().counts_groups()};
       case Message::Operation::kBroadcastScan: {
         const Message::BroadcastScan& scan = message.broadcast_scan();
         check_field(scan.subquery_index() < program_.subquery_count() && scan.column_count() > 0,

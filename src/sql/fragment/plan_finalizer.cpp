@@ -21,12 +21,11 @@ std::optional<Fragment> create_shard_probe(const ScanNode& scan) {
       is_single_shard_scan(scan)) {
     return std::nullopt;
   }
-  PlanNodePtr first_rows = make_plan_node(
-      ScanNode{.relation = scan.relation,
-               .filter = scan.filter,
-               .restrictions = scan.restrictions,
-               .index = scan.index,
-               .shard_row_limit = 1});
+  PlanNodePtr first_rows = make_plan_node(ScanNode{.relation = scan.relation,
+                                                   .filter = scan.filter,
+                                                   .restrictions = scan.restrictions,
+                                                   .index = scan.index,
+                                                   .shard_row_limit = 1});
   const ProjectNode shard_id{{make_column(scan.relation->columns.size(), TypeId::kInt4)}};
   Fragment probe = encode_fragment(*make_plan_node(shard_id, std::move(first_rows)), scan.relation);
   limit_commit_waits(probe);

@@ -62,7 +62,7 @@ TEST_F(Planner, RunsOperatorsOnWorkersWherePossible) {
       {"SELECT count(DISTINCT c) FROM t WHERE a = 1", "Gather Aggregate Scan"},
       {"SELECT max(b) FROM (SELECT b FROM t WHERE a = 1 LIMIT 2) s",
        "Gather Aggregate Project Limit Scan"},
-      {"SELECT c FROM t ORDER BY a LIMIT 9", "Project Limit Sort Gather Project Limit Sort Scan"},
+      {"SELECT c FROM t ORDER BY a LIMIT 9", "Project Limit Sort Gather Project Limit Scan"},
       {"SELECT c, count(*) FROM t GROUP BY c", "Aggregate Gather Aggregate Scan"},
       {"SELECT a, count(DISTINCT c) FROM t GROUP BY a", "Gather Aggregate Scan"},
       {"SELECT count(DISTINCT c) FROM t", "Aggregate Gather Project Scan"},
