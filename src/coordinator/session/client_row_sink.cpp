@@ -66,7 +66,7 @@ void ClientRowSink::send_rows(const RowBatch& batch) {
 Task<> ClientRowSink::send_large_row(std::span<const Value> row) {
   const bool has_committed = is_transaction_committed();
   FormatContext context = create_format_context();
-  const bool is_backup = context.is_restore;
+  const bool is_backup = is_backup_copy();
   // The ordinary text of a large row can exceed the limits that a dump must meet to be loaded.
   context.is_restore |= copy_options_ && session_.system_catalog.is_dump_transaction();
   RowEncoder encoder;
@@ -134,10 +134,14 @@ void ClientRowSink::start_result() {
   }
 }
 
+bool ClientRowSink::is_backup_copy() const {
+  const auto* copy = compiled_->find_node<ast::CopyStatement>();
+  return copy != nullptr && includes_generated_columns(*copy);
+}
+
 FormatContext ClientRowSink::create_format_context() const {
   FormatContext context = session_.transaction.get_format_context();
-  const auto* copy = compiled_->find_node<ast::CopyStatement>();
-  context.is_restore = copy != nullptr && includes_generated_columns(*copy);
+  context.is_restore = is_backup_copy();
   return context;
 }
 

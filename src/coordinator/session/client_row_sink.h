@@ -33,6 +33,7 @@ class ClientRowSink final : public RowSink {
   Task<> send_large_row(std::span<const Value> row);
   void prepare_copy(const ast::CopyStatement& copy);
   void start_result();
+  [[nodiscard]] bool is_backup_copy() const;
   [[nodiscard]] FormatContext create_format_context() const;
   std::span<const WireValue> encode_backup_row(RowEncoder& encoder, std::span<const Value> row,
                                                const FormatContext& context) const;

@@ -20,18 +20,18 @@ class RequestContext;
 
 // A transaction's locking requests on one shard.
 struct TransactionRequests {
-  void add_window_lock(const Lock& lock) {
-    window_locks.push_back(&lock);
-    has_window_locks = true;
+  void add_speculative_lock(const Lock& lock) {
+    speculative_locks.push_back(&lock);
+    has_speculative_locks = true;
   }
 
   uint32_t accepted_count = 0;
   uint32_t running_count = 0;
   // The row locks that they have acquired or upgraded in a speculation window
   // (speculation/README.md). The pointers are only compared, and can outlive their locks.
-  absl::InlinedVector<const Lock*, 8> window_locks;
+  absl::InlinedVector<const Lock*, 8> speculative_locks;
   // It stays true when those locks are spilled.
-  bool has_window_locks = false;
+  bool has_speculative_locks = false;
   // The error that has ended the transaction. Concurrent requests report it instead of 40001.
   std::unique_ptr<SqlError> failure;
   absl::InlinedVector<LockWaiter*, 1> waiters;

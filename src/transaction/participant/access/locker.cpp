@@ -22,13 +22,15 @@ constexpr Duration kMaxOutcomeDelay = 200ms;
 // Long enough to decide a transaction whose coordinator has gone silent.
 constexpr Duration kMaxInDoubtWait = 5s;
 
-bool is_locked_in_window(const RowEntry& row) {
-  const auto has_window_lock = [&](const ShardTransaction* transaction) {
-    return std::ranges::count(transaction->requests.window_locks, &row.lock) > 0;
+bool has_speculative_holder(const RowEntry& row) {
+  const auto has_speculative_lock = [&](const ShardTransaction* transaction) {
+    return std::ranges::count(transaction->requests.speculative_locks, &row.lock) > 0;
   };
-  return std::ranges::any_of(row.lock.get_holders(), has_window_lock, &Lock::Holder::transaction) ||
-         std::ranges::any_of(row.provisional_versions,
-                             [&](const auto& version) { return has_window_lock(version.writer); });
+  return std::ranges::any_of(row.lock.get_holders(), has_speculative_lock,
+                             &Lock::Holder::transaction) ||
+         std::ranges::any_of(row.provisional_versions, [&](const auto& version) {
+           return has_speculative_lock(version.writer);
+         });
 }
 
 // Whether the client of `holder` can know that its transaction is over.
@@ -257,8 +259,8 @@ Task<> Locker::wait_for_lock(const RequestTarget& target, LockWaiter& waiter,
   TimePoint probe_time = sends_probes ? start_time + probe_interval : TimePoint::max();
   while (true) {
     context_.check_draining(target);
-    co_await context_.wait_on_queue(waiter.wakeup,
-                                    std::min({probe_time, timeout_time, window_wait_deadline_}));
+    co_await context_.wait_on_queue(
+        waiter.wakeup, std::min({probe_time, timeout_time, speculative_lock_deadline_}));
     context_.check_target(target);
     if (waiter.is_granted) {
       // The time in a hot row's queue says nothing about how long a drain would have to wait.
@@ -275,7 +277,7 @@ Task<> Locker::wait_for_lock(const RequestTarget& target, LockWaiter& waiter,
     if (now >= timeout_time) {
       throw SqlError(SqlState::kLockNotAvailable, "canceling statement due to lock timeout");
     }
-    if (now >= window_wait_deadline_) {
+    if (now >= speculative_lock_deadline_) {
       throw make_speculative_lock_error();
     }
     if (now >= probe_time) {
@@ -326,7 +328,8 @@ Task<> Locker::wait_for_transaction_lock(const RequestTarget& target, ShardTrans
 
 Task<bool> Locker::wait_for_spilled_locks(const RequestTarget& target, RowIdView row_id,
                                           AnyLockPolicy policy) {
-  const TimePoint window_deadline = context_.environment.loop.get_time() + kMaxSpeculativeLockWait;
+  const TimePoint speculative_lock_deadline =
+      context_.environment.loop.get_time() + kMaxSpeculativeLockWait;
   TransactionId blocker_id = 0;
   uint64_t wait_id = 0;
   while (true) {
@@ -346,10 +349,10 @@ Task<bool> Locker::wait_for_spilled_locks(const RequestTarget& target, RowIdView
       co_await wait_for_outcome(context_, target, conflict->owner);
       continue;
     }
-    if (policy.wait_policy != LockWaitPolicy::kWait && conflict->is_window_lock) {
-      if (context_.environment.loop.get_time() >= window_deadline)
+    if (policy.wait_policy != LockWaitPolicy::kWait && conflict->is_speculative_lock) {
+      if (context_.environment.loop.get_time() >= speculative_lock_deadline)
         throw make_speculative_lock_error();
-      co_await context_.wait_for_transaction(target, *conflict->owner, window_deadline);
+      co_await context_.wait_for_transaction(target, *conflict->owner, speculative_lock_deadline);
       continue;
     }
     if (policy.wait_policy == LockWaitPolicy::kSkipLocked) co_return false;
@@ -396,15 +399,15 @@ Task<RowEntry*> Locker::acquire_row_lock(const RequestTarget& target, RelationId
   if (accepts_provisional_version) release_row_early(row->second);
   // In PostgreSQL's order of events, a window has not taken its locks yet. Reporting the row as
   // locked would reveal the speculation, and waiting only delays the result.
-  const absl::Cleanup clear_deadline = [this] { window_wait_deadline_ = TimePoint::max(); };
-  if (policy.wait_policy != LockWaitPolicy::kWait && is_locked_in_window(row->second)) {
+  const absl::Cleanup clear_deadline = [this] { speculative_lock_deadline_ = TimePoint::max(); };
+  if (policy.wait_policy != LockWaitPolicy::kWait && has_speculative_holder(row->second)) {
     policy.wait_policy = LockWaitPolicy::kWait;
-    window_wait_deadline_ = context_.environment.loop.get_time() + kMaxSpeculativeLockWait;
+    speculative_lock_deadline_ = context_.environment.loop.get_time() + kMaxSpeculativeLockWait;
   }
   // Stronger modes have higher bits.
   if (context_.request.locking().has_speculative_increments() &&
       row->second.lock.get_modes(*target.transaction) < get_mode_bit(policy.mode)) {
-    target.transaction->requests.add_window_lock(row->second.lock);
+    target.transaction->requests.add_speculative_lock(row->second.lock);
   }
   // The writer of a provisional version counts as a holder.
   if (policy.wait_policy != LockWaitPolicy::kWait && policy.mode != kKeyShareLock &&

@@ -51,7 +51,7 @@ class Locker {
   DeadlockDetector& deadlock_detector_;
   ProvisionalReader& provisional_;
   // Set while NOWAIT or SKIP LOCKED waits for a speculation window.
-  TimePoint window_wait_deadline_ = TimePoint::max();
+  TimePoint speculative_lock_deadline_ = TimePoint::max();
 };
 
 }  // namespace tessera

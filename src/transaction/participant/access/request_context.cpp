@@ -146,7 +146,7 @@ Task<> RequestContext::wait_until_ended(const RequestTarget& target,
       timeout == Duration::zero()
           ? TimePoint::max()
           : environment.loop.get_time() + std::max(timeout, kMinCommitWaitTimeout);
-  const TimePoint window_deadline = environment.loop.get_time() + kMaxSpeculativeLockWait;
+  const TimePoint speculative_lock_deadline = environment.loop.get_time() + kMaxSpeculativeLockWait;
   for (const ShardTransactionPointer& transaction : transactions) {
     while (!transaction->commit.has_ended()) {
       // The client of a large transaction can know its outcome long before that is applied.
@@ -156,9 +156,10 @@ Task<> RequestContext::wait_until_ended(const RequestTarget& target,
         continue;
       }
       // 55P03 would reveal the speculation, as in Locker::acquire_row_lock.
-      if (is_nowait_ && transaction->requests.has_window_locks) {
-        if (environment.loop.get_time() >= window_deadline) throw make_speculative_lock_error();
-        co_await wait_for_transaction(target, *transaction, window_deadline);
+      if (is_nowait_ && transaction->requests.has_speculative_locks) {
+        if (environment.loop.get_time() >= speculative_lock_deadline)
+          throw make_speculative_lock_error();
+        co_await wait_for_transaction(target, *transaction, speculative_lock_deadline);
         continue;
       }
       if (environment.loop.get_time() >= deadline) {

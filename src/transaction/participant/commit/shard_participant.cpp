@@ -32,7 +32,7 @@ std::string encode_chunk(const ShardTransaction& transaction, size_t& row_index,
                          proto::WriteSet& write_set) {
   write_set.Clear();
   write_set.set_has_read_ranges(!transaction.reads.ranges.empty());
-  write_set.set_has_window_locks(transaction.requests.has_window_locks);
+  write_set.set_has_speculative_locks(transaction.requests.has_speculative_locks);
   if (transaction.spill) write_set.set_spill_id(transaction.spill->id);
   const size_t end_index = std::min(transaction.locks.rows.size(), row_index + kChunkRowCount);
   for (size_t byte_count = 0; row_index < end_index && byte_count < kChunkSize; ++row_index) {
@@ -125,7 +125,7 @@ void ShardParticipant::restore_prepared(TransactionId id,
   for (const std::string& bytes : prepared.write_sets) {
     TESSERA_CHECK(write_set.ParseFromString(bytes), "malformed write set on shard {}", shard_id_);
     transaction.reads.is_validated |= write_set.has_read_ranges();
-    transaction.requests.has_window_locks |= write_set.has_window_locks();
+    transaction.requests.has_speculative_locks |= write_set.has_speculative_locks();
     if (write_set.spill_id() != 0) {
       transaction.spill = std::make_unique<TransactionSpill>(TransactionSpill{
           .id = write_set.spill_id(), .undone_levels = UndoneLevels(write_set.undone_levels())});
@@ -138,7 +138,8 @@ void ShardParticipant::restore_prepared(TransactionId id,
       TESSERA_CHECK(row->second.lock.restore_holder(transaction, write.lock_modes()),
                     "prepared transaction {} has a row lock conflict on shard {}", id, shard_id_);
       transaction.locks.rows.push_back(row);
-      if (write_set.has_window_locks()) transaction.requests.add_window_lock(row->second.lock);
+      if (write_set.has_speculative_locks())
+        transaction.requests.add_speculative_lock(row->second.lock);
       if (write.has_increment()) {
         restore_increment(state_.get_increments(), write, transaction, row->second);
       } else if (!write.is_lock_only()) {

@@ -153,7 +153,7 @@ bool is_encodable(const ShardTransaction& transaction) {
            (!entry.escrow || entry.lock.get_modes(transaction) == get_mode_bit(kKeyShareLock));
   };
   return transaction.commit.is_active() && !transaction.spill &&
-         !transaction.writes.has_increments() && !transaction.requests.has_window_locks &&
+         !transaction.writes.has_increments() && !transaction.requests.has_speculative_locks &&
          transaction.dependencies.is_empty() && !transaction.reads.is_validated &&
          transaction.reads.ranges.empty() && transaction.get_memory_size() <= kMaxMemorySize &&
          std::ranges::all_of(transaction.locks.rows, is_plain_row);

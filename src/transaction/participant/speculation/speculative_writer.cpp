@@ -74,7 +74,7 @@ Task<bool> SpeculativeWriter::try_increment(std::string_view key, const Row& mis
 
   locker_.record_contention(target, row);
   const auto record_lock = [&] { transaction.locks.rows.push_back(row); };
-  transaction.requests.add_window_lock(entry.lock);
+  transaction.requests.add_speculative_lock(entry.lock);
   co_await locker_.acquire_lock(target, entry.lock, &row->first, {kEscrowLock}, record_lock);
   co_await increments_.load_escrow_row(target, row);
   has_incremented_ = try_add_increment(target, row, decide_increment);

@@ -55,8 +55,8 @@ size_t partition_items(std::vector<Item>& items, std::span<UndoLog::Mark> marks,
 RowEviction::RowEviction(ShardParticipant& primary, ShardTransaction& transaction)
     : primary_(primary),
       transaction_(transaction),
-      window_locks_(transaction.requests.window_locks.begin(),
-                    transaction.requests.window_locks.end()) {
+      speculative_locks_(transaction.requests.speculative_locks.begin(),
+                         transaction.requests.speculative_locks.end()) {
   if (!transaction.spill) {
     transaction.spill = std::make_unique<TransactionSpill>();
     transaction.spill->id = make_spill_id(primary.get_environment().clock.generate_timestamp());
@@ -88,7 +88,7 @@ void RowEviction::encode_row(size_t row_index, proto::SpilledRow& spilled_row) c
   const TransactionSpill& spill = *transaction_.spill;
   spilled_row.Clear();
   spilled_row.set_key(row_id.second);
-  spilled_row.set_is_window_lock(window_locks_.contains(&entry.lock));
+  spilled_row.set_is_speculative_lock(speculative_locks_.contains(&entry.lock));
   const auto add_grant = [&](uint32_t level, LockModes modes) {
     if (spill.undone_levels.contains_level(level) || (modes & ~get_lock_modes(spilled_row)) == 0)
       return;
@@ -182,9 +182,10 @@ void RowEviction::detach_rows() {
   }
 
   const auto is_kept = [this](const Lock* lock) { return !logged_locks_.contains(lock); };
-  auto& window_locks = transaction_.requests.window_locks;
-  window_locks.erase(std::partition(window_locks.begin(), window_locks.end(), is_kept),
-                     window_locks.end());
+  auto& speculative_locks = transaction_.requests.speculative_locks;
+  speculative_locks.erase(
+      std::partition(speculative_locks.begin(), speculative_locks.end(), is_kept),
+      speculative_locks.end());
   std::span<UndoLog::Mark> marks;
   if (UndoLog* log = transaction_.undo_log.get()) {
     marks = log->marks;

@@ -38,7 +38,7 @@ class RowEviction {
   ShardParticipant& primary_;
   ShardTransaction& transaction_;
   absl::flat_hash_map<const Lock*, std::vector<Upgrade>> upgrades_;
-  absl::flat_hash_set<const Lock*> window_locks_;
+  absl::flat_hash_set<const Lock*> speculative_locks_;
   size_t row_index_ = 0;
   LogIndex last_index_ = 0;
   // The locks of the rows in the appended entries.

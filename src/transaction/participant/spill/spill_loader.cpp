@@ -17,7 +17,7 @@ void restore_row(LockTable& locks, ShardTransaction& transaction, RowIdView row_
   TESSERA_CHECK(entry.lock.restore_holder(transaction, get_lock_modes(spilled_row)),
                 "a spilled row lock of transaction {} has a conflict", transaction.id);
   transaction.locks.rows.push_back(row);
-  if (spilled_row.is_window_lock()) transaction.requests.add_window_lock(entry.lock);
+  if (spilled_row.is_speculative_lock()) transaction.requests.add_speculative_lock(entry.lock);
   transaction.spill->resident_rows[&entry].Swap(spilled_row.mutable_grants());
   if (!entry.is_writer(transaction)) return;
   entry.prior_deletion = static_cast<RowEntry::Deletion>(spilled_row.prior_deletion());
@@ -71,7 +71,7 @@ Task<std::vector<SpilledLock>> load_spilled_row(RequestContext& context,
       restore_row(primary.get_locks(), transaction, row_id, std::move(row));
     } else if (owner) {
       spilled_locks.push_back({owner, get_lock_modes(row), !row.writes().empty(),
-                               owner->spill->rollback_count, row.is_window_lock()});
+                               owner->spill->rollback_count, row.is_speculative_lock()});
     } else if (spill->is_committed() && !row.writes().empty()) {
       co_await primary.get_spill_merger().merge_range(
           relation_id, {.start = std::string(key), .is_single_key = true});

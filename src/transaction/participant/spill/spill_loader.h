@@ -17,7 +17,7 @@ struct SpilledLock {
   LockModes modes = 0;
   bool has_write = false;
   uint32_t rollback_count = 0;
-  bool is_window_lock = false;
+  bool is_speculative_lock = false;
 };
 
 // Call it before using a row's entry in the lock table, unless the shard has no spills. It loads
