@@ -31,3 +31,20 @@ A statement that has returned a row cannot run again. The executor now reads a l
 `work_memory`. A result of one batch needs no buffer. The first version also buffered the result of a request that can commit by
 itself, and a unit test showed that a cancellation could then hide the commit. Such a request is now not buffered, and a plan with a
 subquery and a result does not send one.
+
+## Cost
+
+Server CPU per statement in µs, for 16 clients on development builds and a loaded machine, in three alternating runs. Two runs of one
+build differed by up to a third.
+
+| Statement | Before | After |
+|---|---|---|
+| Read by key | 30 to 35 | 31 to 33 |
+| `UPDATE ... RETURNING` by key | 133 to 151 | 137 to 146 |
+| Claim 5 jobs with `SKIP LOCKED` | 4,865 to 5,038 | 3,745 to 5,055 |
+| `UPDATE ... FROM` on 8 hot rows | 401 to 423 | 388 to 452 |
+| Modifying CTE on 16 hot rows | 592 to 658 | 583 to 678 |
+| Each statement changes the `IN` operand of 1 of 8 rows | 267 to 271, and skips 42% of the rows | 480 to 517, and skips none |
+| The same for all of 20 rows | 2,426 to 4,702, and skips 93% | 3,491 to 5,982, and skips none |
+
+No statement failed.

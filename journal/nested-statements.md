@@ -36,4 +36,7 @@ Wrong guesses, found by comparing with PostgreSQL 15:
 - Loops fetch 10 and then 50 rows only inside a transaction block. Otherwise they fetch one, which `nextval` and `FOR UPDATE` show.
 - `WHEN OTHERS` swallowed the 0A000 of `CREATE TRIGGER`, so a migration would have succeeded without its trigger.
 - Filling an array of 20,000 elements by subscript took 14.7 s, against 3 ms, because each assignment built a new value. A
-  variable now keeps its elements apart until it is read.
+  variable now keeps its elements apart until it is read, which gives 26 ms. `a := a || x` uses the same.
+
+On a development build and a loaded machine, 2 million iterations with an `IF` and an addition took 1.6 s against PostgreSQL's 0.16 s,
+with a flat profile in which coroutine frames take 15%. A loop over a million rows took 1.1 s against 0.64 s.

@@ -90,6 +90,13 @@ DO $$ DECLARE r record; a varchar(2)[]; b text[]; BEGIN
   RAISE NOTICE '% % %', FOUND, a, b;
   a[1] := 'long';
 END $$;
+DO $$ DECLARE a int[]; b int[] := '[0:0]={7}'; c numeric(2, 1)[] := '{}'; d int[] := '{}'; BEGIN
+  FOR i IN 1..3 LOOP
+    a := a || i; b := array_append(b, nullif(i, 2)); c := c || i / 3.0; d := d || cardinality(d); a := a || ARRAY[0];
+  END LOOP;
+  d[nextval('calls') - 11] := nextval('calls');
+  RAISE NOTICE '% % % %', a, b, c, d;
+END $$;
 -- Names of both a variable and a column.
 DO $$ DECLARE id int := 1; BEGIN PERFORM FROM accounts WHERE id = 1; END $$;
 DO $$ #variable_conflict use_variable

@@ -56,6 +56,21 @@ ExpressionPtr find_simple_expression(const CompiledStatement& compiled) {
   return values->rows[0].empty() ? project->expressions[0] : nullptr;
 }
 
+// If `expression` is `$n || element`, and `element` does not use $n, returns the index of $n.
+std::optional<uint32_t> find_appended_parameter(const ExpressionPtr& expression) {
+  if (!expression || expression->kind != ExpressionKind::kCall ||
+      (expression->function->name != "||" && expression->function->name != "array_append"))
+    return std::nullopt;
+  const Expression& array = *expression->children[0];
+  const Expression& element = *expression->children[1];
+  bool is_append = array.kind == ExpressionKind::kParameter &&
+                   get_element_type(array.type.id) == element.type.id;
+  visit_expression(element, [&](const Expression& node) {
+    is_append &= node.kind != ExpressionKind::kParameter || node.index != array.index;
+  });
+  return is_append ? std::optional(array.index) : std::nullopt;
+}
+
 void reject_unsupported_statement(const CompiledStatement& compiled) {
   if (compiled.find_node<ast::TransactionStatement>() != nullptr)
     throw SqlError(SqlState::kFeatureNotSupported, "unsupported transaction command in PL/pgSQL");
@@ -103,9 +118,25 @@ Task<Value> EmbeddedSqlRunner::evaluate_as_type(const EmbeddedSql& sql, DataType
   co_return co_await evaluator_.convert_value(std::move(result), type);
 }
 
+Task<> EmbeddedSqlRunner::assign_expression(const Target& target, const EmbeddedSql& sql) {
+  // A loop of `a := a || x` would otherwise take quadratic time.
+  if (const CachedStatement& cached = statements_[&sql];
+      cached.appended_array != nullptr && *cached.appended_array == target &&
+      try_bind_parameters(cached, evaluator_.get_parameters(), cached.appended_array)) {
+    if (const std::optional<size_t> size = variables_.try_expand_array(target)) {
+      const Value element =
+          co_await evaluator_.evaluate_expression(*cached.simple_expression->children[1]);
+      variables_.try_set_element(target, Value::from_integer(static_cast<int64_t>(*size) + 1),
+                                 element);
+      co_return;
+    }
+  }
+  co_await variables_.assign_value(target, co_await evaluate_expression(sql));
+}
+
 Task<> EmbeddedSqlRunner::assign_element(const Target& target,
                                          std::span<const Indirection> subscripts,
-                                         TypedValue value) {
+                                         const EmbeddedSql& value_sql) {
   const DataType type = variables_.get_type(target).get_base_type();
   const bool is_array = is_array_type(type.id);
   DataType value_type = type;
@@ -130,6 +161,7 @@ Task<> EmbeddedSqlRunner::assign_element(const Target& target,
       parameters.push_back(co_await evaluator_.convert_value(bound, types.back()));
     }
   }
+  TypedValue value = co_await evaluate_expression(value_sql);
   types.push_back(value_type);
   parameters.push_back(co_await evaluator_.convert_value(std::move(value), value_type));
   if (is_array && assignment.text == std::string{ast::kPlainSubscript} &&
@@ -153,11 +185,14 @@ Task<> EmbeddedSqlRunner::assign_element(const Target& target,
   co_await variables_.assign_value(target, container);
 }
 
-bool EmbeddedSqlRunner::try_bind_parameters(const CachedStatement& cached, Row& parameters) const {
+bool EmbeddedSqlRunner::try_bind_parameters(const CachedStatement& cached, Row& parameters,
+                                            const Target* unread_parameter) const {
   if (!cached.statement) return false;
   parameters.clear();
   for (const Target& parameter : cached.parameters) {
-    TypedValue current = variables_.get_value(parameter);
+    TypedValue current = &parameter == unread_parameter
+                             ? TypedValue{{}, variables_.get_type(parameter)}
+                             : variables_.get_value(parameter);
     if (!is_same_type(current.type, cached.parameter_types[parameters.size()])) return false;
     parameters.push_back(std::move(current.value));
   }
@@ -202,6 +237,11 @@ Task<> EmbeddedSqlRunner::compile_statement(const EmbeddedSql& sql, CachedStatem
     cached.statement->has_fixed_result = false;
     cached.parameter_types = std::move(types);
     cached.simple_expression = find_simple_expression(*cached.statement->compiled);
+    const std::optional<uint32_t> array_index = find_appended_parameter(cached.simple_expression);
+    // The assignment would apply a type modifier to the new element.
+    cached.appended_array = array_index && cached.parameter_types[*array_index].typmod == kNoTypmod
+                                ? &cached.parameters[*array_index]
+                                : nullptr;
   } catch (SqlError& error) {
     append_sql_context(error, sql.text);
     throw;

@@ -35,9 +35,10 @@ class EmbeddedSqlRunner {
 
   Task<TypedValue> evaluate_expression(const EmbeddedSql& sql);
   Task<Value> evaluate_as_type(const EmbeddedSql& sql, DataType type);
+  Task<> assign_expression(const Target& target, const EmbeddedSql& sql);
   // `target` is an array or jsonb.
   Task<> assign_element(const Target& target, std::span<const Indirection> subscripts,
-                        TypedValue value);
+                        const EmbeddedSql& value_sql);
 
   // Both return a portal that has not started. The second runs the earlier statements of a text
   // that has several.
@@ -59,10 +60,14 @@ class EmbeddedSqlRunner {
     std::vector<DataType> parameter_types;
     // Set if `statement` only evaluates this expression.
     ExpressionPtr simple_expression;
+    // Set if that appends one element to the array in this element of `parameters`.
+    const Target* appended_array = nullptr;
   };
 
   // Stores the current values in `parameters`. Returns false if `cached` needs compile_statement.
-  bool try_bind_parameters(const CachedStatement& cached, Row& parameters) const;
+  // `unread_parameter` gets NULL.
+  bool try_bind_parameters(const CachedStatement& cached, Row& parameters,
+                           const Target* unread_parameter = nullptr) const;
   Task<> parse_statement(const EmbeddedSql& sql, CachedStatement& cached);
   Task<> compile_statement(const EmbeddedSql& sql, CachedStatement& cached);
   Task<uint64_t> dispatch_portal(Portal& portal, RowSink& sink, size_t max_row_count);

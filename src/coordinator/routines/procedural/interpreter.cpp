@@ -137,11 +137,10 @@ Task<Interpreter::Jump> Interpreter::run_statement(const Assignment& assignment)
     target.field = subscripts.front().field;
     subscripts = subscripts.subspan(1);
   }
-  TypedValue value = co_await sql_.evaluate_expression(assignment.value);
-  if (!subscripts.empty()) {
-    co_await sql_.assign_element(target, subscripts, std::move(value));
+  if (subscripts.empty()) {
+    co_await sql_.assign_expression(target, assignment.value);
   } else {
-    co_await variables_.assign_value(target, std::move(value));
+    co_await sql_.assign_element(target, subscripts, assignment.value);
   }
   co_return Jump{};
 }

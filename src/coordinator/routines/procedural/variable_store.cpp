@@ -116,25 +116,25 @@ void VariableStore::set_value(VariableIndex variable, TypedValue value) {
   stored = std::move(value);
 }
 
-bool VariableStore::try_set_element(const Target& target, const Value& subscript,
-                                    const Value& element) {
+std::optional<size_t> VariableStore::try_expand_array(const Target& target) {
   const TypedValue& array = values_[target.variable];
-  if (!target.field.empty() || subscript.is_null() || array.type.domain != TypeId::kNone ||
+  if (!target.field.empty() || array.value.is_null() || array.type.domain != TypeId::kNone ||
       is_vector_type(array.type.id))
-    return false;
+    return std::nullopt;
   if (!expanded_arrays_.contains(target.variable)) {
-    Row elements;
-    if (!array.value.is_null()) {
-      const ArrayView view(array.value);
-      const ArrayShape& shape = view.get_shape();
-      if (shape.size() > 1 || (shape.size() == 1 && shape[0].lower_bound != 1)) return false;
-      elements = view.list_elements();
-    } else if (subscript.get_integer() != 1) {
-      return false;
-    }
+    const ArrayView view(array.value);
+    const ArrayShape& shape = view.get_shape();
+    if (shape.size() > 1 || (shape.size() == 1 && shape[0].lower_bound != 1)) return std::nullopt;
+    Row elements = view.list_elements();
     add_byte_count(get_row_memory_size(elements), 0);
     expanded_arrays_[target.variable] = std::move(elements);
   }
+  return expanded_arrays_[target.variable].size();
+}
+
+bool VariableStore::try_set_element(const Target& target, const Value& subscript,
+                                    const Value& element) {
+  if (subscript.is_null() || !try_expand_array(target)) return false;
   Row& elements = expanded_arrays_[target.variable];
   const int64_t index = subscript.get_integer() - 1;
   if (index < 0 || index > std::ssize(elements)) return false;

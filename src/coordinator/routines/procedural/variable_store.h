@@ -31,6 +31,9 @@ class VariableStore {
   void reset_value(VariableIndex variable) { set_value(variable, {{}, declared_types_[variable]}); }
   // Converts `value` to the target's type, and checks NOT NULL.
   Task<> assign_value(const Target& target, TypedValue value);
+  // Prepares an array for try_set_element, and returns its size. Returns nothing if that would
+  // fail.
+  std::optional<size_t> try_expand_array(const Target& target);
   // Replaces or appends an element of a one-dimensional array in constant time. `element` has the
   // array's element type. Returns false, and has no effect, for any other assignment.
   bool try_set_element(const Target& target, const Value& subscript, const Value& element);
