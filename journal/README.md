@@ -85,6 +85,7 @@ earlier ones, and [promises](promises.md) what that release promised. [cost-of-f
 | [row-relocation](row-relocation.md) | An update of the distribution column moves the row. |
 | [sequences](sequences.md) | Coordinators reserve ranges of values. |
 | [catalog](catalog.md), [pg-catalog](pg-catalog.md) | Shards check descriptor versions, and system catalogs are computed. |
+| [oid-catalog](oid-catalog.md) | Objects, names and dependency rows; tables store their expressions in bound form. |
 | [stored-expressions](stored-expressions.md) | Views and defaults are text with ids in place of names. |
 | [access-control](access-control.md) | Roles and privileges are catalog data. |
 | [client-idioms](client-idioms.md) | citext is a kind of value, and a dump has the distribution as labels. |

@@ -12,5 +12,6 @@
 
 **Tests:** `test_expanded_row_has_column_aliases`.
 
-**Still open:** A view keeps the declared names (`test_expanded_row_in_view_has_column_aliases`). A backup of 0.2 has the
-same text as a new `CREATE VIEW`, so its restore would rename columns or fail. That fix was therefore not attempted.
+**Views:** A new view stores the expansion as a list of columns. Stored text keeps the declared names, and `pg_get_viewdef` lists
+them. A dump of 0.2 or 0.3 has the same text as a new `CREATE VIEW`, so a restore session keeps the declared names too
+(`test_expanded_row_in_view_has_column_aliases`, `test_restore_keeps_names_of_expanded_row`).

@@ -7,6 +7,10 @@ PostgreSQL and 0.2 keep it.
 
 **Cause:** A key depends on the index with the lowest OID. PostgreSQL gives the indexes new OIDs in a type change, constraints first.
 
-**Fix:** None. [The earlier fix](type-change-keeps-foreign-key-on-old-index.md) reaches only the keys that exist at the type change.
+**Fix:** A type change gives the column's plain unique indexes new OIDs, as in PostgreSQL. Each new index also gets an OID above
+its table's others, which the reservations of different event loops did not ensure.
 
-**Tests:** `test_later_foreign_key_selects_old_index`, an expected failure.
+**Cost:** Releases 0.1 and 0.2 did not record a key's index. Their upgrade selects the primary key if its OID is below the foreign
+key's, and otherwise the oldest matching index.
+
+**Tests:** `test_later_foreign_key_selects_old_index`, `RelationDescriptor.LegacyForeignKeyGetsAnIndexThatPrecedesIt`.

@@ -7,7 +7,6 @@
 
 **Cause:** `lock_table` resolves the name again without releasing the earlier lock. The path of `ALTER TABLE` has not been traced.
 
-**Fix:** None; the bug is open, and no fix was attempted. It must undo the locks on the shards as well as `ACCESS SHARE`.
+**Fix:** `LOCK TABLE` uses `resolve_and_lock`, which undoes the locks on a table that has lost its name.
 
-**Test:** The expected failure `test_lock_table_keeps_renamed_table`
-in tests/integration/schema_changes/test_concurrent_renames.py.
+**Test:** `test_lock_table_keeps_renamed_table`.

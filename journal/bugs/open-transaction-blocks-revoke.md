@@ -12,16 +12,15 @@ privilege locks the one role list.
 finds twice, unless that role can administer something permanent, so an owner's migration continues. A first fix
 terminated the session, which needs the right to signal it, so an ordinary owner's `REVOKE` still waited. An abort is
 a retryable error like that of a deadlock's victim, so every role that administers something may cause it. Removing
-the wait itself, also that for another owner, needs separate entries for dependents and for each role, with a
-migration.
+the wait itself, also that for another owner, needs separate entries for each role. `CREATE VIEW` no longer causes it, because
+[dependencies are rows](../oid-catalog.md).
 
 **Cost:** The revocation takes 2 s, and the holder gets 40001. PostgreSQL has neither effect.
 
 A role with `CREATE` was spared too, because it could own an uncommitted object. Sessions now report the owners of the permanent
 objects that they have changed, so only an actual owner is.
 
-**Still open:** The owner of a permanent object, even an uncommitted one, can delay a revocation until its session is
-terminated. A shard does not record why it aborted a transaction, so the holder's error names `REVOKE` only as a possible cause.
+**Still open:** The owner of a permanent object, even an uncommitted one, can delay a revocation by an open change
+of roles or privileges. A shard does not record why it aborted a transaction, so the holder's error names `REVOKE` only as a possible cause.
 
-**Tests:** tests/integration/security/test_blocked_revocations.py, in which `test_creator_of_permanent_view_blocks_revoke`
-is an expected failure.
+**Tests:** tests/integration/security/test_blocked_revocations.py.

@@ -8,7 +8,6 @@
 **Cause:** `rename_in_foreign_keys` changes, and so locks, each referencing table while it holds the referenced one. The `INSERT`
 holds the referencing table, and waits for the referenced one in its foreign key check.
 
-**Fix:** None; the bug is open, and no fix was attempted. It needs another lock order for renames, or foreign keys that store OIDs.
+**Fix:** Foreign keys store [OIDs](../oid-catalog.md), so a rename changes no other table.
 
-**Test:** The expected failure `test_child_insert_deadlocks_with_parent_rename`
-in tests/integration/schema_changes/test_concurrent_renames.py.
+**Test:** `test_child_insert_deadlocks_with_parent_rename`.

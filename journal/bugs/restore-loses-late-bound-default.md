@@ -9,7 +9,8 @@
 That form is resolved when the table is created, which fails under a restore's empty search path.
 
 **Fix:** A name that each call resolves is printed as in PostgreSQL: `nextval(('name'::text)::regclass)`. That also
-covers `currval`; `setval` was correct. Earlier backups lack the cast, so their restore still reports the default.
+covers `currval`; `setval` was correct. Backups of 0.2 lack the cast, but only such a name has no schema there, so their
+restore adds it (`OldScript.UnqualifiedSequenceNameIsResolvedInEachCall`).
 
 **Tests:** `test_restore_loses_late_bound_default`.
 

@@ -7,6 +7,7 @@ that 0.2 created with that text. Literals with units work.
 
 **Cause:** The literal [now has its meaning in PostgreSQL](interval-array-literal-takes-unit.md), and the index keeps the old one.
 
-**Fix:** None; the bug is open, and no fix was attempted. Undoing that change would replace this error with wrong values.
+**Fix:** None: the refusal is right. The statement's predicate compares with zero and the index's with an hour, so the index does not
+cover the statement's rows. The predicate that `pg_get_indexdef` prints selects it.
 
-**Tests:** `test_upsert_misses_old_interval_array_index`, an expected failure.
+**Tests:** `test_upsert_names_old_interval_array_index_with_units`.
