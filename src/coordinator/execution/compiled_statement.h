@@ -51,8 +51,8 @@ struct CompiledStatement {
   // As in PlannedStatement and plan_statement.
   uint64_t max_row_count = UINT64_MAX;
   bool locks_on_demand = false;
-  // See PortalNames::has_sequence_names.
-  bool has_sequence_names = false;
+  // See PortalNames::count_sequence_names.
+  size_t sequence_name_count = 0;
   // Those from which `parameter_types` were inferred.
   std::vector<DataType> declared_types{};
   // Of the parameters and result columns, which can outlive `plan`.

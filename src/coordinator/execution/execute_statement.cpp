@@ -289,7 +289,7 @@ Task<QueryProgress> execute_statement(SessionContext& session, StatementCompiler
   while (true) {
     if (!run.try_lock_plan(locks)) co_await run.lock_plan(locks);
     const CompiledStatement& compiled = *portal.statement->compiled;
-    if (run.starts_plan() && compiled.has_sequence_names)
+    if (run.starts_plan() && compiled.sequence_name_count > 0)
       co_await resolve_portal_names(session, portal);
     run.prepare_attempt(sink);
     if (run.reads_dumped_table())

@@ -200,7 +200,7 @@ Task<PreparedStatementPtr> StatementCompiler::compile_statement(
     compiled->is_cacheable &= planned.is_cacheable;
     compiled->max_row_count = planned.max_row_count;
     compiled->plan = std::move(planned.plan);
-    compiled->has_sequence_names = PortalNames::has_sequence_names(*compiled->plan);
+    compiled->sequence_name_count = PortalNames::count_sequence_names(*compiled->plan);
     compiled->parameter_types = compiled->plan->parameter_types;
   } else if (const auto* create = find_table_creation(*compiled);
              create != nullptr && policy == ParameterPolicy::kInferUndeclared) {
@@ -260,7 +260,7 @@ Task<std::shared_ptr<const CompiledStatement>> StatementCompiler::compile_with_r
   compiled->plan_memory = co_await run_compilation(session_, query.source_length, make_plan);
   compiled->max_row_count = planned.max_row_count;
   compiled->plan = std::move(planned.plan);
-  compiled->has_sequence_names = PortalNames::has_sequence_names(*compiled->plan);
+  compiled->sequence_name_count = PortalNames::count_sequence_names(*compiled->plan);
   compiled->locked_relations = list_locked_relations(compiled->relations, *compiled->plan);
   describe_result(*compiled);
   co_return compiled;

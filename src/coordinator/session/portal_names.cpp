@@ -55,8 +55,8 @@ std::pair<uint32_t, std::string> make_alias_key(const SessionFunction& function,
 
 }  // namespace
 
-bool PortalNames::has_sequence_names(const StatementPlan& plan) {
-  return std::ranges::any_of(list_calls(plan), [](const Expression* call) {
+size_t PortalNames::count_sequence_names(const StatementPlan& plan) {
+  return std::ranges::count_if(list_calls(plan), [](const Expression* call) {
     return !is_session_call(*call, kAliasResolverName);
   });
 }

@@ -17,8 +17,8 @@ struct SessionContext;
 // statements between two runs of a portal may change their meaning.
 class PortalNames {
  public:
-  // Whether `plan` has a sequence function whose argument is such a name.
-  static bool has_sequence_names(const StatementPlan& plan);
+  // Counts the calls of sequence functions in `plan` whose argument is such a name.
+  static size_t count_sequence_names(const StatementPlan& plan);
 
   // A name that cannot be resolved is left to its calls, which report the error.
   Task<> resolve_names(SessionContext& session, const StatementPlan& plan, const Row& parameters);

@@ -148,3 +148,15 @@ def test_lock_table_keeps_renamed_table(database):
     ddl = "BEGIN; ALTER TABLE parent RENAME TO z; ALTER TABLE other RENAME TO parent"
     steps = [(0, ddl), (1, "BEGIN; LOCK parent IN ACCESS SHARE MODE"), (0, "END")]
     check_equal(run_schedule(database, [*steps, (2, "BEGIN; LOCK z NOWAIT")]), ["ok"] * 4)
+
+
+def test_view_waits_for_enum_change(database):
+    """CREATE VIEW gets the version of its column's enum that a concurrent ALTER TYPE commits."""
+    steps = [
+        (0, "CREATE TYPE state AS ENUM ('new'); CREATE TABLE jobs AS SELECT 'new'::state"),
+        (0, "BEGIN; ALTER TYPE state RENAME VALUE 'new' TO 'open'"),
+        (1, "CREATE VIEW states AS TABLE jobs"),
+        (0, "END"),
+        (1, "TABLE states"),
+    ]
+    check_equal(run_schedule(database, steps)[2:], ["ok", "ok", [("open",)]])

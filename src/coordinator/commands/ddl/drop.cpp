@@ -73,7 +73,9 @@ class DropList {
       if (used_oids.contains(listed->oid))
         co_await drop_type_uses(session_, *listed, oids_, cascade_);
       // Dropping a foreign key has changed its tables.
-      const DescriptorPtr entry = co_await session_.catalog.lock_entry(get_oid_key(*listed));
+      DescriptorPtr entry = listed;
+      if (session_.catalog.has_changed_entry(*listed))
+        entry = co_await session_.catalog.find_object(listed->oid);
       if (entry->kind == RelationKind::kSequence) co_await free_sequence_state(session_, *entry);
       if (entry->kind == RelationKind::kTable) co_await drop_from_shards(session_, *entry);
       co_await session_.catalog.delete_entry(*entry);

@@ -1,5 +1,6 @@
 #include "coordinator/commands/ddl/views.h"
 
+#include "catalog/entry_types.h"
 #include "coordinator/commands/copy/restore_mode.h"
 #include "coordinator/commands/ddl/create_table.h"
 #include "coordinator/commands/ddl/dependencies.h"
@@ -64,7 +65,13 @@ Task<> create_view(SessionContext& session, const ast::CreateViewStatement& stat
     if (!co_await session.catalog.find_relation(name, SessionCatalog::Source::kCatalog)) continue;
     const DescriptorPtr source =
         co_await session.catalog.lock_relation(name, EntryLock::kReference);
-    is_temporary |= source && source->persistence == RelationPersistence::kTemporary;
+    if (!source) continue;
+    is_temporary |= source->persistence == RelationPersistence::kTemporary;
+    // ALTER TYPE could otherwise replace the types of its columns before the view is stored.
+    for (const TypeId type : list_used_types(*source)) {
+      co_await session.catalog.lock_entry(session.catalog.make_oid_key(get_type_entry_oid(type)),
+                                          EntryLock::kReference);
+    }
   }
   co_await session.catalog.lock_definition_types(statement.query->referenced_tables);
   const std::vector<DescriptorPtr> tables = co_await session.catalog.find_tables(

@@ -1,6 +1,5 @@
 // The catalogs of schemas, relations and columns.
 
-#include "coordinator/commands/ddl/table_options.h"
 #include "coordinator/introspection/system_catalogs/object_definitions.h"
 #include "coordinator/introspection/system_catalogs/type_properties.h"
 #include "sql/plan/speculative_update.h"
@@ -35,7 +34,6 @@ Value format_options(const RelationDescriptor& descriptor) {
   for (const auto& [name, value] : descriptor.options) {
     // PostgreSQL would refuse it in a dump, so it is shown as a security label.
     if (name == kSpeculationOptionName) continue;
-    if (!is_valid_relation_option(name, value, descriptor.kind)) continue;
     options.push_back(Value::from_string(fmt::format("{}={}", name, value)));
   }
   return options.empty() ? Value() : make_array(options);

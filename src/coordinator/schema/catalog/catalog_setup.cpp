@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "coordinator/commands/ddl/background_transaction.h"
+#include "coordinator/commands/ddl/table_options.h"
 #include "coordinator/commands/ddl/table_storage.h"
 #include "coordinator/schema/catalog/catalog_rows.h"
+#include "coordinator/schema/catalog/installed_extension.h"
 #include "coordinator/schema/catalog/legacy_text.h"
 #include "coordinator/state/session_context.h"
 
@@ -22,6 +24,20 @@ RelationDescriptor make_database(std::string name, uint32_t oid) {
           .schema = "",
           .oid = oid,
           .kind = RelationKind::kDatabase};
+}
+
+// Release 0.2 stored some misspelled options, which had no effect, and no owner of an extension.
+void upgrade_options(RelationDescriptor& entry) {
+  if (entry.kind != RelationKind::kSchema) {
+    std::erase_if(entry.options, [&](const auto& option) {
+      return !is_valid_relation_option(option.first, option.second, entry.kind);
+    });
+    return;
+  }
+  for (auto& [name, text] : entry.options) {
+    if (text.find(' ') == std::string::npos)
+      text = encode_extension({static_cast<uint32_t>(std::stoul(text))});
+  }
 }
 
 Task<> fill_empty_catalog(SessionContext& session) {
@@ -44,9 +60,10 @@ Task<> fill_empty_catalog(SessionContext& session) {
   }
   const std::vector<DescriptorPtr> entries = co_await bind_legacy_text(session, std::move(catalog));
   for (const DescriptorPtr& entry : entries) {
-    RelationDescriptor bound = *entry;
-    if (bound.kind == RelationKind::kTable) co_await bind_table_expressions(session, bound);
-    const DescriptorPtr stored = std::make_shared<RelationDescriptor>(std::move(bound));
+    RelationDescriptor upgraded = *entry;
+    upgrade_options(upgraded);
+    if (upgraded.kind == RelationKind::kTable) co_await bind_table_expressions(session, upgraded);
+    const DescriptorPtr stored = std::make_shared<RelationDescriptor>(std::move(upgraded));
     co_await write_catalog_rows(transaction, plans, {}, {&stored, 1});
   }
 }

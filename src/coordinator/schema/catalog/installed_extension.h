@@ -17,11 +17,10 @@ inline std::string encode_extension(InstalledExtension extension) {
   return std::to_string(extension.oid) + " " + std::to_string(extension.owner_oid);
 }
 
-// Release 0.2 stored no owner.
 inline InstalledExtension decode_extension(const std::string& text) {
   size_t oid_size = 0;
   InstalledExtension extension{.oid = static_cast<uint32_t>(std::stoul(text, &oid_size))};
-  if (oid_size < text.size()) extension.owner_oid = std::stoul(text.substr(oid_size));
+  extension.owner_oid = std::stoul(text.substr(oid_size));
   return extension;
 }
 

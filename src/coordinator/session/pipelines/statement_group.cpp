@@ -170,6 +170,8 @@ std::optional<GroupKind> find_group_kind(SessionContext& session, const Statemen
       !session.transaction.get_id_reservation().allows_write()) {
     return std::nullopt;
   }
+  // A member resolves nextval('name') in each call, so two calls could reach different sequences.
+  if (compiled.sequence_name_count > 1) return std::nullopt;
   const std::optional<GroupKind> kind = find_plan_kind(*compiled.plan);
   // The first statement's timeout would include the time of all members.
   const bool is_allowed =
