@@ -12,4 +12,6 @@ Views print `lower()` around both operands. That text was tried as SQL for an in
 predicate: `ON CONFLICT` with the original predicate then finds no index, so a restore would break upserts. A rewrite of
 only checks, defaults and generated columns was not attempted, nor were the remaining forms in views.
 
+Comparisons of row constructors are printed field by field, with qualified operators.
+
 **Tests:** `test_citext_check_dumps_as_in_postgres` restores both dumps.

@@ -233,6 +233,49 @@ class Deparser {
             Form::kOperator};
   }
 
+  // Whether `node` compares row constructors, and a pair of their fields needs a qualified
+  // operator.
+  bool needs_field_comparisons(const ast::Expression& node) {
+    constexpr std::string_view kSymbols[] = {"=", "<>", "<", "<=", ">", ">="};
+    if (node.kind != Syntax::kInList &&
+        (node.kind != Syntax::kOperator || std::ranges::count(kSymbols, node.text) == 0))
+      return false;
+    bool needs_qualifier = false;
+    for (const ast::Expression& row : node.arguments) {
+      if (row.kind != Syntax::kRow) return false;
+      for (const ast::Expression& field : row.arguments) {
+        if (field.kind == Syntax::kStar || is_field_expansion(field)) return false;
+        needs_qualifier |= !get_overload_qualifier(get_type(field).id).empty();
+      }
+    }
+    return needs_qualifier;
+  }
+
+  // Prints a comparison of two rows as comparisons of their fields.
+  Term print_field_comparisons(std::string_view symbol, std::span<const ast::Expression> left,
+                               std::span<const ast::Expression> right) {
+    if (left.size() == 1) return print_operator(symbol, left[0], right[0]);
+    const Term rest = print_field_comparisons(symbol, left.subspan(1), right.subspan(1));
+    if (symbol == "=" || symbol == "<>") {
+      return join_terms(symbol == "=" ? Form::kAnd : Form::kOr,
+                        {print_operator(symbol, left[0], right[0]), rest});
+    }
+    return join_terms(Form::kOr,
+                      {print_operator(symbol.substr(0, 1), left[0], right[0]),
+                       join_terms(Form::kAnd, {print_operator("=", left[0], right[0]), rest})});
+  }
+
+  Term print_row_comparison(const ast::Expression& node) {
+    const std::string symbol = node.kind == Syntax::kOperator ? node.text
+                               : node.is_negated              ? "<>"
+                                                              : "=";
+    std::vector<Term> terms;
+    for (const ast::Expression& row : std::span(node.arguments).subspan(1))
+      terms.push_back(print_field_comparisons(symbol, node.arguments[0].arguments, row.arguments));
+    return terms.size() == 1 ? terms[0]
+                             : join_terms(node.is_negated ? Form::kAnd : Form::kOr, terms);
+  }
+
   Term print_in_list(const ast::Expression& list) {
     const ast::Expression& value = list.arguments[0];
     const auto elements = std::span(list.arguments).subspan(1);
@@ -339,6 +382,7 @@ class Deparser {
 
   Term print_term(const ast::Expression& expression) {
     const std::vector<ast::Expression>& arguments = expression.arguments;
+    if (needs_field_comparisons(expression)) return print_row_comparison(expression);
     if (std::ranges::count(arguments, Syntax::kRow, &ast::Expression::kind) > 0) {
       return print_verbatim(expression);
     }

@@ -231,14 +231,25 @@ def test_pg_dump_makes_mixed_citext_list_case_sensitive(database, postgres_envir
     check_dumped_joins(queries, database, postgres_environment)
 
 
-def test_citext_check_dumps_as_in_postgres(database, postgres_environment):
-    """BAK-6: IS DISTINCT FROM cannot name its operator's schema, so a dump makes it respect case.
+@pytest.mark.parametrize(
+    "condition, expected_output",
+    [
+        ("login IS DISTINCT FROM 'root' AND nullif(login, 'root') IS NOT NULL"
+         " AND CASE login WHEN 'root' THEN false ELSE true END", "ROOT"),
+        ("(login, 1) <> ('root', 1) OR (login, login) < ('root', 'root')"
+         " OR (1, login) NOT IN ((1, 'root'), (2, 'admin'))", "23514"),
+    ],
+    ids=["keywords", "rows"],
+)
+def test_citext_check_dumps_as_in_postgres(
+    database, postgres_environment, condition, expected_output
+):
+    """BAK-6: a dumped check respects the case of citext only where PostgreSQL's own dump does.
 
-    That happens to PostgreSQL's own dump too.
+    IS DISTINCT FROM, NULLIF and CASE cannot name their operator's schema.
     """
-    definitions = """
-        CREATE EXTENSION citext;
-        CREATE TABLE users (login citext CHECK (login IS DISTINCT FROM 'root'))"""
+    definitions = f"""
+        CREATE EXTENSION citext; CREATE TABLE users (login citext CHECK ({condition}))"""
     script = "\\set VERBOSITY sqlstate\nINSERT INTO users VALUES ('ROOT') RETURNING login"
     database.run_script(definitions)
     run_psql(definitions, postgres_environment)
@@ -248,4 +259,4 @@ def test_citext_check_dumps_as_in_postgres(database, postgres_environment):
         dump = run_program("pg_dump", environment=environment)
         run_psql("DROP TABLE users; DROP EXTENSION citext", postgres_environment)
         run_psql(dump.stdout, postgres_environment)
-        check_equal(run_psql(script, postgres_environment), "ROOT")
+        assert expected_output in run_psql(script, postgres_environment, check=False)
