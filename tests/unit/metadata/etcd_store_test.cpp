@@ -44,6 +44,8 @@ class SilentListener {
 // Runs each test against its own single-member etcd.
 class EtcdStoreTest : public testing::Test {
  protected:
+  [[nodiscard]] virtual int get_quota_bytes() const { return 16 << 20; }
+
   void SetUp() override {
     ASSERT_NE(mkdtemp(directory_.data()), nullptr);
     std::string peer_url;
@@ -60,7 +62,7 @@ class EtcdStoreTest : public testing::Test {
                                         "--initial-advertise-peer-urls=" + peer_url,
                                         "--initial-cluster=default=" + peer_url,
                                         "--unsafe-no-fsync",
-                                        "--quota-backend-bytes=16777216",
+                                        fmt::format("--quota-backend-bytes={}", get_quota_bytes()),
                                         "--logger=zap",
                                         "--log-level=error"};
     std::vector<char*> arguments;
@@ -156,7 +158,15 @@ Task<> check_large_page(MetadataStore& store) {
   EXPECT_TRUE(co_await store.read_records("a/") == expected_records);
 }
 
-TEST_F(EtcdStoreTest, ReadsAPageAboveEightMebibytes) { run_scenario(check_large_page(*store_)); }
+// etcd copies a page for each write, so 8 MiB of records can occupy over 16 MiB.
+class LargeEtcdStoreTest : public EtcdStoreTest {
+ protected:
+  [[nodiscard]] int get_quota_bytes() const override { return 256 << 20; }
+};
+
+TEST_F(LargeEtcdStoreTest, ReadsAPageAboveEightMebibytes) {
+  run_scenario(check_large_page(*store_));
+}
 
 Task<> check_member_rotation(MetadataStore& store) {
   EXPECT_FALSE((co_await store.read_records("a")).has_value());
