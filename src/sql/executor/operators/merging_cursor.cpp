@@ -33,7 +33,7 @@ class MergingCursor final : public RowCursor {
     while (has_more_rows() && rows.get_row_count() < max_row_count &&
            rows.get_byte_count() < kBatchByteCount) {
       if (!is_first_key_known()) {
-        co_await open_next_shards(max_row_count);
+        co_await open_next_shards(max_row_count - rows.get_row_count());
         continue;
       }
       std::ranges::pop_heap(heap_, HeapOrder{scan_.is_backward});
@@ -56,7 +56,6 @@ class MergingCursor final : public RowCursor {
   // Limits what each of hundreds of shards buffers.
   static constexpr size_t kMaxBufferSize = size_t{8} << 10;
   static constexpr size_t kFirstEntryCount = 2;
-  static constexpr size_t kSearchGrowthFactor = 2;
 
   struct Source {
     [[nodiscard]] bool has_entry() const { return next_index < entries.get_row_count(); }
@@ -104,7 +103,7 @@ class MergingCursor final : public RowCursor {
   }
 
   Task<> open_next_shards(size_t min_key_count) {
-    searched_key_count_ = std::max(min_key_count, kSearchGrowthFactor * searched_key_count_);
+    searched_key_count_ += std::max(min_key_count, searched_key_count_ / 2);
     ShardMatches matches = cursors_.search_shards(searched_key_count_);
     stop_key_ = std::move(matches.stop_key);
     for (const size_t index : matches.indexes) {

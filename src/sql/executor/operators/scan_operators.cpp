@@ -54,9 +54,9 @@ class ScanOperator final : public Operator {
     if (next_index_ == stored_rows_.get_row_count()) {
       if (!cursor_ && !open_next_cursor()) co_return false;
       // The first fetch is as small as the parent's LIMIT. If the filter rejects rows, they grow.
-      fetch_row_count_ = std::clamp<uint64_t>(
-          2 * fetch_row_count_, std::min<uint64_t>(max_row_count, remaining_row_count_),
-          kBatchRowCount);
+      fetch_row_count_ = std::max<uint64_t>(
+          std::min(2 * fetch_row_count_, merges_shards() ? kMaxMergeReadAhead : kBatchRowCount),
+          std::min<uint64_t>(max_row_count, remaining_row_count_));
       next_index_ = 0;
       if (!co_await cursor_->read_rows(fetch_row_count_, stored_rows_)) cursor_.reset();
     }
@@ -76,6 +76,9 @@ class ScanOperator final : public Operator {
   }
 
  private:
+  // Each merged row costs a lookup, so larger fetches save nothing.
+  static constexpr size_t kMaxMergeReadAhead = 32;
+
   [[nodiscard]] bool merges_shards() const { return node_.is_ordered && shards_.size() > 1; }
 
   void reset_row_limit() {
