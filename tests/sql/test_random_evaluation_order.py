@@ -166,3 +166,20 @@ def test_search_stops_sequence_calls(servers: Servers) -> None:
 def test_window_has_effects_of_postgres(servers: Servers) -> None:
     generators = servers.list_generators()
     assert_equal_effects(servers, (generator.generate_window_query() for generator in generators))
+
+
+def test_ties_and_distinct_on_end_the_calls(servers: Servers) -> None:
+    queries = []
+    for generator in servers.list_generators()[:25]:
+        condition = generator.generate_effectful_condition()
+        output = generator.choose_text("0", "nextval('counter')", "currval('counter')")
+        key = generator.choose_text("jobs.id", "priority")
+        order = f"ORDER BY {key} {generator.choose_text('', 'DESC')}"
+        join = generator.choose_text("", "LEFT JOIN notes ON job_id = jobs.id")
+        source = f"FROM jobs {join} WHERE is_ready AND {generator.choose_text(condition, 'true')}"
+        offset = generator.choose_text("", "OFFSET 2")
+        queries += [
+            f"SELECT {key}, {output} {source} {order} {offset} FETCH FIRST 3 ROWS WITH TIES",
+            f"SELECT DISTINCT ON ({key}) {key}, {output} {source} {order} LIMIT 3 {offset}",
+        ]
+    assert_equal_effects(servers, queries)

@@ -91,6 +91,10 @@ struct BoundSelect {
   ExpressionPtr limit;
   ExpressionPtr offset;
   bool has_ties = false;
+  // The planner sets it if `source` has the order of this many leading keys of `order_by`.
+  uint32_t presorted_key_count = 0;
+
+  [[nodiscard]] bool needs_sort() const { return presorted_key_count < order_by.size(); }
 };
 
 struct BoundSetOperation {

@@ -112,7 +112,8 @@ class JoinOrderSearch {
     double ordered_row_count = 0;
     if (const std::optional<size_t> index = find_ordering_member()) {
       const double row_count = relations_[*index].rows.row_count;
-      const double needed_count = row_count * std::min(1.0, goal_.row_limit / best.row_count);
+      const double fraction = goal_.row_limit / best.row_count + estimate_tie_fraction(*index);
+      const double needed_count = row_count * std::min(1.0, fraction);
       PartialOrder ordered = complete_orders({start_sorted_order(*index, needed_count)});
       if (ordered.cost * kOrderedCostFactor < best.cost) {
         best = std::move(ordered);
@@ -273,6 +274,16 @@ class JoinOrderSearch {
       }
     }
     return ordering_index;
+  }
+
+  // Returns the part of the ordering member `index` that is read beyond the goal's row limit.
+  [[nodiscard]] double estimate_tie_fraction(size_t index) const {
+    if (!goal_.needs_ties) return 0;
+    const Relation& relation = relations_[index];
+    ExpressionList keys;
+    for (const SortKey& key : goal_.order)
+      keys.push_back(shift_columns(key.expression, -int64_t{relation.member->item->first_column}));
+    return 1 / relation.rows.count_groups(keys);
   }
 
   // Returns the cost of finding the `row_count` rows of `relation` that have `keys`.

@@ -12,6 +12,8 @@ struct JoinGoal {
   // If not empty, it needs only the first `row_limit` rows in this order.
   std::span<const SortKey> order{};
   double row_limit = 0;
+  // It also needs the rows that equal the last of those in `order`.
+  bool needs_ties = false;
   // The workers would send only aggregates or the top rows of a result that they have.
   bool is_reduced = false;
   bool allows_broadcasts = false;

@@ -142,6 +142,18 @@ bool has_one_row(const PlanNode& node) {
          has_one_row(*node.inputs[0]);
 }
 
+// Returns the longest prefix of `keys` that uses only one member of `graph`.
+std::span<const SortKey> find_single_item_prefix(std::span<const SortKey> keys,
+                                                 const JoinGraph& graph) {
+  auto end = keys.begin();
+  for (const JoinGraph::Member& member : graph.get_members()) {
+    end = std::max(end, std::ranges::find_if_not(keys, [&](const SortKey& key) {
+                     return uses_only_item(key.expression, *member.item);
+                   }));
+  }
+  return {keys.begin(), end};
+}
+
 // In all methods, `used_columns` are those that the result must have if its items have them.
 class JoinPlanner {
  public:
@@ -154,7 +166,7 @@ class JoinPlanner {
         keeps_source_order_(keeps_source_order),
         keeps_lateral_order_(keeps_lateral_order) {}
 
-  // Clears `goal.order` if the result has that order.
+  // Shortens `goal.order` to the keys by which the result is sorted.
   Pipeline plan_source(BoundSource source, const ExpressionPtr& condition,
                        const ExpressionUses& uses, JoinGoal& goal) {
     if (auto* join = std::get_if<std::unique_ptr<BoundJoin>>(&source)) {
@@ -174,13 +186,16 @@ class JoinPlanner {
     const bool has_effectful_item = goal.first_item != nullptr;
     if (!has_effectful_item && keeps_source_order_)
       goal.first_item = graph.find_ordered_item(context_);
+    const std::span<const SortKey> prefix = find_single_item_prefix(goal.order, graph);
+    goal.needs_ties |= prefix.size() < goal.order.size();
+    goal.order = prefix;
     const JoinOrder order = choose_join_order(graph, goal, context_);
     JoinedRows rows = order.ordered_row_count > 0 ? plan_in_order(graph, order, goal, used_columns)
                       : has_effectful_item && is_on_demand
                           ? plan_on_demand(graph, order, used_columns)
                           : plan_graph(graph, order, used_columns,
                                        goal.first_item != nullptr ? demand_ : RowDemand::kAllRows);
-    if (order.ordered_row_count > 0) goal.order = {};
+    if (order.ordered_row_count == 0) goal.order = {};
     for (ExpressionPtr* use : uses) *use = map_columns(*use, rows.columns);
     return std::move(rows.pipeline);
   }
@@ -288,7 +303,7 @@ class JoinPlanner {
     for (const SortKey& key : keys) collect_columns(key.expression, first_columns);
     JoinedRows first = plan_first_member(graph, order, first_columns, RowDemand::kAllRows);
     ForEachChunkNode loop{context_.work_table_count++};
-    if (order.ordered_row_count > kFirstChunkFactor * goal.row_limit) {
+    if (goal.needs_ties || order.ordered_row_count > kFirstChunkFactor * goal.row_limit) {
       loop.min_row_count = static_cast<uint32_t>(
           std::min(kFirstChunkFactor * order.ordered_row_count, kMaxFirstChunkRowCount));
     }
@@ -470,6 +485,7 @@ Pipeline plan_query_joins(BoundSelect& select, const ExpressionUses& uses, Plann
   JoinGoal goal{
       .order = order,
       .row_limit = order.empty() ? 0 : count_limited_rows(select.limit, select.offset),
+      .needs_ties = select.has_ties,
       .is_reduced =
           select.grouping || select.is_distinct || (select.limit && !select.order_by.empty()),
       .allows_broadcasts = context.allows_broadcasts && source_demand == RowDemand::kAllRows};
@@ -480,7 +496,7 @@ Pipeline plan_query_joins(BoundSelect& select, const ExpressionUses& uses, Plann
   Pipeline pipeline =
       JoinPlanner(context, source_demand, depends_on_source_order(select), keeps_lateral_order)
           .plan_source(std::move(select.source), std::exchange(select.where, nullptr), uses, goal);
-  if (goal.order.size() < order.size()) select.order_by.clear();
+  if (!goal.order.empty()) select.presorted_key_count = goal.order.size();
   return pipeline;
 }
 

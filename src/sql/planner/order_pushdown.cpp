@@ -129,9 +129,15 @@ bool try_sort_clause(BoundSource& clause, const ExpressionPtr& filter, std::vect
 }  // namespace
 
 void push_order_below_effects(BoundSelect& select, PlanningContext& context) {
-  if (!select.order_by.empty() && !select.has_ties && has_row_per_source_row(select) &&
-      has_calls_before_sort(select, context) &&
-      try_sort_clause(select.source, select.where, list_sort_keys(select), context)) {
+  if (select.order_by.empty() || select.grouping || !select.windows.empty() ||
+      !select.set_returning_calls.empty() || select.is_distinct || select.lock_policy ||
+      !has_calls_before_sort(select, context) ||
+      !try_sort_clause(select.source, select.where, list_sort_keys(select), context)) {
+    return;
+  }
+  if (select.has_ties || !select.distinct_on.empty()) {
+    select.presorted_key_count = select.order_by.size();
+  } else {
     select.order_by.clear();
   }
 }

@@ -24,7 +24,7 @@ bool has_small_limit(const BoundSelect& select) {
 }
 
 std::vector<SortKey> list_limited_order(const BoundSelect& select) {
-  if (!has_small_limit(select) || select.has_ties || !has_row_per_source_row(select)) return {};
+  if (!has_small_limit(select) || !has_row_per_source_row(select)) return {};
   std::vector<SortKey> keys;
   for (const BoundSortKey& key : select.order_by) {
     const ExpressionPtr& expression = select.outputs[key.output_index];
@@ -40,9 +40,10 @@ bool should_share_limit(const BoundSelect& select, const ScanNode& scan) {
   const std::vector<SortKey> keys = list_limited_order(select);
   const auto can_repeat = [](const ExpressionPtr& value) { return !value || is_movable(*value); };
   const Expression* column = keys.empty() ? nullptr : find_plain_column(*keys[0].expression);
-  return column != nullptr && is_leading_key_column(*scan.relation, column->index) &&
-         reads_all_shards(scan) && can_repeat(scan.filter) && can_repeat(select.limit) &&
-         can_repeat(select.offset) && absl::c_all_of(select.outputs, can_repeat) &&
+  return column != nullptr && !select.has_ties &&
+         is_leading_key_column(*scan.relation, column->index) && reads_all_shards(scan) &&
+         can_repeat(scan.filter) && can_repeat(select.limit) && can_repeat(select.offset) &&
+         absl::c_all_of(select.outputs, can_repeat) &&
          (select.offset || count_limited_rows(select.limit, nullptr) >= kMinRowCount);
 }
 

@@ -53,7 +53,7 @@ RowDemand derive_limit_demand(const BoundSelect& select, RowDemand demand) {
 }
 
 RowDemand derive_source_demand(const BoundSelect& select, RowDemand demand) {
-  const bool reads_all_rows = select.grouping || select.is_distinct || !select.order_by.empty();
+  const bool reads_all_rows = select.grouping || select.is_distinct || select.needs_sort();
   return reads_all_rows ? RowDemand::kAllRows : derive_limit_demand(select, demand);
 }
 

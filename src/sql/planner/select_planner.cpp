@@ -131,7 +131,7 @@ class SelectPlanner {
     } else {
       plan_order();
     }
-    if (select_.offset) compute_skipped_outputs();
+    if (select_.offset || select_.has_ties) compute_skipped_outputs();
     if (has_limit()) pipeline_.add_operator(make_limit(/*is_partial=*/false));
     select_.outputs.resize(select_.columns.size());
     // Workers compute rows ahead of the reader, and one that is never fetched must raise no error.
@@ -345,13 +345,13 @@ class SelectPlanner {
     for (const uint32_t index : select_.distinct_on)
       distinct.keys.push_back(select_.outputs[index]);
     if (is_on_several_shards()) {
-      add_sort(list_sort_keys(select_));
+      sort_result();
       pipeline_.add_operator(distinct);
       if (can_push_limit(select_) && select_.set_returning_calls.empty())
         pipeline_.add_operator(make_limit(/*is_partial=*/true));
       pipeline_.gather_rows();
     }
-    add_sort(list_sort_keys(select_));
+    sort_result();
     pipeline_.add_operator(std::move(distinct));
   }
 
@@ -376,7 +376,8 @@ class SelectPlanner {
     return limit;
   }
 
-  // As in PostgreSQL, a function with side effects also runs for the rows that OFFSET skips.
+  // As in PostgreSQL, a function with side effects also runs for the rows that OFFSET skips, and
+  // for the row that ends the ties.
   void compute_skipped_outputs() {
     if (absl::c_none_of(select_.outputs, [](const ExpressionPtr& output) {
           return output->volatility == Volatility::kVolatile &&
@@ -384,7 +385,8 @@ class SelectPlanner {
         })) {
       return;
     }
-    if (can_push_limit(select_)) pipeline_.add_operator(make_limit(/*is_partial=*/true));
+    if (can_push_limit(select_) && !select_.has_ties)
+      pipeline_.add_operator(make_limit(/*is_partial=*/true));
     pipeline_.compute_uses(list_uses(select_.outputs));
   }
 
@@ -398,9 +400,14 @@ class SelectPlanner {
     if (!keys.empty()) pipeline_.add_operator(SortNode{std::move(keys)});
   }
 
+  void sort_result() {
+    if (select_.needs_sort())
+      pipeline_.add_operator(SortNode{list_sort_keys(select_), select_.presorted_key_count});
+  }
+
   void limit_worker_rows() {
     if (!can_push_limit(select_)) return;
-    add_sort(list_sort_keys(select_));
+    sort_result();
     pipeline_.add_operator(make_limit(/*is_partial=*/true));
   }
 
@@ -445,7 +452,7 @@ class SelectPlanner {
         pipeline_.gather_rows();
       }
     }
-    add_sort(list_sort_keys(select_));
+    sort_result();
   }
 
   // Rows are sorted first, and then locked one by one as LIMIT requests them.

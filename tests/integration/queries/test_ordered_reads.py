@@ -28,7 +28,7 @@ CREATE INDEX ON events (upper(code));
 ANALYZE events, labels;
 """
 # It raises an error in a plan that reads the whole table.
-FAILING_FILTER = "1 / (id - 3001) < 2"
+FAILING_FILTER = "1 / (id - 3001) <> 2"
 
 
 @pytest.fixture(name="distribution_column")
@@ -146,6 +146,7 @@ def test_old_snapshot_keeps_its_first_rows(servers, connections):
 
 def test_limit_ends_the_scan(connections):
     source = f"FROM events WHERE {FAILING_FILTER}"
+    join = f"FROM events LEFT JOIN labels ON event_id = id WHERE {FAILING_FILTER}"
     for query in (
         f"SELECT id {source} ORDER BY day DESC, score, id LIMIT 5",
         f"SELECT day {source} ORDER BY day FETCH FIRST 5 ROWS WITH TIES",
@@ -153,6 +154,8 @@ def test_limit_ends_the_scan(connections):
         f"SELECT DISTINCT ON (day) id {source} ORDER BY day, id DESC LIMIT 5",
         f"SELECT day, count(*) {source} GROUP BY day ORDER BY day LIMIT 5",
         f"SELECT id {source} UNION ALL SELECT event_id FROM labels ORDER BY id DESC LIMIT 5",
+        f"SELECT id, position {join} ORDER BY day, position, id LIMIT 5",
+        f"SELECT day {join} ORDER BY day FETCH FIRST 5 ROWS WITH TIES",
     ):
         expected = connections[0].execute(query.replace(FAILING_FILTER, "true")).fetchall()
         assert connections[1].execute(query).fetchall() == expected, query

@@ -126,8 +126,10 @@ class LimitOperator final : public Operator {
       co_await ComputationStep(context_, [&] { evaluate_row_counts(); });
     }
     if (!last_key_.empty() || remaining_group_count_ > 0) {
-      // The requests grow, because most groups of ties are small.
-      tie_batch_size_ = std::min(2 * tie_batch_size_ + 1, max_row_count);
+      // Most groups of ties are small. On the coordinator, reading ahead could call nextval.
+      tie_batch_size_ = context_.dispatcher != nullptr && context_.plan->has_session_calls
+                            ? 1
+                            : std::min(2 * tie_batch_size_ + 1, max_row_count);
       bool has_more = co_await input_->read_batch(batch, tie_batch_size_);
       co_await ComputationStep(context_, [&] { has_more &= keep_ties(batch); });
       co_return has_more;
