@@ -240,7 +240,8 @@ class PortalRun {
   // Saves what the portal needs to continue after other statements.
   Task<> suspend_portal() {
     const StatementPlan* plan = get_compiled().plan.get();
-    if (!portal_.snapshot && plan != nullptr && plan->takes_locks && can_suspend_plan(*plan))
+    if (!portal_.snapshot && plan != nullptr &&
+        (plan->takes_locks ? can_suspend_plan(*plan) : is_paged_cursor(*plan)))
       portal_.snapshot = transaction_.get_statement_snapshot();
     if (starts_plan_) co_await resolve_portal_names(session_, portal_);
   }

@@ -72,6 +72,8 @@ struct ExecutionContext : EvaluationContext {
   std::string upsert_operations;
   // The client can stop reading before the last row.
   bool has_row_limit = false;
+  // Set after the first page of a plan for which is_paged_cursor holds.
+  bool continues_paged_cursor = false;
   // Cleared by the first request.
   bool allows_whole_statement = false;
   // That request had ShardRequest::is_whole_statement, so it can have committed.

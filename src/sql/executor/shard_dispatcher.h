@@ -49,6 +49,8 @@ struct ShardRequest {
   RelationVersion relation;
   // Further relations that it only reads, and whose versions are checked in the same way.
   std::vector<RelationVersion> joined_relations;
+  // It continues a read whose shards have accepted the versions, so the relations need only exist.
+  bool accepts_any_version = false;
   // The program locks or writes rows.
   bool takes_locks = false;
   // This is the statement's only request, and the coordinator cannot fail while processing its

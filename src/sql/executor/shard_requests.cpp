@@ -50,6 +50,7 @@ std::unique_ptr<ShardStream> send_fragment(const PlanNode& node, const Fragment&
        .shards = std::move(shards),
        .relation = fragment.relation->get_relation_version(),
        .joined_relations = list_joined_versions(fragment),
+       .accepts_any_version = context.continues_paged_cursor,
        .takes_locks = fragment.takes_locks,
        .is_whole_statement = is_whole_statement,
        .needs_undo_mark = !context.plan->subqueries.empty(),

@@ -185,6 +185,13 @@ bool has_locking_gather(const PlanNodePtr& node) {
 
 // A request after the first row would get the snapshot of whichever statement the session has run
 // since. Only an operator with one input is certain to read it before it returns a row.
+bool is_paged_cursor(const StatementPlan& plan) {
+  const PlanNode* node = plan.root.get();
+  while (std::holds_alternative<ProjectNode>(node->operation)) node = node->inputs.front().get();
+  return std::holds_alternative<PagedReadNode>(node->operation) && plan.scans.size() == 1 &&
+         !plan.scans.front()->shard_lookup && plan.subqueries.empty() && !plan.takes_locks;
+}
+
 bool can_suspend_plan(const StatementPlan& plan) {
   if (plan.takes_locks) {
     return plan.command == CommandKind::kSelect && !has_locking_gather(plan.root) &&
@@ -192,7 +199,7 @@ bool can_suspend_plan(const StatementPlan& plan) {
            std::ranges::none_of(plan.ctes, has_locking_gather, &CtePlan::root) &&
            std::ranges::none_of(plan.subqueries, has_locking_gather, &Subquery::root);
   }
-  if (plan.has_several_cursors) return false;
+  if (plan.has_several_cursors) return is_paged_cursor(plan);
   const PlanNode* node = plan.root.get();
   while (!std::holds_alternative<GatherNode>(node->operation)) {
     if (node->inputs.size() != 1) return plan.scans.empty();

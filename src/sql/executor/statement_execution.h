@@ -57,6 +57,9 @@ class StatementExecution {
 
 // Whether other statements can run between two calls of read_rows without changing the result.
 bool can_suspend_plan(const StatementPlan& plan);
+// Whether `plan` only reads one table in pages. After a suspension, its further requests need the
+// statement's original snapshot.
+bool is_paged_cursor(const StatementPlan& plan);
 
 // `parameters` has one value per StatementPlan::parameter_types. `context` is copied; seed its
 // random state for each statement. `dispatcher` and `services` must outlive the result. Nothing is

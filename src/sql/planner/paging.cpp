@@ -4,6 +4,7 @@
 
 #include "sql/executor/restrictions.h"
 #include "sql/plan/plan_traversal.h"
+#include "sql/planner/index_order.h"
 #include "sql/planner/restrictions.h"
 
 namespace tessera {
@@ -45,6 +46,19 @@ bool should_share_limit(const BoundSelect& select, const ScanNode& scan) {
          can_repeat(scan.filter) && can_repeat(select.limit) && can_repeat(select.offset) &&
          absl::c_all_of(select.outputs, can_repeat) &&
          (select.offset || count_limited_rows(select.limit, nullptr) >= kMinRowCount);
+}
+
+// Each page must repeat the values of the earlier ones, even after a SET between two FETCHes.
+bool should_page_cursor(const BoundSelect& select, const ScanNode& scan,
+                        const PlanningContext& context) {
+  const auto is_immutable = [](const ExpressionPtr& value) {
+    return !value || (value->volatility == Volatility::kImmutable && is_movable(*value));
+  };
+  return !select.limit && !select.offset && !is_single_shard_scan(scan) &&
+         context.subqueries.empty() && is_immutable(scan.filter) &&
+         absl::c_all_of(select.outputs, is_immutable) &&
+         has_index_for_order(scan.relation, scan.filter, list_sort_keys(select),
+                             context.estimator.get_context());
 }
 
 void read_in_pages(Pipeline& pipeline, std::vector<SortKey> keys, ExpressionUses uses,

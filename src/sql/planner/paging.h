@@ -19,6 +19,10 @@ std::vector<SortKey> list_limited_order(const BoundSelect& select);
 // sends only its share of them.
 bool should_share_limit(const BoundSelect& select, const ScanNode& scan);
 
+// Whether a cursor over `select`, which sorts the rows of `scan`, can start with an index.
+bool should_page_cursor(const BoundSelect& select, const ScanNode& scan,
+                        const PlanningContext& context);
+
 // Brings the rows of `pipeline` to the coordinator in the order of `keys`, page by page, and
 // replaces each of `uses` with a reference to its column. The expressions and the pipeline's
 // conditions must be movable.

@@ -318,8 +318,9 @@ PlannedStatement plan_statement(const ast::Statement& statement, const BindingCo
   const bool is_cacheable = !bound.depends_on_session;
   const auto* select = std::get_if<BoundSelect>(&bound.node);
   const uint64_t max_row_count = select != nullptr ? derive_max_row_count(*select) : UINT64_MAX;
-  const RowDemand demand =
-      cursor != nullptr || locks_on_demand ? RowDemand::kSomeRows : RowDemand::kAllRows;
+  const RowDemand demand = (cursor != nullptr && !cursor->is_holdable) || locks_on_demand
+                               ? RowDemand::kSomeRows
+                               : RowDemand::kAllRows;
   auto plan = plan_bound_statement(std::move(bound), context, bind_syntax,
                                    /*allows_broadcasts=*/true, demand);
   return {attach_type_references(std::move(plan), record_types), is_cacheable, max_row_count};

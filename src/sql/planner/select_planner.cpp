@@ -25,6 +25,7 @@ using Location = Pipeline::Location;
 
 // The first page of a locking query has room for the rows that other consumers of a queue hold.
 constexpr uint32_t kMinLockedPageRowCount = 64;
+constexpr uint32_t kMinCursorPageRowCount = 128;
 
 [[noreturn]] void throw_unsupported_locking(std::string_view construct) {
   throw SqlError(SqlState::kFeatureNotSupported, "FOR UPDATE with {} is not supported", construct);
@@ -129,7 +130,7 @@ class SelectPlanner {
       plan_distinct_on(postpones_outputs);
       plan_set_returning_calls();
     } else {
-      plan_order();
+      plan_order(/*is_cursor=*/is_root && demand_ == RowDemand::kSomeRows);
     }
     if (select_.offset || select_.has_ties) compute_skipped_outputs();
     if (has_limit()) pipeline_.add_operator(make_limit(/*is_partial=*/false));
@@ -422,7 +423,7 @@ class SelectPlanner {
   }
 
   // Ends where one process sees all rows, if the query has ORDER BY, LIMIT or OFFSET.
-  void plan_order() {
+  void plan_order(bool is_cursor) {
     if (select_.order_by.empty() && !has_limit()) return;
     if (absl::c_any_of(select_.order_by, [&](const auto& key) { return needs_projection(key); })) {
       // As in PostgreSQL, the other outputs have their side effects in the sorted order.
@@ -436,6 +437,11 @@ class SelectPlanner {
         scan != nullptr && should_share_limit(select_, *scan)) {
       return read_in_pages(pipeline_, list_sort_keys(select_), list_uses(select_.outputs),
                            /*min_row_count=*/0, context_);
+    }
+    if (const ScanNode* scan = pipeline_.find_top_scan();
+        is_cursor && scan != nullptr && should_page_cursor(select_, *scan, context_)) {
+      return read_in_pages(pipeline_, list_sort_keys(select_), list_uses(select_.outputs),
+                           kMinCursorPageRowCount, context_);
     }
     if (should_page_for_reader()) {
       return read_in_pages(pipeline_, list_sort_keys(select_), list_uses(select_.outputs),

@@ -51,9 +51,7 @@ std::vector<ShardInput> list_shard_inputs(const proto::ExecuteRequest& request) 
 
 // All shards have accepted the relation versions in the first run. Like a read that is still
 // running, this one needs only that its relations exist and that its table locks are valid.
-void prepare_resumed_read(const DriverSession& session, const ReadPosition& position,
-                          proto::ExecuteRequest& request) {
-  request.set_snapshot(position.get_snapshot());
+void prepare_continued_read(const DriverSession& session, proto::ExecuteRequest& request) {
   if (request.relation_version() != 0) request.set_relation_version(kAnyRelationVersion);
   for (auto& relation : *request.mutable_joined_relations()) {
     if (relation.version() != 0) relation.set_version(kAnyRelationVersion);
@@ -238,7 +236,9 @@ void RequestStream::send_calls(std::vector<ShardInput> shards,
   if (position) groups.get_groups().front().second->position = std::move(position);
   for (auto& [peer, call] : groups.get_groups()) {
     fill_request(call->request, holds_other_locks);
-    if (call->position) prepare_resumed_read(session_, *call->position, call->request);
+    if (call->position) call->request.set_snapshot(call->position->get_snapshot());
+    if (call->position || request_.accepts_any_version)
+      prepare_continued_read(session_, call->request);
     call->retry_delay_count = retry_delay_count_;
     send_rpc(call, call->request);
     // Freeing these is cheaper now than after the response, when they have left the cache.

@@ -180,3 +180,43 @@ def test_reads_during_moves(servers, connections):
             if "FOR SHARE" not in (query := generate_query(seed := seed + 1)):
                 compare_query(connections, query)
         moves.result()
+
+
+def test_cursor_starts_without_a_scan(connections):
+    connections[1].execute(
+        f"BEGIN; DECLARE page CURSOR FOR SELECT id FROM events WHERE {FAILING_FILTER} ORDER BY id"
+    )
+    assert connections[1].execute("FETCH 3 FROM page").fetchall() == [(1,), (2,), (3,)]
+
+
+@pytest.mark.parametrize("isolation_level", ["READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"])
+def test_cursor_pages_ignore_later_own_writes(connections, isolation_level):
+    execute_on_both(connections, f"""
+        BEGIN ISOLATION LEVEL {isolation_level}; UPDATE events SET day = 300 WHERE id % 100 = 1;
+        DECLARE page SCROLL CURSOR FOR SELECT day, score FROM events ORDER BY day DESC, score""")
+    for statement in (
+        "UPDATE events SET day = day - 290 WHERE id % 50 = 1",
+        "SAVEPOINT start; DELETE FROM events WHERE id % 3 = 0",
+        "ROLLBACK TO start; INSERT INTO events (id, day) VALUES (-1, 1), (-2, 9999)",
+    ):
+        compare_query(connections, "FETCH 20 FROM page")
+        execute_on_both(connections, statement)
+        compare_query(connections, "FETCH 1400 FROM page")
+    compare_query(connections, "FETCH ALL FROM page")
+    compare_query(connections, "FETCH BACKWARD ALL FROM page")
+
+
+def test_cursor_pages_survive_writes_moves_and_schema_changes(servers, connections):
+    execute_on_both(
+        connections, "BEGIN; DECLARE page CURSOR FOR SELECT id, day FROM events ORDER BY day, id"
+    )
+    compare_query(connections, "FETCH 10 FROM page")
+    for server in servers:
+        with server.open_connection() as writer:
+            writer.execute("UPDATE events SET day = 750 - day WHERE id % 5 = 0")
+            writer.execute("DELETE FROM events WHERE id % 7 = 0")
+            writer.execute("CREATE INDEX ON events (score)")
+    move_shards(servers[1], range(2, SHARD_COUNT, 32))
+    compare_query(connections, "FETCH 1000 FROM page")
+    move_shards(servers[1], range(3, SHARD_COUNT, 32))
+    compare_query(connections, "FETCH ALL FROM page")
