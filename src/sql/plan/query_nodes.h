@@ -99,6 +99,9 @@ struct PagedReadNode {
   uint32_t min_row_count = 0;
   // How many event loops are expected to share each page's rows.
   uint32_t source_count = 1;
+
+  // Returns the value of the limit variable for a page of `row_count` rows.
+  [[nodiscard]] double get_source_limit(double row_count) const;
 };
 
 // Divides its first input into consecutive chunks of growing size, as the parent requests rows.

@@ -22,6 +22,8 @@ struct Position {
   const LimitNode* limit = nullptr;
   // Of a Distinct between `limit` and the node, or 0.
   size_t distinct_key_count = 0;
+  // Below a PagedRead: the expected first value of its limit variable.
+  double page_limit = 0;
   // The node's first Scan selects the shards of its fragment, and the others need no other shards.
   bool selects_shards = false;
 };
@@ -65,6 +67,12 @@ class IndexPlanner {
     if (std::holds_alternative<SortNode>(operation) && plan_sorted_scan(node, position)) return;
     if (plan_extreme_value(*node, position) || plan_group_limit(node, position)) return;
     attach_maintained_indexes(*node);
+    if (const auto* read = std::get_if<PagedReadNode>(&operation)) {
+      const LimitNode* limit = position.limit;
+      position.page_limit = read->get_source_limit(
+          std::max<double>(read->min_row_count,
+                           limit != nullptr ? count_limited_rows(limit->count, limit->offset) : 0));
+    }
     auto* join = std::get_if<JoinNode>(&operation);
     if (const auto* limit = std::get_if<LimitNode>(&operation)) {
       position.limit = limit->count ? limit : nullptr;
@@ -124,6 +132,7 @@ class IndexPlanner {
     OrderRequest order{keys};
     if (limit != nullptr)
       order = {keys, count_limited_rows(limit->count, limit->offset), position.distinct_key_count};
+    if (limit != nullptr && limit->marks_last_row) order.row_limit = position.page_limit;
     sort.presorted_key_count = plan_scan(*scan, order, position);
     if (sort.presorted_key_count > 0 && sort.presorted_key_count == keys.size())
       node = PlanNodePtr(std::move(node->inputs[0]));

@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <cmath>
 #include <optional>
 #include <string>
 #include <utility>
@@ -62,9 +61,7 @@ class PagedReadOperator final : public Operator {
     page_size_ = page_size_
                      ? *page_size_ * kGrowthFactor
                      : row_limit_.value_or(std::max<size_t>(max_row_count, read_.min_row_count));
-    // Hashed rows rarely put more than three standard deviations above its share on a source.
-    const double share = static_cast<double>(*page_size_) / read_.source_count;
-    const double limit = share + 3 * std::sqrt(share) + 4;
+    const double limit = read_.get_source_limit(static_cast<double>(*page_size_));
     const bool is_last_page = *page_size_ > kMaxPageSize ||
                               (row_limit_ && limit >= static_cast<double>(*row_limit_)) ||
                               memory_.get_byte_count() * kGrowthFactor > context_.work_memory / 4;
