@@ -67,6 +67,9 @@ successors within one commit is ambiguous, and each move corrects the successor 
 be spilled by then, so an `UPDATE` lock of a moved row loads it. The correction is no write of that key: it would make the statement
 skip the row that has the key now.
 
+Locks are by key, so the next row at a vacated key once made `SKIP LOCKED` skip the moved row. If others can hold a key whose
+bucket shows a row end, the history is now read before the lock. A committed end is final, so that read needs no lock.
+
 A change feed can classify a version by its header alone. A row that changes shards is a marked deletion and an insertion.
 Loads have default headers, because no snapshot precedes their relation. Versions of release 0.3 have them too: no snapshot
 outlives an upgrade, and a new one waits for the transactions that were prepared before it.

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.concurrency import wait_until
-from harness.promises import check_equal, known_bug
+from harness.promises import check_equal
 from harness.statements import run_statement
 
 TAKE_SNAPSHOT = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM orders"
@@ -84,11 +84,32 @@ def test_foreign_key_fails_after_unrelated_key_changes(connections):
     check_equal(run_statement(reader, INSERT_PAYMENT), "ok")
 
 
-@known_bug
-def test_lock_waits_for_new_row_at_former_key(connections):
+def test_lock_ignores_new_row_at_former_key(connections):
     """SQL-1: a lock of a deleted row does not conflict with the next row that has its key."""
     writer, reader, _ = connections
     reader.execute("BEGIN; DECLARE c CURSOR FOR SELECT FROM orders WHERE id = 9 FOR UPDATE NOWAIT")
     writer.execute("DELETE FROM orders WHERE id = 9")
     writer.execute("BEGIN; INSERT INTO orders VALUES (9)")
-    check_equal(run_statement(reader, "FETCH c"), "ok")
+    check_equal(run_statement(reader, "FETCH c"), [])
+
+
+@pytest.mark.parametrize("reused_id", [9, -9], ids=["first_key", "second_key"])
+def test_skip_locked_returns_row_whose_former_key_is_locked(connections, reused_id):
+    """SQL-1: SKIP LOCKED returns a moved row that nobody has locked."""
+    writer, reader, _ = connections
+    reader.execute(
+        "BEGIN; DECLARE c CURSOR FOR SELECT id FROM orders WHERE code = 9 FOR UPDATE SKIP LOCKED")
+    writer.execute("UPDATE orders SET id = -9 WHERE id = 9")
+    writer.execute("UPDATE orders SET id = -99 WHERE id = -9")
+    writer.execute(f"BEGIN; INSERT INTO orders VALUES ({reused_id})")
+    check_equal(reader.execute("FETCH c").fetchall(), [(-99,)])
+
+
+def test_skip_locked_reports_deletion_of_row_whose_key_is_locked(connections):
+    """ISO-1: REPEATABLE READ gives 40001 for a deleted row instead of skipping it."""
+    writer, reader, _ = connections
+    reader.execute(TAKE_SNAPSHOT)
+    writer.execute("DELETE FROM orders WHERE id = 9")
+    writer.execute("BEGIN; INSERT INTO orders VALUES (9)")
+    query = "SELECT FROM orders WHERE id = 9 FOR UPDATE SKIP LOCKED"
+    check_equal(run_statement(reader, query), "40001")

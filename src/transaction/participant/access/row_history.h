@@ -5,8 +5,8 @@
 
 #include "transaction/participant/access/request_context.h"
 
-// Finds in the version headers what has happened to a row. The transaction holds a lock of the
-// row's key, so every committed deletion, key change and write under kUpdateLock is in the store.
+// Finds in the version headers what has happened to a row. A reported end of the row is final.
+// Otherwise the history is complete only if the transaction holds a lock of the row's key.
 namespace tessera {
 
 struct HistoryQuery {

@@ -6,10 +6,28 @@
 namespace tessera {
 namespace {
 
+[[noreturn]] void throw_concurrent_change(bool is_deleted) {
+  throw SqlError(SqlState::kSerializationFailure, "could not serialize access due to concurrent {}",
+                 is_deleted ? "delete" : "update");
+}
+
 LockModes get_held_modes(const RequestTarget& target, RowIdView row_id) {
   const RowTable& rows = target.primary->get_locks().get_rows();
   const auto row = rows.find(row_id);
   return row == rows.end() ? 0 : row->second.lock.get_modes(*target.transaction);
+}
+
+// Whether another transaction can hold the key of `query` for a later row. Such a lock must not
+// block or hide the requested row, so the caller reads the history before it locks the key.
+bool can_be_locked_for_later_row(const RequestTarget& target, const HistoryQuery& query) {
+  if (query.row_id.first < kFirstUserRelationId ||
+      target.primary->get_state().get_max_timestamp() <= query.start_timestamp ||
+      !can_have_history(target, query))
+    return false;
+  const RowTable& rows = target.primary->get_locks().get_rows();
+  const auto row = rows.find(query.row_id);
+  return row == rows.end() ? !target.primary->get_spills().is_empty()
+                           : !row->second.is_writer(*target.transaction);
 }
 
 // Unlocks a key that the requested row has lost, because another row can have or get it. Does
@@ -71,6 +89,20 @@ Task<LockedRow> RowRechecker::lock_row(ShardId shard_id, RelationId relation_id,
   } else if (uses_held_modes && revise_tentative_lock(target, {relation_id, key}, policy.mode)) {
     release_timestamp = target.primary->get_state().get_max_timestamp();
   }
+  const HistoryQuery query{{relation_id, key},
+                           context_.get_snapshot(),
+                           /*includes_update_locks=*/policy.mode == kKeyShareLock &&
+                               relation_id >= kFirstUserRelationId};
+  RowHistory history;
+  context_.check_target(target);
+  if (can_be_locked_for_later_row(target, query)) {
+    history = co_await read_row_history(context_, target, query);
+    if (history.end_timestamp != 0) {
+      if (context_.is_repeatable_read()) throw_concurrent_change(!history.successor_key);
+      co_return co_await lock_moved_row(target, relation_id, policy, std::move(history),
+                                        release_timestamp);
+    }
+  }
   const size_t prior_lock_count = transaction.locks.rows.size();
   RowEntry* row = co_await locker_.acquire_row_lock(
       target, relation_id, key, {policy.mode, policy.wait_policy}, accepts_provisional_version);
@@ -86,10 +118,8 @@ Task<LockedRow> RowRechecker::lock_row(ShardId shard_id, RelationId relation_id,
     co_return LockedRow{.state = LockedRow::State::kSkipped};
   }
   // The key also identifies a row that another transaction has deleted.
-  if (row->prior_deletion == RowEntry::Deletion::kAfterSnapshot && context_.is_repeatable_read()) {
-    throw SqlError(SqlState::kSerializationFailure,
-                   "could not serialize access due to concurrent delete");
-  }
+  if (row->prior_deletion == RowEntry::Deletion::kAfterSnapshot && context_.is_repeatable_read())
+    throw_concurrent_change(/*is_deleted=*/true);
   const bool is_written = !row->writes.empty() && row->is_writer(*target.transaction) &&
                           row->writes.back().command_id >= context_.request.command_id();
   if (is_written && row->writes.back().snapshot_value)
@@ -111,14 +141,9 @@ Task<LockedRow> RowRechecker::lock_row(ShardId shard_id, RelationId relation_id,
   // Garbage collection can have removed a deletion, with its timestamp.
   if (newest.value && newest.commit_timestamp <= seen_timestamp)
     co_return LockedRow{.state = unchanged_state};
-  const HistoryQuery query{{relation_id, key},
-                           context_.get_snapshot(),
-                           /*includes_update_locks=*/policy.mode == kKeyShareLock &&
-                               relation_id >= kFirstUserRelationId};
   // REPEATABLE READ fails after any change, unless it only needs the key.
   const bool needs_history =
       !context_.is_repeatable_read() || (policy.mode == kKeyShareLock && newest.value);
-  RowHistory history;
   if (needs_history && can_have_history(target, query))
     history = co_await read_row_history(context_, target, query);
   // As in PostgreSQL, an update that held kUpdateLock counts as a change of the key. The catalog
@@ -134,53 +159,56 @@ Task<LockedRow> RowRechecker::lock_row(ShardId shard_id, RelationId relation_id,
                         .value = std::move(*newest.value),
                         .snapshot_value = std::move(seen.value).value_or("")};
   }
-  if (context_.is_repeatable_read()) {
-    throw SqlError(SqlState::kSerializationFailure,
-                   "could not serialize access due to concurrent {}",
-                   newest.value ? "update" : "delete");
-  }
-  LockedRow result = co_await follow_key_changes(target, relation_id, key, row, policy,
-                                                 std::move(history), prior_lock_count);
-  if (result.state == LockedRow::State::kSkipped) co_return result;
-  if (result.new_key)
-    newest = co_await context_.read_newest_version(target, relation_id, *result.new_key);
-  if (!newest.value) co_return LockedRow{.state = LockedRow::State::kSkipped};
-  if (newest.commit_timestamp > release_timestamp)
-    throw make_recheck_error("The row has changed since its new values were computed.");
-  if (result.new_key)
-    row = &target.primary->get_locks().open_row(relation_id, *result.new_key)->second;
-  const Increment* total =
-      row->escrow ? row->escrow->find_total_before(id, context_.request.command_id()) : nullptr;
-  result.value = total != nullptr ? row->escrow->add_to_version(*newest.value, *total)
-                                  : std::move(*newest.value);
-  co_return result;
+  if (context_.is_repeatable_read()) throw_concurrent_change(!newest.value);
+  if (history.end_timestamp == 0)
+    co_return build_updated_row(target, *row, std::move(newest), release_timestamp);
+  release_former_key(target, *row, prior_lock_count);
+  co_return co_await lock_moved_row(target, relation_id, policy, std::move(history),
+                                    release_timestamp);
 }
 
-Task<LockedRow> RowRechecker::follow_key_changes(const RequestTarget& target,
-                                                 RelationId relation_id, std::string_view key,
-                                                 const RowEntry* row, RowLockPolicy policy,
-                                                 RowHistory history, size_t prior_lock_count) {
-  LockedRow result{.state = LockedRow::State::kUpdated};
+Task<LockedRow> RowRechecker::lock_moved_row(const RequestTarget& target, RelationId relation_id,
+                                             RowLockPolicy policy, RowHistory history,
+                                             Timestamp release_timestamp) {
   while (history.successor_key) {
-    if (history.successor_key == kRelocatedKey) {
+    const std::string key = std::move(*history.successor_key);
+    if (key == kRelocatedKey)
       throw make_recheck_error("The row to be locked has been moved to another shard.");
-    }
-    release_former_key(target, *row, prior_lock_count);
-    prior_lock_count = target.transaction->locks.rows.size();
-    key = result.new_key.emplace(std::move(*history.successor_key));
-    row = co_await locker_.acquire_row_lock(target, relation_id, key,
-                                            {policy.mode, policy.wait_policy});
-    if (row == nullptr) co_return LockedRow{.state = LockedRow::State::kSkipped};
     const HistoryQuery query{{relation_id, key}, history.end_timestamp};
     history = {};
+    if (can_be_locked_for_later_row(target, query)) {
+      history = co_await read_row_history(context_, target, query);
+      if (history.end_timestamp != 0) continue;
+    }
+    const size_t prior_lock_count = target.transaction->locks.rows.size();
+    const RowEntry* row = co_await locker_.acquire_row_lock(target, relation_id, key,
+                                                            {policy.mode, policy.wait_policy});
+    if (row == nullptr) break;
     if (can_have_history(target, query))
       history = co_await read_row_history(context_, target, query);
+    if (history.end_timestamp == 0) {
+      RowVersion newest = co_await context_.read_newest_version(target, relation_id, key);
+      LockedRow result = build_updated_row(target, *row, std::move(newest), release_timestamp);
+      result.new_key = key;
+      co_return result;
+    }
+    release_former_key(target, *row, prior_lock_count);
   }
-  const bool is_written = !row->writes.empty() && row->is_writer(*target.transaction);
-  if (history.end_timestamp != 0) release_former_key(target, *row, prior_lock_count);
-  if (history.end_timestamp != 0 || is_written)
-    co_return LockedRow{.state = LockedRow::State::kSkipped};
-  co_return result;
+  co_return LockedRow{.state = LockedRow::State::kSkipped};
+}
+
+LockedRow RowRechecker::build_updated_row(const RequestTarget& target, const RowEntry& row,
+                                          RowVersion newest, Timestamp release_timestamp) const {
+  if (!newest.value || (!row.writes.empty() && row.is_writer(*target.transaction)))
+    return {.state = LockedRow::State::kSkipped};
+  if (newest.commit_timestamp > release_timestamp)
+    throw make_recheck_error("The row has changed since its new values were computed.");
+  const Increment* total = row.escrow ? row.escrow->find_total_before(target.transaction->id,
+                                                                      context_.request.command_id())
+                                      : nullptr;
+  return {.state = LockedRow::State::kUpdated,
+          .value = total != nullptr ? row.escrow->add_to_version(*newest.value, *total)
+                                    : std::move(*newest.value)};
 }
 
 }  // namespace tessera

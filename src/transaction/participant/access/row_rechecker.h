@@ -24,13 +24,14 @@ class RowRechecker {
   // If the statement holds the row tentatively, gives up the part of that lock that `mode` does not
   // need, or all of it if `mode` has to wait. Returns true in the second case.
   bool revise_tentative_lock(const RequestTarget& target, RowIdView row_id, RowLockMode mode);
-  // For a locked row with `history` since the snapshot: locks each key that the row has had
-  // since. Returns kUpdated with the last key if it differs from `key`, and without a value.
-  // `prior_lock_count` is the number of the transaction's row locks before it locked `row`.
-  Task<LockedRow> follow_key_changes(const RequestTarget& target, RelationId relation_id,
-                                     std::string_view key, const RowEntry* row,
-                                     RowLockPolicy policy, RowHistory history,
-                                     size_t prior_lock_count);
+  // For a row that has lost its key according to `history`: locks it at its current key, if it has
+  // one. Throws a recheck error if its newest version is above `release_timestamp`.
+  Task<LockedRow> lock_moved_row(const RequestTarget& target, RelationId relation_id,
+                                 RowLockPolicy policy, RowHistory history,
+                                 Timestamp release_timestamp);
+  // Returns the result for the locked `row`, whose version `newest` is above the snapshot.
+  [[nodiscard]] LockedRow build_updated_row(const RequestTarget& target, const RowEntry& row,
+                                            RowVersion newest, Timestamp release_timestamp) const;
 
   RequestContext& context_;
   Locker& locker_;
