@@ -15,6 +15,7 @@ choose, and [41 of 124 cases differed](bugs/in-recheck-skips-matching-row.md). `
 | Repeat it only if a column of the operand has changed and the row still passes | Chosen. A row that fails against the whole subquery fails under every plan, and an unchanged operand matches as before. |
 
 The operand of a job queue's `id IN (SELECT ... FOR UPDATE SKIP LOCKED)` never changes, so it never repeats.
+The first version also repeated for `ALL`, `NOT IN` and a test below `OR`, which gave cursors a new 40001. No plan makes those a join.
 
 ## Progress
 

@@ -4,16 +4,19 @@
 
 namespace tessera {
 
-// Whether `condition` compares an operand with the rows of an uncorrelated subquery, through IN,
-// ANY or ALL, and that operand has a column for whose index `is_selected` returns true.
+// Whether `condition` compares an operand with the rows of an uncorrelated subquery, through IN or
+// ANY, and that operand has a column for whose index `is_selected` returns true. Ignores ALL and
+// the tests below NOT or OR, which cannot be joins and always use all rows of the subquery.
 inline bool has_subquery_operand_column(const Expression& condition,
                                         absl::FunctionRef<bool(uint32_t)> is_selected) {
   using enum ExpressionKind;
   if (!condition.contains_kind(kInSubquery) && !condition.contains_kind(kSubquery)) return false;
+  if (condition.kind == kNot || condition.kind == kOr) return false;
   bool is_found = false;
   // The binder reduces the subquery of `x <= ANY (SELECT ...)` to an array of its extremes.
   if (condition.kind == kInSubquery ||
-      (condition.kind == kArrayComparison && condition.children[1]->kind == kSubquery)) {
+      (condition.kind == kArrayComparison && condition.index == 0 &&
+       condition.children[1]->kind == kSubquery)) {
     visit_expression(*condition.children[0], [&](const Expression& node) {
       is_found = is_found || (node.kind == kColumn && is_selected(node.index));
     });

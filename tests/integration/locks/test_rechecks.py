@@ -174,6 +174,25 @@ def test_changed_subquery_operand(database, postgres, case):
         assert run_after_wait(database, setup, write, statement) in allowed_results
 
 
+@pytest.mark.parametrize(
+    "condition",
+    [f"cents + 1 NOT {IN_FEES}", f"id = 1 OR cents {IN_FEES}",
+     "cents > ALL (SELECT fee FROM fees)"],
+    ids=["not_in", "disjunction", "all"],
+)
+def test_cursor_rechecks_subquery_that_cannot_be_a_join(database, postgres, condition):
+    """ISO-1: where PostgreSQL's result is the same with every plan, a cursor gets no 40001."""
+    for server in postgres, database:
+        with server.open_connection() as writer, server.open_connection() as reader:
+            writer.execute(SCHEMA)
+            reader.execute(
+                f"BEGIN; DECLARE c CURSOR FOR SELECT * FROM orders WHERE {condition} FOR UPDATE")
+            writer.execute(CHANGE_FEE)
+            rows = reader.execute("FETCH ALL c").fetchall()
+            reader.execute("COMMIT; DROP TABLE orders, payments, fees")
+            check_equal(sorted(rows), [(key, 70 if key == 6 else 100) for key in range(1, 9)])
+
+
 def test_unrepeatable_statement_gets_40001(database):
     """ISO-1: a statement that has changed the session does not run a second time."""
     blocker, waiter = database.open_session(), database.open_session()
