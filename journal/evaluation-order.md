@@ -40,6 +40,19 @@ An ordered item starts the join only if it is first in `FROM` or explicitly sort
 Rewriting value functions into "select the columns, then project" had fixed some cases and broken others. The operator now evaluates the
 arguments, and can suspend. Operands are still projected on the workers if that cannot be observed.
 
+## The select list
+
+A second comparison, of 118 handwritten queries, found five differences that no choice of plan explains:
+
+- Set-returning functions ran before the sort, so `generate_series(nextval('s'), 5) ... ORDER BY id` gave its values to other rows.
+- PostgreSQL evaluates the outputs beside a set once more when the set ends, so `nextval` skips a value for each input row. A refusal
+  would have broken working statements. The operator outputs an end row instead, which a filter removes after the projection.
+- A volatile expression above a sort takes the value of an equal sort key, and equal window calls merge below it.
+- Volatile sort keys run in the order of the select list, not of `ORDER BY`.
+- `WITH TIES` computes the row that ends the ties.
+
+Calls in `WHERE` below grouping, `min`, `DISTINCT` or a keyed window still run for all rows. So do PostgreSQL's when it scans the table.
+
 ## Cost
 
 Development builds, three workers and one coordinator on four shared cores, 200,000 rows. Milliseconds, as the range of three alternating runs.

@@ -397,6 +397,7 @@ class NodeDescriber {
       add_expressions("Arguments", call.arguments);
       columns_.push_back(call.name);
     }
+    if (node.has_end_rows) columns_.emplace_back("is_result_row");
     return "Project Set";
   }
 

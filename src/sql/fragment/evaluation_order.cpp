@@ -129,6 +129,9 @@ class EvaluationOrder {
       if (std::holds_alternative<LateralJoinNode>(node->operation))
         readers.add_accesses(collect_tree_accesses(*node->inputs[index]));
     }
+    // WITH TIES cannot request an exact row count.
+    if (const auto* limit = std::get_if<LimitNode>(&node->operation))
+      node->inputs[0]->is_row_by_row |= !limit->tie_keys.empty() && accesses.has_side_effects();
     if (auto* window = std::get_if<WindowNode>(&node->operation))
       window->reads_on_demand |= node->inputs[0]->is_row_by_row;
     if (auto* project = std::get_if<ProjectSetNode>(&node->operation))

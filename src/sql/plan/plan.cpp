@@ -74,7 +74,8 @@ uint32_t count_output_columns(const PlanNode& node) {
             return count_output_columns(*node.inputs[0]) + window.calls.size();
           },
           [&](const ProjectSetNode& project) {
-            return count_output_columns(*node.inputs[0]) + project.calls.size();
+            return count_output_columns(*node.inputs[0]) + project.calls.size() +
+                   (project.has_end_rows ? 1 : 0);
           },
           [&](const auto& other) -> size_t {
             if constexpr (requires { other.returning; }) {

@@ -79,6 +79,9 @@ struct ProjectSetNode {
   std::vector<FunctionScanNode> calls;
   // It requests one input row at a time, because computing a row has side effects.
   bool reads_on_demand = false;
+  // After the results for each input row, it outputs a row in which all calls give NULL. A last
+  // column is false in those rows, and true in the others.
+  bool has_end_rows = false;
 };
 
 // The rows of SessionServices::open_virtual_table. Coordinator only.

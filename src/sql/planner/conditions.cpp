@@ -80,6 +80,25 @@ bool is_movable(const Expression& expression) {
   return expression.volatility != Volatility::kVolatile && !needs_coordinator(expression);
 }
 
+size_t find_equal_expression(const ExpressionList& expressions, const Expression& expression) {
+  const auto is_equal = [&](const ExpressionPtr& other) {
+    return are_expressions_equal(*other, expression);
+  };
+  return absl::c_find_if(expressions, is_equal) - expressions.begin();
+}
+
+void replace_calls(const ExpressionUses& uses, ExpressionKind kind,
+                   absl::FunctionRef<std::optional<uint32_t>(uint32_t)> find_index) {
+  for (ExpressionPtr* use : uses) {
+    *use = rewrite_expression(*use, [&](const ExpressionPtr& node) -> ExpressionPtr {
+      if (!node->contains_kind(kind)) return node;
+      const std::optional<uint32_t> index =
+          node->kind == kind ? find_index(node->index) : std::nullopt;
+      return index ? make_column(*index, node->type) : nullptr;
+    });
+  }
+}
+
 bool has_row_per_source_row(const BoundSelect& select) {
   return !select.grouping && select.windows.empty() && select.set_returning_calls.empty() &&
          !select.is_distinct && select.distinct_on.empty() && !select.lock_policy;

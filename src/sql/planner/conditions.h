@@ -32,6 +32,13 @@ bool needs_coordinator(const Expression& expression);
 // Whether `expression` can be evaluated anywhere, and any number of times.
 bool is_movable(const Expression& expression);
 
+// Returns the index of the first of `expressions` that equals `expression`, or their count.
+size_t find_equal_expression(const ExpressionList& expressions, const Expression& expression);
+
+// Replaces each node of `kind` for which `find_index` returns a value with that column.
+void replace_calls(const ExpressionUses& uses, ExpressionKind kind,
+                   absl::FunctionRef<std::optional<uint32_t>(uint32_t)> find_index);
+
 // Whether `select` computes one row from each row that passes its WHERE, and locks none.
 bool has_row_per_source_row(const BoundSelect& select);
 

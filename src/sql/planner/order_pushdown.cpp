@@ -6,6 +6,7 @@
 #include "sql/planner/index_order.h"
 #include "sql/planner/join_graph.h"
 #include "sql/planner/keyed_scan.h"
+#include "sql/planner/postponed_outputs.h"
 #include "sql/planner/rewrites.h"
 #include "sql/planner/row_demand.h"
 #include "sql/planner/source_order.h"
@@ -130,8 +131,8 @@ bool try_sort_clause(BoundSource& clause, const ExpressionPtr& filter, std::vect
 
 void push_order_below_effects(BoundSelect& select, PlanningContext& context) {
   if (select.order_by.empty() || select.grouping || !select.windows.empty() ||
-      !select.set_returning_calls.empty() || select.is_distinct || select.lock_policy ||
-      !has_calls_before_sort(select, context) ||
+      (!select.set_returning_calls.empty() && !is_expanded_after_sort(select)) ||
+      select.is_distinct || select.lock_policy || !has_calls_before_sort(select, context) ||
       !try_sort_clause(select.source, select.where, list_sort_keys(select), context)) {
     return;
   }

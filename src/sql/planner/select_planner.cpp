@@ -12,6 +12,7 @@
 #include "sql/planner/order_pushdown.h"
 #include "sql/planner/output_pullup.h"
 #include "sql/planner/paging.h"
+#include "sql/planner/postponed_outputs.h"
 #include "sql/planner/restrictions.h"
 #include "sql/planner/rewrite_safety.h"
 #include "sql/planner/rewrites.h"
@@ -52,19 +53,6 @@ bool has_subquery_test(const ExpressionPtr& condition, const PlanningContext& co
   append_conjuncts(condition, conjuncts);
   return absl::c_any_of(conjuncts,
                         [&](const auto& conjunct) { return is_subquery_test(*conjunct, context); });
-}
-
-// Replaces each node of `kind` for which `find_index` returns a value with that column.
-void replace_calls(const ExpressionUses& uses, ExpressionKind kind,
-                   absl::FunctionRef<std::optional<uint32_t>(uint32_t)> find_index) {
-  for (ExpressionPtr* use : uses) {
-    *use = rewrite_expression(*use, [&](const ExpressionPtr& node) -> ExpressionPtr {
-      if (!node->contains_kind(kind)) return node;
-      const std::optional<uint32_t> index =
-          node->kind == kind ? find_index(node->index) : std::nullopt;
-      return index ? make_column(*index, node->type) : nullptr;
-    });
-  }
 }
 
 // `operation` has been the source of `reader`.
@@ -121,7 +109,9 @@ class SelectPlanner {
     if (select_.grouping) plan_grouping(*select_.grouping);
     if (select_.having) pipeline_.filter_rows(select_.having, list_output_uses(select_));
     if (!select_.windows.empty()) plan_windows();
-    const bool postpones_outputs = can_postpone_outputs();
+    share_volatile_sort_keys(select_, pipeline_);
+    // With ORDER BY, PostgreSQL evaluates set-returning and volatile outputs after DISTINCT ON.
+    const bool postpones_outputs = !select_.distinct_on.empty() && is_expanded_after_sort(select_);
     if (!postpones_outputs) plan_set_returning_calls();
     if (select_.is_distinct) plan_distinct();
     if (select_.lock_policy) {
@@ -129,7 +119,9 @@ class SelectPlanner {
     } else if (!select_.distinct_on.empty()) {
       plan_distinct_on(postpones_outputs);
       plan_set_returning_calls();
-    } else {
+    } else if (select_.has_ties && absl::c_any_of(select_.outputs, has_effectful_call)) {
+      sort_all_rows();
+    } else if (!is_sorted_) {
       plan_order(/*is_cursor=*/is_root && demand_ == RowDemand::kSomeRows);
     }
     if (select_.offset || select_.has_ties) compute_skipped_outputs();
@@ -206,9 +198,9 @@ class SelectPlanner {
   }
 
   // Whether the only set-returning call of a query without FROM can be its source.
-  static bool can_scan_series(const BoundSelect& select) {
+  static bool can_scan_series(BoundSelect& select) {
     if (select.set_returning_calls.size() != 1 || select.where || select.grouping ||
-        !select.windows.empty()) {
+        !select.windows.empty() || !list_effects_beside_sets(select).empty()) {
       return false;
     }
     return absl::c_none_of(
@@ -275,6 +267,7 @@ class SelectPlanner {
   void plan_windows() {
     compute_volatile_window_keys(select_, pipeline_);
     if (is_sorted_by_window()) select_.order_by.clear();
+    if (!select_.order_by.empty() && !select_.is_distinct) merge_equal_window_calls(select_);
     while (!select_.windows.empty()) plan_last_window();
   }
 
@@ -301,28 +294,10 @@ class SelectPlanner {
 
   void plan_set_returning_calls() {
     if (select_.set_returning_calls.empty()) return;
-    ProjectSetNode project{std::exchange(select_.set_returning_calls, {})};
-    ExpressionUses arguments;
-    for (FunctionScanNode& call : project.calls) {
-      absl::c_copy(list_uses(call.arguments), std::back_inserter(arguments));
-    }
-    const ExpressionUses outputs = list_uses(select_.outputs);
-    pipeline_.compute_uses(arguments, outputs);
-    pipeline_.gather_rows();
-    const uint32_t first_column = count_output_columns(pipeline_.get_root());
-    replace_calls(outputs, ExpressionKind::kSetReturningCall,
-                  [&](uint32_t index) { return first_column + index; });
-    project.reads_on_demand = must_read_on_demand();
-    pipeline_.add_operator(std::move(project));
-  }
-
-  // With ORDER BY, PostgreSQL evaluates set-returning and volatile outputs after DISTINCT ON.
-  [[nodiscard]] bool can_postpone_outputs() const {
-    return !select_.distinct_on.empty() && select_.has_order_by_clause &&
-           absl::c_none_of(select_.order_by, [&](const BoundSortKey& key) {
-             return select_.outputs[key.output_index]->contains_kind(
-                 ExpressionKind::kSetReturningCall);
-           });
+    if (has_side_effects_ && select_.distinct_on.empty() && is_expanded_after_sort(select_))
+      sort_all_rows();
+    add_set_returning_calls(select_, must_read_on_demand(), pipeline_);
+    share_volatile_sort_keys(select_, pipeline_);
   }
 
   void compute_sort_keys() {
@@ -332,7 +307,18 @@ class SelectPlanner {
       ExpressionPtr* output = &select_.outputs[key.output_index];
       if (std::erase(later_uses, output) > 0) keys.push_back(output);
     }
+    // Calls run in the order of the select list.
+    if (has_side_effects_) absl::c_sort(keys);
     pipeline_.compute_uses(keys, later_uses);
+  }
+
+  // Sorts on the coordinator, once, with no row limit on the workers.
+  void sort_all_rows() {
+    if (std::exchange(is_sorted_, true)) return;
+    compute_sort_keys();
+    pipeline_.gather_rows();
+    add_sort(list_sort_keys(select_));
+    if (!select_.has_ties) select_.order_by.clear();
   }
 
   // Each worker keeps its own first row for each key.
@@ -380,12 +366,7 @@ class SelectPlanner {
   // As in PostgreSQL, a function with side effects also runs for the rows that OFFSET skips, and
   // for the row that ends the ties.
   void compute_skipped_outputs() {
-    if (absl::c_none_of(select_.outputs, [](const ExpressionPtr& output) {
-          return output->volatility == Volatility::kVolatile &&
-                 output->contains_kind(ExpressionKind::kSessionCall);
-        })) {
-      return;
-    }
+    if (absl::c_none_of(select_.outputs, has_effectful_call)) return;
     if (can_push_limit(select_) && !select_.has_ties)
       pipeline_.add_operator(make_limit(/*is_partial=*/true));
     pipeline_.compute_uses(list_uses(select_.outputs));
@@ -505,6 +486,7 @@ class SelectPlanner {
   PlanningContext& context_;
   RowDemand demand_;
   bool has_side_effects_;
+  bool is_sorted_ = false;
   Pipeline pipeline_;
 };
 

@@ -2,18 +2,13 @@
 
 #include <absl/algorithm/container.h>
 
+#include "common/sql_error.h"
 #include "sql/planner/conditions.h"
+#include "sql/planner/postponed_outputs.h"
 #include "sql/planner/rewrite_safety.h"
 
 namespace tessera {
 namespace {
-
-size_t find_equal_expression(const ExpressionList& expressions, const Expression& expression) {
-  const auto is_equal = [&](const ExpressionPtr& other) {
-    return are_expressions_equal(*other, expression);
-  };
-  return absl::c_find_if(expressions, is_equal) - expressions.begin();
-}
 
 // Returns the distinct volatile keys in PostgreSQL's order of evaluation: that of the equal
 // outputs, followed by the keys that equal no output.
@@ -35,6 +30,38 @@ ExpressionList list_volatile_keys(const BoundSelect& select) {
   return keys;
 }
 
+bool are_equal_volatile_calls(const WindowCall& left, const WindowCall& right) {
+  const auto are_equal = [](const ExpressionPtr& first, const ExpressionPtr& second) {
+    return first && second ? are_expressions_equal(*first, *second) : first == second;
+  };
+  const auto is_volatile = [](const ExpressionPtr& operand) {
+    return operand && operand->volatility == Volatility::kVolatile;
+  };
+  return (is_volatile(left.filter) || absl::c_any_of(left.arguments, is_volatile)) &&
+         left.function == right.function && left.aggregate == right.aggregate &&
+         are_equal(left.filter, right.filter) &&
+         std::ranges::equal(left.arguments, right.arguments, are_equal);
+}
+
+// Whether the kWindowCall whose index is `call_id`, and which has a duplicate, is both a result
+// column and a sort key. Throws 0A000 if it is only a part of a sort key.
+bool is_sorted_column(const BoundSelect& select, uint32_t call_id) {
+  bool is_found = false;
+  for (const BoundSortKey& key : select.order_by) {
+    const Expression& output = *select.outputs[key.output_index];
+    visit_expression(output, [&](const Expression& node) {
+      if (node.kind != ExpressionKind::kWindowCall || node.index != call_id) return;
+      if (&node != &output) {
+        throw SqlError(SqlState::kFeatureNotSupported,
+                       "a repeated window call with a volatile argument is not supported within "
+                       "an ORDER BY expression");
+      }
+      is_found |= key.output_index < select.columns.size();
+    });
+  }
+  return is_found;
+}
+
 bool contains_current_row(const WindowFrame& frame) {
   return frame.start.kind != FrameBound::Kind::kFollowing &&
          frame.end.kind != FrameBound::Kind::kPreceding &&
@@ -54,25 +81,35 @@ bool can_precompute_aggregate_operand(const ExpressionPtr& operand, const Window
 }  // namespace
 
 void compute_volatile_window_keys(BoundSelect& select, Pipeline& pipeline) {
-  const ExpressionList keys = list_volatile_keys(select);
-  if (keys.empty()) return;
-  // Until the projection exists, columns after those of the input stand for the keys.
-  const uint32_t first_column = count_output_columns(pipeline.get_root());
-  ExpressionList key_columns;
-  for (const ExpressionPtr& key : keys)
-    key_columns.push_back(make_column(first_column + key_columns.size(), key->type));
-  ExpressionUses uses = list_uses(key_columns);
-  for (ExpressionPtr* use : list_output_uses(select)) {
-    *use = rewrite_expression(*use, [&](const ExpressionPtr& node) -> ExpressionPtr {
-      if (node->volatility != Volatility::kVolatile) return node;
-      const size_t index = find_equal_expression(keys, *node);
-      return index < keys.size() ? key_columns[index] : nullptr;
-    });
-    uses.push_back(use);
+  ExpressionList keys = list_volatile_keys(select);
+  if (!keys.empty()) compute_shared_keys(list_uses(keys), list_output_uses(select), pipeline);
+}
+
+void merge_equal_window_calls(BoundSelect& select) {
+  for (uint32_t window_index = 0; window_index < select.windows.size(); ++window_index) {
+    std::vector<WindowCall>& calls = select.windows[window_index].calls;
+    const uint32_t first_id = window_index * kWindowIndexFactor;
+    for (uint32_t index = calls.size(); index-- > 0;) {
+      const auto is_equal = [&](const WindowCall& call) {
+        return are_equal_volatile_calls(call, calls[index]);
+      };
+      const uint32_t kept_id = first_id + (absl::c_find_if(calls, is_equal) - calls.begin());
+      const uint32_t removed_id = first_id + index;
+      if (kept_id >= removed_id) continue;
+      const bool is_kept_call_sorted = is_sorted_column(select, kept_id);
+      if (is_sorted_column(select, removed_id) && is_kept_call_sorted) continue;
+      for (ExpressionPtr* use : list_output_uses(select)) {
+        *use = rewrite_expression(*use, [&](const ExpressionPtr& node) -> ExpressionPtr {
+          if (node->kind != ExpressionKind::kWindowCall || node->index < removed_id ||
+              node->index >= first_id + calls.size())
+            return nullptr;
+          return make_expression(node->kind, node->type, {},
+                                 node->index == removed_id ? kept_id : node->index - 1);
+        });
+      }
+      calls.erase(calls.begin() + index);
+    }
   }
-  ExpressionList expressions = Pipeline::renumber_columns(uses);
-  absl::c_copy(keys, expressions.begin());
-  pipeline.project_rows(std::move(expressions));
 }
 
 void compute_window_inputs(WindowNode& window, ExpressionUses later_uses,

@@ -10,6 +10,9 @@ namespace tessera {
 // PostgreSQL, every equal expression in an output, an argument or another key uses that value.
 void compute_volatile_window_keys(BoundSelect& select, Pipeline& pipeline);
 
+// Below a sort, PostgreSQL evaluates equal window calls once, even if their operands are volatile.
+void merge_equal_window_calls(BoundSelect& select);
+
 struct WindowInputOptions {
   // The reader uses the result of every row.
   bool is_fully_read = false;

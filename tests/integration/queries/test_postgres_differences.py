@@ -302,7 +302,6 @@ def test_window_argument_shares_volatile_key(check_last_result):
     )
 
 
-@known_bug
 def test_equal_window_calls_merge_below_sort(check_last_result):
     check_last_result(
         """SELECT lag(nextval('counter')) OVER (), lag(nextval('counter')) OVER ()

@@ -144,7 +144,8 @@ class ProjectSetOperator final : public Operator {
     co_await context_.yield_if_needed();
     if (!input_.has_next_row())
       co_await input_.replace_rows(node_.reads_on_demand ? 1 : max_row_count);
-    batch.reset_rows(input_.get_rows().get_column_count() + node_.calls.size());
+    batch.reset_rows(input_.get_rows().get_column_count() + node_.calls.size() +
+                     (node_.has_end_rows ? 1 : 0));
     co_await ComputationStep(context_, [&] { expand_rows(batch, max_row_count); });
     co_return !input_.is_exhausted();
   }
@@ -157,14 +158,16 @@ class ProjectSetOperator final : public Operator {
         for (const FunctionScanNode& call : node_.calls)
           sequences_.emplace_back(call, input_row, context_);
       }
-      if (std::ranges::none_of(sequences_, &ResultSequence::has_next_value)) {
+      const bool has_result = std::ranges::any_of(sequences_, &ResultSequence::has_next_value);
+      if (has_result || node_.has_end_rows) {
+        auto output = std::ranges::copy(input_row, batch.append_row().begin()).out;
+        for (ResultSequence& sequence : sequences_)
+          *output++ = sequence.has_next_value() ? sequence.take_next_value() : Value();
+        if (node_.has_end_rows) *output = Value::from_bool(has_result);
+      }
+      if (!has_result) {
         sequences_.clear();
         input_.skip_row();
-        continue;
-      }
-      auto output = std::ranges::copy(input_row, batch.append_row().begin()).out;
-      for (ResultSequence& sequence : sequences_) {
-        *output++ = sequence.has_next_value() ? sequence.take_next_value() : Value();
       }
     }
   }

@@ -1,0 +1,136 @@
+#include "sql/planner/postponed_outputs.h"
+
+#include <absl/algorithm/container.h>
+
+#include "common/sql_error.h"
+#include "sql/planner/row_demand.h"
+
+namespace tessera {
+namespace {
+
+bool has_set_call(const ExpressionPtr& expression) {
+  return expression->contains_kind(ExpressionKind::kSetReturningCall);
+}
+
+bool is_sort_key_output(const BoundSelect& select, size_t output_index) {
+  return absl::c_any_of(select.order_by,
+                        [&](const BoundSortKey& key) { return key.output_index == output_index; });
+}
+
+bool has_postponing_sort(const BoundSelect& select) {
+  return !select.order_by.empty() && !select.is_distinct &&
+         (select.distinct_on.empty() || select.has_order_by_clause);
+}
+
+// The arguments of all set-returning calls are evaluated before the other outputs.
+void reject_effect_before_arguments(const BoundSelect& select, const ExpressionPtr* first_effect) {
+  for (const ExpressionPtr& output :
+       std::span(select.outputs).subspan(first_effect - select.outputs.data())) {
+    if (output->kind == ExpressionKind::kSetReturningCall &&
+        absl::c_any_of(select.set_returning_calls[output->index].arguments, has_effectful_call)) {
+      throw SqlError(SqlState::kFeatureNotSupported,
+                     "side effects both in the arguments of a set-returning function and in an "
+                     "earlier output are not supported");
+    }
+  }
+}
+
+}  // namespace
+
+void compute_shared_keys(const ExpressionUses& key_uses, const ExpressionUses& later_uses,
+                         Pipeline& pipeline) {
+  // Until the projection exists, columns after those of the input stand for the keys.
+  const uint32_t first_column = count_output_columns(pipeline.get_root());
+  ExpressionList keys;
+  for (ExpressionPtr* use : key_uses)
+    keys.push_back(std::exchange(*use, make_column(first_column + keys.size(), (*use)->type)));
+  ExpressionUses all_uses = key_uses;
+  for (ExpressionPtr* use : later_uses) {
+    *use = rewrite_expression(*use, [&](const ExpressionPtr& node) -> ExpressionPtr {
+      if (node->volatility != Volatility::kVolatile) return node;
+      const size_t index = find_equal_expression(keys, *node);
+      return index < keys.size() ? *key_uses[index] : nullptr;
+    });
+    all_uses.push_back(use);
+  }
+  ExpressionList expressions = Pipeline::renumber_columns(all_uses);
+  absl::c_copy(keys, expressions.begin());
+  pipeline.project_rows(std::move(expressions));
+}
+
+void share_volatile_sort_keys(BoundSelect& select, Pipeline& pipeline) {
+  if (select.lock_policy || !is_expanded_after_sort(select)) return;
+  ExpressionList keys;
+  ExpressionUses key_uses;
+  for (size_t index = 0; index < select.outputs.size(); ++index) {
+    ExpressionPtr& output = select.outputs[index];
+    if (output->volatility != Volatility::kVolatile || !is_sort_key_output(select, index)) continue;
+    keys.push_back(output);
+    key_uses.push_back(&output);
+  }
+  if (keys.empty()) return;
+  ExpressionUses other_uses = list_output_uses(select);
+  for (ExpressionPtr* use : key_uses) std::erase(other_uses, use);
+  bool is_shared = false;
+  for (const ExpressionPtr* use : other_uses) {
+    visit_expression(**use, [&](const Expression& node) {
+      is_shared = is_shared || find_equal_expression(keys, node) < keys.size();
+    });
+  }
+  if (is_shared) compute_shared_keys(key_uses, other_uses, pipeline);
+}
+
+bool is_expanded_after_sort(const BoundSelect& select) {
+  return has_postponing_sort(select) &&
+         absl::c_none_of(select.order_by, [&](const BoundSortKey& key) {
+           return has_set_call(select.outputs[key.output_index]);
+         });
+}
+
+ExpressionUses list_effects_beside_sets(BoundSelect& select) {
+  const bool sorts_expanded_rows = has_postponing_sort(select) && !is_expanded_after_sort(select);
+  ExpressionUses effects;
+  for (size_t index = 0; index < select.outputs.size(); ++index) {
+    ExpressionPtr& output = select.outputs[index];
+    if (has_set_call(output)) {
+      // An expression over a set needs a later projection, which then computes all other outputs.
+      if (output->kind != ExpressionKind::kSetReturningCall) return {};
+    } else if (has_effectful_call(output) &&
+               (!sorts_expanded_rows || is_sort_key_output(select, index))) {
+      effects.push_back(&output);
+    }
+  }
+  return effects;
+}
+
+void add_set_returning_calls(BoundSelect& select, bool reads_on_demand, Pipeline& pipeline) {
+  const ExpressionUses effects = list_effects_beside_sets(select);
+  if (!effects.empty()) reject_effect_before_arguments(select, effects[0]);
+  ProjectSetNode project{.calls = std::exchange(select.set_returning_calls, {}),
+                         .reads_on_demand = reads_on_demand,
+                         .has_end_rows = !effects.empty()};
+  ExpressionUses arguments;
+  for (FunctionScanNode& call : project.calls)
+    absl::c_copy(list_uses(call.arguments), std::back_inserter(arguments));
+  const ExpressionUses outputs = list_uses(select.outputs);
+  pipeline.compute_uses(arguments, outputs);
+  pipeline.gather_rows();
+  const uint32_t first_column = count_output_columns(pipeline.get_root());
+  replace_calls(outputs, ExpressionKind::kSetReturningCall,
+                [&](uint32_t index) { return first_column + index; });
+  ExpressionPtr is_result_row = make_column(first_column + project.calls.size(), TypeId::kBool);
+  pipeline.add_operator(std::move(project));
+  if (effects.empty()) return;
+  // An output such as current_setting keeps its position among the calls that change the session.
+  ExpressionUses call_uses;
+  ExpressionUses later_uses = {&is_result_row};
+  for (ExpressionPtr* output : outputs) {
+    const bool is_call =
+        absl::c_linear_search(effects, output) || (*output)->volatility == Volatility::kStable;
+    (is_call ? call_uses : later_uses).push_back(output);
+  }
+  compute_shared_keys(call_uses, later_uses, pipeline);
+  pipeline.add_operator(FilterNode{std::move(is_result_row)});
+}
+
+}  // namespace tessera

@@ -1,0 +1,53 @@
+"""Calls in a select list run as often as in PostgreSQL, and for the same rows."""
+
+from harness.promises import check_equal
+from harness.statements import run_statement
+
+QUERIES = [
+    "SELECT {next}, generate_series(1, 3)",
+    "SELECT id, {next}, unnest('{{a,b}}'::text[]), currval('s') FROM items ORDER BY id LIMIT 5",
+    "SELECT {next} + generate_series(1, 2) FROM items ORDER BY id",
+    "SELECT generate_series({next}, 5) FROM items ORDER BY id LIMIT 6",
+    "SELECT id, generate_series(1, 2) FROM items WHERE {next} > 1 ORDER BY id LIMIT 3",
+    "SELECT {next}, {next}, generate_series(1, 2) FROM items ORDER BY 3, 1 DESC LIMIT 3",
+    "SELECT DISTINCT ON (id % 3) id % 3, {next}, generate_series(1, 2) FROM items ORDER BY 1",
+    "SELECT {next}, {next} * 10 FROM items ORDER BY 1 DESC LIMIT 2",
+    "SELECT {next}, {next} FROM items ORDER BY 2, 1 LIMIT 2",
+    "SELECT id, {next} FROM items ORDER BY id FETCH FIRST 3 ROWS WITH TIES",
+    "SELECT id, {next}, generate_series(1, 2) FROM items ORDER BY id FETCH FIRST 3 ROWS WITH TIES",
+    "SELECT sum({next}) OVER w FROM items WINDOW w AS (ORDER BY id) ORDER BY sum({next}) OVER w",
+    "SELECT lag({next}) OVER (), lag({next}) OVER () FROM items ORDER BY 1, 2",
+]
+
+
+def run_queries(server, distribution=""):
+    """Returns each query with its rows and its number of calls."""
+    results = []
+    with server.open_connection() as connection:
+        connection.execute(f"""
+            CREATE SEQUENCE s; CREATE TABLE items (id int PRIMARY KEY); {distribution};
+            INSERT INTO items SELECT generate_series(1, 20)""")
+        for query in QUERIES:
+            connection.execute("SELECT setval('s', 1, false)")
+            rows = connection.execute(query.format(next="nextval('s')")).fetchall()
+            results.append((query, rows, connection.execute("SELECT currval('s')").fetchone()))
+        connection.execute("DROP TABLE items; DROP SEQUENCE s")
+    return results
+
+
+def test_calls_equal_postgres(database, postgres):
+    """SQL-1: the rows and the number of calls are PostgreSQL's."""
+    results = run_queries(database, "SELECT create_distributed_table('items', 'id')")
+    for actual, expected in zip(results, run_queries(postgres), strict=True):
+        check_equal(actual, expected)
+
+
+def test_unsupported_call_order_is_rejected(database):
+    """SQL-1: a query whose calls would differ from PostgreSQL's gets 0A000."""
+    connection = database.open_connection()
+    connection.execute("CREATE SEQUENCE s")
+    for query in (
+        "SELECT nextval('s'), generate_series(nextval('s'), 4)",
+        "SELECT sum(nextval('s')) OVER () ORDER BY -sum(nextval('s')) OVER ()",
+    ):
+        check_equal(run_statement(connection, query), "0A000")
