@@ -6,7 +6,7 @@ import psycopg
 import pytest
 
 from harness.concurrency import wait_until
-from harness.promises import check_equal
+from harness.promises import check_equal, known_bug
 from harness.statements import get_sqlstate
 
 SCHEMA = """
@@ -84,3 +84,16 @@ def test_unique_violation_without_wait(connections):
         wait_until(lambda: future.done() or writer.execute(query).fetchone()[0])
         writer.execute("DELETE FROM orders WHERE id = 1; COMMIT")
     check_equal(future.result(), "00000")
+
+
+@pytest.mark.parametrize(
+    "connections", ["postgres", pytest.param("one_shard", marks=known_bug)], indirect=True
+)
+def test_key_share_after_lock_in_other_subtransaction(connections):
+    """SQL-1: a second update does not inherit the lock mode of another subtransaction."""
+    writer, reader = connections
+    expected = reader.execute("SELECT cents FROM orders").fetchall()
+    reader.execute("BEGIN; DECLARE c CURSOR FOR SELECT cents FROM orders FOR KEY SHARE")
+    writer.execute("""BEGIN; UPDATE orders SET cents = 1; SELECT FROM orders FOR UPDATE;
+                      SAVEPOINT s; UPDATE orders SET cents = 2; COMMIT""")
+    check_equal(reader.execute("FETCH ALL c").fetchall(), expected)
