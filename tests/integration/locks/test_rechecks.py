@@ -87,6 +87,10 @@ SUBQUERY_CASES = {
     "in_delete": (CHANGE_FEE, f"DELETE FROM orders WHERE cents {IN_FEES}"),
     "in_update": (CHANGE_FEE, f"UPDATE orders SET cents = 1 WHERE id = 6 AND cents {IN_FEES}"),
     "in_lock": (CHANGE_FEE, f"SELECT id FROM orders WHERE cents {IN_FEES} FOR UPDATE"),
+    "in_create_table": (
+        CHANGE_FEE,
+        f"CREATE TEMP TABLE ids AS SELECT id FROM orders WHERE cents {IN_FEES} FOR UPDATE",
+    ),
     "in_ordered_lock": (
         CHANGE_FEE, f"SELECT id FROM orders WHERE cents {IN_FEES} ORDER BY id LIMIT 6 FOR SHARE"
     ),

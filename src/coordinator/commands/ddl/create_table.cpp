@@ -193,7 +193,9 @@ Task<std::optional<uint64_t>> create_table_as(SessionContext& session,
     try {
       co_return co_await create_table_from_query(session, statement, parameter_types, parameters);
     } catch (const SqlError& error) {
-      if (error.sqlstate != SqlState::kStalePlan || attempt_count == kMaxAttemptCount ||
+      const bool is_retryable =
+          error.sqlstate == SqlState::kStalePlan || error.cause == ErrorCause::kChangedRow;
+      if (!is_retryable || attempt_count == kMaxAttemptCount ||
           session.get_irreversible_call_count() != irreversible_call_count) {
         throw;
       }
