@@ -317,7 +317,7 @@ class SelectPlanner {
     if (std::exchange(is_sorted_, true)) return;
     compute_sort_keys();
     pipeline_.gather_rows();
-    add_sort(list_sort_keys(select_));
+    sort_result();
     if (!select_.has_ties) select_.order_by.clear();
   }
 
