@@ -161,6 +161,25 @@ def test_limit_ends_the_scan(connections):
         assert connections[1].execute(query).fetchall() == expected, query
 
 
+def test_reads_see_whole_concurrent_transactions(servers, connections):
+    """P2: each transaction replaces one of the 3 latest rows by a row on another shard."""
+    def replace_rows():
+        with servers[1].open_connection() as writer:
+            for day in range(7003, 7300):
+                writer.execute(f"""DELETE FROM events WHERE id = {day - 3};
+                                   INSERT INTO events (id, day) VALUES ({day}, {day})""")
+
+    reader = connections[1]
+    reader.execute("INSERT INTO events (id, day) SELECT n, n FROM generate_series(7000, 7002) AS n")
+    with ThreadPoolExecutor(1) as pool:
+        writes = pool.submit(replace_rows)
+        while not writes.done():
+            rows = reader.execute("SELECT day FROM events WHERE day > 0 ORDER BY day DESC LIMIT 4")
+            days = [day for (day,) in rows]
+            assert days == [days[0], days[0] - 1, days[0] - 2, 750]
+        writes.result()
+
+
 def move_shards(database, shard_ids):
     """Moves each shard to a worker that is not its primary."""
     with database.open_connection() as connection:

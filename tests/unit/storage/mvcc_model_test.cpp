@@ -30,6 +30,7 @@ class ModelChecker {
     } else if (selector < 75) {
       check_scan(table_id, table, generate_range());
       check_shard_search(table_id, table, generate_range());
+      check_tail_start(table_id, generate_range());
     } else if (selector < 80) {
       check_records(shard_id, generate_range());
     } else if (selector < 87) {
@@ -171,13 +172,23 @@ class ModelChecker {
     for (size_t count = random_() % 16; count > 0; --count)
       fixture_.run_task(store.record_empty_read(table_id));
     const Timestamp snapshot = random_() % 2 == 0 ? clock_ : generate_snapshot();
+    const bool is_backward = random_() % 2 == 0;
+    const size_t max_key_count = random_() % 2 == 0 ? 0 : random_() % 20;
     const ShardMatches matches =
-        store.search_shards({table_id.relation_id, {&range, 1}, random_() % 2 == 0, random_() % 20},
+        store.search_shards({table_id.relation_id, {&range, 1}, is_backward, max_key_count},
                             {&table_id.shard_id, 1}, snapshot);
-    if (!matches.is_complete || !matches.indexes.empty()) return;
+    if (!matches.excludes_other_shards() || !matches.indexes.empty()) return;
     for (const auto& [key, versions] : table.rows) {
+      if (matches.stop_key && (is_backward ? key <= *matches.stop_key : key >= *matches.stop_key))
+        continue;
       RC_ASSERT(!range.contains_key(key) || !get_visible_version(versions, snapshot).value);
     }
+  }
+  // A key outside `range` would make a backward cursor repeat its window forever.
+  void check_tail_start(TableShard table_id, const KeyRange& range) {
+    if (range.is_single_key || !range.contains_key(range.start)) return;
+    RC_ASSERT(range.contains_key(fixture_.run_task(
+        fixture_.get_store().find_tail_start(table_id, range, 1 + random_() % 20))));
   }
   void check_records(ShardId shard_id, const KeyRange& range) {
     for (const RecordSpace space : {RecordSpace::kShardState, RecordSpace::kReplicaState}) {
