@@ -56,6 +56,7 @@ class MergingCursor final : public RowCursor {
   // Limits what each of hundreds of shards buffers.
   static constexpr size_t kMaxBufferSize = size_t{8} << 10;
   static constexpr size_t kFirstEntryCount = 2;
+  static constexpr size_t kMinFilteredRowCount = 4;
 
   struct Source {
     [[nodiscard]] bool has_entry() const { return next_index < entries.get_row_count(); }
@@ -134,17 +135,22 @@ class MergingCursor final : public RowCursor {
     source.next_index = 0;
     source.entries.clear_rows();
     source.rows.clear_rows();
+    size_t fetched_byte_count = 0;
     while (source.cursor && !source.has_entry()) {
       co_await access_.yield_if_needed();
       RowBuffer& buffer = source.reads_rows ? source.rows : source.entries;
       if (!co_await source.cursor->read_rows(source.fetch_count, buffer)) source.cursor.reset();
+      fetched_byte_count = buffer.get_byte_count();
       if (source.reads_rows) {
-        co_await ComputationStep(
-            context_, [&] { derive_entries(source); }, /*can_be_long=*/scan_.index.has_value());
+        const auto step = [&] {
+          remove_rejected_rows(source.rows);
+          derive_entries(source);
+        };
+        co_await ComputationStep(context_, step, /*can_be_long=*/scan_.index || scan_.filter);
       }
       if (!std::exchange(source.has_started, true) && !source.has_entry()) switch_to_rows(source);
     }
-    if (2 * source.get_byte_count() <= kMaxBufferSize) {
+    if (2 * fetched_byte_count <= kMaxBufferSize) {
       source.fetch_count = std::min(2 * source.fetch_count, kBatchRowCount);
     } else if (source.rows.get_byte_count() > kMaxBufferSize) {
       source.fetch_count = kFirstEntryCount;
@@ -153,6 +159,31 @@ class MergingCursor final : public RowCursor {
     }
     buffered_byte_count_ += source.get_byte_count();
     buffer_charge_.grow_to(buffered_byte_count_);
+  }
+
+  // Merging a row costs several times as much as filtering it. The last row stays, so that a shard
+  // without matches is not read beyond the merge's position.
+  void remove_rejected_rows(RowBuffer& rows) {
+    if (!scan_.filter || scan_.filter->volatility == Volatility::kVolatile ||
+        rows.get_row_count() < kMinFilteredRowCount) {
+      return;
+    }
+    Row row(scan_.relation->columns.size() + 2);
+    const auto can_match = [&](std::string_view stored_row) {
+      decode_columns(stored_row, scan_.filter_columns, row, scan_.relation->missing_values);
+      return evaluate_condition(scan_.filter, row, context_);
+    };
+    RowBuffer kept_rows;
+    try {
+      for (size_t index = 0; index < rows.get_row_count(); ++index) {
+        if (index + 1 == rows.get_row_count() || can_match(rows.get_value(index)))
+          kept_rows.append_row(rows.get_key(index), rows.get_value(index));
+      }
+    } catch (const SqlError&) {
+      // The scan raises the error if it reaches that row.
+      return;
+    }
+    rows = std::move(kept_rows);
   }
 
   void derive_entries(Source& source) {
