@@ -204,6 +204,7 @@ class FragmentDecoder {
     node.is_ordered = scan.is_ordered();
     node.is_backward = scan.is_backward();
     node.shard_row_limit = scan.shard_row_limit();
+    node.page_limit = find_expression(scan.page_limit());
     node.input_use = decode_enum(scan.input_use(), ScanNode::InputUse::kStartKey, "input use");
     return node;
   }

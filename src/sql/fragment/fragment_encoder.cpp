@@ -120,6 +120,7 @@ class FragmentEncoder {
     scan.set_is_ordered(node.is_ordered);
     scan.set_is_backward(node.is_backward);
     scan.set_shard_row_limit(node.shard_row_limit);
+    scan.set_page_limit(encode_expression(node.page_limit));
     scan.set_input_use(static_cast<uint32_t>(node.input_use));
   }
 

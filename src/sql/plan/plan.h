@@ -155,6 +155,9 @@ struct ScanNode {
   // reverse.
   bool is_ordered = false;
   bool is_backward = false;
+  // If set, the limit variable of a PagedRead that sorts on the coordinator. While it is NULL, all
+  // rows are read, and need no order.
+  ExpressionPtr page_limit;
   // If not 0, the most rows that each shard, or the merge of the shards, gives.
   uint32_t shard_row_limit = 0;
   // What a shard's input is, if it has one: the indexes of the key ranges that have rows there, or

@@ -98,7 +98,7 @@ void for_each_expression(PlanOperation& operation,
                  },
                  [&](FunctionScanNode& node) { visit_all(node.arguments); },
                  [&](ScanNode& node) {
-                   visit_all(node.filter, node.recheck_guard);
+                   visit_all(node.filter, node.recheck_guard, node.page_limit);
                    visit_restrictions(node.restrictions);
                    if (node.index) visit_restrictions(node.index->restrictions);
                    if (node.shard_lookup) visit_restrictions(node.shard_lookup->restrictions);

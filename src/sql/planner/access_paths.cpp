@@ -132,7 +132,10 @@ class IndexPlanner {
     OrderRequest order{keys};
     if (limit != nullptr)
       order = {keys, count_limited_rows(limit->count, limit->offset), position.distinct_key_count};
-    if (limit != nullptr && limit->marks_last_row) order.row_limit = position.page_limit;
+    if (limit != nullptr && limit->marks_last_row) {
+      order.row_limit = position.page_limit;
+      if (!is_single_shard) scan->page_limit = limit->count;
+    }
     sort.presorted_key_count = plan_scan(*scan, order, position);
     if (sort.presorted_key_count > 0 && sort.presorted_key_count == keys.size())
       node = PlanNodePtr(std::move(node->inputs[0]));

@@ -239,3 +239,12 @@ def test_cursor_pages_survive_writes_moves_and_schema_changes(servers, connectio
     compare_query(connections, "FETCH 1000 FROM page")
     move_shards(servers[1], range(3, SHARD_COUNT, 32))
     compare_query(connections, "FETCH ALL FROM page")
+
+
+@pytest.mark.parametrize("order", ["id DESC", "day DESC, score, id", "day, id"])
+def test_last_cursor_page_has_all_remaining_rows(connections, order):
+    """A small `work_mem` makes the second page the last, which the workers do not sort."""
+    execute_on_both(connections, f"""
+        BEGIN; SET LOCAL work_mem = '64kB';
+        DECLARE page CURSOR FOR SELECT id, day FROM events ORDER BY {order}""")
+    compare_query(connections, "FETCH ALL FROM page")

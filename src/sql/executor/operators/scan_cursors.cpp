@@ -19,12 +19,19 @@ constexpr size_t kMinSkippingRangeCount = 8;
 constexpr size_t kMaxSearchedKeysPerShard = 2;
 constexpr size_t kMaxSearchedRangeCount = 1024;
 
-// Without the key set of a join, reading the table is faster than reading all of an index.
-bool reads_index(const ScanNode& scan, const ExecutionContext& context) {
+bool needs_order(const ScanNode& scan, ExecutionContext& context) {
+  return scan.is_ordered &&
+         !(scan.page_limit && evaluate_expression(*scan.page_limit, {}, context).is_null());
+}
+
+// Without its order or the key set of a join, reading the table is faster than reading all of an
+// index.
+bool reads_index(const ScanNode& scan, bool is_ordered, const ExecutionContext& context) {
   if (!scan.index) return false;
+  if (is_ordered) return true;
   const std::vector<ColumnRestriction>& restrictions = scan.index->restrictions;
-  return scan.is_ordered || restrictions.empty() || !is_equality(restrictions.data()) ||
-         has_values(restrictions.data(), context);
+  if (restrictions.empty()) return !scan.is_ordered || scan.index->index.predicate;
+  return !is_equality(restrictions.data()) || has_values(restrictions.data(), context);
 }
 
 }  // namespace
@@ -32,7 +39,8 @@ bool reads_index(const ScanNode& scan, const ExecutionContext& context) {
 ScanCursors::ScanCursors(const ScanNode& scan, ExecutionContext& context)
     : scan_(scan),
       context_(context),
-      reads_index_(reads_index(scan, context)),
+      is_ordered_(needs_order(scan, context)),
+      reads_index_(reads_index(scan, is_ordered_, context)),
       key_ranges_(reads_index_ ? KeyRangeSelection(scan, *scan.index, kLocalEntryTag, context)
                                : KeyRangeSelection(scan, context)) {}
 
@@ -46,7 +54,7 @@ std::unique_ptr<RowCursor> ScanCursors::open_shard_cursor(size_t shard_index) {
 std::unique_ptr<RowCursor> ScanCursors::open_key_cursor(size_t shard_index) {
   ShardAccess& access = *context_.access;
   const ShardId shard_id = access.get_shards()[shard_index];
-  if (reads_index_ && is_skipping_worthwhile_ && !scan_.is_ordered &&
+  if (reads_index_ && is_skipping_worthwhile_ && !is_ordered_ &&
       scan_.input_use == ScanNode::InputUse::kNone && access.get_shards().size() > 1 &&
       !key_ranges_.has_range_shards() &&
       key_ranges_.get_ranges().size() >= kMinSkippingRangeCount) {
@@ -56,7 +64,7 @@ std::unique_ptr<RowCursor> ScanCursors::open_key_cursor(size_t shard_index) {
   std::vector<KeyRange> ranges = take_ranges(shard_index);
   if (ranges.empty()) return nullptr;
   return open_directed_cursor(access, shard_id, get_read_relation_id(), std::move(ranges),
-                              scan_.is_backward);
+                              is_ordered_ && scan_.is_backward);
 }
 
 RelationId ScanCursors::get_read_relation_id() const {

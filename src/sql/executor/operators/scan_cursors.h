@@ -14,6 +14,8 @@ class ScanCursors {
  public:
   ScanCursors(const ScanNode& scan, ExecutionContext& context);
 
+  // Whether this execution needs the order of the scan.
+  [[nodiscard]] bool is_ordered() const { return is_ordered_; }
   // Returns the index in ShardAccess::get_shards of the next shard to read, or nothing at the end.
   // It omits shards that are known to have no row for the scan. Call it on the event loop.
   std::optional<size_t> take_next_shard();
@@ -37,6 +39,7 @@ class ScanCursors {
 
   const ScanNode& scan_;
   ExecutionContext& context_;
+  bool is_ordered_;
   bool reads_index_;
   KeyRangeSelection key_ranges_;
   // The results of take_next_shard.

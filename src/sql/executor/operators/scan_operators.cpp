@@ -79,7 +79,7 @@ class ScanOperator final : public Operator {
   // Each merged row costs a lookup, so larger fetches save nothing.
   static constexpr size_t kMaxMergeReadAhead = 32;
 
-  [[nodiscard]] bool merges_shards() const { return node_.is_ordered && shards_.size() > 1; }
+  [[nodiscard]] bool merges_shards() const { return cursors_->is_ordered() && shards_.size() > 1; }
 
   void reset_row_limit() {
     remaining_row_count_ = node_.shard_row_limit == 0 ? UINT64_MAX : node_.shard_row_limit;
