@@ -18,8 +18,8 @@ from common.cluster_setup import add_core_arguments, get_endpoints, run_default_
 from harness.postgres_server import run_postgres_server
 
 # The first runs fill the caches and build the key directories.
-WARMUP_RUN_COUNT = 80
-WARMUP_SECONDS = 3
+WARMUP_RUN_COUNT = 250
+WARMUP_SECONDS = 2.5
 MEASURED_SECONDS = 0.3
 TABLES = """
 DROP TABLE IF EXISTS regions, categories, products, customers, orders, items, payments, reviews;
