@@ -42,6 +42,7 @@ struct SqlError : std::exception {
   std::string schema_name;
   std::string table_name;
   std::string column_name;
+  std::string data_type_name;
   std::string constraint_name;
   std::string routine;
   // One-based byte offset in the statement text, or 0.

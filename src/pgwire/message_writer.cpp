@@ -21,6 +21,7 @@ void write_error_message(ByteQueue& output, char type, std::string_view severity
   write_field('s', error.schema_name);
   write_field('t', error.table_name);
   write_field('c', error.column_name);
+  write_field('d', error.data_type_name);
   write_field('n', error.constraint_name);
   write_field('R', error.routine);
   writer.write_byte('\0');

@@ -83,6 +83,7 @@ void append_error_frame(ByteQueue& output, uint64_t request_id, const SqlError& 
   message.set_schema_name(error.schema_name);
   message.set_table_name(error.table_name);
   message.set_column_name(error.column_name);
+  message.set_data_type_name(error.data_type_name);
   message.set_constraint_name(error.constraint_name);
   message.set_routine(error.routine);
   message.set_position(error.position);
@@ -106,6 +107,7 @@ std::unique_ptr<SqlError> parse_error_payload(std::string_view payload) {
   error->schema_name = message.schema_name();
   error->table_name = message.table_name();
   error->column_name = message.column_name();
+  error->data_type_name = message.data_type_name();
   error->constraint_name = message.constraint_name();
   error->routine = message.routine();
   error->position = message.position();

@@ -83,6 +83,7 @@ Value reject_domain_value(std::span<const Value> arguments) {
           : SqlError(SqlState::kCheckViolation,
                      R"(value for domain {} violates check constraint "{}")", domain, constraint);
   error.schema_name = arguments[1].get_string();
+  error.data_type_name = arguments[2].get_string();
   error.constraint_name = constraint;
   throw error;
 }

@@ -22,7 +22,7 @@ constexpr OptionDefinition kOptions[] = {{"ERRCODE"},
                                          {"HINT", &SqlError::hint},
                                          {"COLUMN", &SqlError::column_name},
                                          {"CONSTRAINT", &SqlError::constraint_name},
-                                         {"DATATYPE"},
+                                         {"DATATYPE", &SqlError::data_type_name},
                                          {"TABLE", &SqlError::table_name},
                                          {"SCHEMA", &SqlError::schema_name}};
 
@@ -64,11 +64,8 @@ Task<SqlError> evaluate_raise(const Raise& raise, EmbeddedSqlRunner& sql,
     if (option.kind == OptionKind::kErrorCode) {
       error.sqlstate = resolve_error_code(text);
       condition_name = std::move(text);
-    } else if (definition.field != nullptr) {
-      error.*definition.field = std::move(text);
     } else {
-      throw SqlError(SqlState::kFeatureNotSupported, "RAISE option {} is not supported",
-                     definition.name);
+      error.*definition.field = std::move(text);
     }
   }
   if (error.sqlstate == SqlState::kSuccessfulCompletion && raise.level == Raise::Level::kException)
@@ -108,8 +105,7 @@ std::string get_error_field(const SqlError& error, GetDiagnostics::ItemKind kind
     case kSchema:
       return error.schema_name;
     default:
-      throw SqlError(SqlState::kFeatureNotSupported,
-                     "diagnostics item PG_DATATYPE_NAME is not supported");
+      return error.data_type_name;
   }
 }
 
