@@ -108,7 +108,14 @@ std::string dump_database(SqlConnection& connection, const std::string& snapshot
   script += run_client_program(
       {"pg_dump", "--no-password", "--schema-only", "--encoding=UTF8", "--snapshot=" + snapshot_id,
        make_connection_string(connection.fetch_value("SELECT current_database()"))});
-  // It also assumes that an identity sequence has the type of its column.
+  // A restored domain would inherit a default that its base domain got later.
+  script += fetch_script(
+      connection,
+      "SELECT format('ALTER DOMAIN %s DROP DEFAULT', derived.oid::regtype) FROM pg_type derived "
+      "JOIN pg_type base ON base.oid = derived.typbasetype "
+      "WHERE derived.typdefault IS NULL AND base.typdefault IS NOT NULL "
+      "AND derived.typnamespace::regnamespace::text !~ '^pg_'");
+  // pg_dump also assumes that an identity sequence has the type of its column.
   return script +
          fetch_script(
              connection,

@@ -77,6 +77,14 @@ void DefinitionLoader::run_statement(ScriptStatement statement) {
   postpone_statement(std::move(statement));
 }
 
+void DefinitionLoader::retry_statements() {
+  const auto try_definition = [&](const PendingStatement& pending) {
+    return !adds_row_constraint(pending.statement) && !try_statement(pending.statement);
+  };
+  while (std::erase_if(pending_, try_definition) > 0) {
+  }
+}
+
 bool DefinitionLoader::create_table_in_parts(const ScriptStatement& statement,
                                              const QueryError& error) {
   for (const bool keeps_generation : {true, false}) {

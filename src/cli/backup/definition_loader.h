@@ -15,6 +15,9 @@ class DefinitionLoader {
   // Postpones a foreign key or a separate check, which must follow the rows.
   void run_statement(ScriptStatement statement);
   void postpone_statement(ScriptStatement statement) { pending_.push_back({std::move(statement)}); }
+  // Repeats the refused statements that can precede the rows. pg_dump orders a dependency cycle
+  // arbitrarily, such as a table that owns the sequence in the default of its column's domain.
+  void retry_statements();
   // Drops the checks and secondary indexes of `table`, and postpones their creation.
   void postpone_constraints(const std::string& table);
   // Runs the postponed statements, and logs those that are refused.

@@ -121,6 +121,7 @@ void restore_backup(const BackupOptions& options) {
       DefinitionLoader definitions(database.name, failures);
       for (ScriptStatement& statement : read_script(database.definitions))
         definitions.run_statement(std::move(statement));
+      definitions.retry_statements();
       const RowLoader loader{directory,   database.name, options.thread_count,
                              definitions, failures,      progress};
       for (const TableBackup& table : database.tables) loader.load_table(table);

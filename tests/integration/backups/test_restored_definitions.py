@@ -124,3 +124,26 @@ def test_backup_fails_for_padded_numbers(start_cluster, tmp_path):
         SELECT jsonb_array_length(body), md5(body ->> -1) FROM documents;
         SELECT numbers::text FROM numbers ORDER BY 1"""
     check_equal(target.run_script(query), source.run_script(query))
+
+
+def test_restore_keeps_domain_defaults(start_cluster, tmp_path):
+    """BAK-2: a default that pg_dump cannot order is restored, and none is inherited anew."""
+    source = start_cluster(workers=3, threads=1)
+    source.run_script(
+        """
+        CREATE DOMAIN number AS bigint; CREATE DOMAIN reference AS number;
+        CREATE SEQUENCE numbers; ALTER DOMAIN number SET DEFAULT nextval('numbers');
+        CREATE TABLE invoices (id number, corrected reference);
+        ALTER SEQUENCE numbers OWNED BY invoices.id;
+        INSERT INTO invoices DEFAULT VALUES;"""
+    )
+    source.run_tool("backup", tmp_path / "backup")
+    target = start_cluster(workers=3, threads=1)
+    restore = target.run_tool("restore", tmp_path / "backup", check=False)
+    print(restore.stdout)
+    query = """INSERT INTO invoices DEFAULT VALUES;
+        SELECT count(DISTINCT id), count(corrected), pg_get_serial_sequence('invoices', 'id')
+        FROM invoices"""
+    check_equal(
+        (restore.returncode, target.run_script(query, check=False)), (0, source.run_script(query))
+    )
