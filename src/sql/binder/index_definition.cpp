@@ -12,6 +12,8 @@
 #include "sql/binder/select_list.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/binder/stored_text_writer.h"
+#include "sql/plan/stored_text.h"
+#include "types/record_type_scope.h"
 
 namespace tessera {
 namespace {
@@ -80,8 +82,20 @@ void validate_key_type(DataType type, const IndexKey& key) {
   }
 }
 
+// Returns the stored text of `expression`, which `state` has just bound.
+std::string write_index_expression(StatementState& state, const ast::Expression& expression,
+                                   const RelationDescriptor& table,
+                                   std::vector<TypeId>& used_types) {
+  StoredTextWriter writer(state);
+  std::string text = writer.write_expression(expression, table);
+  absl::c_copy(writer.get_used_types(), std::back_inserter(used_types));
+  absl::c_for_each(writer.get_used_types(), pin_type);
+  return text;
+}
+
 IndexKey bind_element(StatementState& state, const ast::IndexElement& element,
-                      const ast::IndexDefinition& definition, const RelationDescriptor& table) {
+                      const ast::IndexDefinition& definition, const RelationDescriptor& table,
+                      std::vector<TypeId>& used_types) {
   IndexKey key{.is_descending = element.is_descending,
                .has_nulls_first = element.has_nulls_first,
                .operator_class = element.operator_class,
@@ -99,7 +113,7 @@ IndexKey bind_element(StatementState& state, const ast::IndexElement& element,
   } else {
     // Workers print it in unique violations.
     key.expression = remove_unneeded_quotes(
-        StoredTextWriter(state).write_expression(*element.expression, table));
+        write_index_expression(state, *element.expression, table, used_types));
   }
   return key;
 }
@@ -119,9 +133,8 @@ void validate_hash_index(const IndexDescriptor& index) {
 
 }  // namespace
 
-IndexDescriptor bind_index_definition(const ast::IndexDefinition& definition,
-                                      const RelationDescriptor& table,
-                                      const BindingContext& context) {
+NewIndex bind_index_definition(const ast::IndexDefinition& definition,
+                               const RelationDescriptor& table, const BindingContext& context) {
   if (definition.elements.size() + definition.included_columns.size() > kMaxIndexColumnCount) {
     throw SqlError(SqlState::kTooManyColumns, "cannot use more than {} columns in an index",
                    kMaxIndexColumnCount);
@@ -136,12 +149,13 @@ IndexDescriptor bind_index_definition(const ast::IndexDefinition& definition,
                                   : definition.is_deferrable       ? ConstraintTiming::kImmediate
                                                              : ConstraintTiming::kNotDeferrable};
   StatementState state(context);
+  std::vector<TypeId> used_types;
   if (definition.predicate) {
     require_immutable(*bind_index_predicate(state, table, *definition.predicate), "predicate");
-    index.predicate = StoredTextWriter(state).write_expression(*definition.predicate, table);
+    index.predicate = write_index_expression(state, *definition.predicate, table, used_types);
   }
   for (const ast::IndexElement& element : definition.elements) {
-    IndexKey key = bind_element(state, element, definition, table);
+    IndexKey key = bind_element(state, element, definition, table, used_types);
     if (index.is_constraint && absl::c_linear_search(index.keys, key)) {
       throw_at_position(definition.position, SqlState::kDuplicateColumn,
                         "column \"{}\" appears twice in unique constraint", element.column_name);
@@ -153,7 +167,12 @@ IndexDescriptor bind_index_definition(const ast::IndexDefinition& definition,
   }
   if (index.is_hash) validate_hash_index(index);
   state.builder.finish_statement();
-  return index;
+  return {std::move(index), std::move(used_types)};
+}
+
+void append_new_index(const NewIndex& index, RelationDescriptor& table) {
+  table.indexes.push_back(index.descriptor);
+  for (const TypeId type : index.used_types) add_named_type_reference(type, table);
 }
 
 std::string join_index_column_names(const ast::IndexDefinition& definition,

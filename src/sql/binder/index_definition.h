@@ -8,10 +8,17 @@
 // The definitions of indexes. All functions throw SqlError.
 namespace tessera {
 
+// An index that is not part of its table yet.
+struct NewIndex {
+  IndexDescriptor descriptor;
+  // The named types of its expressions.
+  std::vector<TypeId> used_types{};
+};
+
 // Validates `definition` for `table`. The result has no id, and no name unless one was given.
-IndexDescriptor bind_index_definition(const ast::IndexDefinition& definition,
-                                      const RelationDescriptor& table,
-                                      const BindingContext& context);
+NewIndex bind_index_definition(const ast::IndexDefinition& definition,
+                               const RelationDescriptor& table, const BindingContext& context);
+void append_new_index(const NewIndex& index, RelationDescriptor& table);
 // Returns the part of a generated index name that follows the table's name.
 std::string join_index_column_names(const ast::IndexDefinition& definition,
                                     const BindingContext& context);

@@ -22,6 +22,7 @@ class StoredTextWriter {
 
   // Adds the named types that the text so far uses.
   void add_references(RelationDescriptor& owner) const;
+  [[nodiscard]] const std::vector<TypeId>& get_used_types() const { return used_types_; }
 
  private:
   std::string write_named_type(TypeId type);

@@ -100,3 +100,30 @@ def test_definitions_need_usage_on_the_type(connections):
     assert cursor.fetchone() == (False, 1)
     owner.execute("GRANT USAGE ON DOMAIN fee TO type_user")
     user.execute("CREATE TEMPORARY TABLE fees (fee fee[])")
+
+
+def test_definitions_with_one_type_do_not_wait_for_each_other(connections):
+    for connection in connections:
+        connection.execute("SET lock_timeout = '5s'; BEGIN")
+        connection.execute("CREATE TEMPORARY TABLE batch (fee fee, pair pair)")
+    for connection in connections:
+        assert connection.execute("COMMIT").statusmessage == "COMMIT"
+
+
+def test_table_owner_cannot_skip_domain_constraints(connections):
+    superuser, user = connections
+    superuser.execute(f"{ADD_CHECK}; CREATE ROLE loader; ALTER TABLE payments OWNER TO loader")
+    user.execute("SET ROLE loader; SET check_function_bodies = off")
+    for options, error in [("", psycopg.errors.CheckViolation),
+                           ("(include_generated)", psycopg.errors.InsufficientPrivilege)]:
+        with pytest.raises(error):
+            with user.cursor().copy(f"COPY payments (id, fee) FROM STDIN {options}") as copy:
+                copy.write_row((1, -1))
+
+
+def test_violation_on_a_worker_names_the_domain(connections):
+    connection = connections[0]
+    connection.execute(f"{ADD_CHECK}; INSERT INTO payments VALUES (1, 1)")
+    with pytest.raises(psycopg.errors.CheckViolation) as error:
+        connection.execute("UPDATE payments SET fee = fee - 1")
+    assert (error.value.diag.datatype_name, error.value.diag.constraint_name) == ("fee", "positive")

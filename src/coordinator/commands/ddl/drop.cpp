@@ -61,9 +61,11 @@ class DropList {
   Task<> delete_entries() {
     for (DescriptorPtr& entry : entries_) entry = co_await exclude_table_readers(session_, entry);
     co_await drop_table_foreign_keys(session_, entries_, cascade_.is_cascading());
-    // Sequences and named types are last, because only the tables that remain depend on them.
-    std::ranges::partition(entries_, [](const DescriptorPtr& entry) {
-      return entry->kind != RelationKind::kSequence && entry->kind != RelationKind::kType;
+    // Views are first, because they can read the columns that drop_type_uses drops. Sequences and
+    // named types are last, because only the tables that remain depend on them.
+    std::ranges::sort(entries_, {}, [](const DescriptorPtr& entry) {
+      using enum RelationKind;
+      return std::pair(entry->kind != kView, entry->kind == kSequence || entry->kind == kType);
     });
     std::set<uint32_t> used_oids;
     for (const auto& [referenced_oid, table_oid] : table_dependencies_) {
@@ -76,6 +78,8 @@ class DropList {
       DescriptorPtr entry = listed;
       if (session_.catalog.has_changed_entry(*listed))
         entry = co_await session_.catalog.find_object(listed->oid);
+      // A dropped column can have owned a sequence in the list, or one that a domain in it uses.
+      if (!entry) continue;
       if (entry->kind == RelationKind::kSequence) co_await free_sequence_state(session_, *entry);
       if (entry->kind == RelationKind::kTable) co_await drop_from_shards(session_, *entry);
       co_await session_.catalog.delete_entry(*entry);

@@ -101,6 +101,31 @@ Task<uint32_t> copy_comments(SessionContext& session, const LikeSource& source, 
   co_return oid;
 }
 
+Task<DescriptorPtr> retain_usable_type(SessionContext& session, DescriptorPtr type) {
+  co_await session.access.require_privilege(type, kUsagePrivilege);
+  co_return co_await session.catalog.lock_entry(get_oid_key(*type), EntryLock::kReference);
+}
+
+// Locks and returns the table, view or composite type `name`.
+Task<DescriptorPtr> open_like_source(SessionContext& session, const ast::TableName& name) {
+  if (const DescriptorPtr table = co_await session.catalog.open_table(name)) {
+    if (table->get_view().is_sequence) {
+      throw SqlError(SqlState::kWrongObjectType, R"(relation "{}" is invalid in LIKE clause)",
+                     table->name);
+    }
+    co_await session.access.require_privilege(table, kSelectPrivilege);
+    co_return table;
+  }
+  const auto lock = [&](DescriptorPtr type) {
+    return retain_usable_type(session, std::move(type));
+  };
+  const ast::TableName type_name{.schema = name.schema, .name = name.name, .is_type = true};
+  const DescriptorPtr type = co_await session.catalog.resolve_and_lock(type_name, lock);
+  if (type && is_composite_type(type->get_defined_type())) co_return type;
+  co_await session.catalog.check_schema(name);
+  throw make_undefined_table_error(name);
+}
+
 }  // namespace
 
 Task<std::vector<LikeSource>> expand_like_clauses(SessionContext& session,
@@ -108,16 +133,7 @@ Task<std::vector<LikeSource>> expand_like_clauses(SessionContext& session,
   std::vector<LikeSource> sources;
   size_t added_count = 0;
   for (const ast::LikeClause& clause : statement.like_clauses) {
-    const LikeSource source{clause, co_await session.catalog.open_table(clause.table)};
-    if (!source.table) {
-      co_await session.catalog.check_schema(clause.table);
-      throw make_undefined_table_error(clause.table);
-    }
-    if (const DescriptorPtr entry = co_await session.catalog.find_relation(clause.table);
-        entry && entry->kind == RelationKind::kSequence)
-      throw SqlError(SqlState::kWrongObjectType, R"(relation "{}" is invalid in LIKE clause)",
-                     entry->name);
-    co_await session.access.require_privilege(source.table, kSelectPrivilege);
+    const LikeSource source{clause, co_await open_like_source(session, clause.table)};
     co_await lock_used_types(session, *source.table);
     for (const ColumnDescriptor& column : source.table->columns) {
       if (column.is_dropped) continue;

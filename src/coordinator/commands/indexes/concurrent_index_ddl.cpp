@@ -58,9 +58,9 @@ class ConcurrentIndexChange {
       : session_(session), table_(std::move(table)) {}
 
   // `replaced_index` can be null.
-  Task<> add_index(IndexDescriptor index, const IndexDescriptor* replaced_index) {
+  Task<> add_index(NewIndex index, const IndexDescriptor* replaced_index) {
     co_await build_index(index);
-    co_await publish_index(index, replaced_index);
+    co_await publish_index(index.descriptor, replaced_index);
   }
 
   Task<> drop_index(IndexDescriptor index) {
@@ -74,13 +74,15 @@ class ConcurrentIndexChange {
   }
 
  private:
-  // Leaves `index` complete and in the state kBuilding.
-  Task<> build_index(IndexDescriptor& index) {
+  // Leaves `new_index` complete and in the state kBuilding.
+  Task<> build_index(NewIndex& new_index) {
+    IndexDescriptor& index = new_index.descriptor;
     index.id = session_.loop.id_allocator.allocate_unique_id();
     index.state = IndexState::kDeleteOnly;
     index.has_outdated_entries = false;
     session_.progress.start_phase("waiting for writers before build");
-    co_await change_table([&](RelationDescriptor& table) { return append_index(index, table); });
+    co_await change_table(
+        [&](RelationDescriptor& table) { return append_index(new_index, table); });
     co_await set_state(index, IndexState::kBuilding);
     std::exception_ptr failure;
     for (int attempt_count = 1; !failure; ++attempt_count) {
@@ -128,13 +130,13 @@ class ConcurrentIndexChange {
     table_ = co_await change_table_online(session_, table_, change);
   }
 
-  Task<> append_index(const IndexDescriptor& index, RelationDescriptor& table) const {
+  Task<> append_index(const NewIndex& index, RelationDescriptor& table) const {
     if (table.id != table_->id || table.columns != table_->columns) {
       throw SqlError(SqlState::kObjectNotInPrerequisiteState,
                      R"(table "{}" was altered during the statement)", table.name);
     }
     check_index_count(table);
-    table.indexes.push_back(index);
+    append_new_index(index, table);
     co_return;
   }
 
@@ -209,7 +211,7 @@ SqlError make_required_index_error(std::string_view name) {
       .with_hint("Drop the constraint instead.");
 }
 
-Task<> add_index_concurrently(SessionContext& session, DescriptorPtr table, IndexDescriptor index) {
+Task<> add_index_concurrently(SessionContext& session, DescriptorPtr table, NewIndex index) {
   ConcurrentIndexChange change(session, std::move(table));
   co_await report_partial_commit(change.add_index(std::move(index), nullptr));
 }
@@ -227,7 +229,7 @@ Task<> rebuild_index_concurrently(SessionContext& session, DescriptorPtr table,
   copy.oid = 0;
   copy.is_constraint = false;
   ConcurrentIndexChange change(session, std::move(table));
-  co_await report_partial_commit(change.add_index(std::move(copy), &index));
+  co_await report_partial_commit(change.add_index({std::move(copy)}, &index));
 }
 
 }  // namespace tessera

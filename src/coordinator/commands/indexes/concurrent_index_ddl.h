@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/state/session_context.h"
+#include "sql/binder/index_definition.h"
 
 // The CONCURRENTLY forms of the statements that define indexes. They commit transactions of the
 // session, which has no other statement in its transaction. `table` can be outdated, and `index`
@@ -11,7 +12,7 @@ namespace tessera {
 SqlError make_required_index_error(std::string_view name);
 
 // If it fails, the index can remain, with a state other than kValid.
-Task<> add_index_concurrently(SessionContext& session, DescriptorPtr table, IndexDescriptor index);
+Task<> add_index_concurrently(SessionContext& session, DescriptorPtr table, NewIndex index);
 Task<> remove_index_concurrently(SessionContext& session, DescriptorPtr table,
                                  IndexDescriptor index);
 // Builds a copy of `index`, which then takes its place.

@@ -139,15 +139,15 @@ Task<DescriptorPtr> rebuild_primary_key(SessionContext& session, DescriptorPtr t
   co_return table;
 }
 
-}  // namespace
-
-Task<DescriptorPtr> add_table_index(SessionContext& session, DescriptorPtr table,
-                                    IndexDescriptor index) {
+// Adds and builds `index`, which has its name.
+Task<DescriptorPtr> add_table_index(SessionContext& session, DescriptorPtr table, NewIndex index) {
   check_index_count(*table);
   RelationDescriptor changed = *table;
-  changed.indexes.push_back(std::move(index));
+  append_new_index(index, changed);
   co_return co_await store_built_index(session, table, std::move(changed), table->indexes.size());
 }
+
+}  // namespace
 
 Task<DescriptorPtr> rebuild_table_index(SessionContext& session, DescriptorPtr table,
                                         uint32_t position) {
@@ -171,7 +171,7 @@ Task<DescriptorPtr> add_unique_constraints(SessionContext& session, DescriptorPt
   std::vector<std::pair<IndexDescriptor, const ast::IndexDefinition*>> indexes;
   for (const ast::IndexDefinition& definition : constraints) {
     IndexDescriptor index =
-        bind_index_definition(definition, *table, session.create_binding_context({}));
+        bind_index_definition(definition, *table, session.create_binding_context({})).descriptor;
     if (has_new_primary_key && is_same_constraint(index, make_primary_key_index(*table))) continue;
     const auto earlier = absl::c_find_if(
         indexes, [&](const auto& other) { return is_same_constraint(other.first, index); });
@@ -183,7 +183,7 @@ Task<DescriptorPtr> add_unique_constraints(SessionContext& session, DescriptorPt
   }
   for (auto& [index, definition] : indexes) {
     co_await name_index(session, *table, *definition, index);
-    table = co_await add_table_index(session, table, std::move(index));
+    table = co_await add_table_index(session, table, {std::move(index)});
   }
   co_return table;
 }
@@ -192,13 +192,13 @@ Task<> create_index(SessionContext& session, TransactionBlock& block,
                     const ast::CreateIndexStatement& statement) {
   begin_index_statement(session, block, "CREATE INDEX", statement.is_concurrent);
   const DescriptorPtr table = co_await lock_existing_table(session, statement.table);
-  IndexDescriptor index;
+  NewIndex index;
   co_await run_binding(session, [&](const BindingContext& context) {
     index = bind_index_definition(statement.index, *table, context);
   });
-  co_await name_index(session, *table, statement.index, index);
+  co_await name_index(session, *table, statement.index, index.descriptor);
   RelationDescriptor entry = *table;
-  entry.name = index.name;
+  entry.name = index.descriptor.name;
   if (co_await is_creation_skipped(session, entry, statement.if_not_exists)) co_return;
   const SessionProgress::Scope progress(
       session.progress, statement.is_concurrent ? "CREATE INDEX CONCURRENTLY" : "CREATE INDEX",

@@ -21,9 +21,6 @@ Task<> rebuild_indexes(SessionContext& session, TransactionBlock& block,
 Task<DescriptorPtr> add_unique_constraints(SessionContext& session, DescriptorPtr table,
                                            std::span<const ast::IndexDefinition> constraints,
                                            bool has_new_primary_key);
-// Adds and builds `index`, which has its name.
-Task<DescriptorPtr> add_table_index(SessionContext& session, DescriptorPtr table,
-                                    IndexDescriptor index);
 Task<DescriptorPtr> rebuild_table_index(SessionContext& session, DescriptorPtr table,
                                         uint32_t position);
 // Ignores the constraints and foreign keys that depend on the index.

@@ -373,7 +373,8 @@ Task<> SessionCatalog::lock_definition_types(std::span<const ast::TableName> nam
   for (const ast::TableName& name : names) {
     if (!name.is_type) continue;
     const std::vector<DescriptorPtr> types = co_await find_tables({&name, 1}, Source::kCatalog);
-    if (!types.empty()) definition_types_.push_back(co_await lock_entry(get_oid_key(*types[0])));
+    if (types.empty()) continue;
+    definition_types_.push_back(co_await lock_entry(get_oid_key(*types[0]), EntryLock::kReference));
   }
 }
 
