@@ -174,11 +174,10 @@ ExpressionPtr ExpressionBuilder::check_domain(ExpressionPtr value, TypeId domain
     const ExpressionPtr body = check_domain(element, get_element_type(domain));
     return body == element ? value : build_let(ExpressionKind::kMapArray, type, value, body);
   }
-  const DomainDefinition& definition = get_domain_definition(domain);
-  value = check_domain(std::move(value), definition.base_type.domain);
-  if (!definition.is_not_null && definition.checks.empty()) return value;
-  if (!domain_tests_.contains(domain)) domain_tests_.emplace(domain, bind_domain_tests(definition));
-  return build_let(ExpressionKind::kLet, type, std::move(value), domain_tests_[domain]);
+  if (!domain_tests_.contains(domain))
+    domain_tests_.emplace(domain, bind_domain_tests(get_domain_definition(domain)));
+  const ExpressionPtr tests = domain_tests_[domain];
+  return tests ? build_let(ExpressionKind::kLet, type, value, tests) : value;
 }
 
 ExpressionPtr ExpressionBuilder::bind_domain_tests(const DomainDefinition& domain) {
@@ -190,15 +189,24 @@ ExpressionPtr ExpressionBuilder::bind_domain_tests(const DomainDefinition& domai
         kRejectDomainValue, value->type,
         {value, make_text(domain.schema), make_text(domain.name), make_text(name)}));
   };
-  if (domain.is_not_null) add_test(ExpressionKind::kIsNull, value, "");
-  const RelationDescriptor table = make_domain_table(domain);
-  StatementState state(context_);
-  state.stored_table = &table;
-  for (const DomainCheck& check : domain.checks) {
-    const ExpressionPtr condition =
-        bind_check(state, table, parse_stored_expression(table, check.expression));
-    add_test(ExpressionKind::kIsFalse, replace_value_column(condition, 0), check.name);
+  // Base domains are first.
+  std::vector<const DomainDefinition*> domains{&domain};
+  while (is_domain_type(domains.front()->base_type.domain))
+    domains.insert(domains.begin(), &get_domain_definition(domains.front()->base_type.domain));
+  if (std::ranges::any_of(domains, &DomainDefinition::is_not_null))
+    add_test(ExpressionKind::kIsNull, value, "");
+  for (const DomainDefinition* owner : domains) {
+    if (owner->checks.empty()) continue;
+    const RelationDescriptor table = make_domain_table(*owner);
+    StatementState state(context_);
+    state.stored_table = &table;
+    for (const DomainCheck& check : owner->checks) {
+      const ExpressionPtr condition =
+          bind_check(state, table, parse_stored_expression(table, check.expression));
+      add_test(ExpressionKind::kIsFalse, replace_value_column(condition, 0), check.name);
+    }
   }
+  if (branches.empty()) return nullptr;
   branches.push_back(value);
   return make_expression(ExpressionKind::kCase, value->type, std::move(branches));
 }

@@ -118,7 +118,7 @@ class ExpressionBuilder {
   ExpressionPtr check_fields(ExpressionPtr value);
   // `domain` is as in DataType.
   ExpressionPtr check_domain(ExpressionPtr value, TypeId domain);
-  // Returns the body of a kLet that checks the constraints of `domain`, without inherited ones.
+  // Returns the body of a kLet that checks the constraints of `domain`, or null if it has none.
   ExpressionPtr bind_domain_tests(const DomainDefinition& domain);
 
   const BindingContext& context_;
