@@ -4,7 +4,7 @@ import pytest
 
 from harness.postgres_server import run_postgres_server
 from harness.programs import run_program, run_psql
-from harness.promises import check_equal
+from harness.promises import check_equal, known_bug
 
 
 @pytest.fixture
@@ -260,3 +260,16 @@ def test_citext_check_dumps_as_in_postgres(
         run_psql("DROP TABLE users; DROP EXTENSION citext", postgres_environment)
         run_psql(dump.stdout, postgres_environment)
         assert expected_output in run_psql(script, postgres_environment, check=False)
+
+
+@known_bug
+def test_pg_dump_makes_volatile_citext_list_case_sensitive(database, postgres_environment):
+    """BAK-6: a volatile citext value in a list that also has text is compared without case."""
+    database.run_script("""
+        CREATE EXTENSION citext; CREATE TABLE users AS SELECT 'Eve'::citext AS login;
+        CREATE VIEW matches AS SELECT CASE WHEN random() < 2 THEN 'EVE'::citext END
+            IN (login, 'root'::text) AS is_match FROM users""")
+    assert database.run_script("TABLE matches") == "t"
+    dump = run_program("pg_dump", environment=database.get_tool_environment())
+    run_psql(dump.stdout, postgres_environment)
+    check_equal(run_psql("TABLE matches", postgres_environment), "t")

@@ -132,8 +132,8 @@ def test_restore_keeps_domain_defaults(start_cluster, tmp_path):
     source.run_script(
         """
         CREATE DOMAIN number AS bigint; CREATE DOMAIN reference AS number;
-        CREATE SEQUENCE numbers; ALTER DOMAIN number SET DEFAULT nextval('numbers');
         CREATE TABLE invoices (id number, corrected reference);
+        CREATE SEQUENCE numbers; ALTER DOMAIN number SET DEFAULT nextval('numbers');
         ALTER SEQUENCE numbers OWNED BY invoices.id;
         INSERT INTO invoices DEFAULT VALUES;"""
     )
