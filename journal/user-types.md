@@ -34,3 +34,23 @@ A literal for an array of a `char(n)` domain is not truncated by an explicit cas
 
 PostgreSQL can store NULL in a `NOT NULL` domain, from an outer join or a new attribute, and its dump then fails to load.
 `tessera restore` therefore skips domain constraints.
+
+## Random DDL
+
+Random DDL on types, sequences, views and tables, from eight sessions on two coordinators, found what the written cases had missed:
+
+- Dropping a column starts a cascade of its own, which can drop an object that the outer `DROP` still lists. The coordinator crashed.
+- An index did not add its types to its table, so only types that the table already used worked.
+- `pg_dump` cannot order a table that owns the sequence in its domain's default. `tessera restore` now repeats refused definitions before it loads rows.
+
+## Speed
+
+CPU seconds for a million rows, in one run of the development build on a busy machine:
+
+| Expression | Tessera | PostgreSQL |
+|---|---|---|
+| Cast to a domain | 0.26 | 0.19 |
+| Sum of a field | 0.27 | 0.28 |
+| `GROUP BY` a composite | 0.68 | 0.97 |
+| Composite to text and back | 2.31 | 1.05 |
+| `ARRAY[a, a, a, a]` to an array of a domain | 1.88 | 0.23 |
