@@ -83,8 +83,8 @@ struct BoundSelect {
   std::vector<BoundSortKey> order_by;
   // DISTINCT ON: indexes in `outputs`.
   std::vector<uint32_t> distinct_on;
-  // False if DISTINCT ON has added all keys of `order_by`.
-  bool has_order_by_clause = false;
+  // The last keys of `order_by` that DISTINCT ON has added to those of the ORDER BY clause.
+  uint32_t implicit_sort_key_count = 0;
   std::optional<RowLockPolicy> lock_policy;
   // If `source` is a join: the first column of each table to lock.
   std::vector<uint32_t> locked_tables;

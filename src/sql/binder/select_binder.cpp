@@ -57,7 +57,6 @@ class SelectBinder {
     for (const ast::SortItem& item : syntax_.order_by) {
       run_at_position(item.expression.position, [&] { bind_sort_key(item); });
     }
-    select_.has_order_by_clause = !syntax_.order_by.empty();
     bind_group_by();
     select_.is_distinct = syntax_.is_distinct;
     if (select_.is_distinct) {
@@ -148,12 +147,14 @@ class SelectBinder {
   // The keys that ORDER BY lacks are appended to it.
   void bind_distinct_on() {
     std::vector<uint32_t>& keys = select_.distinct_on;
+    const size_t explicit_key_count = select_.order_by.size();
     for (const ast::Expression& key : syntax_.distinct_on) {
       const uint32_t index =
           run_at_position(key.position, [&] { return bind_output_key(key, "DISTINCT ON"); });
       if (!absl::c_linear_search(keys, index)) keys.push_back(index);
       add_sort_key({.output_index = index});
     }
+    select_.implicit_sort_key_count = select_.order_by.size() - explicit_key_count;
     for (const BoundSortKey& key : std::span(select_.order_by).first(keys.size())) {
       if (absl::c_linear_search(keys, key.output_index)) continue;
       throw SqlError(SqlState::kInvalidColumnReference,

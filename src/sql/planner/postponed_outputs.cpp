@@ -19,7 +19,7 @@ bool is_sort_key_output(const BoundSelect& select, size_t output_index) {
 
 bool has_postponing_sort(const BoundSelect& select) {
   return !select.order_by.empty() && !select.is_distinct &&
-         (select.distinct_on.empty() || select.has_order_by_clause);
+         (select.distinct_on.empty() || select.order_by.size() > select.implicit_sort_key_count);
 }
 
 // The arguments of all set-returning calls are evaluated before the other outputs.

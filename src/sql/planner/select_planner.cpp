@@ -359,6 +359,7 @@ class SelectPlanner {
     if (select_.has_ties) {
       for (SortKey& key : list_sort_keys(select_))
         limit.tie_keys.push_back(std::move(key.expression));
+      limit.tie_keys.resize(limit.tie_keys.size() - select_.implicit_sort_key_count);
     }
     return limit;
   }

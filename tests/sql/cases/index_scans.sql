@@ -52,6 +52,8 @@ SELECT n, (SELECT max(id) FROM posts WHERE score = n) FROM generate_series(28, 3
 SELECT count(*) FROM (SELECT score FROM posts ORDER BY score FETCH FIRST 2 ROWS WITH TIES) AS tied;
 SELECT count(*) FROM (SELECT score FROM posts ORDER BY score DESC FETCH FIRST 2 ROWS WITH TIES) AS tied;
 SELECT count(*) FROM (SELECT id FROM posts WHERE blog = 1 ORDER BY score * 2 FETCH FIRST 2 ROWS WITH TIES) AS tied;
+-- Only the keys of ORDER BY define ties, even if DISTINCT ON has more.
+SELECT DISTINCT ON (blog, score) blog FROM posts ORDER BY blog FETCH FIRST 1 ROW WITH TIES;
 -- A statement does not see its own changes, and later ones do.
 BEGIN;
 UPDATE posts SET score = score + 1 WHERE score >= 28;
