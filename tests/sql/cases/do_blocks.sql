@@ -179,6 +179,25 @@ END $$;
 DO $$ BEGIN COMMIT; EXCEPTION WHEN no_data_found THEN NULL; END $$;
 DO $$ BEGIN SET CONSTRAINTS ALL DEFERRED; INSERT INTO entries VALUES (9, 9); RAISE NOTICE 'deferred'; COMMIT; END $$;
 SELECT id, note FROM accounts ORDER BY id;
+-- A loop over no rows sets its targets to NULL.
+DO $$
+DECLARE
+  last_id int := 4;
+  account record;
+BEGIN
+  FOR last_id IN SELECT id FROM accounts WHERE id < 0 LOOP END LOOP;
+  FOR account IN EXECUTE 'SELECT id, note FROM accounts WHERE false' LOOP END LOOP;
+  ASSERT last_id IS NULL AND account::text = '(,)';
+END $$;
+-- An assignment without a cast uses the output function of the value's type.
+DO $$
+DECLARE
+  flag bytea := true;
+  padded bytea := 'a'::char(2);
+  missing bytea := NULL::bool;
+BEGIN
+  ASSERT flag = 't' AND padded = 'a ' AND missing IS NULL;
+END $$;
 DROP VIEW rich;
 DROP TABLE entries, accounts, part1, part2;
 DROP TYPE item, mood;

@@ -101,8 +101,11 @@ Task<> Interpreter::run_loop(const QueryLoop& control, LoopState& state) {
                                                             read_count == 0, can_end_transaction_));
     }
     const size_t row_count = query.cursor.get_rows().get_row_count() - read_count;
-    if (row_count == 0) co_return;
     read_count += row_count;
+    // As in PostgreSQL, an empty result sets the targets to NULL.
+    if (read_count == 0)
+      co_await variables_.assign_row(control.targets, {}, query.cursor.get_columns());
+    if (row_count == 0) co_return;
     const auto rows = query.cursor.move_position({.count = static_cast<int64_t>(row_count)});
     for (bool has_more = true; has_more;) {
       has_more = co_await rows->read_rows(batch, kNoRowLimit);

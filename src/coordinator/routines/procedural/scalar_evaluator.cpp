@@ -53,7 +53,12 @@ Task<Value> ScalarEvaluator::convert_value(TypedValue source, DataType target) {
     source = {make_array(fields), target.get_base_type()};
   }
   if (!needs_conversion(source, target)) co_return std::move(source.value);
-  const ExpressionPtr conversion = find_or_bind_conversion(source.type, target);
+  ExpressionPtr conversion = find_or_bind_conversion(source.type, target);
+  if (!conversion) {
+    // A cast to text would differ from the output function for Booleans and padded strings.
+    if (!source.value.is_null()) source.value = Value::from_string(co_await format_text(source));
+    conversion = find_or_bind_conversion(TypeId::kText, target);
+  }
   context_.parameters.assign(1, source.value);
   co_return co_await evaluate_expression(*conversion);
 }
@@ -68,10 +73,9 @@ ExpressionPtr ScalarEvaluator::find_or_bind_conversion(DataType source, DataType
                             /*allows_undeclared_parameters=*/false);
   const ExpressionPtr operand = builder.build_parameter(/*number=*/1, /*position=*/0);
   ExpressionPtr expression = builder.try_coerce(operand, target, CastContext::kAssignment);
-  if (!expression) {
-    const ExpressionPtr text = builder.coerce(operand, TypeId::kText, CastContext::kExplicit);
+  if (!expression && source.id == TypeId::kText) {
     // An explicit cast to `target` itself would truncate a string that is too long.
-    expression = builder.coerce(builder.coerce(text, target.id, CastContext::kExplicit), target,
+    expression = builder.coerce(builder.coerce(operand, target.id, CastContext::kExplicit), target,
                                 CastContext::kAssignment);
   }
   conversions_.push_back({source, target, expression});

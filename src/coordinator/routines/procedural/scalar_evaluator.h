@@ -44,6 +44,7 @@ class ScalarEvaluator {
     ExpressionPtr expression;
   };
 
+  // Returns null if the value must be converted through its text.
   ExpressionPtr find_or_bind_conversion(DataType source, DataType target);
 
   SessionContext& session_;
