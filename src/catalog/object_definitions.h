@@ -71,6 +71,31 @@ struct TypeEntry {
   bool operator==(const TypeEntry&) const = default;
 };
 
+// The `columns` of its descriptor are the parameters, whose names can be empty.
+struct RoutineDefinition {
+  // The characters of pg_proc.proargmodes.
+  static constexpr char kInMode = 'i';
+  static constexpr char kOutMode = 'o';
+  static constexpr char kInOutMode = 'b';
+
+  // pg_proc.prokind.
+  char kind = 'p';
+  // One character for each parameter.
+  std::string parameter_modes{};
+  // This many parameters at the end have a default. An empty default expression is NULL.
+  uint32_t default_count = 0;
+  // PL/pgSQL.
+  std::string body{};
+
+  bool operator==(const RoutineDefinition&) const = default;
+
+  [[nodiscard]] bool is_input(size_t index) const { return parameter_modes[index] != kOutMode; }
+  [[nodiscard]] bool is_output(size_t index) const { return parameter_modes[index] != kInMode; }
+  [[nodiscard]] bool has_default(size_t index) const {
+    return index + default_count >= parameter_modes.size();
+  }
+};
+
 struct RoleListDefinition {
   // A proto::RoleList.
   std::string encoded_roles;
@@ -78,7 +103,8 @@ struct RoleListDefinition {
   bool operator==(const RoleListDefinition&) const = default;
 };
 
-using ObjectDefinition = std::variant<std::monostate, SequenceDefinition, ViewDefinition,
-                                      IndexLocation, TypeEntry, RoleListDefinition>;
+using ObjectDefinition =
+    std::variant<std::monostate, SequenceDefinition, ViewDefinition, IndexLocation, TypeEntry,
+                 RoutineDefinition, RoleListDefinition>;
 
 }  // namespace tessera

@@ -14,6 +14,7 @@ inline constexpr Privileges kDeletePrivilege = 1 << 3;
 inline constexpr Privileges kTruncatePrivilege = 1 << 4;
 inline constexpr Privileges kReferencesPrivilege = 1 << 5;
 inline constexpr Privileges kTriggerPrivilege = 1 << 6;
+inline constexpr Privileges kExecutePrivilege = 1 << 7;
 inline constexpr Privileges kUsagePrivilege = 1 << 8;
 inline constexpr Privileges kCreatePrivilege = 1 << 9;
 inline constexpr Privileges kTemporaryPrivilege = 1 << 10;

@@ -225,6 +225,13 @@ struct DefinitionEncoder {
   void operator()(const TypeEntry& entry) const {
     stored.set_enum_definition(encode_type_definition(entry.type));
   }
+  void operator()(const RoutineDefinition& routine) const {
+    auto& stored_routine = *stored.mutable_routine();
+    stored_routine.set_kind(routine.kind);
+    stored_routine.set_parameter_modes(routine.parameter_modes);
+    stored_routine.set_default_count(routine.default_count);
+    stored_routine.set_body(routine.body);
+  }
   void operator()(const RoleListDefinition& list) const {
     stored.set_encoded_roles(list.encoded_roles);
   }
@@ -246,6 +253,10 @@ ObjectDefinition decode_definition(const proto::StoredRelation& stored) {
       return IndexLocation{stored.indexed_table_oid()};
     case RelationKind::kType:
       return TypeEntry{decode_type_definition(stored.oid(), stored.enum_definition())};
+    case RelationKind::kRoutine:
+      return RoutineDefinition{static_cast<char>(stored.routine().kind()),
+                               stored.routine().parameter_modes(), stored.routine().default_count(),
+                               stored.routine().body()};
     case RelationKind::kRoleList:
       return RoleListDefinition{stored.encoded_roles()};
   }

@@ -204,6 +204,7 @@ enum class RelationKind : uint8_t {
   // These two have an empty `schema`, and a database has no `database_oid`.
   kSchema = 5,
   kDatabase = 6,
+  kRoutine = 7,
   // The one entry that has all roles.
   kRoleList = 32,
 };
@@ -283,6 +284,9 @@ struct RelationDescriptor {
     return stored != nullptr ? *stored : kEmptyDefinition;
   }
   [[nodiscard]] const ViewDefinition& get_view() const { return get_definition<ViewDefinition>(); }
+  [[nodiscard]] const RoutineDefinition& get_routine() const {
+    return get_definition<RoutineDefinition>();
+  }
   [[nodiscard]] const SequenceDefinition* find_sequence() const {
     return std::get_if<SequenceDefinition>(&definition);
   }

@@ -70,8 +70,10 @@ def server(empty_server: BenchServer) -> BenchServer:
 
 
 @pytest.mark.parametrize("protocol", ["simple", "extended", "prepared"])
-def test_mix_passes_its_checks(server: BenchServer, protocol: str) -> None:
-    report = server.run_bench("-T", 1, "-M", protocol, "--audit-interval", 0.1)
+@pytest.mark.parametrize("mix", ["marketplace", "procedures"])
+def test_mix_passes_its_checks(server: BenchServer, protocol: str, mix: str) -> None:
+    report = server.run_bench("-T", 1, "-M", protocol, "--audit-interval", 0.1, "--mix", mix)
+    assert report["options"]["mix"] == mix
     assert report["passed"]
     assert report["options"]["sellers"] == 20
     assert report["audits_during_run"]["exact"] > 0

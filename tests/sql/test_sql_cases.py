@@ -53,14 +53,17 @@ def test_output_equals_postgres(
     assert_equal_output(expected, actual)
 
 
-def test_do_block_notices_equal_postgres(shared_cluster: LocalCluster, postgres: PostgresServer):
+@pytest.mark.parametrize(("stem", "notice"), [("do_blocks", "nested"), ("procedures", "other")])
+def test_plpgsql_notices_equal_postgres(
+    shared_cluster: LocalCluster, postgres: PostgresServer, stem: str, notice: str
+):
     def list_notices(is_distributed: bool, environment: dict[str, str]) -> list[str]:
-        script = read_case(CASE_PATHS[0].with_stem("do_blocks"), is_distributed)
+        script = read_case(CASE_PATHS[0].with_stem(stem), is_distributed)
         lines = run_script(script, environment, verbosity="terse")
         return [line for line in lines if line.startswith("NOTICE")]
 
     expected = list_notices(False, postgres.get_environment())
-    assert "NOTICE:  nested" in expected
+    assert f"NOTICE:  {notice}" in expected
     assert_equal_output(expected, list_notices(True, shared_cluster.get_environment()))
 
 

@@ -31,6 +31,12 @@ size_t find_token_end(std::string_view text, size_t start) {
     return find_quote_end(text, start + 1, /*has_backslash_escapes=*/true);
   if (text[start] == '\'' || text[start] == '"')
     return find_quote_end(text, start, /*has_backslash_escapes=*/false);
+  // A dump has a dollar sign outside other quotes only around the body of a procedure.
+  if (text[start] == '$') {
+    const std::string_view delimiter = text.substr(start, text.find('$', start + 1) - start + 1);
+    const size_t end = text.find(delimiter, start + delimiter.size());
+    if (end != std::string_view::npos) return end + delimiter.size();
+  }
   if (!is_word_character(text[start])) return start + 1;
   return std::find_if_not(text.begin() + start, text.end(), is_word_character) - text.begin();
 }

@@ -137,11 +137,12 @@ void add_run_command(CLI::App& parent) {
       .add_option_function<std::string>(
           "--mix",
           [options](const std::string& mix) {
-            if (mix != "marketplace")
+            options->mix.calls_procedures = mix == "procedures";
+            if (mix == "transfer" || mix == "checkout")
               options->mix.only_type = mix == "transfer" ? kTransfer : kCheckout;
           },
           "Transaction mix")
-      ->check(CLI::IsMember({"marketplace", "transfer", "checkout"}))
+      ->check(CLI::IsMember({"marketplace", "procedures", "transfer", "checkout"}))
       ->default_str("marketplace");
   const std::map<std::string, IdRequest> id_requests{{"routed", IdRequest::kRouted},
                                                      {"unrouted", IdRequest::kUnrouted},

@@ -7,10 +7,14 @@
 #include <thread>
 
 #include "cli/bench/client_group.h"
+#include "cli/bench/workload_files.h"
 #include "runtime/process_runtime.h"
 
 namespace tessera::bench {
 namespace {
+
+// "tessera" in ASCII.
+constexpr int64_t kProcedureLockKey = 0x74657373657261;
 
 // Calls `function` for each group on its own thread.
 template <typename Function>
@@ -94,6 +98,13 @@ void run_clients(const Workload& workload, RunReport& report) {
 RunReport run_benchmark(RunOptions options) {
   Verifier verifier(options);
   options.mix.size = verifier.complete_data_size(options.mix.size);
+  if (options.mix.calls_procedures) {
+    // PostgreSQL fails one of two concurrent runs that replace the same procedure.
+    ControlSession(options.endpoints)
+        .query_with_retries(fmt::format("SELECT pg_advisory_xact_lock({});\n{}", kProcedureLockKey,
+                                        get_workload_file("procedures.sql")),
+                            Seconds(options.timeout));
+  }
   const OrderTotalsByType initial_totals = verifier.read_order_totals();
   RunReport report{
       .options = std::move(options),
@@ -101,7 +112,9 @@ RunReport run_benchmark(RunOptions options) {
   const auto create_source = [mix = report.options.mix](uint64_t seed) {
     return std::make_unique<TransactionGenerator>(mix, seed);
   };
-  run_clients({read_scripts(report.options.id_request), create_source}, report);
+  run_clients(
+      {read_scripts(report.options.id_request, report.options.mix.calls_procedures), create_source},
+      report);
   try {
     report.order_checks = verifier.check_orders(initial_totals, report.statistics);
     report.final_audit = verifier.run_audit(report.options.mix.size);

@@ -72,7 +72,8 @@ Json make_options_json(const RunReport& report) {
     return json;
   }
   json.update({{"mix", options.mix.only_type ? kTransactionTraits[*options.mix.only_type].name
-                                             : "marketplace"},
+                       : options.mix.calls_procedures ? "procedures"
+                                                      : "marketplace"},
                {"uniform", options.mix.has_uniform_keys},
                {"buyers", options.mix.size.buyer_count},
                {"listings", options.mix.size.listing_count},

@@ -104,10 +104,12 @@ std::vector<Statement> parse_statements(std::string_view script) {
   return statements;
 }
 
-Scripts read_scripts(IdRequest id_request) {
+Scripts read_scripts(IdRequest id_request, bool calls_procedures) {
   Scripts scripts;
   for (size_t type = 0; type < kMarketplaceTypeCount; ++type) {
-    scripts[type] = read_statements(fmt::format("{}.pgbench", kTransactionTraits[type].name));
+    const bool is_call = calls_procedures && (type == kCheckout || type == kTransfer);
+    scripts[type] = read_statements(
+        fmt::format("{}{}.pgbench", is_call ? "call_" : "", kTransactionTraits[type].name));
     if (id_request != IdRequest::kNone && !kTransactionTraits[type].is_read_only) {
       add_id_request(id_request, kTransactionTraits[type], scripts[type]);
     }

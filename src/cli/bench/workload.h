@@ -142,7 +142,7 @@ enum class IdRequest : uint8_t {
   kPlaceholder,
 };
 
-Scripts read_scripts(IdRequest id_request = IdRequest::kNone);
+Scripts read_scripts(IdRequest id_request = IdRequest::kNone, bool calls_procedures = false);
 
 struct OrderLine {
   int64_t item_id = 0;
@@ -198,6 +198,8 @@ struct MixOptions {
   // concurrent runs can check its own orders.
   int64_t generator_index = 0;
   int64_t generator_count = 1;
+  // Checkouts and transfers call the procedures of workload/procedures.sql.
+  bool calls_procedures = false;
 };
 
 // Draws transactions as workload/run and the \set commands of its scripts do.

@@ -17,6 +17,7 @@
 #include "coordinator/execution/execute_statement.h"
 #include "coordinator/execution/statement_locks.h"
 #include "coordinator/routines/procedural/do_block.h"
+#include "coordinator/routines/procedural/procedure_call.h"
 #include "coordinator/schema/access_control/query_authorization.h"
 #include "coordinator/schema/locks/definition_locks.h"
 #include "coordinator/state/session_computation.h"
@@ -88,6 +89,10 @@ Task<> UtilityRunner::prepare_portal(Portal& portal) {
   const std::shared_ptr<const CompiledStatement> compiled = portal.statement->compiled;
   if (const auto* execute = compiled->find_node<ast::ExecuteStatement>()) {
     co_await bind_execute_statement(portal, *execute);
+  } else if (compiled->call) {
+    std::vector<Row> rows = co_await run_procedure_call(session_, *this, block_, portal);
+    portal.execution = std::make_unique<BufferedRows>(std::move(rows));
+    portal.has_started = true;
   } else if (const auto* fetch = compiled->find_node<ast::FetchStatement>()) {
     const Cursor& cursor = session_.cursors.get_cursor(fetch->name);
     check_result_unchanged(*compiled,

@@ -16,7 +16,7 @@ class CommandRunner {
   // Runs a statement that returns no rows, and returns its command tag.
   virtual Task<std::string_view> run_command(const CompiledStatement& compiled,
                                              const Row& parameters) = 0;
-  // For SHOW, EXPLAIN and FETCH, computes the rows and starts `portal` with them. For EXECUTE,
+  // For CALL, SHOW, EXPLAIN and FETCH, starts `portal` with their computed rows. For EXECUTE,
   // replaces the portal's statement by the prepared one. Does nothing for other statements.
   virtual Task<> prepare_portal(Portal& portal) = 0;
 };

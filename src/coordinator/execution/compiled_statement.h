@@ -14,6 +14,8 @@
 
 namespace tessera {
 
+struct CompiledCall;
+
 // The text of a Query or Parse message with its syntax trees.
 struct ParsedText {
   std::string text;
@@ -60,6 +62,8 @@ struct CompiledStatement {
   RetainedMemory plan_memory{};
   // Set if `source` or `plan` is charged: the context in which the literals were interpreted.
   std::shared_ptr<const FormatContext> literal_context{};
+  // Set for CALL, which has no `plan`.
+  std::shared_ptr<const CompiledCall> call{};
   // The last successful check of `relation_uses`, which holds while the DescriptorCache is
   // unchanged.
   struct Authorization {

@@ -52,11 +52,7 @@ void start_execution(SessionContext& session, Portal& portal, bool is_last_state
                                            ? "SELECT FOR UPDATE"
                                            : format_command(plan->command));
   }
-  for (const auto& [index, bytes, format] : portal.enum_parameters) {
-    portal.parameters[index] =
-        decode_wire_value(bytes, format, portal.statement->compiled->parameter_types[index],
-                          session.transaction.get_format_context());
-  }
+  decode_enum_parameters(session, portal);
   if (const std::optional<ShardId> shard_id = find_selected_shard(session, portal)) {
     portal.execution.reset();
     portal.dispatcher = std::make_unique<SingleShardDispatcher>(
@@ -271,6 +267,14 @@ class PortalRun {
 };
 
 }  // namespace
+
+void decode_enum_parameters(const SessionContext& session, Portal& portal) {
+  for (const auto& [index, bytes, format] : portal.enum_parameters) {
+    portal.parameters[index] =
+        decode_wire_value(bytes, format, portal.statement->compiled->parameter_types[index],
+                          session.transaction.get_format_context());
+  }
+}
 
 std::string_view format_command(CommandKind command) {
   constexpr std::string_view kNames[] = {"SELECT", "INSERT", "UPDATE", "DELETE", "COPY"};

@@ -5,6 +5,7 @@
 #include "common/allocation_tracking.h"
 #include "coordinator/commands/ddl/enums.h"
 #include "coordinator/commands/explain_runner.h"
+#include "coordinator/execution/compiled_call.h"
 #include "coordinator/schema/catalog/parameter_types.h"
 #include "coordinator/schema/statistics/planning_statistics.h"
 #include "coordinator/session/portal_names.h"
@@ -212,6 +213,12 @@ Task<PreparedStatementPtr> StatementCompiler::compile_statement(
     for (const DataType type : compiled->parameter_types)
       add_type_reference(type.id, compiled->record_types);
     compiled->is_cacheable = false;
+  } else if (compiled->find_node<ast::CallStatement>() != nullptr) {
+    if (cache_key != nullptr) {
+      co_await resolve_type_oids(session_.catalog, cache_key->parameter_type_oids,
+                                 compiled->declared_types);
+    }
+    co_await compile_call(session_, *compiled, policy);
   } else {
     compiled->parameter_types = std::move(declared_types);
   }

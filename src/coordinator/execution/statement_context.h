@@ -6,6 +6,9 @@
 
 namespace tessera {
 
+namespace procedural {
+class Interpreter;
+}
 class EventQueue;
 class PortalNames;
 struct SessionContext;
@@ -23,6 +26,8 @@ struct StatementContext {
   const PortalNames* portal_names = nullptr;
   // Set if this level runs the events of an outer statement. Its own statements append theirs.
   EventQueue* event_queue = nullptr;
+  // The routine of this level, while it runs a CALL or DO that may end the transaction.
+  procedural::Interpreter* nonatomic_caller = nullptr;
 };
 
 // What runs the statements of a nested level.

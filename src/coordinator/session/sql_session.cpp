@@ -88,6 +88,7 @@ CommandTag make_query_tag(const CompiledStatement& compiled, uint64_t row_count)
     const CommandKind command = compiled.plan->command;
     return {command == CommandKind::kInsert ? "INSERT 0" : format_command(command), row_count};
   }
+  if (compiled.call) return {.command = "CALL"};
   if (compiled.find_node<ast::CopyStatement>() != nullptr) return {"COPY", row_count};
   if (compiled.find_node<ast::FetchStatement>() != nullptr) return {"FETCH", row_count};
   return {.command = compiled.find_node<ast::ShowStatement>() != nullptr ? "SHOW" : "EXPLAIN"};
@@ -129,7 +130,8 @@ bool fixes_transaction_snapshot(const CompiledStatement& compiled) {
   if (const auto* statement = compiled.find_node<ast::SchemaChangeStatement>())
     return std::holds_alternative<ast::CreateTableAsStatement>(statement->change->node);
   return (compiled.syntax != nullptr && compiled.syntax->is_plannable()) ||
-         is_any_statement_of<ast::DeclareCursorStatement, ast::ExplainStatement>(compiled);
+         is_any_statement_of<ast::DeclareCursorStatement, ast::ExplainStatement,
+                             ast::CallStatement>(compiled);
 }
 
 // Such a statement must not fail because of another portal's snapshot.
@@ -493,7 +495,7 @@ void SqlSession::bind_parameters(const BindRequest& request, Portal& portal) {
   for (size_t index = 0; index < request.parameters.size(); ++index) {
     if (const WireValue& value = request.parameters[index];
         value && is_defined_type(compiled.parameter_types[index].id) &&
-        compiled.syntax->is_plannable()) {
+        (compiled.syntax->is_plannable() || compiled.call)) {
       portal.enum_parameters.push_back(
           {index, std::string(*value), get_wire_format(request.parameter_formats, index)});
       portal.parameters.emplace_back();
@@ -667,7 +669,7 @@ Task<> SqlSession::run_portal(Portal& portal, size_t max_row_count,
   } else if (const auto* fetch = compiled->find_node<ast::FetchStatement>();
              fetch && fetch->is_move) {
     tag = {"MOVE", (co_await utilities_.move_cursor(*fetch))->get_affected_row_count()};
-  } else if (compiled->plan || compiled->returns_rows ||
+  } else if (compiled->plan || compiled->returns_rows || compiled->call ||
              compiled->find_node<ast::ExecuteStatement>() != nullptr) {
     if (!portal.has_started && !compiled->syntax->is_plannable()) {
       co_await utilities_.prepare_portal(portal);

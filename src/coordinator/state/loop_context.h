@@ -24,6 +24,9 @@
 
 namespace tessera {
 
+namespace procedural {
+struct CompiledRoutine;
+}
 class CatalogSnapshot;
 class SessionActivity;
 class StatisticsCache;
@@ -46,6 +49,14 @@ struct CatalogState {
   WaitQueue poll_waiters;
 };
 
+// The parsed bodies of stored routines, with the plans of their statements.
+struct RoutineCache {
+  // By the OID and the version of the catalog entry.
+  absl::flat_hash_map<std::pair<uint32_t, uint64_t>, std::shared_ptr<procedural::CompiledRoutine>>
+      routines;
+  size_t body_byte_count = 0;
+};
+
 // What the sessions of one coordinator event loop share. Not thread-safe.
 struct LoopContext {
   const CoordinatorOptions& options;
@@ -65,6 +76,7 @@ struct LoopContext {
   RoleCache role_cache{};
   PlanCache plan_cache{PlanCache::kDefaultCapacity};
   StoredExpressionCache stored_expression_cache{};
+  RoutineCache routine_cache{};
   // The calls of start_retired_state_removal whose removal has not ended.
   uint64_t sequence_removal_request_count = 0;
   RowEncoder row_encoder{};

@@ -31,7 +31,8 @@ ResolvedTable resolve_table(const BindingContext& context, const ast::TableName&
     if (is_temporary && !is_temporary_schema(schema)) continue;
     for (const auto& relation : context.tables) {
       if (relation != nullptr && relation->kind != RelationKind::kType &&
-          relation->name == name.name && relation->schema == schema) {
+          relation->kind != RelationKind::kRoutine && relation->name == name.name &&
+          relation->schema == schema) {
         return {relation, false};
       }
     }

@@ -17,6 +17,12 @@ struct DoStatement {
   std::string language;
 };
 
+struct CallStatement {
+  TableName procedure;
+  // The kNamedArguments are last.
+  std::vector<Expression> arguments;
+};
+
 struct DeclareCursorStatement {
   std::string name;
   // False for NO SCROLL.
@@ -156,7 +162,7 @@ struct Statement {
                CopyStatement, TransactionStatement, SetTransactionStatement, SetStatement,
                ShowStatement, DiscardStatement, PrepareStatement, ExecuteStatement,
                DeallocateStatement, VacuumStatement, ExplainStatement, SetConstraintsStatement,
-               LockTableStatement, DoStatement, RejectedStatement>
+               LockTableStatement, DoStatement, CallStatement, RejectedStatement>
       node;
   // The statement's bytes in the parsed text, without the semicolon. A nested statement has the
   // range of the outermost one.

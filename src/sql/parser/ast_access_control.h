@@ -16,10 +16,10 @@ struct GrantStatement {
   bool is_revoke = false;
   ObjectKind kind = ObjectKind::kTable;
   // With `is_for_schemas`, the schemas of ALL TABLES or ALL SEQUENCES.
-  std::vector<TableName> objects;
+  std::vector<ObjectName> objects;
   bool is_for_schemas = false;
-  // ALL FUNCTIONS and its like, which select nothing, because no schema has any.
-  bool is_for_routines = false;
+  // ALL FUNCTIONS, which selects nothing, because no schema has any.
+  bool is_for_functions = false;
   // Empty for ALL.
   std::vector<std::string> privileges;
   std::vector<std::string> grantees;

@@ -17,6 +17,18 @@ enum class ObjectKind : uint8_t {
   kSchema,
   kDatabase,
   kDomain,
+  kProcedure,
+  kRoutine,
+};
+
+// Selects one of the routines that share a name.
+struct RoutineSelector {
+  // Absent without parentheses. The parameters that are marked OUT are omitted.
+  std::optional<std::vector<TypeName>> parameter_types;
+  // False if no parameter has a mode, so that `parameter_types` can include OUT parameters.
+  bool has_modes = false;
+  // If not 0, it replaces the name and the types.
+  uint32_t oid = 0;
 };
 
 // A schema or a database has only `name.name`.
@@ -24,6 +36,8 @@ struct ObjectName {
   ObjectKind kind = ObjectKind::kTable;
   TableName name;
   bool if_exists = false;
+  // Set for kProcedure and kRoutine.
+  std::shared_ptr<const RoutineSelector> routine{};
 };
 
 struct DropStatement {
@@ -177,6 +191,23 @@ struct CreateCompositeStatement {
   std::vector<ColumnDefinition> attributes;
 };
 
+struct RoutineParameter {
+  // Can be empty.
+  std::string name;
+  TypeName type;
+  // As in pg_proc.proargmodes.
+  char mode = 'i';
+  std::optional<Expression> default_value;
+};
+
+struct CreateProcedureStatement {
+  TableName name;
+  bool is_replacing = false;
+  std::vector<RoutineParameter> parameters;
+  // PL/pgSQL.
+  std::string body;
+};
+
 // ADD VALUE, or RENAME VALUE if `old_label` is set.
 struct AlterEnumStatement {
   ObjectName object;
@@ -207,7 +238,7 @@ struct SchemaChange {
                CommentStatement, AccessChangeStatement, CreateSchemaStatement,
                CreateDatabaseStatement, CreateViewStatement, CreateEnumStatement,
                AlterEnumStatement, CreateDomainStatement, CreateCompositeStatement,
-               CreateTableAsStatement, ExtensionStatement, LabelStatement>
+               CreateTableAsStatement, ExtensionStatement, LabelStatement, CreateProcedureStatement>
       node;
 };
 

@@ -23,29 +23,25 @@ std::vector<std::string> convert_privileges(const List* list) {
   return names;
 }
 
-ast::GrantStatement convert_grant(const GrantStmt& node) {
+ast::GrantStatement convert_grant(Converter& converter, const GrantStmt& node) {
   const std::optional<ast::ObjectKind> kind = convert_object_kind(node.objtype);
   if (node.targtype == ACL_TARGET_OBJECT && !kind) {
     throw_unsupported(
-        "a privilege on other objects than tables, views, sequences, types, schemas and databases");
+        "a privilege on other objects than tables, views, sequences, types, procedures, schemas "
+        "and databases");
   }
   ast::GrantStatement statement{
       .is_revoke = !node.is_grant,
       .kind = kind.value_or(ast::ObjectKind::kTable),
       .is_for_schemas = node.targtype != ACL_TARGET_OBJECT,
-      .is_for_routines = !kind,
+      .is_for_functions = !kind,
       .privileges = convert_privileges(node.privileges),
       .grantees = convert_roles(node.grantees),
       .grantor = node.grantor != nullptr ? convert_role(*node.grantor) : "",
       .has_grant_option = node.grant_option,
       .is_cascading = node.behavior == DROP_CASCADE};
   for (const ListCell& cell : get_cells(node.objects)) {
-    const auto* relation = get_if_tagged<RangeVar>(cell.ptr_value, T_RangeVar);
-    statement.objects.push_back(relation != nullptr
-                                    ? convert_table_name(*relation)
-                                    : convert_qualified_name(IsA(cell.ptr_value, List)
-                                                                 ? get_cells(cell.ptr_value)
-                                                                 : std::span(&cell, 1)));
+    statement.objects.push_back(convert_object(converter, statement.kind, cell.ptr_value));
   }
   return statement;
 }
@@ -87,7 +83,7 @@ ast::RoleSettingStatement convert_role_setting(Converter& converter, const Alter
 std::optional<ast::AccessChange> convert_node(Converter& converter, const Node* node) {
   switch (nodeTag(node)) {
     case T_GrantStmt:
-      return {{convert_grant(cast_node<GrantStmt>(node))}};
+      return {{convert_grant(converter, cast_node<GrantStmt>(node))}};
     case T_GrantRoleStmt:
       return {{convert_grant_role(cast_node<GrantRoleStmt>(node))}};
     case T_CreateRoleStmt: {

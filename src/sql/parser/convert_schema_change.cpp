@@ -25,7 +25,7 @@ Change convert_create_extension(const CreateExtensionStmt& node) {
 }
 
 // DROP INDEX has a statement of its own.
-Change convert_drop(const DropStmt& node) {
+Change convert_drop(Converter& converter, const DropStmt& node) {
   if (node.removeType == OBJECT_EXTENSION) {
     return {{ast::ExtensionStatement{.action = ast::ExtensionStatement::Action::kDrop,
                                      .names = convert_names(node.objects),
@@ -36,7 +36,7 @@ Change convert_drop(const DropStmt& node) {
   if (!kind || kind == ObjectKind::kIndex) return std::nullopt;
   ast::DropStatement statement{.is_cascading = node.behavior == DROP_CASCADE};
   for (const ListCell& cell : get_cells(node.objects)) {
-    statement.objects.push_back({*kind, convert_object_name(cell.ptr_value), node.missing_ok});
+    statement.objects.push_back(convert_object(converter, *kind, cell.ptr_value, node.missing_ok));
   }
   return {{std::move(statement)}};
 }
@@ -47,7 +47,7 @@ Change convert_drop_database(const DropdbStmt& node) {
       .is_cascading = node.options != nullptr}}};
 }
 
-Change convert_rename(const RenameStmt& node) {
+Change convert_rename(Converter& converter, const RenameStmt& node) {
   using Part = ast::RenameStatement::Part;
   constexpr std::tuple<ObjectType, Part, ObjectKind> kMembers[] = {
       {OBJECT_TABCONSTRAINT, Part::kConstraint, ObjectKind::kTable},
@@ -60,32 +60,28 @@ Change convert_rename(const RenameStmt& node) {
     if (type == node.renameType) std::tie(part, kind) = std::pair(member_part, owner_kind);
   }
   if (!kind) return std::nullopt;
-  ast::TableName name = node.relation != nullptr ? convert_table_name(*node.relation)
-                        : node.object != nullptr ? convert_object_name(node.object)
-                                                 : ast::TableName{.name = node.subname};
-  return {{ast::RenameStatement{{*kind, std::move(name), node.missing_ok},
-                                part,
-                                copy_optional_string(node.subname),
+  const void* name = node.relation != nullptr ? &cast_node<Node>(node.relation) : node.object;
+  ast::ObjectName object = name != nullptr
+                               ? convert_object(converter, *kind, name, node.missing_ok)
+                               : ast::ObjectName{*kind, {.name = node.subname}, node.missing_ok};
+  return {{ast::RenameStatement{std::move(object), part, copy_optional_string(node.subname),
                                 node.newname}}};
 }
 
-Change convert_set_schema(const AlterObjectSchemaStmt& node) {
+Change convert_set_schema(Converter& converter, const AlterObjectSchemaStmt& node) {
   const std::optional<ObjectKind> kind = convert_object_kind(node.objectType);
   if (!kind) return std::nullopt;
-  return {
-      {ast::RenameStatement{.object = {*kind,
-                                       node.relation != nullptr ? convert_table_name(*node.relation)
-                                                                : convert_object_name(node.object),
-                                       node.missing_ok},
-                            .part = ast::RenameStatement::Part::kSchema,
-                            .new_name = node.newschema}}};
+  const void* name = node.relation != nullptr ? &cast_node<Node>(node.relation) : node.object;
+  return {{ast::RenameStatement{.object = convert_object(converter, *kind, name, node.missing_ok),
+                                .part = ast::RenameStatement::Part::kSchema,
+                                .new_name = node.newschema}}};
 }
 
-Change convert_set_owner(const AlterOwnerStmt& node) {
+Change convert_set_owner(Converter& converter, const AlterOwnerStmt& node) {
   const std::optional<ObjectKind> kind = convert_object_kind(node.objectType);
   if (!kind) return std::nullopt;
   return {{ast::AlterStatement{
-      {*kind, convert_object_name(node.object)},
+      convert_object(converter, *kind, node.object),
       {{.kind = ast::AlterAction::Kind::kSetOwner, .name = convert_role(*node.newowner)}}}}};
 }
 
@@ -121,7 +117,7 @@ Change convert_label(const SecLabelStmt& node) {
   return {{std::move(statement)}};
 }
 
-Change convert_comment(const CommentStmt& node) {
+Change convert_comment(Converter& converter, const CommentStmt& node) {
   ast::CommentStatement statement{.text = copy_optional_string(node.comment)};
   if (node.objtype == OBJECT_EXTENSION) {
     return {{ast::ExtensionStatement{.action = ast::ExtensionStatement::Action::kComment,
@@ -141,7 +137,7 @@ Change convert_comment(const CommentStmt& node) {
   }
   const std::optional<ObjectKind> kind = convert_object_kind(node.objtype);
   if (!kind) return std::nullopt;
-  statement.object = {*kind, convert_object_name(node.object)};
+  statement.object = convert_object(converter, *kind, node.object);
   return {{std::move(statement)}};
 }
 
@@ -166,14 +162,26 @@ ast::CreateSchemaStatement convert_create_schema(const CreateSchemaStmt& node) {
 
 std::optional<ObjectKind> convert_object_kind(ObjectType type) {
   constexpr std::pair<ObjectType, ObjectKind> kKinds[] = {
-      {OBJECT_TABLE, ObjectKind::kTable},       {OBJECT_SEQUENCE, ObjectKind::kSequence},
-      {OBJECT_VIEW, ObjectKind::kView},         {OBJECT_INDEX, ObjectKind::kIndex},
-      {OBJECT_TYPE, ObjectKind::kType},         {OBJECT_SCHEMA, ObjectKind::kSchema},
-      {OBJECT_DATABASE, ObjectKind::kDatabase}, {OBJECT_DOMAIN, ObjectKind::kDomain}};
+      {OBJECT_TABLE, ObjectKind::kTable},         {OBJECT_SEQUENCE, ObjectKind::kSequence},
+      {OBJECT_VIEW, ObjectKind::kView},           {OBJECT_INDEX, ObjectKind::kIndex},
+      {OBJECT_TYPE, ObjectKind::kType},           {OBJECT_SCHEMA, ObjectKind::kSchema},
+      {OBJECT_DATABASE, ObjectKind::kDatabase},   {OBJECT_DOMAIN, ObjectKind::kDomain},
+      {OBJECT_PROCEDURE, ObjectKind::kProcedure}, {OBJECT_ROUTINE, ObjectKind::kRoutine}};
   for (const auto& [known_type, kind] : kKinds) {
     if (known_type == type) return kind;
   }
   return std::nullopt;
+}
+
+ast::ObjectName convert_object(Converter& converter, ObjectKind kind, const void* object,
+                               bool if_exists) {
+  if (const auto* routine = get_if_tagged<ObjectWithArgs>(object, T_ObjectWithArgs)) {
+    return {kind, convert_object_name(routine->objname), if_exists,
+            std::make_shared<ast::RoutineSelector>(convert_routine_selector(converter, *routine))};
+  }
+  const auto* relation = get_if_tagged<RangeVar>(object, T_RangeVar);
+  return {kind, relation != nullptr ? convert_table_name(*relation) : convert_object_name(object),
+          if_exists};
 }
 
 std::optional<ast::SchemaChangeStatement> Converter::convert_schema_change(const Node* node) {
@@ -188,7 +196,7 @@ Change SchemaChangeConverter::convert_change(const Node* node) {
     case T_SelectStmt:
       return convert_select_into(cast_node<SelectStmt>(node));
     case T_DropStmt:
-      return convert_drop(cast_node<DropStmt>(node));
+      return convert_drop(converter_, cast_node<DropStmt>(node));
     case T_DropdbStmt:
       return convert_drop_database(cast_node<DropdbStmt>(node));
     case T_AlterTableStmt: {
@@ -203,11 +211,11 @@ Change SchemaChangeConverter::convert_change(const Node* node) {
       return {{convert_alter_table(alter, *kind)}};
     }
     case T_RenameStmt:
-      return convert_rename(cast_node<RenameStmt>(node));
+      return convert_rename(converter_, cast_node<RenameStmt>(node));
     case T_AlterObjectSchemaStmt:
-      return convert_set_schema(cast_node<AlterObjectSchemaStmt>(node));
+      return convert_set_schema(converter_, cast_node<AlterObjectSchemaStmt>(node));
     case T_AlterOwnerStmt:
-      return convert_set_owner(cast_node<AlterOwnerStmt>(node));
+      return convert_set_owner(converter_, cast_node<AlterOwnerStmt>(node));
     case T_AlterSeqStmt: {
       const auto& alter = cast_node<AlterSeqStmt>(node);
       return {{ast::AlterSequenceStatement{
@@ -227,8 +235,10 @@ Change SchemaChangeConverter::convert_change(const Node* node) {
       return {{convert_alter_domain(cast_node<AlterDomainStmt>(node))}};
     case T_CompositeTypeStmt:
       return {{convert_create_composite(cast_node<CompositeTypeStmt>(node))}};
+    case T_CreateFunctionStmt:
+      return {{convert_create_procedure(cast_node<CreateFunctionStmt>(node))}};
     case T_CommentStmt:
-      return convert_comment(cast_node<CommentStmt>(node));
+      return convert_comment(converter_, cast_node<CommentStmt>(node));
     case T_SecLabelStmt:
       return convert_label(cast_node<SecLabelStmt>(node));
     case T_CreateSchemaStmt:

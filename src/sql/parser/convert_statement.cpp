@@ -276,6 +276,9 @@ void Converter::convert_statement_node(const Node* node, ast::Statement& stateme
     case T_DoStmt:
       statement.node = convert_do(cast_node<DoStmt>(node));
       return;
+    case T_CallStmt:
+      statement.node = convert_procedure_call(*cast_node<CallStmt>(node).funccall);
+      return;
     case T_UnlistenStmt:
       statement.node = ast::UnlistenStatement{};
       return;
@@ -373,7 +376,6 @@ ast::CopyStatement Converter::convert_copy(const CopyStmt& node) {
 void Converter::reject_statement(NodeTag tag) const {
   // The leading keywords do not identify these statements, which can also be nested.
   if (tag == T_CreateTableAsStmt) throw_unsupported("CREATE MATERIALIZED VIEW");
-  if (tag == T_CreateFunctionStmt) throw_unsupported("CREATE FUNCTION or CREATE PROCEDURE");
   if (tag == T_MergeStmt) throw_unsupported("MERGE");
   if (tag == T_RefreshMatViewStmt) throw_unsupported("REFRESH MATERIALIZED VIEW");
   std::string_view remainder = source_;

@@ -165,6 +165,9 @@ class Converter {
   friend class SchemaChangeConverter;
   std::optional<ast::SchemaChangeStatement> convert_schema_change(const Node* node);
 
+  // convert_routine.cpp
+  ast::CallStatement convert_procedure_call(const FuncCall& node);
+
   // convert_constraint.cpp
   void add_constraint(const Constraint& node, std::vector<std::string> key_columns,
                       std::string_view table_name, ast::TableConstraints& constraints);

@@ -8,6 +8,10 @@ namespace tessera::raw_tree {
 
 // Returns nothing for a kind of object that is not supported.
 std::optional<ast::ObjectKind> convert_object_kind(ObjectType type);
+// `object` is a RangeVar, a String, a List of them, a TypeName or an ObjectWithArgs.
+ast::ObjectName convert_object(Converter& converter, ast::ObjectKind kind, const void* object,
+                               bool if_exists = false);
+ast::RoutineSelector convert_routine_selector(Converter& converter, const ObjectWithArgs& node);
 // Returns an empty string for CURRENT_USER and its synonyms.
 std::string convert_role(const RoleSpec& role);
 // Returns nothing unless `node` is a statement about roles or privileges.
@@ -31,6 +35,9 @@ class SchemaChangeConverter {
   void add_action(const AlterTableCmd& command, ast::AlterStatement& statement);
   void convert_operands(const AlterTableCmd& command, std::string_view table_name,
                         ast::AlterAction& action);
+
+  // convert_routine.cpp
+  ast::CreateProcedureStatement convert_create_procedure(const CreateFunctionStmt& node);
 
   // convert_type_definition.cpp
   ast::CreateDomainStatement convert_create_domain(const CreateDomainStmt& node);

@@ -349,6 +349,11 @@ std::shared_ptr<const StatementPlan> plan_execute_arguments(
   return attach_type_references(std::move(plan), record_types);
 }
 
+std::shared_ptr<const StatementPlan> plan_call_arguments(BoundStatement arguments,
+                                                         const BindingContext& context) {
+  return plan_bound_statement(std::move(arguments), context);
+}
+
 RelationDescriptor build_relation_descriptor(const ast::CreateTableStatement& statement,
                                              const BindingContext& context) {
   RelationDescriptor relation{.name = statement.table.name};

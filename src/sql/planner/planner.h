@@ -58,6 +58,10 @@ std::shared_ptr<const StatementPlan> plan_execute_arguments(
     const ast::ExecuteStatement& statement, std::span<const DataType> parameter_types,
     const BindingContext& context);
 
+// Plans BoundCall::arguments.
+std::shared_ptr<const StatementPlan> plan_call_arguments(BoundStatement arguments,
+                                                         const BindingContext& context);
+
 // Validates CREATE TABLE, except that the name is unused, and returns the descriptor. The caller
 // sets `id`, `version` and `placement`.
 RelationDescriptor build_relation_descriptor(const ast::CreateTableStatement& statement,

@@ -1,9 +1,13 @@
 #include "coordinator/commands/ddl/object_lookup.h"
 
+#include "catalog/routines.h"
+#include "coordinator/commands/ddl/routine_ddl.h"
+
 namespace tessera {
 namespace {
 
 SqlError make_undefined_object_error(const ast::ObjectName& object) {
+  if (object.routine) return make_undefined_routine_error(object);
   const std::string& name = object.name.name;
   switch (object.kind) {
     case ast::ObjectKind::kSchema:
@@ -21,6 +25,7 @@ SqlError make_undefined_object_error(const ast::ObjectName& object) {
 }  // namespace
 
 Task<DescriptorPtr> lock_named_entry(SessionCatalog& catalog, const ast::ObjectName& object) {
+  if (object.routine) co_return co_await lock_named_routine(catalog, object);
   CatalogKey key{.name = object.name.name};
   if (object.kind == ast::ObjectKind::kSchema) {
     if (is_system_schema(key.name)) {
@@ -37,19 +42,20 @@ Task<DescriptorPtr> lock_named_entry(SessionCatalog& catalog, const ast::ObjectN
 }
 
 std::string_view get_kind_name(RelationKind kind) {
-  constexpr std::string_view kNames[] = {"table", "sequence", "view",    "index",
-                                         "type",  "schema",   "database"};
+  constexpr std::string_view kNames[] = {"table", "sequence", "view",     "index",
+                                         "type",  "schema",   "database", "procedure"};
   return kNames[static_cast<size_t>(kind)];
 }
 
 RelationKind convert_object_kind(ast::ObjectKind kind) {
   using enum RelationKind;
-  constexpr RelationKind kKinds[] = {kTable, kSequence, kView,     kIndex,
-                                     kType,  kSchema,   kDatabase, kType};
+  constexpr RelationKind kKinds[] = {kTable,  kSequence, kView, kIndex,   kType,
+                                     kSchema, kDatabase, kType, kRoutine, kRoutine};
   return kKinds[static_cast<size_t>(kind)];
 }
 
 std::string describe_entry(const RelationDescriptor& entry) {
+  if (entry.kind == RelationKind::kRoutine) return "function " + format_routine_signature(entry);
   return fmt::format("{} {}", get_kind_name(entry.kind), quote_identifier(entry.name));
 }
 

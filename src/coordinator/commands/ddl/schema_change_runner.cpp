@@ -12,6 +12,7 @@
 #include "coordinator/commands/ddl/namespaces.h"
 #include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/commands/ddl/rename.h"
+#include "coordinator/commands/ddl/routine_ddl.h"
 #include "coordinator/commands/ddl/sequence_ddl.h"
 #include "coordinator/commands/ddl/table_labels.h"
 #include "coordinator/commands/ddl/views.h"
@@ -61,6 +62,9 @@ class ChangeRunner {
   }
   Task<std::string> operator()(const ast::CreateCompositeStatement& statement) {
     return run_command("CREATE TYPE", create_composite_type(session_, statement));
+  }
+  Task<std::string> operator()(const ast::CreateProcedureStatement& statement) {
+    return run_command("CREATE PROCEDURE", create_procedure(session_, statement));
   }
   Task<std::string> operator()(const ast::AlterEnumStatement& statement) {
     return run_command("ALTER TYPE", alter_enum(session_, statement));
@@ -130,6 +134,7 @@ class ChangeRunner {
   }
 
   static std::string make_tag(std::string_view verb, ast::ObjectKind kind) {
+    if (kind == ast::ObjectKind::kRoutine) return fmt::format("{} ROUTINE", verb);
     if (kind == ast::ObjectKind::kDomain) return fmt::format("{} DOMAIN", verb);
     return fmt::format(
         "{} {}", verb,

@@ -117,6 +117,7 @@ class CommandAuthorizer {
   Task<> operator()(const ast::CreateEnumStatement& /*statement*/) { co_return; }
   Task<> operator()(const ast::CreateDomainStatement& /*statement*/) { co_return; }
   Task<> operator()(const ast::CreateCompositeStatement& /*statement*/) { co_return; }
+  Task<> operator()(const ast::CreateProcedureStatement& /*statement*/) { co_return; }
   Task<> operator()(const ast::CreateViewStatement& /*statement*/) { co_return; }
   Task<> operator()(const ast::CreateTableAsStatement& /*statement*/) { co_return; }
   Task<> operator()(const ast::AccessChangeStatement& /*statement*/) { co_return; }

@@ -41,24 +41,32 @@ Privileges parse_privileges(const ast::GrantStatement& statement) {
   return privileges;
 }
 
-Task<std::vector<ast::TableName>> list_granted_objects(SessionContext& session,
-                                                       const ast::GrantStatement& statement) {
+ast::ObjectName make_object_name(ast::ObjectKind kind, const RelationDescriptor& entry) {
+  ast::ObjectName object{kind, make_table_name(entry.get_qualified_name())};
+  if (entry.kind == RelationKind::kRoutine)
+    object.routine = std::make_shared<ast::RoutineSelector>(ast::RoutineSelector{.oid = entry.oid});
+  return object;
+}
+
+Task<std::vector<ast::ObjectName>> list_granted_objects(SessionContext& session,
+                                                        const ast::GrantStatement& statement) {
   if (!statement.is_for_schemas) co_return statement.objects;
   const std::vector<DescriptorPtr> entries = co_await session.catalog.list_entries();
-  std::vector<ast::TableName> names;
-  for (const ast::TableName& schema : statement.objects) {
+  std::vector<ast::ObjectName> names;
+  for (const ast::ObjectName& object : statement.objects) {
+    const ast::TableName& schema = object.name;
     if (!co_await session.catalog.has_schema(schema.name))
       throw make_undefined_schema_error(schema.name);
     if (is_system_schema(schema.name))
       throw SqlError(SqlState::kFeatureNotSupported,
                      "privileges on system catalogs are not supported");
     co_await session.access.require_schema_privilege(schema.name, kUsagePrivilege);
-    if (statement.is_for_routines) continue;
+    if (statement.is_for_functions) continue;
     for (const DescriptorPtr& entry : entries) {
       const RelationKind kind =
           entry->kind == RelationKind::kView ? RelationKind::kTable : entry->kind;
       if (entry->schema == schema.name && kind == convert_object_kind(statement.kind)) {
-        names.push_back(make_table_name(entry->get_qualified_name()));
+        names.push_back(make_object_name(statement.kind, *entry));
       }
     }
   }
@@ -179,7 +187,7 @@ Task<> reassign_extensions(SessionContext& session, CatalogKey schema_key, uint3
 
 ast::ObjectKind get_object_kind(const RelationDescriptor& entry) {
   using enum ast::ObjectKind;
-  for (const ast::ObjectKind kind : {kSequence, kView, kType, kSchema}) {
+  for (const ast::ObjectKind kind : {kSequence, kView, kType, kSchema, kProcedure}) {
     if (convert_object_kind(kind) == entry.kind) return kind;
   }
   return kTable;
@@ -199,8 +207,9 @@ Task<> change_privileges(SessionContext& session, const ast::GrantStatement& sta
     grantee_oids.push_back(name == "public" ? kPublicRoleOid
                                             : session.access.resolve_role(*roles, name));
   }
-  const std::vector<ast::TableName> names = co_await list_granted_objects(session, statement);
-  for (const ast::TableName& name : names) {
+  const std::vector<ast::ObjectName> objects = co_await list_granted_objects(session, statement);
+  for (const ast::ObjectName& object : objects) {
+    const ast::TableName& name = object.name;
     if (statement.kind == ast::ObjectKind::kSchema ? is_system_schema(name.name)
                                                    : is_system_table(name)) {
       throw SqlError(SqlState::kFeatureNotSupported,
@@ -208,7 +217,6 @@ Task<> change_privileges(SessionContext& session, const ast::GrantStatement& sta
     }
     if (!name.schema.empty())
       co_await session.access.require_schema_privilege(name.schema, kUsagePrivilege);
-    const ast::ObjectName object{statement.kind, name};
     const DescriptorPtr entry = co_await lock_object(session, object, /*requires_kind=*/false);
     AclItem grant = restrict_grant(session, statement, rights, *entry);
     RelationDescriptor changed = *entry;
@@ -286,8 +294,7 @@ Task<> drop_owned_objects(SessionContext& session, const ast::DropOwnedStatement
     if (oids.contains(entry->owner_oid)) {
       if (entry->kind == RelationKind::kDatabase || is_owned_sequence(*entry)) continue;
       (entry->kind == RelationKind::kSchema ? schema_drop : drop)
-          .objects.push_back(
-              {get_object_kind(*entry), make_table_name(entry->get_qualified_name())});
+          .objects.push_back(make_object_name(get_object_kind(*entry), *entry));
       continue;
     }
     RelationDescriptor changed = *entry;

@@ -2,6 +2,7 @@
 
 #include "coordinator/introspection/system_catalogs/object_definitions.h"
 #include "coordinator/introspection/system_catalogs/oid_aliases.h"
+#include "coordinator/introspection/system_catalogs/routine_catalogs.h"
 #include "coordinator/introspection/system_catalogs/type_properties.h"
 #include "coordinator/state/session_context.h"
 #include "coordinator/state/shared_snapshots.h"
@@ -108,12 +109,38 @@ SystemValue is_object_visible(const CatalogCall& call) {
   return object == nullptr ? SystemValue() : call.catalog.is_visible(*object);
 }
 
-// `format` gets the function whose OID is the argument.
-template <auto kFormat>
-SystemValue describe_function(const CatalogCall& call) {
-  const FunctionObject* function =
-      find_object(get_function_objects(), call.arguments[0].get_integer());
-  return function == nullptr ? SystemValue() : SystemValue(kFormat(*function));
+const FunctionObject* find_builtin_function(const CatalogCall& call) {
+  return find_object(get_function_objects(), call.arguments[0].get_integer());
+}
+
+template <bool kIncludesDefaults>
+SystemValue get_function_arguments(const CatalogCall& call) {
+  if (const auto* routine = find_argument<&CatalogSnapshot::routines>(call))
+    return format_routine_parameters(call.catalog, *routine, kIncludesDefaults);
+  const FunctionObject* function = find_builtin_function(call);
+  return function == nullptr ? SystemValue() : format_argument_types(*function, ", ");
+}
+
+SystemValue get_function_definition(const CatalogCall& call) {
+  if (const FunctionObject* function = find_builtin_function(call)) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "the definition of built-in function {} is not supported",
+                   function->signature.name);
+  }
+  const auto* routine = find_argument<&CatalogSnapshot::routines>(call);
+  return routine == nullptr ? SystemValue() : format_routine_definition(call.catalog, *routine);
+}
+
+// A procedure has none.
+SystemValue get_function_result(const CatalogCall& call) {
+  const FunctionObject* function = find_builtin_function(call);
+  return function == nullptr ? SystemValue() : format_type_name(function->signature.result_type);
+}
+
+SystemValue is_function_visible(const CatalogCall& call) {
+  if (const auto* routine = find_argument<&CatalogSnapshot::routines>(call))
+    return is_routine_visible(call.catalog, *routine);
+  return find_builtin_function(call) == nullptr ? SystemValue() : SystemValue(true);
 }
 
 // A `catalog_oid` of 0 matches any.
@@ -202,22 +229,11 @@ void add_definition_functions(CatalogFunctionList& list) {
         .definition.default_arguments = {no_flag};
   }
   list.add_function("pg_get_viewdef", {kOid, kInt4}, kText, get_view_definition);
-  for (const char* name : {"pg_get_function_arguments", "pg_get_function_identity_arguments"}) {
-    list.add_function(name, {kOid}, kText, describe_function<[](const FunctionObject& function) {
-                        return format_argument_types(function, ", ");
-                      }>);
-  }
-  // Schema tools call it in queries over the functions of users, of which there are none.
-  list.add_function("pg_get_functiondef", {kOid}, kText,
-                    describe_function<[](const FunctionObject& function) -> SystemValue {
-                      throw SqlError(SqlState::kFeatureNotSupported,
-                                     "the definition of built-in function {} is not supported",
-                                     function.signature.name);
-                    }>);
-  list.add_function("pg_get_function_result", {kOid}, kText,
-                    describe_function<[](const FunctionObject& function) {
-                      return format_type_name(function.signature.result_type);
-                    }>);
+  list.add_function("pg_get_function_arguments", {kOid}, kText, get_function_arguments<true>);
+  list.add_function("pg_get_function_identity_arguments", {kOid}, kText,
+                    get_function_arguments<false>);
+  list.add_function("pg_get_functiondef", {kOid}, kText, get_function_definition);
+  list.add_function("pg_get_function_result", {kOid}, kText, get_function_result);
 }
 
 void add_name_functions(CatalogFunctionList& list) {
@@ -236,8 +252,7 @@ void add_name_functions(CatalogFunctionList& list) {
                     is_object_visible<&CatalogSnapshot::relations>);
   list.add_function("pg_type_is_visible", {kOid}, kBool,
                     is_object_visible<&CatalogSnapshot::types>);
-  list.add_function("pg_function_is_visible", {kOid}, kBool,
-                    describe_function<[](const FunctionObject& /*function*/) { return true; }>);
+  list.add_function("pg_function_is_visible", {kOid}, kBool, is_function_visible);
   list.add_function("pg_collation_is_visible", {kOid}, kBool, is_collation_visible);
   list.add_function("pg_my_temp_schema", {}, kOid, get_temporary_schema);
   list.add_function("pg_is_other_temp_schema", {kOid}, kBool, is_other_temporary_schema);

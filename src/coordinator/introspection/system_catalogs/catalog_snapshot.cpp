@@ -110,6 +110,10 @@ void CatalogSnapshot::add_entry(const DescriptorPtr& entry) {
         add_relation(
             {get_relation_oid(*entry), entry->name, schema, Kind::kCompositeType, entry.get()});
       return;
+    case RelationKind::kRoutine:
+      routines[entry->oid] = {schema, entry.get()};
+      routines_by_name.emplace(entry->name, entry.get());
+      return;
     case RelationKind::kView:
       add_relation({entry->oid, entry->name, schema, Kind::kView, entry.get()});
       return;

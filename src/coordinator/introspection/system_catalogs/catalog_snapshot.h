@@ -21,6 +21,7 @@ inline constexpr uint32_t kSystemSchemaOid = 11;
 
 // The OIDs of the catalogs that pg_depend and pg_description refer to.
 inline constexpr uint32_t kTypeCatalogOid = 1247;
+inline constexpr uint32_t kRoutineCatalogOid = 1255;
 inline constexpr uint32_t kRelationCatalogOid = 1259;
 inline constexpr uint32_t kDefaultCatalogOid = 2604;
 inline constexpr uint32_t kConstraintCatalogOid = 2606;
@@ -115,6 +116,11 @@ struct TypeObject {
   uint32_t relation_oid = 0;
 };
 
+struct RoutineObject {
+  const SchemaObject* schema = nullptr;
+  const RelationDescriptor* descriptor = nullptr;
+};
+
 struct DomainConstraintObject {
   const TypeObject* domain = nullptr;
   const DomainCheck* check = nullptr;
@@ -173,6 +179,9 @@ class CatalogSnapshot {
   ObjectMap<ConstraintObject> constraints;
   ObjectMap<TypeObject> types;
   ObjectMap<DomainConstraintObject> domain_constraints;
+  ObjectMap<RoutineObject> routines;
+  // The same by name, without the schema.
+  std::multimap<std::string_view, const RelationDescriptor*> routines_by_name;
   std::vector<DefaultObject> defaults;
   // By table, SessionCatalog::get_scope_id and revision of the roles.
   mutable absl::flat_hash_map<std::tuple<RelationId, uint64_t, uint64_t>, CachedRows> cached_rows;

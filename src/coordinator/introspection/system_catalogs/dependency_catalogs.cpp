@@ -50,6 +50,14 @@ class DependencyWriter {
       if (!relation.is_system()) add_relation(relation);
     }
     for (const auto& [oid, constraint] : objects_.constraints) add_constraint(constraint);
+    for (const auto& [oid, routine] : objects_.routines) {
+      const ObjectAddress address{kRoutineCatalogOid, oid};
+      add_row(address, {kSchemaCatalogOid, routine.schema->oid}, kNormal);
+      for (const ColumnDescriptor& parameter : routine.descriptor->columns) {
+        add_type(address, parameter.type);
+        add_named_objects(address, *routine.descriptor, parameter.default_expression);
+      }
+    }
     for (const auto& [oid, table, column] : objects_.defaults) {
       const ColumnDescriptor& definition = table->descriptor->columns[column];
       const ObjectAddress address{kDefaultCatalogOid, oid};
@@ -167,9 +175,10 @@ void write_descriptions(const CatalogReader& catalog, SystemRows& rows) {
     const bool is_schema = entry->kind == RelationKind::kSchema;
     for (const auto& [oid, comment] : entry->comments) {
       const uint32_t catalog_oid =
-          is_schema && oid == entry->oid ? kSchemaCatalogOid
-          : is_schema                    ? kExtensionCatalogOid
-          : objects.types.contains(oid)  ? kTypeCatalogOid
+          is_schema && oid == entry->oid   ? kSchemaCatalogOid
+          : is_schema                      ? kExtensionCatalogOid
+          : objects.routines.contains(oid) ? kRoutineCatalogOid
+          : objects.types.contains(oid)    ? kTypeCatalogOid
           : objects.constraints.contains(oid) || objects.domain_constraints.contains(oid)
               ? kConstraintCatalogOid
               : kRelationCatalogOid;

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "catalog/routines.h"
+#include "coordinator/introspection/system_catalogs/routine_catalogs.h"
 #include "coordinator/schema/access_control/role_directory.h"
 #include "coordinator/schema/catalog/session_catalog.h"
 #include "coordinator/state/setting_definitions.h"
@@ -100,16 +102,22 @@ uint32_t parse_function_name(const CatalogReader& catalog, TypeId type, std::str
   if (name.schema.empty() || name.schema == kSystemSchemaName) {
     functions = find_function_objects(name.name);
   }
+  const std::vector<const RelationDescriptor*> routines = list_visible_routines(catalog, name);
   if (type == kRegprocedure) {
     const std::vector<TypeId> types =
         parse_types(catalog, text.substr(name_length + 1, text.size() - name_length - 2));
     for (const FunctionObject* function : functions) {
       if (function->signature.argument_types == types) return function->oid;
     }
-  } else if (functions.size() > 1) {
+    for (const RelationDescriptor* routine : routines) {
+      if (routine->name_qualifier == make_routine_qualifier(types)) return routine->oid;
+    }
+  } else if (functions.size() + routines.size() > 1) {
     throw SqlError(SqlState::kAmbiguousFunction, R"(more than one function named "{}")", text);
   } else if (!functions.empty()) {
     return functions[0]->oid;
+  } else if (!routines.empty()) {
+    return routines[0]->oid;
   }
   if (is_unsupported_function(name.name))
     throw SqlError(SqlState::kFeatureNotSupported, "function {} is not supported", name.name);
@@ -174,6 +182,8 @@ std::string format_object_name(const CatalogReader& catalog, TypeId type, uint32
       return catalog.get_role_name(oid).empty() ? "" : quote_identifier(catalog.get_role_name(oid));
     case kRegproc:
     case kRegprocedure: {
+      if (const RoutineObject* routine = find_object(objects.routines, oid))
+        return format_routine_name(catalog, *routine, type == kRegprocedure);
       const FunctionObject* function = find_object(get_function_objects(), oid);
       if (function == nullptr) return "";
       const std::string name = quote_identifier(function->signature.name);

@@ -136,6 +136,8 @@ SystemValue test_privilege(const CatalogCall& call) {
   const RelationDescriptor* entry = nullptr;
   if (function.alias_type == kRegclass) entry = objects.relations.at(oid).descriptor;
   if (function.alias_type == kRegnamespace) entry = objects.schemas.at(oid).descriptor;
+  if (function.alias_type == kRegprocedure && objects.routines.contains(oid))
+    entry = objects.routines.at(oid).descriptor;
   if (function.alias_type == kRegtype) {
     const TypeId type = find_named_type(objects.types.at(oid).id);
     if (type != kNone && !is_row_type(type))

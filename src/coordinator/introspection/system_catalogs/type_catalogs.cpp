@@ -4,6 +4,7 @@
 
 #include "coordinator/introspection/system_catalogs/function_list.h"
 #include "coordinator/introspection/system_catalogs/object_definitions.h"
+#include "coordinator/introspection/system_catalogs/routine_catalogs.h"
 #include "coordinator/introspection/system_catalogs/type_properties.h"
 #include "sql/binder/domains.h"
 #include "sql/functions/registry.h"
@@ -117,7 +118,7 @@ void write_collations(const CatalogReader& /*catalog*/, SystemRows& rows) {
   }
 }
 
-void write_functions(const CatalogReader& /*catalog*/, SystemRows& rows) {
+void write_functions(const CatalogReader& catalog, SystemRows& rows) {
   constexpr std::string_view kVolatilityCodes = "isv";
   for (const auto& [oid, function] : get_function_objects()) {
     const FunctionSignature& signature = function.signature;
@@ -136,6 +137,7 @@ void write_functions(const CatalogReader& /*catalog*/, SystemRows& rows) {
                   {"proargtypes", make_array(types, 0)},
                   {"prosrc", signature.name}});
   }
+  write_routines(catalog, rows);
 }
 
 void write_operators(const CatalogReader& /*catalog*/, SystemRows& rows) {
@@ -155,6 +157,7 @@ void write_operators(const CatalogReader& /*catalog*/, SystemRows& rows) {
 
 void write_languages(const CatalogReader& /*catalog*/, SystemRows& rows) {
   rows.add_values({12, "internal", kBootstrapRoleOid});
+  rows.add_values({kProceduralLanguageOid, "plpgsql", kBootstrapRoleOid, true, true});
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include <charconv>
 
+#include "coordinator/execution/compiled_call.h"
 #include "coordinator/execution/execute_statement.h"
 #include "coordinator/state/membership_lease.h"
 #include "coordinator/state/session_computation.h"
@@ -36,7 +37,7 @@ class FirstRowSink final : public RowSink {
 bool accepts_variables(const ast::Statement& statement) {
   if (const auto* change = std::get_if<ast::SchemaChangeStatement>(&statement.node))
     return std::holds_alternative<ast::CreateTableAsStatement>(change->change->node);
-  return statement.is_plannable() ||
+  return statement.is_plannable() || std::holds_alternative<ast::CallStatement>(statement.node) ||
          std::holds_alternative<ast::ExplainStatement>(statement.node) ||
          std::holds_alternative<ast::RejectedStatement>(statement.node);
 }
@@ -95,7 +96,7 @@ void append_error_context(SqlError& error, std::string_view line) {
 }
 
 Task<TypedValue> EmbeddedSqlRunner::evaluate_expression(const EmbeddedSql& sql) {
-  CachedStatement& cached = statements_[&sql];
+  CachedStatement& cached = get_statement(sql);
   while (!try_bind_parameters(cached, evaluator_.get_parameters()))
     co_await compile_statement(sql, cached);
   if (const Expression* expression = cached.simple_expression.get())
@@ -120,9 +121,10 @@ Task<Value> EmbeddedSqlRunner::evaluate_as_type(const EmbeddedSql& sql, DataType
 
 Task<> EmbeddedSqlRunner::assign_expression(const Target& target, const EmbeddedSql& sql) {
   // A loop of `a := a || x` would otherwise take quadratic time.
-  if (const CachedStatement& cached = statements_[&sql];
-      cached.appended_array != nullptr && *cached.appended_array == target &&
-      try_bind_parameters(cached, evaluator_.get_parameters(), cached.appended_array)) {
+  if (const CachedStatement& cached = get_statement(sql);
+      cached.appended_array_index && cached.parameters[*cached.appended_array_index] == target &&
+      try_bind_parameters(cached, evaluator_.get_parameters(),
+                          &cached.parameters[*cached.appended_array_index])) {
     if (const std::optional<size_t> size = variables_.try_expand_array(target)) {
       const Value element =
           co_await evaluator_.evaluate_expression(*cached.simple_expression->children[1]);
@@ -185,6 +187,26 @@ Task<> EmbeddedSqlRunner::assign_element(const Target& target,
   co_await variables_.assign_value(target, container);
 }
 
+CachedStatement& EmbeddedSqlRunner::get_statement(const EmbeddedSql& sql) {
+  CachedStatement& cached = statements_[&sql];
+  if (cached.source) return cached;
+  const auto entry = routine_.statements.find(&sql);
+  if (entry == routine_.statements.end()) return cached;
+  const CompiledRoutine::SharedStatement& shared = entry->second;
+  const auto& compiled = shared.statement.statement->compiled;
+  const uint64_t generation = session_.catalog.get_generation();
+  const bool is_current =
+      generation != 0 &&
+      shared.cache_generation == session_.loop.descriptor_cache.get_generation() &&
+      shared.scope_id == session_.catalog.get_scope_id() &&
+      std::ranges::none_of(compiled->statistics_uses, &StatisticsUse::is_outdated);
+  cached = shared.statement;
+  cached.statement = is_current ? std::make_shared<PreparedStatement>(compiled, generation,
+                                                                      /*has_fixed_result=*/false)
+                                : nullptr;
+  return cached;
+}
+
 bool EmbeddedSqlRunner::try_bind_parameters(const CachedStatement& cached, Row& parameters,
                                             const Target* unread_parameter) const {
   if (!cached.statement) return false;
@@ -202,7 +224,7 @@ bool EmbeddedSqlRunner::try_bind_parameters(const CachedStatement& cached, Row& 
 Task<> EmbeddedSqlRunner::parse_statement(const EmbeddedSql& sql, CachedStatement& cached) {
   const VariableResolver resolver =
       [&](std::span<const std::string> names) -> std::optional<VariableMatch> {
-    std::optional<ResolvedVariable> resolved = resolve_variable(routine_, sql.scope, names);
+    std::optional<ResolvedVariable> resolved = resolve_variable(routine_.syntax, sql.scope, names);
     if (!resolved) return std::nullopt;
     Target parameter{.variable = resolved->variable};
     // A field is a parameter of its own, so a request does not carry the whole row.
@@ -211,7 +233,7 @@ Task<> EmbeddedSqlRunner::parse_statement(const EmbeddedSql& sql, CachedStatemen
     const auto index = std::ranges::find(cached.parameters, parameter) - cached.parameters.begin();
     if (index == std::ssize(cached.parameters)) cached.parameters.push_back(std::move(parameter));
     return VariableMatch{static_cast<int>(index + 1), resolved->name_count,
-                         routine_.variable_conflict.value_or(VariableConflict::kError)};
+                         routine_.syntax.variable_conflict.value_or(VariableConflict::kError)};
   };
   const auto source = std::make_shared<ParsedText>();
   source->memory = co_await run_session_computation(session_, [&] {
@@ -239,9 +261,18 @@ Task<> EmbeddedSqlRunner::compile_statement(const EmbeddedSql& sql, CachedStatem
     cached.simple_expression = find_simple_expression(*cached.statement->compiled);
     const std::optional<uint32_t> array_index = find_appended_parameter(cached.simple_expression);
     // The assignment would apply a type modifier to the new element.
-    cached.appended_array = array_index && cached.parameter_types[*array_index].typmod == kNoTypmod
-                                ? &cached.parameters[*array_index]
-                                : nullptr;
+    const bool is_append = array_index && cached.parameter_types[*array_index].typmod == kNoTypmod;
+    cached.appended_array_index = is_append ? array_index : std::nullopt;
+    const PreparedStatement& statement = *cached.statement;
+    if (statement.compiled->is_cacheable && !statement.compiled->plan_memory.charge &&
+        statement.catalog_generation != 0 &&
+        statement.catalog_generation == session_.catalog.get_generation()) {
+      auto& shared = routine_.statements[&sql];
+      shared = {cached, session_.loop.descriptor_cache.get_generation(),
+                session_.catalog.get_scope_id()};
+      // This call can plan its own statement again, with uncommitted DDL or another search_path.
+      shared.statement.statement = std::make_shared<PreparedStatement>(statement);
+    }
   } catch (SqlError& error) {
     append_sql_context(error, sql.text);
     throw;
@@ -249,7 +280,7 @@ Task<> EmbeddedSqlRunner::compile_statement(const EmbeddedSql& sql, CachedStatem
 }
 
 Task<Portal> EmbeddedSqlRunner::create_portal(const EmbeddedSql& sql) {
-  CachedStatement& cached = statements_[&sql];
+  CachedStatement& cached = get_statement(sql);
   Portal portal;
   while (!try_bind_parameters(cached, portal.parameters)) co_await compile_statement(sql, cached);
   portal.statement = cached.statement;
@@ -287,6 +318,36 @@ Task<Portal> EmbeddedSqlRunner::create_portal(const DynamicSql& sql) {
   }
 }
 
+Task<TargetList> EmbeddedSqlRunner::resolve_call_targets(const EmbeddedSql& sql,
+                                                         const Portal& portal) {
+  portal.statement->has_fixed_result = false;
+  co_await refresh_call(session_, compiler_, *portal.statement);
+  // The targets would not fit a procedure that replaces this one before the call starts.
+  portal.statement->has_fixed_result = true;
+  const CompiledCall& call = *portal.statement->compiled->call;
+  const TargetList& parameters = get_statement(sql).parameters;
+  TargetList targets;
+  for (size_t index = 0; index < call.argument_syntax.size(); ++index) {
+    if (!call.procedure->get_routine().is_output(index)) continue;
+    const ast::Expression* argument = call.argument_syntax[index];
+    if (argument != nullptr && argument->variable) argument = &argument->variable->value;
+    if (argument == nullptr || argument->kind != ast::ExpressionKind::kParameter ||
+        !parameters.at(argument->integer - 1).field.empty()) {
+      const std::string& name = call.procedure->columns[index].name;
+      throw SqlError(SqlState::kSyntaxError,
+                     "procedure parameter {} is an output parameter but corresponding argument is "
+                     "not writable",
+                     name.empty() ? std::to_string(index + 1) : '"' + name + '"');
+    }
+    targets.push_back(parameters[argument->integer - 1]);
+    if (const Variable& variable = routine_.syntax.variables[targets.back().variable];
+        variable.is_constant)
+      throw SqlError(SqlState::kErrorInAssignment, R"(variable "{}" is declared CONSTANT)",
+                     variable.name);
+  }
+  co_return targets;
+}
+
 Task<SqlResult> EmbeddedSqlRunner::read_first_row(Portal portal, size_t max_row_count) {
   // A limit that has no effect would cost another plan or a buffer.
   if (const CompiledStatement& compiled = *portal.statement->compiled;
@@ -322,7 +383,8 @@ Task<uint64_t> EmbeddedSqlRunner::dispatch_portal(Portal& portal, RowSink& sink,
   if (!compiled->syntax->is_plannable() && !portal.has_started) {
     reject_unsupported_statement(*compiled);
     if (!check_membership_lease(session_.loop)) co_await acquire_membership_lease(session_);
-    if (!compiled->returns_rows && compiled->find_node<ast::ExecuteStatement>() == nullptr) {
+    if (!compiled->returns_rows && !compiled->call &&
+        compiled->find_node<ast::ExecuteStatement>() == nullptr) {
       const std::string_view tag = co_await commands_.run_command(*compiled, portal.parameters);
       // The last word of a command tag is its row count, if it has one.
       uint64_t row_count = 0;

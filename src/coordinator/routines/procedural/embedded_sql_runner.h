@@ -7,6 +7,7 @@
 
 #include "coordinator/execution/command_runner.h"
 #include "coordinator/execution/row_sink.h"
+#include "coordinator/routines/procedural/compiled_routine.h"
 #include "coordinator/routines/procedural/variable_store.h"
 
 namespace tessera::procedural {
@@ -24,7 +25,7 @@ struct SqlResult {
 // The variables of a static statement become its parameters, so it is planned once for their types.
 class EmbeddedSqlRunner {
  public:
-  EmbeddedSqlRunner(SessionContext& session, CommandRunner& commands, const Routine& routine,
+  EmbeddedSqlRunner(SessionContext& session, CommandRunner& commands, CompiledRoutine& routine,
                     VariableStore& variables, ScalarEvaluator& evaluator)
       : session_(session),
         commands_(commands),
@@ -44,26 +45,16 @@ class EmbeddedSqlRunner {
   // that has several.
   Task<Portal> create_portal(const EmbeddedSql& sql);
   Task<Portal> create_portal(const DynamicSql& sql);
+  // Returns the variables that receive the outputs of `portal`, which is for the CALL in `sql`.
+  Task<TargetList> resolve_call_targets(const EmbeddedSql& sql, const Portal& portal);
   // Writes the next rows to `sink`. Returns the count of the command tag.
   Task<uint64_t> run_portal(Portal& portal, RowSink& sink, size_t max_row_count);
   // A query ends after `max_row_count` rows.
   Task<SqlResult> read_first_row(Portal portal, size_t max_row_count = kNoRowLimit);
 
  private:
-  struct CachedStatement {
-    std::shared_ptr<const ParsedText> source;
-    // The variable or field of each parameter.
-    std::vector<Target> parameters;
-    // Null until it has been compiled.
-    PreparedStatementPtr statement;
-    // Those that `statement` was compiled for.
-    std::vector<DataType> parameter_types;
-    // Set if `statement` only evaluates this expression.
-    ExpressionPtr simple_expression;
-    // Set if that appends one element to the array in this element of `parameters`.
-    const Target* appended_array = nullptr;
-  };
-
+  // Returns the entry of `statements_`, which starts as a copy of a current shared one.
+  CachedStatement& get_statement(const EmbeddedSql& sql);
   // Stores the current values in `parameters`. Returns false if `cached` needs compile_statement.
   // `unread_parameter` gets NULL.
   bool try_bind_parameters(const CachedStatement& cached, Row& parameters,
@@ -74,7 +65,7 @@ class EmbeddedSqlRunner {
 
   SessionContext& session_;
   CommandRunner& commands_;
-  const Routine& routine_;
+  CompiledRoutine& routine_;
   VariableStore& variables_;
   ScalarEvaluator& evaluator_;
   StatementCompiler& compiler_;

@@ -28,18 +28,25 @@ const ExceptionHandler* find_handler(const Block& block, SqlState sqlstate, bool
 }  // namespace
 
 Interpreter::Interpreter(SessionContext& session, CommandRunner& commands, TransactionBlock& block,
-                         const Routine& routine, bool can_end_transaction)
+                         CompiledRoutine& routine)
     : session_(session),
       block_(block),
-      routine_(routine),
-      can_end_transaction_(can_end_transaction),
+      compiled_(routine),
+      nonatomic_caller_(session.statement->nonatomic_caller),
+      can_end_transaction_(block.has_single_statement() || nonatomic_caller_ != nullptr),
+      scope_(session, StatementCaller::kCommand),
       evaluator_(session),
-      variables_(session, routine, evaluator_),
+      variables_(session, routine_, evaluator_),
       sql_(session, commands, routine, variables_, evaluator_),
       time_slice_(session.loop.event_loop) {}
 
-Task<> Interpreter::run_routine() {
-  co_await variables_.resolve_types();
+Task<> Interpreter::run_routine(std::span<const ColumnDescriptor> parameters,
+                                std::span<Value> values) {
+  block_.mark_several_statements();
+  co_await session_.transaction.fix_snapshot();
+  co_await variables_.resolve_types(parameters, compiled_.builtin_types);
+  for (VariableIndex index = 0; index < parameters.size(); ++index)
+    variables_.set_value(index, {std::move(values[index]), parameters[index].type});
   set_found(false);
   statement_ = &routine_.body;
   try {
@@ -48,6 +55,8 @@ Task<> Interpreter::run_routine() {
     complete_error(error);
     throw;
   }
+  for (VariableIndex index = 0; index < parameters.size(); ++index)
+    values[index] = variables_.get_value({.variable = index}).value;
 }
 
 Task<Interpreter::Jump> Interpreter::run_statements(std::span<const Statement> statements) {
@@ -215,8 +224,14 @@ Task<Interpreter::Jump> Interpreter::run_statement(const Assert& assertion) {
 
 Task<Interpreter::Jump> Interpreter::run_statement(const SqlCommand& command) {
   const size_t max_row_count = !command.into ? kNoRowLimit : command.into->is_strict ? 2 : 1;
-  const SqlResult result =
-      co_await sql_.read_first_row(co_await sql_.create_portal(command.sql), max_row_count);
+  Portal portal = co_await sql_.create_portal(command.sql);
+  const bool is_call = command.kind == SqlCommand::Kind::kCall;
+  TargetList outputs;
+  if (is_call) outputs = co_await sql_.resolve_call_targets(command.sql, portal);
+  Interpreter*& caller = session_.statement->nonatomic_caller;
+  if (can_end_transaction_ && (is_call || command.kind == SqlCommand::Kind::kDo)) caller = this;
+  const absl::Cleanup reset_caller = [&caller] { caller = nullptr; };
+  const SqlResult result = co_await sql_.read_first_row(std::move(portal), max_row_count);
   const CompiledStatement& compiled = *result.compiled;
   const bool is_plannable = compiled.syntax->is_plannable();
   row_count_ = result.row_count;
@@ -225,6 +240,11 @@ Task<Interpreter::Jump> Interpreter::run_statement(const SqlCommand& command) {
     co_await assign_result(
         *command.into, result,
         /*rejects_several_rows=*/is_plannable && compiled.plan->command != CommandKind::kSelect);
+  } else if (is_call) {
+    for (size_t index = 0; index < outputs.size(); ++index) {
+      const TypedValue value{result.first_row[index], compiled.result_columns[index].type};
+      co_await variables_.assign_value(outputs[index], value);
+    }
   } else if (compiled.returns_rows && command.kind != SqlCommand::Kind::kPerform) {
     SqlError error(SqlState::kSyntaxError, "query has no destination for result data");
     if (compiled.find_node<ast::SelectStatement>() != nullptr)
@@ -273,9 +293,6 @@ Task<Interpreter::Jump> Interpreter::run_statement(const GetDiagnostics& diagnos
 }
 
 Task<Interpreter::Jump> Interpreter::run_statement(const EndTransaction& statement) {
-  if (session_.statement->depth > 1)
-    throw SqlError(SqlState::kFeatureNotSupported,
-                   "COMMIT and ROLLBACK are not supported in a nested DO block");
   if (!can_end_transaction_)
     throw SqlError(SqlState::kInvalidTransactionTermination, "invalid transaction termination");
   if (session_.transaction.has_savepoint()) {
@@ -283,7 +300,10 @@ Task<Interpreter::Jump> Interpreter::run_statement(const EndTransaction& stateme
                    "cannot {} while a subtransaction is active",
                    statement.is_commit ? "commit" : "roll back");
   }
-  for (LoopQuery* query : loop_queries_) co_await read_loop_rows(*query, kNoRowLimit);
+  for (Interpreter* level = this; level != nullptr; level = level->nonatomic_caller_) {
+    for (LoopQuery* query : level->loop_queries_)
+      co_await level->read_loop_rows(*query, kNoRowLimit);
+  }
   co_await block_.restart_transaction(statement.is_commit, statement.is_chained);
   evaluator_.reload_settings();
   co_return Jump{};
@@ -294,7 +314,7 @@ void Interpreter::set_found(bool is_found) {
 }
 
 std::string Interpreter::format_context() const {
-  const std::string& name = routine_.scope_entries.front().name;
+  const std::string& name = compiled_.display_name;
   if (initialized_variable_ != nullptr) {
     return fmt::format(
         "PL/pgSQL function {} line {} during statement block local variable initialization", name,

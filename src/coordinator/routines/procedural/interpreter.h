@@ -9,14 +9,16 @@
 
 namespace tessera::procedural {
 
-// One call of a PL/pgSQL routine. The caller has opened a NestedStatementScope.
+// One call of a PL/pgSQL routine, which has its own level of the session's statement stack.
 class Interpreter {
  public:
-  // `routine` must outlive this object. `can_end_transaction` permits COMMIT and ROLLBACK.
+  // `routine` must outlive this object.
   Interpreter(SessionContext& session, CommandRunner& commands, TransactionBlock& block,
-              const Routine& routine, bool can_end_transaction);
+              CompiledRoutine& routine);
 
-  Task<> run_routine();
+  // `values` has the arguments for `parameters`, and receives their final values.
+  Task<> run_routine(std::span<const ColumnDescriptor> parameters = {},
+                     std::span<Value> values = {});
 
  private:
   // How a statement has ended.
@@ -79,8 +81,12 @@ class Interpreter {
 
   SessionContext& session_;
   TransactionBlock& block_;
-  const Routine& routine_;
+  CompiledRoutine& compiled_;
+  const Routine& routine_ = compiled_.syntax;
+  // The routine whose static CALL or DO has started this one, if that may end the transaction.
+  Interpreter* const nonatomic_caller_;
   const bool can_end_transaction_;
+  const NestedStatementScope scope_;
   ScalarEvaluator evaluator_;
   VariableStore variables_;
   EmbeddedSqlRunner sql_;

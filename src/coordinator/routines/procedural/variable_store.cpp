@@ -29,10 +29,16 @@ std::string format_type_query(const TypeReference& reference) {
 
 }  // namespace
 
-Task<> VariableStore::resolve_types() {
+Task<> VariableStore::resolve_types(std::span<const ColumnDescriptor> parameters,
+                                    std::span<DataType> builtin_types) {
+  declared_types_.reserve(builtin_types.size());
+  values_.reserve(builtin_types.size());
   for (const Variable& variable : routine_.variables) {
     try {
-      declared_types_.push_back(co_await resolve_type(variable));
+      const size_t index = declared_types_.size();
+      DataType type = index < parameters.size() ? parameters[index].type : builtin_types[index];
+      if (type.id == TypeId::kNone) type = co_await resolve_type(variable, builtin_types[index]);
+      declared_types_.push_back(type);
     } catch (SqlError& error) {
       error.position = 0;
       error.context = fmt::format(R"(compilation of PL/pgSQL function "{}" near line {})",
@@ -44,7 +50,7 @@ Task<> VariableStore::resolve_types() {
   }
 }
 
-Task<DataType> VariableStore::resolve_type(const Variable& variable) {
+Task<DataType> VariableStore::resolve_type(const Variable& variable, DataType& builtin_type) {
   if (variable.type_class == TypeClass::kCursor || !variable.collation.empty()) {
     throw SqlError(SqlState::kFeatureNotSupported, R"({} variable "{}" is not supported)",
                    variable.collation.empty() ? "cursor" : "COLLATE for", variable.name);
@@ -56,7 +62,8 @@ Task<DataType> VariableStore::resolve_type(const Variable& variable) {
   if (reference.kind == TypeReference::Kind::kName) {
     const ast::TypeName name = parse_type_name(reference.text);
     if (name.schema.empty() && name.name == "record" && !name.is_array) co_return TypeId::kRecord;
-    if (name.schema.empty() && find_type_by_name(name.name)) co_return bind_type(name);
+    if (name.schema.empty() && find_type_by_name(name.name))
+      co_return builtin_type = bind_type(name);
   }
   StatementCompiler compiler(session_);
   const std::string text = format_type_query(reference);

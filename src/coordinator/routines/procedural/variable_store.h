@@ -20,8 +20,10 @@ class VariableStore {
         evaluator_(evaluator),
         charge_(session.loop.get_memory_pool()) {}
 
-  // Looks up the declared types. Call it first.
-  Task<> resolve_types();
+  // Looks up the declared types. Call it first. It reads and fills
+  // CompiledRoutine::builtin_types.
+  Task<> resolve_types(std::span<const ColumnDescriptor> parameters,
+                       std::span<DataType> builtin_types);
 
   TypedValue get_value(const Target& target);
   [[nodiscard]] DataType get_type(const Target& target) const;
@@ -44,7 +46,7 @@ class VariableStore {
  private:
   void add_byte_count(size_t added_count, size_t removed_count);
   TypeId intern_row_type(const std::vector<ResultColumn>& columns);
-  Task<DataType> resolve_type(const Variable& variable);
+  Task<DataType> resolve_type(const Variable& variable, DataType& builtin_type);
   // Throws 42703 if the row has no such field, and 55000 for a `record` without a value.
   [[nodiscard]] size_t find_field_index(const Target& target) const;
 

@@ -125,6 +125,8 @@ Privileges get_all_privileges(RelationKind kind) {
       return kSelectPrivilege | kUpdatePrivilege | kUsagePrivilege;
     case RelationKind::kType:
       return kUsagePrivilege;
+    case RelationKind::kRoutine:
+      return kExecutePrivilege;
     case RelationKind::kSchema:
       return kUsagePrivilege | kCreatePrivilege;
     case RelationKind::kDatabase:
@@ -149,8 +151,8 @@ Acl get_acl(const RelationDescriptor& entry) {
   if (entry.kind == RelationKind::kDatabase) {
     return {{kPublicRoleOid, owner_oid, kTemporaryPrivilege | kConnectPrivilege}, for_owner};
   }
-  if (entry.kind == RelationKind::kType)
-    return {{kPublicRoleOid, owner_oid, kUsagePrivilege}, for_owner};
+  if (entry.kind == RelationKind::kType || entry.kind == RelationKind::kRoutine)
+    return {{kPublicRoleOid, owner_oid, for_owner.privileges}, for_owner};
   if (is_initial_public_schema(entry) ||
       (is_built_in(entry) && std::ranges::count(kRestrictedSystemTables, entry.name) == 0)) {
     return {

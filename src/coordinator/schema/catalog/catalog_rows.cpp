@@ -97,6 +97,9 @@ SqlError make_duplicate_entry_error(const RelationDescriptor& entry) {
       return {SqlState::kDuplicateDatabase, R"(database "{}" already exists)", entry.name};
     case RelationKind::kType:
       return {SqlState::kDuplicateObject, R"(type "{}" already exists)", entry.name};
+    case RelationKind::kRoutine:
+      return {SqlState{encode_sqlstate("42723")},
+              R"(function "{}" already exists with same argument types)", entry.name};
     default:
       return make_duplicate_table_error(entry.name);
   }

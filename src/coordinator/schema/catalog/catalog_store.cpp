@@ -118,6 +118,41 @@ Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source,
   co_return descriptor;
 }
 
+Task<std::vector<DescriptorPtr>> CatalogStore::list_overloads(CatalogKey key, Source source) {
+  DescriptorCache& cache = loop_.descriptor_cache;
+  const TimePoint now = loop_.event_loop.get_time();
+  std::vector<uint32_t> oids;
+  if (const auto* cached = cache.find_entry(key);
+      source == Source::kCache && cached != nullptr &&
+      cached->read_time >= table_locks_.get_min_read_time() &&
+      now < cached->read_time + kUncheckedEntryLifetime) {
+    oids = cached->overload_oids;
+  } else {
+    co_await initialize_catalog();
+    const uint64_t generation = cache.get_generation();
+    Row parameters = make_key_parameters(key);
+    parameters.pop_back();
+    const std::vector<Row> rows = co_await transaction_.read_rows_separately(
+        loop_.catalog_plans.select_overloads, std::move(parameters));
+    for (const Row& row : rows) oids.push_back(row[0].get_integer());
+    cache.store_entry(key, {.read_time = now, .overload_oids = oids}, generation);
+  }
+  const auto has_name = [&](const DescriptorPtr& entry) {
+    return entry && entry->kind == RelationKind::kRoutine && entry->name == key.name &&
+           entry->schema == key.schema;
+  };
+  for (const auto& [changed_key, entry] : changes_) {
+    if (has_name(entry) && std::ranges::count(oids, entry->oid) == 0) oids.push_back(entry->oid);
+  }
+  std::vector<DescriptorPtr> routines;
+  for (const uint32_t oid : oids) {
+    CatalogKey oid_key{.database_oid = key.database_oid, .oid = oid};
+    DescriptorPtr entry = co_await find_entry(std::move(oid_key), source);
+    if (has_name(entry)) routines.push_back(std::move(entry));
+  }
+  co_return routines;
+}
+
 Task<DescriptorPtr> CatalogStore::lock_entry(CatalogKey key, EntryLock mode) {
   if (!key.is_name()) co_return co_await lock_object(std::move(key), mode);
   const auto resolve = [&] { return find_entry(key, Source::kCatalog); };
@@ -418,6 +453,9 @@ Task<> CatalogStore::write_rows(const RelationDescriptor* old_entry, DescriptorP
 void CatalogStore::record_change(const RelationDescriptor& entry, const DescriptorPtr& value) {
   changes_[get_name_key(entry)] = value;
   changes_[get_oid_key(entry)] = value;
+  // The commit then invalidates the cached list of overloads.
+  if (entry.kind == RelationKind::kRoutine)
+    changes_[make_overload_key(entry.database_oid, entry.get_qualified_name())] = nullptr;
   if (is_temporary_name(get_name_key(entry))) temporary_oids_.insert(entry.oid);
 }
 

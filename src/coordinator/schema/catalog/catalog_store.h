@@ -55,6 +55,8 @@ class CatalogStore {
   // before the end of the transaction's last wait for a table lock, is read again.
   Task<DescriptorPtr> find_entry(CatalogKey key, Source source,
                                  TimePoint min_read_time = TimePoint::min());
+  // Returns the routines that have the name of `key`, a result of make_overload_key.
+  Task<std::vector<DescriptorPtr>> list_overloads(CatalogKey key, Source source);
   // Locks the entry, and returns its newest version. Also takes ACCESS SHARE on a relation.
   Task<DescriptorPtr> lock_entry(CatalogKey key, EntryLock mode = EntryLock::kChange);
   // Waits for the transactions that are changing the entry, and returns its newest version. It

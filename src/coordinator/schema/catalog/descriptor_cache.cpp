@@ -41,6 +41,7 @@ void DescriptorCache::store_entry(const CatalogKey& key, Entry entry, uint64_t g
 void DescriptorCache::store_under_key(const CatalogKey& key, const Entry& entry, bool is_recent) {
   if (const auto cached = entries_.find(key); cached != entries_.end()) {
     if (cached->second.reset_count == entry.reset_count &&
+        cached->second.overload_oids == entry.overload_oids &&
         is_same_definition(cached->second.descriptor, entry.descriptor)) {
       cached->second.read_time = std::max(cached->second.read_time, entry.read_time);
       return;

@@ -47,6 +47,11 @@ inline CatalogKey get_oid_key(const RelationDescriptor& entry) {
   return {.database_oid = entry.database_oid, .oid = entry.oid};
 }
 
+// Returns the key under which the OIDs of the routines with this name are cached. No entry has it.
+inline CatalogKey make_overload_key(uint32_t database_oid, QualifiedName name) {
+  return {database_oid, std::move(name.schema), std::move(name.name), "*"};
+}
+
 struct SharedDescriptorCache;
 
 // One event loop's committed descriptors. An entry can be stale: for a table, shards detect that
@@ -62,6 +67,8 @@ class DescriptorCache {
     TimePoint load_time{};
     // SharedDescriptorCache::reset_count when the entry was stored.
     uint64_t reset_count = 0;
+    // For a result of make_overload_key.
+    std::vector<uint32_t> overload_oids{};
   };
 
   // Changes whenever an entry is removed or replaced. Never 0.

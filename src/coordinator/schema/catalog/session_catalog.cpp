@@ -345,6 +345,39 @@ Task<std::vector<DescriptorPtr>> SessionCatalog::find_tables(std::span<const ast
   co_return descriptors;
 }
 
+Task<std::vector<DescriptorPtr>> SessionCatalog::find_routines(const ast::TableName& name,
+                                                               Source source) {
+  std::vector<DescriptorPtr> routines;
+  if (!name.schema.empty()) co_await access_.require_schema_privilege(name.schema, kUsagePrivilege);
+  for (const std::string& schema :
+       name.schema.empty() ? get_search_path() : std::span(&name.schema, 1)) {
+    if (is_system_schema(schema) || is_temporary_schema(schema) ||
+        std::ranges::count(routines, schema, &RelationDescriptor::schema) > 0)
+      continue;
+    CatalogKey key = make_overload_key(database_oid_, {schema, name.name});
+    std::vector<DescriptorPtr> overloads = co_await list_overloads(std::move(key), source);
+    if (overloads.empty()) continue;
+    if (co_await access_.has_schema_privilege(schema, kUsagePrivilege))
+      std::ranges::move(overloads, std::back_inserter(routines));
+  }
+  co_return routines;
+}
+
+Task<DescriptorPtr> SessionCatalog::lock_routine(
+    std::shared_ptr<const ast::RoutineSelector> selector,
+    absl::FunctionRef<Task<DescriptorPtr>()> resolve) {
+  if (command_scope_ != nullptr && command_scope_->locked_routines_.contains(selector)) {
+    const uint32_t oid = command_scope_->locked_routines_.at(selector);
+    if (oid == 0) co_return nullptr;
+    co_return co_await find_object(oid, Source::kCatalog);
+  }
+  const auto lock = [this](const DescriptorPtr& entry) { return lock_entry(get_oid_key(*entry)); };
+  DescriptorPtr routine = co_await lock_resolved_entry(resolve, lock);
+  if (command_scope_ != nullptr)
+    command_scope_->locked_routines_[selector] = routine ? routine->oid : 0;
+  co_return routine;
+}
+
 Task<> SessionCatalog::add_view_sources(std::vector<DescriptorPtr>& descriptors, Source source) {
   std::set<uint32_t> visited_oids;
   for (const DescriptorPtr& descriptor : descriptors) visited_oids.insert(descriptor->oid);

@@ -9,6 +9,9 @@
 
 namespace tessera {
 
+namespace ast {
+struct RoutineSelector;
+}
 class SessionAccess;
 
 // Resolves the names of one session in its database and through its search_path.
@@ -35,6 +38,8 @@ class SessionCatalog : public CatalogStore {
     std::map<std::pair<bool, QualifiedName>, DescriptorPtr> locked_names_;
     // The schemas and databases that did not exist.
     std::set<CatalogKey> absent_keys_;
+    // The OIDs that lock_routine has found, or 0.
+    std::map<std::shared_ptr<const ast::RoutineSelector>, uint32_t> locked_routines_;
   };
 
   SessionCatalog(LoopContext& loop, const SessionSettings& settings,
@@ -117,6 +122,9 @@ class SessionCatalog : public CatalogStore {
   Task<std::vector<DescriptorPtr>> find_tables(std::span<const ast::TableName> names,
                                                Source source = Source::kCache);
 
+  // Returns the routines called `name`, in the order of their schemas in search_path.
+  Task<std::vector<DescriptorPtr>> find_routines(const ast::TableName& name, Source source);
+
   // Appends the relations that the views among `descriptors` use, transitively.
   Task<> add_view_sources(std::vector<DescriptorPtr>& descriptors, Source source);
   // Like find_table, but also takes ACCESS SHARE, and returns the definition under that lock.
@@ -139,6 +147,9 @@ class SessionCatalog : public CatalogStore {
   Task<DescriptorPtr> lock_table(const ast::TableName& name);
   // Like find_type, but with lock_entry.
   Task<DescriptorPtr> lock_type(const ast::TableName& name);
+  // Locks the result of `resolve`, which is the routine that `selector` means, or null.
+  Task<DescriptorPtr> lock_routine(std::shared_ptr<const ast::RoutineSelector> selector,
+                                   absl::FunctionRef<Task<DescriptorPtr>()> resolve);
   // Calls lock_entry for a schema or a database that a command names.
   Task<DescriptorPtr> lock_namespace(CatalogKey key);
   // Throws 3F000 if `name` has a schema that does not exist.

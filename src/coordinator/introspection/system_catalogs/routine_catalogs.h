@@ -1,0 +1,26 @@
+#pragma once
+
+#include "coordinator/introspection/system_catalogs/catalog_reader.h"
+
+// Stored routines in the system catalogs and their functions.
+namespace tessera {
+
+inline constexpr uint32_t kProceduralLanguageOid = 13567;
+
+// Adds their rows of pg_proc.
+void write_routines(const CatalogReader& catalog, SystemRows& rows);
+
+// Returns the routines that `name` can mean. One in an earlier schema hides those with its types.
+std::vector<const RelationDescriptor*> list_visible_routines(const CatalogReader& catalog,
+                                                             const ast::TableName& name);
+bool is_routine_visible(const CatalogReader& catalog, const RoutineObject& routine);
+
+// These return the text of regproc or regprocedure, pg_get_function_arguments and
+// pg_get_functiondef.
+std::string format_routine_name(const CatalogReader& catalog, const RoutineObject& routine,
+                                bool includes_types);
+std::string format_routine_parameters(const CatalogReader& catalog, const RoutineObject& routine,
+                                      bool includes_defaults);
+std::string format_routine_definition(const CatalogReader& catalog, const RoutineObject& routine);
+
+}  // namespace tessera

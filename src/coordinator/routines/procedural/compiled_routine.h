@@ -1,0 +1,51 @@
+#pragma once
+
+#include "coordinator/execution/statement_compiler.h"
+#include "sql/procedural/parser.h"
+
+namespace tessera::procedural {
+
+// A static statement or an expression of a routine.
+struct CachedStatement {
+  std::shared_ptr<const ParsedText> source;
+  // The variable or field of each parameter.
+  std::vector<Target> parameters;
+  // Null until it has been compiled.
+  PreparedStatementPtr statement;
+  // Those that `statement` was compiled for.
+  std::vector<DataType> parameter_types;
+  // Set if `statement` only evaluates this expression.
+  ExpressionPtr simple_expression;
+  // Set if that appends one element to the array in this element of `parameters`.
+  std::optional<uint32_t> appended_array_index;
+};
+
+// A parsed body. The calls of a procedure on one event loop share it.
+struct CompiledRoutine {
+  // A statement that any call can copy, under the rules of PlanCache.
+  struct SharedStatement {
+    CachedStatement statement;
+    // DescriptorCache::get_generation and SessionCatalog::get_scope_id at its compilation.
+    uint64_t cache_generation = 0;
+    uint64_t scope_id = 0;
+  };
+
+  // For the context of errors.
+  std::string display_name;
+  Routine syntax;
+  RetainedMemory memory;
+  absl::flat_hash_map<const EmbeddedSql*, SharedStatement> statements;
+  // Parallel to Routine::variables: the declared types that are known to be built in, or kNone.
+  std::vector<DataType> builtin_types;
+};
+
+Task<std::shared_ptr<CompiledRoutine>> compile_routine(SessionContext& session,
+                                                       std::string_view body,
+                                                       const Signature& signature);
+Task<std::shared_ptr<CompiledRoutine>> compile_procedure(SessionContext& session,
+                                                         const RelationDescriptor& procedure);
+// The same for a stored entry, through the loop's RoutineCache.
+Task<std::shared_ptr<CompiledRoutine>> load_procedure(SessionContext& session,
+                                                      const RelationDescriptor& procedure);
+
+}  // namespace tessera::procedural
