@@ -78,7 +78,7 @@ class InsertOperator final : public Operator {
         }
       } catch (SqlError& error) {
         error.row_ordinal = ordinal_;
-        first_error_.record_error(std::move(error));
+        first_error_.record_error(error);
         continue;
       }
       if (is_relocated) continue;
