@@ -17,6 +17,7 @@
 #include "coordinator/state/membership_lease.h"
 #include "coordinator/state/session_identity.h"
 #include "coordinator/state/settings.h"
+#include "metadata/time/snapshot_window_poller.h"
 #include "pgwire/server.h"
 #include "types/time_zone.h"
 
@@ -54,6 +55,7 @@ struct Coordinator::Components {
   std::unique_ptr<RpcServer> rpc_server;
   std::unique_ptr<ClusterClient> cluster_client;
   std::unique_ptr<IdBlockClient> id_allocator;
+  std::unique_ptr<SnapshotWindowPoller> window_poller;
   SharedDescriptorCache shared_descriptor_cache;
   StatisticsCache statistics_cache;
   std::vector<std::unique_ptr<LoopContext>> loops;
@@ -70,13 +72,16 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
       create_cluster_client(runtime, *rpc_server, NodeRole::kCoordinator, options.node);
   components_->id_allocator = std::make_unique<IdBlockClient>(runtime.get_loop(0), *cluster_client);
   IdBlockClient& id_allocator = *components_->id_allocator;
+  auto& window_poller = components_->window_poller;
+  window_poller = std::make_unique<SnapshotWindowPoller>(runtime, rpc_server->get_monitor_node(),
+                                                         cluster_client->get_view(0));
   for (size_t index = 0; index < runtime.get_loop_count(); ++index) {
     RpcNode& rpc_node = rpc_server->get_node(index);
     ClusterView& view = cluster_client->get_view(index);
     LoopContext& loop = *components_->loops.emplace_back(std::make_unique<LoopContext>(
         components_->options, runtime.get_loop(index), rpc_node, view, id_allocator,
-        create_transaction_driver(rpc_node, view, id_allocator), create_node_settings(options),
-        components_->statistics_cache));
+        create_transaction_driver(rpc_node, view, id_allocator, window_poller->get_clock(index)),
+        create_node_settings(options), components_->statistics_cache));
     loop.descriptor_cache.set_shared_cache(components_->shared_descriptor_cache);
     loop.spill_storage = create_spill_storage(runtime, index, components_->memory_pool);
     loop.copy_line_pool = &components_->copy_line_pool;

@@ -3,23 +3,66 @@
 #include <algorithm>
 
 #include "common/ids.h"
+#include "metadata/time/time_interval.h"
 #include "runtime/event_loop.h"
 
 namespace tessera {
 
-// The hybrid logical clock of one worker event loop. The wall clock only keeps the loops' values
-// close to each other; correctness does not depend on it.
+// A worker's guarantee that, up to `end`, its commits are above the cluster time of `term` when
+// they start, and that no client learns of one before cluster time has reached it.
+struct TimeLease {
+  uint64_t term = 0;
+  Timestamp end = 0;
+  // A value of EventLoop::get_time by which cluster time has reached `end`.
+  TimePoint expiry = TimePoint::min();
+};
+
+// The hybrid logical clock of one worker event loop. Under a time lease it follows cluster time.
+// Otherwise the wall clock keeps the loops' values close; correctness does not depend on that.
 class HybridClock {
  public:
   explicit HybridClock(EventLoop& loop) : loop_(loop) {}
 
   // Returns a timestamp above every earlier result and every observed timestamp.
-  Timestamp generate_timestamp() { return latest_ = std::max(latest_ + 1, loop_.get_wall_time()); }
+  Timestamp generate_timestamp() { return latest_ = std::max(latest_ + 1, read_physical_time()); }
   void observe_timestamp(Timestamp timestamp) { latest_ = std::max(latest_, timestamp); }
 
+  // A lease of another term requires that the previous one has expired. `interval` bounds the
+  // cluster time of the lease's term, in both methods.
+  void renew_lease(const TimeLease& lease, const TimeInterval& interval) {
+    if (lease.term != lease_.term) observe_timestamp(lease_.end);
+    lease_ = lease;
+    interval_ = interval;
+    is_leased_ = true;
+  }
+  void set_interval(uint64_t term, const TimeInterval& interval) {
+    if (term == lease_.term) interval_ = interval;
+  }
+  // Returns the last lease, which can have expired.
+  [[nodiscard]] const TimeLease& get_lease() const { return lease_; }
+
+  // Returns for how long no client may learn of the commits and votes here up to `timestamp`.
+  [[nodiscard]] Duration get_commit_wait(Timestamp timestamp) const {
+    if (!is_leased_) return Duration::zero();
+    // A parallel commit is one above its highest vote.
+    const Timestamp commit_timestamp = std::min(timestamp, latest_) + 1;
+    return interval_.get_time_until(loop_.get_raw_time(), std::min(commit_timestamp, lease_.end));
+  }
+
  private:
+  Timestamp read_physical_time() {
+    if (!is_leased_) return loop_.get_wall_time();
+    const TimePoint raw_time = loop_.get_raw_time();
+    is_leased_ = loop_.get_time() < lease_.expiry;
+    if (!is_leased_) return lease_.end + 1;
+    return std::min(interval_.get_latest(raw_time), lease_.end) + 1;
+  }
+
   EventLoop& loop_;
   Timestamp latest_ = 0;
+  bool is_leased_ = false;
+  TimeLease lease_;
+  TimeInterval interval_;
 };
 
 }  // namespace tessera

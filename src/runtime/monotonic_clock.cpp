@@ -6,4 +6,6 @@ namespace tessera {
 
 TimePoint read_monotonic_clock() { return TimePoint(read_clock(kMonotonicClockId)); }
 
+TimePoint read_raw_clock() { return TimePoint(read_clock(CLOCK_MONOTONIC_RAW)); }
+
 }  // namespace tessera

@@ -14,6 +14,8 @@
 
 namespace tessera {
 
+class SnapshotClock;
+
 // kUnknown: the id is past the retention period.
 enum class TransactionStatus : uint8_t { kInProgress, kCommitted, kAborted, kUnknown };
 
@@ -114,6 +116,7 @@ class TransactionDriver {
 
 std::unique_ptr<TransactionDriver> create_transaction_driver(RpcNode& rpc_node,
                                                              ClusterView& cluster_view,
-                                                             UniqueIdAllocator& id_allocator);
+                                                             UniqueIdAllocator& id_allocator,
+                                                             SnapshotClock& snapshot_clock);
 
 }  // namespace tessera

@@ -21,6 +21,7 @@ struct StatementOptions {
   uint32_t savepoint_id = 0;
   // The transaction commits sequentially if this is false for any of its statements.
   bool allows_parallel_commit = true;
+  bool allows_clock_snapshots = true;
 };
 
 // What a statement sees: the commits up to `timestamp`, and its own transaction's writes before

@@ -12,10 +12,26 @@ constexpr size_t kChecksumBatchSize = 1024;
 
 // A shard snapshot bypasses the row cache, so it shows the stored rows, and it is safe to read
 // while the replica is being copied or removed.
+// Until then, all replicas can lack an acknowledged commit below the snapshot.
+Task<> wait_for_undecided_writers(ShardParticipant& primary,
+                                  std::span<const RelationId> relation_ids) {
+  constexpr Duration kHomeShardCheckInterval = 100ms;
+  EventLoop& loop = primary.get_environment().loop;
+  for (const auto& writer : primary.get_locks().find_undecided_in_relations(relation_ids)) {
+    while (!writer->commit.has_ended()) {
+      if (writer->resolution.is_home_unavailable)
+        throw make_unavailable_error(get_home_shard(writer->id));
+      co_await writer->progress.wait_for_notification(loop,
+                                                      loop.get_time() + kHomeShardCheckInterval);
+    }
+  }
+}
+
 Task<proto::ReplicaChecksum> compute_checksum(EventLoop& loop, ShardSet& shards,
                                               const proto::ReplicaChecksumRequest& request) {
-  // The replicas differ for as long as a spill is being merged.
   if (const auto primary = shards.find_primary(request.shard_id())) {
+    co_await wait_for_undecided_writers(*primary, absl::MakeConstSpan(request.relation_ids()));
+    // The replicas differ for as long as a spill is being merged.
     for (const RelationId relation_id : request.relation_ids())
       co_await primary->get_spill_merger().merge_range(relation_id, {});
   }

@@ -26,18 +26,19 @@ constexpr size_t kMaxDirectShardCount = 16;
 Task<> wait_until_answerable(RequestContext& context) {
   // A failed request does not block a cutover, which can release the lease during the delay.
   co_await context.confirm_leases();
-  if (context.request.has_run_program()) {
-    const Timestamp max_timestamp =
-        context.request.has_locking() ? kMaxTimestamp : context.get_snapshot();
-    Duration delay{};
-    for (const RequestTarget& target : context.get_targets()) {
-      const ShardParticipant& primary = *target.primary;
-      const Timestamp timestamp =
-          primary.is_stopped() ? kMaxTimestamp : primary.get_state().get_max_timestamp();
-      delay = std::max(delay, primary.get_response_delay(std::min(timestamp, max_timestamp)));
-    }
-    if (delay > Duration::zero()) co_await context.environment.loop.sleep_for(delay);
+  const bool has_program = context.request.has_run_program();
+  const Timestamp max_timestamp =
+      has_program && !context.request.has_locking() ? context.get_snapshot() : kMaxTimestamp;
+  Timestamp revealed_timestamp = 0;
+  Duration delay{};
+  for (const RequestTarget& target : context.get_targets()) {
+    const Timestamp timestamp = std::min(target.primary->get_max_timestamp(), max_timestamp);
+    revealed_timestamp = std::max(revealed_timestamp, timestamp);
+    if (has_program) delay = std::max(delay, target.primary->get_response_delay(timestamp));
   }
+  // The grant of an advisory lock reveals the commit of its previous holder too.
+  delay = std::max(delay, context.environment.clock.get_commit_wait(revealed_timestamp));
+  if (delay > Duration::zero()) co_await context.environment.loop.sleep_for(delay);
 }
 
 }  // namespace
@@ -153,8 +154,11 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
       co_await primary.commit_transaction(
           request.transaction_id(), request.run_program().must_log_commit(), request.lock_tokens());
       response.set_is_committed(true);
-      response.set_acknowledgement_delay_nanoseconds(primary.get_response_delay().count());
-      response.set_timestamp(shards_.get_environment().clock.generate_timestamp());
+      HybridClock& clock = shards_.get_environment().clock;
+      const Duration commit_wait = clock.get_commit_wait(primary.get_max_timestamp());
+      response.set_acknowledgement_delay_nanoseconds(
+          std::max(primary.get_response_delay(), commit_wait).count());
+      response.set_timestamp(clock.generate_timestamp());
       rpc_node_.send_response(stream.caller, response);
     } else if (failure) {
       // 55P03 says nothing about the rows, and must not be delayed.

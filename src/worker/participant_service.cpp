@@ -241,7 +241,8 @@ Task<proto::PrepareResponse> ParticipantService::prepare_shards(proto::PrepareRe
     votes.start_task(prepare_shard(request, shard_id, response));
   }
   co_await votes.wait_for_tasks();
-  shards_.get_environment().report_acknowledgement_delay(response);
+  shards_.get_environment().report_acknowledgement_delay(response,
+                                                         response.max_prepare_timestamp());
   co_return response;
 }
 
@@ -271,7 +272,7 @@ Task<proto::CommitResponse> ParticipantService::commit_on_home(proto::CommitRequ
   proto::CommitResponse response;
   response.set_commit_timestamp(
       co_await primary->commit_transaction(id, request.must_log_commit(), request.lock_tokens()));
-  shards_.get_environment().report_acknowledgement_delay(response);
+  shards_.get_environment().report_acknowledgement_delay(response, response.commit_timestamp());
   co_return response;
 }
 

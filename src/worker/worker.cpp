@@ -7,6 +7,7 @@
 #include "worker/checksum_service.h"
 #include "worker/participant_service.h"
 #include "worker/sample_service.h"
+#include "worker/time_lease_service.h"
 #include "worker/vacuum_service.h"
 
 namespace tessera {
@@ -36,6 +37,7 @@ struct Worker::Components {
   std::deque<WorkerLoop> loops;
   std::deque<DiskWatchdog> disk_watchdogs;
   std::unique_ptr<ReplicationService> replication;
+  std::unique_ptr<TimeLeaseService> time_leases;
 
   void fill_report(size_t loop_index, LoopReport& report) {
     loops[loop_index].clock.observe_timestamp(cluster_client->get_min_clock_timestamp());
@@ -90,6 +92,9 @@ Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOpt
       std::bind_front(&ClusterClient::record_synced_frame, parts.cluster_client.get());
   parts.replication =
       create_replication_service(runtime, std::move(loop_contexts), replication_options);
+  parts.time_leases =
+      std::make_unique<TimeLeaseService>(runtime, parts.rpc_server->get_monitor_node(),
+                                         parts.cluster_client->get_view(0), *parts.replication);
 }
 
 Worker::~Worker() = default;

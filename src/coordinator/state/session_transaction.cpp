@@ -126,7 +126,8 @@ void SessionTransaction::begin_statement(bool is_last_statement, IsolationLevel 
        .is_last_statement = is_last_statement,
        .lock_timeout = lock_timeout,
        .savepoint_id = savepoint_id_,
-       .allows_parallel_commit = settings_.get_values().allows_parallel_commit});
+       .allows_parallel_commit = settings_.get_values().allows_parallel_commit,
+       .allows_clock_snapshots = settings_.get_values().allows_clock_snapshots});
 }
 
 void SessionTransaction::resume_statement(const StatementRecord& state) {
@@ -202,7 +203,8 @@ Task<std::vector<Row>> SessionTransaction::read_rows_separately(
            snapshot != 0 ? IsolationLevel::kRepeatableRead : IsolationLevel::kReadCommitted,
        .is_last_statement = true,
        .lock_timeout =
-           lock_timeout > Duration::zero() ? std::min(lock_timeout, kMaxLockWait) : kMaxLockWait});
+           lock_timeout > Duration::zero() ? std::min(lock_timeout, kMaxLockWait) : kMaxLockWait,
+       .allows_clock_snapshots = settings_.get_values().allows_clock_snapshots});
   std::vector<Row> rows;
   try {
     auto execution = start_statement(std::move(plan), std::move(parameters),

@@ -52,10 +52,11 @@ std::string parse_any_boolean(const SettingDefinition& definition, std::string_v
   return parse_boolean(definition, text) ? "on" : "off";
 }
 
-std::string parse_parallel_commit(const SettingDefinition& definition, std::string_view text,
-                                  SettingValues& values) {
-  values.allows_parallel_commit = parse_boolean(definition, text);
-  return values.allows_parallel_commit ? "on" : "off";
+template <bool SettingValues::*kFlag>
+std::string parse_value_flag(const SettingDefinition& definition, std::string_view text,
+                             SettingValues& values) {
+  values.*kFlag = parse_boolean(definition, text);
+  return values.*kFlag ? "on" : "off";
 }
 
 // Only the default value is implemented.
@@ -69,7 +70,7 @@ std::string parse_default_word(const SettingDefinition& definition, std::string_
   return std::string(definition.default_text);
 }
 
-template <bool TransactionModes::* kMember>
+template <bool TransactionModes::*kMember>
 std::string parse_mode_flag(const SettingDefinition& definition, std::string_view text,
                             SettingValues& values) {
   values.default_modes.*kMember = parse_boolean(definition, text);
@@ -125,7 +126,7 @@ std::string format_quantity(int64_t quantity, std::span<const Unit> units) {
   return fmt::format("{}{}", quantity / unit->size, unit->name);
 }
 
-template <Duration SettingValues::* kMember>
+template <Duration SettingValues::*kMember>
 std::string parse_timeout(const SettingDefinition& definition, std::string_view text,
                           SettingValues& values) {
   const int64_t microseconds = parse_quantity(definition, text, kTimeUnits, 0);
@@ -157,7 +158,8 @@ std::string parse_temp_file_limit(const SettingDefinition& definition, std::stri
 std::string parse_application_name(const SettingDefinition& /*definition*/, std::string_view text,
                                    SettingValues& /*values*/) {
   std::string name(text.substr(0, kMaxNameLength));
-  std::ranges::replace_if(name, [](char byte) { return !absl::ascii_isprint(byte); }, '?');
+  std::ranges::replace_if(
+      name, [](char byte) { return !absl::ascii_isprint(byte); }, '?');
   return name;
 }
 
@@ -449,7 +451,9 @@ constexpr SettingDefinition kDefinitions[] = {
      "No effect: a commit always waits for durability."},
     {"temp_file_limit", "-1", parse_temp_file_limit,
      "The size of the temporary files of one statement.", SettingDefinition::kRoleLimit},
-    {"tessera.parallel_commit", "on", parse_parallel_commit,
+    {"tessera.clock_snapshots", "on", parse_value_flag<&SettingValues::allows_clock_snapshots>,
+     "Whether snapshots can come from cluster time instead of rounds to the workers."},
+    {"tessera.parallel_commit", "on", parse_value_flag<&SettingValues::allows_parallel_commit>,
      "Whether the shards of a small transaction log their votes in one round."},
     {"TimeZone", "UTC", parse_time_zone, "The time zone for timestamptz text.", kReported},
     {"transaction_deferrable", "off", parse_mode_flag<&TransactionModes::is_deferrable>,

@@ -53,6 +53,7 @@ struct SettingValues {
   TextStyles styles;
   NoticeSeverity min_notice_severity = NoticeSeverity::kNotice;
   bool allows_parallel_commit = true;
+  bool allows_clock_snapshots = true;
   std::vector<std::string> search_path;
   TransactionModes default_modes;
   RoleIdentity session_role;

@@ -9,7 +9,7 @@ namespace tessera {
 void LeaseSession::renew_lease(const proto::ReplicationRequest& request, TimePoint now) {
   // The holder can still rely on an earlier, longer grant.
   expiry_ = std::max(expiry_, now + Duration(request.lease_milliseconds() * 1ms));
-  ceiling_ = std::max(ceiling_, request.timestamp_ceiling());
+  ceiling_ = std::max(ceiling_, request.lease_ceiling());
   while (acknowledged_count_ < request.revocation_count() && !unacknowledged_revocations_.empty()) {
     unacknowledged_revocations_.pop_front();
     ++acknowledged_count_;
@@ -77,6 +77,7 @@ void EarlierLeases::raise_ceiling(Timestamp ceiling) {
 
 LeaseBound EarlierLeases::get_bound() const {
   LeaseBound bound{.ceiling = released_timestamp_};
+  bound.include_bound(time_lease_bound_);
   for (const auto& [epoch, epoch_bound] : bounds_by_epoch_) {
     if (epoch > released_epoch_) bound.include_bound(epoch_bound);
   }

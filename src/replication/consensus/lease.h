@@ -14,6 +14,7 @@
 // Invariant: a primary uses a lease for a shard and timestamp only while a majority has granted
 // both. A successor fences a majority too, so one of its voters either is the old primary, which
 // has then stopped, or reports an expiry and a ceiling that bound the old primary's.
+// That is the lease ceiling, or after a restart the ceiling on its disk. A primary respects both.
 namespace tessera {
 
 // The grantor's record of the lease of one primary loop.
@@ -71,10 +72,13 @@ class EarlierLeases {
   void add_release(const proto::LeaseReport& report);
   // Raises the ceiling of the bound to at least `ceiling`, whatever is released later.
   void raise_ceiling(Timestamp ceiling);
+  // No release voids `bound`.
+  void add_time_lease_bound(const LeaseBound& bound) { time_lease_bound_.include_bound(bound); }
   [[nodiscard]] LeaseBound get_bound() const;
 
  private:
   std::map<Epoch, LeaseBound> bounds_by_epoch_;
+  LeaseBound time_lease_bound_;
   // A primary serves only after all earlier leases have expired, so its release voids the bounds
   // of its own and all earlier epochs. Epoch 0 has no primary.
   Epoch released_epoch_ = 0;

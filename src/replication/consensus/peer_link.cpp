@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "replication/consensus/shard_replica.h"
+#include "replication/consensus/time_lease_registry.h"
 #include "replication/protocol_constants.h"
 #include "runtime/background_throttle.h"
 
@@ -132,6 +133,14 @@ void PeerLink::send_request(SentRequest sent) {
   request_.set_timestamp_ceiling(sent.ceiling);
   request_.set_lease_milliseconds(lease_duration_ / 1ms);
   sent.lease_duration = request_.lease_milliseconds() * 1ms;
+  sent.lease_ceiling = context_.ceiling.compute_lease_ceiling(sent.send_time, lease_duration_);
+  request_.set_lease_ceiling(sent.lease_ceiling);
+  if (const TimeLease& lease = context_.clock.get_lease();
+      encode_time_lease(lease, sent.send_time, *request_.mutable_time_lease())) {
+    sent.time_lease = lease;
+  } else {
+    request_.mutable_time_lease()->Clear();
+  }
   rpc_peer_.start_call<proto::ReplicationResponse>(
       request_, kNoTimeout,
       [this, sent = std::move(sent)](RpcResult<proto::ReplicationResponse> result) {
@@ -174,6 +183,8 @@ void PeerLink::handle_response(const SentRequest& sent, proto::ReplicationRespon
                    lease_duration_, kMaxLeaseDuration);
   }
   granted_ceiling_ = std::max(granted_ceiling_, sent.ceiling);
+  granted_lease_ceiling_ = std::max(granted_lease_ceiling_, sent.lease_ceiling);
+  if (sent.time_lease.expiry > known_time_lease_.expiry) known_time_lease_ = sent.time_lease;
   is_congested_ = response.is_congested();
   log_stall_duration_ = response.log_stall_milliseconds() * 1ms;
   is_disk_full_ = response.is_disk_full();

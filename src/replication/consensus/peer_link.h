@@ -23,6 +23,7 @@ struct PeerLinkContext {
   size_t loop_index = 0;
   ClusterView& view;
   const TimestampCeiling& ceiling;
+  const HybridClock& clock;
   // Must lead to PeerLink::send_requests at the end of the loop iteration.
   Callback request_flush;
   // Returns null if the loop has no replica of the shard.
@@ -76,7 +77,17 @@ class PeerLink {
   [[nodiscard]] Duration get_log_stall_duration() const { return log_stall_duration_; }
   [[nodiscard]] bool is_disk_full() const { return is_disk_full_; }
   [[nodiscard]] bool is_spill_space_exhausted() const { return is_spill_space_exhausted_; }
-  [[nodiscard]] Timestamp get_granted_ceiling() const { return granted_ceiling_; }
+  [[nodiscard]] Timestamp get_granted_ceiling() const {
+    return std::min(granted_ceiling_, granted_lease_ceiling_);
+  }
+  // Whether the lease lacks something for `timestamp` that renew_lease supplies.
+  [[nodiscard]] bool needs_renewal(TimePoint now, Timestamp timestamp) const {
+    return lease_expiry_ <= now || granted_lease_ceiling_ < std::min(timestamp, granted_ceiling_);
+  }
+  // Returns how far the peer knows of this loop's time lease in `term`, even after a restart.
+  [[nodiscard]] Timestamp get_time_lease_end(uint64_t term) const {
+    return known_time_lease_.term == term ? std::min(known_time_lease_.end, granted_ceiling_) : 0;
+  }
   [[nodiscard]] NodeId get_node_id() const { return request_.receiver_id(); }
   [[nodiscard]] uint64_t get_incarnation() const { return request_.receiver_incarnation(); }
   RpcPeer& get_rpc_peer() { return rpc_peer_; }
@@ -99,6 +110,8 @@ class PeerLink {
     TimePoint send_time;
     Duration lease_duration{};
     Timestamp ceiling = 0;
+    Timestamp lease_ceiling = 0;
+    TimeLease time_lease;
     size_t entry_byte_count = 0;
     bool is_heartbeat = false;
     std::vector<SentAppend> appends;
@@ -143,6 +156,8 @@ class PeerLink {
   TimePoint lease_expiry_ = TimePoint::min();
   Timestamp sent_ceiling_ = 0;
   Timestamp granted_ceiling_ = 0;
+  Timestamp granted_lease_ceiling_ = 0;
+  TimeLease known_time_lease_;
 };
 
 }  // namespace tessera

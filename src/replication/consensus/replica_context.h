@@ -5,6 +5,7 @@
 #include "replication/consensus/apply_queue.h"
 #include "replication/consensus/peer_link_set.h"
 #include "replication/consensus/shared_lease.h"
+#include "replication/consensus/time_lease_registry.h"
 #include "replication/consensus/timestamp_ceiling.h"
 #include "replication/log/log_memory_budget.h"
 #include "replication/log/log_writer.h"
@@ -30,6 +31,7 @@ struct ReplicaContext {
   // Reused for every record, to avoid allocations.
   proto::LogRecord scratch_record{};
   SharedLease shared_lease{};
+  TimeLeaseRegistry time_leases{clock};
 };
 
 }  // namespace tessera

@@ -1,5 +1,6 @@
 #include "replication/consensus/shard_primary.h"
 
+#include <absl/container/inlined_vector.h>
 #include <algorithm>
 #include <functional>
 
@@ -24,8 +25,7 @@ ShardPrimary::ShardPrimary(ReplicaContext& context, ShardReplica& replica,
       log_(replica.get_log()),
       earlier_leases_(std::move(earlier_leases)),
       start_index_(log_.get_last_index() + 1) {
-  // Passes the earlier ceilings on to the replicas that catch up from this primary.
-  context_.ceiling.request_ceiling(earlier_leases_.get_bound().ceiling);
+  context_.ceiling.inherit_ceiling(earlier_leases_.get_bound().ceiling);
   // Ends the loop's idleness, so that this primary's lease is valid when the earlier ones expire.
   context_.ceiling.use_ceiling(0, context_.event_loop.get_time());
 }
@@ -318,10 +318,25 @@ bool ShardPrimary::limit_to_lease(TimePoint time, Timestamp timestamp, LeaseBoun
   return grant_count >= majority_size_;
 }
 
+// A restarted replica has forgotten the time lease, and reports the ceiling on its disk instead.
+Timestamp ShardPrimary::compute_time_lease_end() const {
+  const TimeLease& lease = context_.clock.get_lease();
+  absl::InlinedVector<Timestamp, 4> ends;
+  if (is_local_voter_)
+    ends.push_back(std::min(lease.end, context_.log_writer.get_durable_ceiling()));
+  for (const Follower& follower : followers_) {
+    if (follower.is_voter && follower.is_attached)
+      ends.push_back(follower.link->get_time_lease_end(lease.term));
+  }
+  if (ends.size() < majority_size_) return 0;
+  std::ranges::sort(ends, std::greater());
+  return ends[majority_size_ - 1];
+}
+
 bool ShardPrimary::check_or_renew_lease(TimePoint now, Timestamp timestamp) {
   if (is_lease_granted(now, timestamp)) return true;
   for (const Follower& follower : followers_) {
-    if (follower.is_attached && follower.link->get_lease_expiry() <= now) {
+    if (follower.is_attached && follower.link->needs_renewal(now, timestamp)) {
       follower.link->renew_lease();
     }
   }
@@ -366,6 +381,8 @@ bool ShardPrimary::has_lease(Timestamp timestamp) {
 
 void ShardPrimary::handle_late_vote(const proto::ShardVote& vote) {
   earlier_leases_.add_release(vote.lease());
+  earlier_leases_.add_time_lease_bound(
+      context_.time_leases.compute_bound(vote.lease(), context_.event_loop.get_time()));
   start_serving_if_ready();
 }
 
@@ -387,9 +404,9 @@ void ShardPrimary::start_serving_if_ready() {
   context_.request_report();
 }
 
-// The bound can only fall, and a late vote that lowers it calls start_serving_if_ready.
+// A late vote that changes the bound calls start_serving_if_ready.
 void ShardPrimary::await_lease_expiry(TimePoint expiry) {
-  if (std::exchange(is_awaiting_lease_expiry_, true)) return;
+  if (std::exchange(awaited_lease_expiry_, expiry) == expiry) return;
   context_.event_loop.start_timer(expiry, [&replica = replica_] {
     if (ShardPrimary* primary = replica.get_primary()) primary->start_serving_if_ready();
   });

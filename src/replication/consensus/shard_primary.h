@@ -53,6 +53,8 @@ class ShardPrimary final : public SharedLease::Member {
 
   bool has_lease(Timestamp timestamp);
   bool limit_to_lease(TimePoint time, Timestamp timestamp, LeaseBound& bound) const override;
+  // Returns the end of the loop's time lease, as far as a majority knows of it, or 0.
+  [[nodiscard]] Timestamp compute_time_lease_end() const;
   // See Replica::has_disk_space.
   [[nodiscard]] bool has_disk_space(DiskWriteKind kind) const;
   [[nodiscard]] bool is_serving() const { return is_serving_; }
@@ -175,7 +177,7 @@ class ShardPrimary final : public SharedLease::Member {
   bool is_move_step_scheduled_ = false;
   bool is_serving_ = false;
   bool has_served_ = false;
-  bool is_awaiting_lease_expiry_ = false;
+  TimePoint awaited_lease_expiry_ = TimePoint::min();
   Timestamp served_timestamp_ = 0;
 };
 

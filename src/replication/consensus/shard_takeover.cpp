@@ -18,7 +18,13 @@ std::pair<Epoch, LogIndex> get_log_position(const proto::ShardVote& vote) {
 ShardTakeover::ShardTakeover(ReplicaContext& context, ShardReplica& replica)
     : context_(context), replica_(replica), id_(context.event_loop.generate_random() | 1) {
   spdlog::debug("taking over shard {} in epoch {}", replica.get_shard_id(), replica.get_epoch());
-  earlier_leases_.add_report(replica.create_vote().lease(), context.event_loop.get_time());
+  record_leases(replica.create_vote().lease());
+}
+
+void ShardTakeover::record_leases(const proto::LeaseReport& report) {
+  const TimePoint now = context_.event_loop.get_time();
+  earlier_leases_.add_report(report, now);
+  earlier_leases_.add_time_lease_bound(context_.time_leases.compute_bound(report, now));
 }
 
 std::optional<ShardTakeover::Result> ShardTakeover::advance_takeover() {
@@ -157,7 +163,7 @@ void ShardTakeover::handle_vote(PeerLink& link, proto::ShardVote* vote) {
     voter.is_delayed = true;
     return;
   }
-  earlier_leases_.add_report(vote->lease(), context_.event_loop.get_time());
+  record_leases(vote->lease());
   const bool is_unchanged = voter.vote && get_log_position(*voter.vote) == get_log_position(*vote);
   if (&link == fetch_source_ && !is_unchanged) fetched_index_ = 0;
   // The source was the best of a quorum, so local entries that conflict with it are uncommitted.

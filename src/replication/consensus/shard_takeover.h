@@ -61,6 +61,7 @@ class ShardTakeover {
   // Returns nothing unless the votes suffice to adopt a log with `members`.
   [[nodiscard]] std::optional<Result> count_votes(std::vector<NodeId> members, MemberList all_nodes,
                                                   const proto::ShardVote& local_vote);
+  void record_leases(const proto::LeaseReport& report);
 
   ReplicaContext& context_;
   ShardReplica& replica_;

@@ -19,9 +19,25 @@ void TimestampCeiling::request_ceiling(Timestamp ceiling) {
   request_flush_();
 }
 
+void TimestampCeiling::inherit_ceiling(Timestamp ceiling) {
+  inherited_ceiling_ = std::max(inherited_ceiling_, ceiling);
+  request_ceiling(ceiling);
+}
+
+Timestamp TimestampCeiling::compute_lease_ceiling(TimePoint now, Duration lease_duration) const {
+  // Snapshots can come from a worker whose wall clock is ahead.
+  const Duration age = std::min(now - highest_use_time_, kCeilingIdleTimeout);
+  const Timestamp timestamp =
+      std::max(highest_used_timestamp_ + age.count(), clock_.generate_timestamp());
+  return std::clamp(timestamp + lease_duration.count(), inherited_ceiling_, requested_ceiling_);
+}
+
 void TimestampCeiling::use_ceiling(Timestamp timestamp, TimePoint now) {
   last_ceiling_use_time_ = now;
-  highest_used_timestamp_ = std::max(highest_used_timestamp_, timestamp);
+  if (timestamp > highest_used_timestamp_) {
+    highest_used_timestamp_ = timestamp;
+    highest_use_time_ = now;
+  }
   if (timestamp <= requested_ceiling_) return;
   TESSERA_CHECK(timestamp <= kMaxServedTimestamp, "lease requested for timestamp {}", timestamp);
   request_ceiling(timestamp + kCeilingStep);

@@ -15,11 +15,16 @@ class TimestampCeiling {
       : log_writer_(log_writer), clock_(clock), request_flush_(std::move(request_flush)) {}
 
   void request_ceiling(Timestamp ceiling);
+  // Passes the `ceiling` of a shard's earlier primaries on to the replicas that catch up from here.
+  void inherit_ceiling(Timestamp ceiling);
   // Records that `timestamp` is about to be served.
   void use_ceiling(Timestamp timestamp, TimePoint now);
   void handle_tick(TimePoint now);
 
   [[nodiscard]] Timestamp get_requested_ceiling() const { return requested_ceiling_; }
+  // Returns the timestamp that the loop expects to reach in `lease_duration`. A successor starts
+  // there and not at the requested ceiling, which would make its commits wait for cluster time.
+  [[nodiscard]] Timestamp compute_lease_ceiling(TimePoint now, Duration lease_duration) const;
   // True if the loop has served no timestamp for kCeilingIdleTimeout.
   [[nodiscard]] bool is_idle(TimePoint now) const {
     return now - kCeilingIdleTimeout >= last_ceiling_use_time_;
@@ -31,6 +36,9 @@ class TimestampCeiling {
   Callback request_flush_;
   Timestamp requested_ceiling_ = 0;
   Timestamp highest_used_timestamp_ = 0;
+  // When `highest_used_timestamp_` last rose.
+  TimePoint highest_use_time_;
+  Timestamp inherited_ceiling_ = 0;
   TimePoint last_ceiling_use_time_ = TimePoint::min();
 };
 

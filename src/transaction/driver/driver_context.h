@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include "metadata/cluster_client.h"
+#include "metadata/time/snapshot_clock.h"
 #include "transaction/driver/snapshot_validity.h"
 
 namespace tessera {
@@ -35,6 +36,7 @@ struct DriverContext {
   RpcNode& rpc_node;
   ClusterView& cluster_view;
   UniqueIdAllocator& id_allocator;
+  SnapshotClock& snapshot_clock;
   uint64_t last_execution_id = 0;
   // The snapshots in use, which hold back garbage collection.
   absl::btree_multiset<Timestamp> snapshots;

@@ -1,5 +1,6 @@
 #include "transaction/driver/snapshot_round.h"
 
+#include "common/metrics.h"
 #include "transaction/messages.pb.h"
 #include "transaction/peer_groups.h"
 #include "transaction/snapshot_timing.h"
@@ -190,10 +191,10 @@ Task<bool> has_new_primary(DriverSession& session, std::vector<ShardId>& shard_i
 // Collects the clocks of `shard_ids` and announces the highest. No commit above it is acknowledged
 // before every shard commits above it, so the snapshot has no commit without those that were
 // acknowledged before that one began. Removes the shards that it misses from `shard_ids`.
-Task<Timestamp> agree_on_snapshot(DriverSession& session, std::span<const RelationId> relation_ids,
-                                  std::vector<ShardId>& shard_ids, bool requires_all_shards) {
+Task<Timestamp> run_snapshot_rounds(DriverSession& session,
+                                    std::span<const RelationId> relation_ids,
+                                    std::vector<ShardId>& shard_ids, bool requires_all_shards) {
   DriverContext& context = session.context;
-  if (shard_ids.empty()) co_return session.latest_timestamp;
   proto::SnapshotRequest request;
   request.mutable_relation_ids()->Assign(relation_ids.begin(), relation_ids.end());
   Duration delay = std::max(2 * context.snapshot_duration, kMinAcknowledgementDelay);
@@ -259,6 +260,35 @@ Task<Timestamp> agree_on_snapshot(DriverSession& session, std::span<const Relati
       request.set_waits_only_for_voters(true);
     }
   }
+}
+
+prometheus::Counter& get_snapshot_counter(const char* source) {
+  return get_counter("snapshots_total", "Snapshots that this coordinator has taken.",
+                     {{"source", source}});
+}
+
+// Like run_snapshot_rounds, but without a message if the workers' time leases allow that.
+Task<Timestamp> agree_on_snapshot(DriverSession& session, std::span<const RelationId> relation_ids,
+                                  std::vector<ShardId>& shard_ids, bool requires_all_shards) {
+  static auto& clock_counter = get_snapshot_counter("clock");
+  static auto& round_counter = get_snapshot_counter("rounds");
+  DriverContext& context = session.context;
+  if (shard_ids.empty()) co_return session.latest_timestamp;
+  // A predecessor has no timestamp yet, and only a round waits for it.
+  if (session.statement.options.allows_clock_snapshots &&
+      session.transaction.predecessor_ids.empty()) {
+    const ClusterMap& map = context.cluster_view.get_map();
+    if (const auto snapshot = context.snapshot_clock.try_take_snapshot(
+            context.snapshot_validity.choose_snapshot(map, session.latest_timestamp))) {
+      context.snapshot_validity.check_snapshot(map, snapshot->timestamp);
+      clock_counter.Increment();
+      co_await context.loop.sleep_for(snapshot->delay);
+      session.observe_timestamp(snapshot->timestamp);
+      co_return snapshot->timestamp;
+    }
+  }
+  round_counter.Increment();
+  co_return co_await run_snapshot_rounds(session, relation_ids, shard_ids, requires_all_shards);
 }
 
 }  // namespace

@@ -525,11 +525,12 @@ Task<> add_activity(RpcPeer& peer, ShardId shard_id, proto::ActivityResponse& ac
 class LoopTransactionDriver final : public TransactionDriver {
  public:
   LoopTransactionDriver(RpcNode& rpc_node, ClusterView& cluster_view,
-                        UniqueIdAllocator& id_allocator)
+                        UniqueIdAllocator& id_allocator, SnapshotClock& snapshot_clock)
       : context_{.loop = rpc_node.get_loop(),
                  .rpc_node = rpc_node,
                  .cluster_view = cluster_view,
-                 .id_allocator = id_allocator} {
+                 .id_allocator = id_allocator,
+                 .snapshot_clock = snapshot_clock} {
     register_id_assignment_handler(rpc_node, id_allocator);
     register_status_relay(rpc_node, cluster_view);
     rpc_node.register_handler<proto::DeadlockProbe>(
@@ -576,8 +577,10 @@ class LoopTransactionDriver final : public TransactionDriver {
 
 std::unique_ptr<TransactionDriver> create_transaction_driver(RpcNode& rpc_node,
                                                              ClusterView& cluster_view,
-                                                             UniqueIdAllocator& id_allocator) {
-  return std::make_unique<LoopTransactionDriver>(rpc_node, cluster_view, id_allocator);
+                                                             UniqueIdAllocator& id_allocator,
+                                                             SnapshotClock& snapshot_clock) {
+  return std::make_unique<LoopTransactionDriver>(rpc_node, cluster_view, id_allocator,
+                                                 snapshot_clock);
 }
 
 }  // namespace tessera

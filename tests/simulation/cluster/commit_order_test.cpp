@@ -10,12 +10,14 @@ using Reply = ScenarioCluster::Reply;
 
 // Two sessions deposit in turn, first on a worker with a fast clock. The reader's messages reach
 // the other worker late.
-class CommitOrder : public testing::TestWithParam<const char*> {
+class CommitOrder : public testing::TestWithParam<std::tuple<const char*, bool>> {
  protected:
   void SetUp() override {
     first_.primary->shift_wall_clock(500ms);
-    ASSERT_EQ(cluster_.run_query(
-                  reader_, fmt::format("SET default_transaction_isolation = '{}'", GetParam())),
+    const auto [isolation_level, allows_clock_snapshots] = GetParam();
+    ASSERT_EQ(cluster_.run_query(reader_, fmt::format("SET default_transaction_isolation = '{}';"
+                                                      "SET tessera.clock_snapshots = {}",
+                                                      isolation_level, allows_clock_snapshots)),
               "");
     start_reader();
   }
@@ -81,7 +83,9 @@ TEST_P(CommitOrder, SnapshotHasNoCommitWithoutOneThatWasRead) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Levels, CommitOrder,
-                         testing::Values("read committed", "repeatable read", "serializable"));
+                         testing::Combine(testing::Values("read committed", "repeatable read",
+                                                          "serializable"),
+                                          testing::Bool()));
 
 TEST(Snapshot, SlowAttemptNeedsNoUnrelatedShard) {
   ScenarioCluster cluster;

@@ -117,6 +117,21 @@ TEST(Replication, SuccessorOfPausedPrimaryWaitsForItsLeaseAndCeiling) {
   EXPECT_TRUE(cluster.poll_until([&] { return !old_primary.is_primary(); }, 300ms));
 }
 
+// The timestamp is below the ceiling on the disks, which only a restarted voter would report.
+TEST(Replication, LeaseCeilingIsRaisedBeforeAReadAboveIt) {
+  ReplicationCluster cluster({.shard_count = 1});
+  ASSERT_TRUE(cluster.commit_entries(1));
+  CheckedStateMachine& old_primary = *cluster.find_machine(1, 0);
+  ASSERT_TRUE(cluster.poll_until([&] { return old_primary.serve_read(); }, 10ms));
+  cluster.get_process(1).shift_wall_clock(800ms);
+  EXPECT_FALSE(old_primary.serve_read());
+  EXPECT_TRUE(cluster.poll_until([&] { return old_primary.serve_read(); }, 2ms));
+
+  cluster.get_process(1).pause_process();
+  appoint_primary(cluster, 2);
+  EXPECT_TRUE(wait_until_serving(cluster, 1300ms));
+}
+
 TEST(Replication, LeaseRenewalRevokesFencedIdleShard) {
   ReplicationCluster cluster({.shard_count = 1});
   ASSERT_TRUE(cluster.commit_entries(1));

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "metadata/time/snapshot_clock.h"
 #include "simulation/runtime/simulator.h"
 #include "transaction/distributed_transaction.h"
 #include "unit/transaction/scripted_rpc_node.h"
@@ -114,8 +115,9 @@ class DriverTest : public testing::Test {
   ScriptedRpcNode node_{simulator_.add_process("coordinator").get_loop(0)};
   ClusterView view_{node_};
   SequentialIdAllocator id_allocator_;
+  SnapshotClock snapshot_clock_{node_.get_loop(), [] {}};
   std::unique_ptr<TransactionDriver> driver_ =
-      create_transaction_driver(node_, view_, id_allocator_);
+      create_transaction_driver(node_, view_, id_allocator_, snapshot_clock_);
   std::unique_ptr<DistributedTransaction> transaction_;
   uint32_t savepoint_id_ = 0;
 };

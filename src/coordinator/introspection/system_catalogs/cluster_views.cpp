@@ -6,6 +6,7 @@
 #include "coordinator/state/session_context.h"
 #include "metadata/admin_client.h"
 #include "metadata/control_nodes.pb.h"
+#include "metadata/time/time_sampler.h"
 #include "runtime/task_group.h"
 #include "transaction/shard_loads.h"
 #include "types/time_zone.h"
@@ -29,10 +30,11 @@ std::string_view format_role(NodeRole role) {
 
 Task<> write_nodes(SessionContext& session, SystemRows& rows) {
   LoopContext& loop = session.loop;
+  const NodeInfo* time_server = find_time_server(loop.cluster_view.get_map());
   for (const auto& [node_id, node] : loop.cluster_view.get_map().nodes) {
     rows.add_values({node_id, node.name, format_role(node.role), node.rpc_address, node.zone,
                      Value::from_integer(node.loop_count), node.is_alive, node.is_draining,
-                     node.is_suspected, node.is_abandoned});
+                     node.is_suspected, node.is_abandoned, &node == time_server});
   }
   co_return;
 }
@@ -142,7 +144,7 @@ void add_cluster_views(SystemTableList& list) {
   list.add_session_view("tessera_nodes",
                         "node_id int8, name text, role text, address text, zone text, "
                         "thread_count int4, is_alive bool, is_draining bool, is_suspected bool, "
-                        "is_abandoned bool",
+                        "is_abandoned bool, is_time_server bool",
                         write_nodes);
   list.add_session_view("tessera_shards",
                         "shard_id int8, primary_worker text, replica_workers text, epoch int8, "

@@ -61,8 +61,9 @@ TransactionOutcome get_outcome(const proto::TransactionStatus& status) {
 Task<> wait_before_revealing(ShardParticipant& primary, const proto::TransactionStatus& status) {
   const bool is_vote = status.code() == proto::TransactionStatus::VOTED;
   if (!is_vote && status.code() != proto::TransactionStatus::COMMITTED) co_return;
-  const Duration delay =
-      primary.get_response_delay(is_vote ? kMaxTimestamp : status.commit_timestamp());
+  const Timestamp timestamp = is_vote ? kMaxTimestamp : status.commit_timestamp();
+  const Duration delay = std::max(primary.get_response_delay(timestamp),
+                                  primary.get_environment().clock.get_commit_wait(timestamp));
   if (delay > Duration::zero()) co_await primary.get_environment().loop.sleep_for(delay);
 }
 

@@ -128,6 +128,10 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   void inherit_delay(Duration delay);
   // Returns the wait before a response that can reveal this shard's commits up to `timestamp`.
   [[nodiscard]] Duration get_response_delay(Timestamp timestamp = kMaxTimestamp) const;
+  // Returns an upper bound of the timestamps that the shard has applied.
+  [[nodiscard]] Timestamp get_max_timestamp() const {
+    return is_stopped_ ? kMaxTimestamp : state_.get_max_timestamp();
+  }
 
   // Requires that the primary has not stopped.
   LogIndex append_entry(const proto::ShardEntry& entry) {

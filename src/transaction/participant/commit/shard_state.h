@@ -31,11 +31,12 @@ struct ShardEnvironment {
   void delay_acknowledgements(Duration duration) {
     acknowledgement_delay.extend_delay(loop.get_time(), duration, clock.generate_timestamp());
   }
-  // `response` reports a vote or a commit.
+  // `response` reports a vote or a commit at `timestamp`.
   template <typename Response>
-  void report_acknowledgement_delay(Response& response) const {
+  void report_acknowledgement_delay(Response& response, Timestamp timestamp) const {
+    const Duration round_delay = acknowledgement_delay.get_remaining_delay(loop.get_time());
     response.set_acknowledgement_delay_nanoseconds(
-        acknowledgement_delay.get_remaining_delay(loop.get_time()).count());
+        std::max(round_delay, clock.get_commit_wait(timestamp)).count());
   }
 
   EventLoop& loop;
