@@ -58,6 +58,7 @@ The price is that the rounds and their delay stay in the code.
 | After a gap between two leases, the window starts at the worker's clock. | A commit in the gap had no commit wait. |
 | A clock stays above its expired lease. | A paused worker with a slow wall clock commits below a snapshot from its pause. |
 | A worker has a lease in one term at a time. | A coordinator uses the window of the old term, and the new one is an hour ahead. |
+| A server starts a new term after a suspension, in which its raw clock stood still. | It issues a window whose leases have expired. The first version did, and a review found it. |
 | A transaction with undecided predecessors uses rounds. | After an early release, it misses its predecessor. |
 
 A snapshot is in the past when it reaches a worker, so a coordinator with a wide interval delays only its own statements.
@@ -96,7 +97,7 @@ MEASUREMENTS
 ## Limits
 
 - One slow or unreachable worker, or one unavailable shard, returns the whole cluster to rounds.
-- A shard's transfer to a worker that has joined in the last 0.8 s waits for the rest of that time.
+- A shard's transfer to a worker that has joined in the last 0.8 s waits for the rest of that time. A failback starts only after 3 s.
 - A forward step of a wall clock starts a new term, which takes about 1 s of rounds.
 - The server gets ten requests per second from each node. That has not been measured on hundreds of workers.
 - A hypervisor that stops both monotonic clocks can make a coordinator use an old window. Such pauses were already unsupported.

@@ -28,15 +28,26 @@ Timestamp TimeServer::get_raw_time() const {
 }
 
 void TimeServer::start_term(Timestamp min_time) {
-  if (clock_id_ == 0) clock_id_ = loop_.generate_random() | 1U;
   const Timestamp raw_time = get_raw_time();
   offset_ = std::max(raw_time + offset_, min_time) - raw_time;
   term_ = std::make_unique<TimeTerm>(loop_.generate_random() | 1U, *map_);
   status_ = {};
 }
 
+// The raw readings enclose the others, so a preemption between two readings has no effect.
+bool TimeServer::detect_suspension() {
+  const TimePoint raw_start_time = std::exchange(check_raw_time_, loop_.get_raw_time());
+  const TimePoint start_time = std::exchange(check_time_, loop_.get_time());
+  return check_time_ - start_time > (loop_.get_raw_time() - raw_start_time) * kMaxClockRate + 1ms;
+}
+
 proto::TimeResponse TimeServer::handle_request(const proto::TimeRequest& request) {
-  if (map_ != sampler_.get_map()) {
+  // The members' leases have expired while the raw clock stood still, so it counts as a new clock.
+  if (detect_suspension() || !term_) {
+    clock_id_ = loop_.generate_random();
+    term_.reset();
+  }
+  if (!term_ || map_ != sampler_.get_map()) {
     map_ = sampler_.get_map();
     if (!term_ || !term_->matches_map(*map_)) start_term(loop_.get_wall_time());
   }

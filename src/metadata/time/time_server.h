@@ -19,6 +19,8 @@ class TimeServer {
 
  private:
   proto::TimeResponse handle_request(const proto::TimeRequest& request);
+  // Returns whether the machine has been suspended since the last call.
+  bool detect_suspension();
   // The new term's cluster time is at least `min_time` now.
   void start_term(Timestamp min_time);
   void notify_silent_members(TimePoint now);
@@ -27,7 +29,9 @@ class TimeServer {
   RpcNode& rpc_node_;
   EventLoop& loop_;
   const TimeSampler& sampler_;
-  // 0 before the first term.
+  // The two monotonic clocks at the last call of detect_suspension.
+  TimePoint check_time_;
+  TimePoint check_raw_time_;
   uint64_t clock_id_ = 0;
   Timestamp offset_ = 0;
   // The last map that `term_` has been compared with.

@@ -207,6 +207,24 @@ TEST_F(TimeLeases, WallClockStepStartsATermAfterThePreviousOneHasEnded) {
   wait_for_time_leases();
 }
 
+TEST_F(TimeLeases, SuspendedTimeServerStartsANewTerm) {
+  ASSERT_EQ(cluster_.run_query(writer_, "BEGIN;" + make_deposit(first_)), "");
+  wait_for_time_leases();
+  // Neither a new map nor a member's clock ends the term.
+  for (SimulatedProcess* controller : cluster_.controllers) controller->crash_process();
+  for (auto& worker : cluster_.workers) simulator_.block_link(worker.process, time_server_);
+  time_server_.shift_wall_clock(-1h);
+  time_server_.pause_process();
+  time_server_.set_raw_clock_rate(0);
+  simulator_.run_for(1s);
+  ASSERT_EQ(cluster_.run_query(writer_, "COMMIT"), "");
+  time_server_.set_raw_clock_rate(1);
+  time_server_.resume_process();
+  simulator_.run_for(150ms);
+  take_snapshot();
+  EXPECT_EQ(read_balance(first_), "1");
+}
+
 TEST_F(TimeLeases, NonmemberWithAFastClockWaitsBeforeItsTakeover) {
   wait_for_time_leases();
   move_to_nonmember(1h);
