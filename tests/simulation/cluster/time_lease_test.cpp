@@ -68,8 +68,11 @@ class TimeLeaseFixture : public testing::Test {
   }
 
   void poll_until_result(const std::string& text, const std::string& expected_result) {
-    for (int count = 0; cluster_.run_query(observer_, text) != expected_result; ++count)
+    for (int count = 0; cluster_.run_query(observer_, text) != expected_result; ++count) {
       ASSERT_LT(count, 1000) << text;
+      // A query of a local view takes no simulated time.
+      simulator_.run_for(100us);
+    }
   }
 
   ScenarioCluster cluster_;
