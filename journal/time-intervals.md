@@ -85,7 +85,16 @@ for each commit. `tessera.clock_snapshots = off` selects the rounds instead, whi
 
 ## Measurements
 
-MEASUREMENTS
+`bench/run marketplace/snapshot_readers` ran the uniform mix with 96 clients, twice for 6 s in each configuration. It used a development build,
+with the servers on three cores of a busy machine, so only the ratios mean something.
+
+| Reader | Mix with rounds, tps | Mix with time leases, tps | p99 with rounds, ms | p99 with time leases, ms |
+|---|---|---|---|---|
+| REPEATABLE READ lookup | 8,175; 9,296 | 12,585; 11,966 | 55; 48 | 27; 29 |
+| `IN` list of 8 keys | 8,956; 6,778 | 13,185; 9,721 | 39; 55 | 27; 37 |
+
+Without a reader, the mix had 14,224 and 11,907 tps, with a p99 of 25 and 29 ms. On average it keeps 64% of that with rounds, and 91% with
+time leases. The runs vary too much to tell that from the target of 95%.
 
 ## Wrong guesses
 
