@@ -85,8 +85,20 @@ for each commit. `tessera.clock_snapshots = off` selects the rounds instead, whi
 
 ## Measurements
 
-`bench/run marketplace/snapshot_readers` ran the uniform mix with 96 clients, twice for 6 s in each configuration. It used a development build,
-with the servers on three cores of a busy machine, so only the ratios mean something.
+Release builds on an idle machine, in three alternating runs of 8 s. The second build also has the other changes since 0.3, and its
+runs with a reader include the start of the leases.
+
+| Load | Release 0.3 | With time leases |
+|---|---|---|
+| Uniform mix, thousands of tps | 131, 151, 138 | 141, 154, 135 |
+| The same beside one REPEATABLE READ loop | 81, 76, 78 | 128, 117, 122 |
+| Its p99, ms | 27 to 30 | 16 to 17 |
+| The loop's tps | 475 to 593 | 750 to 845 |
+
+By the medians, the mix keeps 87% of its rate instead of 57%. That misses the target of 95%.
+
+To isolate this change, `bench/run marketplace/snapshot_readers` ran the uniform mix with 96 clients, twice for 6 s in each configuration.
+It used a development build, with the servers on three cores of a busy machine, so only the ratios mean something.
 
 | Reader | Mix with rounds, tps | Mix with time leases, tps | p99 with rounds, ms | p99 with time leases, ms |
 |---|---|---|---|---|
