@@ -52,7 +52,7 @@ std::string parse_any_boolean(const SettingDefinition& definition, std::string_v
   return parse_boolean(definition, text) ? "on" : "off";
 }
 
-template <bool SettingValues::*kFlag>
+template <bool SettingValues::* kFlag>
 std::string parse_value_flag(const SettingDefinition& definition, std::string_view text,
                              SettingValues& values) {
   values.*kFlag = parse_boolean(definition, text);
@@ -70,7 +70,7 @@ std::string parse_default_word(const SettingDefinition& definition, std::string_
   return std::string(definition.default_text);
 }
 
-template <bool TransactionModes::*kMember>
+template <bool TransactionModes::* kMember>
 std::string parse_mode_flag(const SettingDefinition& definition, std::string_view text,
                             SettingValues& values) {
   values.default_modes.*kMember = parse_boolean(definition, text);
@@ -126,7 +126,7 @@ std::string format_quantity(int64_t quantity, std::span<const Unit> units) {
   return fmt::format("{}{}", quantity / unit->size, unit->name);
 }
 
-template <Duration SettingValues::*kMember>
+template <Duration SettingValues::* kMember>
 std::string parse_timeout(const SettingDefinition& definition, std::string_view text,
                           SettingValues& values) {
   const int64_t microseconds = parse_quantity(definition, text, kTimeUnits, 0);
@@ -158,8 +158,7 @@ std::string parse_temp_file_limit(const SettingDefinition& definition, std::stri
 std::string parse_application_name(const SettingDefinition& /*definition*/, std::string_view text,
                                    SettingValues& /*values*/) {
   std::string name(text.substr(0, kMaxNameLength));
-  std::ranges::replace_if(
-      name, [](char byte) { return !absl::ascii_isprint(byte); }, '?');
+  std::ranges::replace_if(name, [](char byte) { return !absl::ascii_isprint(byte); }, '?');
   return name;
 }
 
