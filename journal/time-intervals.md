@@ -108,6 +108,9 @@ It used a development build, with the servers on three cores of a busy machine, 
 Without a reader, the mix had 14,224 and 11,907 tps, with a p99 of 25 and 29 ms. On average it keeps 64% of that with rounds, and 91% with
 time leases. The runs vary too much to tell that from the target of 95%.
 
+After SIGKILL of a worker under the mix without a reader, its shards were written again in 223, 206 and 198 ms before the change, and in
+208, 182 and 168 ms after it. Failover under time leases has been timed only in the simulation, where it stays below 300 ms.
+
 ## Wrong guesses
 
 - Two directed tests passed with their protection removed, because they used new sessions to avoid inheriting a timestamp. A login
