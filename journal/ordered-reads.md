@@ -61,3 +61,12 @@ slower. A shard now filters its batch before the merge, and the unlimited last p
 A plain page takes 5 to 6 times PostgreSQL's latency in this build, and an index lookup 4 times, which is the fixed cost of a request to all shards.
 Each loop finds its own N matches, and each merged row costs a lookup on another shard: a 6% filter takes 17 times as long, and `OFFSET 500` 11 times.
 `SERIALIZABLE` opens every shard, and takes 17 times as long. So do the first reads of an index: its directory was still incomplete after 80 of them.
+
+## Skewed first keys
+
+The cost of an incremental sort first assumed groups of equal size. With 99% of 100,000 rows in the first group,
+`ORDER BY status, name LIMIT 10` read nearly all rows through the index: 241 ms of CPU time, against 31 ms for a scan and a sort
+(development build). The estimate now uses the frequency of the first value in the sort order.
+
+Reading an ordered cursor to its end remains the price of its fast start: 200 to 280 ms for those rows, against 36 to 50 ms in the
+release build of 0.3, whose plain scans were 1.4 to 1.9 times faster in the same run.

@@ -6,6 +6,7 @@
 #include "sql/executor/restrictions.h"
 #include "sql/planner/costs.h"
 #include "sql/planner/restrictions.h"
+#include "types/comparison.h"
 
 namespace tessera {
 namespace {
@@ -20,6 +21,22 @@ constexpr double kOneShardLimitFactor = 2;
 // Each worker event loop finds its own first rows, and merging its shards adds to their cost.
 constexpr double kSeveralShardLimitFactor = 20;
 constexpr double kMaxLookupFraction = 0.99;
+
+// Returns the fraction of the rows that have the first value of `column` in the order of `key`, or
+// 0 if that value is rare.
+double estimate_first_value_fraction(const ColumnStatistics& column, const SortKey& key) {
+  if (key.is_nulls_first && column.null_fraction > 0) return column.null_fraction;
+  if (column.common_values.empty()) return 0;
+  const auto is_before = [&](const Value& left, const Value& right) {
+    const int order = compare_values(left, right);
+    return key.is_descending ? order > 0 : order < 0;
+  };
+  const auto first = std::ranges::min_element(column.common_values, is_before,
+                                              &ColumnStatistics::CommonValue::value);
+  const bool has_earlier_value = absl::c_any_of(
+      column.histogram, [&](const Value& bound) { return is_before(bound, first->value); });
+  return has_earlier_value ? 0 : first->fraction;
+}
 
 }  // namespace
 
@@ -128,7 +145,14 @@ double ScanMethods::estimate_limit_fraction(const Method& method, double shard_c
   };
   const double factor = shard_count > 1 ? kSeveralShardLimitFactor : kOneShardLimitFactor;
   double fraction = *order_.row_limit * factor / *match_count_;
-  if (reads_tied_rows(method)) fraction += 1 / count_groups(method.order.key_count);
+  if (reads_tied_rows(method)) {
+    double tied_fraction = 1 / count_groups(method.order.key_count);
+    const SortKey& key = order_.keys[0];
+    if (const ColumnStatistics* column = rows_.get_column(*key.expression).statistics;
+        column != nullptr && method.order.key_count == 1)
+      tied_fraction = std::max(tied_fraction, estimate_first_value_fraction(*column, key));
+    fraction += tied_fraction;
+  }
   if (const size_t key_count = std::min<size_t>(order_.distinct_key_count, method.order.key_count))
     fraction += *order_.row_limit / count_groups(key_count);
   return std::min(1.0, fraction);

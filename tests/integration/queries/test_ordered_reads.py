@@ -180,6 +180,17 @@ def test_reads_see_whole_concurrent_transactions(servers, connections):
         writes.result()
 
 
+def test_index_is_not_used_if_most_rows_tie_for_first(connections):
+    connection = connections[1]
+    connection.execute("UPDATE events SET day = CASE WHEN id % 20 = 0 THEN id ELSE 0 END")
+    connection.execute("ANALYZE events")
+    for direction, uses_index in (("ASC", False), ("DESC", True)):
+        plan = connection.execute(
+            f"EXPLAIN SELECT id FROM events ORDER BY day {direction}, code LIMIT 1"
+        ).fetchall()
+        assert ("events_day_idx" in str(plan)) == uses_index, plan
+
+
 def move_shards(database, shard_ids):
     """Moves each shard to a worker that is not its primary."""
     with database.open_connection() as connection:
