@@ -27,7 +27,12 @@ Task<> plan_call(SessionContext& session, CompiledStatement& compiled, Parameter
   call->candidates = co_await session.catalog.find_routines(syntax.procedure, source);
   if (call->candidates.empty()) co_await session.catalog.check_schema(syntax.procedure);
   std::vector<DataType> types = compiled.declared_types;
-  for (DataType& type : types) adopt_type_version(call->candidates, type);
+  for (DataType& type : types) {
+    // JDBC declares the argument of an OUT parameter as void.
+    if (type.id == TypeId::kVoid && policy == ParameterPolicy::kInferUndeclared)
+      type = TypeId::kUnknown;
+    adopt_type_version(call->candidates, type);
+  }
   const BindingContext context = session.create_binding_context(compiled.relations);
   const auto make_plan = [&] {
     const RecordTypeScope type_scope(&compiled.record_types);

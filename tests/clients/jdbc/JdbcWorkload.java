@@ -1,4 +1,5 @@
 import java.math.BigDecimal;
+import java.sql.CallableStatement;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
 import java.sql.DriverManager;
@@ -18,12 +19,13 @@ import java.util.Map;
 public class JdbcWorkload {
   public static void main(String[] arguments) throws SQLException {
     Map<String, String> environment = System.getenv();
-    String url = String.format("jdbc:postgresql://%s:%s/%s", environment.get("PGHOST"),
-        environment.get("PGPORT"), environment.get("PGDATABASE"));
+    String url = String.format("jdbc:postgresql://%s:%s/%s?escapeSyntaxCallMode=call",
+        environment.get("PGHOST"), environment.get("PGPORT"), environment.get("PGDATABASE"));
     try (Connection connection = DriverManager.getConnection(
              url, environment.get("PGUSER"), environment.get("PGPASSWORD"))) {
       System.out.println(connection.isValid(60) + " " + connection.getSchema());
       printMetadata(connection.getMetaData());
+      callProcedure(connection);
       modifyRows(connection);
       readRows(connection);
     }
@@ -65,6 +67,21 @@ public class JdbcWorkload {
         if (List.of("int8", "_text", "order_status").contains(name)) {
           System.out.println(name + " " + types.getInt("DATA_TYPE"));
         }
+      }
+    }
+  }
+
+  static void callProcedure(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement();
+         CallableStatement call = connection.prepareCall("{call increment(?, ?)}")) {
+      statement.execute("CREATE PROCEDURE increment(INOUT number int, OUT label text)"
+          + " LANGUAGE plpgsql AS 'BEGIN label := number; number := number + 1; END'");
+      call.registerOutParameter(1, Types.INTEGER);
+      call.registerOutParameter(2, Types.VARCHAR);
+      for (int number = 0; number < 7; ++number) {
+        call.setInt(1, number);
+        call.execute();
+        System.out.println(call.getInt(1) + " " + call.getString(2));
       }
     }
   }
