@@ -220,6 +220,7 @@ Task<> UtilityRunner::bind_execute_statement(Portal& portal,
   });
   std::optional<Row> arguments = co_await session_.transaction.run_plan(plan);
   portal.parameters = std::move(arguments).value_or(Row());
+  portal.composite_parameters.clear();
   for (size_t index = 0; index < portal.parameters.size(); ++index) {
     // If ALTER TYPE forces a new plan, an argument with the old fields must not be stored.
     const TypeId type = types[index].id;

@@ -11,6 +11,7 @@
 #include "coordinator/schema/locks/target_locks.h"
 #include "coordinator/session/portal_names.h"
 #include "coordinator/state/membership_lease.h"
+#include "sql/functions/casts.h"
 #include "sql/parser/copy_statement.h"
 
 namespace tessera {
@@ -273,6 +274,17 @@ void decode_enum_parameters(const SessionContext& session, Portal& portal) {
     portal.parameters[index] =
         decode_wire_value(bytes, format, portal.statement->compiled->parameter_types[index],
                           session.transaction.get_format_context());
+  }
+  for (const auto& [index, value, type] : portal.composite_parameters) {
+    const TypeId current_type = portal.statement->compiled->parameter_types[index].id;
+    if (current_type == type) {
+      portal.parameters[index] = value;
+    } else if (const auto cast = find_cast(type, current_type, CastContext::kImplicit)) {
+      portal.parameters[index] = apply_cast(*cast, value, session.transaction.get_format_context());
+    } else {
+      throw SqlError(SqlState::kDatatypeMismatch, "an attribute of type {} has changed its type",
+                     format_type_name(type));
+    }
   }
 }
 

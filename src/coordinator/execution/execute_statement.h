@@ -44,7 +44,8 @@ struct ExecuteOptions {
 Task<QueryProgress> execute_statement(SessionContext& session, StatementCompiler& compiler,
                                       Portal& portal, RowSink& sink, ExecuteOptions options = {});
 
-// Decodes Portal::enum_parameters with the current parameter types of the portal's statement.
+// Converts Portal::enum_parameters and Portal::composite_parameters to the current parameter types
+// of the portal's statement.
 void decode_enum_parameters(const SessionContext& session, Portal& portal);
 
 // Returns "SELECT", "INSERT", "UPDATE", "DELETE" or "COPY".

@@ -19,11 +19,19 @@ struct EnumParameter {
   WireFormat format = WireFormat::kText;
 };
 
+// A value that is cast for each plan, because the attributes of its type can have changed.
+struct CompositeParameter {
+  size_t index = 0;
+  Value value;
+  TypeId type = TypeId::kNone;
+};
+
 // A statement with its parameters, and the state of its execution.
 struct Portal {
   PreparedStatementPtr statement;
   Row parameters;
   std::vector<EnumParameter> enum_parameters;
+  std::vector<CompositeParameter> composite_parameters{};
   // As in BindRequest.
   absl::InlinedVector<WireFormat, 16> result_formats;
   // A simple query sends RowDescription with its result.

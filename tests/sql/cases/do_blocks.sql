@@ -198,6 +198,42 @@ DECLARE
 BEGIN
   ASSERT flag = 't' AND padded = 'a ' AND missing IS NULL;
 END $$;
+-- Variables follow the changes of their types.
+CREATE TYPE size AS ENUM ('small');
+CREATE TYPE parcel AS (weight int, label text);
+CREATE TABLE shipments (id int PRIMARY KEY, obsolete int, content parcel);
+DO $$
+DECLARE
+  chosen size := 'small';
+  single parcel := (1, 'z');
+  several parcel[] := ARRAY[single];
+  wrapper record;
+  shipment shipments%ROWTYPE;
+BEGIN
+  SELECT single AS field INTO wrapper;
+  ALTER TYPE size ADD VALUE 'large';
+  COMMIT;
+  chosen := 'large';
+  ALTER TYPE parcel ADD ATTRIBUTE price int;
+  ALTER TYPE parcel DROP ATTRIBUTE weight;
+  INSERT INTO shipments VALUES (1, 0, single), (2, 0, several[1]), (3, 0, wrapper.field);
+  ALTER TABLE shipments DROP obsolete, ADD carrier text DEFAULT 'post';
+  SELECT * INTO shipment FROM shipments WHERE id = 1;
+  ASSERT (shipment.content).label = 'z' AND shipment.carrier = 'post';
+END $$;
+SELECT * FROM shipments ORDER BY id;
+-- A nested routine does not change ROW_COUNT.
+DO $$
+DECLARE
+  deleted_count int;
+BEGIN
+  DELETE FROM shipments;
+  DO 'BEGIN END';
+  GET DIAGNOSTICS deleted_count = ROW_COUNT;
+  ASSERT deleted_count = 3;
+END $$;
+DROP TABLE shipments;
+DROP TYPE size, parcel;
 DROP VIEW rich;
 DROP TABLE entries, accounts, part1, part2;
 DROP TYPE item, mood;

@@ -69,6 +69,11 @@ DO $$ DECLARE a int := 1; c text; r accounts; BEGIN
   EXECUTE 'CALL accounts($1, NULL, NULL)' INTO a USING 7; RAISE NOTICE '%', a;
   CALL accounts(1, r.balance, c);
 END $$;
+-- A field is writable if it needs no cast.
+DO $$ DECLARE r record; BEGIN
+  SELECT 1 AS n, 0.0 AS total, '' AS label INTO r;
+  CALL accounts(r.n, r.total, r.label); ASSERT r.n = 2;
+END $$;
 -- Transaction control.
 CREATE TABLE events (id int);
 CREATE PROCEDURE add_event(n int) LANGUAGE plpgsql AS $$

@@ -11,6 +11,7 @@
 #include "sql/parser/ast_schema_change.h"
 #include "sql/parser/parser.h"
 #include "sql/procedural/parser.h"
+#include "types/type_dependencies.h"
 
 namespace tessera::procedural {
 namespace {
@@ -72,6 +73,18 @@ std::optional<uint32_t> find_appended_parameter(const ExpressionPtr& expression)
   return is_append ? std::optional(array.index) : std::nullopt;
 }
 
+// `types` are those of the values in `parameters`.
+Portal make_portal(PreparedStatementPtr statement, Row parameters,
+                   std::span<const DataType> types) {
+  Portal portal{.statement = std::move(statement), .parameters = std::move(parameters)};
+  for (size_t index = 0; index < types.size(); ++index) {
+    const TypeId type = types[index].id;
+    if (is_defined_type(type) && contains_type(type, is_composite_type))
+      portal.composite_parameters.push_back({index, portal.parameters[index], type});
+  }
+  return portal;
+}
+
 void reject_unsupported_statement(const CompiledStatement& compiled) {
   if (compiled.find_node<ast::TransactionStatement>() != nullptr)
     throw SqlError(SqlState::kFeatureNotSupported, "unsupported transaction command in PL/pgSQL");
@@ -102,7 +115,7 @@ Task<TypedValue> EmbeddedSqlRunner::evaluate_expression(const EmbeddedSql& sql) 
   if (const Expression* expression = cached.simple_expression.get())
     co_return TypedValue{co_await evaluator_.evaluate_expression(*expression), expression->type};
   SqlResult result = co_await read_first_row(
-      {.statement = cached.statement, .parameters = evaluator_.get_parameters()},
+      make_portal(cached.statement, evaluator_.get_parameters(), cached.parameter_types),
       /*max_row_count=*/2);
   const std::vector<ResultColumn>& columns = result.compiled->result_columns;
   if (columns.size() != 1)
@@ -281,10 +294,9 @@ Task<> EmbeddedSqlRunner::compile_statement(const EmbeddedSql& sql, CachedStatem
 
 Task<Portal> EmbeddedSqlRunner::create_portal(const EmbeddedSql& sql) {
   CachedStatement& cached = get_statement(sql);
-  Portal portal;
-  while (!try_bind_parameters(cached, portal.parameters)) co_await compile_statement(sql, cached);
-  portal.statement = cached.statement;
-  co_return portal;
+  Row parameters;
+  while (!try_bind_parameters(cached, parameters)) co_await compile_statement(sql, cached);
+  co_return make_portal(cached.statement, std::move(parameters), cached.parameter_types);
 }
 
 Task<Portal> EmbeddedSqlRunner::create_portal(const DynamicSql& sql) {
@@ -301,7 +313,7 @@ Task<Portal> EmbeddedSqlRunner::create_portal(const DynamicSql& sql) {
   }
   std::shared_ptr<const ParsedText> source;
   for (size_t index = 0;; ++index) {
-    Portal portal{.parameters = parameters};
+    Portal portal = make_portal(/*statement=*/nullptr, parameters, types);
     try {
       if (!source) source = co_await compiler_.parse_text(text);
       const ast::Statement* syntax =
@@ -332,7 +344,8 @@ Task<TargetList> EmbeddedSqlRunner::resolve_call_targets(const EmbeddedSql& sql,
     const ast::Expression* argument = call.argument_syntax[index];
     if (argument != nullptr && argument->variable) argument = &argument->variable->value;
     if (argument == nullptr || argument->kind != ast::ExpressionKind::kParameter ||
-        !parameters.at(argument->integer - 1).field.empty()) {
+        get_type_oid(variables_.get_type(parameters.at(argument->integer - 1)).id) !=
+            get_type_oid(call.procedure->columns[index].type.id)) {
       const std::string& name = call.procedure->columns[index].name;
       throw SqlError(SqlState::kSyntaxError,
                      "procedure parameter {} is an output parameter but corresponding argument is "

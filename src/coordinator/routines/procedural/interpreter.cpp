@@ -74,6 +74,7 @@ Task<Interpreter::Jump> Interpreter::run_statements(std::span<const Statement> s
   for (size_t index = 0; jump.kind == Jump::Kind::kNone; ++index) {
     if (++step_count_ % kStepCountPerClockRead == 0) co_await time_slice_.yield_if_expired();
     session_.transaction.throw_if_canceled();
+    if (variables_.needs_type_refresh()) co_await variables_.refresh_types();
     if (index == statements.size()) break;
     statement_ = &statements[index];
     jump = co_await std::visit(start_statement, statement_->node);
@@ -234,7 +235,7 @@ Task<Interpreter::Jump> Interpreter::run_statement(const SqlCommand& command) {
   const SqlResult result = co_await sql_.read_first_row(std::move(portal), max_row_count);
   const CompiledStatement& compiled = *result.compiled;
   const bool is_plannable = compiled.syntax->is_plannable();
-  row_count_ = result.row_count;
+  if (!is_call && command.kind != SqlCommand::Kind::kDo) row_count_ = result.row_count;
   if (is_plannable) set_found(row_count_ > 0);
   if (command.into) {
     co_await assign_result(

@@ -2,10 +2,20 @@
 
 #include "sql/binder/expression_builder.h"
 #include "sql/executor/computation_step.h"
+#include "sql/functions/casts.h"
 #include "types/array.h"
 #include "types/defined_types.h"
 
 namespace tessera::procedural {
+namespace {
+
+// The cast between versions of a composite type matches attributes, whose positions can differ.
+bool has_version_cast(TypeId source, TypeId target) {
+  return is_composite_type(target) && get_type_oid(source) == get_type_oid(target) &&
+         find_cast(source, target, CastContext::kImplicit);
+}
+
+}  // namespace
 
 ScalarEvaluator::ScalarEvaluator(SessionContext& session) : session_(session) {
   context_.functions = session.transaction.create_function_context();
@@ -41,7 +51,8 @@ Task<Value> ScalarEvaluator::convert_value(TypedValue source, DataType target) {
   if (!needs_conversion(source, target)) co_return std::move(source.value);
   if (is_record_type(target.id) && source.value.is_null()) {
     source.type = target.get_base_type();
-  } else if (is_record_type(target.id) && is_record_type(source.type.id)) {
+  } else if (is_record_type(target.id) && is_record_type(source.type.id) &&
+             !has_version_cast(source.type.id, target.id)) {
     const std::span<const RecordField> source_fields = get_record_fields(source.type.id);
     const std::span<const RecordField> target_fields = get_record_fields(target.id);
     Row fields = ArrayView(source.value).list_elements();

@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 
 #include "coordinator/execution/statement_compiler.h"
+#include "coordinator/schema/catalog/parameter_types.h"
 #include "sql/binder/type_binder.h"
 #include "sql/parser/parser.h"
 #include "types/array.h"
@@ -39,6 +40,7 @@ Task<> VariableStore::resolve_types(std::span<const ColumnDescriptor> parameters
       DataType type = index < parameters.size() ? parameters[index].type : builtin_types[index];
       if (type.id == TypeId::kNone) type = co_await resolve_type(variable, builtin_types[index]);
       declared_types_.push_back(type);
+      has_named_types_ |= find_named_type(type) != TypeId::kNone;
     } catch (SqlError& error) {
       error.position = 0;
       error.context = fmt::format(R"(compilation of PL/pgSQL function "{}" near line {})",
@@ -48,6 +50,21 @@ Task<> VariableStore::resolve_types(std::span<const ColumnDescriptor> parameters
     values_.push_back({{}, declared_types_.back()});
     byte_count_ += values_.back().value.get_memory_size();
   }
+}
+
+Task<> VariableStore::refresh_types() {
+  const SessionCatalog::Stamp stamp = session_.catalog.get_stamp();
+  const std::vector<DataType> types =
+      co_await refresh_named_types(session_.catalog, /*relations=*/{}, declared_types_);
+  for (VariableIndex index = 0; index < types.size(); ++index) {
+    const DataType type = types[index];
+    if (is_same_type(type, declared_types_[index])) continue;
+    add_type_reference(type.id, record_types_);
+    const TypedValue old = get_value({.variable = index});
+    set_value(index, {co_await evaluator_.convert_value(old, type.get_base_type()), type});
+    declared_types_[index] = type;
+  }
+  catalog_stamp_ = stamp;
 }
 
 Task<DataType> VariableStore::resolve_type(const Variable& variable, DataType& builtin_type) {
@@ -187,6 +204,8 @@ Task<> VariableStore::assign_value(const Target& target, TypedValue value) {
 
 Task<> VariableStore::assign_row(const TargetList& targets, std::span<const Value> row,
                                  const std::vector<ResultColumn>& columns) {
+  // The query can have waited for an ALTER TABLE.
+  if (needs_type_refresh()) co_await refresh_types();
   const TypeId first_type = declared_types_[targets[0].variable].id;
   if (targets.size() == 1 && targets[0].field.empty() &&
       (first_type == TypeId::kRecord || is_record_type(first_type))) {

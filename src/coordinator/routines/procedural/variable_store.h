@@ -24,6 +24,12 @@ class VariableStore {
   // CompiledRoutine::builtin_types.
   Task<> resolve_types(std::span<const ColumnDescriptor> parameters,
                        std::span<DataType> builtin_types);
+  // Whether DDL of any session can have changed a declared type, such as a table's row type.
+  [[nodiscard]] bool needs_type_refresh() const {
+    return has_named_types_ && catalog_stamp_ != session_.catalog.get_stamp();
+  }
+  // Converts the variables to the current versions of their declared types.
+  Task<> refresh_types();
 
   TypedValue get_value(const Target& target);
   [[nodiscard]] DataType get_type(const Target& target) const;
@@ -60,6 +66,9 @@ class VariableStore {
   // subscript 1. They replace `values_`.
   absl::flat_hash_map<VariableIndex, Row> expanded_arrays_;
   RecordTypeReferences record_types_;
+  bool has_named_types_ = false;
+  // Taken before the last lookup of `declared_types_`.
+  SessionCatalog::Stamp catalog_stamp_ = session_.catalog.get_stamp();
   // The last argument and result of intern_row_type.
   std::vector<ResultColumn> row_columns_;
   TypeId row_type_ = TypeId::kNone;
