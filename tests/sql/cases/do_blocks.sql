@@ -179,6 +179,12 @@ END $$;
 DO $$ BEGIN COMMIT; EXCEPTION WHEN no_data_found THEN NULL; END $$;
 DO $$ BEGIN SET CONSTRAINTS ALL DEFERRED; INSERT INTO entries VALUES (9, 9); RAISE NOTICE 'deferred'; COMMIT; END $$;
 SELECT id, note FROM accounts ORDER BY id;
+-- COMMIT does not start a client statement.
+DO $$ BEGIN
+  PERFORM pg_sleep(0.01);
+  COMMIT;
+  ASSERT (SELECT bool_and(statement_timestamp() < now()) FROM accounts);
+END $$;
 -- A loop over no rows sets its targets to NULL.
 DO $$
 DECLARE

@@ -305,7 +305,10 @@ Task<Interpreter::Jump> Interpreter::run_statement(const EndTransaction& stateme
     for (LoopQuery* query : level->loop_queries_)
       co_await level->read_loop_rows(*query, kNoRowLimit);
   }
+  // The client's statement continues in the new transaction.
+  const int64_t statement_timestamp = session_.transaction.get_statement_timestamp();
   co_await block_.restart_transaction(statement.is_commit, statement.is_chained);
+  session_.transaction.set_statement_timestamp(statement_timestamp);
   evaluator_.reload_settings();
   co_return Jump{};
 }
