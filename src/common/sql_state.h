@@ -65,6 +65,7 @@ enum class SqlState : uint32_t {
   kUniqueViolation = encode_sqlstate("23505"),
   kCheckViolation = encode_sqlstate("23514"),
   kInvalidCursorState = encode_sqlstate("24000"),
+  kInvalidTransactionState = encode_sqlstate("25000"),
   kActiveSqlTransaction = encode_sqlstate("25001"),
   kReadOnlySqlTransaction = encode_sqlstate("25006"),
   kNoActiveSqlTransaction = encode_sqlstate("25P01"),

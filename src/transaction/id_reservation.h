@@ -17,6 +17,10 @@ class IdReservation {
   [[nodiscard]] TransactionId get_pending_id() const {
     return state_ == State::kDisclosing || state_ == State::kUsable ? id_ : 0;
   }
+  // Whether the client takes the id's status for the outcome of the current statement.
+  [[nodiscard]] bool is_active() const {
+    return get_pending_id() != 0 || state_ == State::kTaken || state_ == State::kRefused;
+  }
   void reserve_id(TransactionId id, bool has_transaction_id);
   // Returns the id for the current transaction, or 0 if it needs a new one. Throws 40001 if
   // it can be a driver's repetition of a transaction that has used up the id.

@@ -240,6 +240,10 @@ class SqlSession final : public Session {
            block_.get_status() != BlockStatus::kFailed &&
            context_.transaction.get_distributed_transaction().get_shareable_snapshot() == 0;
   }
+  void prepare_client_error(SqlError& error, std::string_view text) const {
+    translate_error(error, text);
+    block_.report_partial_commit(error);
+  }
   void send_command_tag(const CommandTag& tag);
   void send_description(const CompiledStatement& compiled, std::span<const WireFormat> formats);
   void terminate_session();
@@ -360,7 +364,7 @@ Task<> SqlSession::execute_query(std::string_view text) {
     }
   } catch (SqlError& error) {
     // COPY FROM may have invalidated `text`.
-    translate_error(error, source && !is_template ? source->text : text);
+    prepare_client_error(error, source && !is_template ? source->text : text);
     throw;
   }
 }
@@ -397,7 +401,7 @@ Task<> SqlSession::parse_statement(std::string_view name, std::string_view text,
         is_current = co_await target_locks.wait_for_targets(statement->compiled->relation_uses);
       }
     } catch (SqlError& error) {
-      translate_error(error, text);
+      prepare_client_error(error, text);
       throw;
     }
   }
@@ -433,7 +437,7 @@ Task<> SqlSession::restore_statement(PreparedStatementPtr statement) {
     co_await compiler_.restore_statement(*statement);
   } catch (SqlError& error) {
     if (error.routine == kStaleStatementRoutine) record_stale_statement(source->text);
-    translate_error(error, source->text);
+    prepare_client_error(error, source->text);
     throw;
   }
   context_.access_share_locks.defer_statement_locks();
@@ -591,7 +595,7 @@ Task<> SqlSession::start_group(std::span<const PipelinedStatement> next_statemen
       context_.transaction.throw_if_canceled();
     } catch (SqlError& error) {
       portals_.attach_to_savepoint(*portals[0]);
-      translate_error(error, compiled->source->text);
+      prepare_client_error(error, compiled->source->text);
       throw;
     }
   }
@@ -620,7 +624,7 @@ Task<> SqlSession::execute_portal(std::string_view name, uint32_t max_row_count,
     portals_.attach_to_savepoint(*portal);
     const std::string_view text = portal->statement->compiled->source->text;
     if (error.routine == kStaleStatementRoutine) record_stale_statement(text);
-    translate_error(error, text);
+    prepare_client_error(error, text);
     throw;
   }
   if (block_.has_implicit_transaction()) block_.mark_several_statements();
@@ -754,7 +758,7 @@ Task<> SqlSession::acquire_deferred_snapshots() {
   try {
     co_await (has_bound_queries ? acquire_bound_snapshots() : context_.transaction.fix_snapshot());
   } catch (SqlError& error) {
-    translate_error(error, "");
+    prepare_client_error(error, "");
     throw;
   }
 }
@@ -775,7 +779,7 @@ Task<> SqlSession::synchronize_pipeline() {
   try {
     co_await block_.commit_transaction();
   } catch (SqlError& error) {
-    translate_error(error, "");
+    prepare_client_error(error, "");
     throw;
   }
 }
@@ -785,6 +789,7 @@ BlockStatus SqlSession::enter_idle_state() {
   cancel_idle_timer();
   compiler_.evict_statements();
   is_idle_ = true;
+  block_.clear_partial_commit();
   ungrouped_count_ = 0;
   context_.activity.record_idle_state(block_.get_status());
   context_.client.set_stall_timeout(Duration::zero());

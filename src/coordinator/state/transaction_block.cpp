@@ -194,13 +194,39 @@ Task<> TransactionBlock::commit_transaction(bool is_chained) {
 }
 
 Task<> TransactionBlock::restart_transaction(bool is_commit, bool is_chained) {
+  if (session_.transaction.get_id_reservation().is_active()) {
+    throw SqlError(SqlState::kInvalidTransactionTermination,
+                   "cannot {} in a routine after tessera_next_xact_id",
+                   is_commit ? "commit" : "roll back")
+        .with_detail("The reserved id gives the outcome of only one transaction.");
+  }
   if (is_commit) {
-    co_await commit_transaction(is_chained);
+    const bool can_have_written =
+        session_.transaction.get_distributed_transaction().has_transaction_id();
+    try {
+      co_await commit_transaction(is_chained);
+    } catch (const SqlError& error) {
+      has_partial_commit_ |= error.sqlstate == SqlState::kTransactionResolutionUnknown;
+      throw;
+    }
+    has_partial_commit_ |= can_have_written;
   } else {
     abort_transaction(is_chained);
   }
   admit_statement(/*syntax=*/nullptr);
   mark_several_statements();
+}
+
+// The code is not 40003, because frameworks retry the whole class 40.
+void TransactionBlock::report_partial_commit(SqlError& error) const {
+  const bool can_cause_retry = error.sqlstate == SqlState::kSerializationFailure ||
+                               error.sqlstate == SqlState::kDeadlockDetected ||
+                               error.sqlstate == SqlState::kTransactionResolutionUnknown;
+  if (!has_partial_commit_ || !can_cause_retry) return;
+  error.message = fmt::format("could not complete the routine after its COMMIT: {} (SQLSTATE {})",
+                              error.message, format_sqlstate(error.sqlstate));
+  error.hint = "Repeat the routine only if it skips the work that it has committed.";
+  error.sqlstate = SqlState::kInvalidTransactionState;
 }
 
 void TransactionBlock::fail_transaction() {

@@ -46,6 +46,11 @@ class TransactionBlock {
   Task<> commit_transaction(bool is_chained = false);
   // For COMMIT or ROLLBACK in a routine, which continues in a new implicit transaction.
   Task<> restart_transaction(bool is_commit, bool is_chained);
+  // Replaces an `error` that would make the client repeat a routine which has committed a part of
+  // its writes. Call it before an error leaves the session.
+  void report_partial_commit(SqlError& error) const;
+  // Call it at ReadyForQuery. Until then, any error aborts the routine's last transaction.
+  void clear_partial_commit() { has_partial_commit_ = false; }
   SavepointStack& get_savepoints() { return savepoints_; }
   // Rolls back to the innermost savepoint or, without one, aborts. Either releases the locks at
   // once. A block then fails every statement until it ends or returns to a savepoint.
@@ -73,6 +78,8 @@ class TransactionBlock {
   // ROLLBACK TO has failed for an existing savepoint. Drivers only log that error, because in
   // PostgreSQL it implies a lost connection, so COMMIT must fail too.
   bool has_failed_rollback_ = false;
+  // A COMMIT in a routine can have committed writes.
+  bool has_partial_commit_ = false;
 };
 
 }  // namespace tessera
