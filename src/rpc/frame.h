@@ -11,7 +11,7 @@
 
 namespace tessera {
 
-inline constexpr uint32_t kRpcProtocolVersion = 2;
+inline constexpr uint32_t kRpcProtocolVersion = 3;
 inline constexpr size_t kMaxRpcPayloadSize = size_t{256} << 20;
 // The limit before the handshake has succeeded.
 inline constexpr size_t kMaxHandshakePayloadSize = 4096;
