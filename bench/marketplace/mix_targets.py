@@ -4,6 +4,8 @@ import argparse
 import itertools
 import json
 import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 
 from common.cluster_setup import (
@@ -101,7 +103,9 @@ def measure_cluster(cluster: Cluster, arguments: argparse.Namespace) -> None:
             measure_fault(cluster, role, int(peak_rate * OFFERED_SHARE), arguments.server_cores)
 
 
-def measure_postgres(arguments: argparse.Namespace) -> None:
+@contextmanager
+def run_loaded_postgres(arguments: argparse.Namespace) -> Iterator[str]:
+    """Yields the URI of a tuned server on the server cores, with the marketplace loaded."""
     with run_postgres_server() as server:
         with server.open_connection() as connection:
             for name, value in POSTGRES_SETTINGS.items():
@@ -112,9 +116,14 @@ def measure_postgres(arguments: argparse.Namespace) -> None:
                     f"--buyers={arguments.buyers}")
         with server.open_connection() as connection:
             connection.execute("CHECKPOINT")
+        yield server.uri
+
+
+def measure_postgres(arguments: argparse.Namespace) -> None:
+    with run_loaded_postgres(arguments) as uri:
         for label, flags in (("warm-up", "--uniform -c 128"), ("uniform", "--uniform -c 128"),
                              ("skewed", "-c 64")):
-            run_mix([server.uri], f"postgres {label}", flags, arguments.seconds)
+            run_mix([uri], f"postgres {label}", flags, arguments.seconds)
 
 
 def main() -> None:
