@@ -3,7 +3,7 @@
 Each entry records one design decision: the problem, the options with their numbers, and what failed.
 Entries describe the code as it was when they were written. The [manual](../docs) describes it today.
 
-[bugs/](bugs) has one entry for each bug found since release 0.2. [known-bugs](known-bugs.md) has the state of the
+[status](status.md) lists the open work. [bugs/](bugs) has one entry for each bug found since release 0.2. [known-bugs](known-bugs.md) has the state of the
 earlier ones, and [promises](promises.md) what that release promised. [cost-of-fixes](cost-of-fixes.md) has the measurements.
 [leads-storage](leads-storage.md) and [leads-sql](leads-sql.md) say what became of each suspicion.
 
@@ -15,6 +15,8 @@ earlier ones, and [promises](promises.md) what that release promised. [cost-of-f
 | [statement-atomicity](statement-atomicity.md) | A statement runs again only after every shard has undone it. |
 | [snapshots-and-deadlocks](snapshots-and-deadlocks.md) | Snapshots come from the workers' clocks, and probes find deadlocks. |
 | [row-identity](row-identity.md) | A reinserted row is a new row, under one visibility rule. |
+| [lock-wait-rule](lock-wait-rule.md) | A changed subquery operand repeats the statement, after it has locked all of its rows. |
+| [time-intervals](time-intervals.md) | Snapshots come from a clock while all workers hold a time lease. |
 | [all-shard-reads](all-shard-reads.md) | A loop checks its shards together and skips those without keys, and pipelines share round trips. |
 | [serializable](serializable.md) | SERIALIZABLE validates its reads at commit. |
 | [savepoints](savepoints.md) | Savepoints cost no message until a rollback. |
@@ -40,6 +42,7 @@ earlier ones, and [promises](promises.md) what that release promised. [cost-of-f
 | [shard-moves](shard-moves.md) | A move copies, catches up and drains before its cutover. |
 | [cold-primaries](cold-primaries.md) | Cache fills made failovers slow under load; handovers still are. |
 | [lost-members](lost-members.md) | A clean stop is recorded in etcd, and an operator can abandon a worker. |
+| [proof-of-current-replicas](proof-of-current-replicas.md) | An abandonment waits out a lease, and witnesses remember each worker's syncs. |
 | [move-cost](move-cost.md) | Small copies and deletions are durable through the log. |
 | [rebalancing](rebalancing.md) | Moves, drains and replacements are one mechanism. |
 | [transport](transport.md) | Two machines share one paced connection. |
@@ -57,6 +60,7 @@ earlier ones, and [promises](promises.md) what that release promised. [cost-of-f
 | [scheduler](scheduler.md) | Long work runs in the background, or keeps its thread while the loop moves. |
 | [cores-follow-load](cores-follow-load.md) | Coordinators share a port, and loops poll only when busy. |
 | [coordinator-failure](coordinator-failure.md) | The generator limits its concurrent logins after a coordinator is killed. |
+| [login-storms](login-storms.md) | Logins yield to established sessions. |
 | [cpu-per-transaction](cpu-per-transaction.md) | The roofline, and what each change saved. |
 | [build-optimization](build-optimization.md) | The binary is built with ThinLTO and a recorded profile. |
 | [storage-engine](storage-engine.md) | Write buffers and a row cache stand in front of RocksDB. |
@@ -79,6 +83,12 @@ earlier ones, and [promises](promises.md) what that release promised. [cost-of-f
 | [literal-statements](literal-statements.md) | Statements that differ in literals share a plan. |
 | [statistics](statistics.md) | Sampling tables outside transactions, and choosing plans by cost. |
 | [partial-reads](partial-reads.md) | Plans that stop at a `LIMIT`, split an `OR` or batch correlated lookups. |
+| [ordered-reads](ordered-reads.md) | Each loop merges its shards lazily. |
+| [evaluation-order](evaluation-order.md) | Calls with side effects run row by row, and joins keep the order of their source. |
+| [nested-statements](nested-statements.md) | Statements nest on a stack, and share one retry loop. |
+| [plpgsql-parser](plpgsql-parser.md) | PL/pgSQL has its own parser over libpg_query's scanner. |
+| [stored-procedures](stored-procedures.md) | Procedures are catalog entries that run on the coordinator. |
+| [user-types](user-types.md) | Domains and composite types. |
 | [joins](joins.md), [reference-tables](reference-tables.md) | Where joins run, and when a table is broadcast. |
 | [indexes](indexes.md), [on-conflict](on-conflict.md) | Index entries are rows, local or global. |
 | [foreign-keys](foreign-keys.md) | Foreign keys use PostgreSQL's row lock modes. |
@@ -99,3 +109,4 @@ earlier ones, and [promises](promises.md) what that release promised. [cost-of-f
 | [fault-suite](fault-suite.md), [real-machines](real-machines.md) | Client histories under faults. |
 | [differential-tests](differential-tests.md), [postgresql-conformance](postgresql-conformance.md) | Comparisons with PostgreSQL. |
 | [acceptance_tests](acceptance_tests.md) | What real clients found. |
+| [edit-cycle](edit-cycle.md) | Unity groups, the compiler cache and the order of CI. |
