@@ -16,6 +16,11 @@ waited for them. That took 57 s, in which the Python client used 51 CPU seconds,
 set the pace, and the runs do not show what the limit of 8 gains. Unfinished handshakes raised the resident set to 360 to 500 MB,
 which `--memory-mib` does not cover.
 
+**A saturated coordinator.** Background slices proved wrong for the other steps. Beside 300 sessions whose statements yield, the logins got 16 steps
+per pass through the background queue: one login took 0.7 to 1.4 s, and all of 2,000 simultaneous ones reached the authentication timeout. The steps now run in the
+foreground, one per 200 µs of the previous iteration. In one run each, a login took 24 to 88 ms, and all 2,000 succeeded in 17 s, while an established
+session's slowest update took 98 ms (154 ms before).
+
 **Descriptors.** Clients get three quarters of the limit. Closing a surplus connection at once would be cheapest, but drivers
 discard an error that answers their SSLRequest, and a cancel request could not get through. So the last 64 descriptors serve
 connections only up to their first message. While those are in use, new connections wait in the kernel's queue.

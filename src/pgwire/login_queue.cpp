@@ -1,5 +1,7 @@
 #include "pgwire/login_queue.h"
 
+#include <algorithm>
+
 namespace tessera {
 
 Task<> LoginQueue::wait_for_time_slice() {
@@ -30,12 +32,17 @@ void LoginQueue::resume_first_waiter(WaiterList& waiters) {
 }
 
 Task<> LoginQueue::resume_waiters() {
-  // A saturated loop has one slice in several milliseconds, and a login has about five steps.
-  constexpr size_t kStepCountPerSlice = 16;
+  // A step takes up to about 100 us, so the logins get up to half of a saturated loop.
+  constexpr Duration kStepInterval = 200us;
+  constexpr int64_t kMaxStepCountPerIteration = 64;
   is_resuming_waiters_ = true;
-  for (size_t step_index = 0; !waiters_.empty(); ++step_index) {
-    if (step_index % kStepCountPerSlice == 0) co_await loop_.yield_to_foreground(0ns);
-    resume_first_waiter(waiters_);
+  while (!waiters_.empty()) {
+    const TimePoint yield_time = loop_.get_time();
+    co_await loop_.yield_thread();
+    const int64_t step_count = std::clamp<int64_t>((loop_.get_time() - yield_time) / kStepInterval,
+                                                   1, kMaxStepCountPerIteration);
+    for (int64_t index = 0; index < step_count && !waiters_.empty(); ++index)
+      resume_first_waiter(waiters_);
   }
   is_resuming_waiters_ = false;
 }

@@ -6,9 +6,9 @@
 
 namespace tessera {
 
-// Runs the steps of one event loop's logins in order, a few per time slice. When thousands of
+// Runs the steps of one event loop's logins in order, a few per iteration. When thousands of
 // clients connect at once, the loop thus keeps polling for the messages of established sessions.
-// The whole queue is one background task, so a statement that yields does not wait behind it.
+// The queue is a foreground task, so the logins do not wait behind hundreds of yielding statements.
 class LoginQueue {
  public:
   explicit LoginQueue(EventLoop& loop) : loop_(loop) {}

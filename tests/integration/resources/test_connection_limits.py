@@ -2,11 +2,14 @@
 
 import asyncio
 import os
+import re
 import resource
 import signal
 import socket
 import ssl
+import subprocess
 import time
+import timeit
 import urllib.request
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
@@ -115,6 +118,25 @@ def test_statement_overtakes_queued_handshakes(cluster, session):
         session.execute("SELECT 1")
         assert not has_input(clients[len(clients) // 2])
         wait_until(lambda: all(map(has_input, clients)))
+
+
+@pytest.mark.exclusive
+def test_login_overtakes_yielding_statements(cluster, tmp_path):
+    """300 statements that each need a few time slices fill the loop's background queue."""
+    (tmp_path / "load.sql").write_text("SELECT sum(x) FROM generate_series(1, 1500) x")
+    command = ["pgbench", "--no-vacuum", "--client=300", "--time=120", "--progress=2",
+               "--file", tmp_path / "load.sql"]
+    with ExitStack() as stack:
+        load = stack.enter_context(subprocess.Popen(
+            command, env=cluster.get_tool_environment(), stderr=subprocess.PIPE, text=True))
+        stack.callback(load.kill)
+        # The first report includes pgbench's own logins.
+        load.stderr.readline()
+        statement_seconds = float(re.search(r"lat (\S+) ms", load.stderr.readline())[1]) / 1000
+        login_seconds = timeit.repeat(
+            lambda: cluster.open_wire_connection().close_connection(), number=1)
+    # A login that waits in that queue at each of its steps takes as long as several statements.
+    assert min(login_seconds) < 2 * statement_seconds
 
 
 def test_surplus_clients_leave_descriptors_for_nodes(cluster, session):
