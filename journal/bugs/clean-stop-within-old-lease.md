@@ -15,4 +15,5 @@ ends the term.
 
 **Cost:** Such a worker waits up to 2.2 s after a change of the leader.
 
-**Tests:** `LostMember.NewLeaderRegistersNoStoppedWorkerWithinTheOldLease`.
+**Tests:** `LostMember.NewLeaderRegistersNoStoppedWorkerWithinTheOldLease`. Its mutation later survived:
+the deposit got 08007, and the test took every error for a rollback. It now requires the refusal after 08007 too.

@@ -262,7 +262,8 @@ TEST_F(LostMember, NewLeaderRegistersNoStoppedWorkerWithinTheOldLease) {
   second.process.restart_process();
   const Reply reply = start_query(open_client(*this), make_deposit(account));
   simulator.run_for(resume_time - simulator.get_elapsed_time());
-  const bool is_acknowledged = *reply == "";
+  // A commit whose result is lost gets 08007.
+  const bool can_have_committed = reply->has_value() && *reply != "error 40001";
 
   for (SimulatedProcess* process : list_processes()) {
     if (process != controllers[0]) process->crash_process();
@@ -274,7 +275,7 @@ TEST_F(LostMember, NewLeaderRegistersNoStoppedWorkerWithinTheOldLease) {
   restart_with_disk(second, image);
   survivor.process.restart_process();
   for (CoordinatorNode& coordinator : coordinators) coordinator.process.restart_process();
-  EXPECT_EQ(read_balance_once(), is_acknowledged ? "error 40001" : "0");
+  EXPECT_EQ(read_balance_once(), can_have_committed ? "error 40001" : "0");
 }
 
 }  // namespace
