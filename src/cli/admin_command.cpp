@@ -38,6 +38,8 @@ struct AdminArguments {
 // Redraws one line of stderr on a terminal, and otherwise appends a line every few seconds.
 class ProgressBar {
  public:
+  explicit ProgressBar(AdminRequest::Kind request_kind) : request_kind_(request_kind) {}
+
   void show_progress(const AdminResponse& response) {
     const auto now = std::chrono::steady_clock::now();
     if (now - last_time_ < (is_terminal_ ? 100ms : 5000ms)) return;
@@ -52,9 +54,11 @@ class ProgressBar {
   }
 
  private:
-  static std::string format_progress(const AdminResponse& response) {
+  [[nodiscard]] std::string format_progress(const AdminResponse& response) const {
     constexpr int kWidth = 30;
     const proto::AdminOperation& operation = response.operation();
+    if (request_kind_ == AdminRequest::ABANDON_WORKER)
+      return "Waiting for the worker's leases to expire";
     if (operation.move_count() == 0) return "Waiting for an earlier operation";
     double fraction = static_cast<double>(operation.finished_move_count()) / operation.move_count();
     std::string text =
@@ -74,6 +78,7 @@ class ProgressBar {
 
   const bool is_terminal_ = isatty(STDERR_FILENO) == 1;
   std::chrono::steady_clock::time_point last_time_ = std::chrono::steady_clock::now();
+  AdminRequest::Kind request_kind_;
   bool has_output_ = false;
 };
 
@@ -110,7 +115,7 @@ AdminResponse send_request(const AdminArguments& arguments, AdminRequest::Kind k
   request.set_shard_id(arguments.shard_id);
   request.set_node_name(arguments.node_name);
 
-  ProgressBar progress_bar;
+  ProgressBar progress_bar(request.kind());
   AdminResponse response;
   std::string error_text;
   const auto runtime = create_process_runtime(
