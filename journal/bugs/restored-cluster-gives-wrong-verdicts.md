@@ -24,6 +24,13 @@ It showed in 1 of 40 seeds, in a transaction whose two accounts were on one shar
 the primary with the hung disk never answered, and the new primary reported `committed`. The statement's result was lost, and 40001 would have made the client pay
 twice. The first guess, that the broken link hid the new primary, was wrong. The test now accepts 08007 only for a single-shard transaction that has committed.
 
+The random start left a much larger hole: half of all foreign ids lie above the cluster's blocks, only shard 0 rejected those, and the lookup ignored
+shard 0 after 100 ms. The home shard then answered `aborted`. A block that the coordinator has not heard of now needs shard 0's answer.
+
+The chance of 1 in 512 per block cannot become negligible below 2^53. That range has 2^40 ids, of which a cluster with 10,000 transactions/s
+uses 2^30 within one retention period. A logged end of each block's used part would remove only the share of the restarts. A start among 2^20 blocks
+gives 1 in a million, but a client that parses an id as a double then loses its home shard, and gets `aborted` for its own commit.
+
 **Cost:** A restore needs a controller, and ids can exceed 2^53 from a cluster's second restore on. Lookups in the new
 cluster before the restore has begun are wrong with a probability of 1 in 512 per restart of a coordinator, so after `pg_restore` the operator should call
 `tessera_skip_xact_ids`. Two clusters that are restored from one backup share a block with a probability of about 1 in

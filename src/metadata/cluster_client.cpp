@@ -433,7 +433,7 @@ class HeartbeatClient final : public ClusterClient {
     if (is_stopping_) is_handover_pending_ = response.is_handover_pending();
     horizon_ = response.garbage_collection_horizon();
     min_clock_timestamp_ = response.min_clock_timestamp();
-    max_known_id_block_ = std::max(max_known_id_block_, response.max_id_block());
+    max_known_id_block_ = std::max(max_known_id_block_.load(), response.max_id_block());
     if (response.has_delta()) receive_delta(response.delta());
     // The leader appoints no primary until the workers have returned its token.
     if (std::exchange(leader_term_token_, response.leader_term_token()) !=
@@ -550,7 +550,7 @@ class HeartbeatClient final : public ClusterClient {
   RpcNode& rpc_node_;
   std::vector<std::string> controller_addresses_;
   std::deque<LoopState> loops_;
-  uint64_t max_known_id_block_ = 0;
+  std::atomic<uint64_t> max_known_id_block_ = 0;
   std::atomic<Timestamp> horizon_ = 0;
   std::atomic<Timestamp> min_clock_timestamp_ = 0;
 

@@ -97,6 +97,8 @@ class UniqueIdAllocator {
   virtual uint64_t allocate_unique_id() = 0;
   // Whether this allocator owns `id` and has yet to return it.
   [[nodiscard]] virtual bool is_future_id(uint64_t id) const = 0;
+  // Returns the highest block that this process knows to have been granted or skipped.
+  [[nodiscard]] virtual uint64_t get_max_known_block() const = 0;
 };
 
 // A worker's or coordinator's link to the controller: it registers the process, sends heartbeats
@@ -123,7 +125,7 @@ class ClusterClient {
   // Returns a timestamp that this worker's clocks must observe, because a clock that stays behind
   // the others holds back the horizon. Thread-safe.
   [[nodiscard]] virtual Timestamp get_min_clock_timestamp() const = 0;
-  // Returns the highest id block that the controller knows of. Call it on loop 0.
+  // Returns the highest id block that the controller knows of. Thread-safe.
   [[nodiscard]] virtual uint64_t get_max_known_id_block() const = 0;
 };
 

@@ -24,13 +24,18 @@ uint64_t find_lost_id_block(const ClusterMap& map) {
 
 IdBlockClient::IdBlockClient(EventLoop& loop, ClusterClient& cluster_client)
     : loop_(loop), cluster_client_(cluster_client) {
-  cluster_client.add_reporter(0, [this](LoopReport& report) { report.is_starting = !has_block_; });
+  cluster_client.add_reporter(
+      0, [this](LoopReport& report) { report.is_starting = last_block_ == 0; });
   loop.spawn_task(request_blocks());
+}
+
+uint64_t IdBlockClient::get_max_known_block() const {
+  return std::max(last_block_.load(), cluster_client_.get_max_known_id_block());
 }
 
 Task<> IdBlockClient::wait_for_first_block(EventLoop& loop, const ClusterView& view) const {
   const TimePoint deadline = loop.get_time() + kUnavailableTimeout;
-  while (!has_block_ && loop.get_time() < deadline &&
+  while (last_block_ == 0 && loop.get_time() < deadline &&
          has_live_majority(view.get_map(), kIdBlockShardId)) {
     co_await loop.sleep_for(kFirstBlockPollInterval);
   }
@@ -61,7 +66,7 @@ Task<> IdBlockClient::request_blocks() {
         allocator_.discard_blocks(loop_.generate_random());
       }
       allocator_.add_block(result.response.block());
-      has_block_ = true;
+      last_block_ = result.response.block();
       cluster_client_.request_heartbeat();
     } else {
       co_await view.wait_for_change(loop_.get_time() + kRetryInterval);

@@ -18,6 +18,7 @@ class IdBlockClient final : public UniqueIdAllocator {
   [[nodiscard]] bool is_future_id(uint64_t id) const override {
     return allocator_.is_future_id(id);
   }
+  [[nodiscard]] uint64_t get_max_known_block() const override;
   // Returns once the first block has arrived, or kIdBlockShardId has proved unavailable. `view`
   // belongs to `loop`, which can be any loop of the process.
   Task<> wait_for_first_block(EventLoop& loop, const ClusterView& view) const;
@@ -28,7 +29,8 @@ class IdBlockClient final : public UniqueIdAllocator {
   EventLoop& loop_;
   ClusterClient& cluster_client_;
   IdBlockAllocator allocator_;
-  std::atomic<bool> has_block_ = false;
+  // 0 until the first block has arrived.
+  std::atomic<uint64_t> last_block_ = 0;
 };
 
 }  // namespace tessera

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "metadata/admin_client.h"
+#include "metadata/id_block_allocator.h"
 #include "simulation/cluster/scenario_cluster.h"
 #include "simulation/environment.h"
 #include "simulation/session/recording_client.h"
@@ -93,6 +94,33 @@ TEST(IdBlocks, NewClusterHasNoVerdictForAnIdOfAnotherCluster) {
                 testing::AnyOf("", "error 22023"))
         << "seed=" << seed;
   }
+}
+
+TEST(IdBlocks, UnknownBlockHasNoVerdictWhileItsShardIsUnavailable) {
+  ScenarioCluster cluster({.worker_count = 5});
+  const auto block_account =
+      std::ranges::find(cluster.accounts, kIdBlockShardId, &ScenarioCluster::Account::shard_id);
+  const std::vector failed_workers = {block_account->primary, block_account->followers[0]};
+  const auto account = std::ranges::find_if(cluster.accounts, [&](const auto& candidate) {
+    const auto has_failed = [&](SimulatedProcess* worker) {
+      return std::ranges::count(failed_workers, worker) > 0;
+    };
+    return !has_failed(candidate.primary) && !std::ranges::all_of(candidate.followers, has_failed);
+  });
+  ASSERT_NE(account, cluster.accounts.end());
+  const TransactionId id =
+      std::stoull(cluster.run_with_retries(make_deposit(*account) + "SELECT txid_current()"));
+  const TransactionId foreign_id = id + make_transaction_id(uint64_t{100} << kIdBlockBitCount, 0);
+  cluster.simulator.run_for(3s);
+  SqlClient& client = open_client(cluster);
+  const auto look_up_status = [&](TransactionId transaction_id) {
+    return cluster.run_query(client, fmt::format("SELECT txid_status({})", transaction_id));
+  };
+  ASSERT_EQ(look_up_status(foreign_id), "error 22023");
+
+  for (SimulatedProcess* worker : failed_workers) worker->pause_process();
+  EXPECT_EQ(look_up_status(foreign_id), "error 40001");
+  EXPECT_EQ(look_up_status(id), "committed");
 }
 
 TEST(IdBlocks, CoordinatorThatMissesAnAbandonmentReplacesItsBlock) {
