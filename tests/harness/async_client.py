@@ -58,7 +58,10 @@ class AsyncConnection:
 
     async def read_bytes(self, size: int) -> bytes:
         while len(self.input) < size:
-            self.input += await (self.call_tls(self.tls.read) if self.tls else self.receive_bytes())
+            chunk = await (self.call_tls(self.tls.read) if self.tls else self.receive_bytes())
+            if not chunk:
+                raise ConnectionError("the server closed the TLS session")
+            self.input += chunk
         data = bytes(self.input[:size])
         del self.input[:size]
         return data
