@@ -324,6 +324,56 @@ def test_slice_evaluates_upper_bound_first(check_last_result):
     )
 
 
+@known_bug
+def test_cheap_volatile_subquery_runs_before_sort(check_last_result):
+    """PostgreSQL postpones a subquery until after the sort only if its estimated cost is high."""
+    check_last_result(
+        "SELECT (SELECT nextval('counter') + id) FROM items ORDER BY -id LIMIT 2",
+        "SELECT currval('counter')",
+        expected=[(10,)],
+    )
+
+
+@known_bug
+def test_sort_of_presorted_rows_reads_ahead(check_last_result):
+    """Even PostgreSQL's incremental sort reads 32 rows before it returns one to DISTINCT ON."""
+    check_last_result(
+        "SELECT DISTINCT ON (id) id FROM items WHERE nextval('counter') > 0"
+        " ORDER BY id, quantity FETCH FIRST 2 ROWS WITH TIES",
+        "SELECT currval('counter')",
+        expected=[(10,)],
+    )
+
+
+@known_bug
+@pytest.mark.parametrize(
+    "change, expected_row",
+    [
+        ("ALTER TYPE pair ADD ATTRIBUTE c int", ("(1,7,)", "(1,1)")),
+        ("ALTER TYPE pair DROP ATTRIBUTE a", ("(7)", "(1,1)")),
+        ("ALTER TABLE items ADD price int", ("(1,7)", "(1,1,)")),
+    ],
+    ids=["add_attribute", "drop_attribute", "add_column"],
+)
+def test_held_cursor_uses_current_attributes(check_last_result, change, expected_row):
+    check_last_result(
+        "CREATE TYPE pair AS (a int, b int)",
+        "DECLARE held CURSOR WITH HOLD FOR SELECT (id, 7)::pair, items FROM items ORDER BY id",
+        change,
+        "FETCH held",
+        expected=[expected_row],
+    )
+
+
+@known_bug
+def test_whole_row_has_type_of_view(check_last_result):
+    check_last_result(
+        "CREATE VIEW stock AS SELECT pg_typeof(items)::text AS type_name FROM items WHERE id = 1",
+        "SELECT pg_typeof(stock)::text, type_name FROM stock",
+        expected=[("stock", "items")],
+    )
+
+
 def list_pipeline_statuses(open_connection):
     """Returns the statuses before Sync of a pipeline whose INSERT violates a deferred key."""
     with open_connection() as connection:

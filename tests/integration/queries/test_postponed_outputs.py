@@ -15,6 +15,10 @@ QUERIES = [
     "SELECT {next}, {next} FROM items ORDER BY 2, 1 LIMIT 2",
     "SELECT id, {next} FROM items ORDER BY id FETCH FIRST 3 ROWS WITH TIES",
     "SELECT id, {next}, generate_series(1, 2) FROM items ORDER BY id FETCH FIRST 3 ROWS WITH TIES",
+    "SELECT DISTINCT ON (id) id, {next} FROM items ORDER BY id FETCH FIRST 2 ROWS WITH TIES",
+    "SELECT DISTINCT ON (id % 5, id % 2) {next} FROM items ORDER BY id % 5"
+    " OFFSET 1 FETCH FIRST 2 ROWS WITH TIES",
+    "SELECT (SELECT {next} FROM items other WHERE id = items.id) FROM items ORDER BY -id LIMIT 2",
     "SELECT sum({next}) OVER w FROM items WINDOW w AS (ORDER BY id) ORDER BY sum({next}) OVER w",
     "SELECT lag({next}) OVER (), lag({next}) OVER () FROM items ORDER BY 1, 2",
 ]
