@@ -15,9 +15,12 @@ become separate comparisons. If a `USING` or `NATURAL` join compares `citext`, a
 written with `ON`, and their columns with qualified names, casts or `COALESCE`.
 Such a join with an alias becomes a subquery that lists its columns. The result is bound again, and the join keeps
 `USING` if that fails. The constants of a mixed `IN` list stay in one list, because they share a type.
+`IN` and `BETWEEN` are split even if their first operand is volatile, because both servers evaluate it for each comparison.
+A subquery that is compared with a row is wrapped in another that applies `lower()` to its `citext` outputs.
+The binder records those types: deriving them from the select list was wrong for literals, `VALUES`, `UNION` and `*`.
 
 **Cost:** The forms that docs/reference/types-and-functions.md lists still respect case after a restore into
-PostgreSQL. Rewriting them would repeat a volatile operand, or needs a name that the query hides. A restored view
+PostgreSQL, as in its own dumps. Rewriting them would repeat a volatile operand, or needs a name that the query hides. A restored view
 depends on all columns of a join that has become a subquery.
 
 **Test:** `test_extension_objects_keep_their_meaning_in_postgres` in `tests/clients/test_pg_dump.py`, and

@@ -3,6 +3,7 @@
 #include "sql/binder/select_binder.h"
 #include "sql/binder/session_independence.h"
 #include "sql/binder/side_effects.h"
+#include "sql/binder/view_binder.h"
 #include "sql/functions/internal_functions.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
@@ -276,6 +277,11 @@ ExpressionPtr ExpressionBinder::bind_subquery(const ast::Expression& expression)
   BoundSelect select = subquery.bind_query();
   state_.lazy_subquery_depth -= is_lazy ? 1 : 0;
   region.reset();
+  if (state_.view_recorder != nullptr && state_.expanding_views.empty()) {
+    auto& types = state_.view_recorder->subquery_types[{expression.position, expression.kind}];
+    types.clear();
+    for (const auto& column : select.columns) types.push_back(column.type.id);
+  }
   const bool is_comparison =
       expression.kind == Syntax::kInSubquery || expression.kind == Syntax::kQuantifiedSubquery;
   // An unconditional subquery in WHERE runs first, because its result selects shards and keys.

@@ -32,6 +32,8 @@ struct ViewRecorder {
   std::map<std::pair<int, ast::ExpressionKind>, ExpressionPtr> expressions;
   // The positions and kinds of the elements of IN lists that are not converted to a common type.
   std::set<std::pair<int, ast::ExpressionKind>> separate_list_elements;
+  // The types of each subquery's columns, by the position and kind of its expression.
+  std::map<std::pair<int, ast::ExpressionKind>, std::vector<TypeId>> subquery_types;
   std::optional<UsingJoinRecorder> using_joins;
 
   void record_expression(const ast::Expression& expression, ExpressionPtr bound);

@@ -238,8 +238,9 @@ def test_pg_dump_makes_mixed_citext_list_case_sensitive(database, postgres_envir
          " AND CASE login WHEN 'root' THEN false ELSE true END", "ROOT"),
         ("(login, 1) <> ('root', 1) OR (login, login) < ('root', 'root')"
          " OR (1, login) NOT IN ((1, 'root'), (2, 'admin'))", "23514"),
+        ("ROW(users.*) <> ROW('root')", "23514"),
     ],
-    ids=["keywords", "rows"],
+    ids=["keywords", "rows", "whole_row"],
 )
 def test_citext_check_dumps_as_in_postgres(
     database, postgres_environment, condition, expected_output
@@ -262,7 +263,6 @@ def test_citext_check_dumps_as_in_postgres(
         assert expected_output in run_psql(script, postgres_environment, check=False)
 
 
-@known_bug
 def test_pg_dump_makes_volatile_citext_list_case_sensitive(database, postgres_environment):
     """BAK-6: a volatile citext value in a list that also has text is compared without case."""
     database.run_script("""
@@ -273,3 +273,96 @@ def test_pg_dump_makes_volatile_citext_list_case_sensitive(database, postgres_en
     dump = run_program("pg_dump", environment=database.get_tool_environment())
     run_psql(dump.stdout, postgres_environment)
     check_equal(run_psql("TABLE matches", postgres_environment), "t")
+
+
+def test_pg_dump_keeps_volatile_citext_operands(database, postgres_environment):
+    """BAK-6: IN and BETWEEN choose an operator for each operand, whatever the first one is."""
+    operands = [
+        "CASE WHEN random() < 2 THEN a.email END",
+        "(SELECT other.email FROM a other WHERE other.x = a.x)",
+    ]
+    templates = [
+        "{} IN (b.email, c.email)",
+        "{} NOT IN ('EVE', 'JOE', b.email, c.email)",
+        "{} BETWEEN b.email AND c.email",
+        "{} NOT BETWEEN SYMMETRIC c.email AND b.email",
+        "({}, 1) IN ((b.email, 1), (c.email, 1))",
+    ]
+    queries = [
+        f"SELECT x, y, z, {template.format(operand)} AS result FROM a, b, c"
+        for operand in operands
+        for template in templates
+    ]
+    check_dumped_joins(queries, database, postgres_environment)
+
+
+def test_pg_dump_keeps_citext_row_subqueries(database, postgres_environment):
+    """BAK-6: a row's comparison with a subquery ignores case only for pairs of citext."""
+    expressions = [
+        "(email, id) IN (SELECT email, id FROM b)",
+        "(id, email) NOT IN (SELECT id, email FROM b WHERE y > x)",
+        "(email, email) = ANY (SELECT b.email, c.email FROM b, c)",
+        "(email, id) <= ALL (SELECT email, id FROM b)",
+        "(email, id) >= ANY (SELECT email, id FROM b ORDER BY y LIMIT 1)",
+        "(email, id, 5) IN (SELECT * FROM b)",
+        "('ann', id) IN (SELECT email, id FROM b NATURAL JOIN a other)",
+        "(email, id) IN (VALUES ('ANN', 1), ('EVE'::citext, 3))",
+        "(email, id) IN (SELECT 'EVE', 3 UNION SELECT email, id FROM b)",
+        "(email, id) IN (SELECT email, id FROM b UNION SELECT email, z FROM c)",
+        "(email, id) IN (VALUES ('ANN', 1) UNION SELECT email, id FROM b)",
+        "(email, id, 5, email) IN (SELECT (b).*, 'ANN'::citext FROM b)",
+        "ROW(a.*) IN (SELECT email, id, 1 FROM b)",
+    ]
+    queries = [f"SELECT x, {text} AS result FROM a" for text in expressions]
+    check_dumped_joins(queries, database, postgres_environment)
+
+
+def test_pg_dump_uses_column_type_of_subquery(database, postgres_environment):
+    """BAK-2, BAK-6: the operator depends on the subquery's type, not that of its first branch."""
+    subqueries = [
+        "VALUES ('ANN')",
+        "SELECT 'ANN'",
+        "SELECT email FROM b UNION SELECT email FROM c",
+        "SELECT 'EVE' UNION SELECT email FROM b",
+    ]
+    queries = [f"SELECT x FROM a WHERE email IN ({text})" for text in subqueries]
+    check_dumped_joins(queries, database, postgres_environment)
+
+
+def test_dumped_record_expansion_loads_into_tessera(database):
+    """BAK-2: an expanded record whose first field is citext does not become a call's argument."""
+    database.run_script(JOIN_SCHEMA + """
+        CREATE VIEW v AS SELECT x FROM (SELECT x, a AS record FROM a) nested
+        WHERE ROW((record).*) = ROW((record).*)
+            AND ROW((record).*) IN (SELECT email, id, 1 FROM b)""")
+    target = database.create_database()
+    target.run_script(run_program("pg_dump", environment=database.get_tool_environment()).stdout)
+    check_equal(target.run_script("TABLE v"), "1")
+
+
+@known_bug
+def test_pg_dump_makes_expanded_citext_row_case_sensitive(database, postgres_environment):
+    """BAK-6: the citext fields of an expanded record are compared without case."""
+    query = """
+        SELECT x FROM (SELECT x, a AS record FROM a) nested
+        WHERE ROW((record).*) IN (SELECT email, id, 1 FROM b)"""
+    check_dumped_joins([query], database, postgres_environment)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT x FROM a JOIN b USING (email)",
+        "SELECT x FROM a WHERE x = 1 AND NULLIF((SELECT email), 'ANN') IS NULL",
+        "SELECT x FROM a WHERE CASE (SELECT email) WHEN 'ANN' THEN 1 WHEN ''::text THEN 2 END = 1",
+    ],
+    ids=["using", "nullif", "case"],
+)
+def test_postgres_dumps_citext_keywords_with_case(postgres_environment, query):
+    """The forms that the manual lists as respecting case do so in PostgreSQL's own dump too."""
+    run_psql(f"{JOIN_SCHEMA} CREATE VIEW matches AS {query}", postgres_environment)
+    script = "SELECT EXISTS (TABLE matches)"
+    assert run_psql(script, postgres_environment) == "t"
+    dump = run_program("pg_dump", "--clean", environment=postgres_environment)
+    run_psql(dump.stdout, postgres_environment)
+    assert run_psql(script, postgres_environment) == "f"

@@ -1,6 +1,9 @@
 #include "coordinator/introspection/system_catalogs/portable_query.h"
 
+#include <fmt/ranges.h>
+
 #include "sql/binder/deparser.h"
+#include "sql/binder/expression_binder.h"
 #include "sql/binder/select_binder.h"
 #include "sql/binder/view_binder.h"
 #include "sql/parser/extension_list.h"
@@ -38,6 +41,8 @@ class PortableFormatter {
   }
 
   [[nodiscard]] TypeId get_type(const ast::Expression& node) const {
+    // The bound form of (record).* is only its first field.
+    if (is_field_expansion(node)) return TypeId::kRecord;
     const Expression* bound = find_bound_form(node);
     return bound == nullptr ? TypeId::kUnknown : bound->type.id;
   }
@@ -58,9 +63,9 @@ class PortableFormatter {
 
   // The types of the values that `node` compares with its first argument.
   [[nodiscard]] std::vector<TypeId> list_right_types(const ast::Expression& node) const {
-    if (const ast::SelectStatement* query = node.subquery.get()) {
-      while (query->set_operation) query = query->set_operation->operands[0].get();
-      return {get_type(query->items.empty() ? node.arguments[0] : query->items[0].expression)};
+    if (node.subquery) {
+      const auto outputs = recorder_.subquery_types.find({node.position, node.kind});
+      return outputs == recorder_.subquery_types.end() ? std::vector<TypeId>() : outputs->second;
     }
     std::vector<TypeId> types;
     const size_t stride = node.kind == Syntax::kSimpleCase ? 2 : 1;
@@ -184,8 +189,36 @@ class PortableFormatter {
         std::not_fn(std::bind_front(&PortableFormatter::is_citext_pair, this)));
   }
 
+  // Folds the case of the fields and of the outputs that `node` compares as citext.
+  std::string replace_row_subquery(const ast::Expression& node) {
+    ast::Expression row = node.arguments[0];
+    const std::vector<TypeId> types = list_right_types(node);
+    const auto is_expansion = [](const ast::Expression& field) {
+      return field.kind == Syntax::kStar || is_field_expansion(field);
+    };
+    if (types.empty() || std::ranges::any_of(row.arguments, is_expansion)) return {};
+    std::vector<std::string> names;
+    std::vector<std::string> outputs;
+    for (size_t index = 0; index < row.arguments.size(); ++index) {
+      names.push_back(fmt::format("column{}", index + 1));
+      const bool is_citext = selects_citext_operator(get_type(row.arguments[index]), types[index]);
+      if (is_citext) fold_case(row.arguments[index]);
+      outputs.push_back(is_citext ? fmt::format("lower({})", names.back()) : names.back());
+    }
+    if (outputs == names) return {};
+    std::string comparison = node.text;
+    if (node.kind == Syntax::kInSubquery) comparison = node.is_negated ? "<> ALL" : "IN";
+    if (node.kind == Syntax::kQuantifiedSubquery) comparison += node.integer != 0 ? " ALL" : " ANY";
+    return fmt::format("({} {} (SELECT {} FROM {} AS compared ({})))", format_node(row), comparison,
+                       fmt::join(outputs, ", "),
+                       format_node({.kind = Syntax::kScalarSubquery, .subquery = node.subquery}),
+                       fmt::join(names, ", "));
+  }
+
   // Folds the case of the fields that `node` compares as citext in all of its rows.
   std::string replace_row_comparison(const ast::Expression& node) {
+    if (node.kind == Syntax::kInSubquery || node.kind == Syntax::kQuantifiedSubquery)
+      return replace_row_subquery(node);
     constexpr Syntax kKinds[] = {Syntax::kOperator, Syntax::kInList, Syntax::kBetween,
                                  Syntax::kIsDistinctFrom};
     const std::vector<ast::Expression>& fields = node.arguments[0].arguments;
@@ -206,12 +239,12 @@ class PortableFormatter {
   }
 
   // Writes `node` with separate comparisons if only some of them use an operator of citext. That
-  // repeats its first argument, which must therefore not be volatile.
+  // repeats its first argument, as PostgreSQL does for IN and BETWEEN, but not for CASE.
   std::string split_comparisons(const ast::Expression& node) {
     const ast::Expression& left = node.arguments[0];
     const std::span operands = std::span(node.arguments).subspan(1);
-    if (is_volatile(left) ||
-        (node.kind == Syntax::kSimpleCase && get_type(left) == TypeId::kUnknown) ||
+    if ((node.kind == Syntax::kSimpleCase &&
+         (is_volatile(left) || get_type(left) == TypeId::kUnknown)) ||
         std::ranges::none_of(operands,
                              [&](const auto& right) { return has_citext_pair(left, right); })) {
       return {};
