@@ -27,6 +27,9 @@ Two more holes appeared while the proof was written down:
   of the worker's shards. For the same reason, a new coordinator is kept from each unconfirmed shard instead of being refused its membership lease.
 - After the replacement delay, the abandoned majority would have replaced the missing survivor, and so confirmed itself. Moves now wait.
 
+A review found a third. The leader answers heartbeats from its last durable state, so a worker that returned during the write of its abandonment
+got a new lease. The leader now withholds it from the start of that write until it knows the outcome, which after a failed write is the next read of the state.
+
 The cost: after over 16 s without a leader, with a controller restarted or down and a worker dead, that worker's shards need it back or abandoned. Release 0.3
 failed over. That run is indistinguishable from the one that lost commits. Such a shard keeps a serving primary, because a failback would stop it.
 

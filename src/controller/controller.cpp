@@ -205,6 +205,7 @@ class Controller::Service {
         runtime_.terminate_process(error.what());
         co_return;
       }
+      abandoned_worker_ids_.clear();
       // The recorded heartbeats carry no maps, which the nodes send only to an outdated leader.
       if (state_.version < previous_version) {
         record_activity();
@@ -250,11 +251,15 @@ class Controller::Service {
       if (!election_.needs_renewal()) co_return true;
       co_return co_await write_records({});
     }
+    for (const auto& [id, node] : change.next.nodes) {
+      if (is_abandoned_process(node)) abandoned_worker_ids_.insert(id);
+    }
     for (MetadataRecords& values :
          stored_state_.plan_writes(encode_state(change.next, state_prefix_))) {
       if (!co_await write_records(std::move(values))) co_return false;
     }
     publish_state(std::move(change.next));
+    abandoned_worker_ids_.clear();
     // The reports so far can be from processes that the recovery has found to be replaced.
     if (change.is_recovery) start_term();
     if (change.is_recovery) confirmation_history_.record_lost_writes();
@@ -417,7 +422,8 @@ class Controller::Service {
     if (!is_idle_heartbeat(heartbeat)) record_activity();
     response.set_interval_nanoseconds(heartbeat_pacer_.get_interval().count());
     monitor_.record_heartbeat(heartbeat, connection_id);
-    if (registration == RegistrationStatus::kRegistered && !is_outdated) {
+    if (registration == RegistrationStatus::kRegistered && !is_outdated &&
+        !abandoned_worker_ids_.contains(heartbeat.node().id())) {
       monitor_.get_term_reports().record_heartbeat(heartbeat);
       response.set_has_confirmed_shard(monitor_.get_term_reports().has_confirmed_shard(state_));
       response.set_grants_registration_lease(
@@ -453,6 +459,9 @@ class Controller::Service {
   ClusterState state_;
   StoredState stored_state_{state_prefix_};
   bool has_state_ = false;
+  // The workers that are abandoned in a write whose outcome `state_` does not show yet. A
+  // registration lease for one of them would outlast its abandonment.
+  std::set<NodeId> abandoned_worker_ids_;
   NodeMonitor monitor_;
   FailureDetector failure_detector_;
   HeartbeatPacer heartbeat_pacer_;

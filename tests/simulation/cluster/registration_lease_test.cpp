@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "controller/cluster_state.h"
 #include "controller/controller.h"
+#include "controller/stored_state.h"
 #include "metadata/heartbeat.h"
 #include "simulation/cluster/lost_member_fixture.h"
 
@@ -55,6 +57,31 @@ class RegistrationLease : public LostMember {
     ASSERT_EQ(abandon_worker(first), "");
     EXPECT_EQ(read_balance_once(), "1");
   }
+  proto::ClusterNodeRecord read_stored_record(const WorkerNode& worker) {
+    const std::string prefix = "tessera/tessera/state/";
+    MetadataRecords records = metadata.get_records();
+    std::erase_if(records, [&](const auto& entry) { return !entry.first.starts_with(prefix); });
+    return decode_state(StoredState(prefix).load_records(records), prefix)
+        .nodes.at(derive_node_id(worker.process.get_name()));
+  }
+  Task<proto::NodeHeartbeatResponse> send_heartbeat(proto::ClusterNodeRecord node) {
+    proto::NodeHeartbeatRequest request;
+    request.set_protocol_version(kHeartbeatProtocolVersion);
+    *request.mutable_node() = std::move(node);
+    for (const char* address : {"controller0:1", "controller1:1"}) {
+      RpcPeer& peer = operator_server.get_node(0).get_peer(address, 0);
+      const auto result = co_await peer.call_method<proto::NodeHeartbeatResponse>(request);
+      if (result.response.is_leader()) co_return result.response;
+    }
+    co_return {};
+  }
+  Task<> request_abandonment(const WorkerNode& worker) {
+    proto::AdminRequest request;
+    request.set_kind(proto::AdminRequest::ABANDON_WORKER);
+    request.set_node_name(worker.process.get_name());
+    const AdminCallOptions options{.controller_addresses = {"controller0:1", "controller1:1"}};
+    co_await run_admin_request(operator_server.get_node(0), request, options);
+  }
   // The primary crashes while no controller runs.
   void interrupt_controllers(Duration duration) {
     run_deposit();
@@ -74,6 +101,22 @@ TEST_F(RegistrationLease, AbandonedMajorityDoesNotReplaceTheSurvivor) {
   lose_abandonment({&first.process, &second.process, &workers.back().process});
   simulator.run_for(ControllerOptions().replacement_delay + 10s);
   expect_refusal_until_survivor_returns();
+}
+
+TEST_F(RegistrationLease, IsNotGrantedDuringTheWriteOfAnAbandonment) {
+  EventLoop& loop = operator_process.get_loop(0);
+  const proto::ClusterNodeRecord node = read_stored_record(second);
+  ASSERT_TRUE(simulator.run_task(loop, send_heartbeat(node)).grants_registration_lease());
+  simulator.isolate_process(second.process);
+  simulator.run_for(4s);
+  metadata.set_options({.max_latency = 200ms});
+  loop.spawn_task(request_abandonment(second));
+  ASSERT_TRUE(simulator.run_until([&] { return read_stored_record(second).is_abandoned(); }));
+
+  const proto::NodeHeartbeatResponse response = simulator.run_task(loop, send_heartbeat(node));
+  ASSERT_TRUE(response.is_leader());
+  ASSERT_EQ(response.rejection_reason(), "") << "the write finished before the heartbeat arrived";
+  EXPECT_FALSE(response.grants_registration_lease());
 }
 
 TEST_F(RegistrationLease, OutlastsAShortOutageOfAllControllers) {
