@@ -228,6 +228,30 @@ BEGIN
   ASSERT (shipment.content).label = 'z' AND shipment.carrier = 'post';
 END $$;
 SELECT * FROM shipments ORDER BY id;
+-- A record has the current labels of its enums.
+CREATE TYPE box_size AS (outer_size size);
+DO $$
+DECLARE
+  flat record;
+  nested record;
+  named record;
+  unassigned record;
+  label text;
+BEGIN
+  SELECT 1 AS id, 'small'::size AS chosen INTO flat;
+  SELECT ARRAY[flat.chosen] AS sizes, flat AS single, ARRAY[flat] AS several INTO nested;
+  named := ROW('small')::box_size;
+  FOREACH label IN ARRAY ARRAY['small', 'tiny'] LOOP
+    ASSERT flat.chosen::text = label AND to_json(flat) ->> 'chosen' = label;
+    ASSERT named::text = format('(%s)', label);
+    ASSERT nested::text = replace('({?},"(1,?)","{""(1,?)""}")', '?', label);
+    IF label = 'small' THEN ALTER TYPE size RENAME VALUE 'small' TO 'tiny'; END IF;
+  END LOOP;
+  ASSERT flat::text = '(1,tiny)';
+  ROLLBACK;
+  ASSERT flat::text = '(1,small)';
+END $$;
+DROP TYPE box_size;
 -- A nested routine does not change ROW_COUNT.
 DO $$
 DECLARE

@@ -8,6 +8,7 @@
 #include "sql/parser/parser.h"
 #include "types/array.h"
 #include "types/defined_types.h"
+#include "types/type_dependencies.h"
 
 namespace tessera::procedural {
 namespace {
@@ -26,6 +27,27 @@ std::string format_type_query(const TypeReference& reference) {
     return fmt::format("SELECT COALESCE(source.*) FROM {} AS source", format_dotted_name(names));
   return fmt::format("SELECT source.{} FROM {} AS source", format_name(names.back()),
                      format_dotted_name(names.first(names.size() - 1)));
+}
+
+// Like replace_type_version, but also within anonymous records and their arrays.
+DataType replace_enum_version(DataType type, TypeId enum_type) {
+  if (find_named_type(type) != TypeId::kNone) return replace_type_version(type, enum_type);
+  if (!contains_type(type.id, is_enum_type)) return type;
+  if (is_array_type(type.id))
+    return get_array_type(replace_enum_version(get_element_type(type.id), enum_type).id);
+  const std::span<const RecordField> old_fields = get_record_fields(type.id);
+  std::vector<RecordField> fields(old_fields.begin(), old_fields.end());
+  for (RecordField& field : fields) field.type = replace_enum_version(field.type, enum_type);
+  return intern_record_type(std::move(fields));
+}
+
+std::vector<DataType> list_enum_types(TypeId type) {
+  std::vector<DataType> enum_types;
+  contains_type(type, [&](TypeId part) {
+    if (is_enum_type(part)) enum_types.emplace_back(part);
+    return false;
+  });
+  return enum_types;
 }
 
 }  // namespace
@@ -58,6 +80,15 @@ Task<> VariableStore::refresh_types() {
       co_await refresh_named_types(session_.catalog, /*relations=*/{}, declared_types_);
   for (VariableIndex index = 0; index < types.size(); ++index) {
     const DataType type = types[index];
+    if (type.id == TypeId::kRecord) {
+      // The versions of an enum represent a value alike, so only the record's type changes.
+      DataType& row_type = values_[index].type;
+      const std::vector<DataType> enum_types = co_await refresh_named_types(
+          session_.catalog, /*relations=*/{}, list_enum_types(row_type.id));
+      const RecordTypeScope scope(&record_types_);
+      for (const DataType enum_type : enum_types)
+        row_type = replace_enum_version(row_type, enum_type.id);
+    }
     if (is_same_type(type, declared_types_[index])) continue;
     add_type_reference(type.id, record_types_);
     const TypedValue old = get_value({.variable = index});
@@ -136,7 +167,10 @@ void VariableStore::set_value(VariableIndex variable, TypedValue value) {
   if (expanded != expanded_arrays_.end()) old_byte_count += get_row_memory_size(expanded->second);
   add_byte_count(value.value.get_memory_size(), old_byte_count);
   if (expanded != expanded_arrays_.end()) expanded_arrays_.erase(expanded);
-  if (value.type.id != stored.type.id) add_type_reference(value.type.id, record_types_);
+  if (value.type.id != stored.type.id) {
+    add_type_reference(value.type.id, record_types_);
+    has_named_types_ |= contains_type(value.type.id, is_enum_type);
+  }
   stored = std::move(value);
 }
 
