@@ -75,8 +75,29 @@ Loads have default headers, because no snapshot precedes their relation. Version
 outlives an upgrade, and a new one waits for the transactions that were prepared before it.
 
 A wrong guess: that PostgreSQL treats every update under `FOR UPDATE` alike. In 3 of 60 random histories it ignored one. In each,
-an ordinary update came first, and the row had been locked in another subtransaction than the one that updated it. Tessera gives 40001 there,
-or the newer version under `READ COMMITTED`. Without that combination, 250 histories were equal.
+an ordinary update came first, and the row had been locked in another subtransaction than the one that updated it.
+
+## KEY SHARE and subtransactions
+
+The rule behind those histories follows from how PostgreSQL's heap keeps lockers in `xmax`:
+
+- One subtransaction that locks and updates a version leaves its own id, with the stronger of the two modes.
+- A stronger lock or an update by another subtransaction makes a MultiXact, in which each member has its own mode.
+  It survives the rollback of the later member.
+- The new version inherits a single locker as `KEY SHARE`, and a MultiXact of lockers unchanged.
+- `KEY SHARE` tests the snapshot's version by a flag that any `FOR UPDATE` member sets (`heap_lock_tuple`), but each later
+  version by the mode of its updater alone (`heap_lock_updated_tuple_rec`).
+
+So a header has two bits: an update had the `UPDATE` mode itself, or the preceding version was locked in that mode.
+
+| Option | Assessment |
+|---|---|
+| Give 40001 whenever savepoints are involved | Fails foreign key checks under `READ COMMITTED` for clients that wrap each statement in a savepoint |
+| Derive the lockers from the undo log | Its marks also stand for statements, and it does not tell `FOR NO KEY UPDATE` from an update's own lock |
+| Keep the equivalent of `xmax` with each lock holder | Chosen. 24 bytes per holder, no allocation, and no log byte in a commit without savepoints |
+
+The worker takes a lock for explicit unless the same statement writes the row, so plans need no mark. The lockers of other
+transactions are left out: one that holds `KEY SHARE` while the writer first locks the row also causes a MultiXact in PostgreSQL.
 
 ## The lock mode of an update
 

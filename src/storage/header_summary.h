@@ -16,7 +16,7 @@ class HeaderSummary {
   void record_version(TableShard table, std::string_view key, Timestamp commit_timestamp,
                       const VersionHeader& header, bool is_tombstone) {
     const bool ends_row = header.ends_prior_row(is_tombstone);
-    if (!ends_row && !header.has_update_lock) return;
+    if (!ends_row && !header.has_update_lock && !header.locks_prior_version) return;
     HeaderBounds& bounds = buckets_[get_bucket_index(table, key)];
     Timestamp& bound = ends_row ? bounds.row_end_timestamp : bounds.update_lock_timestamp;
     bound = std::max(bound, commit_timestamp);

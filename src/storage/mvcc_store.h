@@ -44,7 +44,7 @@ struct StoredVersion {
 struct HeaderBounds {
   // For VersionHeader::ends_prior_row.
   Timestamp row_end_timestamp = 0;
-  // For VersionHeader::has_update_lock.
+  // For VersionHeader::has_update_lock and locks_prior_version.
   Timestamp update_lock_timestamp = 0;
 };
 

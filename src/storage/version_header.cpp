@@ -13,6 +13,7 @@ constexpr unsigned kKindMask = 0b11;
 constexpr unsigned kUpdateLockBit = 1U << 3;
 constexpr unsigned kSuccessorBit = 1U << 4;
 constexpr unsigned kPredecessorBit = 1U << 5;
+constexpr unsigned kPriorVersionLockBit = 1U << 6;
 
 // Removes a key and its size from the start of `input`.
 std::string_view take_key(std::string_view& input) {
@@ -32,6 +33,7 @@ std::string encode_version_header(const VersionHeader& header, bool is_tombstone
   const unsigned tag = (is_tombstone ? 0U : unsigned{kValueTag}) |
                        (static_cast<unsigned>(header.kind) << kKindShift) |
                        (header.has_update_lock ? kUpdateLockBit : 0) |
+                       (header.locks_prior_version ? kPriorVersionLockBit : 0) |
                        (header.successor_key ? kSuccessorBit : 0) |
                        (header.predecessor_key ? kPredecessorBit : 0);
   std::string bytes;
@@ -51,6 +53,7 @@ DecodedVersion decode_version(std::string_view stored_value) {
   std::string_view remainder = stored_value.substr(1);
   version.header.kind = static_cast<VersionKind>((tag >> kKindShift) & kKindMask);
   version.header.has_update_lock = (tag & kUpdateLockBit) != 0;
+  version.header.locks_prior_version = (tag & kPriorVersionLockBit) != 0;
   if ((tag & kSuccessorBit) != 0) version.header.successor_key = take_key(remainder);
   if ((tag & kPredecessorBit) != 0) version.header.predecessor_key = take_key(remainder);
   if (!is_tombstone(stored_value)) version.payload = remainder;

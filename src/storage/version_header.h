@@ -41,8 +41,12 @@ struct VersionHeader {
   bool operator==(const VersionHeader&) const = default;
 
   VersionKind kind = VersionKind::kChange;
-  // The payload updates the prior row, and was written under kUpdateLock.
+  // The payload updates the prior row, and one of the updates had the mode kUpdateLock. It
+  // conflicts with KEY SHARE at any earlier snapshot.
   bool has_update_lock = false;
+  // The payload updates the prior row, whose writer held kUpdateLock before its first update. It
+  // conflicts with KEY SHARE at the snapshots that see the preceding version.
+  bool locks_prior_version = false;
   // The key that an UPDATE has given the prior row. That key has a version with the same timestamp.
   std::optional<std::string_view> successor_key{};
   // The inverse: the key that the payload's row had before an UPDATE moved it within the shard.
@@ -66,7 +70,7 @@ inline bool is_tombstone(std::string_view stored_value) {
 
 // Returns nothing for a tombstone.
 inline std::optional<std::string_view> get_payload(std::string_view stored_value) {
-  // The bits of the tag that announce keys are the highest ones.
+  // The bits of the tag that announce keys are above these.
   constexpr char kMaxTagWithoutKeys = 0b1111;
   if (is_tombstone(stored_value)) return std::nullopt;
   if (stored_value[0] > kMaxTagWithoutKeys) return decode_version(stored_value).payload;

@@ -19,6 +19,8 @@ struct StatementOptions {
   Duration lock_timeout{};
   // The innermost savepoint, or 0.
   uint32_t savepoint_id = 0;
+  // Identifies that savepoint. Savepoints with no statement between them share `savepoint_id`.
+  uint32_t subtransaction_id = 0;
   // The transaction commits sequentially if this is false for any of its statements.
   bool allows_parallel_commit = true;
   bool allows_clock_snapshots = true;

@@ -35,13 +35,20 @@ WRITES = [
     "INSERT INTO seats (id, label) VALUES ({id}, 0)",
     "INSERT INTO seats (id) VALUES ({id}) ON CONFLICT (owner, id) DO UPDATE SET price = 5",
 ]
-# These run as whole transactions. If several subtransactions have locked a row, PostgreSQL
-# considers the writer's lock strength only for the first update after the snapshot.
+# In PostgreSQL, their conflicts with KEY SHARE depend on the subtransaction of each lock.
 LOCKING_WRITES = [
     "SELECT FROM seats WHERE id = {id} FOR UPDATE; UPDATE seats SET price = price + 1",
     "UPDATE seats SET price = price + 1; SELECT FROM seats WHERE id = {id} FOR UPDATE",
     "INSERT INTO seats (id) VALUES ({id}) ON CONFLICT (owner, id) "
     "DO UPDATE SET code = seats.code, price = 6",
+    "INSERT INTO seats (id) VALUES ({id}) ON CONFLICT (owner, id) DO UPDATE SET price = 5",
+    "UPDATE seats SET code = -code WHERE id = {id}; UPDATE seats SET code = -code WHERE id = {id}",
+    "UPDATE seats SET price = price * 2 + 0 * nextval('codes')",
+    *["UPDATE seats SET price = price + 1 WHERE id <= {id}",
+      "UPDATE seats SET price = price * 2 + 1 WHERE id <= {id}",
+      "SELECT FROM seats WHERE id <= {id} FOR UPDATE"] * 3,
+    *[f"SELECT FROM seats WHERE id <= {{id}} FOR {mode}"
+      for mode in ("KEY SHARE", "SHARE", "NO KEY UPDATE", "UPDATE")],
 ]
 
 
@@ -53,10 +60,22 @@ def draw_history(seed: int) -> list[list[tuple[str, bool]]]:
         return generator.choice(templates).format(
             id=generator.randint(1, ROW_COUNT + 2), other_id=generator.randint(1, ROW_COUNT + 2))
 
+    def draw_subtransactions(depth: int) -> str:
+        statements = []
+        for _ in range(generator.randint(1, 4)):
+            if depth == 0 or generator.random() < 0.7:
+                statements.append(draw_write(LOCKING_WRITES))
+                continue
+            rollback = ["ROLLBACK TO nested"] if generator.random() < 0.3 else []
+            statements += [
+                "SAVEPOINT nested", draw_subtransactions(depth - 1), *rollback, "RELEASE nested"]
+        return "; ".join(statements)
+
     def draw_transaction() -> list[tuple[str, bool]]:
         if generator.random() < 0.4:
-            return [(draw_write(LOCKING_WRITES), False)]
-        return [(draw_write(WRITES), generator.random() < 0.2)
+            return [(draw_subtransactions(depth=2), False) for _ in range(generator.randint(1, 2))]
+        templates = generator.choice([WRITES, WRITES + LOCKING_WRITES])
+        return [(draw_write(templates), generator.random() < 0.2)
                 for _ in range(generator.randint(1, 10))]
 
     return [draw_transaction() for _ in range(generator.randint(1, 5))]

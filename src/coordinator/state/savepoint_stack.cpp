@@ -83,7 +83,9 @@ size_t SavepointStack::find_savepoint(std::string_view name) const {
 void SavepointStack::truncate_stack(size_t savepoint_count) {
   savepoints_.resize(savepoint_count);
   charge_.shrink_to(is_empty() ? 0 : savepoints_.back().total_byte_count);
-  session_.transaction.set_savepoint_id(is_empty() ? 0 : savepoints_.back().id);
+  session_.transaction.set_savepoint(
+      is_empty() ? 0 : savepoints_.back().id,
+      is_empty() ? 0 : static_cast<uint32_t>(savepoints_.back().portal_number));
   session_.settings.set_has_savepoint(!is_empty());
 }
 

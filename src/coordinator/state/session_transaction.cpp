@@ -126,6 +126,7 @@ void SessionTransaction::begin_statement(bool is_last_statement, IsolationLevel 
        .is_last_statement = is_last_statement,
        .lock_timeout = lock_timeout,
        .savepoint_id = savepoint_id_,
+       .subtransaction_id = subtransaction_id_,
        .allows_parallel_commit = settings_.get_values().allows_parallel_commit,
        .allows_clock_snapshots = settings_.get_values().allows_clock_snapshots});
 }

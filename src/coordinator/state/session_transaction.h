@@ -66,7 +66,10 @@ class SessionTransaction {
   TransactionSpeculation& get_speculation() { return speculation_; }
 
   // Sets the innermost savepoint for later statements; 0 means none.
-  void set_savepoint_id(uint32_t savepoint_id) { savepoint_id_ = savepoint_id; }
+  void set_savepoint(uint32_t savepoint_id, uint32_t subtransaction_id) {
+    savepoint_id_ = savepoint_id;
+    subtransaction_id_ = subtransaction_id;
+  }
   [[nodiscard]] bool has_savepoint() const { return savepoint_id_ != 0; }
   // Calls StatementDriver::begin_statement, or throws if the client statement is canceled.
   // `level` replaces the transaction's isolation level.
@@ -146,6 +149,7 @@ class SessionTransaction {
   std::unique_ptr<DistributedTransaction> separate_transaction_;
   bool has_started_ = false;
   uint32_t savepoint_id_ = 0;
+  uint32_t subtransaction_id_ = 0;
   std::optional<int64_t> transaction_timestamp_;
   int64_t statement_timestamp_ = 0;
   bool is_in_statement_ = false;

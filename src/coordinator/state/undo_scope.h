@@ -9,12 +9,12 @@ class UndoScope {
  public:
   explicit UndoScope(SessionTransaction& transaction) : transaction_(transaction) {
     // Without a savepoint, the shard could not undo a statement's only request.
-    if (!has_savepoint_) transaction_.set_savepoint_id(savepoint_id_);
+    if (!has_savepoint_) transaction_.set_savepoint(savepoint_id_, /*subtransaction_id=*/0);
   }
   UndoScope(const UndoScope&) = delete;
   UndoScope& operator=(const UndoScope&) = delete;
   ~UndoScope() {
-    if (!has_savepoint_) transaction_.set_savepoint_id(0);
+    if (!has_savepoint_) transaction_.set_savepoint(/*savepoint_id=*/0, /*subtransaction_id=*/0);
   }
 
   Task<> undo_requests() {

@@ -286,6 +286,7 @@ void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_othe
   if (retry_delay_count_ > 0)
     locking.set_transaction_age_nanoseconds(get_transaction_age(request).count());
   locking.set_savepoint_id(savepoint_id_);
+  locking.set_subtransaction_id(options.subtransaction_id);
   locking.set_has_speculative_increments(!session_.transaction.speculative_shard_ids.empty());
   if (const LockMode mode = request_.relation_lock.mode; mode != LockMode::kRowExclusive) {
     locking.set_relation_lock_mode(static_cast<uint32_t>(mode));

@@ -6,7 +6,7 @@ import psycopg
 import pytest
 
 from harness.concurrency import wait_until
-from harness.promises import check_equal, known_bug
+from harness.promises import check_equal
 from harness.statements import get_sqlstate
 
 SCHEMA = """
@@ -86,14 +86,48 @@ def test_unique_violation_without_wait(connections):
     check_equal(future.result(), "00000")
 
 
-@pytest.mark.parametrize(
-    "connections", ["postgres", pytest.param("one_shard", marks=known_bug)], indirect=True
-)
-def test_key_share_after_lock_in_other_subtransaction(connections):
+@pytest.mark.parametrize("steps, is_conflict", [
+    ("{update}; {lock}; SAVEPOINT s; {update}", False),
+    ("{update}; {lock}; {update}", True),
+    ("{lock}; SAVEPOINT s; {update}", True),
+    ("{update}; COMMIT; BEGIN; {lock}; SAVEPOINT s; {update}", False),
+    ("{update}; SAVEPOINT s; {lock}; {update}", True),
+    ("{update}; SAVEPOINT s; {lock}; RELEASE s; {update}", False),
+    ("{update}; SAVEPOINT s; SAVEPOINT t; {lock}; RELEASE t; {update}", False),
+    ("{update}; {lock}; {update}; SAVEPOINT s; {update}", True),
+    ("{update}; {lock}; SAVEPOINT s; {update}; ROLLBACK TO s; RELEASE s; {update}", False),
+    ("{update}; SELECT FROM orders FOR SHARE; SAVEPOINT s; SAVEPOINT t; {update}; ROLLBACK TO t;"
+     "ROLLBACK TO s; RELEASE s; {lock}; {update}", False),
+    ("{update}; SELECT FROM orders FOR SHARE; SAVEPOINT s; {lock}; {update}", False),
+    ("{update}; SAVEPOINT s; {lock}; ROLLBACK TO s; RELEASE s; {lock}; {update}", True),
+])
+def test_key_share_after_lock_in_other_subtransaction(connections, steps, is_conflict):
     """SQL-1: a second update does not inherit the lock mode of another subtransaction."""
     writer, reader = connections
-    expected = reader.execute("SELECT cents FROM orders").fetchall()
     reader.execute("BEGIN; DECLARE c CURSOR FOR SELECT cents FROM orders FOR KEY SHARE")
-    writer.execute("""BEGIN; UPDATE orders SET cents = 1; SELECT FROM orders FOR UPDATE;
-                      SAVEPOINT s; UPDATE orders SET cents = 2; COMMIT""")
-    check_equal(reader.execute("FETCH ALL c").fetchall(), expected)
+    statements = steps.format(update=UPDATE_ORDER, lock="SELECT FROM orders FOR UPDATE")
+    writer.execute(f"BEGIN; {statements}; COMMIT")
+    check_equal(reader.execute("FETCH ALL c").fetchall(), [(5 if is_conflict else 0,)])
+
+
+@pytest.mark.parametrize("new_cents, postgres_rows, allows_failure", [
+    pytest.param(0, [(1, 0)], False, id="unchanged"),
+    pytest.param(5, [], True, id="matches_other_row"),
+    pytest.param(7, [], True, id="matches_no_row"),
+])
+def test_locking_cursor_rechecks_in_operand(connections, new_cents, postgres_rows, allows_failure):
+    """SQL-1: if an IN operand changes during its wait, FETCH gives PostgreSQL's rows or 40001."""
+    writer, reader = connections
+    writer.execute("INSERT INTO payments VALUES (0), (5)")
+    reader.execute("""BEGIN; DECLARE c CURSOR FOR
+        SELECT id, cents FROM orders WHERE cents IN (SELECT id FROM payments) FOR UPDATE""")
+    writer.execute(f"BEGIN; UPDATE orders SET cents = {new_cents}")
+    query = f"SELECT pg_blocking_pids({reader.info.backend_pid})"
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(reader.execute, "FETCH ALL c")
+        try:
+            wait_until(lambda: writer.execute(query).fetchone()[0])
+        finally:
+            writer.execute("COMMIT")
+    if not (allows_failure and isinstance(future.exception(), psycopg.errors.SerializationFailure)):
+        check_equal(future.result().fetchall(), postgres_rows)

@@ -19,18 +19,25 @@ struct Seat {
   // Identifies an initial row. It is -1 for later ones.
   int label = -1;
   bool has_update_lock_write = false;
+  int update_count = 0;
+  // The first subtransaction of the open transaction that has locked the row.
+  std::optional<int> locker_id{};
+  // Whether PostgreSQL has a MultiXact of that subtransaction and another one.
+  bool has_multixact = false;
 };
 // By primary key.
 using Seats = std::map<int, Seat>;
 
 // Returns a statement, and applies it to `seats`.
-std::string draw_write(model::RandomSource& random, Seats& seats) {
+std::string draw_write(model::RandomSource& random, Seats& seats, int subtransaction_id) {
   const int key = random.draw_below(kKeyCount);
   const int other_key = random.draw_below(kKeyCount);
   if (seats.try_emplace(key).second)
     return fmt::format("INSERT INTO seats VALUES ({}, -1, 0)", key);
   if (!seats.contains(other_key)) {
-    seats[other_key] = {seats.extract(key).mapped().label, /*has_update_lock_write=*/true};
+    seats[other_key] = seats.extract(key).mapped();
+    seats[other_key].has_update_lock_write = true;
+    ++seats[other_key].update_count;
     return fmt::format("UPDATE seats SET id = {} WHERE id = {}", other_key, key);
   }
   if (random.draw_boolean(25)) {
@@ -38,26 +45,45 @@ std::string draw_write(model::RandomSource& random, Seats& seats) {
     return fmt::format("DELETE FROM seats WHERE id = {}", key);
   }
   const bool takes_update_lock = random.draw_boolean(25);
-  seats[key].has_update_lock_write |= takes_update_lock;
+  auto& seat = seats[key];
+  if (!seat.locker_id) seat.locker_id = subtransaction_id;
+  seat.has_multixact |= seat.locker_id != subtransaction_id;
+  seat.has_update_lock_write |=
+      takes_update_lock && (!seat.has_multixact || seat.update_count == 0);
+  ++seat.update_count;
   return fmt::format(
       "SELECT '' FROM seats WHERE id = {0} FOR {1}; UPDATE seats SET price = price + 1 WHERE id = "
       "{0}",
       key, takes_update_lock ? "UPDATE" : "SHARE");
 }
 
+void roll_back_seats(Seats& seats, Seats saved_seats) {
+  for (auto& [key, saved] : saved_seats) {
+    const bool is_written = !seats.contains(key) || seats[key].label != saved.label ||
+                            seats[key].update_count != saved.update_count;
+    saved.has_multixact |= saved.locker_id && (is_written || seats[key].has_multixact);
+  }
+  seats = std::move(saved_seats);
+}
+
 // Returns a transaction with nested savepoints, and applies it to `seats`.
 std::string draw_transaction(model::RandomSource& random, Seats& seats) {
   std::string text = "BEGIN;";
-  std::vector<Seats> savepoints;
+  for (auto& [key, seat] : seats) {
+    seat.locker_id.reset();
+    seat.has_multixact = false;
+  }
+  // Each has its subtransaction id.
+  std::vector<std::pair<int, Seats>> savepoints;
   for (int count = random.draw_below(20); count > 0; --count) {
     if (random.draw_boolean(20)) {
-      savepoints.push_back(seats);
+      savepoints.emplace_back(count, seats);
       text += "SAVEPOINT s;";
     }
-    text += draw_write(random, seats) + ";";
+    text += draw_write(random, seats, savepoints.empty() ? 0 : savepoints.back().first) + ";";
     if (savepoints.empty() || !random.draw_boolean(30)) continue;
     if (random.draw_boolean(60)) {
-      seats = savepoints.back();
+      roll_back_seats(seats, savepoints.back().second);
       text += "ROLLBACK TO s;";
     }
     savepoints.pop_back();
@@ -152,6 +178,17 @@ TEST(RowIdentity, SpilledUpdateCorrectsItsPredictedLock) {
       cluster.run_query(cluster.writer, "UPDATE seats SET id = greatest(id, -nextval('numbers'))"),
       "");
   cluster.check_row(/*label=*/1);
+}
+
+TEST(RowIdentity, SpillKeepsTheSubtransactionOfALock) {
+  SeatCluster cluster({.spill = {.shard_memory_size = 1, .batch_row_count = 2}}, /*seed=*/1);
+  ASSERT_EQ(cluster.run_query(cluster.writer, "BEGIN; UPDATE seats SET price = 1"), "");
+  cluster.run_query(cluster.writer, "SELECT id FROM seats FOR UPDATE");
+  ASSERT_EQ(cluster.run_query(cluster.writer, R"(UPDATE seats SET price = 2 WHERE id = 1;
+      SAVEPOINT s; UPDATE seats SET price = 3; COMMIT)"),
+            "");
+  cluster.seats[1].has_update_lock_write = true;
+  for (int label = 0; label < kRowCount; ++label) cluster.check_row(label);
 }
 
 TEST(RowIdentity, SurvivesAFailover) {

@@ -1,4 +1,5 @@
 #include "transaction/participant/access/execution.h"
+#include "transaction/participant/access/row_lockers.h"
 
 namespace tessera {
 namespace {
@@ -79,7 +80,9 @@ Task<> Execution::delay_writer(const RequestTarget& target) {
 }
 
 Task<> Execution::upgrade_row_lock(ShardId shard_id, RelationId relation_id, std::string_view key) {
-  co_await locker_.acquire_row_lock(context_.get_target(shard_id), relation_id, key, {kUpdateLock});
+  const RequestTarget& target = context_.get_target(shard_id);
+  RowEntry* row = co_await locker_.acquire_row_lock(target, relation_id, key, {kUpdateLock});
+  record_lock_request(context_, target, *row, kUpdateLock);
 }
 
 Task<std::string> Execution::find_tail_start(ShardId shard_id, RelationId relation_id,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "transaction/participant/access/row_history.h"
+#include "transaction/participant/access/row_lockers.h"
 #include "transaction/participant/spill/spill_writer.h"
 #include "types/row_codec.h"
 
@@ -98,6 +99,7 @@ Task<bool> IncrementWriter::increment_row(ShardId shard_id, RelationId relation_
     if (action == IncrementAction::kApply) {
       entry.escrow->set_missing_values(missing_values);
       validator_.record_increment(target, relation_id, key);
+      if ((held_modes & ~get_mode_bit(kEscrowLock)) != 0) record_row_write(context_, target, entry);
       co_return true;
     }
 

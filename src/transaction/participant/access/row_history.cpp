@@ -16,6 +16,7 @@ Task<RowHistory> read_row_history(RequestContext& context, const RequestTarget& 
                                   HistoryQuery query) {
   const TableShard table{query.row_id.first, target.primary->get_shard_id()};
   RowHistory history;
+  bool is_start_version_locked = false;
   for (Timestamp timestamp = kMaxTimestamp; timestamp > query.start_timestamp;) {
     const StoredVersion version = co_await context.environment.store.read_stored_version(
         table, query.row_id.second, timestamp);
@@ -28,8 +29,10 @@ Task<RowHistory> read_row_history(RequestContext& context, const RequestTarget& 
       history = {version.commit_timestamp, std::optional<std::string>(header.successor_key)};
     }
     history.has_update_lock_write |= query.includes_update_locks && header.has_update_lock;
+    is_start_version_locked = header.locks_prior_version;
     timestamp = version.commit_timestamp - 1;
   }
+  history.has_update_lock_write |= query.includes_update_locks && is_start_version_locked;
   co_return history;
 }
 

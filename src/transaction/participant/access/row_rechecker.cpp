@@ -1,6 +1,7 @@
 #include "transaction/participant/access/row_rechecker.h"
 
 #include "common/recheck_error.h"
+#include "transaction/participant/access/row_lockers.h"
 #include "transaction/participant/spill/spill_loader.h"
 
 namespace tessera {
@@ -107,6 +108,7 @@ Task<LockedRow> RowRechecker::lock_row(ShardId shard_id, RelationId relation_id,
   RowEntry* row = co_await locker_.acquire_row_lock(
       target, relation_id, key, {policy.mode, policy.wait_policy}, accepts_provisional_version);
   if (row == nullptr) co_return LockedRow{.state = LockedRow::State::kSkipped};
+  record_lock_request(context_, target, *row, policy.mode);
   if (are_locks_tentative_ && row->lock.get_modes(transaction) != prior_modes) {
     row->tentative_grant = {context_.request.command_id(), prior_modes,
                             row->lock.get_modes(transaction)};
@@ -181,9 +183,10 @@ Task<LockedRow> RowRechecker::lock_moved_row(const RequestTarget& target, Relati
       if (history.end_timestamp != 0) continue;
     }
     const size_t prior_lock_count = target.transaction->locks.rows.size();
-    const RowEntry* row = co_await locker_.acquire_row_lock(target, relation_id, key,
-                                                            {policy.mode, policy.wait_policy});
+    RowEntry* row = co_await locker_.acquire_row_lock(target, relation_id, key,
+                                                      {policy.mode, policy.wait_policy});
     if (row == nullptr) break;
+    record_lock_request(context_, target, *row, policy.mode);
     if (can_have_history(target, query))
       history = co_await read_row_history(context_, target, query);
     if (history.end_timestamp == 0) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "transaction/participant/access/row_lockers.h"
 #include "transaction/participant/spill/spill_loader.h"
 
 namespace tessera {
@@ -24,6 +25,13 @@ RowEntry& get_locked_row(const RequestTarget& target, RowIdView row_id) {
   RowEntry& row = target.primary->get_locks().open_row(row_id.first, row_id.second)->second;
   TESSERA_CHECK(row.is_writer(*target.transaction), "write to a row that is not locked");
   return row;
+}
+
+// Whether `transaction`, which has no write of `row`, holds kUpdateLock and has no increment
+// either.
+bool locks_committed_version(const ShardTransaction& transaction, const RowEntry& row) {
+  return (row.lock.get_modes(transaction) & get_mode_bit(kUpdateLock)) != 0 &&
+         !(row.escrow && row.escrow->is_incremented_since(transaction.id, /*command_id=*/0));
 }
 
 // Returns the kind of the version that `row` has after its next write.
@@ -203,6 +211,7 @@ Task<std::optional<ConflictingRow>> RowWriter::find_conflicting_row(ShardId shar
     context_.check_write_is_visible(row);
     const RowEntry::Write& write = row.writes.back();
     if (!write.value) co_return std::nullopt;
+    if (locks_existing_row) record_conflict_lock(context_, target, row);
     co_return ConflictingRow{*write.value, write.command_id >= command_id};
   }
   RowVersion newest = co_await context_.read_newest_version(target, relation_id, key);
@@ -220,7 +229,11 @@ Task<std::optional<ConflictingRow>> RowWriter::find_conflicting_row(ShardId shar
       conflict.value = row.escrow->add_to_version(conflict.value, *total);
     }
   }
-  if (!locks_existing_row) locks.restore_row_lock(transaction, entry, held_modes);
+  if (locks_existing_row) {
+    record_conflict_lock(context_, target, row);
+  } else {
+    locks.restore_row_lock(transaction, entry, held_modes);
+  }
   co_return conflict;
 }
 
@@ -306,8 +319,13 @@ void RowWriter::buffer_write(const RequestTarget& target, RowEntry& row, RowIdVi
   // Index entries have no identity of their own.
   if (relation_id == context_.request.relation_id()) {
     write.kind = get_next_kind(row, /*is_deletion=*/!write.value);
-    write.has_update_lock = write.updates_prior_row() && (row.lock.get_modes(*target.transaction) &
-                                                          get_mode_bit(kUpdateLock)) != 0;
+    const bool has_update_mode = record_row_write(context_, target, row);
+    if (write.updates_prior_row()) {
+      const bool is_first = row.writes.empty();
+      write.has_update_lock = has_update_mode || (!is_first && row.writes.back().has_update_lock);
+      write.locks_prior_version = is_first ? locks_committed_version(*target.transaction, row)
+                                           : row.writes.back().locks_prior_version;
+    }
   }
   if (write.value && !row.writes.empty() && row.writes.back().predecessor_key) {
     write.predecessor_key = std::make_unique<std::string>(*row.writes.back().predecessor_key);

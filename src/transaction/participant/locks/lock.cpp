@@ -5,6 +5,8 @@
 
 #include "transaction/participant/shard_transaction.h"
 
+#include "common/check.h"
+
 namespace tessera {
 
 bool Lock::is_same_owner(const ShardTransaction& left, const ShardTransaction& right) const {
@@ -40,6 +42,12 @@ bool conflicts_with_holder(AnyLockMode mode, const Lock::Holder& holder) {
 LockModes Lock::get_modes(const ShardTransaction& transaction) const {
   const auto* holder = std::ranges::find(holders_, &transaction, &Holder::transaction);
   return holder == holders_.end() ? 0 : holder->modes;
+}
+
+RowLockerState& Lock::get_locker_state(const ShardTransaction& transaction) {
+  auto* holder = std::ranges::find(holders_, &transaction, &Holder::transaction);
+  TESSERA_CHECK(holder != holders_.end(), "get_locker_state got a transaction that is no holder");
+  return holder->locker_state;
 }
 
 ShardTransaction* Lock::find_holder(LockModes modes) const {

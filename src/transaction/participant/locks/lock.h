@@ -11,6 +11,7 @@
 #include "common/ids.h"
 #include "common/lock_mode.h"
 #include "runtime/wait_queue.h"
+#include "transaction/participant/locks/row_locker_state.h"
 
 namespace tessera {
 
@@ -63,6 +64,7 @@ class Lock {
     LockModes modes;
     // See suspend_holder.
     bool is_suspended = false;
+    RowLockerState locker_state{};
   };
   using Holders = absl::InlinedVector<Holder, 1>;
 
@@ -100,6 +102,8 @@ class Lock {
   [[nodiscard]] bool is_held_by(const ShardTransaction& transaction) const {
     return get_modes(transaction) != 0;
   }
+  // `transaction` must be a holder.
+  RowLockerState& get_locker_state(const ShardTransaction& transaction);
   // A lock without holders has no waiters either.
   [[nodiscard]] bool is_free() const { return holders_.empty(); }
   [[nodiscard]] bool has_waiters() const { return !waiters_.empty(); }

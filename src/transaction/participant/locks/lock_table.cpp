@@ -100,7 +100,8 @@ std::vector<ShardTransactionPointer> LockTable::find_undecided_in_ranges(
           undecided.push_back(writer->shared_from_this());
       }
       if (row->second.writes.empty() && !(includes_increments && row->second.escrow)) continue;
-      for (const auto& [writer, modes, is_suspended] : row->second.lock.get_holders()) {
+      for (const auto& [writer, modes, is_suspended, locker_state] :
+           row->second.lock.get_holders()) {
         if (writer->commit.is_undecided() && writer->commit.get_timestamp() <= timestamp &&
             row->second.is_changed_under(modes, includes_increments) &&
             (undecided.empty() || undecided.back().get() != writer)) {

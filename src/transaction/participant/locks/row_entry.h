@@ -23,7 +23,7 @@ struct RowEntry {
   static constexpr LockModes kWriteModes =
       get_mode_bit(kNoKeyUpdateLock) | get_mode_bit(kUpdateLock);
 
-  // `kind`, `has_update_lock` and `predecessor_key` are as in VersionHeader, and describe the
+  // `kind`, the two flags and `predecessor_key` are as in VersionHeader, and describe the
   // transaction's net effect up to this write.
   struct Write {
     // Returns the size without the row's key.
@@ -37,6 +37,7 @@ struct RowEntry {
     uint32_t command_id = 0;
     VersionKind kind = VersionKind::kChange;
     bool has_update_lock = false;
+    bool locks_prior_version = false;
     // Empty for a deletion.
     std::optional<std::string> value;
     // Set if `value` is an increment of a version after the writer's REPEATABLE READ snapshot: the

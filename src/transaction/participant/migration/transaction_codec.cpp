@@ -38,12 +38,14 @@ LockSet::RelationLock decode_relation_lock(const proto::RelationLock& saved, Loc
 LockIndexes encode_locks(const ShardTransaction& transaction, SavedTransaction& saved) {
   LockIndexes indexes;
   for (const auto& row : transaction.locks.rows) {
-    const auto& [row_id, entry] = *row;
+    auto& [row_id, entry] = *row;
     indexes.emplace(&entry.lock, indexes.size());
     SavedTransaction::Row& saved_row = *saved.add_rows();
     saved_row.set_relation_id(row_id.first);
     saved_row.set_key(row_id.second);
     saved_row.set_lock_modes(entry.lock.get_modes(transaction));
+    encode_locker_state(entry.lock.get_locker_state(transaction),
+                        *saved_row.mutable_locker_state());
     if (!entry.is_writer(transaction)) continue;
     saved_row.set_prior_deletion(static_cast<uint32_t>(entry.prior_deletion));
     for (const RowEntry::Write& write : entry.writes) encode_write(write, *saved_row.add_writes());
@@ -68,6 +70,7 @@ std::vector<Lock*> restore_locks(const SavedTransaction& saved, ShardTransaction
     RowEntry& entry = row->second;
     transaction.locks.rows.push_back(row);
     held_locks.emplace_back(&entry.lock)->add_holder(transaction, saved_row.lock_modes());
+    entry.lock.get_locker_state(transaction) = decode_locker_state(saved_row.locker_state());
     if (!entry.is_writer(transaction)) continue;
     entry.prior_deletion = static_cast<RowEntry::Deletion>(saved_row.prior_deletion());
     for (const auto& write : saved_row.writes()) entry.writes.push_back(decode_write(write));

@@ -84,7 +84,7 @@ bool RowEviction::can_evict(const RowTable::value_type& row) const {
 }
 
 void RowEviction::encode_row(size_t row_index, proto::SpilledRow& spilled_row) const {
-  const auto& [row_id, entry] = *transaction_.locks.rows[row_index];
+  auto& [row_id, entry] = *transaction_.locks.rows[row_index];
   const TransactionSpill& spill = *transaction_.spill;
   spilled_row.Clear();
   spilled_row.set_key(row_id.second);
@@ -106,6 +106,8 @@ void RowEviction::encode_row(size_t row_index, proto::SpilledRow& spilled_row) c
     }
   }
   add_grant(level, entry.lock.get_modes(transaction_));
+  encode_locker_state(entry.lock.get_locker_state(transaction_),
+                      *spilled_row.mutable_locker_state());
 
   if (!entry.is_writer(transaction_)) return;
   spilled_row.set_prior_deletion(static_cast<uint32_t>(entry.prior_deletion));

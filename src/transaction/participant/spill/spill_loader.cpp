@@ -17,6 +17,7 @@ void restore_row(LockTable& locks, ShardTransaction& transaction, RowIdView row_
   TESSERA_CHECK(entry.lock.restore_holder(transaction, get_lock_modes(spilled_row)),
                 "a spilled row lock of transaction {} has a conflict", transaction.id);
   transaction.locks.rows.push_back(row);
+  entry.lock.get_locker_state(transaction) = decode_locker_state(spilled_row.locker_state());
   if (spilled_row.is_speculative_lock()) transaction.requests.add_speculative_lock(entry.lock);
   transaction.spill->resident_rows[&entry].Swap(spilled_row.mutable_grants());
   if (!entry.is_writer(transaction)) return;

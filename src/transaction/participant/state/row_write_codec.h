@@ -31,4 +31,7 @@ std::optional<std::string_view> get_written_value(const Write& write) {
   return write.has_value() ? std::optional<std::string_view>(write.value()) : std::nullopt;
 }
 
+void encode_locker_state(const RowLockerState& state, proto::RowLockerState& saved);
+RowLockerState decode_locker_state(const proto::RowLockerState& saved);
+
 }  // namespace tessera
