@@ -6,7 +6,7 @@ import psycopg
 import pytest
 
 from harness.concurrency import wait_until
-from harness.promises import check_equal
+from harness.promises import check_equal, known_bug
 from harness.statements import get_sqlstate
 
 SCHEMA = """
@@ -108,6 +108,19 @@ def test_key_share_after_lock_in_other_subtransaction(connections, steps, is_con
     statements = steps.format(update=UPDATE_ORDER, lock="SELECT FROM orders FOR UPDATE")
     writer.execute(f"BEGIN; {statements}; COMMIT")
     check_equal(reader.execute("FETCH ALL c").fetchall(), [(5 if is_conflict else 0,)])
+
+
+@pytest.mark.parametrize(
+    "connections", ["postgres", pytest.param("one_shard", marks=known_bug)], indirect=True
+)
+def test_key_share_after_lock_shared_with_other_transaction(connections):
+    """SQL-1: a second update has its own lock mode in a MultiXact with another transaction."""
+    writer, reader = connections
+    reader.execute("BEGIN; SELECT FROM orders FOR KEY SHARE")
+    writer.execute(f"BEGIN; {UPDATE_ORDER}; SELECT FROM orders FOR SHARE")
+    reader.execute("COMMIT; BEGIN; DECLARE c CURSOR FOR SELECT cents FROM orders FOR KEY SHARE")
+    writer.execute(f"SELECT FROM orders FOR UPDATE; {UPDATE_ORDER}; COMMIT")
+    check_equal(reader.execute("FETCH ALL c").fetchall(), [(0,)])
 
 
 @pytest.mark.parametrize("new_cents, postgres_rows, allows_failure", [
