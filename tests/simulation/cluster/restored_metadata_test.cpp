@@ -263,7 +263,7 @@ TEST_F(LostMember, NewLeaderRegistersNoStoppedWorkerWithinTheOldLease) {
   const Reply reply = start_query(open_client(*this), make_deposit(account));
   simulator.run_for(resume_time - simulator.get_elapsed_time());
   // A commit whose result is lost gets 08007.
-  const bool can_have_committed = reply->has_value() && *reply != "error 40001";
+  const bool can_have_committed = *reply == "" || *reply == "error 08007";
 
   for (SimulatedProcess* process : list_processes()) {
     if (process != controllers[0]) process->crash_process();
