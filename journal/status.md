@@ -15,6 +15,10 @@ the console's fixes and certificate hosts.
 - Coordinators keep using clock snapshots after they have detected a violation of the rate assumption. They should return to rounds.
 - These late fixes have tests, but no independent review: e9691efc (errors after a routine's `COMMIT`), e221d5e4 (lockers of a row, which
   also changed the model in `row_identity_test.cpp`) and e3dca664 (no lease during an abandonment).
+- Of 24 histories recorded under faults on the source of 78a1a92b, none had a data violation. Two failed the check because a `VACUUM` exceeded the
+  client's 15 s timeout while it waited for the horizon. With a longer timeout it took up to 15.3 s, and 16.4 s on 0.3. That wait should be shortened.
+- With a development build at a load of about 100, `test_extended_workload` once caused no deadlock, and an etcd unit test timed out.
+  With release builds the former causes 19 to 26 deadlocks, against 14 to 21 on 0.3.
 - Two mutations are [not detected](known-bugs.md). Five remove two overlapping protections, and eight of those protections fail no test alone.
 - Not attempted: the known issues on failback, full disks, hung disks and memory; libpg_query's node layouts, `max_open_files`,
   roles in certificates and etcd authentication. The DNS timeout, ALPN lists and RocksDB's callbacks have no test.
@@ -62,6 +66,7 @@ feature, the changelog of 0.3 and the page of known issues.
   `SessionContext` is partly split, and `ShardParticipant` is not. The four wide headers are unchanged.
 - The fields of tables are still in `RelationDescriptor`. Query compilation and two DDL paths do not use `resolve_and_lock`.
   The binder keeps two rules for views of 0.2, an old interval cast, and its tolerance of definitions that do not bind.
+- `.ci/run` misses its 20 minutes. The sanitizer build and its simulations take over 20 by themselves, and a few of their shards run for over 10.
 - About 110 tests are `exclusive`, including five large restores. The new schedule of CI has not run on 2 cores.
 - locks.md, queries.md and sql.md are only partly rewritten around rules, and docs/console.png is outdated.
 
