@@ -345,23 +345,39 @@ def test_sort_of_presorted_rows_reads_ahead(check_last_result):
     )
 
 
-@known_bug
-@pytest.mark.parametrize(
-    "change, expected_row",
-    [
-        ("ALTER TYPE pair ADD ATTRIBUTE c int", ("(1,7,)", "(1,1)")),
-        ("ALTER TYPE pair DROP ATTRIBUTE a", ("(7)", "(1,1)")),
-        ("ALTER TABLE items ADD price int", ("(1,7)", "(1,1,)")),
-    ],
-    ids=["add_attribute", "drop_attribute", "add_column"],
+DECLARE_COMPOSITE_CURSOR = (
+    "CREATE TYPE pair AS (a int, b int)",
+    "DECLARE held CURSOR WITH HOLD FOR"
+    " SELECT (id, 7)::pair, items, 'open'::order_state FROM items ORDER BY id",
 )
-def test_held_cursor_uses_current_attributes(check_last_result, change, expected_row):
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "ALTER TYPE pair ADD ATTRIBUTE c int",
+        "BEGIN; ALTER TYPE pair DROP ATTRIBUTE a",
+        InOtherSession("ALTER TABLE items ADD price int"),
+        "ALTER TYPE order_state RENAME VALUE 'open' TO 'new'",
+    ],
+    ids=["add_attribute", "drop_attribute", "add_column", "rename_label"],
+)
+def test_held_cursor_refuses_changed_type(database, change):
+    """PostgreSQL returns the current attributes and labels, so FETCH must not return others."""
+    statements = (*DECLARE_COMPOSITE_CURSOR, change, "FETCH held")
+    check_equal(run_statements(database.open_connection, statements), "0A000")
+
+
+def test_held_cursor_survives_compatible_changes(check_last_result):
     check_last_result(
-        "CREATE TYPE pair AS (a int, b int)",
-        "DECLARE held CURSOR WITH HOLD FOR SELECT (id, 7)::pair, items FROM items ORDER BY id",
-        change,
+        *DECLARE_COMPOSITE_CURSOR,
+        "ALTER TYPE pair RENAME ATTRIBUTE a TO c",
+        "CREATE INDEX ON items (quantity)",
+        "TRUNCATE items",
+        "ALTER TYPE order_state ADD VALUE 'draft' BEFORE 'open'",
+        "BEGIN; ALTER TABLE items ADD price int; ROLLBACK",
         "FETCH held",
-        expected=[expected_row],
+        expected=[("(1,7)", "(1,1)", "open")],
     )
 
 
