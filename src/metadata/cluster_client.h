@@ -97,8 +97,6 @@ class UniqueIdAllocator {
   virtual uint64_t allocate_unique_id() = 0;
   // Whether this allocator owns `id` and has yet to return it.
   [[nodiscard]] virtual bool is_future_id(uint64_t id) const = 0;
-  // Returns the highest block that this process knows to have been granted or skipped.
-  [[nodiscard]] virtual uint64_t get_max_known_block() const = 0;
 };
 
 // A worker's or coordinator's link to the controller: it registers the process, sends heartbeats

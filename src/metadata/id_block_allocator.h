@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstdint>
@@ -9,8 +10,14 @@
 
 namespace tessera {
 
-// This shard's log allocates the blocks, so no loss of the metadata store can repeat one.
-inline constexpr ShardId kIdBlockShardId = 0;
+// The logs of the first shards, the id shards, take turns to grant the blocks, so no loss of the
+// metadata store can repeat one. Each of them records the ranges of ids that can be in use.
+constexpr uint32_t count_id_shards(size_t shard_count) { return std::min<size_t>(shard_count, 8); }
+constexpr ShardId get_granting_shard(uint64_t block, size_t shard_count) {
+  return block % count_id_shards(shard_count);
+}
+// A coordinator reserves at least this many ids beyond those that it has allocated.
+inline constexpr uint64_t kMinReservedIdCount = uint64_t{1} << 16;
 // An abandonment skips this many blocks, to cover those allocated after the last heartbeats.
 inline constexpr uint64_t kIdBlockMargin = 1024;
 // A restore skips at least this many, to cover those that the source allocated after the backup.
@@ -27,21 +34,23 @@ class IdBlockAllocator {
   explicit IdBlockAllocator(int block_bit_count = kIdBlockBitCount)
       : block_bit_count_(block_bit_count) {}
 
-  // Throws SqlError 40001 if every block is used up.
+  // Throws SqlError 40001 if every block is used up, or the end id is reached.
   uint64_t allocate_id() {
     uint64_t sequence_number = next_sequence_number_.load();
-    uint64_t block = 0;
+    uint64_t id = 0;
     do {
       const uint64_t block_index = sequence_number >> block_bit_count_;
-      if (block_index >= block_count_.load()) {
-        throw SqlError(SqlState::kSerializationFailure,
-                       "could not allocate an id: shard {} has not granted an id block",
-                       kIdBlockShardId);
-      }
-      block = blocks_[block_index % blocks_.size()].load();
+      if (block_index >= block_count_.load()) throw make_exhaustion_error();
+      id = get_id(sequence_number);
+      if (id >= end_id_.load()) throw make_exhaustion_error();
     } while (!next_sequence_number_.compare_exchange_weak(sequence_number, sequence_number + 1));
-    return (block << block_bit_count_) | (sequence_number & (get_block_size() - 1));
+    return id;
   }
+
+  // Requires a block with an unused id.
+  [[nodiscard]] uint64_t get_next_id() const { return get_id(next_sequence_number_.load()); }
+  // allocate_id returns only ids below `end_id`.
+  void set_end_id(uint64_t end_id) { end_id_.store(end_id); }
 
   // Also true for the ids before the first offset. Never true for an id that was allocated before
   // the call.
@@ -77,11 +86,20 @@ class IdBlockAllocator {
   }
 
  private:
+  static SqlError make_exhaustion_error() {
+    return SqlError(SqlState::kSerializationFailure,
+                    "could not allocate an id: no shard has recorded a reservation of further ids");
+  }
+  [[nodiscard]] uint64_t get_id(uint64_t sequence_number) const {
+    const uint64_t block = blocks_[(sequence_number >> block_bit_count_) % blocks_.size()].load();
+    return (block << block_bit_count_) | (sequence_number & (get_block_size() - 1));
+  }
   [[nodiscard]] uint64_t get_block_size() const { return uint64_t{1} << block_bit_count_; }
 
   int block_bit_count_;
   std::atomic<uint64_t> first_sequence_number_ = 0;
   std::atomic<uint64_t> next_sequence_number_ = 0;
+  std::atomic<uint64_t> end_id_ = std::numeric_limits<uint64_t>::max();
   std::atomic<uint64_t> block_count_ = 0;
   std::array<std::atomic<uint64_t>, 2> blocks_{};
 };

@@ -1,6 +1,5 @@
 #include "worker/participant_service.h"
 
-#include "metadata/id_block_allocator.h"
 #include "rpc/transport.pb.h"
 #include "runtime/task_group.h"
 #include "worker/migration_handlers.h"
@@ -35,7 +34,7 @@ ParticipantService::ParticipantService(RpcNode& rpc_node, ClusterView& cluster_v
   register_method(&ParticipantService::prepare_shards);
   register_method(&ParticipantService::commit_on_home);
   register_method(&ParticipantService::report_load);
-  register_method(&ParticipantService::allocate_id_block);
+  register_method(&ParticipantService::record_id_range);
   register_method(&ParticipantService::report_id_assignment);
   rpc_node.register_handler<proto::FinishRequest>(
       [this](proto::FinishRequest request, RpcCaller caller) {
@@ -92,22 +91,21 @@ std::shared_ptr<ShardParticipant> ParticipantService::get_primary(ShardId shard_
   return primary;
 }
 
-Task<proto::IdBlockResponse> ParticipantService::allocate_id_block(proto::IdBlockRequest request) {
-  proto::IdBlockResponse response;
-  response.set_block(
-      co_await get_primary(kIdBlockShardId)->allocate_id_block(request.max_known_block()));
-  co_return response;
+Task<proto::IdRangeResponse> ParticipantService::record_id_range(proto::IdRangeRequest request) {
+  co_return co_await get_primary(request.shard_id())->record_id_range(request);
 }
 
 Task<proto::IdAssignmentResponse> ParticipantService::report_id_assignment(
     proto::IdAssignmentRequest request) {
-  const auto primary = get_primary(kIdBlockShardId);
-  co_await primary->wait_for_lease(0);
-  const TransactionId id = make_transaction_id(request.unique_id(), kIdBlockShardId);
+  const auto primary = get_primary(request.shard_id());
   const ShardState& state = primary->get_state();
+  // Only the absence of a range can be outdated.
+  if (!state.is_id_reserved(request.unique_id())) co_await primary->wait_for_lease(0);
+  const TransactionId id = make_transaction_id(request.unique_id(), request.shard_id());
   proto::IdAssignmentResponse response;
-  response.set_is_future(get_id_block(id) > state.get_max_id_block() &&
-                         !state.get_decisions().is_lost(id));
+  response.set_is_reserved(state.is_id_reserved(request.unique_id()));
+  response.set_is_lost(state.get_decisions().is_lost(id));
+  response.set_is_future(get_id_block(id) > state.get_max_id_block() && !response.is_lost());
   co_return response;
 }
 

@@ -29,7 +29,7 @@ class ParticipantService {
   // Throws 40001 unless this loop is the shard's primary.
   std::shared_ptr<ShardParticipant> get_primary(ShardId shard_id);
   Task<proto::IdAssignmentResponse> report_id_assignment(proto::IdAssignmentRequest request);
-  Task<proto::IdBlockResponse> allocate_id_block(proto::IdBlockRequest request);
+  Task<proto::IdRangeResponse> record_id_range(proto::IdRangeRequest request);
   Task<> update_load_rates();
   Task<proto::ShardLoadResponse> report_load(proto::ShardLoadRequest request);
   // Waits until the predecessors of `request` are undecided or have ended on its shards.

@@ -9,7 +9,7 @@ namespace {
 
 // Clients look up a status mostly after a coordinator has failed, and then wait this long.
 constexpr Duration kRequestTimeout = 100ms;
-constexpr Duration kUnknownBlockRequestTimeout = 1s;
+constexpr Duration kRepeatedRequestTimeout = 1s;
 
 Task<> query_assignment(RpcPeer& peer, const proto::IdAssignmentRequest& request, bool& is_future) {
   const auto result =
@@ -17,34 +17,48 @@ Task<> query_assignment(RpcPeer& peer, const proto::IdAssignmentRequest& request
   is_future |= result.response.is_future();
 }
 
-// Without a response, the home shard would report "aborted" for the id of another cluster.
-Task<bool> is_future_block(DriverContext& context, const proto::IdAssignmentRequest& request) {
+// One shard proves a reservation, but only all id shards together prove that there is none.
+Task<IdAssignment> find_reservation(DriverContext& context, proto::IdAssignmentRequest request) {
+  ClusterView& view = context.cluster_view;
+  std::vector<ShardId> shard_ids(count_id_shards(view.get_shard_count()));
+  uint64_t block = request.unique_id() >> kIdBlockBitCount;
+  for (ShardId& shard_id : shard_ids)
+    shard_id = get_granting_shard(block++, view.get_shard_count());
+  const auto is_available = [&](ShardId shard_id) {
+    return has_live_majority(view.get_map(), shard_id);
+  };
   RetryPacer pacer(context);
-  do {
-    const auto result =
-        co_await context.cluster_view.get_primary_peer(kIdBlockShardId)
-            .call_method<proto::IdAssignmentResponse>(request, kUnknownBlockRequestTimeout);
-    if (result.status == RpcStatus::kOk) co_return result.response.is_future();
-  } while (co_await pacer.wait_for_shard(kIdBlockShardId));
+  bool is_lost = false;
+  for (Duration timeout = kRequestTimeout;; timeout = kRepeatedRequestTimeout) {
+    std::ranges::partition(shard_ids, is_available);
+    for (const ShardId shard_id : std::vector(shard_ids)) {
+      request.set_shard_id(shard_id);
+      const auto result =
+          co_await view.get_primary_peer(shard_id).call_method<proto::IdAssignmentResponse>(
+              request, timeout);
+      if (result.status != RpcStatus::kOk) continue;
+      if (result.response.is_reserved()) co_return IdAssignment::kAssigned;
+      is_lost |= result.response.is_lost();
+      std::erase(shard_ids, shard_id);
+    }
+    if (shard_ids.empty()) co_return is_lost ? IdAssignment::kUnknown : IdAssignment::kUnassigned;
+    if (std::ranges::none_of(shard_ids, is_available) || !co_await pacer.wait_before_retry()) break;
+  }
   throw SqlError(SqlState::kSerializationFailure,
                  "could not check that the transaction ID was assigned: shard {} is unavailable",
-                 kIdBlockShardId);
+                 shard_ids[0]);
 }
 
 }  // namespace
 
-Task<bool> is_future_transaction_id(DriverContext& context, TransactionId id) {
+Task<IdAssignment> find_id_assignment(DriverContext& context, TransactionId id) {
   proto::IdAssignmentRequest request;
   request.set_unique_id(id >> kShardIdBitCount);
-  if (context.id_allocator.is_future_id(request.unique_id())) co_return true;
-  const bool is_block_known = get_id_block(id) <= context.id_allocator.get_max_known_block();
-  if (!is_block_known && co_await is_future_block(context, request)) co_return true;
+  if (context.id_allocator.is_future_id(request.unique_id())) co_return IdAssignment::kUnassigned;
+  const IdAssignment assignment = co_await find_reservation(context, request);
+  if (assignment != IdAssignment::kAssigned) co_return assignment;
   bool is_future = false;
   TaskGroup calls(context.loop);
-  if (is_block_known && has_live_majority(context.cluster_view.get_map(), kIdBlockShardId)) {
-    calls.start_task(query_assignment(context.cluster_view.get_primary_peer(kIdBlockShardId),
-                                      request, is_future));
-  }
   for (const auto& [node_id, node] : context.cluster_view.get_map().nodes) {
     if (node.role == NodeRole::kCoordinator && node.is_alive &&
         node_id != context.cluster_view.get_local_node_id()) {
@@ -53,7 +67,7 @@ Task<bool> is_future_transaction_id(DriverContext& context, TransactionId id) {
     }
   }
   co_await calls.wait_for_tasks();
-  co_return is_future;
+  co_return is_future ? IdAssignment::kUnassigned : IdAssignment::kAssigned;
 }
 
 void register_id_assignment_handler(RpcNode& rpc_node, const UniqueIdAllocator& id_allocator) {

@@ -345,7 +345,9 @@ class DriverTransaction final : public DistributedTransaction {
       throw SqlError(SqlState::kInvalidParameterValue, "{} is not a transaction id of this cluster",
                      id);
     }
-    if (co_await is_future_transaction_id(session_.context, id)) {
+    const IdAssignment assignment = co_await find_id_assignment(session_.context, id);
+    if (assignment == IdAssignment::kUnknown) co_return TransactionStatus::kUnknown;
+    if (assignment == IdAssignment::kUnassigned) {
       throw SqlError(SqlState::kInvalidParameterValue, "transaction ID {} is in the future", id);
     }
     const proto::TransactionStatus transaction_status =

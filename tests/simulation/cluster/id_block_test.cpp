@@ -71,17 +71,51 @@ TEST(IdBlocks, FirstWriteOnARestartedCoordinatorSucceeds) {
               testing::StartsWith("C(UPDATE 1)"));
 }
 
+std::string look_up_id_status(ScenarioCluster& cluster, TransactionId id) {
+  return cluster.run_with_retries(fmt::format("SELECT txid_status({})", id));
+}
+
+TransactionId assign_id(ScenarioCluster& cluster) {
+  return std::stoull(cluster.run_with_retries("BEGIN; SELECT txid_current(); ROLLBACK"));
+}
+
 TEST(IdBlocks, LookupDoesNotAbortAnIdOfTheNextBlock) {
   ScenarioCluster cluster({.coordinator_count = 1});
-  const uint64_t block =
-      get_id_block(std::stoull(cluster.run_with_retries("SELECT txid_current()")));
-  const auto look_up_status = [&](uint64_t id_block) {
-    return cluster.run_with_retries(fmt::format(
-        "SELECT txid_status({})", make_transaction_id((id_block << kIdBlockBitCount) + 1000, 1)));
-  };
-  EXPECT_EQ(look_up_status(block + 1), "error 22023");
+  const TransactionId id = assign_id(cluster) + make_transaction_id(1000, 0);
+  EXPECT_EQ(look_up_id_status(cluster, id + make_transaction_id(1 << kIdBlockBitCount, 0)),
+            "error 22023");
   cluster.coordinators[0].process.restart_process();
-  EXPECT_EQ(look_up_status(block), "aborted");
+  EXPECT_EQ(look_up_id_status(cluster, id), "aborted");
+}
+
+TEST(IdBlocks, RestartGivesNoVerdictForTheUnusedPartOfABlock) {
+  ScenarioCluster cluster({.coordinator_count = 1});
+  const TransactionId id = assign_id(cluster);
+  cluster.coordinators[0].process.restart_process();
+  for (auto& worker : cluster.workers) worker.process.restart_process();
+  EXPECT_EQ(look_up_id_status(cluster, id), "aborted");
+  const TransactionId distance = make_transaction_id(kMinReservedIdCount, 0);
+  EXPECT_EQ(look_up_id_status(cluster, id + distance), "error 22023");
+  EXPECT_EQ(look_up_id_status(cluster, id - distance), "error 22023");
+}
+
+TEST(IdBlocks, RangeGrowsWithItsUse) {
+  ScenarioCluster cluster({.coordinator_count = 1});
+  const TransactionId first_id = assign_id(cluster);
+  SqlClient& client = open_client(cluster);
+  std::string statements;
+  for (int count = 0; count < 1000; ++count)
+    statements += "BEGIN; SELECT txid_current(); ROLLBACK;";
+  for (uint64_t count = 0; count <= kMinReservedIdCount; count += 1000) {
+    ASSERT_THAT(cluster.run_query(client, statements), testing::Not(testing::StartsWith("error")));
+    cluster.simulator.run_for(2ms);
+  }
+  const TransactionId id = assign_id(cluster);
+  ASSERT_GT(id, first_id + make_transaction_id(kMinReservedIdCount, 0));
+  cluster.coordinators[0].process.restart_process();
+  EXPECT_EQ(look_up_id_status(cluster, id), "aborted");
+  EXPECT_EQ(look_up_id_status(cluster, id + make_transaction_id(2 * kMinReservedIdCount, 0)),
+            "error 22023");
 }
 
 TEST(IdBlocks, NewClusterHasNoVerdictForAnIdOfAnotherCluster) {
@@ -99,7 +133,7 @@ TEST(IdBlocks, NewClusterHasNoVerdictForAnIdOfAnotherCluster) {
 TEST(IdBlocks, UnknownBlockHasNoVerdictWhileItsShardIsUnavailable) {
   ScenarioCluster cluster({.worker_count = 5});
   const auto block_account =
-      std::ranges::find(cluster.accounts, kIdBlockShardId, &ScenarioCluster::Account::shard_id);
+      std::ranges::find(cluster.accounts, ShardId{0}, &ScenarioCluster::Account::shard_id);
   const std::vector failed_workers = {block_account->primary, block_account->followers[0]};
   const auto account = std::ranges::find_if(cluster.accounts, [&](const auto& candidate) {
     const auto has_failed = [&](SimulatedProcess* worker) {

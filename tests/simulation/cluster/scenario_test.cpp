@@ -369,7 +369,8 @@ TEST(Scenario, IdBlocksIncreaseThroughRestoresOfTheMetadataWhileDifferentWorkers
   uint64_t previous_block = 0;
   uint64_t request_count = 0;
   cluster.tap.add_listener([&](const TappedFrame& frame) {
-    request_count += frame.is_request<proto::IdBlockRequest>() ? 1 : 0;
+    const auto request = frame.parse_request<proto::IdRangeRequest>();
+    request_count += request && request->is_new_block() ? 1 : 0;
   });
   for (size_t round = 0; round < 6; ++round) {
     SimulatedProcess& worker = cluster.workers[round % 3].process;

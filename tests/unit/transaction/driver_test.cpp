@@ -16,7 +16,6 @@ class SequentialIdAllocator final : public UniqueIdAllocator {
  public:
   uint64_t allocate_unique_id() override { return next_id_++; }
   [[nodiscard]] bool is_future_id(uint64_t id) const override { return id >= next_id_; }
-  [[nodiscard]] uint64_t get_max_known_block() const override { return 1; }
 
  private:
   uint64_t next_id_ = uint64_t{1} << kIdBlockBitCount;

@@ -38,7 +38,8 @@ Task<> BarrierExpiry::expire_barriers(ShardId shard_id, Duration round_interval)
 Task<std::optional<bool>> BarrierExpiry::is_future_id(TransactionId id) {
   proto::IdAssignmentRequest request;
   request.set_unique_id(id >> kShardIdBitCount);
-  std::vector<RpcPeer*> peers{&cluster_view_.get_primary_peer(kIdBlockShardId)};
+  request.set_shard_id(get_granting_shard(get_id_block(id), cluster_view_.get_shard_count()));
+  std::vector<RpcPeer*> peers{&cluster_view_.get_primary_peer(request.shard_id())};
   for (const auto& [node_id, node] : cluster_view_.get_map().nodes) {
     if (node.role == NodeRole::kCoordinator)
       peers.push_back(&rpc_node_.get_peer(node.rpc_address, 0));

@@ -35,6 +35,7 @@ class DecisionLog {
   // commit or vote for `id`, but one can follow the EXPIRE entry in the log already.
   [[nodiscard]] bool is_expired(TransactionId id) const;
   void record_data_loss(uint64_t id_block) { lost_id_block_ = std::max(lost_id_block_, id_block); }
+  [[nodiscard]] uint64_t get_lost_id_block() const { return lost_id_block_; }
   // True if a commit of `id` can have been lost with abandoned replicas.
   [[nodiscard]] bool is_lost(TransactionId id) const { return get_id_block(id) <= lost_id_block_; }
   // Finds every unexpired commit that was recorded before the call. This object may be destroyed

@@ -208,17 +208,22 @@ Task<bool> ShardParticipant::wait_until_applied(LogIndex index) {
   co_return applied_index_ >= index;
 }
 
-Task<uint64_t> ShardParticipant::allocate_id_block(uint64_t max_known_block) {
+Task<proto::IdRangeResponse> ShardParticipant::record_id_range(proto::IdRangeRequest request) {
   const auto self = shared_from_this();
-  const uint64_t block =
-      std::max({max_known_block, state_.get_max_id_block(), last_appended_id_block_}) + 1;
-  last_appended_id_block_ = block;
-  const TransactionId first_id = make_transaction_id(block << kIdBlockBitCount, shard_id_);
-  if (!co_await wait_until_applied(
-          append_entry(proto::ShardEntry::ALLOCATE_ID_BLOCK, first_id, 0))) {
-    throw make_unavailable_error(shard_id_);
-  }
-  co_return block;
+  const uint64_t block = request.first_id() >> kIdBlockBitCount;
+  proto::IdRangeResponse response;
+  response.set_max_block(std::max({state_.get_max_id_block(), last_appended_id_block_,
+                                   state_.get_decisions().get_lost_id_block()}));
+  if (request.is_new_block() && (block <= response.max_block() || !state_.can_grant_id_blocks()))
+    co_return response;
+  last_appended_id_block_ = std::max(last_appended_id_block_, block);
+  proto::ShardEntry entry;
+  entry.set_kind(proto::ShardEntry::ALLOCATE_ID_BLOCK);
+  entry.set_transaction_id(make_transaction_id(request.first_id(), shard_id_));
+  *entry.mutable_id_range() = request;
+  if (!co_await wait_until_applied(append_entry(entry))) throw make_unavailable_error(shard_id_);
+  response.set_is_recorded(true);
+  co_return response;
 }
 
 ShardTransactionPointer ShardParticipant::get_idle_transaction(TransactionId id) {

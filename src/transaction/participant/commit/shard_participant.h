@@ -173,9 +173,9 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   Task<> expire_decisions(Duration retention, Timestamp cluster_prepare_watermark);
   // Logs DecisionLog::expire_ids for each of `last_ids`.
   void expire_barriers(std::span<const TransactionId> last_ids);
-  // Returns an id block above `max_known_block` and above every block in this shard's log, once it
-  // is durable there. Throws 40001 if the primary stops first.
-  Task<uint64_t> allocate_id_block(uint64_t max_known_block);
+  // Returns once the range is durable. Refuses a new block unless it is above every block in this
+  // shard's log. Throws 40001 if the primary stops first.
+  Task<proto::IdRangeResponse> record_id_range(proto::IdRangeRequest request);
 
  private:
   static constexpr Duration kLeasePollInterval = 1ms;

@@ -17,6 +17,7 @@ void ShardState::apply_entry(std::string_view payload) {
   const TransactionId id = entry.transaction_id();
   // A SPILL entry changes no table, so its writer can still skip rereading the rows that it locks.
   if (entry.kind() != proto::ShardEntry::SPILL) observe_timestamp(entry.timestamp());
+  if (entry.has_id_range()) apply_id_range(entry.id_range());
   // A commit barrier can name any id that a client typed, so it does not prove that the id was
   // allocated.
   if (entry.kind() != proto::ShardEntry::COMMIT_BARRIER) {
@@ -75,6 +76,21 @@ void ShardState::apply_entry(std::string_view payload) {
       TESSERA_CHECK(false, "unknown log entry kind {} on shard {}", static_cast<int>(entry.kind()),
                     shard_id_);
   }
+}
+
+// Up to release 0.3, shard 0 granted whole blocks and recorded only the highest one.
+void ShardState::apply_id_range(const proto::IdRangeRequest& range) {
+  if (shard_id_ == 0 && id_ranges_.is_empty()) {
+    id_ranges_.add_range(0, (std::max(max_id_block_, range.max_known_block()) + 1)
+                                << kIdBlockBitCount);
+  }
+  id_ranges_.add_range(range.first_id(), range.end_id());
+}
+
+bool ShardState::is_id_reserved(uint64_t unique_id) const {
+  if (shard_id_ == 0 && id_ranges_.is_empty())
+    return unique_id >> kIdBlockBitCount <= max_id_block_;
+  return id_ranges_.contains_id(unique_id);
 }
 
 void ShardState::record_data_loss(uint64_t lost_id_block) {
@@ -221,6 +237,7 @@ std::string ShardState::save_state() const {
   state.set_max_timestamp(max_timestamp_);
   state.set_acknowledgement_delay_nanoseconds(get_logged_delay().count());
   state.set_max_id_block(max_id_block_);
+  id_ranges_.save_state(state);
   for (const auto& [relation_id, relation] : relations_) {
     auto& saved = *state.add_relations();
     saved.set_relation_id(relation_id);
@@ -256,6 +273,7 @@ void ShardState::restore_state(std::string_view bytes) {
   observe_timestamp(state.max_timestamp());
   extend_logged_delay(add_delay_margin(Duration(state.acknowledgement_delay_nanoseconds())));
   max_id_block_ = state.max_id_block();
+  id_ranges_.restore_state(state);
   relations_.clear();
   for (const auto& saved : state.relations()) {
     relations_[saved.relation_id()] = {saved.version(), saved.creation_timestamp()};

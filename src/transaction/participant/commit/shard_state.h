@@ -12,6 +12,7 @@
 #include "transaction/participant/bulk/unpublished_relations.h"
 #include "transaction/participant/commit/acknowledgement_delay.h"
 #include "transaction/participant/commit/decision_log.h"
+#include "transaction/participant/commit/id_range_set.h"
 #include "transaction/participant/commit/increment_merger.h"
 #include "transaction/participant/hot_key_sampler.h"
 #include "transaction/participant/spill/spill_options.h"
@@ -123,11 +124,17 @@ class ShardState {
   // No row version of this shard is newer.
   [[nodiscard]] Timestamp get_max_timestamp() const { return max_timestamp_; }
   [[nodiscard]] uint64_t get_max_id_block() const { return max_id_block_; }
+  // False while this shard cannot know the blocks that shard 0 granted up to release 0.3.
+  [[nodiscard]] bool can_grant_id_blocks() const {
+    return shard_id_ == 0 || !id_ranges_.is_empty();
+  }
+  [[nodiscard]] bool is_id_reserved(uint64_t unique_id) const;
   // Returns the remainder of the delays in the applied entries.
   [[nodiscard]] Duration get_logged_delay() const;
 
  private:
   void observe_timestamp(Timestamp timestamp);
+  void apply_id_range(const proto::IdRangeRequest& range);
   void extend_logged_delay(Duration delay);
   // The result is valid until the next call.
   const proto::WriteSet& parse_write_set(const std::string& bytes);
@@ -142,6 +149,7 @@ class ShardState {
   Timestamp max_timestamp_ = 0;
   TimePoint logged_delay_end_time_ = TimePoint::min();
   uint64_t max_id_block_ = 0;
+  IdRangeSet id_ranges_;
   Relations relations_;
   UnpublishedRelations unpublished_relations_{environment_.store, shard_id_};
   absl::btree_map<TransactionId, PreparedTransaction> prepared_transactions_;
