@@ -83,6 +83,11 @@ allows, and samples as often as keeps the widening below 250 µs: every 5 ms at 
 costs nothing, and needs no second mode. The planned mode that samples anew for each bound was not built: workers would need a sample
 for each commit. `tessera.clock_snapshots = off` selects the rounds instead, which need only the 10% bound.
 
+At first, a node that detected a larger change only discarded its samples. It then trusted a new rate after a few milliseconds, although its
+clock had just broken the assumption. Now it needs 8 s of consistent samples, also with another server. A worker reports that state
+instead of only letting its lease expire, which would leave the window open for another 600 ms. Snapshots between the change and
+its detection, about two sampling intervals, remain exposed.
+
 ## Measurements
 
 Release builds on an idle machine, in three alternating runs of 8 s. The second build also has the other changes since 0.3, and its

@@ -29,7 +29,7 @@ Task<> TimeLeaseService::poll_server() {
     proto::TimeRequest request;
     *request.mutable_report() = co_await renew_lease(is_lease_requested);
     const auto response = co_await sampler_.call_server(request);
-    is_lease_requested = response && response->requests_leases();
+    is_lease_requested = response && response->requests_leases() && sampler_.is_rate_stable();
     failure_count = response ? 0 : failure_count + 1;
     if (response) {
       const uint64_t term = response->term();
@@ -76,6 +76,7 @@ Task<proto::TimeLeaseReport> TimeLeaseService::update_loops(TimeLeaseUpdate upda
   report_.set_term(update.term);
   report_.set_lease_end(update.lease ? update.lease->end : 0);
   report_.set_wall_time(monitor_loop_.get_wall_time());
+  report_.set_has_unstable_rate(!sampler_.is_rate_stable());
   co_return report_;
 }
 

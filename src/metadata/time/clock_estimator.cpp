@@ -8,6 +8,7 @@ namespace {
 constexpr double kMaxRateChange = 0.001;
 constexpr size_t kMaxSampleCount = 64;
 constexpr Duration kMaxSampleAge = 7s;
+constexpr Duration kRateVerificationDuration = 8s;
 // An interval widens by this much between two samples, unless the limits below apply.
 constexpr Duration kTargetWidening = 250us;
 constexpr Duration kMinSamplingInterval = 5ms;
@@ -23,12 +24,15 @@ bool ClockEstimator::add_sample(const Sample& sample) {
   const bool was_predicted =
       samples_.empty() || (sample.value >= interval_.get_earliest(sample.send_time) &&
                            sample.value <= interval_.get_latest(sample.receive_time));
+  if (!samples_.empty() && !is_rate_stable())
+    remaining_verification_ -= sample.receive_time - samples_.back().receive_time;
   samples_.push_back(sample);
   if (was_predicted) {
     interval_ = compute_interval();
     if (interval_.min_rate <= interval_.max_rate && interval_.earliest <= interval_.latest)
       return true;
   }
+  remaining_verification_ = kRateVerificationDuration;
   samples_ = {sample};
   interval_ = compute_interval();
   return false;

@@ -20,6 +20,11 @@ class ClockEstimator {
   // Samples must not overlap. Returns false, and discards the earlier samples, if `sample`
   // contradicts them.
   bool add_sample(const Sample& sample);
+  // Call it when the remote clock is replaced. An earlier violation still counts, because the local
+  // clock can have caused it.
+  void discard_samples() { samples_.clear(); }
+  // False from a contradiction until the samples have been consistent for 8 s.
+  [[nodiscard]] bool is_rate_stable() const { return remaining_verification_ <= Duration::zero(); }
   // Requires a sample.
   [[nodiscard]] const TimeInterval& get_interval() const { return interval_; }
   // Returns when the next sample is due. That is sooner while the rate is uncertain.
@@ -30,6 +35,8 @@ class ClockEstimator {
 
   std::deque<Sample> samples_;
   TimeInterval interval_;
+  // The time that consistent samples must still cover before the rate is stable.
+  Duration remaining_verification_{};
 };
 
 }  // namespace tessera

@@ -28,10 +28,11 @@ Task<> SnapshotWindowPoller::poll_server() {
   while (monitor_loop_.get_time() < polling_deadline_) {
     const TimePoint send_time = monitor_loop_.get_time();
     if (const auto response = co_await sampler_.call_server(request)) {
-      const SnapshotWindow window{.interval = sampler_.get_interval(),
-                                  .min_snapshot = response->min_snapshot(),
-                                  .max_snapshot = response->max_snapshot(),
-                                  .expiry = send_time + kTimeLeaseDuration};
+      const SnapshotWindow window{
+          .interval = sampler_.get_interval(),
+          .min_snapshot = response->min_snapshot(),
+          .max_snapshot = sampler_.is_rate_stable() ? response->max_snapshot() : 0,
+          .expiry = send_time + kTimeLeaseDuration};
       for (size_t index = 0; index < clocks_.size(); ++index) {
         runtime_.get_loop(index).post_callback(
             [&clock = clocks_[index], window] { clock.set_window(window); });

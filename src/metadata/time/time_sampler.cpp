@@ -17,7 +17,9 @@ void publish_sample(Duration interval_width, bool is_consistent) {
   width_gauge.Set(std::chrono::duration<double>(interval_width).count());
   if (is_consistent) return;
   violation_counter.Increment();
-  spdlog::warn("the rate of the hardware clock has changed by over 0.1% against the time server's");
+  spdlog::warn(
+      "the rate of the hardware clock has changed by over 0.1% against the time server's; "
+      "snapshots use rounds until it is stable");
 }
 
 }  // namespace
@@ -47,7 +49,7 @@ Task<std::optional<proto::TimeResponse>> TimeSampler::call_server(
   if (result.status != RpcStatus::kOk) co_return std::nullopt;
   const TimePoint now = loop.get_raw_time();
   if (std::exchange(clock_id_, result.response.clock_id()) != result.response.clock_id())
-    estimator_ = {};
+    estimator_.discard_samples();
   offset_ = result.response.offset();
   const bool is_consistent = estimator_.add_sample({send_time, now, result.response.raw_time()});
   publish_sample(estimator_.get_interval().get_width(now), is_consistent);

@@ -24,6 +24,8 @@ class TimeSampler {
   Task<std::optional<proto::TimeResponse>> call_server(const proto::TimeRequest& request);
   // Returns the bounds of the cluster time of the last response's term.
   [[nodiscard]] TimeInterval get_interval() const;
+  // While this is false, the interval must not be the basis of a snapshot or a time lease.
+  [[nodiscard]] bool is_rate_stable() const { return estimator_.is_rate_stable(); }
   Task<> sleep_until_next_sample();
   // Returns null before the first map.
   [[nodiscard]] const std::shared_ptr<const ClusterMap>& get_map() const { return map_; }

@@ -47,6 +47,7 @@ void TimeTerm::record_report(const proto::TimeLeaseReport& report, TimePoint now
     lease.end = end;
   };
   renew_lease(members_.at(report.node_id()).lease, report.lease_end());
+  members_.at(report.node_id()).has_unstable_rate = report.has_unstable_rate();
   const int shard_count = std::min(report.shard_ids_size(), report.shard_lease_ends_size());
   for (int index = 0; index < shard_count; ++index) {
     if (const ShardId shard_id = report.shard_ids(index); shard_id < shard_leases_.size())
@@ -55,6 +56,9 @@ void TimeTerm::record_report(const proto::TimeLeaseReport& report, TimePoint now
 }
 
 TimeTerm::Status TimeTerm::compute_status(TimePoint now) const {
+  if (std::ranges::any_of(members_,
+                          [](const auto& entry) { return entry.second.has_unstable_rate; }))
+    return {};
   Status status{.is_available = true, .max_snapshot = kMaxTimestamp};
   const auto include_lease = [&](const Lease& lease) {
     status.is_available &= lease.is_reported(now);

@@ -14,9 +14,9 @@ namespace tessera {
 class TimeTerm {
  public:
   struct Status {
-    // Each member and each shard has been reported recently.
+    // Each member and each shard has been reported recently, and no member's rate is unstable.
     bool is_available = false;
-    // The earliest end of their time leases.
+    // The earliest end of their time leases, or 0 while a member's rate is unstable.
     Timestamp max_snapshot = 0;
   };
 
@@ -44,6 +44,7 @@ class TimeTerm {
   struct Member {
     uint64_t incarnation = 0;
     Lease lease;
+    bool has_unstable_rate = false;
   };
 
   uint64_t id_;

@@ -283,6 +283,22 @@ TEST_F(TimeLeases, RateChangeIsReportedAndDoesNotAffectRounds) {
   EXPECT_GT(violations.Value(), initial_count);
 }
 
+TEST_F(TimeLeases, SnapshotsUseRoundsUntilAChangedRateIsStable) {
+  for (SimulatedProcess* process : {&coordinator_, first_.primary, &time_server_}) {
+    wait_for_time_leases();
+    for (const double rate : {0.95, 1.0}) {
+      process->set_raw_clock_rate(rate);
+      // A worker's next sample and then the coordinator's. The time leases last longer.
+      simulator_.run_for(250ms);
+      for (int count = 0; count < 100; ++count) {
+        ASSERT_FALSE(take_snapshot()) << "snapshot " << count << " at rate " << rate;
+        simulator_.run_for(50ms);
+      }
+    }
+  }
+  wait_for_time_leases();
+}
+
 TEST_F(TimeLeases, IdleClusterSendsNoTimeRequests) {
   wait_for_time_leases();
   simulator_.run_for(7s);

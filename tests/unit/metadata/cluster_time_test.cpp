@@ -39,6 +39,23 @@ TEST(ClockEstimator, IntervalContainsAClockWhoseRateIsWrongAndVaries) {
   }
 }
 
+TEST(ClockEstimator, OnlyConsistentSamplesEndAViolation) {
+  ClockEstimator estimator;
+  const auto add_sample = [&](Duration local_time, Duration remote_time) {
+    return estimator.add_sample({TimePoint(local_time), TimePoint(local_time + 100us),
+                                 static_cast<Timestamp>(remote_time.count())});
+  };
+  ASSERT_TRUE(add_sample(1s, 1s));
+  EXPECT_TRUE(estimator.is_rate_stable());
+  ASSERT_FALSE(add_sample(2s, 3s));
+  estimator.discard_samples();
+  for (Duration time = 60s; time <= 68s; time += 1s) {
+    EXPECT_FALSE(estimator.is_rate_stable());
+    ASSERT_TRUE(add_sample(time, time));
+  }
+  EXPECT_TRUE(estimator.is_rate_stable());
+}
+
 TEST(SnapshotClock, SuspensionEndsTheWindow) {
   Simulator simulator(1);
   SimulatedProcess& process = simulator.add_process("coordinator");
