@@ -71,28 +71,58 @@ struct TypeEntry {
   bool operator==(const TypeEntry&) const = default;
 };
 
-// The `columns` of its descriptor are the parameters, whose names can be empty.
+// The `columns` of its descriptor are the parameters, whose names can be empty. A function has one
+// more, with the type of its result.
 struct RoutineDefinition {
   // The characters of pg_proc.proargmodes.
   static constexpr char kInMode = 'i';
   static constexpr char kOutMode = 'o';
   static constexpr char kInOutMode = 'b';
+  static constexpr char kVariadicMode = 'v';
+  static constexpr char kTableMode = 't';
+  // The numbers of both are stored.
+  enum class Language : uint8_t { kProcedural = 0, kSql = 1 };
+  // The `body` of kReturn has SELECT for RETURN, and that of kAtomic only the statements.
+  enum class BodyForm : uint8_t { kString = 0, kReturn = 1, kAtomic = 2 };
 
   // pg_proc.prokind.
   char kind = 'p';
   // One character for each parameter.
   std::string parameter_modes{};
-  // This many parameters at the end have a default. An empty default expression is NULL.
+  // This many input parameters at the end have a default. An empty default expression is NULL.
   uint32_t default_count = 0;
-  // PL/pgSQL.
   std::string body{};
+  Language language = Language::kProcedural;
+  BodyForm body_form = BodyForm::kString;
+  // The objects that a body other than kString names.
+  std::vector<uint32_t> body_oids{};
+  // pg_proc.provolatile and proparallel.
+  char volatility = 'v';
+  char parallel_safety = 'u';
+  bool returns_set = false;
+  bool is_strict = false;
+  bool is_security_definer = false;
+  bool is_leakproof = false;
+  float cost = 100;
+  float row_estimate = 0;
+  // The SET clauses, each as name=value.
+  std::vector<std::string> settings{};
 
   bool operator==(const RoutineDefinition&) const = default;
 
-  [[nodiscard]] bool is_input(size_t index) const { return parameter_modes[index] != kOutMode; }
-  [[nodiscard]] bool is_output(size_t index) const { return parameter_modes[index] != kInMode; }
+  [[nodiscard]] bool is_function() const { return kind == 'f'; }
+  [[nodiscard]] size_t get_parameter_count() const { return parameter_modes.size(); }
+  [[nodiscard]] bool is_input(size_t index) const {
+    return parameter_modes[index] != kOutMode && parameter_modes[index] != kTableMode;
+  }
+  [[nodiscard]] bool is_output(size_t index) const {
+    return parameter_modes[index] != kInMode && parameter_modes[index] != kVariadicMode;
+  }
   [[nodiscard]] bool has_default(size_t index) const {
-    return index + default_count >= parameter_modes.size();
+    size_t later_input_count = 0;
+    for (size_t later = index + 1; later < parameter_modes.size(); ++later)
+      later_input_count += is_input(later) ? 1 : 0;
+    return is_input(index) && later_input_count < default_count;
   }
 };
 

@@ -231,6 +231,18 @@ struct DefinitionEncoder {
     stored_routine.set_parameter_modes(routine.parameter_modes);
     stored_routine.set_default_count(routine.default_count);
     stored_routine.set_body(routine.body);
+    stored_routine.set_language(static_cast<uint32_t>(routine.language));
+    stored_routine.set_body_form(static_cast<uint32_t>(routine.body_form));
+    stored_routine.mutable_body_oids()->Assign(routine.body_oids.begin(), routine.body_oids.end());
+    stored_routine.set_volatility(routine.volatility);
+    stored_routine.set_parallel_safety(routine.parallel_safety);
+    stored_routine.set_cost(routine.cost);
+    stored_routine.set_row_estimate(routine.row_estimate);
+    stored_routine.set_returns_set(routine.returns_set);
+    stored_routine.set_is_strict(routine.is_strict);
+    stored_routine.set_is_security_definer(routine.is_security_definer);
+    stored_routine.set_is_leakproof(routine.is_leakproof);
+    stored_routine.mutable_settings()->Assign(routine.settings.begin(), routine.settings.end());
   }
   void operator()(const RoleListDefinition& list) const {
     stored.set_encoded_roles(list.encoded_roles);
@@ -238,6 +250,29 @@ struct DefinitionEncoder {
 
   proto::StoredRelation& stored;
 };
+
+RoutineDefinition decode_routine(const proto::StoredRelation::Routine& stored) {
+  RoutineDefinition routine{
+      .kind = static_cast<char>(stored.kind()),
+      .parameter_modes = stored.parameter_modes(),
+      .default_count = stored.default_count(),
+      .body = stored.body(),
+      .language = static_cast<RoutineDefinition::Language>(stored.language()),
+      .body_form = static_cast<RoutineDefinition::BodyForm>(stored.body_form()),
+      .body_oids = {stored.body_oids().begin(), stored.body_oids().end()},
+      .returns_set = stored.returns_set(),
+      .is_strict = stored.is_strict(),
+      .is_security_definer = stored.is_security_definer(),
+      .is_leakproof = stored.is_leakproof(),
+      .row_estimate = stored.row_estimate(),
+      .settings = {stored.settings().begin(), stored.settings().end()}};
+  if (stored.volatility() != 0) {
+    routine.volatility = static_cast<char>(stored.volatility());
+    routine.parallel_safety = static_cast<char>(stored.parallel_safety());
+    routine.cost = stored.cost();
+  }
+  return routine;
+}
 
 ObjectDefinition decode_definition(const proto::StoredRelation& stored) {
   switch (static_cast<RelationKind>(stored.kind())) {
@@ -254,9 +289,7 @@ ObjectDefinition decode_definition(const proto::StoredRelation& stored) {
     case RelationKind::kType:
       return TypeEntry{decode_type_definition(stored.oid(), stored.enum_definition())};
     case RelationKind::kRoutine:
-      return RoutineDefinition{static_cast<char>(stored.routine().kind()),
-                               stored.routine().parameter_modes(), stored.routine().default_count(),
-                               stored.routine().body()};
+      return decode_routine(stored.routine());
     case RelationKind::kRoleList:
       return RoleListDefinition{stored.encoded_roles()};
   }
@@ -270,6 +303,7 @@ void encode_entry_fields(const RelationDescriptor& descriptor, proto::StoredRela
     stored_reference.set_oid(reference.oid);
     stored_reference.set_relation_oid(reference.relation_oid);
     stored_reference.set_enum_definition(encode_type_definition(reference.named_type));
+    stored_reference.set_encoded_routine(reference.encoded_routine);
   }
   stored.set_kind(static_cast<uint32_t>(descriptor.kind));
   stored.set_database_oid(descriptor.database_oid);
@@ -300,7 +334,8 @@ void decode_entry_fields(const proto::StoredRelation& stored, RelationDescriptor
         {reference.oid(), reference.relation_oid(),
          reference.enum_definition().empty()
              ? TypeId::kNone
-             : decode_type_definition(reference.oid(), reference.enum_definition())});
+             : decode_type_definition(reference.oid(), reference.enum_definition()),
+         reference.encoded_routine()});
   }
   descriptor.kind = static_cast<RelationKind>(stored.kind());
   descriptor.database_oid = stored.database_oid();

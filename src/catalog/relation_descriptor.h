@@ -183,13 +183,15 @@ struct RelationPlacement {
   bool operator==(const RelationPlacement&) const = default;
 };
 
-// A relation, index or named type whose OID is in stored text.
+// A relation, index, named type or function whose OID is in stored text.
 struct ObjectReference {
   uint32_t oid = 0;
   // The table of an index, `oid` for another relation, and 0 for a named type.
   uint32_t relation_oid = 0;
   // The current version of the named type.
   TypeId named_type = TypeId::kNone;
+  // A copy of the function's descriptor, so that binding the text needs no catalog.
+  std::string encoded_routine{};
 
   bool operator==(const ObjectReference&) const = default;
 };

@@ -4,9 +4,25 @@
 
 namespace tessera {
 
+DataType get_result_type(const RelationDescriptor& routine) {
+  if (routine.get_routine().is_function()) return routine.columns.back().type;
+  return list_output_fields(routine).empty() ? TypeId::kVoid : TypeId::kRecord;
+}
+
+std::vector<RecordField> list_output_fields(const RelationDescriptor& routine) {
+  std::vector<RecordField> fields;
+  for (size_t index = 0; index < get_parameters(routine).size(); ++index) {
+    if (!routine.get_routine().is_output(index)) continue;
+    const ColumnDescriptor& parameter = routine.columns[index];
+    fields.push_back({parameter.name, parameter.type});
+    if (parameter.name.empty()) fields.back().name = fmt::format("column{}", fields.size());
+  }
+  return fields;
+}
+
 std::vector<TypeId> list_parameter_types(const RelationDescriptor& routine, bool includes_out) {
   std::vector<TypeId> types;
-  for (size_t index = 0; index < routine.columns.size(); ++index) {
+  for (size_t index = 0; index < get_parameters(routine).size(); ++index) {
     if (includes_out || routine.get_routine().is_input(index))
       types.push_back(routine.columns[index].type.get_declared_type());
   }

@@ -72,6 +72,7 @@ constexpr TypeInfo kBaseTypes[] = {
     make_type(kInet, 1041, "inet", "inet", -1, Category::kNetwork, Kind::kString, true),
     make_type(kCidr, 651, "cidr", "cidr", -1, Category::kNetwork, Kind::kString),
     make_type(kJsonPath, 4073, "jsonpath", "jsonpath", -1, Category::kUser, Kind::kString),
+    make_type(kRefcursor, 2201, "refcursor", "refcursor", -1, Category::kUser, Kind::kString),
     make_type(kName, 1003, "name", "name", 64, Category::kString, Kind::kString),
     make_type(kCitext, 9001, "citext", "citext", -1, Category::kString, Kind::kCaselessString),
     make_type(kOid, 1028, "oid", "oid", 4, Category::kNumeric, Kind::kInteger, true),
@@ -98,6 +99,7 @@ constexpr TypeInfo kBaseTypes[] = {
     make_type(kRecord, 2287, "record", "record", -1, Category::kPseudo, Kind::kArray),
     make_type(kAny, 0, "any", "\"any\"", 4, Category::kPseudo, Kind::kString),
     make_pseudo_type(kVoid, "void", 4),
+    make_pseudo_type(kTrigger, "trigger", 4),
     make_pseudo_type(kAnyArray, "anyarray", -1),
     make_pseudo_type(kAnyElement, "anyelement", 4),
     make_pseudo_type(kAnyNonArray, "anynonarray", 4),
@@ -155,8 +157,12 @@ constexpr std::string_view kUnsupportedTypeNames =
     "serial8 smallserial bigserial tid tsquery tsrange tstzrange tsvector "
     "txid_snapshot varbit xml anycompatiblemultirange anycompatiblenonarray anycompatiblerange "
     "anymultirange anyrange datemultirange gtsvector int4multirange int8multirange nummultirange "
-    "refcursor tsmultirange tstzmultirange trigger event_trigger language_handler fdw_handler "
+    "tsmultirange tstzmultirange event_trigger language_handler fdw_handler "
     "index_am_handler table_am_handler tsm_handler ";
+
+constexpr TypeId kRoutineSignatureTypes[] = {kRecord,        kTrigger,           kAnyElement,
+                                             kAnyArray,      kAnyNonArray,       kAnyEnum,
+                                             kAnyCompatible, kAnyCompatibleArray};
 
 constexpr int kMaxCharacterLength = 10'485'760;
 constexpr int kMaxNumericPrecision = 1000;
@@ -301,6 +307,17 @@ std::optional<TypeId> find_type_by_name(std::string_view name) {
   const std::span<const TypeInfo> types = get_all_types();
   const auto type = std::ranges::find(types, name, &TypeInfo::name);
   return type == types.end() || is_signature_type(*type) ? std::nullopt : std::optional(type->id);
+}
+
+TypeId find_signature_type(uint32_t oid) {
+  return std::ranges::count(kRoutineSignatureTypes, TypeId{oid}) > 0 ? TypeId{oid} : kNone;
+}
+
+TypeId find_signature_type(std::string_view name) {
+  for (const TypeId type : kRoutineSignatureTypes) {
+    if (get_type_info(type).name == name) return type;
+  }
+  return kNone;
 }
 
 bool is_column_type(TypeId id) {

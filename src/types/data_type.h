@@ -58,6 +58,7 @@ enum class TypeId : uint32_t {
   kInterval = 1186,
   kTimetz = 1266,
   kNumeric = 1700,
+  kRefcursor = 1790,
   kRegprocedure = 2202,
   kRegoper = 2203,
   kRegoperator = 2204,
@@ -80,6 +81,7 @@ enum class TypeId : uint32_t {
   kRecord = 2249,
   kAny = 2276,
   kAnyArray = 2277,
+  kTrigger = 2279,
   kAnyElement = 2283,
   kRecordArray = 2287,
   kAnyNonArray = 2776,
@@ -239,6 +241,9 @@ void require_comparable_type(TypeId id);
 std::optional<TypeId> find_type_by_oid(uint32_t oid);
 // Looks up pg_type.typname, to which the grammar has already converted SQL spellings.
 std::optional<TypeId> find_type_by_name(std::string_view name);
+// Returns the pseudo-type with this OID or name that a routine's signature can have, or kNone.
+TypeId find_signature_type(uint32_t oid);
+TypeId find_signature_type(std::string_view name);
 // Whether a table column can have this type.
 bool is_column_type(TypeId id);
 

@@ -301,6 +301,7 @@ class TypeDecoder {
 TypeId decode_definition(uint32_t oid, std::string_view input, int depth) {
   if (input.empty()) {
     if (const std::optional<TypeId> id = find_type_by_oid(oid)) return *id;
+    if (const TypeId id = find_signature_type(oid); id != TypeId::kNone) return id;
     throw SqlError(SqlState::kDataCorrupted, "unknown type OID {}", oid);
   }
   if (depth > kMaxRecordDepth) throw_invalid_definition(oid);

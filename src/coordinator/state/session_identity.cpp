@@ -63,16 +63,21 @@ bool is_role_setting(std::string_view name) {
   return lowercase_name == "role" || lowercase_name == "session_authorization";
 }
 
+Task<RoleIdentity> load_owner_identity(SessionContext& session, const RelationDescriptor& entry) {
+  const auto roles = co_await session.access.load_roles();
+  const proto::Role& role = roles->get_role(get_owner_oid(entry));
+  co_return RoleIdentity{get_owner_oid(entry), role.name(), role.is_superuser()};
+}
+
 Task<> run_as_owner(SessionContext& session, uint32_t table_oid, Task<> task) {
   const DescriptorPtr table = co_await session.catalog.find_object(table_oid);
   if (!table)
     throw SqlError(SqlState::kSerializationFailure, "the table with OID {} has been dropped",
                    table_oid);
-  const auto roles = co_await session.access.load_roles();
-  const proto::Role& role = roles->get_role(get_owner_oid(*table));
-  const RoleIdentity owner{get_owner_oid(*table), role.name(), role.is_superuser()};
+  const RoleIdentity owner = co_await load_owner_identity(session, *table);
+  const RoleIdentity* outer_role = session.settings.get_role_override();
   session.settings.set_role_override(&owner);
-  const absl::Cleanup end_override = [&] { session.settings.set_role_override(nullptr); };
+  const absl::Cleanup end_override = [&] { session.settings.set_role_override(outer_role); };
   co_await std::move(task);
 }
 
@@ -80,8 +85,10 @@ Task<> change_role_setting(SessionContext& session, std::string name,
                            std::optional<std::string> value, bool is_local) {
   SessionSettings& settings = session.settings;
   if (settings.has_role_override()) {
-    throw SqlError(SqlState::kInsufficientPrivilege,
-                   R"(cannot set parameter "{}" within a referential action)", name);
+    throw SqlError(
+        SqlState::kInsufficientPrivilege,
+        R"(cannot set parameter "{}" within a security-definer function or a referential action)",
+        name);
   }
   const bool is_set_role = absl::AsciiStrToLower(name) == "role";
   const RoleIdentity original =

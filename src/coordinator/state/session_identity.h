@@ -26,5 +26,6 @@ bool is_role_setting(std::string_view name);
 // Like SessionSettings::change_setting, if is_role_setting(name).
 Task<> change_role_setting(SessionContext& session, std::string name,
                            std::optional<std::string> value, bool is_local);
+Task<RoleIdentity> load_owner_identity(SessionContext& session, const RelationDescriptor& entry);
 
 }  // namespace tessera

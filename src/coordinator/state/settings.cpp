@@ -98,6 +98,20 @@ size_t compute_settings_size(const SettingValues& values) {
   return byte_count;
 }
 
+std::string join_setting_values(const ast::SetStatement& statement) {
+  const SettingDefinition* definition = find_setting_definition(statement.name);
+  const uint8_t flags = definition == nullptr ? 0 : definition->flags;
+  if (statement.values.size() > 1 && (flags & SettingDefinition::kList) == 0) {
+    throw SqlError(SqlState::kInvalidParameterValue, "SET {} takes only one argument",
+                   statement.name);
+  }
+  return absl::StrJoin(
+      statement.values, ", ", [&](std::string* output, const std::string& element) {
+        *output +=
+            (flags & SettingDefinition::kQuotedList) != 0 ? quote_identifier(element) : element;
+      });
+}
+
 SessionSettings::SessionSettings(
     std::shared_ptr<const SettingValues> defaults,
     std::span<const std::pair<std::string, std::string>> startup_parameters)
@@ -265,18 +279,7 @@ void SessionSettings::apply_statement(const ast::SetStatement& statement) {
     change_setting(statement.name, std::nullopt, statement.is_local);
     return;
   }
-  const SettingDefinition* definition = find_setting_definition(statement.name);
-  const uint8_t flags = definition == nullptr ? 0 : definition->flags;
-  if (statement.values.size() > 1 && (flags & SettingDefinition::kList) == 0) {
-    throw SqlError(SqlState::kInvalidParameterValue, "SET {} takes only one argument",
-                   statement.name);
-  }
-  const std::string text =
-      absl::StrJoin(statement.values, ", ", [&](std::string* output, const std::string& element) {
-        *output +=
-            (flags & SettingDefinition::kQuotedList) != 0 ? quote_identifier(element) : element;
-      });
-  change_setting(statement.name, text, statement.is_local);
+  change_setting(statement.name, join_setting_values(statement), statement.is_local);
 }
 
 void SessionSettings::apply_statement(const ast::SetTransactionStatement& statement) {
@@ -300,6 +303,24 @@ void SessionSettings::restore_snapshot(const Snapshot& snapshot) {
   pending_ = snapshot.pending;
   current_ = keep_custom_names(snapshot.current, *current_);
   modes_ = snapshot.modes;
+}
+
+void SessionSettings::restore_local_settings(std::span<const std::string> names,
+                                             const Snapshot& outer, const Snapshot& inner) {
+  if (current_ == inner.current) {
+    current_ = keep_custom_names(outer.current, *current_);
+    return;
+  }
+  for (const std::string& name : names) {
+    const SettingDefinition* definition = find_setting_definition(name);
+    const auto get_text = [&](const SettingValues& values) {
+      if (definition != nullptr) return values.texts[get_definition_index(*definition)];
+      const auto custom = values.custom_texts.find(name);
+      return custom != values.custom_texts.end() ? custom->second : std::string();
+    };
+    if (get_text(*pending_) == get_text(*outer.pending))
+      change_setting(name, get_text(*outer.current), /*is_local=*/true);
+  }
 }
 
 void SessionSettings::end_transaction(bool is_committed, bool keeps_modes) {

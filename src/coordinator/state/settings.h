@@ -19,6 +19,9 @@ namespace tessera {
 // Returns the approximate memory of `values` in bytes.
 size_t compute_settings_size(const SettingValues& values);
 
+// Returns the values of `statement` as the text of one setting.
+std::string join_setting_values(const ast::SetStatement& statement);
+
 // The run-time parameters of one session. Changes are transactional: end_transaction keeps or
 // discards them. Names are case-insensitive, and invalid names and values throw SqlError.
 class SessionSettings {
@@ -40,6 +43,7 @@ class SessionSettings {
   }
   // Makes `role` the current one while its stored expressions run. Null ends that.
   void set_role_override(const RoleIdentity* role) { role_override_ = role; }
+  [[nodiscard]] const RoleIdentity* get_role_override() const { return role_override_; }
   [[nodiscard]] bool has_role_override() const { return role_override_ != nullptr; }
   // Sets "session_authorization" and "role". The caller has checked the permission.
   void change_roles(const RoleIdentity& session_role,
@@ -70,6 +74,10 @@ class SessionSettings {
   };
   [[nodiscard]] Snapshot take_snapshot() const { return {pending_, current_, modes_}; }
   void restore_snapshot(const Snapshot& snapshot);
+  // Ends the SET clauses of a routine, which has started at `outer` and applied them to get
+  // `inner`. A SET without LOCAL in its body remains.
+  void restore_local_settings(std::span<const std::string> names, const Snapshot& outer,
+                              const Snapshot& inner);
   // After a savepoint, the modes cannot be relaxed either.
   void set_has_savepoint(bool has_savepoint) { has_savepoint_ = has_savepoint; }
   // For RELEASE, which keeps the other changes.

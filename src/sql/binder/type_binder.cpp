@@ -86,6 +86,26 @@ DataType bind_type(const ast::TypeName& type_name, const BindingContext& context
   return bind_type_name(type_name, [&] { return find_catalog_type(context, type_name); });
 }
 
+DataType bind_signature_type(const ast::TypeName& type_name, const BindingContext& context) {
+  if (const TypeId pseudo_type = find_signature_type(type_name.name);
+      pseudo_type != TypeId::kNone && type_name.schema.empty() && !type_name.is_array &&
+      type_name.column_name.empty())
+    return pseudo_type;
+  DataType type = bind_type(type_name, context);
+  if (!type_name.column_name.empty()) {
+    const auto fields =
+        is_record_type(type.id) ? get_record_fields(type.id) : std::span<const RecordField>();
+    const auto field = std::ranges::find(fields, type_name.column_name, &RecordField::name);
+    if (field == fields.end()) {
+      throw SqlError(SqlState::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)",
+                     type_name.column_name, type_name.name);
+    }
+    type = field->type;
+  }
+  if (type.domain == TypeId::kNone) type = type.id;
+  return type;
+}
+
 DataType bind_query_type(StatementState& state, const ast::TypeName& type_name) {
   return bind_expression_type(state, type_name, [] { return TypeId::kNone; });
 }

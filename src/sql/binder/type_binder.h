@@ -10,6 +10,8 @@ namespace tessera {
 DataType bind_type(const ast::TypeName& type_name);
 // Also finds the types and row types of `context.tables`.
 DataType bind_type(const ast::TypeName& type_name, const BindingContext& context);
+// For a routine's parameter or result, which can have a pseudo-type or %TYPE, but no modifier.
+DataType bind_signature_type(const ast::TypeName& type_name, const BindingContext& context);
 // For a type name in a query, which can be that of a view.
 DataType bind_query_type(StatementState& state, const ast::TypeName& type_name);
 // For an expression without subqueries, such as a default. Also finds the types of the columns in

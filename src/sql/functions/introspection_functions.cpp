@@ -138,7 +138,6 @@ void register_introspection_functions(RegistryBuilder& builder) {
                            "pg_get_statisticsobjdef_columns", "pg_get_partition_constraintdef"}) {
     builder.add_implementation(name, {kOid}, kText, return_null);
   }
-  builder.add_implementation("pg_get_function_sqlbody", {kOid}, kText, return_null);
   for (const char* kind : {"conversion", "opclass", "operator", "opfamily", "statistics_obj",
                            "ts_config", "ts_dict", "ts_parser", "ts_template"}) {
     builder.add_implementation(fmt::format("pg_{}_is_visible", kind), {kOid}, kBool, return_null);

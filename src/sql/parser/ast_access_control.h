@@ -18,8 +18,6 @@ struct GrantStatement {
   // With `is_for_schemas`, the schemas of ALL TABLES or ALL SEQUENCES.
   std::vector<ObjectName> objects;
   bool is_for_schemas = false;
-  // ALL FUNCTIONS, which selects nothing, because no schema has any.
-  bool is_for_functions = false;
   // Empty for ALL.
   std::vector<std::string> privileges;
   std::vector<std::string> grantees;

@@ -28,6 +28,8 @@ struct TypeName {
   bool is_array = false;
   // Empty for pg_catalog too.
   std::string schema{};
+  // For table.column%TYPE, where `name` is that of the table.
+  std::string column_name{};
 };
 
 enum class ExpressionKind : uint8_t {
@@ -146,6 +148,8 @@ struct TableName {
   int position = 0;
   // In Statement::referenced_tables: it is the name of a type, which may be a named type.
   bool is_type = false;
+  // The same for the name of a called function.
+  bool is_function = false;
 };
 
 struct ColumnName {

@@ -19,6 +19,7 @@ enum class ObjectKind : uint8_t {
   kDomain,
   kProcedure,
   kRoutine,
+  kFunction,
 };
 
 // Selects one of the routines that share a name.
@@ -36,7 +37,7 @@ struct ObjectName {
   ObjectKind kind = ObjectKind::kTable;
   TableName name;
   bool if_exists = false;
-  // Set for kProcedure and kRoutine.
+  // Set for kProcedure, kRoutine and kFunction.
   std::shared_ptr<const RoutineSelector> routine{};
 };
 
@@ -200,12 +201,39 @@ struct RoutineParameter {
   std::optional<Expression> default_value;
 };
 
-struct CreateProcedureStatement {
+// The clauses that both CREATE FUNCTION and ALTER FUNCTION have.
+struct RoutineAttributes {
+  // As in pg_proc.provolatile and proparallel.
+  std::optional<char> volatility;
+  std::optional<char> parallel_safety;
+  std::optional<bool> is_strict;
+  std::optional<bool> is_security_definer;
+  std::optional<bool> is_leakproof;
+  std::optional<float> cost;
+  std::optional<float> row_estimate;
+  // FROM CURRENT is kSetValue without values.
+  std::vector<SetStatement> settings;
+};
+
+struct CreateRoutineStatement {
   TableName name;
+  bool is_procedure = false;
   bool is_replacing = false;
   std::vector<RoutineParameter> parameters;
-  // PL/pgSQL.
+  std::optional<TypeName> result_type;
+  bool returns_set = false;
+  RoutineAttributes attributes;
+  // Otherwise the language is PL/pgSQL.
+  bool is_sql = false;
+  // Both as in RoutineDefinition.
+  enum class BodyForm : uint8_t { kString, kReturn, kAtomic };
+  BodyForm body_form = BodyForm::kString;
   std::string body;
+};
+
+struct AlterRoutineStatement {
+  ObjectName object;
+  RoutineAttributes attributes;
 };
 
 // ADD VALUE, or RENAME VALUE if `old_label` is set.
@@ -238,7 +266,8 @@ struct SchemaChange {
                CommentStatement, AccessChangeStatement, CreateSchemaStatement,
                CreateDatabaseStatement, CreateViewStatement, CreateEnumStatement,
                AlterEnumStatement, CreateDomainStatement, CreateCompositeStatement,
-               CreateTableAsStatement, ExtensionStatement, LabelStatement, CreateProcedureStatement>
+               CreateTableAsStatement, ExtensionStatement, LabelStatement, CreateRoutineStatement,
+               AlterRoutineStatement>
       node;
 };
 

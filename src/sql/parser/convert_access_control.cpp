@@ -25,16 +25,15 @@ std::vector<std::string> convert_privileges(const List* list) {
 
 ast::GrantStatement convert_grant(Converter& converter, const GrantStmt& node) {
   const std::optional<ast::ObjectKind> kind = convert_object_kind(node.objtype);
-  if (node.targtype == ACL_TARGET_OBJECT && !kind) {
+  if (!kind) {
     throw_unsupported(
-        "a privilege on other objects than tables, views, sequences, types, procedures, schemas "
+        "a privilege on other objects than tables, views, sequences, types, routines, schemas "
         "and databases");
   }
   ast::GrantStatement statement{
       .is_revoke = !node.is_grant,
-      .kind = kind.value_or(ast::ObjectKind::kTable),
+      .kind = *kind,
       .is_for_schemas = node.targtype != ACL_TARGET_OBJECT,
-      .is_for_functions = !kind,
       .privileges = convert_privileges(node.privileges),
       .grantees = convert_roles(node.grantees),
       .grantor = node.grantor != nullptr ? convert_role(*node.grantor) : "",

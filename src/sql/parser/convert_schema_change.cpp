@@ -166,7 +166,8 @@ std::optional<ObjectKind> convert_object_kind(ObjectType type) {
       {OBJECT_VIEW, ObjectKind::kView},           {OBJECT_INDEX, ObjectKind::kIndex},
       {OBJECT_TYPE, ObjectKind::kType},           {OBJECT_SCHEMA, ObjectKind::kSchema},
       {OBJECT_DATABASE, ObjectKind::kDatabase},   {OBJECT_DOMAIN, ObjectKind::kDomain},
-      {OBJECT_PROCEDURE, ObjectKind::kProcedure}, {OBJECT_ROUTINE, ObjectKind::kRoutine}};
+      {OBJECT_PROCEDURE, ObjectKind::kProcedure}, {OBJECT_ROUTINE, ObjectKind::kRoutine},
+      {OBJECT_FUNCTION, ObjectKind::kFunction}};
   for (const auto& [known_type, kind] : kKinds) {
     if (known_type == type) return kind;
   }
@@ -236,7 +237,9 @@ Change SchemaChangeConverter::convert_change(const Node* node) {
     case T_CompositeTypeStmt:
       return {{convert_create_composite(cast_node<CompositeTypeStmt>(node))}};
     case T_CreateFunctionStmt:
-      return {{convert_create_procedure(cast_node<CreateFunctionStmt>(node))}};
+      return {{convert_create_routine(cast_node<CreateFunctionStmt>(node))}};
+    case T_AlterFunctionStmt:
+      return {{convert_alter_routine(cast_node<AlterFunctionStmt>(node))}};
     case T_CommentStmt:
       return convert_comment(converter_, cast_node<CommentStmt>(node));
     case T_SecLabelStmt:

@@ -37,7 +37,8 @@ class SchemaChangeConverter {
                         ast::AlterAction& action);
 
   // convert_routine.cpp
-  ast::CreateProcedureStatement convert_create_procedure(const CreateFunctionStmt& node);
+  ast::CreateRoutineStatement convert_create_routine(const CreateFunctionStmt& node);
+  ast::AlterRoutineStatement convert_alter_routine(const AlterFunctionStmt& node);
 
   // convert_type_definition.cpp
   ast::CreateDomainStatement convert_create_domain(const CreateDomainStmt& node);

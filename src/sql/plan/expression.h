@@ -103,6 +103,7 @@ enum class ExpressionKind : uint8_t {
 };
 
 struct Expression;
+struct UserFunction;
 using ExpressionPtr = std::shared_ptr<const Expression>;
 using ExpressionList = std::vector<ExpressionPtr>;
 
@@ -121,6 +122,8 @@ struct Expression {
   Value value;
   const ScalarFunction* function = nullptr;
   const SessionFunction* session_function = nullptr;
+  // Owns `session_function` if that is a stored function: see user_function.h.
+  std::shared_ptr<const UserFunction> user_function{};
   Cast cast;
 
   // make_expression derives the rest from the whole subtree.

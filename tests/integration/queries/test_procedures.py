@@ -89,12 +89,8 @@ def test_calls_and_ddl_need_privileges(database):
 @pytest.mark.parametrize(
     "statement",
     [
-        "CREATE FUNCTION f() RETURNS void LANGUAGE plpgsql AS 'BEGIN END'",
-        "CREATE PROCEDURE p() LANGUAGE sql AS 'SELECT 1'",
-        "CREATE PROCEDURE p() BEGIN ATOMIC SELECT 1; END",
-        "ALTER PROCEDURE p() SECURITY DEFINER",
-        *map(define_procedure, ["p() SECURITY DEFINER", "p() SET search_path = public",
-                                "p(anyelement)", "p(record)", "p(VARIADIC int[])", "pg_temp.p()"]),
+        "CREATE PROCEDURE p() LANGUAGE c AS 'library'",
+        *map(define_procedure, ["p() SET role = postgres", "p(anyrange)", "pg_temp.p()"]),
     ],
 )
 def test_unsupported_definition_is_refused(database, statement):

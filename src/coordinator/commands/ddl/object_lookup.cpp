@@ -43,14 +43,14 @@ Task<DescriptorPtr> lock_named_entry(SessionCatalog& catalog, const ast::ObjectN
 
 std::string_view get_kind_name(RelationKind kind) {
   constexpr std::string_view kNames[] = {"table", "sequence", "view",     "index",
-                                         "type",  "schema",   "database", "procedure"};
+                                         "type",  "schema",   "database", "function"};
   return kNames[static_cast<size_t>(kind)];
 }
 
 RelationKind convert_object_kind(ast::ObjectKind kind) {
   using enum RelationKind;
-  constexpr RelationKind kKinds[] = {kTable,  kSequence, kView, kIndex,   kType,
-                                     kSchema, kDatabase, kType, kRoutine, kRoutine};
+  constexpr RelationKind kKinds[] = {kTable,    kSequence, kView,    kIndex,   kType,   kSchema,
+                                     kDatabase, kType,     kRoutine, kRoutine, kRoutine};
   return kKinds[static_cast<size_t>(kind)];
 }
 

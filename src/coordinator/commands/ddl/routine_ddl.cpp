@@ -4,9 +4,10 @@
 
 #include "catalog/routines.h"
 #include "coordinator/commands/ddl/dependencies.h"
+#include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/routines/procedural/compiled_routine.h"
 #include "coordinator/state/session_computation.h"
-#include "sql/binder/table_definition.h"
+#include "sql/binder/routine_definition.h"
 #include "sql/binder/type_binder.h"
 
 namespace tessera {
@@ -22,7 +23,7 @@ std::optional<std::string> bind_routine_qualifier(const SessionCatalog& catalog,
   std::vector<TypeId> types;
   try {
     for (const ast::TypeName& name : *type_names)
-      types.push_back(bind_type(name, context).get_declared_type());
+      types.push_back(bind_signature_type(name, context).get_declared_type());
   } catch (const SqlError& error) {
     if (!object.if_exists || error.sqlstate != SqlState::kUndefinedObject) throw;
     // No routine has this qualifier.
@@ -39,114 +40,102 @@ Task<DescriptorPtr> find_named_routine(SessionCatalog& catalog, const ast::Objec
   const std::vector<DescriptorPtr> routines = co_await catalog.find_routines(object.name, kSource);
   DescriptorPtr match;
   for (const DescriptorPtr& routine : routines) {
+    if (!qualifier && !has_routine_kind(*routine, object.kind)) continue;
     const bool is_match =
         !qualifier || qualifier == routine->name_qualifier ||
-        (!object.routine->has_modes && qualifier == make_routine_qualifier(list_parameter_types(
-                                                        *routine, /*includes_out=*/true)));
+        (!object.routine->has_modes && object.kind != ast::ObjectKind::kFunction &&
+         qualifier ==
+             make_routine_qualifier(list_parameter_types(*routine, /*includes_out=*/true)));
     // A routine of an earlier schema hides those with the same qualifier.
     if (!is_match || (match && match->name_qualifier == routine->name_qualifier)) continue;
     if (std::exchange(match, routine)) {
-      throw SqlError(SqlState::kAmbiguousFunction, R"(procedure name "{}" is not unique)",
-                     routine->name)
-          .with_hint("Specify the argument list to select the procedure unambiguously.");
+      throw SqlError(SqlState::kAmbiguousFunction, R"({} name "{}" is not unique)",
+                     get_routine_kind_name(*routine), routine->name)
+          .with_hint(fmt::format("Specify the argument list to select the {} unambiguously.",
+                                 get_routine_kind_name(*routine)));
     }
+  }
+  if (match && !has_routine_kind(*match, object.kind)) {
+    throw SqlError(SqlState::kWrongObjectType, "{} is not a {}", format_routine_signature(*match),
+                   match->get_routine().is_function() ? "procedure" : "function");
   }
   co_return match;
 }
 
-// Sets the parameters, the definition and the qualifier of `entry`.
-void bind_procedure(const ast::CreateProcedureStatement& statement, const BindingContext& context,
-                    RelationDescriptor& entry) {
-  constexpr SqlState kInvalid = SqlState::kInvalidFunctionDefinition;
-  RoutineDefinition definition{.body = statement.body};
-  entry.columns.clear();
-  for (const ast::RoutineParameter& parameter : statement.parameters) {
-    DataType type = bind_type(parameter.type, context);
-    if (!is_column_type(type.id) && !is_oid_alias_type(type.id)) {
-      throw SqlError(SqlState::kFeatureNotSupported, "a parameter of type {} is not supported",
-                     format_type_name(type));
-    }
-    // As in PostgreSQL, a parameter has no type modifier.
-    if (type.domain == TypeId::kNone) type.typmod = kNoTypmod;
-    if (const auto index = entry.find_column(parameter.name); index && !parameter.name.empty()) {
-      const std::string modes{definition.parameter_modes[*index], parameter.mode};
-      if (modes == "io" || modes == "oi") {
-        throw SqlError(SqlState::kFeatureNotSupported,
-                       R"(an IN and an OUT parameter with the same name "{}" are not supported)",
-                       parameter.name);
-      }
-      throw SqlError(kInvalid, R"(parameter name "{}" used more than once)", parameter.name);
-    }
-    entry.columns.push_back({.name = parameter.name, .type = type});
-    definition.parameter_modes += parameter.mode;
-    const bool is_input = parameter.mode != RoutineDefinition::kOutMode;
-    if (parameter.default_value) {
-      if (!is_input) throw SqlError(kInvalid, "only input parameters can have default values");
-      bind_column_default(*parameter.default_value, context, entry.columns.size() - 1, entry);
-      ++definition.default_count;
-    } else if (definition.default_count > 0) {
-      throw SqlError(kInvalid, "{}",
-                     is_input
-                         ? "input parameters after one with a default value must also have defaults"
-                         : "procedure OUT parameters cannot appear after one with a default value");
-    }
+void apply_routine_setting(const SessionSettings& settings, const ast::SetStatement& statement,
+                           std::vector<std::string>& assignments) {
+  using enum ast::SetStatement::Kind;
+  const SettingDefinition* definition = find_setting_definition(statement.name);
+  const std::string name(definition != nullptr ? definition->name : statement.name);
+  const std::string prefix = name + '=';
+  const auto has_name = [&](const std::string& assignment) {
+    return statement.kind == kResetAll || assignment.starts_with(prefix);
+  };
+  if (statement.kind != kSetValue) {
+    std::erase_if(assignments, has_name);
+    return;
   }
-  entry.definition = std::move(definition);
-  entry.name_qualifier =
-      make_routine_qualifier(list_parameter_types(entry, /*includes_out=*/false));
+  if (name == "role" || name == "session_authorization" || name.starts_with("transaction_"))
+    throw SqlError(SqlState::kFeatureNotSupported, "a routine with SET {} is not supported", name);
+  if (definition != nullptr)
+    authorize_setting_change(*definition, settings.get_current_role().is_superuser);
+  const std::string value =
+      statement.values.empty() ? settings.get_setting(name) : join_setting_values(statement);
+  // The copy validates the value.
+  SessionSettings(settings).change_setting(name, value, /*is_local=*/true);
+  const auto old_assignment = std::ranges::find_if(assignments, has_name);
+  (old_assignment != assignments.end() ? *old_assignment : assignments.emplace_back()) =
+      prefix + value;
 }
 
-// Throws 42P13 if a call of `old_entry` could be invalid for `entry`.
-void validate_procedure_replacement(const RelationDescriptor& old_entry,
-                                    const RelationDescriptor& entry) {
-  const auto reject_change = [&](std::string_view message) {
-    throw SqlError(SqlState::kInvalidFunctionDefinition, "{}", message)
-        .with_hint(
-            fmt::format("Use DROP PROCEDURE {} first.", format_routine_signature(old_entry)));
-  };
-  const auto list_parameters = [](const RelationDescriptor& routine, auto predicate) {
-    std::vector<std::pair<std::string, uint32_t>> parameters;
-    for (size_t index = 0; index < routine.columns.size(); ++index) {
-      const ColumnDescriptor& column = routine.columns[index];
-      if (std::invoke(predicate, routine.get_routine(), index))
-        parameters.emplace_back(column.name, get_type_oid(column.type.get_declared_type()));
-    }
-    return parameters;
-  };
-  const auto old_outputs = list_parameters(old_entry, &RoutineDefinition::is_output);
-  const auto outputs = list_parameters(entry, &RoutineDefinition::is_output);
-  if (old_outputs.empty() != outputs.empty())
-    reject_change("cannot change whether a procedure has output parameters");
-  if (old_outputs != outputs) reject_change("cannot change return type of existing function");
-  const auto old_inputs = list_parameters(old_entry, &RoutineDefinition::is_input);
-  const auto inputs = list_parameters(entry, &RoutineDefinition::is_input);
-  for (size_t index = 0; index < inputs.size(); ++index) {
-    const std::string& old_name = old_inputs[index].first;
-    if (!old_name.empty() && old_name != inputs[index].first)
-      reject_change(fmt::format(R"(cannot change name of input parameter "{}")", old_name));
+void apply_routine_attributes(const SessionSettings& settings,
+                              const ast::RoutineAttributes& attributes, RelationDescriptor& entry) {
+  auto& routine = std::get<RoutineDefinition>(entry.definition);
+  if (!routine.is_function() &&
+      (attributes.volatility || attributes.parallel_safety || attributes.is_strict ||
+       attributes.is_leakproof || attributes.cost || attributes.row_estimate))
+    throw SqlError(SqlState::kInvalidFunctionDefinition,
+                   "invalid attribute in procedure definition");
+  if (attributes.row_estimate && !routine.returns_set) {
+    throw SqlError(SqlState::kInvalidParameterValue,
+                   "ROWS is not applicable when function does not return a set");
   }
-  if (entry.get_routine().default_count < old_entry.get_routine().default_count)
-    reject_change("cannot remove parameter defaults from existing function");
+  if (attributes.is_leakproof == true && !settings.get_current_role().is_superuser)
+    throw SqlError(SqlState::kInsufficientPrivilege,
+                   "only superuser can define a leakproof function");
+  routine.volatility = attributes.volatility.value_or(routine.volatility);
+  routine.parallel_safety = attributes.parallel_safety.value_or(routine.parallel_safety);
+  routine.is_strict = attributes.is_strict.value_or(routine.is_strict);
+  routine.is_security_definer =
+      attributes.is_security_definer.value_or(routine.is_security_definer);
+  routine.is_leakproof = attributes.is_leakproof.value_or(routine.is_leakproof);
+  routine.cost = attributes.cost.value_or(routine.cost);
+  routine.row_estimate = attributes.row_estimate.value_or(routine.row_estimate);
+  for (const ast::SetStatement& setting : attributes.settings)
+    apply_routine_setting(settings, setting, routine.settings);
 }
 
 }  // namespace
 
-Task<> create_procedure(SessionContext& session, const ast::CreateProcedureStatement& statement) {
+Task<> create_routine(SessionContext& session, const ast::CreateRoutineStatement& statement) {
   RelationDescriptor entry =
       co_await session.catalog.prepare_entry(statement.name, RelationKind::kRoutine);
   if (entry.persistence == RelationPersistence::kTemporary)
-    throw SqlError(SqlState::kFeatureNotSupported, "a temporary procedure is not supported");
+    throw SqlError(SqlState::kFeatureNotSupported, "a temporary routine is not supported");
   co_await run_binding(
-      session, [&](const BindingContext& context) { bind_procedure(statement, context, entry); });
+      session, [&](const BindingContext& context) { bind_routine(statement, context, entry); });
+  apply_routine_attributes(session.settings, statement.attributes, entry);
   co_await resolve_relation_placeholders(session, entry);
   const DescriptorPtr old_entry = co_await session.catalog.lock_entry(get_name_key(entry));
   if (old_entry) {
     if (!statement.is_replacing) throw make_duplicate_entry_error(entry);
     (co_await session.access.load_rights()).require_ownership(*old_entry);
-    validate_procedure_replacement(*old_entry, entry);
+    validate_routine_replacement(*old_entry, entry);
   }
+  if (statement.is_sql)
+    throw SqlError(SqlState::kFeatureNotSupported, "a routine in LANGUAGE sql is not supported");
   if (session.settings.get_setting("check_function_bodies") != "off")
-    co_await procedural::compile_procedure(session, entry);
+    co_await procedural::compile_stored_routine(session, entry);
   if (!old_entry) {
     co_await session.catalog.insert_entry(std::move(entry));
     co_return;
@@ -156,6 +145,19 @@ Task<> create_procedure(SessionContext& session, const ast::CreateProcedureState
   changed.definition = std::move(entry.definition);
   changed.references = std::move(entry.references);
   co_await session.catalog.replace_entry(*old_entry, std::move(changed));
+}
+
+Task<> alter_routine(SessionContext& session, const ast::AlterRoutineStatement& statement) {
+  const DescriptorPtr entry =
+      co_await lock_object(session, statement.object, /*requires_kind=*/true);
+  RelationDescriptor changed = *entry;
+  apply_routine_attributes(session.settings, statement.attributes, changed);
+  co_await session.catalog.replace_entry(*entry, std::move(changed));
+}
+
+bool has_routine_kind(const RelationDescriptor& routine, ast::ObjectKind kind) {
+  return kind == ast::ObjectKind::kRoutine ||
+         routine.get_routine().is_function() == (kind == ast::ObjectKind::kFunction);
 }
 
 Task<DescriptorPtr> lock_named_routine(SessionCatalog& catalog, const ast::ObjectName& object) {

@@ -5,7 +5,11 @@
 
 namespace tessera {
 
-Task<> create_procedure(SessionContext& session, const ast::CreateProcedureStatement& statement);
+Task<> create_routine(SessionContext& session, const ast::CreateRoutineStatement& statement);
+Task<> alter_routine(SessionContext& session, const ast::AlterRoutineStatement& statement);
+
+// `kind` is kFunction, kProcedure or kRoutine.
+bool has_routine_kind(const RelationDescriptor& routine, ast::ObjectKind kind);
 
 // Returns null if there is no such routine. Throws 42725 if `object` matches several.
 Task<DescriptorPtr> lock_named_routine(SessionCatalog& catalog, const ast::ObjectName& object);

@@ -63,8 +63,13 @@ class ChangeRunner {
   Task<std::string> operator()(const ast::CreateCompositeStatement& statement) {
     return run_command("CREATE TYPE", create_composite_type(session_, statement));
   }
-  Task<std::string> operator()(const ast::CreateProcedureStatement& statement) {
-    return run_command("CREATE PROCEDURE", create_procedure(session_, statement));
+  Task<std::string> operator()(const ast::CreateRoutineStatement& statement) {
+    return run_command(statement.is_procedure ? "CREATE PROCEDURE" : "CREATE FUNCTION",
+                       create_routine(session_, statement));
+  }
+  Task<std::string> operator()(const ast::AlterRoutineStatement& statement) {
+    return run_command(make_tag("ALTER", statement.object.kind),
+                       alter_routine(session_, statement));
   }
   Task<std::string> operator()(const ast::AlterEnumStatement& statement) {
     return run_command("ALTER TYPE", alter_enum(session_, statement));
@@ -135,6 +140,7 @@ class ChangeRunner {
 
   static std::string make_tag(std::string_view verb, ast::ObjectKind kind) {
     if (kind == ast::ObjectKind::kRoutine) return fmt::format("{} ROUTINE", verb);
+    if (kind == ast::ObjectKind::kProcedure) return fmt::format("{} PROCEDURE", verb);
     if (kind == ast::ObjectKind::kDomain) return fmt::format("{} DOMAIN", verb);
     return fmt::format(
         "{} {}", verb,

@@ -117,7 +117,10 @@ class CommandAuthorizer {
   Task<> operator()(const ast::CreateEnumStatement& /*statement*/) { co_return; }
   Task<> operator()(const ast::CreateDomainStatement& /*statement*/) { co_return; }
   Task<> operator()(const ast::CreateCompositeStatement& /*statement*/) { co_return; }
-  Task<> operator()(const ast::CreateProcedureStatement& /*statement*/) { co_return; }
+  Task<> operator()(const ast::CreateRoutineStatement& /*statement*/) { co_return; }
+  Task<> operator()(const ast::AlterRoutineStatement& statement) {
+    co_await check_ownership(statement.object);
+  }
   Task<> operator()(const ast::CreateViewStatement& /*statement*/) { co_return; }
   Task<> operator()(const ast::CreateTableAsStatement& /*statement*/) { co_return; }
   Task<> operator()(const ast::AccessChangeStatement& /*statement*/) { co_return; }

@@ -8,6 +8,7 @@
 #include "coordinator/commands/ddl/drop.h"
 #include "coordinator/commands/ddl/extensions.h"
 #include "coordinator/commands/ddl/object_lookup.h"
+#include "coordinator/commands/ddl/routine_ddl.h"
 #include "coordinator/commands/ddl/sequence_ddl.h"
 #include "coordinator/commands/roles/command_authorization.h"
 #include "coordinator/schema/access_control/role_directory.h"
@@ -61,11 +62,11 @@ Task<std::vector<ast::ObjectName>> list_granted_objects(SessionContext& session,
       throw SqlError(SqlState::kFeatureNotSupported,
                      "privileges on system catalogs are not supported");
     co_await session.access.require_schema_privilege(schema.name, kUsagePrivilege);
-    if (statement.is_for_functions) continue;
     for (const DescriptorPtr& entry : entries) {
       const RelationKind kind =
           entry->kind == RelationKind::kView ? RelationKind::kTable : entry->kind;
-      if (entry->schema == schema.name && kind == convert_object_kind(statement.kind)) {
+      if (entry->schema == schema.name && kind == convert_object_kind(statement.kind) &&
+          (kind != RelationKind::kRoutine || has_routine_kind(*entry, statement.kind))) {
         names.push_back(make_object_name(statement.kind, *entry));
       }
     }
@@ -187,7 +188,7 @@ Task<> reassign_extensions(SessionContext& session, CatalogKey schema_key, uint3
 
 ast::ObjectKind get_object_kind(const RelationDescriptor& entry) {
   using enum ast::ObjectKind;
-  for (const ast::ObjectKind kind : {kSequence, kView, kType, kSchema, kProcedure}) {
+  for (const ast::ObjectKind kind : {kSequence, kView, kType, kSchema, kRoutine}) {
     if (convert_object_kind(kind) == entry.kind) return kind;
   }
   return kTable;

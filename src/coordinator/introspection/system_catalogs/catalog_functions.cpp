@@ -133,8 +133,19 @@ SystemValue get_function_definition(const CatalogCall& call) {
 
 // A procedure has none.
 SystemValue get_function_result(const CatalogCall& call) {
+  if (const auto* routine = find_argument<&CatalogSnapshot::routines>(call);
+      routine != nullptr && routine->descriptor->get_routine().is_function())
+    return format_routine_result(call.catalog, *routine->descriptor);
   const FunctionObject* function = find_builtin_function(call);
   return function == nullptr ? SystemValue() : format_type_name(function->signature.result_type);
+}
+
+SystemValue get_function_body(const CatalogCall& call) {
+  const auto* routine = find_argument<&CatalogSnapshot::routines>(call);
+  if (routine == nullptr) return {};
+  const RoutineDefinition& definition = routine->descriptor->get_routine();
+  if (definition.body_form == RoutineDefinition::BodyForm::kString) return {};
+  return format_standard_body(definition);
 }
 
 SystemValue is_function_visible(const CatalogCall& call) {
@@ -234,6 +245,7 @@ void add_definition_functions(CatalogFunctionList& list) {
                     get_function_arguments<false>);
   list.add_function("pg_get_functiondef", {kOid}, kText, get_function_definition);
   list.add_function("pg_get_function_result", {kOid}, kText, get_function_result);
+  list.add_function("pg_get_function_sqlbody", {kOid}, kText, get_function_body);
 }
 
 void add_name_functions(CatalogFunctionList& list) {

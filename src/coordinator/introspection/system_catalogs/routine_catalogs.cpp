@@ -5,10 +5,47 @@
 #include "catalog/routines.h"
 #include "coordinator/introspection/system_catalogs/object_definitions.h"
 #include "coordinator/introspection/system_catalogs/oid_aliases.h"
+#include "coordinator/state/setting_definitions.h"
 #include "sql/functions/quoting.h"
 #include "types/array.h"
 
 namespace tessera {
+namespace {
+
+constexpr uint32_t kSqlLanguageOid = 14;
+
+std::string format_signature_type(const CatalogReader& catalog, DataType type) {
+  return format_object_name(catalog, TypeId::kRegtype, get_type_oid(type.get_declared_type()));
+}
+
+// Returns the lines between LANGUAGE and the body.
+std::string format_routine_attributes(const RoutineDefinition& definition) {
+  std::string text;
+  if (definition.volatility != 'v') text += definition.volatility == 'i' ? " IMMUTABLE" : " STABLE";
+  if (definition.parallel_safety != 'u')
+    text += definition.parallel_safety == 's' ? " PARALLEL SAFE" : " PARALLEL RESTRICTED";
+  if (definition.is_strict) text += " STRICT";
+  if (definition.is_security_definer) text += " SECURITY DEFINER";
+  if (definition.is_leakproof) text += " LEAKPROOF";
+  if (definition.cost != RoutineDefinition().cost)
+    text += fmt::format(" COST {:g}", definition.cost);
+  if (definition.returns_set && definition.row_estimate != kDefaultRoutineRowEstimate)
+    text += fmt::format(" ROWS {:g}", definition.row_estimate);
+  if (!text.empty()) text += '\n';
+  for (const std::string& setting : definition.settings) {
+    const auto [name, value] = split_routine_setting(setting);
+    std::vector<std::string> values{std::string(value)};
+    const SettingDefinition* known = find_setting_definition(name);
+    if (known != nullptr && (known->flags & SettingDefinition::kQuotedList) != 0)
+      values = split_identifiers(value, ',').value_or(std::vector<std::string>{""});
+    if (values.empty()) values.emplace_back();
+    for (std::string& element : values) element = quote_literal(element);
+    text += fmt::format(" SET {} TO {}\n", quote_identifier(name), fmt::join(values, ", "));
+  }
+  return text;
+}
+
+}  // namespace
 
 void write_routines(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, routine] : catalog.get_objects().routines) {
@@ -18,35 +55,51 @@ void write_routines(const CatalogReader& catalog, SystemRows& rows) {
     Row types;
     Row modes;
     Row names;
-    bool has_outputs = false;
     bool has_names = false;
-    for (size_t index = 0; index < entry.columns.size(); ++index) {
+    for (size_t index = 0; index < definition.get_parameter_count(); ++index) {
       const ColumnDescriptor& parameter = entry.columns[index];
       types.push_back(Value::from_integer(get_type_oid(parameter.type.get_declared_type())));
       if (definition.is_input(index)) input_types.push_back(types.back());
       modes.push_back(Value::from_string(definition.parameter_modes.substr(index, 1)));
       names.push_back(Value::from_string(parameter.name));
-      has_outputs |= definition.is_output(index);
       has_names |= !parameter.name.empty();
     }
+    const bool has_string_body = definition.body_form == RoutineDefinition::BodyForm::kString;
     rows.add_row({{"oid", oid},
                   {"proname", entry.name},
                   {"pronamespace", routine.schema->oid},
                   {"proowner", get_owner_oid(entry)},
-                  {"prolang", kProceduralLanguageOid},
-                  {"procost", 100.0},
+                  {"prolang", definition.language == RoutineDefinition::Language::kSql
+                                  ? kSqlLanguageOid
+                                  : kProceduralLanguageOid},
+                  {"procost", double{definition.cost}},
+                  {"prorows", double{definition.row_estimate}},
+                  {"prosecdef", definition.is_security_definer},
+                  {"proleakproof", definition.is_leakproof},
+                  {"proisstrict", definition.is_strict},
+                  {"proretset", definition.returns_set},
                   {"prokind", definition.kind},
-                  {"provolatile", 'v'},
-                  {"proparallel", 'u'},
+                  {"provolatile", definition.volatility},
+                  {"proparallel", definition.parallel_safety},
                   {"pronargs", input_types.size()},
                   {"pronargdefaults", definition.default_count},
-                  {"prorettype", get_type_oid(has_outputs ? TypeId::kRecord : TypeId::kVoid)},
+                  {"prorettype", get_type_oid(get_result_type(entry).get_declared_type())},
                   {"proargtypes", make_array(input_types, 0)},
-                  {"prosrc", definition.body},
+                  {"prosrc", has_string_body ? definition.body : ""},
                   {"proacl", format_acl(entry, catalog.get_roles())}});
-    if (has_outputs)
+    if (definition.parameter_modes.find_first_not_of(RoutineDefinition::kInMode) !=
+        std::string::npos)
       rows.set_fields({{"proallargtypes", make_array(types)}, {"proargmodes", make_array(modes)}});
     if (has_names) rows.set_fields({{"proargnames", make_array(names)}});
+    if (!has_string_body) rows.set_fields({{"prosqlbody", format_standard_body(definition)}});
+    if (const size_t index = definition.parameter_modes.find(RoutineDefinition::kVariadicMode);
+        index != std::string::npos)
+      rows.set_fields(
+          {{"provariadic", get_type_oid(get_variadic_element_type(entry.columns[index].type.id))}});
+    Row settings;
+    for (const std::string& setting : definition.settings)
+      settings.push_back(Value::from_string(setting));
+    if (!settings.empty()) rows.set_fields({{"proconfig", make_array(settings)}});
   }
 }
 
@@ -92,15 +145,17 @@ std::string format_routine_parameters(const CatalogReader& catalog, const Routin
   const RelationDescriptor& entry = *routine.descriptor;
   const RoutineDefinition& definition = entry.get_routine();
   std::string text;
-  for (size_t index = 0; index < entry.columns.size(); ++index) {
+  for (size_t index = 0; index < definition.get_parameter_count(); ++index) {
     const ColumnDescriptor& parameter = entry.columns[index];
+    const char mode = definition.parameter_modes[index];
+    if (mode == RoutineDefinition::kTableMode) break;
     if (index > 0) text += ", ";
-    if (definition.is_input(index)) text += "IN";
-    if (definition.is_output(index)) text += "OUT";
-    if (!parameter.name.empty()) text += ' ' + quote_identifier(parameter.name);
-    const std::string type_name = format_object_name(
-        catalog, TypeId::kRegtype, get_type_oid(parameter.type.get_declared_type()));
-    text += ' ' + type_name;
+    if (mode == RoutineDefinition::kInMode && !definition.is_function()) text += "IN ";
+    if (mode == RoutineDefinition::kVariadicMode) text += "VARIADIC ";
+    if (definition.is_output(index)) text += definition.is_input(index) ? "INOUT " : "OUT ";
+    if (!parameter.name.empty()) text += quote_identifier(parameter.name) + ' ';
+    const std::string type_name = format_signature_type(catalog, parameter.type);
+    text += type_name;
     if (!includes_defaults || !definition.has_default(index)) continue;
     text += " DEFAULT ";
     text += parameter.default_expression.empty() ? "NULL::" + type_name
@@ -109,14 +164,41 @@ std::string format_routine_parameters(const CatalogReader& catalog, const Routin
   return text;
 }
 
+std::string format_routine_result(const CatalogReader& catalog,
+                                  const RelationDescriptor& function) {
+  const RoutineDefinition& definition = function.get_routine();
+  if (!definition.parameter_modes.ends_with(RoutineDefinition::kTableMode))
+    return (definition.returns_set ? "SETOF " : "") +
+           format_signature_type(catalog, get_result_type(function));
+  std::vector<std::string> columns;
+  for (const RecordField& field : list_output_fields(function))
+    columns.push_back(quote_identifier(field.name) + ' ' +
+                      format_signature_type(catalog, field.type));
+  return fmt::format("TABLE({})", fmt::join(columns, ", "));
+}
+
+std::string format_standard_body(const RoutineDefinition& definition) {
+  if (definition.body_form == RoutineDefinition::BodyForm::kAtomic)
+    return "BEGIN ATOMIC" + definition.body + "END";
+  return "RETURN" + definition.body.substr(std::string_view("SELECT").size());
+}
+
 std::string format_routine_definition(const CatalogReader& catalog, const RoutineObject& routine) {
-  const std::string& body = routine.descriptor->get_routine().body;
-  std::string delimiter = "$procedure";
-  while (body.find(delimiter) != std::string::npos) delimiter += 'x';
-  return fmt::format("CREATE OR REPLACE PROCEDURE {0}({1})\n LANGUAGE plpgsql\nAS {2}${3}{2}$\n",
-                     format_with_schema(*routine.schema, routine.descriptor->name),
-                     format_routine_parameters(catalog, routine, /*includes_defaults=*/true),
-                     delimiter, body);
+  const RelationDescriptor& entry = *routine.descriptor;
+  const RoutineDefinition& definition = entry.get_routine();
+  std::string text = fmt::format(
+      "CREATE OR REPLACE {} {}({})\n", definition.is_function() ? "FUNCTION" : "PROCEDURE",
+      format_with_schema(*routine.schema, entry.name),
+      format_routine_parameters(catalog, routine, /*includes_defaults=*/true));
+  if (definition.is_function()) text += " RETURNS " + format_routine_result(catalog, entry) + '\n';
+  text += definition.language == RoutineDefinition::Language::kSql ? " LANGUAGE sql\n"
+                                                                   : " LANGUAGE plpgsql\n";
+  text += format_routine_attributes(definition);
+  if (definition.body_form != RoutineDefinition::BodyForm::kString)
+    return text + format_standard_body(definition) + '\n';
+  std::string delimiter = fmt::format("${}", get_routine_kind_name(entry));
+  while (definition.body.find(delimiter) != std::string::npos) delimiter += 'x';
+  return fmt::format("{0}AS {1}${2}{1}$\n", text, delimiter, definition.body);
 }
 
 }  // namespace tessera

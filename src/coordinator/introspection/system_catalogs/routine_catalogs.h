@@ -22,5 +22,8 @@ std::string format_routine_name(const CatalogReader& catalog, const RoutineObjec
 std::string format_routine_parameters(const CatalogReader& catalog, const RoutineObject& routine,
                                       bool includes_defaults);
 std::string format_routine_definition(const CatalogReader& catalog, const RoutineObject& routine);
+// These return the text of pg_get_function_result and pg_get_function_sqlbody.
+std::string format_routine_result(const CatalogReader& catalog, const RelationDescriptor& function);
+std::string format_standard_body(const RoutineDefinition& definition);
 
 }  // namespace tessera

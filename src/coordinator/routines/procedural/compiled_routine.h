@@ -20,7 +20,7 @@ struct CachedStatement {
   std::optional<uint32_t> appended_array_index;
 };
 
-// A parsed body. The calls of a procedure on one event loop share it.
+// A parsed body. The calls of a routine on one event loop share it.
 struct CompiledRoutine {
   // A statement that any call can copy, under the rules of PlanCache.
   struct SharedStatement {
@@ -42,10 +42,10 @@ struct CompiledRoutine {
 Task<std::shared_ptr<CompiledRoutine>> compile_routine(SessionContext& session,
                                                        std::string_view body,
                                                        const Signature& signature);
-Task<std::shared_ptr<CompiledRoutine>> compile_procedure(SessionContext& session,
-                                                         const RelationDescriptor& procedure);
+Task<std::shared_ptr<CompiledRoutine>> compile_stored_routine(SessionContext& session,
+                                                              const RelationDescriptor& entry);
 // The same for a stored entry, through the loop's RoutineCache.
-Task<std::shared_ptr<CompiledRoutine>> load_procedure(SessionContext& session,
-                                                      const RelationDescriptor& procedure);
+Task<std::shared_ptr<CompiledRoutine>> load_routine(SessionContext& session,
+                                                    const RelationDescriptor& entry);
 
 }  // namespace tessera::procedural

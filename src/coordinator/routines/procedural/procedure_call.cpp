@@ -3,6 +3,7 @@
 #include "coordinator/execution/compiled_call.h"
 #include "coordinator/execution/execute_statement.h"
 #include "coordinator/routines/procedural/interpreter.h"
+#include "coordinator/routines/routine_environment.h"
 
 namespace tessera {
 
@@ -16,8 +17,15 @@ Task<std::vector<Row>> run_procedure_call(SessionContext& session, CommandRunner
   std::optional<Row> arguments =
       co_await session.transaction.run_plan(compiled->call->argument_plan, portal.parameters);
   Row values = std::move(arguments).value_or(Row());
+  RoutineEnvironment environment(session, *procedure);
+  if (RoutineEnvironment::is_required(procedure->get_routine())) {
+    // As in PostgreSQL, such a procedure cannot end the transaction.
+    block.mark_several_statements();
+    session.statement->nonatomic_caller = nullptr;
+    co_await environment.enter_routine();
+  }
   const std::shared_ptr<procedural::CompiledRoutine> routine =
-      co_await procedural::load_procedure(session, *procedure);
+      co_await procedural::load_routine(session, *procedure);
   {
     procedural::Interpreter interpreter(session, commands, block, *routine);
     co_await interpreter.run_routine(procedure->columns, values);

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "sql/binder/binding_context.h"
+#include "sql/parser/ast_schema_change.h"
+
+namespace tessera {
+
+// Sets the parameters, the result, the body and the qualifier of `entry`.
+void bind_routine(const ast::CreateRoutineStatement& statement, const BindingContext& context,
+                  RelationDescriptor& entry);
+
+// Throws 42P13 if a call of `old_entry` could be invalid for `entry`.
+void validate_routine_replacement(const RelationDescriptor& old_entry,
+                                  const RelationDescriptor& entry);
+
+}  // namespace tessera
