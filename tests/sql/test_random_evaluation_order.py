@@ -156,6 +156,35 @@ def test_sorted_source_needs_no_further_sort(servers: Servers) -> None:
     ])
 
 
+def test_incremental_sort_reads_rows_of_postgres(servers: Servers) -> None:
+    for cursor in (servers.oracle, servers.cluster):
+        cursor.execute("CREATE INDEX job_groups ON jobs ((id / 6))")
+    assert_equal_effects(servers, (
+        f"SELECT id FROM jobs WHERE {condition} ORDER BY {key}, score LIMIT {limit}"
+        for condition in ("nextval('counter') > 0", "pg_try_advisory_lock(7, id)")
+        for key in ("id", "id DESC", "id / 6") if "nextval" in condition or key != "id / 6"
+        for limit in ("1", "7", "3 OFFSET 4", "40")
+    ))
+    for cursor in (servers.oracle, servers.cluster):
+        cursor.execute("DROP INDEX job_groups")
+
+
+def test_cost_of_subquery_decides_whether_it_precedes_sort(servers: Servers) -> None:
+    assert_equal_effects(servers, (
+        f"SELECT n, {output} FROM generate_series(1, 9) AS n ORDER BY -n {limit}"
+        for output in (
+            "(SELECT nextval('counter') + n)",
+            "(SELECT nextval('counter') + n), nextval('counter')",
+            "(SELECT nextval('counter') + n) + nextval('counter')",
+            "(SELECT nextval('counter') + n + n + n + n + n + n + n + n)",
+            "(SELECT nextval('counter') FROM jobs WHERE id = n)",
+            "(SELECT nextval('counter') FROM jobs WHERE id = n), nextval('counter')",
+            "nextval('counter'), (SELECT nextval('counter'))",
+        )
+        for limit in ("", "LIMIT 2", "OFFSET 2")
+    ))
+
+
 def test_search_stops_sequence_calls(servers: Servers) -> None:
     assert_equal_effects(servers, [
         """SELECT 4 IN (SELECT nextval('counter') + n FROM generate_series(1, 5))

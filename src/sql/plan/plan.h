@@ -226,6 +226,9 @@ struct SortNode {
   std::vector<SortKey> keys;
   // The input is sorted by this many of the keys, so the first rows need only its start.
   uint32_t presorted_key_count = 0;
+  // The presorted input has side effects, so the sort reads exactly the rows that PostgreSQL's
+  // does.
+  bool reads_on_demand = false;
 };
 
 // The expressions are integers without kColumn, and each can be null or evaluate to NULL.

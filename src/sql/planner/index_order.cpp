@@ -77,6 +77,24 @@ bool has_index_for_order(const std::shared_ptr<const RelationDescriptor>& table,
          });
 }
 
+size_t count_indexed_keys(const std::shared_ptr<const RelationDescriptor>& table,
+                          const ExpressionPtr& filter, std::span<const SortKey> keys,
+                          const BindingContext& context) {
+  const auto is_fixed = [&](const SortKey& key) { return has_one_value(filter, *key.expression); };
+  if (absl::c_all_of(keys, is_fixed)) return keys.size();
+  size_t key_count = 0;
+  for (const BoundIndex& index : bind_table_indexes(table, context)) {
+    if (!can_scan_index(index, filter)) continue;
+    const auto sorted_keys = keys.first(find_scan_order(*table, index, filter, keys).key_count);
+    const auto end = absl::c_find_if_not(sorted_keys, [&](const SortKey& key) {
+      return is_fixed(key) ||
+             find_equal_expression(index.keys, *key.expression) < index.keys.size();
+    });
+    key_count = std::max<size_t>(key_count, end - sorted_keys.begin());
+  }
+  return key_count;
+}
+
 bool can_scan_index(const BoundIndex& index, const ExpressionPtr& filter) {
   return index.descriptor.state == IndexState::kValid && !index.descriptor.has_outdated_entries &&
          implies_predicate(filter, index.predicate);

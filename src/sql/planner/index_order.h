@@ -24,6 +24,12 @@ bool has_index_for_order(const std::shared_ptr<const RelationDescriptor>& table,
                          const ExpressionPtr& filter, std::span<const SortKey> keys,
                          const BindingContext& context);
 
+// Returns the number of leading `keys` whose order an index of `table` provides in PostgreSQL,
+// where entries do not end with the primary key.
+size_t count_indexed_keys(const std::shared_ptr<const RelationDescriptor>& table,
+                          const ExpressionPtr& filter, std::span<const SortKey> keys,
+                          const BindingContext& context);
+
 // Whether `index` has an entry for each row that passes `filter`, which can be null.
 bool can_scan_index(const BoundIndex& index, const ExpressionPtr& filter);
 

@@ -74,31 +74,33 @@ class SortedItemSearch {
   bool has_other_start_ = false;
 };
 
-bool try_sort_clause(BoundSource& clause, const ExpressionPtr& filter, std::vector<SortKey> keys,
-                     PlanningContext& context);
+size_t sort_clause(BoundSource& clause, const ExpressionPtr& filter, std::vector<SortKey> keys,
+                   size_t min_key_count, PlanningContext& context);
 
-// Gives the rows of `source` the order of `keys`, if PostgreSQL needs no sort for that. `filter`,
-// which can be null, holds for the rows that are used.
-bool try_sort_source(BoundSource& source, const ExpressionPtr& filter, std::vector<SortKey> keys,
-                     PlanningContext& context) {
+// Gives the rows of `source` the order of the leading `keys` for which PostgreSQL needs no sort,
+// and returns their number, or 0 if it is below `min_key_count`. `filter`, which can be null, holds
+// for the rows that are used.
+size_t sort_source(BoundSource& source, const ExpressionPtr& filter, std::vector<SortKey> keys,
+                   size_t min_key_count, PlanningContext& context) {
   inline_cte(source, context);
   if (auto* subquery = std::get_if<std::unique_ptr<BoundSelect>>(&source)) {
     BoundSelect& select = **subquery;
     if (!only_filters_and_projects(select) || !absl::c_all_of(select.outputs, can_copy)) {
-      return derive_source_order(select, context) == SourceOrder::kSorted &&
-             is_sorted_by(select, keys);
+      const bool is_sorted = derive_source_order(select, context) == SourceOrder::kSorted &&
+                             is_sorted_by(select, keys);
+      return is_sorted ? keys.size() : 0;
     }
     const auto get_output = [&](const Expression& column) { return select.outputs[column.index]; };
     for (SortKey& key : keys) key.expression = replace_columns(key.expression, get_output);
     ExpressionPtr inner_filter = select.where;
     if (filter) add_conjunct(replace_columns(filter, get_output), inner_filter);
-    return try_sort_clause(select.source, inner_filter, std::move(keys), context);
+    return sort_clause(select.source, inner_filter, std::move(keys), min_key_count, context);
   }
   const auto* table = std::get_if<BoundTable>(&source);
-  if (table == nullptr ||
-      !has_index_for_order(table->relation, filter, keys, context.estimator.get_context())) {
-    return false;
-  }
+  if (table == nullptr) return 0;
+  const size_t key_count =
+      count_indexed_keys(table->relation, filter, keys, context.estimator.get_context());
+  if (key_count < min_key_count) return 0;
   BoundSelect rows = project_source(*table, list_scan_columns(*table->relation));
   for (SortKey& key : keys) {
     rows.order_by.push_back(
@@ -106,38 +108,50 @@ bool try_sort_source(BoundSource& source, const ExpressionPtr& filter, std::vect
     rows.outputs.push_back(std::move(key.expression));
   }
   source = std::make_unique<BoundSelect>(std::move(rows));
-  return true;
+  return key_count;
 }
 
 // The same for a FROM clause, which can be a join.
-bool try_sort_clause(BoundSource& clause, const ExpressionPtr& filter, std::vector<SortKey> keys,
-                     PlanningContext& context) {
+size_t sort_clause(BoundSource& clause, const ExpressionPtr& filter, std::vector<SortKey> keys,
+                   size_t min_key_count, PlanningContext& context) {
   if (!absl::c_all_of(keys, [](const SortKey& key) { return is_movable(*key.expression); }))
-    return false;
+    return 0;
   BoundFromItem root{.source = std::move(clause)};
   root.column_count = count_source_columns(root.source);
   const SortedItemSearch search(root, filter, keys, context);
-  bool is_sorted = false;
+  size_t key_count = 0;
   if (BoundFromItem* item = search.find_item()) {
     for (SortKey& key : keys)
       key.expression = shift_columns(key.expression, -int64_t{item->first_column});
-    is_sorted = try_sort_source(item->source, search.build_item_filter(), std::move(keys), context);
+    key_count = sort_source(item->source, search.build_item_filter(), std::move(keys),
+                            min_key_count, context);
   }
   clause = std::move(root.source);
-  return is_sorted;
+  return key_count;
+}
+
+// Whether PostgreSQL's incremental sort for `select` would know its row limit, and have no calls
+// between its output rows. Otherwise the calls are those of its plan with a complete sort.
+bool can_sort_incrementally(const BoundSelect& select) {
+  return select.limit && !select.has_ties && select.distinct_on.empty() &&
+         select.set_returning_calls.empty() && absl::c_none_of(select.outputs, has_effectful_call);
 }
 
 }  // namespace
 
-void push_order_below_effects(BoundSelect& select, PlanningContext& context) {
+void push_order_below_effects(BoundSelect& select, PlanningContext& context, RowDemand demand) {
   if (select.order_by.empty() || select.grouping || !select.windows.empty() ||
       (!select.set_returning_calls.empty() && !is_expanded_after_sort(select)) ||
-      select.is_distinct || select.lock_policy || !has_calls_before_sort(select, context) ||
-      !try_sort_clause(select.source, select.where, list_sort_keys(select), context)) {
+      select.is_distinct || select.lock_policy ||
+      (!has_calls_before_sort(select, context) &&
+       list_early_outputs(select, context, demand).empty())) {
     return;
   }
-  if (select.has_ties || !select.distinct_on.empty()) {
-    select.presorted_key_count = select.order_by.size();
+  const size_t key_count =
+      sort_clause(select.source, select.where, list_sort_keys(select),
+                  can_sort_incrementally(select) ? 1 : select.order_by.size(), context);
+  if (key_count < select.order_by.size() || select.has_ties || !select.distinct_on.empty()) {
+    select.presorted_key_count = key_count;
   } else {
     select.order_by.clear();
   }

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "common/sql_error.h"
+#include "sql/binder/side_effects.h"
 #include "sql/planner/row_demand.h"
 
 namespace tessera {
@@ -35,6 +36,38 @@ void reject_effect_before_arguments(const BoundSelect& select, const ExpressionP
   }
 }
 
+// PostgreSQL's costs, in units of cpu_operator_cost.
+constexpr size_t kRowCost = 4;
+constexpr size_t kMaxCheapOutputCost = 10;
+
+// The result is exact only up to kMaxCheapOutputCost.
+size_t estimate_output_cost(const ExpressionPtr& expression, const PlanningContext& context) {
+  if (!expression) return 0;
+  size_t cost = 0;
+  visit_expression(*expression, [&](const Expression& node) {
+    if (node.function != nullptr || node.kind == ExpressionKind::kSessionCall ||
+        node.kind == ExpressionKind::kCast)
+      ++cost;
+    if (node.kind != ExpressionKind::kSubplan || context.subqueries[node.index].is_deferred) return;
+    const BoundSelect& select = context.subqueries[node.index].select;
+    cost += (is_single_row(select) ? kRowCost : kMaxCheapOutputCost + 1) +
+            estimate_output_cost(select.where, context);
+    for (const ExpressionPtr& output : select.outputs)
+      cost += estimate_output_cost(output, context);
+  });
+  return cost;
+}
+
+bool is_volatile_outside_subqueries(const ExpressionPtr& expression) {
+  if (expression->volatility != Volatility::kVolatile) return false;
+  const bool is_volatile_call =
+      expression->kind == ExpressionKind::kSessionCall
+          ? expression->session_function->volatility == Volatility::kVolatile
+          : expression->function != nullptr &&
+                expression->function->volatility == Volatility::kVolatile;
+  return is_volatile_call || absl::c_any_of(expression->children, is_volatile_outside_subqueries);
+}
+
 }  // namespace
 
 void compute_shared_keys(const ExpressionUses& key_uses, const ExpressionUses& later_uses,
@@ -58,20 +91,48 @@ void compute_shared_keys(const ExpressionUses& key_uses, const ExpressionUses& l
   pipeline.project_rows(std::move(expressions));
 }
 
-void share_volatile_sort_keys(BoundSelect& select, Pipeline& pipeline) {
+ExpressionUses list_early_outputs(BoundSelect& select, const PlanningContext& context,
+                                  RowDemand demand) {
+  if (!context.session_accesses.has_side_effects() || !select.needs_sort() ||
+      !has_postponing_sort(select))
+    return {};
+  const bool postpones_expensive_outputs =
+      derive_limit_demand(select, demand) != RowDemand::kAllRows ||
+      (!select.set_returning_calls.empty() && is_expanded_after_sort(select)) ||
+      absl::c_any_of(select.outputs, [&](const ExpressionPtr& output) {
+        return !is_sort_key_output(select, &output - select.outputs.data()) &&
+               is_volatile_outside_subqueries(output);
+      });
+  ExpressionUses outputs;
+  for (size_t index = 0; index < select.outputs.size(); ++index) {
+    ExpressionPtr& output = select.outputs[index];
+    if (has_effectful_call(output) && !is_sort_key_output(select, index) && !has_set_call(output) &&
+        !is_volatile_outside_subqueries(output) &&
+        (!postpones_expensive_outputs ||
+         estimate_output_cost(output, context) <= kMaxCheapOutputCost)) {
+      outputs.push_back(&output);
+    }
+  }
+  return outputs;
+}
+
+void compute_outputs_before_sort(BoundSelect& select, const ExpressionUses& early_outputs,
+                                 Pipeline& pipeline) {
   if (select.lock_policy || !is_expanded_after_sort(select)) return;
   ExpressionList keys;
   ExpressionUses key_uses;
   for (size_t index = 0; index < select.outputs.size(); ++index) {
     ExpressionPtr& output = select.outputs[index];
-    if (output->volatility != Volatility::kVolatile || !is_sort_key_output(select, index)) continue;
+    if (output->volatility != Volatility::kVolatile) continue;
+    if (!is_sort_key_output(select, index) && !absl::c_linear_search(early_outputs, &output))
+      continue;
     keys.push_back(output);
     key_uses.push_back(&output);
   }
   if (keys.empty()) return;
   ExpressionUses other_uses = list_output_uses(select);
   for (ExpressionPtr* use : key_uses) std::erase(other_uses, use);
-  bool is_shared = false;
+  bool is_shared = !early_outputs.empty();
   for (const ExpressionPtr* use : other_uses) {
     visit_expression(**use, [&](const Expression& node) {
       is_shared = is_shared || find_equal_expression(keys, node) < keys.size();

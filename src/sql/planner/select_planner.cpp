@@ -109,7 +109,7 @@ class SelectPlanner {
     if (select_.grouping) plan_grouping(*select_.grouping);
     if (select_.having) pipeline_.filter_rows(select_.having, list_output_uses(select_));
     if (!select_.windows.empty()) plan_windows();
-    share_volatile_sort_keys(select_, pipeline_);
+    plan_early_outputs();
     // With ORDER BY, PostgreSQL evaluates set-returning and volatile outputs after DISTINCT ON.
     const bool postpones_outputs = !select_.distinct_on.empty() && is_expanded_after_sort(select_);
     if (!postpones_outputs) plan_set_returning_calls();
@@ -297,7 +297,11 @@ class SelectPlanner {
     if (has_side_effects_ && select_.distinct_on.empty() && is_expanded_after_sort(select_))
       sort_all_rows();
     add_set_returning_calls(select_, must_read_on_demand(), pipeline_);
-    share_volatile_sort_keys(select_, pipeline_);
+    plan_early_outputs();
+  }
+
+  void plan_early_outputs() {
+    compute_outputs_before_sort(select_, list_early_outputs(select_, context_, demand_), pipeline_);
   }
 
   void compute_sort_keys() {
@@ -384,8 +388,10 @@ class SelectPlanner {
   }
 
   void sort_result() {
-    if (select_.needs_sort())
-      pipeline_.add_operator(SortNode{list_sort_keys(select_), select_.presorted_key_count});
+    if (!select_.needs_sort()) return;
+    pipeline_.add_operator(SortNode{.keys = list_sort_keys(select_),
+                                    .presorted_key_count = select_.presorted_key_count,
+                                    .reads_on_demand = must_read_on_demand()});
   }
 
   void limit_worker_rows() {
@@ -491,10 +497,12 @@ class SelectPlanner {
   Pipeline pipeline_;
 };
 
-void rewrite_select(BoundSelect& select, PlanningContext& context) {
+void rewrite_select(BoundSelect& select, PlanningContext& context, RowDemand demand) {
   merge_simple_subqueries(select, context);
   pull_up_outputs(select, context);
-  push_order_below_effects(select, context);
+  if (select.lock_policy && !list_early_outputs(select, context, demand).empty())
+    throw_unsupported_locking("ORDER BY and a subquery with side effects in the select list");
+  push_order_below_effects(select, context, demand);
   limit_grouped_table(select);
   split_extreme_values(select);
   join_lookup_subqueries(select, context);
@@ -504,12 +512,12 @@ void rewrite_select(BoundSelect& select, PlanningContext& context) {
 }  // namespace
 
 Pipeline plan_query(BoundSelect select, PlanningContext& context, RowDemand demand) {
-  rewrite_select(select, context);
+  rewrite_select(select, context, demand);
   return SelectPlanner(select, context, demand).plan_clauses(/*is_root=*/false);
 }
 
 PlanNodePtr plan_select(BoundSelect select, PlanningContext& context, RowDemand demand) {
-  rewrite_select(select, context);
+  rewrite_select(select, context, demand);
   return SelectPlanner(select, context, demand).plan_clauses(/*is_root=*/true).take_root();
 }
 

@@ -324,7 +324,6 @@ def test_slice_evaluates_upper_bound_first(check_last_result):
     )
 
 
-@known_bug
 def test_cheap_volatile_subquery_runs_before_sort(check_last_result):
     """PostgreSQL postpones a subquery until after the sort only if its estimated cost is high."""
     check_last_result(
@@ -334,7 +333,6 @@ def test_cheap_volatile_subquery_runs_before_sort(check_last_result):
     )
 
 
-@known_bug
 def test_sort_of_presorted_rows_reads_ahead(check_last_result):
     """Even PostgreSQL's incremental sort reads 32 rows before it returns one to DISTINCT ON."""
     check_last_result(

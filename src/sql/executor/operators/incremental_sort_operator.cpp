@@ -8,11 +8,18 @@
 namespace tessera {
 namespace {
 
+// PostgreSQL's DEFAULT_MIN_GROUP_SIZE.
+constexpr size_t kOnDemandChunkRowCount = 32;
+
 // Divides sorted rows into chunks, which do not separate rows with equal keys.
 class SortedChunks {
  public:
-  SortedChunks(std::span<const SortKey> keys, OperatorPtr input, ExecutionContext& context)
-      : keys_(keys), input_(std::move(input)), context_(context), key_(keys.size()) {}
+  SortedChunks(const SortNode& node, OperatorPtr input, ExecutionContext& context)
+      : keys_(node.keys.data(), node.presorted_key_count),
+        max_read_count_(node.reads_on_demand ? 1 : kBatchRowCount),
+        input_(std::move(input)),
+        context_(context),
+        key_(keys_.size()) {}
 
   [[nodiscard]] bool has_more_rows() const {
     return has_more_input_ || next_index_ < rows_.get_row_count();
@@ -29,7 +36,7 @@ class SortedChunks {
       const size_t row_count =
           std::max(row_count_, min_row_count_) - std::min(row_count_, min_row_count_) + 1;
       next_index_ = 0;
-      has_more_input_ = co_await input_->read_batch(rows_, std::min(row_count, kBatchRowCount));
+      has_more_input_ = co_await input_->read_batch(rows_, std::min(row_count, max_read_count_));
     }
     batch.reset_rows(rows_.get_column_count());
     bool has_ended = false;
@@ -53,6 +60,7 @@ class SortedChunks {
   }
 
   std::span<const SortKey> keys_;
+  size_t max_read_count_;
   OperatorPtr input_;
   ExecutionContext& context_;
   RowBatch rows_;
@@ -81,18 +89,19 @@ class SortedChunkOperator final : public Operator {
 class IncrementalSortOperator final : public Operator {
  public:
   IncrementalSortOperator(const SortNode& node, OperatorPtr input, ExecutionContext& context)
-      : keys_(node.keys),
-        context_(context),
-        chunks_(keys_.first(node.presorted_key_count), std::move(input), context) {}
+      : node_(node), context_(context), chunks_(node, std::move(input), context) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     if (!sort_) {
       const uint64_t remaining_count = row_limit_ - output_row_count_;
       // The chunks grow with the output, because a parent can request single rows.
       const size_t row_count =
-          std::clamp<uint64_t>(output_row_count_ / 2, max_row_count, kBatchRowCount);
+          node_.reads_on_demand
+              ? kOnDemandChunkRowCount
+              : std::clamp<uint64_t>(output_row_count_ / 2, max_row_count, kBatchRowCount);
       chunks_.start_chunk(std::min<uint64_t>(row_count, remaining_count));
-      sort_ = create_sort_operator(keys_, std::make_unique<SortedChunkOperator>(chunks_), context_);
+      sort_ = create_sort_operator(node_.keys, std::make_unique<SortedChunkOperator>(chunks_),
+                                   context_);
       sort_->set_row_limit(remaining_count);
     }
     if (!co_await sort_->read_batch(batch, max_row_count)) sort_.reset();
@@ -103,7 +112,7 @@ class IncrementalSortOperator final : public Operator {
   void set_row_limit(uint64_t row_count) override { row_limit_ = row_count; }
 
  private:
-  std::span<const SortKey> keys_;
+  const SortNode& node_;
   ExecutionContext& context_;
   SortedChunks chunks_;
   // Null between chunks.
