@@ -38,6 +38,7 @@ struct DefinedType : std::enable_shared_from_this<DefinedType> {
   std::vector<RecordField> fields;
   RecordTypeReferences field_references;
   int depth = 0;
+  bool is_relation_row = false;
   // A record without a name has an empty CompositeDefinition.
   std::variant<CompositeDefinition, EnumDefinition, DomainDefinition> definition;
   absl::flat_hash_map<std::string_view, int64_t> label_positions;
@@ -179,6 +180,7 @@ void encode_string(std::string_view text, std::string& output) {
 constexpr int64_t kRecordTag = 0;
 constexpr int64_t kDomainTag = -1;
 constexpr int64_t kCompositeTag = -2;
+constexpr int64_t kRelationRowTag = -3;
 
 void encode_identity(const TypeIdentity& identity, std::string& output) {
   encode_integer(identity.oid, output);
@@ -251,7 +253,8 @@ class TypeDecoder {
 
   TypeId read_definition() {
     const int64_t tag = read_integer();
-    if (tag == kRecordTag) return intern_record_type(read_fields());
+    if (tag == kRecordTag || tag == kRelationRowTag)
+      return intern_record_type(read_fields(), tag == kRelationRowTag);
     if (tag == kDomainTag) return intern_domain_type(read_domain());
     if (tag == kCompositeTag)
       return intern_composite_type({read_identity(read_oid()), read_fields()});
@@ -327,16 +330,21 @@ void add_type_reference(TypeId id, RecordTypeReferences& references) {
 
 [[gnu::noinline]] RecordTypeScope::~RecordTypeScope() { scope_references = outer_references_; }
 
-[[gnu::noinline]] TypeId intern_record_type(std::vector<RecordField> fields) {
+bool replaces_row_type(TypeId id) {
+  return is_defined_type(id) && get_table().get_type(id).is_relation_row;
+}
+
+[[gnu::noinline]] TypeId intern_record_type(std::vector<RecordField> fields, bool is_relation_row) {
   for (auto& [name, type] : fields) {
     type.collation = has_ascii_letters(type.collation) ? Collation::kC : Collation::kDefault;
     // The casts between such records test no constraints.
     type.domain = TypeId::kNone;
   }
-  NestedTypeEncoder encoder(kRecordTag);
+  NestedTypeEncoder encoder(is_relation_row ? kRelationRowTag : kRecordTag);
   encoder.append_fields(fields);
   return encoder.intern_type(scope_references, [&](DefinedType& type) {
     type.fields = std::move(fields);
+    type.is_relation_row = is_relation_row;
     type.infos[0] = get_type_info(TypeId::kRecord);
     type.infos[0].category = TypeCategory::kComposite;
     type.infos[1].oid = get_type_oid(TypeId::kRecordArray);

@@ -71,8 +71,8 @@ struct CompositeDefinition : TypeIdentity {
 };
 
 // These throw 54000 if the definition is too large or too deeply nested, or if the process has too
-// many. Records have the OID of `record`.
-TypeId intern_record_type(std::vector<RecordField> fields);
+// many. Records have the OID of `record`. With `is_relation_row`, the type replaces a row type.
+TypeId intern_record_type(std::vector<RecordField> fields, bool is_relation_row = false);
 TypeId intern_enum_type(EnumDefinition definition);
 TypeId intern_domain_type(DomainDefinition definition);
 TypeId intern_composite_type(CompositeDefinition definition);
@@ -91,6 +91,8 @@ inline bool is_not_null_domain(DataType type) {
 inline bool is_row_type(TypeId id) {
   return is_composite_type(id) && get_type_oid(id) >= kRowTypeOidOffset;
 }
+// Whether `id` is a record that was interned with `is_relation_row`, or an array of one.
+bool replaces_row_type(TypeId id);
 // Returns the named type that `type` is declared as or has as its elements, or kNone.
 TypeId find_named_type(DataType type);
 // Returns the domain of the elements of `array_type`, or kNone.

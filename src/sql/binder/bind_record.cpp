@@ -84,7 +84,9 @@ ExpressionPtr ExpressionBinder::bind_whole_row(std::string_view relation_name) {
   if (row.is_scalar) return row.columns[0].make_value();
   ExpressionList values;
   std::vector<std::string_view> names;
+  bool is_relation_row = true;
   for (Scope::Column column : row.columns) {
+    is_relation_row &= !column.declared_name.empty();
     if (state_.view_recorder != nullptr && state_.view_recorder->whole_row_uses &&
         column.is_used != nullptr)
       state_.view_recorder->whole_row_uses->push_back(std::exchange(column.is_used, nullptr));
@@ -98,7 +100,7 @@ ExpressionPtr ExpressionBinder::bind_whole_row(std::string_view relation_name) {
   ExpressionPtr record = has_row_type
                              ? builder_.build_internal_call(
                                    kMakeRecord, find_entry_type(*row.table), std::move(values))
-                             : builder_.build_record(std::move(values), names);
+                             : builder_.build_record(std::move(values), names, is_relation_row);
   if (row.presence_marker == nullptr) return record;
   const DataType type = record->type;
   return make_expression(

@@ -246,7 +246,8 @@ ExpressionPtr ExpressionBuilder::build_internal_call(std::string_view name, Data
 }
 
 ExpressionPtr ExpressionBuilder::build_record(ExpressionList values,
-                                              std::span<const std::string_view> names) {
+                                              std::span<const std::string_view> names,
+                                              bool is_relation_row) {
   std::vector<RecordField> fields;
   for (ExpressionPtr& value : values) {
     value = resolve_unknown(std::move(value));
@@ -254,7 +255,8 @@ ExpressionPtr ExpressionBuilder::build_record(ExpressionList values,
     fields.push_back(
         {names.empty() ? fmt::format("f{}", index + 1) : std::string(names[index]), value->type});
   }
-  return build_internal_call(kMakeRecord, intern_record_type(std::move(fields)), std::move(values));
+  return build_internal_call(kMakeRecord, intern_record_type(std::move(fields), is_relation_row),
+                             std::move(values));
 }
 
 ExpressionPtr ExpressionBuilder::build_row_constructor(const ExpressionList& values) {

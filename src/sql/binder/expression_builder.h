@@ -80,7 +80,8 @@ class ExpressionBuilder {
   // `name` is from internal_functions.h.
   ExpressionPtr build_internal_call(std::string_view name, DataType type, ExpressionList arguments);
   // Without `names`, the fields are called f1, f2 and so on.
-  ExpressionPtr build_record(ExpressionList values, std::span<const std::string_view> names = {});
+  ExpressionPtr build_record(ExpressionList values, std::span<const std::string_view> names = {},
+                             bool is_relation_row = false);
   // For ROW(...). A conversion to a composite type gives its untyped `values` the fields' types.
   ExpressionPtr build_row_constructor(const ExpressionList& values);
   ExpressionPtr build_field(const ExpressionPtr& record, size_t index);

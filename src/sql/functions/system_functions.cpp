@@ -1,5 +1,6 @@
 #include "sql/functions/registry_builder.h"
 
+#include "types/defined_types.h"
 #include "types/oid_alias.h"
 
 namespace tessera {
@@ -31,11 +32,17 @@ void register_system_functions(RegistryBuilder& builder) {
       Volatility::kVolatile;
   for (const TypeId type : {kAny, kUnknown}) {
     builder
-        .add_typed_function("pg_typeof", {type}, kRegtype,
-                            [](FunctionContext& context) {
-                              return make_oid_alias(get_type_oid(context.argument_types[0]),
-                                                    format_type_name(context.argument_types[0]));
-                            })
+        .add_typed_function(
+            "pg_typeof", {type}, kRegtype,
+            [](FunctionContext& context) {
+              if (replaces_row_type(context.argument_types[0])) {
+                throw SqlError(SqlState::kFeatureNotSupported,
+                               "pg_typeof is not supported for a whole row of a view or system "
+                               "catalog, or for one within a view or a table's definition");
+              }
+              return make_oid_alias(get_type_oid(context.argument_types[0]),
+                                    format_type_name(context.argument_types[0]));
+            })
         .is_strict = false;
   }
   builder.add_stable_function("version", {}, kText, [] { return "PostgreSQL 15.0 (Tessera)"; });

@@ -379,12 +379,29 @@ def test_held_cursor_survives_compatible_changes(check_last_result):
     )
 
 
-@known_bug
-def test_whole_row_has_type_of_view(check_last_result):
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT pg_typeof(stock) FROM stock",
+        "SELECT pg_typeof(renamed) FROM stock renamed (item_id)",
+        "SELECT pg_typeof(ARRAY[stock]) FROM (SELECT stock FROM stock LIMIT 1) nested",
+        "SELECT pg_typeof(pg_class) FROM pg_class",
+        "SELECT type_name FROM item_types",
+    ],
+)
+def test_type_of_whole_view_row_is_refused(database, query):
+    definitions = (
+        "CREATE VIEW stock AS SELECT * FROM items;"
+        "CREATE VIEW item_types AS SELECT pg_typeof(items)::text AS type_name FROM items"
+    )
+    check_equal(run_statements(database.open_connection, [definitions, query]), "0A000")
+
+
+def test_type_of_whole_table_or_subquery_row(check_last_result):
     check_last_result(
-        "CREATE VIEW stock AS SELECT pg_typeof(items)::text AS type_name FROM items WHERE id = 1",
-        "SELECT pg_typeof(stock)::text, type_name FROM stock",
-        expected=[("stock", "items")],
+        "SELECT pg_typeof(items)::text, pg_typeof(nested)::text"
+        " FROM items, (SELECT * FROM items) nested LIMIT 1",
+        expected=[("items", "record")],
     )
 
 
