@@ -14,7 +14,7 @@ add_tessera_library(sql_procedural sql/procedural tessera_sql_parser tessera_typ
 add_tessera_library(sql_functions sql/functions
   tessera_sql_parser tessera_types tessera_runtime re2 OpenSSL::Crypto)
 add_tessera_library(sql_plan sql/plan tessera_sql_functions tessera_catalog)
-add_tessera_library(sql_binder sql/binder tessera_sql_parser tessera_sql_plan)
+add_tessera_library(sql_binder sql/binder tessera_sql_procedural tessera_sql_plan)
 add_tessera_library(sql_fragment sql/fragment tessera_sql_plan)
 add_tessera_library(sql_executor sql/executor tessera_sql_fragment)
 add_tessera_library(sql_planner sql/planner tessera_sql_binder tessera_sql_executor)

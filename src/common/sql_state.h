@@ -76,6 +76,7 @@ enum class SqlState : uint32_t {
   kInvalidPassword = encode_sqlstate("28P01"),
   kDependentObjectsStillExist = encode_sqlstate("2BP01"),
   kInvalidTransactionTermination = encode_sqlstate("2D000"),
+  kFunctionExecutedNoReturnStatement = encode_sqlstate("2F005"),
   kInvalidCursorName = encode_sqlstate("34000"),
   kInvalidSavepointSpecification = encode_sqlstate("3B001"),
   kInvalidCatalogName = encode_sqlstate("3D000"),

@@ -53,7 +53,8 @@ std::optional<QueryError> DefinitionLoader::try_statement(const ScriptStatement&
     return std::nullopt;
   std::optional<QueryError> error = session_.try_transaction([&](SqlConnection& connection) {
     if (!statement.grantor.empty()) return run_as_grantor(connection, statement);
-    if (is_view_definition(statement) || statement.text.starts_with("CREATE PROCEDURE "))
+    if (is_view_definition(statement) || statement.text.starts_with("CREATE PROCEDURE ") ||
+        statement.text.starts_with("CREATE FUNCTION "))
       enable_dump_syntax(connection);
     connection.run_single_statement(statement.text);
   });

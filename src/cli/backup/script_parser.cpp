@@ -31,7 +31,7 @@ size_t find_token_end(std::string_view text, size_t start) {
     return find_quote_end(text, start + 1, /*has_backslash_escapes=*/true);
   if (text[start] == '\'' || text[start] == '"')
     return find_quote_end(text, start, /*has_backslash_escapes=*/false);
-  // A dump has a dollar sign outside other quotes only around the body of a procedure.
+  // A dump has a dollar sign outside other quotes only around the body of a routine.
   if (text[start] == '$') {
     const std::string_view delimiter = text.substr(start, text.find('$', start + 1) - start + 1);
     const size_t end = text.find(delimiter, start + delimiter.size());
@@ -93,6 +93,12 @@ std::vector<ScriptStatement> parse_script(std::string_view script) {
   std::string grantor;
   for (size_t start = 0, end = 0; start < tokens.get_count(); start = end + 1) {
     end = tokens.find_token(start, tokens.get_count(), {";"});
+    if (size_t index = tokens.find_token(start, end, {"BEGIN"});
+        tokens.has_tokens(index, {"BEGIN", "ATOMIC"})) {
+      for (++index; index < tokens.get_count() && tokens.get_token(index + 1) != "END";)
+        index = tokens.find_token(index + 1, tokens.get_count(), {";"});
+      end = std::min(index + 2, tokens.get_count());
+    }
     if (tokens.has_tokens(start + 1, {"SESSION", "AUTHORIZATION"})) {
       // RESET has no role.
       grantor = tokens.get_text(start + 3, end);

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 
+#include <absl/cleanup/cleanup.h>
 #include <algorithm>
 #include <set>
 
@@ -86,7 +87,7 @@ Task<std::string_view> UtilityRunner::run_command(const CompiledStatement& compi
     co_return "SET";
   }
   if (const auto* block = compiled.find_node<ast::DoStatement>()) {
-    co_await run_do_block(session_, *this, block_, *block);
+    co_await run_do_block(session_, *block);
     co_return "DO";
   }
   const SessionCatalog::CommandScope scope(session_.catalog);
@@ -137,7 +138,7 @@ Task<> UtilityRunner::prepare_portal(Portal& portal) {
   if (const auto* execute = compiled->find_node<ast::ExecuteStatement>()) {
     co_await bind_execute_statement(portal, *execute);
   } else if (compiled->call) {
-    std::vector<Row> rows = co_await run_procedure_call(session_, *this, block_, portal);
+    std::vector<Row> rows = co_await run_procedure_call(session_, portal);
     portal.execution = std::make_unique<BufferedRows>(std::move(rows));
     portal.has_started = true;
   } else if (const auto* fetch = compiled->find_node<ast::FetchStatement>()) {
@@ -168,7 +169,8 @@ Task<> UtilityRunner::declare_cursor(Portal& portal, const ast::DeclareCursorSta
   auto cursor = std::make_shared<Cursor>(statement, create_cursor_spool(session_));
   cursor->source = std::make_shared<Portal>(
       Portal{.statement = std::make_shared<PreparedStatement>(*portal.statement),
-             .parameters = portal.parameters});
+             .parameters = portal.parameters,
+             .composite_parameters = portal.composite_parameters});
   portals_.attach_to_savepoint(*cursor->source);
   if (plan.takes_locks) {
     // FETCH locks the rows, and skips those that the transaction has changed by then.
@@ -188,7 +190,8 @@ Task<> UtilityRunner::fill_cursor(Cursor& cursor, size_t row_count) {
     throw SqlError(SqlState::kObjectNotInPrerequisiteState, "cursor cannot be run after its error");
   }
   if (!cursor.source || row_count == 0) co_return;
-  cursor.has_failed = true;
+  cursor.has_failed = cursor.is_running = true;
+  const absl::Cleanup end_run = [&] { cursor.is_running = false; };
   const std::shared_ptr<Portal> source = std::move(cursor.source);
   CursorRowSink sink(session_, *source, cursor);
   co_await execute_statement(session_, compiler_, *source, sink, {.max_row_count = row_count});
@@ -242,9 +245,7 @@ std::string_view UtilityRunner::close_cursor(const ast::CloseStatement& statemen
     session_.cursors.remove_all_cursors();
     return "CLOSE CURSOR ALL";
   }
-  // Throws if it does not exist.
-  std::ignore = session_.cursors.get_cursor(*statement.name);
-  session_.cursors.remove_cursor(*statement.name);
+  session_.cursors.close_cursor(*statement.name);
   return "CLOSE CURSOR";
 }
 
@@ -259,13 +260,16 @@ Task<> UtilityRunner::bind_execute_statement(Portal& portal,
   check_result_unchanged(*portal.statement->compiled, *target->compiled);
   // The arguments can have new labels of an enum.
   if (!compiler_.is_current(*target)) co_await compiler_.refresh_statement(*target);
-  // The arguments can call functions, but not functions that run statements of their own.
+  // The arguments cannot call the built-in functions that run statements of their own.
   session_.statement->uses_tables = true;
   const std::vector<DataType> types = target->compiled->parameter_types;
   std::shared_ptr<const StatementPlan> plan;
-  co_await run_binding(session_, [&](const BindingContext& context) {
+  const std::vector<DescriptorPtr> entries =
+      co_await session_.catalog.find_tables(portal.statement->compiled->syntax->referenced_tables);
+  const auto make_plan = [&](const BindingContext& context) {
     plan = plan_execute_arguments(statement, types, context);
-  });
+  };
+  co_await run_binding(session_, make_plan, entries);
   std::optional<Row> arguments = co_await session_.transaction.run_plan(plan);
   portal.parameters = std::move(arguments).value_or(Row());
   portal.composite_parameters.clear();

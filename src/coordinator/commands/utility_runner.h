@@ -19,10 +19,8 @@ class UtilityRunner final : public CommandRunner {
   Task<std::string_view> run_command(const CompiledStatement& compiled,
                                      const Row& parameters) override;
   Task<> prepare_portal(Portal& portal) override;
-  // Runs the query of `portal`, whose statement is `statement`, into a new cursor.
-  Task<> declare_cursor(Portal& portal, const ast::DeclareCursorStatement& statement);
-  // Runs FETCH or MOVE, and returns the rows that it passes.
-  Task<std::unique_ptr<StatementExecution>> move_cursor(const ast::FetchStatement& fetch);
+  Task<> declare_cursor(Portal& portal, const ast::DeclareCursorStatement& statement) override;
+  Task<std::unique_ptr<StatementExecution>> move_cursor(const ast::FetchStatement& fetch) override;
 
  private:
   // Reads `row_count` more rows of the cursor's query, or all that remain.

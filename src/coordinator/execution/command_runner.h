@@ -19,6 +19,11 @@ class CommandRunner {
   // For CALL, SHOW, EXPLAIN and FETCH, starts `portal` with their computed rows. For EXECUTE,
   // replaces the portal's statement by the prepared one. Does nothing for other statements.
   virtual Task<> prepare_portal(Portal& portal) = 0;
+  // Runs the query of `portal` into a new cursor with the options of `statement`.
+  virtual Task<> declare_cursor(Portal& portal, const ast::DeclareCursorStatement& statement) = 0;
+  // Runs FETCH or MOVE, and returns the rows that it passes.
+  virtual Task<std::unique_ptr<StatementExecution>> move_cursor(
+      const ast::FetchStatement& fetch) = 0;
 };
 
 }  // namespace tessera

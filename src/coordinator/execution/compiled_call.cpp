@@ -7,17 +7,6 @@
 namespace tessera {
 namespace {
 
-std::vector<ResultColumn> list_output_columns(const RelationDescriptor& procedure) {
-  std::vector<ResultColumn> columns;
-  for (size_t index = 0; index < procedure.columns.size(); ++index) {
-    if (!procedure.get_routine().is_output(index)) continue;
-    const ColumnDescriptor& parameter = procedure.columns[index];
-    columns.push_back({.name = parameter.name, .type = parameter.type});
-    if (parameter.name.empty()) columns.back().name = fmt::format("column{}", columns.size());
-  }
-  return columns;
-}
-
 Task<> plan_call(SessionContext& session, CompiledStatement& compiled, ParameterPolicy policy,
                  SessionCatalog::Source source) {
   const auto& syntax = *compiled.find_node<ast::CallStatement>();
@@ -39,14 +28,17 @@ Task<> plan_call(SessionContext& session, CompiledStatement& compiled, Parameter
     BoundCall bound = bind_call(syntax, call->candidates, context, types,
                                 policy == ParameterPolicy::kInferUndeclared);
     compiled.is_cacheable = !bound.arguments.depends_on_session;
-    call->procedure = call->candidates[bound.candidate_index];
+    call->procedure = std::move(bound.procedure);
     call->argument_syntax = std::move(bound.argument_syntax);
     call->argument_plan = plan_call_arguments(std::move(bound.arguments), context);
   };
   compiled.plan_memory = co_await run_session_computation(session, make_plan);
   compiled.call = call;
   compiled.parameter_types = call->argument_plan->parameter_types;
-  compiled.result_columns = list_output_columns(*call->procedure);
+  if (const TypeId type = call->procedure->value_type.id; is_record_type(type)) {
+    for (const RecordField& field : get_record_fields(type))
+      compiled.result_columns.push_back({.name = field.name, .type = field.type});
+  }
   compiled.returns_rows = !compiled.result_columns.empty();
 }
 

@@ -1,13 +1,14 @@
 #pragma once
 
 #include "coordinator/execution/statement_compiler.h"
+#include "sql/plan/user_function.h"
 
 namespace tessera {
 
 struct CompiledCall {
   // All routines that have the name in the call.
   std::vector<DescriptorPtr> candidates;
-  DescriptorPtr procedure;
+  std::shared_ptr<const UserFunction> procedure;
   // Both are as in BoundCall.
   std::shared_ptr<const StatementPlan> argument_plan;
   std::vector<const ast::Expression*> argument_syntax;

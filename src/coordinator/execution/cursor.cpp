@@ -107,6 +107,12 @@ Task<> CursorTable::enforce_budget(const Cursor& cursor, size_t work_memory) con
     co_await cursor.get_rows().write_blocks();
 }
 
+void CursorTable::close_cursor(std::string_view name) {
+  if (get_cursor(name).is_running)
+    throw SqlError(SqlState::kInvalidCursorState, R"(cannot drop active portal "{}")", name);
+  remove_cursor(name);
+}
+
 void CursorTable::remove_cursors_since(uint64_t savepoint_number) {
   std::erase_if(entries_, [&](const auto& entry) {
     return !entry.second.is_committed && entry.second.savepoint_number >= savepoint_number;

@@ -40,6 +40,8 @@ class Cursor {
   // The suspended query, or null once it has ended.
   std::shared_ptr<Portal> source;
   bool has_failed = false;
+  // A function in its query can name the cursor.
+  bool is_running = false;
 
  private:
   bool can_scroll_;
@@ -72,7 +74,11 @@ class CursorTable {
   Task<> enforce_budget(const Cursor& cursor, size_t work_memory) const;
 
   void remove_cursor(std::string_view name) { entries_.erase(std::string(name)); }
-  void remove_all_cursors() { entries_.clear(); }
+  // Both throw 24000 for a cursor that is running, and the first 34000 like get_cursor.
+  void close_cursor(std::string_view name);
+  void remove_all_cursors() {
+    while (!is_empty()) close_cursor(entries_.begin()->first);
+  }
   // These two keep the WITH HOLD cursors of committed transactions.
   void remove_cursors_since(uint64_t savepoint_number);
   void end_transaction(bool is_committed);

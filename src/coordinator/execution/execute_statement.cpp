@@ -99,6 +99,7 @@ class PortalRun {
   PortalRun& operator=(const PortalRun&) = delete;
   ~PortalRun() {
     session_.statement->portal_names = nullptr;
+    session_.statement->is_lock_free = false;
     if (can_precede_savepoint_) session_.advisory_locks.set_portal_number(std::nullopt);
   }
 
@@ -136,6 +137,7 @@ class PortalRun {
   void prepare_attempt(RowSink& sink) {
     const StatementPlan* plan = get_compiled().plan.get();
     session_.statement->uses_tables = plan != nullptr && !plan->relations.empty();
+    session_.statement->is_lock_free = plan != nullptr && !plan->takes_locks;
     session_.statement->portal_names = portal_.names.get();
     sink.start_attempt(get_compiled());
     if (declared_) check_cursor_relations(*declared_, get_compiled());
@@ -159,6 +161,15 @@ class PortalRun {
   [[nodiscard]] bool fixes_transaction_snapshot() const {
     return starts_plan_ && !options_.is_last_statement && is_user_statement() &&
            session_.transaction.is_repeatable_read() && transaction_.get_shareable_snapshot() == 0;
+  }
+
+  [[nodiscard]] bool needs_function_snapshot() const {
+    if (!starts_plan_ || !is_user_statement() || portal_.snapshot) return false;
+    const bool has_stable_calls = get_compiled().plan->has_stable_user_calls;
+    // The first call that reads a table can take it, unless other statements can run before that.
+    if (!session_.statement->uses_tables)
+      return has_stable_calls && options_.max_row_count != kNoRowLimit;
+    return has_stable_calls || session_.statement->inherited_snapshot != nullptr;
   }
 
   void begin_statement() {
@@ -238,7 +249,8 @@ class PortalRun {
   Task<> suspend_portal() {
     const StatementPlan* plan = get_compiled().plan.get();
     if (!portal_.snapshot && plan != nullptr &&
-        (plan->takes_locks ? can_suspend_plan(*plan) : is_paged_cursor(*plan)))
+        (needs_function_snapshot() ||
+         (plan->takes_locks ? can_suspend_plan(*plan) : is_paged_cursor(*plan))))
       portal_.snapshot = transaction_.get_statement_snapshot();
     if (starts_plan_) co_await resolve_portal_names(session_, portal_);
   }
@@ -314,6 +326,7 @@ Task<QueryProgress> execute_statement(SessionContext& session, StatementCompiler
     if (run.depends_on_increment_order()) co_await speculation.require_exclusive_locks();
     if (run.starts_plan()) attempts.begin_attempt();
     run.begin_statement();
+    if (run.needs_function_snapshot()) co_await acquire_function_snapshot(session, *compiled.plan);
     if (run.fixes_transaction_snapshot()) co_await transaction.acquire_snapshot({}, {});
     uint64_t row_count = 0;
     std::unique_ptr<SqlError> failure;

@@ -300,7 +300,8 @@ Task<PlannedStatement> StatementCompiler::plan_query(const ast::Statement& query
     if (!is_current && session_.access_share_locks.get_lock_count() == lock_count) continue;
     // An error may be due to a stale descriptor, which no shard has had a chance to detect.
     if (failure) source = SessionCatalog::Source::kCatalog;
-    if (!tables.empty()) {
+    if (!tables.empty() ||
+        (failure && std::ranges::any_of(query.referenced_tables, &ast::TableName::is_function))) {
       const std::vector<DescriptorPtr> locked_tables =
           co_await catalog.find_tables(query.referenced_tables, source);
       if (!std::ranges::equal(tables, locked_tables, is_same_version)) continue;

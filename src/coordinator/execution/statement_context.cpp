@@ -16,7 +16,8 @@ NestedStatementScope::NestedStatementScope(SessionContext& session, StatementCal
       outer_state_(session.transaction.get_distributed_transaction().suspend_statement()),
       context_{
           .depth = outer_context_->depth + 1,
-          .is_within_plan = outer_context_->is_within_plan || caller == StatementCaller::kPlan} {
+          .is_within_plan = outer_context_->is_within_plan ||
+                            (caller == StatementCaller::kPlan && !outer_context_->is_lock_free)} {
   if (context_.depth > kMaxStatementDepth) {
     throw SqlError(SqlState::kStatementTooComplex, "stack depth limit exceeded")
         .with_detail(fmt::format("Statements can be nested {} levels deep.", kMaxStatementDepth));

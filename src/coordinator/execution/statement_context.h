@@ -17,11 +17,16 @@ struct SessionContext;
 // outermost level. The statements of one level run one after another.
 struct StatementContext {
   uint32_t depth = 0;
-  // An outer level has a plan that has not ended. Only the undo of that plan can resolve a
-  // deadlock, because the cycle can go through its locks.
+  // An outer level has a locking plan that has not ended. Only the undo of that plan can resolve
+  // a deadlock, because the cycle can go through its locks.
   bool is_within_plan = false;
   // Whether the running statement reads or writes a stored table.
   bool uses_tables = false;
+  // The running statement is known to lock no rows.
+  bool is_lock_free = false;
+  // Set in a function that is not volatile: the snapshot of the calling statement, which all
+  // statements of this level use. Its timestamp is 0 until one of them needs it.
+  StatementSnapshot* inherited_snapshot = nullptr;
   // Portal::names of the running statement.
   const PortalNames* portal_names = nullptr;
   // Set if this level runs the events of an outer statement. Its own statements append theirs.

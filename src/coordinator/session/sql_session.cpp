@@ -153,6 +153,8 @@ class SqlSession final : public Session {
         block_(context_, portals_),
         utilities_(context_, compiler_, block_, portals_) {
     context_.portals = &portals_;
+    context_.commands = &utilities_;
+    context_.block = &block_;
     context_.activity.terminate_session = [this] { terminate_session(); };
   }
   ~SqlSession() override {

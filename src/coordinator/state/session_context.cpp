@@ -1,6 +1,7 @@
 #include "coordinator/state/session_context.h"
 
 #include "coordinator/events/event_queue.h"
+#include "coordinator/routines/procedural/function_call.h"
 #include "coordinator/routines/session_functions.h"
 
 namespace tessera {
@@ -31,6 +32,8 @@ BindingContext SessionContext::create_binding_context(
 
 Task<Value> SessionContext::call_function(const SessionFunction& function,
                                           std::span<const Value> arguments) {
+  if (const UserFunction* user_function = find_user_function(function))
+    return call_user_function(*this, *user_function, arguments);
   if (!is_repeatable_function(function)) ++irreversible_call_count_;
   if (!client.is_output_full()) return call_session_function(*this, function, arguments);
   // Each call can add a notice.
@@ -52,6 +55,7 @@ void SessionContext::update_format_context(FormatContext& context) const {
 
 std::optional<Value> SessionContext::try_call_function(const SessionFunction& function,
                                                        std::span<const Value> arguments) {
+  if (find_user_function(function) != nullptr) return std::nullopt;
   return try_call_session_function(*this, function, arguments);
 }
 

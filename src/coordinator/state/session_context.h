@@ -17,11 +17,14 @@
 #include "coordinator/state/session_transaction.h"
 #include "coordinator/state/settings.h"
 #include "sql/binder/binding_context.h"
+#include "transaction/time_slice.h"
 
 namespace tessera {
 
+class CommandRunner;
 class PortalTable;
 class TargetLocks;
+class TransactionBlock;
 
 // The state of one session that statements work with.
 struct SessionContext final : SessionServices {
@@ -38,6 +41,7 @@ struct SessionContext final : SessionServices {
   [[nodiscard]] TimePoint get_time() const override { return loop.event_loop.get_time(); }
   // Counts the calls of functions whose effects the undo of a statement does not remove.
   [[nodiscard]] uint64_t get_irreversible_call_count() const { return irreversible_call_count_; }
+  void record_irreversible_call() { ++irreversible_call_count_; }
 
   LoopContext& loop;
   SessionClient& client;
@@ -50,8 +54,16 @@ struct SessionContext final : SessionServices {
   SessionActivity activity{*this};
   SessionProgress progress;
   CursorTable cursors;
-  // Null in a session that has no client.
+  // These three are null in a session that has no client.
   const PortalTable* portals = nullptr;
+  CommandRunner* commands = nullptr;
+  TransactionBlock* block = nullptr;
+  // Counts the writes, row locks, commands and notices of routines.
+  uint64_t routine_effect_count = 0;
+  // All calls share these two, so that a recursion of short calls yields too.
+  uint32_t routine_step_count = 0;
+  TimeSlice routine_time_slice{loop.event_loop};
+  uint64_t unnamed_cursor_count = 0;
   DeferredEvents deferred_events{*this};
   AdvisoryLocks advisory_locks{transaction, settings};
   AccessShareLocks access_share_locks{loop, transaction, settings};

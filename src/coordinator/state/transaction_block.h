@@ -26,6 +26,7 @@ class TransactionBlock {
   void admit_statement(const ast::Statement* syntax);
   // Records that the transaction has other statements than the next one.
   void mark_several_statements() { has_several_statements_ = true; }
+  void unmark_several_statements() { has_several_statements_ = false; }
   [[nodiscard]] bool has_single_statement() const {
     return status_ == BlockStatus::kIdle && !has_several_statements_;
   }

@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include <absl/strings/ascii.h>
+#include "sql/binder/binder.h"
 #include "sql/binder/errors.h"
 #include "sql/binder/expression_binder.h"
+#include "sql/binder/routine_resolution.h"
 #include "sql/binder/side_effects.h"
 #include "sql/binder/window_binder.h"
 #include "sql/functions/registry.h"
@@ -91,6 +93,46 @@ ExpressionPtr ExpressionBinder::bind_function(const ast::Expression& call) {
     throw SqlError(SqlState::kTooManyArguments, "cannot pass more than {} arguments to a function",
                    kMaxArgumentCount);
   }
+  // JDBC passes the result of `{? = call f(?)}` as a parameter of type void.
+  const auto is_void_parameter = [&](const ast::Expression& argument) {
+    return argument.kind == Syntax::kParameter && builder_.is_void_parameter(argument.integer);
+  };
+  if (absl::c_any_of(call.arguments, is_void_parameter)) {
+    ast::Expression reduced_call = call;
+    std::erase_if(reduced_call.arguments, is_void_parameter);
+    return bind_function(reduced_call);
+  }
+  if (ExpressionPtr result = try_bind_user_function(call)) {
+    if (state_.last_called_function) reject_aggregate_clauses(call);
+    return result;
+  }
+  ExpressionPtr result = bind_builtin_function(call);
+  state_.last_called_function = nullptr;
+  return result;
+}
+
+ExpressionList ExpressionBinder::bind_routine_arguments(
+    std::span<const ast::Expression> arguments) {
+  validate_argument_names(arguments);
+  ExpressionList values;
+  for (const ast::Expression& argument : arguments)
+    values.push_back(bind_expression(remove_argument_name(argument)));
+  return values;
+}
+
+bool is_builtin_function_name(std::span<const SessionFunctionDefinition> session_functions,
+                              std::string_view name) {
+  return !get_function_overloads(name).empty() || is_aggregate_name(name) ||
+         name == "generate_series" || name == "grouping" || find_window_function(name) ||
+         std::ranges::count(session_functions, name, &SessionFunction::name) > 0 ||
+         find_type_by_name(name);
+}
+
+ExpressionPtr ExpressionBinder::bind_builtin_function(const ast::Expression& call) {
+  if (call.is_negated) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "VARIADIC before anything but a one-dimensional ARRAY[...] is not supported");
+  }
   if (call.text == "generate_series") {
     reject_aggregate_clauses(call);
     return bind_series(call);
@@ -105,15 +147,6 @@ ExpressionPtr ExpressionBinder::bind_function(const ast::Expression& call) {
     return bind_window_call(call);
   }
   if (is_aggregate_name(call.text)) return bind_aggregate(call);
-  // JDBC passes the result of `{? = call f(?)}` as a parameter of type void.
-  const auto is_void_parameter = [&](const ast::Expression& argument) {
-    return argument.kind == Syntax::kParameter && builder_.is_void_parameter(argument.integer);
-  };
-  if (absl::c_any_of(call.arguments, is_void_parameter)) {
-    ast::Expression reduced_call = call;
-    std::erase_if(reduced_call.arguments, is_void_parameter);
-    return bind_function(reduced_call);
-  }
   if (absl::c_any_of(state_.context.session_functions,
                      [&](const auto& function) { return function.name == call.text; })) {
     return bind_session_function(call);
@@ -135,11 +168,7 @@ ExpressionPtr ExpressionBinder::bind_function(const ast::Expression& call) {
   }
   ResolvedFunction function = resolve_function(call.text, list_types(arguments));
   if (function.result_type == TypeId::kRecord) {
-    if (rules_.record_type == TypeId::kRecord) {
-      throw SqlError(rules_.name == kFromFunctionClause ? SqlState::kSyntaxError
-                                                        : SqlState::kFeatureNotSupported,
-                     R"(a column definition list is required for functions returning "record")");
-    }
+    if (rules_.record_type == TypeId::kRecord) throw make_untyped_record_error(rules_);
     function.result_type = std::exchange(rules_.record_type, TypeId::kRecord);
   }
   reject_aggregate_clauses(call);

@@ -126,43 +126,14 @@ BoundCall bind_call(const ast::CallStatement& call,
   StatementState state(context, declared_parameter_types, allows_undeclared_parameters);
   const Scope scope;
   ExpressionBinder binder(state, scope, {.name = "CALL argument", .allows_subqueries = false});
-  const auto get_value = [](const ast::Expression& argument) {
-    return argument.kind == ast::ExpressionKind::kNamedArgument ? argument.arguments.data()
-                                                                : &argument;
-  };
-  ExpressionList arguments;
-  std::vector<DataType> types;
-  for (const ast::Expression& argument : call.arguments) {
-    arguments.push_back(binder.bind_expression(*get_value(argument)));
-    types.push_back(arguments.back()->type);
-  }
-  const RoutineMatch match = resolve_procedure(call, types, candidates);
-  const RelationDescriptor& routine = *candidates[match.candidate_index];
-  ExpressionList values(routine.columns.size());
-  std::vector<const ast::Expression*> argument_syntax(values.size());
-  for (size_t index = 0; index < arguments.size(); ++index) {
-    const size_t parameter_index = match.parameter_indexes[index];
-    argument_syntax[parameter_index] = get_value(call.arguments[index]);
-    const DataType type = routine.columns[parameter_index].type;
-    if (routine.get_routine().is_input(parameter_index)) {
-      values[parameter_index] = state.builder.coerce(arguments[index], type);
-      continue;
-    }
-    // The argument of an OUT parameter gets a type, but is not evaluated.
-    state.builder.coerce(arguments[index], type.get_base_type());
-    values[parameter_index] = make_constant({}, type.get_base_type());
-  }
-  state.stored_table = &routine;
-  for (size_t index = 0; index < values.size(); ++index) {
-    if (values[index]) continue;
-    const std::string& text = routine.columns[index].default_expression;
-    values[index] =
-        bind_default(state, routine.columns[index],
-                     text.empty() ? ast::Expression() : parse_stored_expression(routine, text));
-  }
-  BoundSelect query = project_source(ValuesNode{.rows = {{}}}, std::move(values));
-  return {match.candidate_index, finish_statement(state, make_query_statement(std::move(query))),
-          std::move(argument_syntax)};
+  const BoundRoutineCall bound =
+      bind_routine_call(state,
+                        {call.procedure, /*is_procedure=*/true, call.has_variadic_array,
+                         call.arguments, binder.bind_routine_arguments(call.arguments)},
+                        candidates);
+  BoundSelect query = project_source(ValuesNode{.rows = {{}}}, bound.inputs);
+  return {bound.function, finish_statement(state, make_query_statement(std::move(query))),
+          bound.argument_syntax};
 }
 
 }  // namespace tessera

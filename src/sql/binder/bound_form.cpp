@@ -7,6 +7,7 @@
 #include "sql/binder/stored_expressions.h"
 #include "sql/plan/expression_codec.h"
 #include "sql/plan/stored_text.h"
+#include "sql/plan/user_function.h"
 #include "types/defined_types.h"
 #include "types/record_type_scope.h"
 
@@ -54,6 +55,9 @@ uint64_t compute_site_key(const RelationDescriptor& table, const ExpressionSite&
   }
   for (const TypeId type : list_used_types(table)) {
     if (oids.erase(get_type_oid(type)) > 0) add_type(type);
+  }
+  for (const ObjectReference& reference : table.references) {
+    if (oids.contains(reference.oid)) inputs += reference.encoded_routine;
   }
   if (mentions_whole_row(site.text)) add_type(intern_row_type(table));
   return XXH3_64bits(inputs.data(), inputs.size());
@@ -173,8 +177,10 @@ void update_bound_expressions(const BindingContext& context, RelationDescriptor&
     table.bound_expressions.insert(old_expressions.extract(key));
     if (table.bound_expressions.contains(key)) continue;
     try {
-      table.bound_expressions.emplace(key,
-                                      encode_bound_form(table, *bind_site(context, table, site)));
+      // The encoding has no form for the call of a stored function.
+      if (const ExpressionPtr bound = bind_site(context, table, site);
+          find_user_call(*bound) == nullptr)
+        table.bound_expressions.emplace(key, encode_bound_form(table, *bound));
     } catch (const SqlError& error) {
       if (error.sqlstate == SqlState::kQueryCanceled || error.sqlstate == SqlState::kOutOfMemory)
         throw;

@@ -5,8 +5,10 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/ranges.h>
 
+#include "catalog/routines.h"
 #include "sql/binder/binder.h"
 #include "sql/binder/expression_binder.h"
+#include "sql/functions/polymorphism.h"
 #include "sql/functions/quoting.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
@@ -305,7 +307,29 @@ class Deparser {
             Form::kArrayOperator};
   }
 
+  Term print_user_call(const ast::Expression& call, const RelationDescriptor& function) {
+    const std::vector<TypeId> types = list_parameter_types(function, /*includes_out=*/false);
+    if (function.get_routine().parameter_modes.find(RoutineDefinition::kVariadicMode) !=
+            std::string::npos ||
+        std::ranges::any_of(types, is_polymorphic_type) ||
+        std::ranges::count(call.arguments, Syntax::kNamedArgument, &ast::Expression::kind) > 0)
+      return print_verbatim(call);
+    std::vector<std::string> texts;
+    for (const ast::Expression& argument : call.arguments)
+      texts.push_back(
+          enclose(print_as(argument, resolve_domain(types[texts.size()])), Form::kPrimary));
+    return {fmt::format("{}{}({})",
+                        call.qualifier.empty() ? "" : quote_identifier(call.qualifier) + '.',
+                        quote_identifier(call.text), fmt::join(texts, ", "))};
+  }
+
   Term print_call(const ast::Expression& call) {
+    if (std::ranges::count(state_.stored_table->references, "", &ObjectReference::encoded_routine) <
+        std::ssize(state_.stored_table->references)) {
+      bind_expression(call);
+      if (const auto function = state_.last_called_function)
+        return print_user_call(call, *function);
+    }
     const std::string name = quote_identifier(call.text);
     if (const std::string* sequence = find_sequence_argument(call);
         call.arguments.size() == 1 && sequence != nullptr) {

@@ -32,6 +32,12 @@ struct ClauseRules {
 
 inline constexpr std::string_view kFromFunctionClause = "functions in FROM";
 
+inline SqlError make_untyped_record_error(const ClauseRules& rules) {
+  return {
+      rules.name == kFromFunctionClause ? SqlState::kSyntaxError : SqlState::kFeatureNotSupported,
+      R"(a column definition list is required for functions returning "record")"};
+}
+
 // Resolves the names and types in the expressions of one clause. All methods throw SqlError.
 class ExpressionBinder {
  public:
@@ -47,6 +53,8 @@ class ExpressionBinder {
   ExpressionList bind_expressions(std::span<const ast::Expression> expressions);
   // The same, but `alias.*` and `(record).*` stand for their columns.
   ExpressionList bind_row_fields(std::span<const ast::Expression> expressions);
+  // Returns the values of `arguments`, which can have names.
+  ExpressionList bind_routine_arguments(std::span<const ast::Expression> arguments);
   // Binds the boolean argument of `construct`.
   ExpressionPtr bind_condition(const ast::Expression& expression, std::string_view construct);
   // Returns `container`, without its domain, after the partial `assignment`. If `value` is not
@@ -100,9 +108,13 @@ class ExpressionBinder {
 
   // bind_function.cpp
   ExpressionPtr bind_function(const ast::Expression& call);
+  ExpressionPtr bind_builtin_function(const ast::Expression& call);
   ExpressionList bind_builtin_arguments(const ast::Expression& call);
   ExpressionPtr bind_session_function(const ast::Expression& call);
   ExpressionPtr bind_value_function(const ast::Expression& function);
+
+  // bind_user_function.cpp. Returns null if no stored routine has the name.
+  ExpressionPtr try_bind_user_function(const ast::Expression& call);
 
   // bind_aggregate.cpp
   ExpressionPtr bind_aggregate(const ast::Expression& call);

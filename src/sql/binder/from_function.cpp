@@ -1,3 +1,4 @@
+#include "catalog/routines.h"
 #include "sql/binder/binder.h"
 #include "sql/binder/from_binder.h"
 #include "sql/binder/record_uses.h"
@@ -20,6 +21,18 @@ std::vector<ast::Expression> split_unnest(const ast::Expression& call) {
         {.kind = call.kind, .position = call.position, .text = call.text, .arguments = {argument}});
   }
   return calls;
+}
+
+// Returns the name of the only output parameter of `call`, which has just been bound, if it has
+// one.
+std::string_view find_output_name(const StatementState& state, const ast::Expression& call) {
+  if (call.kind != ast::ExpressionKind::kFunction || !state.last_called_function)
+    return find_result_name(call.text);
+  const RelationDescriptor& function = *state.last_called_function;
+  for (size_t index = 0; index < get_parameters(function).size(); ++index) {
+    if (function.get_routine().is_output(index)) return function.columns[index].name;
+  }
+  return {};
 }
 
 // Returns a source with one column for each of `values`.
@@ -86,7 +99,7 @@ BoundSource FromClause::bind_function(const ast::Expression& call, const ast::Fr
       std::ranges::move(state_.builder.expand_record(value), std::back_inserter(outputs));
       continue;
     }
-    const std::string_view declared_name = find_result_name(call.text);
+    const std::string_view declared_name = find_output_name(state_, call);
     columns.push_back({std::string(!declared_name.empty() ? declared_name
                                    : parts.empty()        ? relation_name
                                                           : function_name),

@@ -84,18 +84,16 @@ void validate_key_type(DataType type, const IndexKey& key) {
 
 // Returns the stored text of `expression`, which `state` has just bound.
 std::string write_index_expression(StatementState& state, const ast::Expression& expression,
-                                   const RelationDescriptor& table,
-                                   std::vector<TypeId>& used_types) {
+                                   const RelationDescriptor& table, RelationDescriptor& user) {
   StoredTextWriter writer(state);
   std::string text = writer.write_expression(expression, table);
-  absl::c_copy(writer.get_used_types(), std::back_inserter(used_types));
-  absl::c_for_each(writer.get_used_types(), pin_type);
+  writer.add_references(user);
   return text;
 }
 
 IndexKey bind_element(StatementState& state, const ast::IndexElement& element,
                       const ast::IndexDefinition& definition, const RelationDescriptor& table,
-                      std::vector<TypeId>& used_types) {
+                      RelationDescriptor& user) {
   IndexKey key{.is_descending = element.is_descending,
                .has_nulls_first = element.has_nulls_first,
                .operator_class = element.operator_class,
@@ -112,8 +110,8 @@ IndexKey bind_element(StatementState& state, const ast::IndexElement& element,
     key.column = value->index;
   } else {
     // Workers print it in unique violations.
-    key.expression = remove_unneeded_quotes(
-        write_index_expression(state, *element.expression, table, used_types));
+    key.expression =
+        remove_unneeded_quotes(write_index_expression(state, *element.expression, table, user));
   }
   return key;
 }
@@ -149,13 +147,14 @@ NewIndex bind_index_definition(const ast::IndexDefinition& definition,
                                   : definition.is_deferrable       ? ConstraintTiming::kImmediate
                                                              : ConstraintTiming::kNotDeferrable};
   StatementState state(context);
-  std::vector<TypeId> used_types;
+  // Collects the references.
+  RelationDescriptor user;
   if (definition.predicate) {
     require_immutable(*bind_index_predicate(state, table, *definition.predicate), "predicate");
-    index.predicate = write_index_expression(state, *definition.predicate, table, used_types);
+    index.predicate = write_index_expression(state, *definition.predicate, table, user);
   }
   for (const ast::IndexElement& element : definition.elements) {
-    IndexKey key = bind_element(state, element, definition, table, used_types);
+    IndexKey key = bind_element(state, element, definition, table, user);
     if (index.is_constraint && absl::c_linear_search(index.keys, key)) {
       throw_at_position(definition.position, SqlState::kDuplicateColumn,
                         "column \"{}\" appears twice in unique constraint", element.column_name);
@@ -167,12 +166,15 @@ NewIndex bind_index_definition(const ast::IndexDefinition& definition,
   }
   if (index.is_hash) validate_hash_index(index);
   state.builder.finish_statement();
-  return {std::move(index), std::move(used_types)};
+  return {std::move(index), std::move(user.references)};
 }
 
 void append_new_index(const NewIndex& index, RelationDescriptor& table) {
   table.indexes.push_back(index.descriptor);
-  for (const TypeId type : index.used_types) add_named_type_reference(type, table);
+  for (const ObjectReference& reference : index.references) {
+    if (std::ranges::count(table.references, reference.oid, &ObjectReference::oid) == 0)
+      table.references.push_back(reference);
+  }
 }
 
 std::string join_index_column_names(const ast::IndexDefinition& definition,
@@ -199,6 +201,7 @@ ExpressionPtr bind_index_key(StatementState& state, const RelationDescriptor& ta
                              const ast::Expression& expression) {
   Scope scope;
   scope.add_table(table);
+  state.row_table = &table;
   return state.builder.resolve_unknown(
       ExpressionBinder(state, scope, {.name = "index expression", .allows_subqueries = false})
           .bind_expression(expression));
@@ -208,6 +211,7 @@ ExpressionPtr bind_index_predicate(StatementState& state, const RelationDescript
                                    const ast::Expression& expression) {
   Scope scope;
   scope.add_table(table);
+  state.row_table = &table;
   return ExpressionBinder(state, scope, {.name = "index predicate", .allows_subqueries = false})
       .bind_condition(expression, "WHERE");
 }

@@ -12,7 +12,7 @@ namespace tessera {
 struct NewIndex {
   IndexDescriptor descriptor;
   // The named types of its expressions.
-  std::vector<TypeId> used_types{};
+  std::vector<ObjectReference> references{};
 };
 
 // Validates `definition` for `table`. The result has no id, and no name unless one was given.

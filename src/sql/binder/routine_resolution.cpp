@@ -2,95 +2,220 @@
 
 #include <fmt/ranges.h>
 
-#include "sql/functions/resolution.h"
+#include "catalog/routines.h"
+#include "sql/binder/side_effects.h"
+#include "sql/binder/stored_expressions.h"
+#include "sql/functions/internal_functions.h"
+#include "sql/functions/polymorphism.h"
 
 namespace tessera {
 namespace {
 
-// Returns RoutineMatch::parameter_indexes, or nothing if the count or the names do not fit.
-std::optional<std::vector<size_t>> match_call_arguments(const ast::CallStatement& call,
-                                                        const RelationDescriptor& routine) {
-  const size_t parameter_count = routine.columns.size();
-  std::vector<size_t> indexes;
-  for (const ast::Expression& argument : call.arguments) {
-    const size_t index = argument.kind == ast::ExpressionKind::kNamedArgument
-                             ? routine.find_column(argument.text).value_or(parameter_count)
-                             : indexes.size();
-    if (index >= parameter_count || std::ranges::count(indexes, index) > 0) return std::nullopt;
-    indexes.push_back(index);
+struct RoutineMatch {
+  std::shared_ptr<const RelationDescriptor> routine;
+  // These three have one element for each argument.
+  std::vector<size_t> parameter_indexes{};
+  std::vector<TypeId> declared_types{};
+  std::vector<TypeId> base_types{};
+  // The parameter whose arguments are the elements of its array.
+  std::optional<size_t> expanded_index{};
+};
+
+// Returns nothing if the count or the names of the arguments do not fit.
+std::optional<RoutineMatch> match_routine(
+    const RoutineArguments& call, const std::shared_ptr<const RelationDescriptor>& routine) {
+  const RoutineDefinition& definition = routine->get_routine();
+  std::vector<size_t> open_indexes;
+  for (size_t index = 0; index < definition.get_parameter_count(); ++index) {
+    if (call.is_procedure || definition.is_input(index)) open_indexes.push_back(index);
   }
-  for (size_t index = 0; index < parameter_count; ++index) {
-    if (!routine.get_routine().has_default(index) && std::ranges::count(indexes, index) == 0)
-      return std::nullopt;
+  RoutineMatch match{routine};
+  for (const ast::Expression& argument : call.syntax) {
+    const bool is_named = argument.kind == ast::ExpressionKind::kNamedArgument;
+    const auto open = std::ranges::find_if(open_indexes, [&](size_t index) {
+      return !is_named || routine->columns[index].name == argument.text;
+    });
+    const std::optional<size_t> index = open != open_indexes.end() ? *open : match.expanded_index;
+    if (!index) return std::nullopt;
+    std::erase(open_indexes, *index);
+    DataType type = routine->columns[*index].type;
+    if (definition.parameter_modes[*index] == RoutineDefinition::kVariadicMode &&
+        !call.has_variadic_array) {
+      if (is_named) return std::nullopt;
+      match.expanded_index = index;
+      type = get_variadic_element_type(type.id);
+    }
+    match.parameter_indexes.push_back(*index);
+    match.declared_types.push_back(type.get_declared_type());
+    match.base_types.push_back(type.id);
   }
-  return indexes;
+  if (!std::ranges::all_of(open_indexes,
+                           [&](size_t index) { return definition.has_default(index); }))
+    return std::nullopt;
+  return match;
 }
 
-SqlError make_procedure_error(const ast::CallStatement& call, std::span<const DataType> types,
-                              bool is_ambiguous) {
+std::string format_routine_call(const RoutineArguments& call) {
   std::vector<std::string> arguments;
-  for (const ast::Expression& argument : call.arguments) {
+  for (const ast::Expression& argument : call.syntax) {
     const bool is_named = argument.kind == ast::ExpressionKind::kNamedArgument;
     arguments.push_back((is_named ? argument.text + " => " : "") +
-                        format_type_name(types[arguments.size()].get_declared_type()));
+                        format_type_name(call.values[arguments.size()]->type.get_declared_type()));
   }
-  const ast::TableName& name = call.procedure;
+  return fmt::format("{}{}{}({})", call.name.schema, call.name.schema.empty() ? "" : ".",
+                     call.name.name, fmt::join(arguments, ", "));
+}
+
+SqlError make_resolution_error(const RoutineArguments& call, bool is_ambiguous) {
+  const std::string_view kind = call.is_procedure ? "procedure" : "function";
   SqlError error(is_ambiguous ? SqlState::kAmbiguousFunction : SqlState::kUndefinedFunction,
-                 "procedure {}{}{}({}) {}", name.schema, name.schema.empty() ? "" : ".", name.name,
-                 fmt::join(arguments, ", "), is_ambiguous ? "is not unique" : "does not exist");
-  error.hint = is_ambiguous ? "Could not choose a best candidate procedure."
-                            : "No procedure matches the given name and argument types.";
+                 "{} {} {}", kind, format_routine_call(call),
+                 is_ambiguous ? "is not unique" : "does not exist");
+  error.hint = is_ambiguous ? fmt::format("Could not choose a best candidate {}.", kind)
+                            : fmt::format("No {} matches the given name and argument types.", kind);
   error.hint += " You might need to add explicit type casts.";
-  error.position = name.position;
+  error.position = call.name.position;
   return error;
+}
+
+RoutineMatch select_routine(const RoutineArguments& call, RoutineList candidates) {
+  std::vector<RoutineMatch> matches;
+  for (const auto& routine : candidates) {
+    std::optional<RoutineMatch> match = match_routine(call, routine);
+    if (!match) continue;
+    // Of two routines with the same types, that of the earlier schema or without VARIADIC remains.
+    if (const auto equal =
+            std::ranges::find(matches, match->declared_types, &RoutineMatch::declared_types);
+        equal != matches.end()) {
+      if (equal->routine->schema != routine->schema ||
+          (match->expanded_index && !equal->expanded_index))
+        continue;
+      if (equal->expanded_index && !match->expanded_index) matches.erase(equal);
+    }
+    matches.push_back(std::move(*match));
+  }
+  std::vector<TypeId> types;
+  types.reserve(call.values.size());
+  for (const ExpressionPtr& value : call.values) types.push_back(value->type.get_declared_type());
+  auto get_types = &RoutineMatch::declared_types;
+  size_t index = std::ranges::find(matches, types, get_types) - matches.begin();
+  if (index == matches.size()) {
+    get_types = &RoutineMatch::base_types;
+    std::vector<std::vector<TypeId>> signatures(matches.size());
+    std::ranges::transform(matches, signatures.begin(), get_types);
+    try {
+      index = select_overload(/*name=*/"CALL", signatures, list_types(call.values));
+    } catch (const SqlError& error) {
+      throw make_resolution_error(call, error.sqlstate == SqlState::kAmbiguousFunction);
+    }
+  }
+  if (std::ranges::count(matches, matches[index].*get_types, get_types) > 1)
+    throw make_resolution_error(call, /*is_ambiguous=*/true);
+  if (matches[index].routine->get_routine().is_function() == call.is_procedure) {
+    throw SqlError(SqlState::kWrongObjectType, "{} is {}a procedure", format_routine_call(call),
+                   call.is_procedure ? "not " : "")
+        .with_hint(call.is_procedure ? "To call a function, use SELECT."
+                                     : "To call a procedure, use CALL.");
+  }
+  return std::move(matches[index]);
+}
+
+std::shared_ptr<const UserFunction> resolve_routine_types(const RoutineArguments& call,
+                                                          const RoutineMatch& match,
+                                                          TypeId record_type) {
+  const RelationDescriptor& routine = *match.routine;
+  const RoutineDefinition& definition = routine.get_routine();
+  const auto function = std::make_shared<UserFunction>();
+  // No built-in function has a dot in its name.
+  function->name = routine.schema + '.' + routine.name;
+  function->id = UserFunction::kId;
+  function->is_strict = definition.is_strict;
+  function->volatility = definition.volatility == 'v'   ? Volatility::kVolatile
+                         : definition.volatility == 's' ? Volatility::kStable
+                                                        : Volatility::kImmutable;
+  function->routine = match.routine;
+  std::vector<DataType>& types = function->parameter_types;
+  for (const ColumnDescriptor& parameter : get_parameters(routine)) types.push_back(parameter.type);
+  PolymorphicTypes polymorphic_types;
+  for (size_t index = 0; index < call.values.size(); ++index) {
+    const TypeId argument_type = call.values[index]->type.id;
+    if (match.base_types[index] == TypeId::kRecord) {
+      if (is_record_type(argument_type)) types[match.parameter_indexes[index]] = argument_type;
+    } else if (is_polymorphic_type(match.base_types[index])) {
+      polymorphic_types.add_argument(argument_type, match.base_types[index]);
+    }
+  }
+  const auto resolve_type = [&](DataType type) {
+    if (type.id == TypeId::kRecord) {
+      throw SqlError(SqlState::kFeatureNotSupported,
+                     "a record of unknown type as a parameter of {} is not supported",
+                     routine.name);
+    }
+    return is_polymorphic_type(type.id) ? polymorphic_types.resolve_type(type.id) : type;
+  };
+  std::vector<RecordField> outputs = list_output_fields(routine);
+  for (size_t index = 0, output_index = 0; index < types.size(); ++index) {
+    types[index] = resolve_type(types[index]);
+    if (definition.is_output(index)) outputs[output_index++].type = types[index];
+  }
+  const DataType result_type = get_result_type(routine);
+  function->value_type = result_type.id != TypeId::kRecord ? resolve_type(result_type)
+                         : outputs.empty()                 ? record_type
+                         : outputs.size() == 1 && definition.is_function()
+                             ? outputs[0].type
+                             : intern_record_type(std::move(outputs));
+  // A parameter has the collation of the call.
+  for (DataType& type : types) {
+    for (const ExpressionPtr& value : call.values) {
+      if (has_ascii_letters(value->type.collation) && is_collatable_type(type.id))
+        type.collation = Collation::kC;
+    }
+  }
+  return function;
+}
+
+ExpressionPtr bind_parameter_default(StatementState& state, const RelationDescriptor& routine,
+                                     const ColumnDescriptor& parameter) {
+  if (parameter.default_expression.empty()) return make_constant({}, TypeId::kUnknown);
+  // The positions of its literals are not those of the statement.
+  StatementState default_state(state.context);
+  default_state.stored_table = &routine;
+  ExpressionPtr value = bind_default(
+      default_state, parameter, parse_stored_expression(routine, parameter.default_expression));
+  record_session_calls(state, value);
+  return value;
 }
 
 }  // namespace
 
-RoutineMatch resolve_procedure(
-    const ast::CallStatement& call, std::span<const DataType> argument_types,
-    std::span<const std::shared_ptr<const RelationDescriptor>> candidates) {
-  // These three are parallel, and the types are in the order of the arguments.
-  std::vector<RoutineMatch> matches;
-  std::vector<std::vector<TypeId>> declared_signatures;
-  std::vector<std::vector<TypeId>> base_signatures;
-  for (size_t index = 0; index < candidates.size(); ++index) {
-    const RelationDescriptor& routine = *candidates[index];
-    std::optional<std::vector<size_t>> parameter_indexes = match_call_arguments(call, routine);
-    if (!parameter_indexes) continue;
-    std::vector<TypeId> declared_types;
-    std::vector<TypeId> base_types;
-    for (const size_t parameter_index : *parameter_indexes) {
-      declared_types.push_back(routine.columns[parameter_index].type.get_declared_type());
-      base_types.push_back(routine.columns[parameter_index].type.id);
+BoundRoutineCall bind_routine_call(StatementState& state, const RoutineArguments& call,
+                                   RoutineList candidates, TypeId record_type) {
+  const RoutineMatch match = select_routine(call, candidates);
+  const RelationDescriptor& routine = *match.routine;
+  BoundRoutineCall bound{.function = resolve_routine_types(call, match, record_type)};
+  for (const DataType type : bound.function->parameter_types) {
+    const size_t index = bound.argument_syntax.size();
+    const ast::Expression*& syntax = bound.argument_syntax.emplace_back();
+    ExpressionList values;
+    for (size_t argument = 0; argument < call.values.size(); ++argument) {
+      if (match.parameter_indexes[argument] != index) continue;
+      values.push_back(call.values[argument]);
+      syntax = &remove_argument_name(call.syntax[argument]);
     }
-    // A routine of an earlier schema hides those with the same types.
-    const size_t equal_index =
-        std::ranges::find(declared_signatures, declared_types) - declared_signatures.begin();
-    if (equal_index < matches.size() &&
-        candidates[matches[equal_index].candidate_index]->schema != routine.schema)
+    if (!routine.get_routine().is_input(index)) {
+      // The argument of an OUT parameter gets a type, but is not evaluated.
+      if (!values.empty()) state.builder.coerce(values[0], type.get_base_type());
       continue;
-    matches.push_back({index, std::move(*parameter_indexes)});
-    declared_signatures.push_back(std::move(declared_types));
-    base_signatures.push_back(std::move(base_types));
-  }
-  std::vector<TypeId> types(argument_types.size());
-  std::ranges::transform(argument_types, types.begin(), &DataType::get_declared_type);
-  size_t index = std::ranges::find(declared_signatures, types) - declared_signatures.begin();
-  const bool is_exact = index < matches.size();
-  if (!is_exact) {
-    std::ranges::transform(argument_types, types.begin(), &DataType::id);
-    try {
-      index = select_overload(/*name=*/"CALL", base_signatures, types);
-    } catch (const SqlError& error) {
-      throw make_procedure_error(call, argument_types,
-                                 error.sqlstate == SqlState::kAmbiguousFunction);
     }
+    if (index == match.expanded_index) {
+      for (ExpressionPtr& value : values)
+        value = state.builder.coerce(value, get_element_type(type.id));
+      values = {state.builder.build_internal_call(kMakeArray, type.id, std::move(values))};
+    }
+    if (values.empty()) values = {bind_parameter_default(state, routine, routine.columns[index])};
+    bound.inputs.push_back(state.builder.coerce(values[0], type));
   }
-  const auto& signatures = is_exact ? declared_signatures : base_signatures;
-  if (std::ranges::count(signatures, signatures[index]) > 1)
-    throw make_procedure_error(call, argument_types, /*is_ambiguous=*/true);
-  return std::move(matches[index]);
+  return bound;
 }
 
 }  // namespace tessera

@@ -4,20 +4,39 @@
 #include <span>
 #include <vector>
 
-#include "catalog/relation_descriptor.h"
-#include "sql/parser/ast.h"
+#include "sql/binder/statement_state.h"
+#include "sql/plan/user_function.h"
 
 namespace tessera {
 
-struct RoutineMatch {
-  size_t candidate_index = 0;
-  // For each argument, the index of its parameter.
-  std::vector<size_t> parameter_indexes;
+using RoutineList = std::span<const std::shared_ptr<const RelationDescriptor>>;
+
+// A call whose arguments have been bound.
+struct RoutineArguments {
+  ast::TableName name;
+  bool is_procedure = false;
+  // The last argument follows VARIADIC.
+  bool has_variadic_array = false;
+  std::span<const ast::Expression> syntax;
+  ExpressionList values{};
 };
 
-// Selects among `candidates`, which are in the order of search_path. Throws 42883 or 42725.
-RoutineMatch resolve_procedure(
-    const ast::CallStatement& call, std::span<const DataType> argument_types,
-    std::span<const std::shared_ptr<const RelationDescriptor>> candidates);
+inline const ast::Expression& remove_argument_name(const ast::Expression& argument) {
+  return argument.kind == ast::ExpressionKind::kNamedArgument ? argument.arguments[0] : argument;
+}
+
+struct BoundRoutineCall {
+  std::shared_ptr<const UserFunction> function;
+  // One for each input parameter.
+  ExpressionList inputs;
+  // For each parameter, its argument without the name. Null if it has none.
+  std::vector<const ast::Expression*> argument_syntax;
+};
+
+// Selects among `candidates`, which are in the order of search_path, converts the arguments and
+// adds the defaults. `record_type` is the result of a function that returns `record` without OUT
+// parameters. Throws 42883 or 42725.
+BoundRoutineCall bind_routine_call(StatementState& state, const RoutineArguments& call,
+                                   RoutineList candidates, TypeId record_type = TypeId::kRecord);
 
 }  // namespace tessera

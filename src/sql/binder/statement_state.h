@@ -93,6 +93,12 @@ struct StatementState {
 
   // The named types that type names have meant so far, by the name as it is written.
   std::map<QualifiedName, TypeId> named_types;
+  // The stored functions in the statement's own text, by the position of the call.
+  std::map<int, std::shared_ptr<const RelationDescriptor>> called_functions;
+  // Null if the call that was bound last is that of a built-in function.
+  std::shared_ptr<const RelationDescriptor> last_called_function;
+  // The table over whose row a check, an index or a generated column is being bound, or null.
+  const RelationDescriptor* row_table = nullptr;
   // The table whose stored expressions are being bound, or null.
   const RelationDescriptor* stored_table = nullptr;
   // Not null while the query of a new view is bound.

@@ -63,6 +63,7 @@ ExpressionPtr bind_check(StatementState& state, const RelationDescriptor& relati
                          const ast::Expression& condition) {
   Scope scope;
   scope.add_table(relation);
+  state.row_table = &relation;
   return ExpressionBinder(state, scope, {.name = "check constraint", .allows_subqueries = false})
       .bind_condition(condition, "CHECK");
 }
@@ -71,6 +72,7 @@ ExpressionPtr bind_row_expression(StatementState& state, const RelationDescripto
                                   const ast::Expression& expression, std::string_view clause) {
   Scope scope;
   scope.add_table(relation);
+  state.row_table = &relation;
   return ExpressionBinder(state, scope, {.name = clause, .allows_subqueries = false})
       .bind_expression(expression);
 }

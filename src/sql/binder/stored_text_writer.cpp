@@ -93,7 +93,8 @@ StoredTextWriter::StoredTextWriter(StatementState& state)
     : format_context_(state.context.format_context),
       literal_types_(std::exchange(state.builder.get_literal_types(), {})),
       catalog_literals_(std::exchange(state.builder.get_catalog_literals(), {})),
-      named_types_(std::exchange(state.named_types, {})) {}
+      named_types_(std::exchange(state.named_types, {})),
+      called_functions_(std::exchange(state.called_functions, {})) {}
 
 std::string StoredTextWriter::write_expression(const ast::Expression& expression,
                                                const RelationDescriptor& table) {
@@ -113,8 +114,10 @@ std::string StoredTextWriter::write_expression(const ast::Expression& expression
     return format_placeholder({index ? Kind::kColumn : Kind::kTable, index.value_or(0)});
   };
   return format_expression(
-      expression, {.replace_expression = replace_node,
-                   .replace_type = std::bind_front(&StoredTextWriter::replace_type, this)});
+      expression,
+      {.replace_expression = replace_node,
+       .replace_type = std::bind_front(&StoredTextWriter::replace_type, this),
+       .replace_function_name = std::bind_front(&StoredTextWriter::replace_function_name, this)});
 }
 
 std::string StoredTextWriter::replace_literal(const ast::Expression& node) {
@@ -156,7 +159,16 @@ std::string StoredTextWriter::replace_type(const ast::TypeName& type_name) {
   return type_name.name == "citext" ? format_name(type_name.name) : "";
 }
 
+std::string StoredTextWriter::replace_function_name(const ast::Expression& call) const {
+  const auto match = called_functions_.find(call.position);
+  if (match == called_functions_.end() || match->second->name != call.text)
+    return format_name(call.text);
+  return format_placeholder({Kind::kFunction, match->second->oid});
+}
+
 void StoredTextWriter::add_references(RelationDescriptor& owner) const {
+  for (const auto& [position, function] : called_functions_)
+    add_function_reference(*function, owner);
   for (const TypeId type : used_types_) add_named_type_reference(type, owner);
 }
 

@@ -16,13 +16,13 @@ class StoredTextWriter {
 
   // `expression` is over the columns of `table`.
   std::string write_expression(const ast::Expression& expression, const RelationDescriptor& table);
-  // These two implement FormatHooks.
+  // These implement FormatHooks.
   std::string replace_literal(const ast::Expression& node);
   std::string replace_type(const ast::TypeName& type_name);
+  [[nodiscard]] std::string replace_function_name(const ast::Expression& call) const;
 
-  // Adds the named types that the text so far uses.
+  // Adds the named types and functions that the text so far uses.
   void add_references(RelationDescriptor& owner) const;
-  [[nodiscard]] const std::vector<TypeId>& get_used_types() const { return used_types_; }
 
  private:
   std::string write_named_type(TypeId type);
@@ -32,6 +32,7 @@ class StoredTextWriter {
   LiteralTypes literal_types_;
   absl::btree_map<int, TypeId> catalog_literals_;
   std::map<QualifiedName, TypeId> named_types_;
+  std::map<int, std::shared_ptr<const RelationDescriptor>> called_functions_;
   // The first arguments of the sequence functions so far.
   absl::flat_hash_set<const ast::Expression*> sequence_arguments_;
   std::vector<TypeId> used_types_;

@@ -165,6 +165,7 @@ void bind_view_definition(const ast::Statement& query, std::span<const std::stri
             name.schema = is_in_pg_catalog ? "pg_catalog" : table.relation->schema;
           },
       .replace_type = [&](const ast::TypeName& name) { return writer.replace_type(name); }};
+  hooks.replace_function_name = std::bind_front(&StoredTextWriter::replace_function_name, &writer);
   hooks.replace_item = [&](const ast::SelectItem& item) {
     return format_unnamed_item(state, item, hooks);
   };

@@ -22,10 +22,10 @@ bool is_data_error(const SqlError& error) {
 }
 
 // The same holds if a session function does not find the setting, object or sequence value that its
-// argument names.
+// argument names, or if a stored function raises an exception.
 bool is_lookup_error(const SqlError& error) {
-  constexpr std::string_view kCodes[] = {"3F000", "42602", "42703", "42704",
-                                         "42883", "42P01", "55000"};
+  constexpr std::string_view kCodes[] = {"3F000", "42602", "42703", "42704", "42883",
+                                         "42P01", "55000", "P0001", "P0002", "P0003"};
   return std::ranges::count(kCodes, format_sqlstate(error.sqlstate)) > 0;
 }
 

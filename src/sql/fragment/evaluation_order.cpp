@@ -30,6 +30,19 @@ bool can_exchange_state(const SessionAccesses& left, const SessionAccesses& righ
   return left.reads_from(right) || right.reads_from(left);
 }
 
+// A stored function can run statements, which cannot start while a request is locking rows.
+// `has_reader` is false for the root of the statement.
+void complete_locking_requests(PlanNodePtr& node, bool has_reader) {
+  if (!node) return;
+  for (PlanNodePtr& input : node->inputs)
+    complete_locking_requests(input, !reads_all_input_first(*node));
+  const auto* gather = std::get_if<GatherNode>(&node->operation);
+  const bool is_insert = std::holds_alternative<RoutedInsertNode>(node->operation);
+  node->is_row_by_row |= is_insert;
+  if (has_reader && gather != nullptr && gather->fragment.takes_locks)
+    node = make_plan_node(SortNode{}, std::move(node));
+}
+
 class EvaluationOrder {
  public:
   explicit EvaluationOrder(StatementPlan& plan) : plan_(plan), cte_readers_(plan.ctes.size()) {}
@@ -148,6 +161,11 @@ class EvaluationOrder {
 
 void enforce_evaluation_order(StatementPlan& plan) {
   if (plan.has_session_calls) EvaluationOrder(plan).mark_plan();
+  if (!plan.has_user_calls) return;
+  complete_locking_requests(plan.root, /*has_reader=*/false);
+  for (Subquery& subquery : plan.subqueries)
+    complete_locking_requests(subquery.root, /*has_reader=*/true);
+  for (CtePlan& cte : plan.ctes) complete_locking_requests(cte.root, /*has_reader=*/true);
 }
 
 }  // namespace tessera

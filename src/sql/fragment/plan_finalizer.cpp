@@ -10,6 +10,7 @@
 #include "sql/plan/reference_changes.h"
 #include "sql/plan/speculative_update.h"
 #include "sql/plan/update_strategy.h"
+#include "sql/plan/user_function.h"
 
 namespace tessera {
 
@@ -109,6 +110,11 @@ class PlanFinalizer {
     for_each_expression(operation, [&](ExpressionPtr& expression) {
       if (!expression->can_suspend()) return;
       plan_.has_session_calls |= expression->contains_kind(ExpressionKind::kSessionCall);
+      visit_expression(*expression, [this](const Expression& part) {
+        if (!part.user_function) return;
+        plan_.has_user_calls = true;
+        plan_.has_stable_user_calls |= part.user_function->volatility == Volatility::kStable;
+      });
       has_call_before_scans_ |=
           plan_.scans.empty() && expression->volatility == Volatility::kVolatile;
       if (is_in_fragment || !can_await(operation, expression))

@@ -21,6 +21,8 @@ struct CallStatement {
   TableName procedure;
   // The kNamedArguments are last.
   std::vector<Expression> arguments;
+  // The last argument follows VARIADIC.
+  bool has_variadic_array = false;
 };
 
 struct DeclareCursorStatement {

@@ -43,7 +43,7 @@ enum class ExpressionKind : uint8_t {
   kStar,            // [`qualifier`.]*; `integer` is 1 for COPY, which omits generated columns
   kDefault,         // DEFAULT in VALUES or SET
   kOperator,        // `text` with one (prefix) or two arguments; LIKE is "~~"
-  kFunction,        // `text`(arguments), with `call` if the call has further clauses
+  kFunction,        // [`qualifier`.]`text`(arguments), with `call` for further clauses
   kNamedArgument,   // `text` => arguments[0]
   kValueFunction,   // `text` is a lowercase keyword; `integer` is the precision or -1
   kCast,            // arguments[0]::`type`

@@ -109,15 +109,16 @@ const char* get_value_function_keyword(SQLValueFunctionOp function) {
 }
 
 // f(a, VARIADIC ARRAY[b, c]) is f(a, b, c), with the number of elements in `integer`. The binder
-// converts those to their common type.
+// converts those to their common type. Any other argument stays, and sets `is_negated`.
 void expand_variadic_argument(ast::Expression& call) {
+  if (const ast::Expression& last = call.arguments.back();
+      last.kind != Kind::kArray ||
+      std::ranges::count(last.arguments, Kind::kArray, &ast::Expression::kind) > 0) {
+    call.is_negated = true;
+    return;
+  }
   ast::Expression array = std::move(call.arguments.back());
   call.arguments.pop_back();
-  if (array.kind != Kind::kArray ||
-      std::ranges::count(array.arguments, Kind::kArray, &ast::Expression::kind) > 0) {
-    throw_unsupported("VARIADIC before anything but a one-dimensional ARRAY[...]",
-                      array.position - 1);
-  }
   call.integer = static_cast<int32_t>(array.arguments.size());
   std::ranges::move(array.arguments, std::back_inserter(call.arguments));
 }
@@ -331,7 +332,14 @@ ast::Expression Converter::convert_operator(const A_Expr& node) {
 
 ast::Expression Converter::convert_function(const FuncCall& node) {
   auto result = convert_call(Kind::kFunction, node.args, node.location);
-  result.text = get_builtin_name(node.funcname, node.location);
+  ast::TableName name = convert_qualified_name(get_cells(node.funcname));
+  result.text = name.name;
+  if (name.schema != "pg_catalog" && name.schema != "information_schema") {
+    result.qualifier = name.schema;
+    name.position = result.position;
+    name.is_function = true;
+    referenced_tables_.push_back(std::move(name));
+  }
   if (node.func_variadic) expand_variadic_argument(result);
   if (node.agg_star || node.agg_distinct || node.agg_filter != nullptr || node.over != nullptr ||
       node.agg_order != nullptr) {

@@ -78,6 +78,9 @@ ast::RoutineAttributes convert_routine_attributes(Converter& converter, const Li
 void extract_standard_body(std::string text, ast::CreateRoutineStatement& statement) {
   using enum ast::CreateRoutineStatement::BodyForm;
   std::vector<SqlToken> tokens = scan_text(text).tokens;
+  for (const SqlToken& token : tokens) {
+    if (token.is_comment()) std::fill(&text[token.start], &text[token.end], ' ');
+  }
   std::erase_if(tokens, std::mem_fn(&SqlToken::is_comment));
   std::optional<size_t> start;
   int depth = 0;
@@ -184,7 +187,6 @@ ast::AlterRoutineStatement SchemaChangeConverter::convert_alter_routine(
 }
 
 ast::CallStatement Converter::convert_procedure_call(const FuncCall& node) {
-  if (node.func_variadic) throw_unsupported("CALL with VARIADIC", node.location);
   if (node.agg_star || node.agg_distinct || node.agg_order != nullptr)
     throw_at({SqlState::kWrongObjectType, "a procedure is not an aggregate function"},
              node.location);
@@ -193,20 +195,9 @@ ast::CallStatement Converter::convert_procedure_call(const FuncCall& node) {
                    kMaxRoutineParameterCount);
   }
   ast::CallStatement call{.procedure = convert_qualified_name(get_cells(node.funcname))};
+  call.has_variadic_array = node.func_variadic;
   call.procedure.position = node.location + 1;
   append_expressions(node.args, call.arguments);
-  std::set<std::string_view> names;
-  for (const ast::Expression& argument : call.arguments) {
-    const bool is_named = argument.kind == ast::ExpressionKind::kNamedArgument;
-    if (!is_named && !names.empty()) {
-      throw_at({SqlState::kSyntaxError, "positional argument cannot follow named argument"},
-               argument.position - 1);
-    }
-    if (is_named && !names.insert(argument.text).second) {
-      throw_at({SqlState::kSyntaxError, R"(argument name "{}" used more than once)", argument.text},
-               argument.position - 1);
-    }
-  }
   return call;
 }
 

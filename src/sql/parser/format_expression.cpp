@@ -382,7 +382,18 @@ class ExpressionFormatter {
 
   void append_function(const ast::Expression& function) {
     const ast::AggregateClauses* clauses = function.call.get();
-    append_quoted(function.text, '"');
+    if (hooks_ != nullptr && hooks_->replace_function_name) {
+      append(hooks_->replace_function_name(function));
+    } else {
+      if (!function.qualifier.empty()) append(format_name(function.qualifier), ".");
+      append_quoted(function.text, '"');
+    }
+    if (function.is_negated) {
+      const size_t fixed_count = function.arguments.size() - 1;
+      append_list("(", std::span(function.arguments).first(fixed_count), ", ",
+                  fixed_count > 0 ? ", " : "");
+      return append("VARIADIC ", function.arguments.back(), ")");
+    }
     if (clauses == nullptr && function.integer > 0) {
       const std::span<const ast::Expression> arguments = function.arguments;
       const size_t fixed_count = arguments.size() - function.integer;

@@ -51,6 +51,8 @@ struct FormatHooks {
   std::function<std::string(const ast::SelectItem&)> replace_item{};
   // Changes a copy of each FROM item whose source is an Expression.
   std::function<void(ast::FromItem&)> change_function{};
+  // Returns the text that replaces the name of a called function.
+  std::function<std::string(const ast::Expression&)> replace_function_name{};
 };
 
 // Returns `name` in double quotes.

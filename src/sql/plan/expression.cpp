@@ -6,6 +6,7 @@
 #include "common/allocation_tracking.h"
 #include "common/sql_error.h"
 #include "sql/plan/evaluator.h"
+#include "sql/plan/user_function.h"
 
 namespace tessera {
 
@@ -145,7 +146,9 @@ bool are_expressions_equal(const Expression& left, const Expression& right) {
   return left.kind == right.kind && left.node_count == right.node_count &&
          left.type == right.type && (left.index == right.index || has_subquery_identity(left)) &&
          left.value == right.value && left.function == right.function &&
-         left.session_function == right.session_function &&
+         (left.session_function == right.session_function ||
+          (left.user_function && right.user_function &&
+           left.user_function->routine->oid == right.user_function->routine->oid)) &&
          is_truncating(left.cast) == is_truncating(right.cast) &&
          std::ranges::equal(left.children, right.children,
                             [](const ExpressionPtr& left_child, const ExpressionPtr& right_child) {

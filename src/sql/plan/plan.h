@@ -533,6 +533,9 @@ struct StatementPlan : StatementDefinition {
   bool has_several_cursors = false;
   bool has_nowait_lock = false;
   bool has_session_calls = false;
+  // One of them is that of a stored function, or of a STABLE one.
+  bool has_user_calls = false;
+  bool has_stable_user_calls = false;
   // The statement can change values on either side of a foreign key.
   bool changes_references = false;
   SpeculationTraits speculation;

@@ -8,6 +8,7 @@
 
 #include "common/sql_error.h"
 #include "sql/functions/quoting.h"
+#include "sql/functions/registry.h"
 #include "types/record_type_scope.h"
 #include "types/type_dependencies.h"
 #include "types/value_io.h"
@@ -18,9 +19,9 @@ namespace {
 using Kind = Placeholder::Kind;
 
 // By Placeholder::Kind. They are stored.
-constexpr std::string_view kKindNames[] = {"column",   "table",   "enum",         "label",
-                                           "labels",   "regtype", "regnamespace", "regrole",
-                                           "sequence", "regclass"};
+constexpr std::string_view kKindNames[] = {"column",   "table",    "enum",         "label",
+                                           "labels",   "regtype",  "regnamespace", "regrole",
+                                           "function", "sequence", "regclass"};
 
 SqlError make_placeholder_error(std::string_view text) {
   return {SqlState::kDataCorrupted, "stored expression has the invalid placeholder {}", text};
@@ -68,6 +69,19 @@ std::string expand_labels(const RelationDescriptor& owner, const Placeholder& pl
   return quote_string(format_value(value, type));
 }
 
+// The schema is omitted only if `visible_name` does so, and no built-in function has the name.
+std::string expand_function_name(const RelationDescriptor& owner, const Placeholder& placeholder,
+                                 std::string visible_name) {
+  const auto reference = std::ranges::find(owner.references, placeholder.id, &ObjectReference::oid);
+  if (reference == owner.references.end())
+    throw make_placeholder_error(format_placeholder(placeholder));
+  const RelationDescriptor function = decode_relation_descriptor(reference->encoded_routine);
+  if (visible_name == quote_identifier(function.name) &&
+      get_function_overloads(function.name).empty())
+    return visible_name;
+  return quote_qualified_name(function.schema, function.name);
+}
+
 std::string expand_placeholder(const RelationDescriptor& owner, const Placeholder& placeholder,
                                absl::FunctionRef<std::string(uint32_t)> format_object) {
   switch (placeholder.kind) {
@@ -89,6 +103,8 @@ std::string expand_placeholder(const RelationDescriptor& owner, const Placeholde
     case Kind::kLabel:
     case Kind::kLabelArray:
       return expand_labels(owner, placeholder);
+    case Kind::kFunction:
+      return expand_function_name(owner, placeholder, format_object(placeholder.id));
     case Kind::kSequence: {
       if (placeholder.id == 0) return quote_string(placeholder.argument);
       const std::string name = format_object(placeholder.id);
@@ -185,6 +201,13 @@ void add_named_type_reference(DataType used_type, RelationDescriptor& owner) {
   const uint32_t oid = get_type_oid(type);
   if (std::ranges::count(owner.references, oid, &ObjectReference::oid) == 0)
     owner.references.push_back({.oid = oid, .named_type = type});
+}
+
+void add_function_reference(const RelationDescriptor& function, RelationDescriptor& owner) {
+  std::erase_if(owner.references,
+                [&](const auto& reference) { return reference.oid == function.oid; });
+  owner.references.push_back(
+      {.oid = function.oid, .encoded_routine = encode_relation_descriptor(function)});
 }
 
 ObjectReference make_relation_reference(const RelationDescriptor& relation) {

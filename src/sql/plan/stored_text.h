@@ -32,6 +32,8 @@ struct Placeholder {
     // it is 0 and `argument` is the name.
     kRegnamespace,
     kRegrole,
+    // `id` is the OID of a function among the references.
+    kFunction,
     // `id` is the OID of a relation. Until DDL has resolved it, it is 0 and `argument` is its name.
     kSequence,
     kRegclass,
@@ -66,6 +68,8 @@ bool mentions_object(std::string_view text, uint32_t oid);
 
 // Keeps the named type of `type`, if it has one, available to the stored text of `owner`.
 void add_named_type_reference(DataType used_type, RelationDescriptor& owner);
+// Adds or replaces the copy of `function` in `owner`.
+void add_function_reference(const RelationDescriptor& function, RelationDescriptor& owner);
 ObjectReference make_relation_reference(const RelationDescriptor& relation);
 // An entry needs no reference to itself or to its own indexes.
 void add_relation_reference(const ObjectReference& reference, RelationDescriptor& owner);

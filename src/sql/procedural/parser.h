@@ -29,6 +29,7 @@ struct Signature {
     // OUT, INOUT or a column of RETURNS TABLE.
     bool is_output = false;
     TypeClass type_class = TypeClass::kUnknown;
+    bool is_input = true;
   };
 
   // Without a schema. It is the label of the parameters.
@@ -51,6 +52,10 @@ using TypeClassifier = std::function<TypeClass(const TypeReference&)>;
 // up types synchronously parses once, loads the types of Routine::variables, and parses again.
 Routine parse_routine(std::string_view body, const Signature& signature,
                       const TypeClassifier& classify_type = {});
+
+// The same for LANGUAGE sql. Each statement becomes a PERFORM, and that of the result a RETURN
+// QUERY.
+Routine parse_sql_routine(std::string_view body, const Signature& signature);
 
 // Returns the statement of `sql`, which is a SELECT for an expression, or an ast::RejectedStatement
 // if it is not supported. Positions are relative to `sql.text`.

@@ -364,6 +364,8 @@ struct Routine {
   // The directives, which override the settings of the same names.
   std::optional<VariableConflict> variable_conflict;
   std::optional<bool> print_strict_params;
+  // It is the result of parse_sql_routine.
+  bool is_sql = false;
 };
 
 struct ResolvedVariable {

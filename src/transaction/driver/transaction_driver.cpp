@@ -151,7 +151,9 @@ class DriverTransaction final : public DistributedTransaction {
   }
 
   [[nodiscard]] StatementSnapshot get_statement_snapshot() const override {
-    return {session_.statement.snapshot, session_.statement.command_id};
+    const StatementRecord& statement = session_.statement;
+    return {statement.snapshot, statement.snapshot_command_id != 0 ? statement.snapshot_command_id
+                                                                   : statement.command_id};
   }
 
   void adopt_statement_snapshot(StatementSnapshot snapshot) override {

@@ -125,7 +125,7 @@ TEST(ProceduralParser, ExtractsEmbeddedSql) {
   ASSERT_EQ(assignment.path.size(), 4);
   EXPECT_TRUE(assignment.path[2].is_slice && !assignment.path[2].lower_bound);
   EXPECT_EQ(assignment.path[3].field, "end");
-  EXPECT_EQ(parse_embedded_sql(assignment.value).referenced_tables.at(0).name, "t");
+  EXPECT_EQ(parse_embedded_sql(assignment.value).referenced_tables.at(1).name, "t");
   const auto& raise = get_node<Raise>(body, 4);
   EXPECT_THAT(raise.message_parts, ElementsAre("%\t", " of ", ""));
   EXPECT_EQ(raise.arguments.at(1).text, "U&'d'");

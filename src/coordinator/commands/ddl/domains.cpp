@@ -41,6 +41,14 @@ void insert_check(DomainDefinition& domain, DomainCheck check) {
   std::ranges::sort(domain.checks, {}, &DomainCheck::name);
 }
 
+void reject_function_references(const RelationDescriptor& table) {
+  for (const ObjectReference& reference : table.references) {
+    if (reference.encoded_routine.empty()) continue;
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "a user-defined function in a domain is not supported");
+  }
+}
+
 // Returns the stored text of the condition.
 Task<std::string> add_check(SessionContext& session, DomainDefinition& domain,
                             const ast::CheckConstraint& syntax) {
@@ -49,6 +57,7 @@ Task<std::string> add_check(SessionContext& session, DomainDefinition& domain,
   co_await run_binding(session, [&](const BindingContext& context) {
     bind_constraints({.checks = {syntax}}, context, table);
   });
+  reject_function_references(table);
   DomainCheck check{syntax.name, table.check_constraints[0].expression, 0, syntax.is_validated};
   check.oid = co_await session.catalog.allocate_oid();
   for (int number = 0; syntax.name.empty() && (number == 0 || has_check(domain, check.name));
@@ -69,6 +78,7 @@ Task<> set_default(SessionContext& session, DomainDefinition& domain,
   co_await run_binding(session, [&](const BindingContext& context) {
     bind_column_default(*value, context, 0, table);
   });
+  reject_function_references(table);
   co_await resolve_relation_placeholders(session, table);
   domain.default_expression = table.columns[0].default_expression;
   domain.expression_types = list_used_types(table);

@@ -13,11 +13,16 @@
 namespace tessera {
 namespace {
 
+// Returns the OID by which stored text names the function or the type of `entry`.
+uint32_t get_mentioned_oid(const RelationDescriptor& entry) {
+  return entry.kind == RelationKind::kRoutine ? entry.oid : make_type_identity(entry).oid;
+}
+
 // Returns the actions that drop the columns of `table` that have or compute the type of `entry`.
 std::vector<ast::AlterAction> list_column_drops(const RelationDescriptor& table,
                                                 const RelationDescriptor& entry,
                                                 DropCascade& cascade) {
-  const uint32_t oid = make_type_identity(entry).oid;
+  const uint32_t oid = get_mentioned_oid(entry);
   std::vector<ast::AlterAction> actions;
   for (const ColumnDescriptor& column : table.columns) {
     if (get_type_oid(find_named_type(column.type)) != oid &&
@@ -38,7 +43,7 @@ std::vector<ast::AlterAction> list_column_drops(const RelationDescriptor& table,
 // Drops the defaults, checks and indexes of the locked `table` that name the type of `entry`.
 Task<> drop_table_expressions(SessionContext& session, DescriptorPtr table,
                               const RelationDescriptor& entry, DropCascade& cascade) {
-  const uint32_t oid = make_type_identity(entry).oid;
+  const uint32_t oid = get_mentioned_oid(entry);
   const auto has_type = [&](const std::string& text) { return mentions_object(text, oid); };
   const std::string object = describe_entry(entry);
   for (uint32_t position = table->indexes.size(); position-- > 0;) {
@@ -69,7 +74,7 @@ Task<> drop_table_expressions(SessionContext& session, DescriptorPtr table,
 Task<> drop_domain_checks(SessionContext& session, DescriptorPtr domain,
                           const RelationDescriptor& entry, DropCascade& cascade) {
   for (const DomainCheck& check : get_domain_definition(domain->get_defined_type()).checks) {
-    if (!mentions_object(check.expression, make_type_identity(entry).oid)) continue;
+    if (!mentions_object(check.expression, get_mentioned_oid(entry))) continue;
     cascade.add_dependent("constraint " + check.name, describe_entry(entry));
     const ast::AlterAction action{.kind = ast::AlterAction::Kind::kDropConstraint,
                                   .name = check.name};
@@ -84,7 +89,7 @@ bool survives_drop(const RelationDescriptor& dependent, const RelationDescriptor
   if (dependent.kind != RelationKind::kType) return false;
   if (!is_domain_type(dependent.get_defined_type())) return true;
   const DomainDefinition& domain = get_domain_definition(dependent.get_defined_type());
-  const uint32_t oid = make_type_identity(entry).oid;
+  const uint32_t oid = get_mentioned_oid(entry);
   return uses_entry_type(dependent, entry) &&
          get_type_oid(find_named_type(domain.base_type)) != oid &&
          !mentions_object(domain.default_expression, oid) &&
@@ -94,7 +99,8 @@ bool survives_drop(const RelationDescriptor& dependent, const RelationDescriptor
 Task<> drop_type_uses(SessionContext& session, const RelationDescriptor& entry,
                       const std::set<uint32_t>& dropped_oids, DropCascade& cascade) {
   const auto is_user = [&](const RelationDescriptor& user) {
-    return !dropped_oids.contains(user.oid) && uses_entry_type(user, entry);
+    return !dropped_oids.contains(user.oid) &&
+           (uses_entry_type(user, entry) || entry.kind == RelationKind::kRoutine);
   };
   const std::vector<DescriptorPtr> users = co_await lock_dependents(session, entry, is_user);
   for (const DescriptorPtr& listed : users) {

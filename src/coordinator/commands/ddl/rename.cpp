@@ -3,6 +3,7 @@
 #include "catalog/object_dependencies.h"
 #include "catalog/table_indexes.h"
 #include "coordinator/commands/ddl/domains.h"
+#include "coordinator/commands/ddl/function_users.h"
 #include "coordinator/commands/ddl/key_ddl.h"
 #include "coordinator/commands/ddl/namespaces.h"
 #include "coordinator/commands/ddl/object_lookup.h"
@@ -32,6 +33,8 @@ Task<> move_entry(SessionContext& session, DescriptorPtr entry, QualifiedName na
   changed.name = name.name;
   if (name == entry->get_qualified_name()) throw make_duplicate_entry_error(changed);
   const DescriptorPtr moved = co_await store_entry(session, entry, std::move(changed));
+  co_await reject_rename_in_bodies(session, *entry);
+  if (moved->kind == RelationKind::kRoutine) co_await update_function_users(session, moved);
   co_await follow_type_rename(session, moved);
   if (name.schema == entry->schema) co_return;
   const std::vector<DescriptorPtr> sequences = co_await lock_owned_sequences(session, *entry);
@@ -90,6 +93,7 @@ Task<> rename_column(SessionContext& session, DescriptorPtr entry, std::string o
   }
   RelationDescriptor changed = *entry;
   changed.columns[*index].name = new_name;
+  co_await reject_rename_in_bodies(session, *entry);
   entry = co_await store_entry(session, entry, std::move(changed));
   co_await follow_type_rename(session, std::move(entry));
 }

@@ -4,11 +4,13 @@
 
 #include "catalog/routines.h"
 #include "coordinator/commands/ddl/dependencies.h"
+#include "coordinator/commands/ddl/function_users.h"
 #include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/routines/procedural/compiled_routine.h"
 #include "coordinator/state/session_computation.h"
 #include "sql/binder/routine_definition.h"
 #include "sql/binder/type_binder.h"
+#include "sql/functions/resolution.h"
 
 namespace tessera {
 namespace {
@@ -115,6 +117,32 @@ void apply_routine_attributes(const SessionSettings& settings,
     apply_routine_setting(settings, setting, routine.settings);
 }
 
+// A call without a schema means a built-in function whenever one accepts its arguments. PostgreSQL
+// would prefer the exact match of `entry`.
+void reject_hidden_overload(const SessionCatalog& catalog, const RelationDescriptor& entry) {
+  if (!entry.get_routine().is_function() ||
+      std::ranges::count(catalog.get_search_path(), entry.schema) == 0)
+    return;
+  const std::vector<TypeId> types = list_parameter_types(entry, /*includes_out=*/false);
+  std::vector<TypeId> base_types;
+  for (const TypeId type : types) {
+    if (is_polymorphic_type(type)) return;
+    base_types.push_back(resolve_domain(type).id);
+  }
+  const FunctionSignature* builtin = nullptr;
+  try {
+    const ResolvedFunction resolved = resolve_function(entry.name, base_types);
+    builtin = resolved.scalar;
+    if (builtin == nullptr) builtin = resolved.aggregate;
+  } catch (const SqlError&) {
+    return;
+  }
+  if (builtin->argument_types == types) return;
+  throw SqlError(SqlState::kFeatureNotSupported,
+                 "function {} is not supported, because built-in function {} accepts its arguments",
+                 format_routine_signature(entry), builtin->signature);
+}
+
 }  // namespace
 
 Task<> create_routine(SessionContext& session, const ast::CreateRoutineStatement& statement) {
@@ -132,19 +160,23 @@ Task<> create_routine(SessionContext& session, const ast::CreateRoutineStatement
     (co_await session.access.load_rights()).require_ownership(*old_entry);
     validate_routine_replacement(*old_entry, entry);
   }
-  if (statement.is_sql)
-    throw SqlError(SqlState::kFeatureNotSupported, "a routine in LANGUAGE sql is not supported");
-  if (session.settings.get_setting("check_function_bodies") != "off")
-    co_await procedural::compile_stored_routine(session, entry);
-  if (!old_entry) {
-    co_await session.catalog.insert_entry(std::move(entry));
-    co_return;
+  reject_hidden_overload(session.catalog, entry);
+  const bool checks_body = session.settings.get_setting("check_function_bodies") != "off" ||
+                           statement.body_form != ast::CreateRoutineStatement::BodyForm::kString;
+  if (checks_body) co_await procedural::compile_stored_routine(session, entry);
+  DescriptorPtr stored;
+  if (old_entry) {
+    RelationDescriptor changed = *old_entry;
+    changed.columns = std::move(entry.columns);
+    changed.definition = std::move(entry.definition);
+    changed.references = std::move(entry.references);
+    stored = co_await session.catalog.replace_entry(*old_entry, std::move(changed));
+  } else {
+    stored = co_await session.catalog.insert_entry(std::move(entry));
   }
-  RelationDescriptor changed = *old_entry;
-  changed.columns = std::move(entry.columns);
-  changed.definition = std::move(entry.definition);
-  changed.references = std::move(entry.references);
-  co_await session.catalog.replace_entry(*old_entry, std::move(changed));
+  // The body can call its own routine.
+  if (checks_body && statement.is_sql) stored = co_await validate_sql_body(session, stored);
+  if (old_entry) co_await update_function_users(session, stored);
 }
 
 Task<> alter_routine(SessionContext& session, const ast::AlterRoutineStatement& statement) {
@@ -152,7 +184,8 @@ Task<> alter_routine(SessionContext& session, const ast::AlterRoutineStatement& 
       co_await lock_object(session, statement.object, /*requires_kind=*/true);
   RelationDescriptor changed = *entry;
   apply_routine_attributes(session.settings, statement.attributes, changed);
-  co_await session.catalog.replace_entry(*entry, std::move(changed));
+  co_await update_function_users(
+      session, co_await session.catalog.replace_entry(*entry, std::move(changed)));
 }
 
 bool has_routine_kind(const RelationDescriptor& routine, ast::ObjectKind kind) {

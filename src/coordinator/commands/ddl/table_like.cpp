@@ -22,11 +22,16 @@ ast::TypeName make_type_name(DataType type) {
           .schema = definition.schema};
 }
 
-// Locks the named types of `table`, as if the statement had named them.
+// Locks the named types and functions of `table`, as if the statement had named them.
 Task<> lock_used_types(SessionContext& session, const RelationDescriptor& table) {
   std::vector<ast::TableName> names;
   for (const DescriptorPtr& entry : list_type_entries(table))
     names.push_back({.schema = entry->schema, .name = entry->name, .is_type = true});
+  for (const ObjectReference& reference : table.references) {
+    if (reference.encoded_routine.empty()) continue;
+    const RelationDescriptor function = decode_relation_descriptor(reference.encoded_routine);
+    names.push_back({.schema = function.schema, .name = function.name, .is_function = true});
+  }
   co_await session.catalog.lock_definition_types(names);
 }
 
@@ -164,6 +169,10 @@ Task<> copy_like_details(SessionContext& session, const LikeSource& source,
     copy->oid = co_await copy_comments(session, source, check.oid, table);
   }
   if (!source.clause.includes_indexes) co_return;
+  for (const ObjectReference& reference : source.table->references) {
+    if (!reference.encoded_routine.empty())
+      add_function_reference(decode_relation_descriptor(reference.encoded_routine), table);
+  }
   if (!source.table->primary_key.empty()) {
     table.primary_key_oid =
         co_await copy_comments(session, source, source.table->primary_key_oid, table);

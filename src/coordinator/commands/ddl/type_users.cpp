@@ -1,6 +1,7 @@
 #include "coordinator/commands/ddl/type_users.h"
 
 #include "catalog/entry_types.h"
+#include "coordinator/commands/ddl/function_users.h"
 #include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/commands/ddl/table_storage.h"
 #include "coordinator/execution/statement_compiler.h"
@@ -144,12 +145,18 @@ class TypeUserUpdate {
 // `entry` has been stored. Returns the tables among its users.
 Task<std::vector<DescriptorPtr>> update_type_users(SessionContext& session, DescriptorPtr entry) {
   reject_recursive_type(*entry);
-  const std::vector<DescriptorPtr> users = co_await lock_type_users(session, entry);
+  std::vector<DescriptorPtr> users = co_await lock_type_users(session, entry);
   std::vector<DescriptorPtr> tables;
   if (users.empty()) co_return tables;
   TypeUserUpdate update(session, find_entry_type(*entry), *users.front());
-  for (const DescriptorPtr& user : users) {
+  // The update of a routine changes the tables that call it.
+  std::ranges::partition(users,
+                         [](const auto& user) { return user->kind == RelationKind::kRoutine; });
+  for (DescriptorPtr user : users) {
+    if (session.catalog.has_changed_entry(*user))
+      user = co_await session.catalog.find_object(user->oid);
     DescriptorPtr updated = co_await update.update_user(user);
+    if (user->kind == RelationKind::kRoutine) co_await update_function_users(session, updated);
     if (user->kind == RelationKind::kTable) tables.push_back(std::move(updated));
   }
   co_return tables;

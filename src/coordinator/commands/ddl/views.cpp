@@ -61,7 +61,7 @@ Task<> create_view(SessionContext& session, const ast::CreateViewStatement& stat
   // The locks keep the columns that the query uses until the view is recorded as a dependent.
   bool is_temporary = statement.is_temporary;
   for (const ast::TableName& name : statement.query->referenced_tables) {
-    if (name.is_type) continue;
+    if (name.is_type || name.is_function) continue;
     if (!co_await session.catalog.find_relation(name, SessionCatalog::Source::kCatalog)) continue;
     const DescriptorPtr source =
         co_await session.catalog.lock_relation(name, EntryLock::kReference);

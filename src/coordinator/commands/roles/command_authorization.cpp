@@ -16,7 +16,8 @@ using Source = SessionCatalog::Source;
 void reject_system_sources(const RelationDescriptor& view) {
   const auto statements = parse_statements(expand_stored_text(view, view.get_view().query));
   for (const ast::TableName& name : statements.at(0).referenced_tables) {
-    if (name.is_type || name.schema.empty() || name.name == "pg_settings") continue;
+    if (name.is_type || name.is_function || name.schema.empty() || name.name == "pg_settings")
+      continue;
     if (is_system_table(name))
       throw SqlError(SqlState::kInsufficientPrivilege, "permission denied for table {}", name.name);
   }

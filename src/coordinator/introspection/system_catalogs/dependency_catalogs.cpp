@@ -53,6 +53,14 @@ class DependencyWriter {
     for (const auto& [oid, routine] : objects_.routines) {
       const ObjectAddress address{kRoutineCatalogOid, oid};
       add_row(address, {kSchemaCatalogOid, routine.schema->oid}, kNormal);
+      for (const uint32_t used_oid : routine.descriptor->get_routine().body_oids) {
+        add_row(address,
+                {objects_.routines.contains(used_oid) ? kRoutineCatalogOid
+                 : objects_.types.contains(used_oid)  ? kTypeCatalogOid
+                                                      : kRelationCatalogOid,
+                 used_oid},
+                kNormal);
+      }
       for (const ColumnDescriptor& parameter : routine.descriptor->columns) {
         add_type(address, parameter.type);
         add_named_objects(address, *routine.descriptor, parameter.default_expression);
@@ -88,6 +96,8 @@ class DependencyWriter {
     for (const ObjectReference& reference : owner.references) {
       if (reference.named_type != TypeId::kNone && mentions_object(text, reference.oid))
         add_row(dependent, {kTypeCatalogOid, reference.oid}, kNormal);
+      if (!reference.encoded_routine.empty() && mentions_object(text, reference.oid))
+        add_row(dependent, {kRoutineCatalogOid, reference.oid}, kNormal);
     }
   }
 

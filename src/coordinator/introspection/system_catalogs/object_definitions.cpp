@@ -292,7 +292,8 @@ std::string expand_definition(const CatalogReader& catalog, const RelationDescri
                               std::string_view text) {
   return expand_stored_text(owner, text, [&](uint32_t oid) {
     // Objects of different kinds have different OIDs.
-    for (const TypeId type : {TypeId::kRegclass, TypeId::kRegnamespace, TypeId::kRegrole}) {
+    for (const TypeId type :
+         {TypeId::kRegclass, TypeId::kRegnamespace, TypeId::kRegrole, TypeId::kRegproc}) {
       if (std::string name = format_object_name(catalog, type, oid); !name.empty()) return name;
     }
     return std::string();

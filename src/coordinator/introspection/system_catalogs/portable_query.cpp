@@ -288,7 +288,8 @@ class PortableFormatter {
   }
 
   std::string format_call(const ast::Expression& call) {
-    const std::string text = format_unchanged_node(call);
+    std::string text = format_unchanged_node(call);
+    if (!call.qualifier.empty()) return text;
     // It is a keyword, not a function.
     if (call.text == "grouping") return "GROUPING" + text.substr(text.find('('));
     const bool has_citext_overload =

@@ -2,27 +2,18 @@
 
 #include "catalog/routines.h"
 #include "coordinator/state/session_computation.h"
-#include "sql/functions/polymorphism.h"
+#include "sql/binder/routine_body.h"
 
 namespace tessera::procedural {
-namespace {
-
-TypeClass classify_parameter_type(TypeId type) {
-  if (type == TypeId::kRecord || is_record_type(type)) return TypeClass::kRow;
-  if (type == TypeId::kRefcursor) return TypeClass::kCursor;
-  return is_polymorphic_type(type) ? TypeClass::kUnknown : TypeClass::kScalar;
-}
-
-}  // namespace
 
 Task<std::shared_ptr<CompiledRoutine>> compile_routine(SessionContext& session,
-                                                       std::string_view body,
-                                                       const Signature& signature) {
+                                                       std::string display_name,
+                                                       absl::FunctionRef<Routine()> parse_body) {
   auto routine = std::make_shared<CompiledRoutine>();
-  routine->display_name = signature.name;
+  routine->display_name = std::move(display_name);
   try {
-    routine->memory = co_await run_session_computation(
-        session, [&] { routine->syntax = parse_routine(body, signature); });
+    routine->memory =
+        co_await run_session_computation(session, [&] { routine->syntax = parse_body(); });
   } catch (SqlError& error) {
     // It is relative to the body. The context has the line number.
     error.position = 0;
@@ -34,25 +25,8 @@ Task<std::shared_ptr<CompiledRoutine>> compile_routine(SessionContext& session,
 
 Task<std::shared_ptr<CompiledRoutine>> compile_stored_routine(SessionContext& session,
                                                               const RelationDescriptor& entry) {
-  const RoutineDefinition& definition = entry.get_routine();
-  const TypeId result_type = get_result_type(entry).id;
-  Signature signature{
-      .name = entry.name,
-      .kind = !definition.is_function()         ? Signature::Kind::kProcedure
-              : result_type == TypeId::kTrigger ? Signature::Kind::kTrigger
-                                                : Signature::Kind::kFunction,
-      .result = definition.returns_set         ? Signature::Result::kSet
-                : result_type == TypeId::kVoid ? Signature::Result::kVoid
-                                               : Signature::Result::kValue,
-      .has_polymorphic_result = is_polymorphic_type(result_type) && result_type != TypeId::kRecord};
-  for (const ColumnDescriptor& parameter : get_parameters(entry)) {
-    signature.parameters.push_back({parameter.name,
-                                    definition.is_output(signature.parameters.size()),
-                                    classify_parameter_type(parameter.type.id)});
-  }
-  auto routine = co_await compile_routine(session, definition.body, signature);
-  routine->display_name = format_routine_signature(entry);
-  co_return routine;
+  const auto parse_body = [&] { return parse_routine_body(entry); };
+  co_return co_await compile_routine(session, format_routine_signature(entry), parse_body);
 }
 
 Task<std::shared_ptr<CompiledRoutine>> load_routine(SessionContext& session,

@@ -40,8 +40,8 @@ struct CompiledRoutine {
 };
 
 Task<std::shared_ptr<CompiledRoutine>> compile_routine(SessionContext& session,
-                                                       std::string_view body,
-                                                       const Signature& signature);
+                                                       std::string display_name,
+                                                       absl::FunctionRef<Routine()> parse_body);
 Task<std::shared_ptr<CompiledRoutine>> compile_stored_routine(SessionContext& session,
                                                               const RelationDescriptor& entry);
 // The same for a stored entry, through the loop's RoutineCache.

@@ -17,14 +17,15 @@ void check_language(const std::string& language) {
 
 }  // namespace
 
-Task<> run_do_block(SessionContext& session, CommandRunner& commands, TransactionBlock& block,
-                    const ast::DoStatement& statement) {
+Task<> run_do_block(SessionContext& session, const ast::DoStatement& statement) {
   check_language(statement.language);
   const procedural::Signature signature{.name = "inline_code_block",
                                         .result = procedural::Signature::Result::kVoid};
-  const auto routine = co_await procedural::compile_routine(session, statement.body, signature);
-  procedural::Interpreter interpreter(session, commands, block, *routine);
-  co_await interpreter.run_routine();
+  const auto parse_body = [&] { return parse_routine(statement.body, signature); };
+  const auto routine = co_await procedural::compile_routine(session, signature.name, parse_body);
+  procedural::Interpreter interpreter(session, *routine, {});
+  co_await interpreter.prepare_variables({});
+  co_await interpreter.run_body();
 }
 
 }  // namespace tessera

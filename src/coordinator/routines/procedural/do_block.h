@@ -1,12 +1,10 @@
 #pragma once
 
-#include "coordinator/execution/command_runner.h"
-#include "coordinator/state/transaction_block.h"
+#include "coordinator/state/session_context.h"
 
 namespace tessera {
 
 // Parses and runs the body of `statement`.
-Task<> run_do_block(SessionContext& session, CommandRunner& commands, TransactionBlock& block,
-                    const ast::DoStatement& statement);
+Task<> run_do_block(SessionContext& session, const ast::DoStatement& statement);
 
 }  // namespace tessera

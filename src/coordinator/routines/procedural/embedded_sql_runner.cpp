@@ -340,13 +340,13 @@ Task<TargetList> EmbeddedSqlRunner::resolve_call_targets(const EmbeddedSql& sql,
   const TargetList& parameters = get_statement(sql).parameters;
   TargetList targets;
   for (size_t index = 0; index < call.argument_syntax.size(); ++index) {
-    if (!call.procedure->get_routine().is_output(index)) continue;
+    if (!call.procedure->routine->get_routine().is_output(index)) continue;
     const ast::Expression* argument = call.argument_syntax[index];
     if (argument != nullptr && argument->variable) argument = &argument->variable->value;
     if (argument == nullptr || argument->kind != ast::ExpressionKind::kParameter ||
         get_type_oid(variables_.get_type(parameters.at(argument->integer - 1)).id) !=
-            get_type_oid(call.procedure->columns[index].type.id)) {
-      const std::string& name = call.procedure->columns[index].name;
+            get_type_oid(call.procedure->parameter_types[index].id)) {
+      const std::string& name = call.procedure->routine->columns[index].name;
       throw SqlError(SqlState::kSyntaxError,
                      "procedure parameter {} is an output parameter but corresponding argument is "
                      "not writable",
@@ -361,30 +361,37 @@ Task<TargetList> EmbeddedSqlRunner::resolve_call_targets(const EmbeddedSql& sql,
   co_return targets;
 }
 
-Task<SqlResult> EmbeddedSqlRunner::read_first_row(Portal portal, size_t max_row_count) {
+size_t choose_row_limit(const Portal& portal, size_t max_row_count) {
   // A limit that has no effect would cost another plan or a buffer.
-  if (const CompiledStatement& compiled = *portal.statement->compiled;
-      compiled.find_node<ast::SelectStatement>() == nullptr ||
-      compiled.max_row_count <= max_row_count)
-    max_row_count = kNoRowLimit;
+  const CompiledStatement& compiled = *portal.statement->compiled;
+  const bool has_effect = compiled.find_node<ast::SelectStatement>() != nullptr &&
+                          compiled.max_row_count > max_row_count;
+  return has_effect ? max_row_count : kNoRowLimit;
+}
+
+void EmbeddedSqlRunner::end_statement() {
+  session_.transaction.end_nested_statement();
+  evaluator_.reload_settings();
+}
+
+Task<SqlResult> EmbeddedSqlRunner::read_first_row(Portal portal, size_t max_row_count) {
   SqlResult result;
   FirstRowSink sink(result.first_row);
-  result.row_count = co_await run_portal(portal, sink, max_row_count);
+  result.row_count = co_await run_portal(portal, sink, choose_row_limit(portal, max_row_count));
   result.compiled = portal.statement->compiled;
   co_return result;
 }
 
 Task<uint64_t> EmbeddedSqlRunner::run_portal(Portal& portal, RowSink& sink, size_t max_row_count) {
-  const absl::Cleanup end_statement = [this] {
-    session_.transaction.end_nested_statement();
-    evaluator_.reload_settings();
-  };
+  const absl::Cleanup cleanup = [this] { end_statement(); };
   try {
     // A handler must not see a violation that only the loss of a lock has made possible.
     co_return co_await session_.transaction.verify_violations(
         dispatch_portal(portal, sink, max_row_count));
   } catch (SqlError& error) {
-    append_sql_context(error, portal.statement->compiled->source->text);
+    error.position = 0;
+    if (!routine_.syntax.is_sql)
+      append_sql_context(error, portal.statement->compiled->source->text);
     throw;
   }
 }
@@ -393,8 +400,14 @@ Task<uint64_t> EmbeddedSqlRunner::dispatch_portal(Portal& portal, RowSink& sink,
                                                   size_t max_row_count) {
   const std::shared_ptr<const CompiledStatement> compiled = portal.statement->compiled;
   if (compiled->syntax == nullptr) co_return 0;
+  if (!compiled->syntax->is_plannable() || compiled->plan->takes_locks)
+    ++session_.routine_effect_count;
   if (!compiled->syntax->is_plannable() && !portal.has_started) {
     reject_unsupported_statement(*compiled);
+    if (session_.statement->inherited_snapshot != nullptr) {
+      throw SqlError(SqlState::kFeatureNotSupported,
+                     "a utility statement is not allowed in a non-volatile function");
+    }
     if (!check_membership_lease(session_.loop)) co_await acquire_membership_lease(session_);
     if (!compiled->returns_rows && !compiled->call &&
         compiled->find_node<ast::ExecuteStatement>() == nullptr) {

@@ -45,12 +45,17 @@ class EmbeddedSqlRunner {
   // that has several.
   Task<Portal> create_portal(const EmbeddedSql& sql);
   Task<Portal> create_portal(const DynamicSql& sql);
+  Task<Portal> create_portal(const Query& query) {
+    return std::visit([this](const auto& sql) { return this->create_portal(sql); }, query);
+  }
   // Returns the variables that receive the outputs of `portal`, which is for the CALL in `sql`.
   Task<TargetList> resolve_call_targets(const EmbeddedSql& sql, const Portal& portal);
   // Writes the next rows to `sink`. Returns the count of the command tag.
   Task<uint64_t> run_portal(Portal& portal, RowSink& sink, size_t max_row_count);
   // A query ends after `max_row_count` rows.
   Task<SqlResult> read_first_row(Portal portal, size_t max_row_count = kNoRowLimit);
+  // Follows a statement that run_portal has not run.
+  void end_statement();
 
  private:
   // Returns the entry of `statements_`, which starts as a copy of a current shared one.
@@ -73,6 +78,9 @@ class EmbeddedSqlRunner {
   // For assign_element, by the first subscript.
   absl::node_hash_map<const Indirection*, CachedStatement> element_assignments_;
 };
+
+// Returns the argument of run_portal for a caller that needs only `max_row_count` rows.
+size_t choose_row_limit(const Portal& portal, size_t max_row_count);
 
 // Adds `line` as the last line of the context of `error`.
 void append_error_context(SqlError& error, std::string_view line);

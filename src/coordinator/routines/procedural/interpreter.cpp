@@ -27,27 +27,40 @@ const ExceptionHandler* find_handler(const Block& block, SqlState sqlstate, bool
 
 }  // namespace
 
-Interpreter::Interpreter(SessionContext& session, CommandRunner& commands, TransactionBlock& block,
-                         CompiledRoutine& routine)
+Interpreter::Interpreter(SessionContext& session, CompiledRoutine& routine, const RoutineCall& call)
     : session_(session),
-      block_(block),
+      call_(call),
       compiled_(routine),
       nonatomic_caller_(session.statement->nonatomic_caller),
-      can_end_transaction_(block.has_single_statement() || nonatomic_caller_ != nullptr),
-      scope_(session, StatementCaller::kCommand),
+      can_end_transaction_(!call.is_atomic &&
+                           (block_.has_single_statement() || nonatomic_caller_ != nullptr)),
+      scope_(session, call.caller),
       evaluator_(session),
       variables_(session, routine_, evaluator_),
-      sql_(session, commands, routine, variables_, evaluator_),
-      time_slice_(session.loop.event_loop) {}
+      sql_(session, *session.commands, routine, variables_, evaluator_) {
+  session.statement->inherited_snapshot = call.snapshot;
+  if (session.statement->depth == 1) session.routine_time_slice.restart_slice();
+}
 
-Task<> Interpreter::run_routine(std::span<const ColumnDescriptor> parameters,
-                                std::span<Value> values) {
-  block_.mark_several_statements();
+Task<> Interpreter::prepare_variables(std::span<const Value> arguments) {
   co_await session_.transaction.fix_snapshot();
-  co_await variables_.resolve_types(parameters, compiled_.builtin_types);
-  for (VariableIndex index = 0; index < parameters.size(); ++index)
-    variables_.set_value(index, {std::move(values[index]), parameters[index].type});
+  co_await variables_.resolve_types(call_.parameter_types, call_.result_type,
+                                    compiled_.builtin_types);
+  for (VariableIndex index = 0; !arguments.empty(); ++index) {
+    if (!call_.definition->is_input(index)) continue;
+    variables_.set_value(index, {arguments.front(), call_.parameter_types[index]});
+    arguments = arguments.subspan(1);
+  }
   set_found(false);
+}
+
+Task<TypedValue> Interpreter::run_body() {
+  // A function in the arguments of CALL must not make the procedure atomic.
+  const absl::Cleanup restore_block = [this, had_single_statement = block_.has_single_statement()] {
+    if (had_single_statement && call_.caller == StatementCaller::kPlan)
+      block_.unmark_several_statements();
+  };
+  block_.mark_several_statements();
   statement_ = &routine_.body;
   try {
     co_await run_statements({&routine_.body, 1});
@@ -55,24 +68,17 @@ Task<> Interpreter::run_routine(std::span<const ColumnDescriptor> parameters,
     complete_error(error);
     throw;
   }
-  for (VariableIndex index = 0; index < parameters.size(); ++index)
-    values[index] = variables_.get_value({.variable = index}).value;
+  co_return take_result();
 }
 
 Task<Interpreter::Jump> Interpreter::run_statements(std::span<const Statement> statements) {
-  const auto start_statement = [this](const auto& node) -> Task<Jump> {
-    if constexpr (requires { this->run_statement(node); }) {
-      return this->run_statement(node);
-    } else {
-      throw SqlError(SqlState::kFeatureNotSupported, "{} is not supported in PL/pgSQL",
-                     describe_statement(*statement_));
-    }
-  };
+  const auto start_statement = [this](const auto& node) { return this->run_statement(node); };
   const Statement* const outer_statement = statement_;
   Jump jump;
   // The end of the list is a step too, so that a loop with an empty body yields.
   for (size_t index = 0; jump.kind == Jump::Kind::kNone; ++index) {
-    if (++step_count_ % kStepCountPerClockRead == 0) co_await time_slice_.yield_if_expired();
+    if (++session_.routine_step_count % kStepCountPerClockRead == 0)
+      co_await session_.routine_time_slice.yield_if_expired();
     session_.transaction.throw_if_canceled();
     if (variables_.needs_type_refresh()) co_await variables_.refresh_types();
     if (index == statements.size()) break;
@@ -90,6 +96,7 @@ Task<Interpreter::Jump> Interpreter::run_statement(const Block& block) {
     variables_.reset_value(index);
     // A domain can forbid the initial NULL.
     TypedValue value{{}, TypeId::kText};
+    if (variable.cursor) value = {Value::from_string(variable.name), TypeId::kRefcursor};
     if (variable.default_value) value = co_await sql_.evaluate_expression(*variable.default_value);
     const Target target{.variable = index};
     co_await variables_.assign_value(target, std::move(value));
@@ -186,12 +193,6 @@ Task<Interpreter::Jump> Interpreter::run_statement(const Exit& exit) {
   co_return Jump{exit.is_continue ? Jump::Kind::kContinue : Jump::Kind::kExit, exit.level};
 }
 
-Task<Interpreter::Jump> Interpreter::run_statement(const Return& statement) {
-  if (statement.is_next || statement.value)
-    throw SqlError(SqlState::kFeatureNotSupported, "RETURN with a value is not supported");
-  co_return Jump{Jump::Kind::kExit, /*level=*/0};
-}
-
 Task<Interpreter::Jump> Interpreter::run_statement(const Raise& raise) {
   if (raise.is_rethrow()) {
     if (handled_error_ == nullptr) {
@@ -207,6 +208,7 @@ Task<Interpreter::Jump> Interpreter::run_statement(const Raise& raise) {
     throw SqlError(std::move(report));
   }
   report.context = format_context();
+  ++session_.routine_effect_count;
   session_.send_notice(get_notice_severity(raise.level), report);
   if (session_.client.is_output_full()) co_await session_.client.flush_output();
   co_return Jump{};
@@ -318,6 +320,10 @@ void Interpreter::set_found(bool is_found) {
 }
 
 std::string Interpreter::format_context() const {
+  if (routine_.is_sql) {
+    return fmt::format(R"(SQL function "{}" statement {})", routine_.scope_entries.front().name,
+                       statement_->line_number);
+  }
   const std::string& name = compiled_.display_name;
   if (initialized_variable_ != nullptr) {
     return fmt::format(

@@ -4,21 +4,36 @@
 #include <vector>
 
 #include "coordinator/routines/procedural/embedded_sql_runner.h"
+#include "coordinator/routines/procedural/routine_result.h"
 #include "coordinator/state/transaction_block.h"
-#include "transaction/time_slice.h"
 
 namespace tessera::procedural {
 
-// One call of a PL/pgSQL routine, which has its own level of the session's statement stack.
+// The defaults are those of a DO block.
+struct RoutineCall {
+  StatementCaller caller = StatementCaller::kCommand;
+  // The routine cannot end the transaction.
+  bool is_atomic = false;
+  const RoutineDefinition* definition = nullptr;
+  // Both as in UserFunction. With kTrigger, the result is not converted.
+  std::span<const DataType> parameter_types{};
+  DataType result_type = TypeId::kVoid;
+  // See StatementContext::inherited_snapshot.
+  StatementSnapshot* snapshot = nullptr;
+};
+
+// One call of a routine, which has its own level of the session's statement stack.
 class Interpreter {
  public:
-  // `routine` must outlive this object.
-  Interpreter(SessionContext& session, CommandRunner& commands, TransactionBlock& block,
-              CompiledRoutine& routine);
+  // `routine` and what `call` refers to must outlive this object.
+  Interpreter(SessionContext& session, CompiledRoutine& routine, const RoutineCall& call);
 
-  // `values` has the arguments for `parameters`, and receives their final values.
-  Task<> run_routine(std::span<const ColumnDescriptor> parameters = {},
-                     std::span<Value> values = {});
+  // Call it first, with the values of the input parameters.
+  Task<> prepare_variables(std::span<const Value> arguments);
+  VariableStore& get_variables() { return variables_; }
+  EmbeddedSqlRunner& get_sql_runner() { return sql_; }
+  // The value of a set is the array of its elements.
+  Task<TypedValue> run_body();
 
  private:
   // How a statement has ended.
@@ -48,7 +63,6 @@ class Interpreter {
   Task<Jump> run_statement(const If& statement);
   Task<Jump> run_statement(const Case& statement);
   Task<Jump> run_statement(const Exit& exit);
-  static Task<Jump> run_statement(const Return& statement);
   Task<Jump> run_statement(const Raise& raise);
   Task<Jump> run_statement(const Assert& assertion);
   Task<Jump> run_statement(const SqlCommand& command);
@@ -72,15 +86,31 @@ class Interpreter {
   Task<> run_loop(const WhileLoop& control, LoopState& state);
   Task<> run_loop(const IntegerLoop& control, LoopState& state);
   Task<> run_loop(const QueryLoop& control, LoopState& state);
-  static Task<> run_loop(const CursorLoop& control, LoopState& state);
+  Task<> run_loop(const CursorLoop& control, LoopState& state);
+  Task<> run_query_loop(Portal portal, const TargetList& targets, LoopState& state);
   Task<> run_loop(const ArrayLoop& control, LoopState& state);
   // Throws 22004, naming `description`, for NULL.
   Task<int64_t> evaluate_loop_bound(const EmbeddedSql& sql, std::string_view description);
   // Appends at most `row_count` rows to the cursor of `query`.
   Task<> read_loop_rows(LoopQuery& query, size_t row_count);
 
+  // returns.cpp
+  Task<Jump> run_statement(const Return& statement);
+  Task<Jump> run_statement(const ReturnQuery& statement);
+  // Returns nothing without output parameters.
+  std::optional<TypedValue> collect_outputs();
+  TypedValue take_result();
+
+  // cursors.cpp
+  Task<Jump> run_statement(const Open& open);
+  Task<Jump> run_statement(const Fetch& fetch);
+  Task<Jump> run_statement(const Close& close);
+  Task<Portal> create_cursor_portal(VariableIndex cursor, std::span<const EmbeddedSql> arguments);
+  std::string get_cursor_name(VariableIndex cursor);
+
   SessionContext& session_;
-  TransactionBlock& block_;
+  TransactionBlock& block_ = *session_.block;
+  const RoutineCall call_;
   CompiledRoutine& compiled_;
   const Routine& routine_ = compiled_.syntax;
   // The routine whose static CALL or DO has started this one, if that may end the transaction.
@@ -90,8 +120,8 @@ class Interpreter {
   ScalarEvaluator evaluator_;
   VariableStore variables_;
   EmbeddedSqlRunner sql_;
-  TimeSlice time_slice_;
-  uint32_t step_count_ = 0;
+  std::optional<TypedValue> result_;
+  ResultSet result_set_{session_, evaluator_, call_.result_type, routine_.is_sql};
   // For GET DIAGNOSTICS.
   uint64_t row_count_ = 0;
   std::vector<LoopQuery*> loop_queries_;

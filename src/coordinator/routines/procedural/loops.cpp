@@ -85,8 +85,10 @@ Task<> Interpreter::read_loop_rows(LoopQuery& query, size_t row_count) {
 }
 
 Task<> Interpreter::run_loop(const QueryLoop& control, LoopState& state) {
-  Portal portal = co_await std::visit([this](const auto& sql) { return sql_.create_portal(sql); },
-                                      control.query);
+  co_await run_query_loop(co_await sql_.create_portal(control.query), control.targets, state);
+}
+
+Task<> Interpreter::run_query_loop(Portal portal, const TargetList& targets, LoopState& state) {
   if (!portal.statement->compiled->returns_rows)
     throw SqlError(SqlState::kInvalidCursorDefinition,
                    "cannot open a statement that returns no rows as cursor");
@@ -103,23 +105,25 @@ Task<> Interpreter::run_loop(const QueryLoop& control, LoopState& state) {
     const size_t row_count = query.cursor.get_rows().get_row_count() - read_count;
     read_count += row_count;
     // As in PostgreSQL, an empty result sets the targets to NULL.
-    if (read_count == 0)
-      co_await variables_.assign_row(control.targets, {}, query.cursor.get_columns());
+    if (read_count == 0) co_await variables_.assign_row(targets, {}, query.cursor.get_columns());
     if (row_count == 0) co_return;
     const auto rows = query.cursor.move_position({.count = static_cast<int64_t>(row_count)});
     for (bool has_more = true; has_more;) {
       has_more = co_await rows->read_rows(batch, kNoRowLimit);
       for (size_t index = 0; index < batch.get_row_count(); ++index) {
-        co_await variables_.assign_row(control.targets, batch.get_row(index),
-                                       query.cursor.get_columns());
+        co_await variables_.assign_row(targets, batch.get_row(index), query.cursor.get_columns());
         if (!co_await run_iteration(state)) co_return;
       }
     }
   }
 }
 
-Task<> Interpreter::run_loop(const CursorLoop& /*control*/, LoopState& /*state*/) {
-  throw SqlError(SqlState::kFeatureNotSupported, "FOR over a cursor is not supported in PL/pgSQL");
+Task<> Interpreter::run_loop(const CursorLoop& control, LoopState& state) {
+  if (!variables_.get_value({.variable = control.cursor}).value.is_null())
+    session_.cursors.check_name_is_unused(get_cursor_name(control.cursor));
+  const TargetList targets{{.variable = control.variable}};
+  co_await run_query_loop(co_await create_cursor_portal(control.cursor, control.arguments), targets,
+                          state);
 }
 
 Task<> Interpreter::run_loop(const ArrayLoop& control, LoopState& state) {

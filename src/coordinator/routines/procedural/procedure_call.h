@@ -1,12 +1,10 @@
 #pragma once
 
-#include "coordinator/execution/command_runner.h"
-#include "coordinator/state/transaction_block.h"
+#include "coordinator/execution/portal.h"
 
 namespace tessera {
 
 // Runs the CALL in `portal`. Returns one row if the procedure has output parameters.
-Task<std::vector<Row>> run_procedure_call(SessionContext& session, CommandRunner& commands,
-                                          TransactionBlock& block, Portal& portal);
+Task<std::vector<Row>> run_procedure_call(SessionContext& session, Portal& portal);
 
 }  // namespace tessera

@@ -52,14 +52,16 @@ std::vector<DataType> list_enum_types(TypeId type) {
 
 }  // namespace
 
-Task<> VariableStore::resolve_types(std::span<const ColumnDescriptor> parameters,
+Task<> VariableStore::resolve_types(std::span<const DataType> parameter_types, DataType result_type,
                                     std::span<DataType> builtin_types) {
   declared_types_.reserve(builtin_types.size());
   values_.reserve(builtin_types.size());
   for (const Variable& variable : routine_.variables) {
     try {
       const size_t index = declared_types_.size();
-      DataType type = index < parameters.size() ? parameters[index].type : builtin_types[index];
+      DataType type =
+          index < parameter_types.size() ? parameter_types[index] : builtin_types[index];
+      if (variable.origin == Variable::Origin::kResult) type = result_type;
       if (type.id == TypeId::kNone) type = co_await resolve_type(variable, builtin_types[index]);
       declared_types_.push_back(type);
       has_named_types_ |= find_named_type(type) != TypeId::kNone;
@@ -99,9 +101,9 @@ Task<> VariableStore::refresh_types() {
 }
 
 Task<DataType> VariableStore::resolve_type(const Variable& variable, DataType& builtin_type) {
-  if (variable.type_class == TypeClass::kCursor || !variable.collation.empty()) {
-    throw SqlError(SqlState::kFeatureNotSupported, R"({} variable "{}" is not supported)",
-                   variable.collation.empty() ? "cursor" : "COLLATE for", variable.name);
+  if (!variable.collation.empty()) {
+    throw SqlError(SqlState::kFeatureNotSupported, R"(COLLATE for variable "{}" is not supported)",
+                   variable.name);
   }
   const TypeReference& reference = variable.type;
   if (reference.kind == TypeReference::Kind::kImplicit) co_return TypeId::kUnknown;

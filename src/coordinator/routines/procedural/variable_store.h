@@ -22,7 +22,7 @@ class VariableStore {
 
   // Looks up the declared types. Call it first. It reads and fills
   // CompiledRoutine::builtin_types.
-  Task<> resolve_types(std::span<const ColumnDescriptor> parameters,
+  Task<> resolve_types(std::span<const DataType> parameter_types, DataType result_type,
                        std::span<DataType> builtin_types);
   // Whether DDL of any session can have changed a declared type, such as a table's row type.
   [[nodiscard]] bool needs_type_refresh() const {

@@ -16,6 +16,8 @@ bool is_same_definition(const DescriptorPtr& left, const DescriptorPtr& right) {
 bool is_same_version(const DescriptorPtr& left, const DescriptorPtr& right) {
   if (left == right) return true;
   return left && right && left->get_relation_version() == right->get_relation_version() &&
+         // The privileges of a function decide whether it is inlined.
+         (left->kind != RelationKind::kRoutine || left->acl == right->acl) &&
          left->primary_key_name == right->primary_key_name &&
          std::ranges::equal(left->foreign_keys, right->foreign_keys, {}, &ForeignKey::is_validated,
                             &ForeignKey::is_validated) &&

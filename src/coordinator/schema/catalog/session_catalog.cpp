@@ -6,10 +6,12 @@
 
 #include "coordinator/commands/ddl/temporary_tables.h"
 #include "coordinator/introspection/system_catalogs/system_table.h"
+#include "coordinator/routines/session_functions.h"
 #include "coordinator/schema/access_control/session_access.h"
 #include "coordinator/schema/catalog/invalidation.h"
 #include "sql/binder/binder.h"
 #include "sql/functions/quoting.h"
+#include "sql/parser/extension_list.h"
 
 namespace tessera {
 
@@ -326,7 +328,17 @@ Task<std::vector<DescriptorPtr>> SessionCatalog::find_tables(std::span<const ast
   std::vector<DescriptorPtr> descriptors;
   std::set<std::pair<bool, QualifiedName>> visited_names;
   std::set<uint32_t> visited_oids;
+  std::set<std::pair<std::string_view, std::string_view>> visited_functions;
   for (const ast::TableName& name : names) {
+    if (name.is_function) {
+      if (source == Source::kCache && !can_name_stored_function(name)) continue;
+      if (!visited_functions.emplace(name.schema, name.name).second) continue;
+      for (DescriptorPtr& routine : co_await find_routines(name, source)) {
+        ++unchecked_lookup_count_;
+        if (visited_oids.insert(routine->oid).second) descriptors.push_back(std::move(routine));
+      }
+      continue;
+    }
     if (name.is_type && name.schema.empty() && find_type_by_name(name.name)) continue;
     if (!visited_names.insert({name.is_type, {name.schema, name.name}}).second) continue;
     DescriptorPtr descriptor =
@@ -343,6 +355,17 @@ Task<std::vector<DescriptorPtr>> SessionCatalog::find_tables(std::span<const ast
   if (std::ranges::count(descriptors, RelationKind::kView, &RelationDescriptor::kind) > 0)
     co_await add_view_sources(descriptors, source);
   co_return descriptors;
+}
+
+bool SessionCatalog::can_name_stored_function(const ast::TableName& name) const {
+  if (!name.schema.empty() && (name.schema != "public" || !is_extension_object(name.name)))
+    return true;
+  if (!is_builtin_function_name(get_session_functions(), name.name)) return true;
+  return std::ranges::any_of(get_search_path(), [&](const std::string& schema) {
+    const auto* cached = get_loop().descriptor_cache.find_entry(
+        make_overload_key(database_oid_, {schema, name.name}));
+    return cached != nullptr && !cached->overload_oids.empty();
+  });
 }
 
 Task<std::vector<DescriptorPtr>> SessionCatalog::find_routines(const ast::TableName& name,
@@ -383,9 +406,15 @@ Task<> SessionCatalog::add_view_sources(std::vector<DescriptorPtr>& descriptors,
   for (const DescriptorPtr& descriptor : descriptors) visited_oids.insert(descriptor->oid);
   for (size_t index = 0; index < descriptors.size(); ++index) {  // NOLINT(modernize-loop-convert)
     const DescriptorPtr view = descriptors[index];
-    for (const ViewSource& view_source : view->get_view().sources) {
-      if (!visited_oids.insert(view_source.oid).second) continue;
-      if (const DescriptorPtr entry = co_await find_object(view_source.oid, source))
+    if (view->kind != RelationKind::kView) continue;
+    std::vector<uint32_t> oids;
+    for (const ViewSource& view_source : view->get_view().sources) oids.push_back(view_source.oid);
+    for (const ObjectReference& reference : view->references) {
+      if (!reference.encoded_routine.empty()) oids.push_back(reference.oid);
+    }
+    for (const uint32_t oid : oids) {
+      if (!visited_oids.insert(oid).second) continue;
+      if (const DescriptorPtr entry = co_await find_object(oid, source))
         descriptors.push_back(make_queryable(entry));
     }
   }
@@ -404,10 +433,10 @@ Task<DescriptorPtr> SessionCatalog::lock_for_reading(DescriptorPtr table) {
 
 Task<> SessionCatalog::lock_definition_types(std::span<const ast::TableName> names) {
   for (const ast::TableName& name : names) {
-    if (!name.is_type) continue;
+    if (!name.is_type && !name.is_function) continue;
     const std::vector<DescriptorPtr> types = co_await find_tables({&name, 1}, Source::kCatalog);
-    if (types.empty()) continue;
-    definition_types_.push_back(co_await lock_entry(get_oid_key(*types[0]), EntryLock::kReference));
+    for (const DescriptorPtr& entry : types)
+      definition_types_.push_back(co_await lock_entry(get_oid_key(*entry), EntryLock::kReference));
   }
 }
 

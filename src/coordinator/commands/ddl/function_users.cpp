@@ -1,0 +1,119 @@
+#include "coordinator/commands/ddl/function_users.h"
+
+#include "catalog/routines.h"
+#include "coordinator/commands/ddl/dependencies.h"
+#include "coordinator/commands/ddl/object_lookup.h"
+#include "coordinator/commands/ddl/table_storage.h"
+#include "coordinator/routines/procedural/interpreter.h"
+#include "coordinator/routines/session_functions.h"
+#include "coordinator/state/session_computation.h"
+#include "sql/binder/binder.h"
+#include "sql/binder/table_definition.h"
+#include "sql/functions/polymorphism.h"
+#include "sql/plan/stored_text.h"
+
+namespace tessera {
+namespace {
+
+// The offsets are those of names in a body.
+using SchemasByOffset = std::map<size_t, std::string, std::greater<>>;
+
+// Locks what `query` names, and adds it to `definition`. `schemas` gets those of unqualified names.
+Task<> record_body_names(SessionCatalog& catalog, const ast::Statement& query, size_t offset,
+                         RoutineDefinition& definition, SchemasByOffset& schemas) {
+  for (const ast::TableName& name : query.referenced_tables) {
+    if (name.is_function && name.schema.empty() &&
+        is_builtin_function_name(get_session_functions(), name.name))
+      continue;
+    for (const DescriptorPtr& entry :
+         co_await catalog.find_tables({&name, 1}, SessionCatalog::Source::kCatalog)) {
+      if (entry->name != name.name) continue;
+      co_await catalog.lock_entry(get_oid_key(*entry), EntryLock::kReference);
+      if (std::ranges::count(definition.body_oids, entry->oid) == 0)
+        definition.body_oids.push_back(entry->oid);
+      if (name.schema.empty()) schemas.emplace(offset + name.position - 1, entry->schema);
+    }
+  }
+}
+
+}  // namespace
+
+Task<> update_function_users(SessionContext& session, DescriptorPtr function) {
+  const auto is_user = [&](const RelationDescriptor& entry) {
+    return std::ranges::any_of(entry.references, [&](const ObjectReference& reference) {
+      return reference.oid == function->oid && !reference.encoded_routine.empty();
+    });
+  };
+  for (const DescriptorPtr& user : co_await lock_dependents(session, *function, is_user)) {
+    RelationDescriptor changed = *user;
+    add_function_reference(*function, changed);
+    if (user->kind == RelationKind::kTable) {
+      // A check or an index needs a body that can be inlined.
+      co_await run_binding(session, [&](const BindingContext& context) {
+        validate_stored_expressions(context, changed);
+      });
+      co_await store_table_version(session, user, std::move(changed));
+    } else {
+      co_await session.catalog.replace_entry(*user, std::move(changed));
+    }
+  }
+}
+
+Task<DescriptorPtr> validate_sql_body(SessionContext& session, DescriptorPtr entry) {
+  RoutineDefinition definition = entry->get_routine();
+  const bool is_string = definition.body_form == RoutineDefinition::BodyForm::kString;
+  std::vector<DataType> types;
+  for (const ColumnDescriptor& parameter : get_parameters(*entry)) types.push_back(parameter.type);
+  if (std::ranges::any_of(types, is_polymorphic_type, &DataType::id)) {
+    if (is_string) co_return entry;
+    throw SqlError(SqlState::kInvalidFunctionDefinition,
+                   "SQL function with unquoted function body cannot have polymorphic arguments");
+  }
+  DataType result_type = get_result_type(*entry);
+  if (std::vector<RecordField> outputs = list_output_fields(*entry);
+      result_type.id == TypeId::kRecord && !outputs.empty())
+    result_type = intern_record_type(std::move(outputs));
+  const auto routine = co_await procedural::compile_stored_routine(session, *entry);
+  std::vector<ResultColumn> columns;
+  std::shared_ptr<const CompiledStatement> query;
+  SchemasByOffset schemas;
+  procedural::Interpreter interpreter(session, *routine,
+                                      {.definition = &definition, .parameter_types = types});
+  co_await interpreter.prepare_variables({});
+  for (const auto& [node, number] : std::get<procedural::Block>(routine->syntax.body.node).body) {
+    const auto* command = std::get_if<procedural::SqlCommand>(&node);
+    const auto& sql =
+        command != nullptr
+            ? command->sql
+            : std::get<procedural::EmbeddedSql>(std::get<procedural::ReturnQuery>(node).query);
+    query = (co_await interpreter.get_sql_runner().create_portal(sql)).statement->compiled;
+    columns = query->result_columns;
+    if (is_string) continue;
+    if (!query->syntax->is_plannable()) {
+      throw SqlError(SqlState::kFeatureNotSupported,
+                     "a utility statement is not supported in an unquoted SQL function body");
+    }
+    co_await record_body_names(session.catalog, *query->syntax, sql.position - 1, definition,
+                               schemas);
+  }
+  if (result_type.id != TypeId::kVoid && result_type.id != TypeId::kRecord)
+    procedural::match_result_columns(columns, result_type, /*is_sql=*/true);
+  if (definition.body_oids.empty()) co_return entry;
+  for (const auto& [offset, schema] : schemas)
+    definition.body.insert(offset, quote_identifier(schema) + '.');
+  RelationDescriptor changed = *entry;
+  changed.definition = definition;
+  co_return co_await session.catalog.replace_entry(*entry, std::move(changed));
+}
+
+Task<> reject_rename_in_bodies(SessionContext& session, const RelationDescriptor& entry) {
+  for (const DescriptorPtr& dependent : co_await session.catalog.list_dependents(entry)) {
+    if (std::ranges::count(dependent->get_routine().body_oids, entry.oid) == 0) continue;
+    throw SqlError(
+        SqlState::kFeatureNotSupported,
+        "changing a name of {} is not supported, because the unquoted body of {} uses it",
+        describe_entry(entry), describe_entry(*dependent));
+  }
+}
+
+}  // namespace tessera

@@ -1,0 +1,63 @@
+#include "coordinator/routines/procedural/function_call.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "catalog/routines.h"
+#include "coordinator/routines/procedural/interpreter.h"
+#include "coordinator/routines/routine_environment.h"
+
+namespace tessera {
+
+Task<Value> run_stored_routine(SessionContext& session, const RelationDescriptor& entry,
+                               const UserFunction& call, std::span<const Value> arguments,
+                               StatementSnapshot* snapshot) {
+  const RoutineDefinition& definition = entry.get_routine();
+  const bool has_environment = RoutineEnvironment::is_required(definition);
+  RoutineEnvironment environment(session, entry);
+  if (has_environment) co_await environment.enter_routine();
+  const auto routine = co_await procedural::load_routine(session, entry);
+  procedural::Interpreter interpreter(
+      session, *routine,
+      {.caller = definition.is_function() ? StatementCaller::kPlan : StatementCaller::kCommand,
+       .is_atomic = definition.is_function() || has_environment || routine->syntax.is_sql,
+       .definition = &definition,
+       .parameter_types = call.parameter_types,
+       .result_type = call.value_type,
+       .snapshot = snapshot});
+  co_await interpreter.prepare_variables(arguments);
+  co_return (co_await interpreter.run_body()).value;
+}
+
+Task<Value> call_user_function(SessionContext& session, const UserFunction& function,
+                               std::span<const Value> arguments) {
+  const DescriptorPtr entry = co_await session.catalog.find_object(function.routine->oid);
+  if (!entry) {
+    throw SqlError(SqlState::kUndefinedFunction, "function {} does not exist",
+                   format_routine_signature(*function.routine));
+  }
+  if (session.commands == nullptr) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "calling function {} in a background transaction is not supported",
+                   function.name);
+  }
+  if (entry->acl) co_await session.access.require_privilege(entry, kExecutePrivilege);
+  const absl::Cleanup record_effects = [&, effect_count = session.routine_effect_count] {
+    if (session.routine_effect_count != effect_count) session.record_irreversible_call();
+  };
+  if (entry->get_routine().volatility == 'v')
+    co_return co_await run_stored_routine(session, *entry, function, arguments);
+  if (StatementSnapshot* inherited = session.statement->inherited_snapshot)
+    co_return co_await run_stored_routine(session, *entry, function, arguments, inherited);
+  // Only an adopted snapshot covers every shard: see acquire_function_snapshot.
+  StatementDriver& driver = session.transaction.get_distributed_transaction();
+  const StatementRecord caller = driver.suspend_statement();
+  StatementSnapshot snapshot = caller.snapshot_command_id != 0
+                                   ? StatementSnapshot{caller.snapshot, caller.snapshot_command_id}
+                                   : StatementSnapshot{0, caller.command_id};
+  Value result = co_await run_stored_routine(session, *entry, function, arguments, &snapshot);
+  if (snapshot.timestamp != 0 && !session.statement->uses_tables)
+    driver.adopt_statement_snapshot(snapshot);
+  co_return result;
+}
+
+}  // namespace tessera

@@ -1,0 +1,124 @@
+#include "sql/binder/binder.h"
+#include "sql/binder/expression_binder.h"
+#include "sql/binder/function_inlining.h"
+#include "sql/binder/side_effects.h"
+#include "sql/parser/extension_list.h"
+
+// Calls of stored functions.
+namespace tessera {
+namespace {
+
+using RoutineVector = std::vector<std::shared_ptr<const RelationDescriptor>>;
+
+// Adds the functions of the stored text of `owner` that `call` can mean. A version in `context`
+// replaces the owner's copy.
+void add_referenced_routines(const BindingContext& context, const RelationDescriptor& owner,
+                             const ast::Expression& call, RoutineVector& routines) {
+  for (const ObjectReference& reference : owner.references) {
+    const auto has_oid = [&](const auto& entry) { return entry && entry->oid == reference.oid; };
+    if (reference.encoded_routine.empty() || std::ranges::any_of(routines, has_oid)) continue;
+    const auto current = std::ranges::find_if(context.tables, has_oid);
+    auto routine = current != context.tables.end()
+                       ? *current
+                       : std::make_shared<RelationDescriptor>(
+                             decode_relation_descriptor(reference.encoded_routine));
+    if (routine->name == call.text && (call.qualifier.empty() || call.qualifier == routine->schema))
+      routines.push_back(std::move(routine));
+  }
+}
+
+RoutineVector list_candidate_routines(const StatementState& state, const ast::Expression& call) {
+  const BindingContext& context = state.context;
+  RoutineVector routines;
+  if (const RelationDescriptor* owner = state.find_text_owner()) {
+    add_referenced_routines(context, *owner, call, routines);
+    return routines;
+  }
+  for (const std::string& schema :
+       call.qualifier.empty() ? context.search_path : std::span(&call.qualifier, 1)) {
+    for (const auto& entry : context.tables) {
+      if (entry && entry->kind == RelationKind::kRoutine && entry->name == call.text &&
+          entry->schema == schema &&
+          std::ranges::count(routines, entry->oid, &RelationDescriptor::oid) == 0)
+        routines.push_back(entry);
+    }
+  }
+  if (call.qualifier.empty()) return routines;
+  // DDL builds expressions and queries from the stored text of their tables.
+  if (state.row_table != nullptr)
+    add_referenced_routines(context, *state.row_table, call, routines);
+  for (const auto& entry : context.tables) {
+    if (entry && entry->kind == RelationKind::kTable)
+      add_referenced_routines(context, *entry, call, routines);
+  }
+  return routines;
+}
+
+}  // namespace
+
+ExpressionPtr ExpressionBinder::try_bind_user_function(const ast::Expression& call) {
+  const RoutineVector candidates = list_candidate_routines(state_, call);
+  if (candidates.empty() && (call.qualifier.empty() || is_extension_object(call.text)))
+    return nullptr;
+  std::exception_ptr builtin_error;
+  if (call.qualifier.empty() &&
+      is_builtin_function_name(state_.context.session_functions, call.text)) {
+    try {
+      ExpressionPtr result = bind_builtin_function(call);
+      state_.last_called_function = nullptr;
+      return result;
+    } catch (const SqlError&) {
+      builtin_error = std::current_exception();
+    }
+  }
+  BoundRoutineCall bound;
+  try {
+    const TypeId record_type = std::exchange(rules_.record_type, TypeId::kRecord);
+    bound = bind_routine_call(state_,
+                              {{call.qualifier, call.text, call.position},
+                               /*is_procedure=*/false,
+                               /*has_variadic_array=*/call.is_negated,
+                               call.arguments,
+                               bind_routine_arguments(call.arguments)},
+                              candidates, record_type);
+  } catch (const SqlError& error) {
+    if (builtin_error && error.sqlstate == SqlState::kUndefinedFunction)
+      std::rethrow_exception(builtin_error);
+    throw;
+  }
+  const UserFunction& function = *bound.function;
+  const DataType type = function.value_type;
+  if (type.id == TypeId::kTrigger)
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "trigger functions can only be called as triggers");
+  if (type.id == TypeId::kRecord) throw make_untyped_record_error(rules_);
+  state_.last_called_function = function.routine;
+  if (state_.expanding_views.empty()) state_.called_functions[call.position] = function.routine;
+  const bool returns_set = function.routine->get_routine().returns_set;
+  ExpressionPtr result =
+      try_inline_function(state_.context, bound, /*is_required=*/state_.row_table != nullptr);
+  if (!result && state_.row_table != nullptr && rules_.name != "transform expression" &&
+      (rules_.name == "check constraint" || function.volatility == Volatility::kImmutable)) {
+    throw SqlError(SqlState::kFeatureNotSupported, "function {} is not supported in this {}",
+                   function.name, rules_.name)
+        .with_detail(
+            "Its body can have only assignments, IF and RETURN, with built-in functions and "
+            "without queries.");
+  }
+  if (!result) {
+    result = make_expression({.kind = ExpressionKind::kSessionCall,
+                              .type = returns_set ? TypeId::kRecordArray : type,
+                              .children = std::move(bound.inputs),
+                              .session_function = &function,
+                              .user_function = bound.function});
+  }
+  record_session_calls(state_, result);
+  if (!returns_set) return result;
+  if (has_side_effect(*result)) {
+    ++state_.volatile_call_count;
+    state_.side_effects.push_back(result);
+  }
+  return set_domain(add_set_returning_call({call.text, {std::move(result)}}, type.id), type.domain);
+}
+
+}  // namespace tessera

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "catalog/relation_descriptor.h"
+#include "sql/plan/expression.h"
+
+namespace tessera {
+
+// A stored routine with the actual types of one call.
+struct UserFunction : SessionFunction {
+  static constexpr uint32_t kId = UINT32_MAX;
+
+  std::shared_ptr<const RelationDescriptor> routine;
+  // With those of the output parameters.
+  std::vector<DataType> parameter_types;
+  // That of the result, or of each element of a set. A call returns a set as an array.
+  DataType value_type;
+};
+
+inline const UserFunction* find_user_function(const SessionFunction& function) {
+  return function.id == UserFunction::kId ? static_cast<const UserFunction*>(&function) : nullptr;
+}
+
+// Returns one of the stored functions that `root` calls, or null.
+inline const UserFunction* find_user_call(const Expression& root) {
+  const UserFunction* function = nullptr;
+  visit_expression(root, [&](const Expression& node) {
+    if (node.user_function) function = node.user_function.get();
+  });
+  return function;
+}
+
+}  // namespace tessera
