@@ -96,8 +96,11 @@ So a header has two bits: an update had the `UPDATE` mode itself, or the precedi
 | Derive the lockers from the undo log | Its marks also stand for statements, and it does not tell `FOR NO KEY UPDATE` from an update's own lock |
 | Keep the equivalent of `xmax` with each lock holder | Chosen. 24 bytes per holder, no allocation, and no log byte in a commit without savepoints |
 
-The worker takes a lock for explicit unless the same statement writes the row, so plans need no mark. The lockers of other
-transactions are left out: one that holds `KEY SHARE` while the writer first locks the row also causes a MultiXact in PostgreSQL.
+The worker takes a lock for explicit unless the same statement writes the row, so plans need no mark.
+
+Another transaction's explicit lock, or its rolled-back update, also makes a MultiXact with an explicit lock. A committed update
+does not, because the new version inherits only the locker. The difference matters only under the `UPDATE` lock, when all others have
+released theirs, so each release marks the remaining holders. A spilled holder gets the row's hash in a set instead.
 
 ## The lock mode of an update
 

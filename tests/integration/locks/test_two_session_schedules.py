@@ -6,7 +6,7 @@ import psycopg
 import pytest
 
 from harness.concurrency import wait_until
-from harness.promises import check_equal, known_bug
+from harness.promises import check_equal
 from harness.statements import get_sqlstate
 
 SCHEMA = """
@@ -20,11 +20,20 @@ UPDATE_ORDER = "UPDATE orders SET cents = 5 WHERE id = 1"
 
 
 @pytest.fixture(params=["postgres", "one_shard", "distributed"])
-def connections(request):
-    server = request.getfixturevalue("postgres" if request.param == "postgres" else "database")
+def layout(request):
+    return request.param
+
+
+@pytest.fixture
+def server(request, layout):
+    return request.getfixturevalue("postgres" if layout == "postgres" else "database")
+
+
+@pytest.fixture
+def connections(server, layout):
     with server.open_connection() as first, server.open_connection() as second:
         first.execute(SCHEMA)
-        if request.param == "distributed":
+        if layout == "distributed":
             first.execute(DISTRIBUTE)
         yield first, second
         first.execute("ROLLBACK")
@@ -51,7 +60,7 @@ def test_key_share_ignores_exclusive_update(connections, write, expected, statem
     check_equal(get_sqlstate(reader, statement), expected)
 
 
-@pytest.mark.parametrize("connections", ["postgres", "one_shard"], indirect=True)
+@pytest.mark.parametrize("layout", ["postgres", "one_shard"], indirect=True)
 def test_key_share_ignores_evicted_update(connections):
     """SQL-1: the same for each of 3,000 rows that one transaction updates under FOR UPDATE."""
     writer, reader = connections
@@ -110,9 +119,6 @@ def test_key_share_after_lock_in_other_subtransaction(connections, steps, is_con
     check_equal(reader.execute("FETCH ALL c").fetchall(), [(5 if is_conflict else 0,)])
 
 
-@pytest.mark.parametrize(
-    "connections", ["postgres", pytest.param("one_shard", marks=known_bug)], indirect=True
-)
 def test_key_share_after_lock_shared_with_other_transaction(connections):
     """SQL-1: a second update has its own lock mode in a MultiXact with another transaction."""
     writer, reader = connections
@@ -121,6 +127,28 @@ def test_key_share_after_lock_shared_with_other_transaction(connections):
     reader.execute("COMMIT; BEGIN; DECLARE c CURSOR FOR SELECT cents FROM orders FOR KEY SHARE")
     writer.execute(f"SELECT FROM orders FOR UPDATE; {UPDATE_ORDER}; COMMIT")
     check_equal(reader.execute("FETCH ALL c").fetchall(), [(0,)])
+
+
+@pytest.mark.parametrize("first_lock, other_transaction, is_conflict", [
+    ("{update}; SELECT FROM orders FOR SHARE", "SELECT FROM orders FOR KEY SHARE", False),
+    ("{update}", "SELECT FROM orders FOR KEY SHARE", True),
+    ("{key_share}", "SELECT FROM orders FOR NO KEY UPDATE", False),
+    ("{key_share}", "{update}", True),
+    ("{key_share}", "BEGIN; {update}; ROLLBACK", False),
+    ("{key_share}", "BEGIN; {update}; SAVEPOINT s; {update}; ROLLBACK TO s; COMMIT", False),
+])
+def test_key_share_after_later_lock_of_other_transaction(
+        server, connections, first_lock, other_transaction, is_conflict):
+    """SQL-1: a lock or a rolled-back update makes that MultiXact, but no committed update."""
+    writer, reader = connections
+    statements = {"update": UPDATE_ORDER, "key_share": "SELECT FROM orders FOR KEY SHARE"}
+    reader.execute("BEGIN; DECLARE c CURSOR FOR SELECT cents FROM orders FOR KEY SHARE")
+    writer.execute(UPDATE_ORDER)
+    writer.execute("BEGIN; " + first_lock.format(**statements))
+    with server.open_connection() as other:
+        other.execute(other_transaction.format(**statements))
+    writer.execute(f"SELECT FROM orders FOR UPDATE; {UPDATE_ORDER}; COMMIT")
+    check_equal(reader.execute("FETCH ALL c").fetchall(), [(5 if is_conflict else 0,)])
 
 
 @pytest.mark.parametrize("new_cents, postgres_rows, allows_failure", [

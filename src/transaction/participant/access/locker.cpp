@@ -1,6 +1,7 @@
 #include "transaction/participant/access/locker.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/hash/hash.h>
 
 #include <algorithm>
 
@@ -337,7 +338,13 @@ Task<bool> Locker::wait_for_spilled_locks(const RequestTarget& target, RowIdView
     const auto conflict = std::ranges::find_if(locks, [&](const SpilledLock& lock) {
       return (lock.modes & get_conflicting_modes(policy.mode)) != 0;
     });
-    if (conflict == locks.end()) co_return true;
+    if (conflict == locks.end()) {
+      for (const SpilledLock& lock : locks) {
+        if (lock.is_explicit_lock && (get_mode_bit(policy.mode) & RowEntry::kWriteModes) == 0)
+          lock.owner->spill->shared_row_hashes.insert(absl::HashOf(row_id));
+      }
+      co_return true;
+    }
     if (!conflict->is_held()) continue;
     if (policy.wait_policy != LockWaitPolicy::kWait &&
         is_finishing(*conflict->owner, context_.environment.loop.get_time())) {

@@ -31,8 +31,10 @@ void apply_last_request(const ShardTransaction& transaction, const RowEntry& row
   const RequestKind kind = std::exchange(state.request_kind, RequestKind::kNone);
   const bool is_first_locker = state.request_subtransaction_id == state.subtransaction_id;
   if (state.lockers == Lockers::kNone) {
+    state.has_other_locker &= kind == RequestKind::kLock;
     if (kind != RequestKind::kLock) return;
     state = {.lockers = Lockers::kOne,
+             .has_other_locker = state.has_other_locker,
              .mode = state.request_mode,
              .subtransaction_id = state.request_subtransaction_id,
              .level = state.request_level};
@@ -91,7 +93,7 @@ bool record_row_write(const RequestContext& context, const RequestTarget& target
   }
   state.request_kind = RequestKind::kWrite;
   return (state.request_mode == kUpdateLock ||
-          (state.lockers == Lockers::kOne && state.mode == kUpdateLock &&
+          (state.lockers == Lockers::kOne && !state.has_other_locker && state.mode == kUpdateLock &&
            state.subtransaction_id == state.request_subtransaction_id)) &&
          holds_mode(*target.transaction, row, kUpdateLock);
 }

@@ -50,6 +50,7 @@ Task<> undo_changes(RequestContext& context, ReadValidator& validator, const Req
   while (log.changed_rows.size() > mark.changed_row_count) {
     RowEntry& row = *log.changed_rows.back();
     log.changed_rows.pop_back();
+    row.lock.record_other_locker(transaction);
     while (!row.writes.empty() && row.writes.back().command_id >= command_id) row.writes.pop_back();
     while (!row.successors.empty() && row.successors.back().command_id >= command_id)
       row.successors.pop_back();

@@ -50,6 +50,13 @@ RowLockerState& Lock::get_locker_state(const ShardTransaction& transaction) {
   return holder->locker_state;
 }
 
+void Lock::record_other_locker(const ShardTransaction& locker) {
+  for (Holder& holder : holders_) {
+    if (holder.transaction != &locker && holder.locker_state.has_explicit_lock())
+      holder.locker_state.has_other_locker = true;
+  }
+}
+
 ShardTransaction* Lock::find_holder(LockModes modes) const {
   for (const Holder& holder : holders_) {
     if ((holder.modes & modes) != 0) return holder.transaction;
@@ -136,13 +143,18 @@ void Lock::remove_waiter(LockWaiter& waiter) {
   grant_waiters();
 }
 
+// `has_other_locker` only matters under kUpdateLock, so it suffices to set it at the release.
 void Lock::release_lock(const ShardTransaction& transaction) {
-  holders_.erase(std::ranges::find(holders_, &transaction, &Holder::transaction));
+  const auto* holder = std::ranges::find(holders_, &transaction, &Holder::transaction);
+  if (holder->locker_state.has_explicit_lock()) record_other_locker(transaction);
+  holders_.erase(holder);
   grant_waiters();
 }
 
 void Lock::downgrade_lock(const ShardTransaction& transaction, LockModes modes) {
-  std::ranges::find(holders_, &transaction, &Holder::transaction)->modes = modes;
+  Holder& holder = *std::ranges::find(holders_, &transaction, &Holder::transaction);
+  if (holder.locker_state.has_explicit_lock()) record_other_locker(transaction);
+  holder.modes = modes;
   grant_waiters();
 }
 

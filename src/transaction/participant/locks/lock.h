@@ -104,6 +104,8 @@ class Lock {
   }
   // `transaction` must be a holder.
   RowLockerState& get_locker_state(const ShardTransaction& transaction);
+  // Sets RowLockerState::has_other_locker for the explicit locks of all holders but `locker`.
+  void record_other_locker(const ShardTransaction& locker);
   // A lock without holders has no waiters either.
   [[nodiscard]] bool is_free() const { return holders_.empty(); }
   [[nodiscard]] bool has_waiters() const { return !waiters_.empty(); }

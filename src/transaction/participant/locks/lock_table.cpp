@@ -65,7 +65,11 @@ void LockTable::unlock_row(const ShardTransaction& transaction, RowTable::iterat
   if (entry.escrow) entry.escrow->release_increments(transaction.id);
   if (entry.claims) entry.claims->remove_claims(transaction.id);
   if (entry.is_writer(transaction)) {
-    if (!entry.writes.empty()) entry.escrow.reset();
+    if (!entry.writes.empty()) {
+      entry.escrow.reset();
+      // The MultiXact of a locker and an updater stays in the version that an abort restores.
+      if (!transaction.commit.find_commit_timestamp()) entry.lock.record_other_locker(transaction);
+    }
     entry.writes.clear();
     entry.successors.clear();
     entry.tentative_grant = {};

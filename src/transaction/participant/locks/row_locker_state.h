@@ -15,6 +15,10 @@ struct RowLockerState {
   // The subtransactions with explicit locks. kSeveral corresponds to a MultiXact.
   enum class Lockers : uint8_t { kNone, kOne, kSeveral };
 
+  [[nodiscard]] bool has_explicit_lock() const {
+    return lockers != Lockers::kNone || request_kind == RequestKind::kLock;
+  }
+
   // The last request, which the other fields do not include yet.
   uint32_t request_command_id = 0;
   uint32_t request_subtransaction_id = 0;
@@ -23,6 +27,8 @@ struct RowLockerState {
   RequestKind request_kind = RequestKind::kNone;
 
   Lockers lockers = Lockers::kNone;
+  // Another transaction has locked the row during an explicit lock, which also makes a MultiXact.
+  bool has_other_locker = false;
   // These three describe the first locker.
   RowLockMode mode = kKeyShareLock;
   uint32_t subtransaction_id = 0;

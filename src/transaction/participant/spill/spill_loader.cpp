@@ -1,6 +1,7 @@
 #include "transaction/participant/spill/spill_loader.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/hash/hash.h>
 
 #include "common/check.h"
 #include "transaction/participant/state/row_write_codec.h"
@@ -17,7 +18,10 @@ void restore_row(LockTable& locks, ShardTransaction& transaction, RowIdView row_
   TESSERA_CHECK(entry.lock.restore_holder(transaction, get_lock_modes(spilled_row)),
                 "a spilled row lock of transaction {} has a conflict", transaction.id);
   transaction.locks.rows.push_back(row);
-  entry.lock.get_locker_state(transaction) = decode_locker_state(spilled_row.locker_state());
+  RowLockerState& locker_state = entry.lock.get_locker_state(transaction);
+  locker_state = decode_locker_state(spilled_row.locker_state());
+  if (transaction.spill->shared_row_hashes.erase(absl::HashOf(row_id)) != 0)
+    locker_state.has_other_locker = true;
   if (spilled_row.is_speculative_lock()) transaction.requests.add_speculative_lock(entry.lock);
   transaction.spill->resident_rows[&entry].Swap(spilled_row.mutable_grants());
   if (!entry.is_writer(transaction)) return;
@@ -72,7 +76,8 @@ Task<std::vector<SpilledLock>> load_spilled_row(RequestContext& context,
       restore_row(primary.get_locks(), transaction, row_id, std::move(row));
     } else if (owner) {
       spilled_locks.push_back({owner, get_lock_modes(row), !row.writes().empty(),
-                               owner->spill->rollback_count, row.is_speculative_lock()});
+                               owner->spill->rollback_count, row.is_speculative_lock(),
+                               decode_locker_state(row.locker_state()).has_explicit_lock()});
     } else if (spill->is_committed() && !row.writes().empty()) {
       co_await primary.get_spill_merger().merge_range(
           relation_id, {.start = std::string(key), .is_single_key = true});

@@ -18,6 +18,7 @@ struct SpilledLock {
   bool has_write = false;
   uint32_t rollback_count = 0;
   bool is_speculative_lock = false;
+  bool is_explicit_lock = false;
 };
 
 // Call it before using a row's entry in the lock table, unless the shard has no spills. It loads

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "runtime/wait_queue.h"
 #include "transaction/participant/locks/row_entry.h"
@@ -20,6 +21,8 @@ struct TransactionSpill {
   uint32_t max_level = 0;
   // The rows that are also in the lock table, each with the grants that it was loaded with.
   absl::flat_hash_map<const RowEntry*, Grants> resident_rows;
+  // The hashes of the RowIds whose spilled RowLockerState lacks `has_other_locker`.
+  absl::flat_hash_set<size_t> shared_row_hashes;
   // The part of the transaction's memory that is no reason to spill again: what could not be
   // spilled, and the values that have been loaded.
   size_t kept_memory_size = 0;

@@ -41,6 +41,7 @@ void encode_locker_state(const RowLockerState& state, proto::RowLockerState& sav
   saved.set_request_mode(static_cast<uint32_t>(state.request_mode));
   saved.set_request_kind(static_cast<uint32_t>(state.request_kind));
   saved.set_lockers(static_cast<uint32_t>(state.lockers));
+  saved.set_has_other_locker(state.has_other_locker);
   saved.set_mode(static_cast<uint32_t>(state.mode));
   saved.set_subtransaction_id(state.subtransaction_id);
   saved.set_level(state.level);
@@ -53,6 +54,7 @@ RowLockerState decode_locker_state(const proto::RowLockerState& saved) {
           .request_mode = static_cast<RowLockMode>(saved.request_mode()),
           .request_kind = static_cast<RowLockerState::RequestKind>(saved.request_kind()),
           .lockers = static_cast<RowLockerState::Lockers>(saved.lockers()),
+          .has_other_locker = saved.has_other_locker(),
           .mode = static_cast<RowLockMode>(saved.mode()),
           .subtransaction_id = saved.subtransaction_id(),
           .level = saved.level()};
