@@ -62,6 +62,7 @@ ExpressionPtr ExpressionBinder::find_field(const ast::Expression& node,
 ExpressionList ExpressionBinder::bind_row_fields(std::span<const ast::Expression> expressions) {
   ExpressionList fields;
   for (const ast::Expression& field : expressions) {
+    const ptrdiff_t first_index = std::ssize(fields);
     if (field.kind == Syntax::kStar) {
       const std::vector<Scope::Column> columns = scope_.expand_star(field);
       if (state_.view_recorder != nullptr)
@@ -74,6 +75,11 @@ ExpressionList ExpressionBinder::bind_row_fields(std::span<const ast::Expression
       absl::c_move(values, std::back_inserter(fields));
     } else {
       fields.push_back(bind_expression(field));
+      continue;
+    }
+    if (state_.view_recorder != nullptr && state_.expanding_views.empty()) {
+      state_.view_recorder->row_expansions[{field.position, field.kind}].assign(
+          fields.begin() + first_index, fields.end());
     }
   }
   return fields;

@@ -8,6 +8,7 @@
 #include "catalog/routines.h"
 #include "sql/binder/binder.h"
 #include "sql/binder/expression_binder.h"
+#include "sql/binder/stored_text_writer.h"
 #include "sql/functions/polymorphism.h"
 #include "sql/functions/quoting.h"
 #include "sql/functions/registry.h"
@@ -519,12 +520,20 @@ class Deparser {
   const DeparseOptions& options_;
 };
 
+// Releases before 0.3 stored ROW(t.*), whose fields could not get their own operators.
+void expand_all_table_rows(ast::Expression& node, const RelationDescriptor& table) {
+  if (std::optional<ast::Expression> row = expand_table_rows(node, table)) node = *std::move(row);
+  for (ast::Expression& argument : node.arguments) expand_all_table_rows(argument, table);
+}
+
 }  // namespace
 
 DeparsedExpression deparse_expression(const BindingContext& context,
                                       const RelationDescriptor& table, std::string_view text,
                                       const DeparseOptions& options) {
-  return Deparser(context, table, options).deparse_root(parse_expression(text));
+  ast::Expression expression = parse_expression(text);
+  expand_all_table_rows(expression, table);
+  return Deparser(context, table, options).deparse_root(expression);
 }
 
 std::string remove_unneeded_quotes(std::string_view text) {

@@ -53,7 +53,18 @@ bool is_table_row(const ast::Expression& node, const RelationDescriptor& table) 
          (node.kind == Syntax::kColumn && !table.find_column(node.text));
 }
 
-// If `row` is a constructor that expands the row of `table`, returns it with the present columns.
+// If `node` is (record).name or name(record), returns the column of `table` with that name.
+std::optional<uint32_t> find_selected_column(const ast::Expression& node,
+                                             const RelationDescriptor& table) {
+  const bool is_selection =
+      node.kind == Syntax::kField ||
+      (node.kind == Syntax::kFunction && node.arguments.size() == 1 &&
+       is_table_row(node.arguments[0], table) && get_function_overloads(node.text).empty());
+  return is_selection ? table.find_column(node.text) : std::nullopt;
+}
+
+}  // namespace
+
 std::optional<ast::Expression> expand_table_rows(const ast::Expression& row,
                                                  const RelationDescriptor& table) {
   const auto is_expansion = [&](const ast::Expression& field) {
@@ -76,18 +87,6 @@ std::optional<ast::Expression> expand_table_rows(const ast::Expression& row,
   }
   return result;
 }
-
-// If `node` is (record).name or name(record), returns the column of `table` with that name.
-std::optional<uint32_t> find_selected_column(const ast::Expression& node,
-                                             const RelationDescriptor& table) {
-  const bool is_selection =
-      node.kind == Syntax::kField ||
-      (node.kind == Syntax::kFunction && node.arguments.size() == 1 &&
-       is_table_row(node.arguments[0], table) && get_function_overloads(node.text).empty());
-  return is_selection ? table.find_column(node.text) : std::nullopt;
-}
-
-}  // namespace
 
 StoredTextWriter::StoredTextWriter(StatementState& state)
     : format_context_(state.context.format_context),

@@ -6,6 +6,10 @@
 
 namespace tessera {
 
+// If `row` is a constructor that expands the row of `table`, returns it with the present columns.
+std::optional<ast::Expression> expand_table_rows(const ast::Expression& row,
+                                                 const RelationDescriptor& table);
+
 // Converts syntax that has just been bound with `state` to stored text (sql/plan/stored_text.h).
 // Date and time literals keep the value that they have now, in this session's time zone. The
 // placeholders of relations are unresolved.

@@ -34,6 +34,8 @@ struct ViewRecorder {
   std::set<std::pair<int, ast::ExpressionKind>> separate_list_elements;
   // The types of each subquery's columns, by the position and kind of its expression.
   std::map<std::pair<int, ast::ExpressionKind>, std::vector<TypeId>> subquery_types;
+  // The values that each `*` in a row constructor stands for, by its position and kind.
+  std::map<std::pair<int, ast::ExpressionKind>, ExpressionList> row_expansions;
   std::optional<UsingJoinRecorder> using_joins;
 
   void record_expression(const ast::Expression& expression, ExpressionPtr bound);

@@ -4,7 +4,7 @@ import pytest
 
 from harness.postgres_server import run_postgres_server
 from harness.programs import run_program, run_psql
-from harness.promises import check_equal, known_bug
+from harness.promises import check_equal
 
 
 @pytest.fixture
@@ -340,13 +340,25 @@ def test_dumped_record_expansion_loads_into_tessera(database):
     check_equal(target.run_script("TABLE v"), "1")
 
 
-@known_bug
 def test_pg_dump_makes_expanded_citext_row_case_sensitive(database, postgres_environment):
     """BAK-6: the citext fields of an expanded record are compared without case."""
     query = """
         SELECT x FROM (SELECT x, a AS record FROM a) nested
         WHERE ROW((record).*) IN (SELECT email, id, 1 FROM b)"""
     check_dumped_joins([query], database, postgres_environment)
+
+
+def test_pg_dump_keeps_citext_in_unexpanded_rows(database, postgres_environment):
+    """BAK-6: the same for duplicate column names, and for a comparison of two rows."""
+    duplicates = "(SELECT email, id AS email FROM a) d"
+    records = "(SELECT x, a AS record FROM a) nested"
+    queries = [
+        f"SELECT count(*) FROM {duplicates} WHERE ROW(d.*) IN (SELECT email, id FROM b)",
+        f"SELECT y FROM {duplicates}, b WHERE ROW(d.*) = ROW(b.email, b.id)",
+        f"SELECT x FROM {records} WHERE ROW(0, (record).*) IN ((0, 'ANN', 1, 1), (0, 'eve', 3, 3))",
+        f"SELECT x, y FROM {records}, b WHERE ROW((record).*) < ROW(b.*)",
+    ]
+    check_dumped_joins(queries, database, postgres_environment)
 
 
 @pytest.mark.parametrize(

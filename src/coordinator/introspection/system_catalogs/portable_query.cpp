@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <climits>
+
 #include "sql/binder/deparser.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/select_binder.h"
@@ -36,6 +38,8 @@ class PortableFormatter {
 
  private:
   [[nodiscard]] const Expression* find_bound_form(const ast::Expression& node) const {
+    if (const auto field = expanded_fields_.find(node.position); field != expanded_fields_.end())
+      return field->second;
     const auto bound = recorder_.expressions.find({node.position, node.kind});
     return bound == recorder_.expressions.end() ? nullptr : &*bound->second;
   }
@@ -171,8 +175,34 @@ class PortableFormatter {
     if (std::string text = replace_join_column(node); !text.empty()) return text;
     if (node.kind == Syntax::kFunction) return format_call(node);
     if (citext_qualifier_.empty() || node.arguments.empty()) return {};
-    if (node.arguments[0].kind == Syntax::kRow) return replace_row_comparison(node);
+    if (node.arguments[0].kind == Syntax::kRow) return replace_row_comparison(expand_rows(node));
     return is_citext_operation(node) ? replace_citext_operation(node) : split_comparisons(node);
+  }
+
+  // Replaces each `*` in the rows that `node` compares with (ROW(x.*)).f1 and so on, which needs no
+  // unique column names. That allows folding the case of single fields.
+  ast::Expression expand_rows(ast::Expression node) {
+    for (ast::Expression& row : node.arguments) {
+      if (row.kind != Syntax::kRow) continue;
+      for (ast::Expression& field : std::exchange(row.arguments, {})) {
+        const auto values = recorder_.row_expansions.find({field.position, field.kind});
+        if (values == recorder_.row_expansions.end()) {
+          row.arguments.push_back(std::move(field));
+          continue;
+        }
+        for (size_t index = 0; index < values->second.size(); ++index) {
+          ast::Expression selection{.kind = Syntax::kField,
+                                    .text = fmt::format("f{}", index + 1),
+                                    .arguments = {{.kind = Syntax::kRow, .arguments = {field}}}};
+          // A row of one element needs the keyword ROW.
+          selection.arguments[0].integer = 1;
+          selection.position = INT_MIN + static_cast<int>(expanded_fields_.size());
+          expanded_fields_[selection.position] = &*values->second[index];
+          row.arguments.push_back(std::move(selection));
+        }
+      }
+    }
+    return node;
   }
 
   [[nodiscard]] bool is_citext_pair(const ast::Expression& left,
@@ -193,10 +223,7 @@ class PortableFormatter {
   std::string replace_row_subquery(const ast::Expression& node) {
     ast::Expression row = node.arguments[0];
     const std::vector<TypeId> types = list_right_types(node);
-    const auto is_expansion = [](const ast::Expression& field) {
-      return field.kind == Syntax::kStar || is_field_expansion(field);
-    };
-    if (types.empty() || std::ranges::any_of(row.arguments, is_expansion)) return {};
+    if (types.size() != row.arguments.size()) return {};
     std::vector<std::string> names;
     std::vector<std::string> outputs;
     for (size_t index = 0; index < row.arguments.size(); ++index) {
@@ -361,6 +388,8 @@ class PortableFormatter {
   // USING cannot name the schema of its operator.
   const bool replaces_using_;
   const ast::Expression* unchanged_node_ = nullptr;
+  // The bound form of each node that expand_rows has created, by its negative position.
+  std::map<int, const Expression*> expanded_fields_;
 };
 
 bool can_bind_query(const BindingContext& context, const std::string& text) {
