@@ -38,7 +38,8 @@ RoutineVector list_candidate_routines(const StatementState& state, const ast::Ex
        call.qualifier.empty() ? context.search_path : std::span(&call.qualifier, 1)) {
     for (const auto& entry : context.tables) {
       if (entry && entry->kind == RelationKind::kRoutine && entry->name == call.text &&
-          entry->schema == schema &&
+          (entry->schema == schema ||
+           (call.qualifier == kTemporarySchemaAlias && is_temporary_schema(entry->schema))) &&
           std::ranges::count(routines, entry->oid, &RelationDescriptor::oid) == 0)
         routines.push_back(entry);
     }

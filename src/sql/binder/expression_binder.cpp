@@ -138,10 +138,9 @@ ExpressionPtr ExpressionBinder::bind_node(const ast::Expression& expression) {
     case Syntax::kArrayComparison:
       return bind_array_comparison(expression);
     case Syntax::kSubscriptAssignment:
-      if (expression.arguments[0].kind == Syntax::kNull) break;
-      return bind_partial_assignment(expression, bind_expression(expression.arguments[0]));
     case Syntax::kFieldAssignment:
-      break;
+      if (expression.arguments.size() == 1 || expression.arguments[0].kind == Syntax::kNull) break;
+      return bind_partial_assignment(expression, bind_expression(expression.arguments[0]));
   }
   throw SqlError(SqlState::kFeatureNotSupported, "assignment to an element is not supported here");
 }

@@ -35,6 +35,8 @@ procedural::Routine parse_routine_body(const RelationDescriptor& entry) {
                                     classify_parameter_type(parameter.type.id),
                                     definition.is_input(index)});
   }
+  if (result_type == TypeId::kVoid && definition.language == RoutineDefinition::Language::kSql)
+    signature.result = Signature::Result::kVoid;
   return definition.language == RoutineDefinition::Language::kSql
              ? parse_sql_routine(definition.body, signature)
              : parse_routine(definition.body, signature);

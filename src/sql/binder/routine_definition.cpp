@@ -4,6 +4,7 @@
 #include "sql/binder/table_definition.h"
 #include "sql/binder/type_binder.h"
 #include "sql/functions/polymorphism.h"
+#include "sql/functions/resolution.h"
 
 namespace tessera {
 namespace {
@@ -112,6 +113,39 @@ void bind_routine(const ast::CreateRoutineStatement& statement, const BindingCon
   if (statement.is_sql) throw SqlError(kInvalidRoutine, "SQL functions cannot return type trigger");
   if (!statement.parameters.empty())
     throw SqlError(kInvalidRoutine, "trigger functions cannot have declared arguments");
+}
+
+void reject_hidden_overload(const RelationDescriptor& entry) {
+  const RoutineDefinition& definition = entry.get_routine();
+  if (!definition.is_function()) return;
+  std::vector<TypeId> types = list_parameter_types(entry, /*includes_out=*/false);
+  if (definition.parameter_modes.find(RoutineDefinition::kVariadicMode) != std::string::npos)
+    types.back() = get_variadic_element_type(types.back());
+  PolymorphicTypes examples;
+  examples.add_argument(TypeId::kInt4, TypeId::kAnyElement);
+  examples.add_argument(intern_record_type({}), TypeId::kRecord);
+  std::vector<TypeId> arguments;
+  arguments.reserve(types.size());
+  for (const TypeId type : types)
+    arguments.push_back(resolve_domain(examples.resolve_type(type)).id);
+  for (size_t count = types.size() - definition.default_count; count <= types.size(); ++count) {
+    const FunctionSignature* builtin = nullptr;
+    try {
+      const ResolvedFunction resolved =
+          resolve_function(entry.name, std::span(arguments).first(count));
+      builtin = resolved.scalar;
+      if (builtin == nullptr) builtin = resolved.aggregate;
+    } catch (const SqlError&) {
+      continue;
+    }
+    if (std::ranges::equal(builtin->argument_types, std::span(types).first(count)) ||
+        std::ranges::equal(builtin->argument_types, std::span(arguments).first(count)))
+      continue;
+    throw SqlError(
+        SqlState::kFeatureNotSupported,
+        "function {} is not supported, because built-in function {} accepts its arguments",
+        format_routine_signature(entry), builtin->signature);
+  }
 }
 
 void validate_routine_replacement(const RelationDescriptor& old_entry,

@@ -13,4 +13,8 @@ void bind_routine(const ast::CreateRoutineStatement& statement, const BindingCon
 void validate_routine_replacement(const RelationDescriptor& old_entry,
                                   const RelationDescriptor& entry);
 
+// A call without a schema means a built-in function whenever one accepts its arguments. Throws
+// 0A000 if PostgreSQL would prefer `entry` to that function.
+void reject_hidden_overload(const RelationDescriptor& entry);
+
 }  // namespace tessera

@@ -18,6 +18,13 @@ using std::string_view;
 
 constexpr size_t kBytesPerBase64Line = 57;
 
+template <TypeId kType>
+std::string encode_binary(const Value& value) {
+  std::string bytes;
+  append_binary_value(value, kType, bytes);
+  return bytes;
+}
+
 std::string encode_hex(string_view bytes) {
   check_value_size(2 * bytes.size());
   std::string text;
@@ -124,6 +131,10 @@ std::string set_bit(string_view bytes, int64_t index, int64_t bit) {
 }  // namespace
 
 void register_binary_functions(RegistryBuilder& builder) {
+  builder.add_function("int2send", {kInt2}, kBytea, kFunction<encode_binary<kInt2>>);
+  builder.add_function("int4send", {kInt4}, kBytea, kFunction<encode_binary<kInt4>>);
+  builder.add_function("int8send", {kInt8}, kBytea, kFunction<encode_binary<kInt8>>);
+  builder.add_function("uuid_send", {kUuid}, kBytea, kFunction<encode_binary<kUuid>>);
   builder.add_function("encode", {kBytea, kText}, kText, kFunction<encode_bytes>);
   builder.add_function("decode", {kText, kText}, kBytea, kFunction<decode_bytes>);
   builder.add_function("convert_from", {kBytea, kName}, kText, kFunction<convert_from_encoding>);

@@ -90,7 +90,7 @@ def test_calls_and_ddl_need_privileges(database):
     "statement",
     [
         "CREATE PROCEDURE p() LANGUAGE c AS 'library'",
-        *map(define_procedure, ["p() SET role = postgres", "p(anyrange)", "pg_temp.p()"]),
+        *map(define_procedure, ["p() SET role = postgres", "p(anyrange)"]),
     ],
 )
 def test_unsupported_definition_is_refused(database, statement):

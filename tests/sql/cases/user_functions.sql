@@ -75,6 +75,22 @@ SELECT * FROM list_records() AS r (id int);
 ALTER TABLE items ADD COLUMN note text DEFAULT 'new';
 SELECT * FROM get_item(1) UNION ALL SELECT * FROM list_items(2);
 
+CREATE VIEW item_names AS SELECT id FROM items;
+CREATE FUNCTION list_names() RETURNS SETOF item_names LANGUAGE sql AS 'SELECT * FROM item_names WHERE id = 1';
+SELECT * FROM list_names();
+CREATE OR REPLACE VIEW item_names AS SELECT id, name FROM items;
+SELECT * FROM list_names();
+DROP VIEW item_names;
+CREATE TYPE cart AS (first items, others items[]);
+CREATE FUNCTION pg_temp.fill_cart(OUT cart cart, OUT id int, OUT name text) LANGUAGE plpgsql AS $$
+BEGIN
+  cart.first.price := '1.234'; cart.others[2].name := 'two'; cart.others[2].id := 2;
+  FOREACH id, name IN ARRAY cart.others LOOP END LOOP;
+END $$;
+SELECT * FROM pg_temp.fill_cart();
+SELECT fill_cart();
+SELECT int2send(1::int2), int4send(-2), int8send(3), uuid_send('00000000-0000-0000-0000-0000000000ff');
+
 CREATE FUNCTION compute_factorial(n int) RETURNS numeric LANGUAGE sql AS 'SELECT CASE WHEN n < 2 THEN 1 ELSE n * compute_factorial(n - 1) END';
 SELECT compute_factorial(20);
 SELECT compute_factorial(1000000);

@@ -36,6 +36,24 @@ Task<> record_body_names(SessionCatalog& catalog, const ast::Statement& query, s
   }
 }
 
+// A view can select the fields of a function's result by name or by position.
+void reject_changed_fields(const RelationDescriptor& view, const RelationDescriptor& function) {
+  const TypeId type = get_result_type(function).id;
+  if (!is_record_type(type)) return;
+  const RelationDescriptor old_function = decode_relation_descriptor(
+      std::ranges::find(view.references, function.oid, &ObjectReference::oid)->encoded_routine);
+  const auto old_fields = get_record_fields(get_result_type(old_function).id);
+  const auto is_same_field = [](const RecordField& left, const RecordField& right) {
+    return left.name == right.name && get_type_oid(left.type.id) == get_type_oid(right.type.id);
+  };
+  if (std::ranges::mismatch(old_fields, get_record_fields(type), is_same_field).in1 ==
+      old_fields.end())
+    return;
+  throw SqlError(SqlState::kFeatureNotSupported,
+                 "cannot change the columns of type {} because {} uses them",
+                 format_type_name(type), describe_entry(view));
+}
+
 }  // namespace
 
 Task<> update_function_users(SessionContext& session, DescriptorPtr function) {
@@ -46,6 +64,7 @@ Task<> update_function_users(SessionContext& session, DescriptorPtr function) {
   };
   for (const DescriptorPtr& user : co_await lock_dependents(session, *function, is_user)) {
     RelationDescriptor changed = *user;
+    if (user->kind == RelationKind::kView) reject_changed_fields(*user, *function);
     add_function_reference(*function, changed);
     if (user->kind == RelationKind::kTable) {
       // A check or an index needs a body that can be inlined.

@@ -10,6 +10,7 @@
 #include "coordinator/commands/ddl/sequence_ddl.h"
 #include "coordinator/commands/ddl/table_alteration.h"
 #include "coordinator/commands/ddl/type_users.h"
+#include "sql/binder/routine_definition.h"
 #include "sql/binder/scope.h"
 
 namespace tessera {
@@ -32,6 +33,7 @@ Task<> move_entry(SessionContext& session, DescriptorPtr entry, QualifiedName na
   changed.schema = name.schema;
   changed.name = name.name;
   if (name == entry->get_qualified_name()) throw make_duplicate_entry_error(changed);
+  reject_hidden_overload(changed);
   const DescriptorPtr moved = co_await store_entry(session, entry, std::move(changed));
   co_await reject_rename_in_bodies(session, *entry);
   if (moved->kind == RelationKind::kRoutine) co_await update_function_users(session, moved);

@@ -10,7 +10,6 @@
 #include "coordinator/state/session_computation.h"
 #include "sql/binder/routine_definition.h"
 #include "sql/binder/type_binder.h"
-#include "sql/functions/resolution.h"
 
 namespace tessera {
 namespace {
@@ -117,39 +116,11 @@ void apply_routine_attributes(const SessionSettings& settings,
     apply_routine_setting(settings, setting, routine.settings);
 }
 
-// A call without a schema means a built-in function whenever one accepts its arguments. PostgreSQL
-// would prefer the exact match of `entry`.
-void reject_hidden_overload(const SessionCatalog& catalog, const RelationDescriptor& entry) {
-  if (!entry.get_routine().is_function() ||
-      std::ranges::count(catalog.get_search_path(), entry.schema) == 0)
-    return;
-  const std::vector<TypeId> types = list_parameter_types(entry, /*includes_out=*/false);
-  std::vector<TypeId> base_types;
-  for (const TypeId type : types) {
-    if (is_polymorphic_type(type)) return;
-    base_types.push_back(resolve_domain(type).id);
-  }
-  const FunctionSignature* builtin = nullptr;
-  try {
-    const ResolvedFunction resolved = resolve_function(entry.name, base_types);
-    builtin = resolved.scalar;
-    if (builtin == nullptr) builtin = resolved.aggregate;
-  } catch (const SqlError&) {
-    return;
-  }
-  if (builtin->argument_types == types) return;
-  throw SqlError(SqlState::kFeatureNotSupported,
-                 "function {} is not supported, because built-in function {} accepts its arguments",
-                 format_routine_signature(entry), builtin->signature);
-}
-
 }  // namespace
 
 Task<> create_routine(SessionContext& session, const ast::CreateRoutineStatement& statement) {
   RelationDescriptor entry =
       co_await session.catalog.prepare_entry(statement.name, RelationKind::kRoutine);
-  if (entry.persistence == RelationPersistence::kTemporary)
-    throw SqlError(SqlState::kFeatureNotSupported, "a temporary routine is not supported");
   co_await run_binding(
       session, [&](const BindingContext& context) { bind_routine(statement, context, entry); });
   apply_routine_attributes(session.settings, statement.attributes, entry);
@@ -160,7 +131,7 @@ Task<> create_routine(SessionContext& session, const ast::CreateRoutineStatement
     (co_await session.access.load_rights()).require_ownership(*old_entry);
     validate_routine_replacement(*old_entry, entry);
   }
-  reject_hidden_overload(session.catalog, entry);
+  reject_hidden_overload(entry);
   const bool checks_body = session.settings.get_setting("check_function_bodies") != "off" ||
                            statement.body_form != ast::CreateRoutineStatement::BodyForm::kString;
   if (checks_body) co_await procedural::compile_stored_routine(session, entry);

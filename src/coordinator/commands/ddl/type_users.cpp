@@ -45,7 +45,6 @@ Task<std::vector<DescriptorPtr>> lock_type_users(SessionContext& session, Descri
   std::vector<DescriptorPtr> entries{std::move(entry)};
   for (size_t index = 0; index < entries.size(); ++index) {  // NOLINT(modernize-loop-convert)
     const DescriptorPtr used = entries[index];
-    if (used->kind == RelationKind::kView) continue;
     const auto is_user = [&](const RelationDescriptor& user) {
       return uses_entry_type(user, *used);
     };
@@ -187,7 +186,8 @@ Task<std::vector<DescriptorPtr>> replace_type(SessionContext& session, Descripto
 }
 
 Task<> follow_type_rename(SessionContext& session, DescriptorPtr entry) {
-  if (entry->kind == RelationKind::kTable) co_await follow_row_type_change(session, entry);
+  if (entry->kind == RelationKind::kTable || entry->kind == RelationKind::kView)
+    co_await follow_row_type_change(session, entry);
   if (entry->kind != RelationKind::kType) co_return;
   TypeId type = entry->get_defined_type();
   if (is_enum_type(type)) {

@@ -5,6 +5,7 @@
 #include "coordinator/commands/ddl/create_table.h"
 #include "coordinator/commands/ddl/dependencies.h"
 #include "coordinator/commands/ddl/table_options.h"
+#include "coordinator/commands/ddl/type_users.h"
 #include "coordinator/schema/locks/definition_locks.h"
 #include "coordinator/state/session_computation.h"
 #include "sql/binder/view_binder.h"
@@ -52,7 +53,8 @@ Task<> replace_view(SessionContext& session, DescriptorPtr entry, RelationDescri
   changed.definition = std::move(view.definition);
   changed.references = std::move(view.references);
   changed.options = std::move(view.options);
-  co_await session.catalog.replace_entry(old_view, std::move(changed));
+  const DescriptorPtr stored = co_await session.catalog.replace_entry(old_view, std::move(changed));
+  if (stored->columns != old_view.columns) co_await follow_row_type_change(session, stored);
 }
 
 }  // namespace

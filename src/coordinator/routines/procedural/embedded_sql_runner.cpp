@@ -85,6 +85,18 @@ Portal make_portal(PreparedStatementPtr statement, Row parameters,
   return portal;
 }
 
+ast::Expression make_parameter_syntax(size_t number) {
+  return {.kind = ast::ExpressionKind::kParameter, .integer = static_cast<int32_t>(number)};
+}
+
+// Returns text if there is no such field, which the binder then reports.
+DataType find_field_type(DataType record, const std::string& name) {
+  if (!is_record_type(record.id)) return TypeId::kText;
+  const std::span<const RecordField> fields = get_record_fields(record.id);
+  const auto field = std::ranges::find(fields, name, &RecordField::name);
+  return field != fields.end() ? field->type : TypeId::kText;
+}
+
 void reject_unsupported_statement(const CompiledStatement& compiled) {
   if (compiled.find_node<ast::TransactionStatement>() != nullptr)
     throw SqlError(SqlState::kFeatureNotSupported, "unsupported transaction command in PL/pgSQL");
@@ -154,39 +166,55 @@ Task<> EmbeddedSqlRunner::assign_element(const Target& target,
                                          const EmbeddedSql& value_sql) {
   const DataType type = variables_.get_type(target).get_base_type();
   const bool is_array = is_array_type(type.id);
-  DataType value_type = type;
-  if (is_array && std::ranges::none_of(subscripts, &Indirection::is_slice))
-    value_type = {get_element_type(type.id), type.typmod};
   // The container, the bounds and the value.
   Row parameters(1);
   std::vector<DataType> types{type};
-  ast::Expression assignment{.kind = ast::ExpressionKind::kSubscriptAssignment};
+  // One for each field and each series of subscripts, of which the last assigns a `value_type`.
+  std::vector<ast::Expression> steps;
+  DataType value_type = type;
+  DataType container_type = type;
   for (const Indirection& subscript : subscripts) {
     if (!subscript.field.empty()) {
-      throw SqlError(SqlState::kFeatureNotSupported,
-                     R"(assignment to the nested field "{}" is not supported)", subscript.field);
+      steps.push_back({.kind = ast::ExpressionKind::kFieldAssignment, .text = subscript.field});
+      value_type = find_field_type(value_type, subscript.field);
+      continue;
     }
+    if (steps.empty() || steps.back().kind == ast::ExpressionKind::kFieldAssignment) {
+      steps.push_back({.kind = ast::ExpressionKind::kSubscriptAssignment});
+      container_type = value_type.get_base_type();
+      if (is_array_type(value_type.id))
+        value_type = {get_element_type(value_type.id), value_type.typmod};
+    }
+    if (subscript.is_slice) value_type = container_type;
+    ast::Expression& assignment = steps.back();
     const int slice_form =
         ast::kSliceSubscript + (subscript.lower_bound ? 1 : 0) + (subscript.upper_bound ? 2 : 0);
     assignment.text += subscript.is_slice ? static_cast<char>(slice_form) : ast::kPlainSubscript;
     for (const auto* sql : {&subscript.lower_bound, &subscript.upper_bound}) {
       if (!sql->has_value()) continue;
       const TypedValue bound = co_await evaluate_expression(**sql);
-      types.push_back(is_array ? TypeId::kInt4 : bound.type);
+      types.push_back(is_array_type(container_type.id) ? TypeId::kInt4 : bound.type);
+      assignment.arguments.push_back(make_parameter_syntax(types.size()));
       parameters.push_back(co_await evaluator_.convert_value(bound, types.back()));
     }
   }
   TypedValue value = co_await evaluate_expression(value_sql);
   types.push_back(value_type);
   parameters.push_back(co_await evaluator_.convert_value(std::move(value), value_type));
-  if (is_array && assignment.text == std::string{ast::kPlainSubscript} &&
-      variables_.try_set_element(target, parameters[1], parameters[2]))
+  if (is_array && subscripts.size() == 1 && subscripts[0].field.empty() &&
+      !subscripts[0].is_slice && variables_.try_set_element(target, parameters[1], parameters[2]))
     co_return;
   parameters[0] = variables_.get_value(target).value;
   CachedStatement& cached = element_assignments_[subscripts.data()];
   if (cached.parameter_types != types) {
-    for (int number = 1; number <= std::ssize(types); ++number)
-      assignment.arguments.push_back({.kind = ast::ExpressionKind::kParameter, .integer = number});
+    ast::Expression assignment = make_parameter_syntax(types.size());
+    for (; !steps.empty(); steps.pop_back()) {
+      std::vector<ast::Expression>& arguments = steps.back().arguments;
+      arguments.insert(arguments.begin(),
+                       steps.size() == 1 ? make_parameter_syntax(1) : ast::Expression());
+      arguments.push_back(std::move(assignment));
+      assignment = std::move(steps.back());
+    }
     const auto source = std::make_shared<ParsedText>();
     source->statements.push_back(
         {.node = ast::SelectStatement{.items = {{.expression = std::move(assignment)}}}});

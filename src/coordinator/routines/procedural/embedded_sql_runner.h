@@ -37,7 +37,7 @@ class EmbeddedSqlRunner {
   Task<TypedValue> evaluate_expression(const EmbeddedSql& sql);
   Task<Value> evaluate_as_type(const EmbeddedSql& sql, DataType type);
   Task<> assign_expression(const Target& target, const EmbeddedSql& sql);
-  // `target` is an array or jsonb.
+  // `target` is an array, jsonb or a row.
   Task<> assign_element(const Target& target, std::span<const Indirection> subscripts,
                         const EmbeddedSql& value_sql);
 

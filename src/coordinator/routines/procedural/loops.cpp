@@ -143,9 +143,6 @@ Task<> Interpreter::run_loop(const ArrayLoop& control, LoopState& state) {
                    "slice dimension ({}) is out of the valid range 0..{}",
                    control.slice_dimension_count, shape.size());
   }
-  if (control.targets.size() > 1)
-    throw SqlError(SqlState::kFeatureNotSupported,
-                   "FOREACH with several variables is not supported");
   const Target& target = control.targets[0];
   if (is_array_type(variables_.get_value(target).type.id) != is_sliced) {
     throw SqlError(
@@ -156,13 +153,26 @@ Task<> Interpreter::run_loop(const ArrayLoop& control, LoopState& state) {
   const size_t step = is_sliced ? count_array_elements(slice_shape) : 1;
   const DataType type(is_sliced ? source.type.id : get_element_type(source.type.id),
                       source.type.typmod);
+  std::vector<ResultColumn> columns;
+  if (control.targets.size() > 1) {
+    if (!is_record_type(type.id))
+      throw SqlError(SqlState::kDatatypeMismatch,
+                     "cannot assign non-composite value to a row variable");
+    for (const RecordField& field : get_record_fields(type.id))
+      columns.push_back({field.name, field.type});
+  }
   for (size_t index = 0; index < array.get_size(); index += step) {
     const TypedValue element{is_sliced
                                  ? make_array_from_encoded_elements(
                                        array.get_encoded_elements(index, index + step), slice_shape)
                                  : array.get_element(index),
                              type};
-    co_await variables_.assign_value(target, element);
+    if (control.targets.size() > 1) {
+      const Row fields = element.value.is_null() ? Row() : ArrayView(element.value).list_elements();
+      co_await variables_.assign_row(control.targets, fields, columns);
+    } else {
+      co_await variables_.assign_value(target, element);
+    }
     if (!co_await run_iteration(state)) break;
   }
 }

@@ -31,6 +31,8 @@ Task<Interpreter::Jump> Interpreter::run_statement(const Return& statement) {
     value = {co_await evaluator_.convert_value(std::move(*value), type), type};
   }
   if (statement.is_next) {
+    if (value && value->value.is_null() && is_record_type(call_.result_type.id))
+      value->value = make_array(Row(get_record_fields(call_.result_type.id).size()));
     result_set_.append_value(value ? std::move(value->value) : Value());
     co_return Jump{};
   }

@@ -32,9 +32,13 @@ std::vector<DataType> match_result_columns(std::span<const ResultColumn> columns
 }
 
 void ResultSet::append_value(Value value) {
+  byte_count_ += value.get_memory_size();
+  if (byte_count_ > kMaxValueByteCount) {
+    throw SqlError(SqlState::kProgramLimitExceeded,
+                   "the result of a function can have at most {} bytes", kMaxValueByteCount);
+  }
   // The array of the values is a second copy.
-  byte_count_ += 2 * value.get_memory_size();
-  charge_.grow_to(byte_count_);
+  charge_.grow_to(2 * byte_count_);
   values_.push_back(std::move(value));
 }
 

@@ -322,7 +322,7 @@ Task<> CatalogStore::retain_dependencies(const RelationDescriptor* old_entry,
     bool is_current = false;
     if (const auto type = std::ranges::find(types, oid, get_type_entry_oid); type != types.end()) {
       const DescriptorPtr current = co_await lock_object(key, EntryLock::kReference);
-      if (current && current->kind == RelationKind::kView) {
+      if (current && current->kind == RelationKind::kView && entry.kind != RelationKind::kRoutine) {
         throw SqlError(SqlState::kFeatureNotSupported,
                        R"(the row type of view "{}" is not supported in a definition)",
                        current->name);

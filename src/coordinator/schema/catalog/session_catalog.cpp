@@ -371,10 +371,16 @@ bool SessionCatalog::can_name_stored_function(const ast::TableName& name) const 
 Task<std::vector<DescriptorPtr>> SessionCatalog::find_routines(const ast::TableName& name,
                                                                Source source) {
   std::vector<DescriptorPtr> routines;
+  if (const std::string& own_schema = get_temporary_schema().name;
+      is_temporary_schema(name.schema) && name.schema != own_schema) {
+    if (name.schema != kTemporarySchemaAlias || own_schema.empty()) co_return routines;
+    const ast::TableName own_name{.schema = own_schema, .name = name.name};
+    co_return co_await find_routines(own_name, source);
+  }
   if (!name.schema.empty()) co_await access_.require_schema_privilege(name.schema, kUsagePrivilege);
   for (const std::string& schema :
        name.schema.empty() ? get_search_path() : std::span(&name.schema, 1)) {
-    if (is_system_schema(schema) || is_temporary_schema(schema) ||
+    if (is_system_schema(schema) || (is_temporary_schema(schema) && name.schema.empty()) ||
         std::ranges::count(routines, schema, &RelationDescriptor::schema) > 0)
       continue;
     CatalogKey key = make_overload_key(database_oid_, {schema, name.name});

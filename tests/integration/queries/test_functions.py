@@ -1,0 +1,195 @@
+"""Stored functions across sessions and failures. See also tests/sql/cases/*function*.sql."""
+
+import itertools
+import random
+import threading
+
+import pytest
+
+from harness.concurrency import poll_until, start_thread
+from harness.promises import check_equal
+from harness.statements import fetch_value, get_sqlstate, receive_sqlstate, send_statement
+
+ACCOUNT_COUNT = 16
+LEDGER = f"""
+    CREATE TABLE accounts (id int PRIMARY KEY, balance int NOT NULL);
+    CREATE TABLE calls (id serial PRIMARY KEY, argument int);
+    SELECT create_distributed_table('accounts', 'id');
+    SELECT create_distributed_table('calls', 'id');
+    INSERT INTO accounts SELECT n, 0 FROM generate_series(1, {ACCOUNT_COUNT}) AS n;
+    CREATE FUNCTION record_call(n int) RETURNS int BEGIN ATOMIC
+        -- A comment; END
+        INSERT INTO calls (argument) VALUES (n); RETURN CASE WHEN n > 0 THEN 1 END;
+    END;
+    CREATE FUNCTION get_balance(int) RETURNS int STABLE
+        RETURN (SELECT balance FROM accounts WHERE id = $1);
+    CREATE FUNCTION transfer(n int, source_id int, target_id int) RETURNS void
+    LANGUAGE plpgsql AS $$ BEGIN
+        UPDATE accounts SET balance = balance - record_call(n) WHERE id = source_id;
+        UPDATE accounts SET balance = balance + 1 WHERE id = target_id;
+    END $$;"""
+AUDITS = (f"SELECT sum(get_balance(n)) FROM generate_series(1, {ACCOUNT_COUNT}) AS n",
+          "SELECT count(*) FROM accounts WHERE get_balance(id) <> balance")
+
+
+def define_function(signature, body, attributes=""):
+    return (f"CREATE OR REPLACE FUNCTION {signature} {attributes} LANGUAGE plpgsql"
+            f" AS $f$ BEGIN {body} END $f$;")
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected_balance"),
+    [
+        ("SELECT transfer(1, 1, 2)", 9),
+        ("SELECT transfer(1, 2, id) FROM accounts WHERE id = 1 FOR UPDATE", 11),
+        ("UPDATE accounts SET balance = balance + record_call(id) WHERE id < 2", 11),
+        ("INSERT INTO accounts VALUES (record_call(1), 0)"
+         " ON CONFLICT (id) DO UPDATE SET balance = accounts.balance + 1", 11),
+        ("UPDATE accounts SET balance = get_balance(id) + record_call(1) WHERE id = 1", 1),
+    ],
+)
+def test_effect_appears_once_after_lock_wait(database, statement, expected_balance):
+    holder, waiter = database.open_connection(0), database.open_connection(1)
+    holder.execute(LEDGER)
+    holder.execute("BEGIN; UPDATE accounts SET balance = 10 WHERE id = 1")
+    send_statement(waiter, statement)
+    assert poll_until(lambda: fetch_value(holder, "SELECT bool_or(NOT granted) FROM pg_locks"), 30)
+    holder.execute("COMMIT")
+    check_equal(receive_sqlstate(waiter), "00000")
+    rows = holder.execute("SELECT count(*), get_balance(1) FROM calls").fetchall()
+    check_equal(rows, [(1, expected_balance)])
+
+
+def test_effects_appear_once_beside_failovers(start_cluster):
+    cluster = start_cluster(threads=1)
+    cluster.run_script(LEDGER)
+    numbers, outcomes, is_stopped = itertools.count(1), {}, threading.Event()
+
+    def run_client(index):
+        connection, generator = cluster.open_connection(index % 2), random.Random(index)
+        while not is_stopped.is_set():
+            number = next(numbers)
+            source_id, target_id = sorted(generator.sample(range(1, ACCOUNT_COUNT + 1), 2))
+            statement = f"SELECT transfer({number}, {source_id}, {target_id})"
+            outcomes[number] = get_sqlstate(connection, statement)
+            audit = f"SELECT 1 / (({generator.choice(AUDITS)}) = 0)::int"
+            assert get_sqlstate(connection, audit) in ("00000", "40001")
+
+    def wait_for_commits():
+        expected_count = list(outcomes.values()).count("00000") + 100
+        assert poll_until(lambda: list(outcomes.values()).count("00000") >= expected_count, 60)
+
+    clients = [start_thread(run_client, index) for index in range(6)]
+    try:
+        for name in cluster.list_nodes("worker")[:2]:
+            wait_for_commits()
+            cluster.kill_nodes(name)
+            wait_for_commits()
+            cluster.restart_nodes(name)
+            assert cluster.wait_for_catch_up()
+    finally:
+        is_stopped.set()
+        for client in clients:
+            client.result(60)
+    assert set(outcomes.values()) <= {"00000", "40001", "08007"}
+    connection = cluster.open_connection()
+    recorded = fetch_value(connection, "SELECT array_agg(argument) FROM calls")
+    check_equal(len(set(recorded)), len(recorded))
+    check_equal({number for number in recorded if outcomes[number] != "08007"},
+                {number for number, sqlstate in outcomes.items() if sqlstate == "00000"})
+    check_equal(fetch_value(connection, AUDITS[0]), 0)
+
+
+def test_plans_follow_replacement_on_all_coordinators(database):
+    connections = [database.open_connection(index % 2) for index in range(4)]
+    connections[0].execute(
+        "CREATE FUNCTION get_fee(bigint) RETURNS int RETURN 0;"
+        "CREATE VIEW fees AS SELECT get_fee(1); CREATE TABLE orders (fee int DEFAULT get_fee(1))")
+    query = "INSERT INTO orders DEFAULT VALUES RETURNING get_fee(fee), fee, (TABLE fees)"
+    for statement, expected in [
+        ("CREATE OR REPLACE FUNCTION get_fee(bigint) RETURNS int RETURN 1", (1, 1, 1)),
+        (define_function("get_fee(bigint) RETURNS int", "RETURN 2;"), (2, 2, 2)),
+        ("CREATE FUNCTION get_fee(int) RETURNS int RETURN 3", (3, 2, 2)),
+        ("DROP FUNCTION get_fee(int)", (2, 2, 2)),
+    ]:
+        connections[0].execute(statement)
+        for connection in connections:
+            check_equal(connection.execute(query, prepare=True).fetchall(), [expected])
+
+
+def test_calls_need_privileges(database):
+    database.create_role("reader")
+    owner, reader = database.open_connection(), database.open_role_connection("reader")
+    owner.execute(LEDGER + "CREATE FUNCTION get_secret() RETURNS int RETURN 42;"
+                  "CREATE VIEW secrets AS SELECT get_secret(); GRANT SELECT ON secrets TO reader;"
+                  + define_function("reset_role() RETURNS void", "RESET ROLE;", "SECURITY DEFINER"))
+    for change, query, expected in [
+        ("", "SELECT get_balance(1)", "42501"),
+        ("ALTER FUNCTION get_balance SECURITY DEFINER", "SELECT get_balance(1)", "00000"),
+        ("", "SELECT get_balance(1), record_call(1)", "42501"),
+        ("", "SELECT reset_role()", "42501"),
+        ("", "TABLE accounts", "42501"),
+        ("", "PREPARE inlined AS SELECT get_secret(); EXECUTE inlined; TABLE secrets", "00000"),
+        ("REVOKE ALL ON ALL FUNCTIONS IN SCHEMA public FROM PUBLIC", "EXECUTE inlined", "42501"),
+        ("", "TABLE secrets", "42501"),
+        ("GRANT EXECUTE ON FUNCTION get_secret TO reader", "EXECUTE inlined", "00000"),
+    ]:
+        owner.execute(change)
+        check_equal((query, get_sqlstate(reader, query)), (query, expected))
+    owner.execute("DROP OWNED BY reader; DROP ROLE reader")
+
+
+@pytest.mark.parametrize(
+    ("result_type", "body", "expected"),
+    [
+        ("int", "LOOP END LOOP;", "57014"),
+        ("int", "RETURN CASE WHEN n < 60 THEN f(n + 1) + f(n + 1) END;", "57014"),
+        ("int", "RETURN f(n);", "54001"),
+        ("SETOF text", "LOOP RETURN NEXT repeat('x', 1000000 + n); END LOOP;", "53200 54000"),
+    ],
+)
+def test_endless_function_is_stopped(database, result_type, body, expected):
+    connection = database.open_connection()
+    connection.execute(define_function(f"f(n int) RETURNS {result_type}", body))
+    if expected == "57014":
+        connection.execute("SET statement_timeout = 200")
+    assert get_sqlstate(connection, "SELECT f(0)") in expected.split()
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "ALTER TABLE calls ADD CHECK (get_balance(id) > 0)",
+        "ALTER TABLE calls RENAME TO other_calls",
+        "CREATE FUNCTION concat(text, VARIADIC anyarray) RETURNS text LANGUAGE sql AS 'SELECT $1'",
+        "CREATE FUNCTION f(int) RETURNS bool RETURN true; ALTER TABLE calls ADD CHECK (f(id));"
+        + define_function("f(int) RETURNS bool", "PERFORM 1; RETURN true;"),
+        "CREATE FUNCTION f() RETURNS calls RETURN NULL::calls; CREATE VIEW v AS SELECT * FROM f();"
+        "ALTER TABLE calls DROP argument",
+    ],
+)
+def test_unsupported_use_is_refused(database, statement):
+    connection = database.open_connection()
+    connection.execute(LEDGER)
+    check_equal(get_sqlstate(connection, statement), "0A000")
+
+
+def test_backup_keeps_functions(start_cluster, tmp_path):
+    source, target = start_cluster(threads=1), start_cluster(threads=1)
+    source.run_script(LEDGER + """
+        CREATE FUNCTION negate(int) RETURNS int IMMUTABLE STRICT RETURN -$1;
+        CREATE TABLE items (id int DEFAULT record_call(1) CHECK (negate(id) < 0));
+        CREATE UNIQUE INDEX ON items (negate(id));
+        CREATE FUNCTION list_items(n int DEFAULT negate(1)) RETURNS SETOF items SECURITY DEFINER
+            SET search_path = public, pg_temp LANGUAGE sql AS 'TABLE items';
+        CREATE VIEW listed AS SELECT negate(id) FROM list_items();
+        CREATE FUNCTION get_listed() RETURNS listed BEGIN ATOMIC TABLE listed; END;
+        INSERT INTO items DEFAULT VALUES""")
+    source.run_tool("backup", tmp_path / "backup")
+    target.run_tool("restore", tmp_path / "backup")
+    query = """SELECT pg_get_functiondef(oid), get_listed(), (SELECT count(*) FROM calls)
+        FROM pg_proc WHERE pronamespace = 'public'::regnamespace ORDER BY 1"""
+    check_equal(target.run_script(query), source.run_script(query))
+    connection = target.open_connection()
+    check_equal(get_sqlstate(connection, "INSERT INTO items DEFAULT VALUES"), "23505")
+    check_equal(get_sqlstate(connection, "INSERT INTO items VALUES (0)"), "23514")
