@@ -99,7 +99,7 @@ class PortalRun {
   PortalRun& operator=(const PortalRun&) = delete;
   ~PortalRun() {
     session_.statement->portal_names = nullptr;
-    session_.statement->is_lock_free = false;
+    session_.statement->plan = nullptr;
     if (can_precede_savepoint_) session_.advisory_locks.set_portal_number(std::nullopt);
   }
 
@@ -137,7 +137,7 @@ class PortalRun {
   void prepare_attempt(RowSink& sink) {
     const StatementPlan* plan = get_compiled().plan.get();
     session_.statement->uses_tables = plan != nullptr && !plan->relations.empty();
-    session_.statement->is_lock_free = plan != nullptr && !plan->takes_locks;
+    session_.statement->plan = plan;
     session_.statement->portal_names = portal_.names.get();
     sink.start_attempt(get_compiled());
     if (declared_) check_cursor_relations(*declared_, get_compiled());

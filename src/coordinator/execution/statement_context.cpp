@@ -9,15 +9,32 @@ constexpr uint32_t kMaxStatementDepth = 256;
 
 }  // namespace
 
+Task<> reject_changed_active_tables(SessionContext& session) {
+  for (const StatementContext* level = session.statement->outer; level != nullptr;
+       level = level->outer) {
+    if (level->plan == nullptr) continue;
+    for (const DescriptorPtr& table : level->plan->relations) {
+      if (!session.catalog.has_changed_entry(*table)) continue;
+      if (is_same_version(table, co_await session.catalog.find_object(table->oid))) continue;
+      throw SqlError(
+          SqlState::kObjectInUse,
+          R"(cannot change "{}" because it is being used by active queries in this session)",
+          table->name);
+    }
+  }
+}
+
 NestedStatementScope::NestedStatementScope(SessionContext& session, StatementCaller caller)
     : session_(session),
       caller_(caller),
       outer_context_(session.statement),
       outer_state_(session.transaction.get_distributed_transaction().suspend_statement()),
-      context_{
-          .depth = outer_context_->depth + 1,
-          .is_within_plan = outer_context_->is_within_plan ||
-                            (caller == StatementCaller::kPlan && !outer_context_->is_lock_free)} {
+      context_{.depth = outer_context_->depth + 1,
+               .is_within_plan =
+                   outer_context_->is_within_plan ||
+                   (caller == StatementCaller::kPlan &&
+                    (outer_context_->plan == nullptr || outer_context_->plan->takes_locks)),
+               .outer = outer_context_} {
   if (context_.depth > kMaxStatementDepth) {
     throw SqlError(SqlState::kStatementTooComplex, "stack depth limit exceeded")
         .with_detail(fmt::format("Statements can be nested {} levels deep.", kMaxStatementDepth));

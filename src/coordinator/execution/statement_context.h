@@ -12,6 +12,7 @@ class Interpreter;
 class EventQueue;
 class PortalNames;
 struct SessionContext;
+struct StatementPlan;
 
 // One level of a session's stack of running statements. The client's statements run at the
 // outermost level. The statements of one level run one after another.
@@ -22,8 +23,9 @@ struct StatementContext {
   bool is_within_plan = false;
   // Whether the running statement reads or writes a stored table.
   bool uses_tables = false;
-  // The running statement is known to lock no rows.
-  bool is_lock_free = false;
+  // That of the running statement, if execute_statement runs it.
+  const StatementPlan* plan = nullptr;
+  const StatementContext* outer = nullptr;
   // Set in a function that is not volatile: the snapshot of the calling statement, which all
   // statements of this level use. Its timestamp is 0 until one of them needs it.
   StatementSnapshot* inherited_snapshot = nullptr;
@@ -42,6 +44,9 @@ enum class StatementCaller : uint8_t {
   // A command that has no plan, such as DO or COMMIT.
   kCommand,
 };
+
+// Follows DDL. Throws 55006 if that has changed a table of a suspended statement.
+Task<> reject_changed_active_tables(SessionContext& session);
 
 // Adds a level to the stack. Each of its statements gets its own command id and, under READ
 // COMMITTED, its own snapshot. The outer statement continues with its own once this is destroyed.

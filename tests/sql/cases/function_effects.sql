@@ -68,6 +68,10 @@ CREATE FUNCTION create_log() RETURNS bigint LANGUAGE plpgsql AS $$
 BEGIN CREATE TABLE log AS SELECT id FROM accounts; RETURN (SELECT count(*) FROM log); END $$;
 INSERT INTO calls (argument) VALUES (create_log());
 SELECT count(*), take_calls() FROM log;
+CREATE FUNCTION clear_log() RETURNS int LANGUAGE sql AS 'TRUNCATE log; SELECT 1';
+INSERT INTO log VALUES (clear_log());
+SELECT clear_log() FROM log;
+SELECT clear_log();
 PREPARE add_amount(int) AS SELECT deposit(1, $1);
 EXECUTE add_amount(record_call(2));
 CREATE PROCEDURE commit_call(n int) LANGUAGE plpgsql AS 'BEGIN PERFORM record_call(n); COMMIT; END';

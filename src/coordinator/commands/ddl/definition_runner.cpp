@@ -72,6 +72,7 @@ Task<std::optional<std::string_view>> run_definition(SessionContext& session,
   try {
     const auto command_tag = co_await dispatch_definition(session, block, compiled, parameters);
     if (command_tag) co_await reject_stale_names(session);
+    if (command_tag) co_await reject_changed_active_tables(session);
     co_return command_tag;
   } catch (SqlError& error) {
     if (error.sqlstate != SqlState::kUndefinedFunction) throw;

@@ -12,8 +12,6 @@
 namespace tessera {
 namespace {
 
-constexpr uint32_t kSqlLanguageOid = 14;
-
 std::string format_signature_type(const CatalogReader& catalog, DataType type) {
   return format_object_name(catalog, TypeId::kRegtype, get_type_oid(type.get_declared_type()));
 }

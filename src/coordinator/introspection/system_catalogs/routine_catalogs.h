@@ -5,6 +5,7 @@
 // Stored routines in the system catalogs and their functions.
 namespace tessera {
 
+inline constexpr uint32_t kSqlLanguageOid = 14;
 inline constexpr uint32_t kProceduralLanguageOid = 13567;
 
 // Adds their rows of pg_proc.

@@ -157,6 +157,7 @@ void write_operators(const CatalogReader& /*catalog*/, SystemRows& rows) {
 
 void write_languages(const CatalogReader& /*catalog*/, SystemRows& rows) {
   rows.add_values({12, "internal", kBootstrapRoleOid});
+  rows.add_values({kSqlLanguageOid, "sql", kBootstrapRoleOid, false, true});
   rows.add_values({kProceduralLanguageOid, "plpgsql", kBootstrapRoleOid, true, true});
 }
 
