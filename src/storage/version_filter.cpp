@@ -4,15 +4,6 @@
 
 namespace tessera {
 
-bool seek_older_version(KeyValueCursor& cursor, std::string_view version_key) {
-  const Timestamp timestamp = get_timestamp(version_key);
-  if (timestamp == 0) return false;
-  std::string older_key(remove_timestamp(version_key));
-  append_timestamp(older_key, timestamp - 1);
-  cursor.seek_key(older_key);
-  return cursor.is_valid() && cursor.get_key().starts_with(remove_timestamp(version_key));
-}
-
 bool is_version_shadowed(KeyValueCursor& cursor, std::string_view version_key, Timestamp horizon) {
   if (!is_version_key(version_key) || get_timestamp(version_key) >= horizon) return false;
   std::string visible_key(remove_timestamp(version_key));
@@ -30,12 +21,7 @@ bool VersionFilter::is_garbage(std::string_view key, std::string_view value) {
   // on a lower level, in the next file of any level, or on a higher level after a log replay. So
   // the whole store is consulted. An older version that is replayed after this check is followed
   // by a new copy of the tombstone, which this removal does not affect.
-  return is_tombstone(value) && store_ != nullptr && !has_older_version(key);
-}
-
-bool VersionFilter::has_older_version(std::string_view version_key) {
-  if (!cursor_) cursor_ = store_->open_cursor({.is_point_lookup = true});
-  return seek_older_version(*cursor_, version_key);
+  return is_tombstone(value) && finder_ && !finder_->can_have_older_version(key);
 }
 
 }  // namespace tessera

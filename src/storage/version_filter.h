@@ -1,16 +1,12 @@
 #pragma once
 
-#include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
-#include "storage/key_value_store.h"
+#include "storage/older_version_finder.h"
 
 namespace tessera {
-
-// Moves `cursor` to the version that precedes `version_key` in time. Returns false if there is
-// none.
-bool seek_older_version(KeyValueCursor& cursor, std::string_view version_key);
 
 // True if the row of `version_key` has a later version at or below `horizon`, so that no read sees
 // this one. `cursor` must be for point lookups.
@@ -21,17 +17,16 @@ bool is_version_shadowed(KeyValueCursor& cursor, std::string_view version_key, T
 class VersionFilter {
  public:
   // If `store` is null, every tombstone that is its row's newest version at `horizon` is kept.
-  VersionFilter(Timestamp horizon, KeyValueStore* store) : horizon_(horizon), store_(store) {}
+  VersionFilter(Timestamp horizon, KeyValueStore* store) : horizon_(horizon) {
+    if (store != nullptr) finder_.emplace(*store);
+  }
 
   // May block if the filter has a store.
   bool is_garbage(std::string_view key, std::string_view value);
 
  private:
-  bool has_older_version(std::string_view version_key);
-
   Timestamp horizon_;
-  KeyValueStore* store_;
-  std::unique_ptr<KeyValueCursor> cursor_;
+  std::optional<OlderVersionFinder> finder_;
   // The last row with a version at or below the horizon, which hides the versions that follow it.
   std::string shadowed_row_;
 };

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "storage/key_format.h"
+#include "storage/older_version_finder.h"
 #include "unit/storage/store_fixture.h"
 
 namespace tessera {
@@ -81,6 +82,38 @@ TEST_F(SpaceReclamation, RewritesLittleGarbageOnlyOnRequest) {
   reclaim_space(20, {.rewritten_ranges = {{prefix, get_prefix_end(prefix)}}});
   EXPECT_LT(get_size(), 0.91 * loaded_size_);
   EXPECT_EQ(count_rows(20), kRowCount * 9 / 10);
+}
+
+// The distances select sequential scans, point lookups and the changes between them.
+TEST_F(SpaceReclamation, FindsOlderVersionsAtAnyDistance) {
+  write_rows(10, /*step=*/3, /*is_deletion=*/false);
+  write_rows(20, /*step=*/1, /*is_deletion=*/true);
+  std::string key;
+  for (const int max_distance : {1, 5, 30, 500}) {
+    OlderVersionFinder finder(get_store());
+    std::uniform_int_distribution distance(1, max_distance);
+    for (int index = 0; index < kRowCount; index += distance(random_)) {
+      assign_version_key(key, kTable, fmt::format("{:08}", index), 20);
+      ASSERT_EQ(finder.can_have_older_version(key), index % 3 == 0) << index;
+    }
+  }
+}
+
+TEST_F(SpaceReclamation, StopsSamplingAfterTheLastOlderVersion) {
+  constexpr TableShard kNextTable{.relation_id = kTable.relation_id + 1};
+  write_rows(10, /*step=*/1, /*is_deletion=*/false);
+  OlderVersionFinder finder(get_store());
+  const auto count_matches = [&](TableShard table) {
+    int match_count = 0;
+    std::string key;
+    for (int index = 0; index < kRowCount; ++index) {
+      assign_version_key(key, table, fmt::format("{:08}", index), 20);
+      if (finder.can_have_older_version(key)) ++match_count;
+    }
+    return match_count;
+  };
+  EXPECT_EQ(count_matches(kTable), kRowCount);
+  EXPECT_LT(count_matches(kNextTable), 64);
 }
 
 TEST_F(SpaceReclamation, LeavesYoungFilesAlone) {
