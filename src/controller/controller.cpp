@@ -320,7 +320,8 @@ class Controller::Service {
       if (!heartbeat_pacer_.advance_tick(monitor_.has_initial_reports(state_))) continue;
       record_busy_nodes();
       monitor_.advance_tick();
-      horizon_tracker_.record_reports(state_, monitor_, loop_.get_time());
+      horizon_tracker_.record_reports(state_, monitor_, heartbeat_pacer_.get_interval(),
+                                      loop_.get_time());
     }
   }
 
@@ -406,6 +407,7 @@ class Controller::Service {
 
     response.set_leader_term_token(monitor_.get_term_reports().get_term_token());
     response.set_garbage_collection_horizon(horizon_tracker_.get_horizon());
+    response.set_vacuum_horizon(horizon_tracker_.get_vacuum_horizon());
     response.set_min_clock_timestamp(horizon_tracker_.get_min_clock_timestamp());
     response.set_max_id_block(
         std::max(state_.max_id_block, monitor_.get_reported_maxima().id_block));

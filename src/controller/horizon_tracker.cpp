@@ -8,6 +8,9 @@ namespace {
 constexpr Duration kSnapshotReportLifetime = 10s;
 // A coordinator can take a snapshot just after a report that is used for kSnapshotReportLifetime.
 constexpr Duration kHorizonDelay = kSnapshotReportLifetime + 2s;
+// A snapshot is in a node's report at most this long after it has been taken, unless the connection
+// that carries it has timed out.
+constexpr Duration kSnapshotTransitTime = 3s;
 // Clocks that differ by less than this are not raised.
 constexpr Duration kClockPropagationDelay = 2s;
 
@@ -21,8 +24,9 @@ bool has_only_failed_reads(const ClusterState& state, const NodeMonitor& monitor
 }  // namespace
 
 void HorizonTracker::record_reports(const ClusterState& state, const NodeMonitor& monitor,
-                                    TimePoint now) {
+                                    Duration heartbeat_interval, TimePoint now) {
   Sample sample{.time = now};
+  Duration max_report_age{};
   bool is_report_missing = false;
   bool has_worker_clock = false;
   for (const auto& [id, node] : state.nodes) {
@@ -31,6 +35,7 @@ void HorizonTracker::record_reports(const ClusterState& state, const NodeMonitor
       continue;
     }
     const proto::NodeHeartbeatRequest* heartbeat = monitor.find_heartbeat(id);
+    max_report_age = std::max(max_report_age, monitor.get_heartbeat_age(node));
     is_report_missing |= heartbeat == nullptr;
     if (heartbeat == nullptr || heartbeat->oldest_snapshot() == kMaxTimestamp) continue;
     sample.oldest_snapshot = std::min(sample.oldest_snapshot, heartbeat->oldest_snapshot());
@@ -39,7 +44,7 @@ void HorizonTracker::record_reports(const ClusterState& state, const NodeMonitor
     if (monitor.is_responsive(node))
       sample.highest_clock = std::max(sample.highest_clock, heartbeat->oldest_snapshot());
   }
-  horizon_ = min_clock_timestamp_ = 0;
+  horizon_ = vacuum_horizon_ = min_clock_timestamp_ = 0;
   if (!has_worker_clock) return;
   samples_.push_back(sample);
   while (samples_.size() > 1 && samples_[1].time <= now - kHorizonDelay) samples_.pop_front();
@@ -47,12 +52,22 @@ void HorizonTracker::record_reports(const ClusterState& state, const NodeMonitor
     if (earlier.time <= now - kClockPropagationDelay) min_clock_timestamp_ = earlier.highest_clock;
   }
   if (is_report_missing) return;
-  const Timestamp oldest_snapshot =
-      std::ranges::min(samples_, {}, &Sample::oldest_snapshot).oldest_snapshot;
+  horizon_ = find_oldest_snapshot(now - kHorizonDelay);
+  // The monitor's time slows in proportion to `heartbeat_interval`.
+  const Duration report_delay = max_report_age * (heartbeat_interval / kHeartbeatInterval);
+  vacuum_horizon_ =
+      find_oldest_snapshot(now - std::min(kHorizonDelay, report_delay + kSnapshotTransitTime));
+}
+
+Timestamp HorizonTracker::find_oldest_snapshot(TimePoint start_time) const {
+  Timestamp oldest_snapshot = kMaxTimestamp;
+  for (auto sample = samples_.rbegin(); sample != samples_.rend(); ++sample) {
+    oldest_snapshot = std::min(oldest_snapshot, sample->oldest_snapshot);
+    if (sample->time <= start_time) return oldest_snapshot;
+  }
   // A new leader extrapolates to the time before its first sample.
-  const Duration unsampled_duration =
-      std::max(samples_.front().time - (now - kHorizonDelay), Duration::zero());
-  horizon_ = oldest_snapshot - std::min<Timestamp>(oldest_snapshot, unsampled_duration.count());
+  const Duration unsampled_duration = samples_.front().time - start_time;
+  return oldest_snapshot - std::min<Timestamp>(oldest_snapshot, unsampled_duration.count());
 }
 
 }  // namespace tessera

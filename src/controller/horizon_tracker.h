@@ -11,9 +11,12 @@ namespace tessera {
 // leader's monotonic clock: a hybrid clock can jump, and barely advances while it is ahead.
 class HorizonTracker {
  public:
-  void record_reports(const ClusterState& state, const NodeMonitor& monitor, TimePoint now);
+  void record_reports(const ClusterState& state, const NodeMonitor& monitor,
+                      Duration heartbeat_interval, TimePoint now);
 
   [[nodiscard]] Timestamp get_horizon() const { return horizon_; }
+  // Returns a horizon that trails the reports by their actual age instead of their lifetime.
+  [[nodiscard]] Timestamp get_vacuum_horizon() const { return vacuum_horizon_; }
   // Returns a recent value of the highest clock of any worker.
   [[nodiscard]] Timestamp get_min_clock_timestamp() const { return min_clock_timestamp_; }
 
@@ -24,8 +27,12 @@ class HorizonTracker {
     Timestamp highest_clock = 0;
   };
 
+  // Returns a lower bound of the reports since `start_time`.
+  [[nodiscard]] Timestamp find_oldest_snapshot(TimePoint start_time) const;
+
   std::deque<Sample> samples_;
   Timestamp horizon_ = 0;
+  Timestamp vacuum_horizon_ = 0;
   Timestamp min_clock_timestamp_ = 0;
 };
 

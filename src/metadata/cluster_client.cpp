@@ -188,6 +188,7 @@ class HeartbeatClient final : public ClusterClient {
     }
   }
   [[nodiscard]] Timestamp get_garbage_collection_horizon() const override { return horizon_; }
+  [[nodiscard]] Timestamp get_vacuum_horizon() const override { return vacuum_horizon_; }
   [[nodiscard]] Timestamp get_min_clock_timestamp() const override { return min_clock_timestamp_; }
   [[nodiscard]] uint64_t get_max_known_id_block() const override { return max_known_id_block_; }
 
@@ -432,6 +433,7 @@ class HeartbeatClient final : public ClusterClient {
     }
     if (is_stopping_) is_handover_pending_ = response.is_handover_pending();
     horizon_ = response.garbage_collection_horizon();
+    vacuum_horizon_ = response.vacuum_horizon();
     min_clock_timestamp_ = response.min_clock_timestamp();
     max_known_id_block_ = std::max(max_known_id_block_.load(), response.max_id_block());
     if (response.has_delta()) receive_delta(response.delta());
@@ -552,6 +554,7 @@ class HeartbeatClient final : public ClusterClient {
   std::deque<LoopState> loops_;
   std::atomic<uint64_t> max_known_id_block_ = 0;
   std::atomic<Timestamp> horizon_ = 0;
+  std::atomic<Timestamp> vacuum_horizon_ = 0;
   std::atomic<Timestamp> min_clock_timestamp_ = 0;
 
   proto::ClusterNodeRecord node_;

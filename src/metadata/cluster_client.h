@@ -120,6 +120,8 @@ class ClusterClient {
   virtual Task<> record_clean_stop(uint64_t final_log_id) = 0;
   // Returns a timestamp that no live node's snapshot is below, or 0. Thread-safe.
   [[nodiscard]] virtual Timestamp get_garbage_collection_horizon() const = 0;
+  // The same with a shorter safety margin, for a client that waits. Thread-safe.
+  [[nodiscard]] virtual Timestamp get_vacuum_horizon() const = 0;
   // Returns a timestamp that this worker's clocks must observe, because a clock that stays behind
   // the others holds back the horizon. Thread-safe.
   [[nodiscard]] virtual Timestamp get_min_clock_timestamp() const = 0;

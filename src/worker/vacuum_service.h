@@ -1,5 +1,6 @@
 #pragma once
 
+#include "metadata/cluster_client.h"
 #include "metadata/cluster_view.h"
 #include "replication/hybrid_clock.h"
 #include "rpc/rpc_node.h"
@@ -11,7 +12,8 @@ namespace tessera {
 // Makes event loop `loop_index` of `loop_count` answer VacuumRequest. The references must outlive
 // the loop's work.
 void register_vacuum_handler(RpcNode& rpc_node, DiskWatchdog& watchdog,
-                             const ClusterView& cluster_view, MvccStore& store, HybridClock& clock,
-                             size_t loop_index, size_t loop_count);
+                             const ClusterClient& cluster_client, const ClusterView& cluster_view,
+                             MvccStore& store, HybridClock& clock, size_t loop_index,
+                             size_t loop_count);
 
 }  // namespace tessera

@@ -71,8 +71,8 @@ Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOpt
     DiskWatchdog& watchdog = parts.disk_watchdogs.emplace_back(
         rpc_node, [&parts, index] { return parts.replication->get_log_stall_duration(index); });
     register_sample_service(rpc_node, watchdog, loop.participant.get_shards());
-    register_vacuum_handler(rpc_node, watchdog, cluster_view, store, loop.clock, index,
-                            runtime.get_loop_count());
+    register_vacuum_handler(rpc_node, watchdog, *parts.cluster_client, cluster_view, store,
+                            loop.clock, index, runtime.get_loop_count());
     loop.participant.get_shards().get_environment().spill_options = options.spill;
     loop_contexts.push_back(
         {.rpc_node = rpc_node,

@@ -399,6 +399,24 @@ TEST_F(ControllerTest, HoldsTheHorizonBelowLiveSnapshots) {
             worker_loop.get_wall_time() - Duration(10s).count());
 }
 
+TEST_F(ControllerTest, VacuumHorizonTrailsTheOldestReport) {
+  EventLoop& worker_loop = worker_.process->get_loop(0);
+  simulator_.run_for(15s);
+  const Timestamp start_timestamp = worker_loop.get_wall_time();
+  simulator_.run_for(2500ms);
+  EXPECT_LE(worker_.client->get_vacuum_horizon(), start_timestamp);
+  simulator_.run_for(2s);
+  EXPECT_GT(worker_.client->get_vacuum_horizon(), start_timestamp);
+
+  // The coordinator can have taken a snapshot after its last report.
+  const Timestamp snapshot = worker_loop.get_wall_time();
+  cluster_.coordinator->process->pause_process();
+  simulator_.run_for(9s);
+  EXPECT_LE(worker_.client->get_vacuum_horizon(), snapshot);
+  simulator_.run_for(2s);
+  EXPECT_GT(worker_.client->get_vacuum_horizon(), snapshot);
+}
+
 // Returns the hash of the simulation's trace.
 uint64_t run_random_faults(uint64_t seed) {
   ControllerTestCluster cluster(seed);
