@@ -19,6 +19,7 @@ struct BoundIndex {
              ExpressionPtr condition);
   // Whether a worker's writes leave GlobalEntryOperations for the coordinator.
   [[nodiscard]] bool needs_coordinator() const { return is_global || descriptor.is_deferrable(); }
+  [[nodiscard]] bool needs_backfill_locks() const { return is_global || descriptor.is_unique; }
   [[nodiscard]] bool is_primary_key() const { return position == kPrimaryKey; }
 
   // An index in RelationDescriptor::indexes.
@@ -38,8 +39,9 @@ struct IndexTaskNode {
   enum class Kind : uint8_t {
     // Writes the entries of each row of a table that is locked exclusively. It has no output.
     kBuild,
-    // Locks each row and writes its missing entries. At a row that is locked, it skips the rest of
-    // that shard's rows. Outputs each shard that had a row, and the key to continue from.
+    // Writes the missing entries. A row is locked if its entry is unique, global or being changed.
+    // If that would wait, it skips the rest of that shard's rows. Outputs each shard that had a
+    // row, and the key to continue from.
     kBackfill,
     // Like kBackfill, but waits for locks.
     kWaitingBackfill,

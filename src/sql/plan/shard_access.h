@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <numeric>
 #include <optional>
 #include <span>
 #include <string>
@@ -200,6 +201,17 @@ class ShardAccess {
   virtual void ignore_pending_increments() {}
   // For NOWAIT: cursors throw 55P03 instead of waiting for a commit that is in doubt.
   virtual void limit_commit_waits() {}
+  // Writes the non-unique `entries` of rows at the snapshot, without locks and whether or not the
+  // transaction commits. All writers must be maintaining the index. Returns the positions of the
+  // entries that it has omitted, which include all that a writer deletes after the snapshot.
+  virtual Task<std::vector<size_t>> backfill_entries(ShardId /*shard_id*/, RelationId /*index_id*/,
+                                                     const RowBuffer& entries) {
+    std::vector<size_t> positions(entries.get_row_count());
+    std::iota(positions.begin(), positions.end(), 0);
+    co_return positions;
+  }
+  // Returns when the writes of backfill_entries are durable.
+  virtual Task<> finish_backfill() { co_return; }
   // For a short transaction of no client: NOWAIT and SKIP LOCKED wait for its row locks.
   virtual void mark_locks_internal() {}
   // Lets lock_row return provisional versions. `update` must outlive the program.

@@ -19,6 +19,8 @@ constexpr size_t kMaxIndexCount = 1000;
 // Bound the time for which one transaction of a backfill keeps its rows locked.
 constexpr size_t kMaxBackfillShardCount = 16;
 constexpr size_t kBackfillRowCount = 4096;
+// For an index whose backfill locks only the rows that are being changed.
+constexpr size_t kUnlockedBackfillRowCount = 32768;
 
 ExpressionPtr make_integer(int64_t number) {
   return make_constant(Value::from_integer(number), TypeId::kInt8);
@@ -104,7 +106,9 @@ class Backfill {
     }
     ScanNode scan{.relation = table_};
     scan.input_use = ScanNode::InputUse::kStartKey;
-    scan.shard_row_limit = waits ? 1 : kBackfillRowCount / shard_ids.size();
+    const size_t row_count =
+        index_.needs_backfill_locks() ? kBackfillRowCount : kUnlockedBackfillRowCount;
+    scan.shard_row_limit = waits ? 1 : row_count / shard_ids.size();
     PlanNodePtr task = make_plan_node(
         IndexTaskNode{waits ? TaskKind::kWaitingBackfill : TaskKind::kBackfill, {index_}},
         make_plan_node(std::move(scan)));

@@ -14,6 +14,11 @@ namespace {
 
 using TaskKind = IndexTaskNode::Kind;
 
+// Bounds the time for which a request of a backfill keeps its rows locked.
+constexpr size_t kMaxLockedRowCount = 4096;
+// Bounds the size of a log entry.
+constexpr size_t kMaxUnlockedByteCount = size_t{512} << 10;
+
 class BuildOperator final : public Operator {
  public:
   BuildOperator(const IndexTaskNode& node, const ScanNode& scan, OperatorPtr input,
@@ -44,6 +49,7 @@ class BackfillOperator final : public Operator {
   BackfillOperator(const IndexTaskNode& node, const ScanNode& scan, OperatorPtr input,
                    ExecutionContext& context)
       : scan_(scan),
+        index_(node.indexes.at(0)),
         wait_policy_(node.kind == TaskKind::kBackfill ? LockWaitPolicy::kNoWait
                                                       : LockWaitPolicy::kWait),
         input_(std::move(input)),
@@ -54,24 +60,79 @@ class BackfillOperator final : public Operator {
     context_.access->mark_locks_internal();
     const bool has_more = co_await input_->read_batch(rows_, kBatchRowCount);
     batch.reset_rows(2);
-    for (size_t index = 0; index < rows_.get_row_count(); ++index) {
-      const std::span<Value> row = rows_.get_row(index);
-      if (shard_id_ != get_scanned_shard(row)) {
+    for (size_t start = 0, end = 0; start < rows_.get_row_count(); start = end) {
+      const ShardId shard_id = get_scanned_shard(rows_.get_row(start));
+      while (end < rows_.get_row_count() && get_scanned_shard(rows_.get_row(end)) == shard_id)
+        ++end;
+      if (shard_id_ != shard_id) {
         finish_shard(batch);
-        shard_id_ = get_scanned_shard(row);
+        shard_id_ = shard_id;
       }
-      if (is_blocked_) continue;
-      resume_key_ = get_scanned_key(row);
-      is_blocked_ = !co_await backfill_row(row);
-      if (is_blocked_) continue;
-      resume_key_ += '\0';
-      ++context_.affected_row_count;
+      if (!is_blocked_) co_await backfill_rows(shard_id, start, end);
     }
-    if (!has_more) finish_shard(batch);
-    co_return has_more;
+    if (has_more) co_return true;
+    finish_shard(batch);
+    co_await context_.access->finish_backfill();
+    co_return false;
   }
 
  private:
+  // Processes `rows_` from `start` up to `end`, or up to the first row that it cannot lock.
+  Task<> backfill_rows(ShardId shard_id, size_t start, size_t end) {
+    const std::string last_key(get_scanned_key(rows_.get_row(end - 1)));
+    const std::vector<size_t> remaining_positions =
+        co_await write_unlocked_entries(shard_id, start, end);
+    for (const size_t position : remaining_positions) {
+      resume_key_ = get_scanned_key(rows_.get_row(position));
+      is_blocked_ =
+          ++locked_row_count_ > kMaxLockedRowCount / context_.access->get_shards().size() ||
+          !co_await backfill_row(rows_.get_row(position));
+      if (!is_blocked_) continue;
+      context_.affected_row_count += position - start;
+      co_return;
+    }
+    resume_key_ = last_key + '\0';
+    context_.affected_row_count += end - start;
+  }
+
+  // Returns the ascending positions of the rows that need a lock.
+  Task<std::vector<size_t>> write_unlocked_entries(ShardId shard_id, size_t start, size_t end) {
+    std::vector<size_t> locked_positions;
+    std::vector<size_t> entry_positions;
+    entries_.clear_rows();
+    const auto compute_entries = [&] {
+      for (size_t position = start; position < end; ++position) {
+        const std::span<const Value> row = rows_.get_row(position);
+        if (index_.needs_backfill_locks() || !try_assign_entry(row)) {
+          locked_positions.push_back(position);
+        } else if (entry_.is_present()) {
+          entries_.append_row(entry_.get_local_key(), get_scanned_key(row));
+          entry_positions.push_back(position);
+        }
+      }
+    };
+    co_await ComputationStep(context_, compute_entries,
+                             index_.predicate || has_operations(index_.keys));
+    if (entry_positions.empty()) co_return locked_positions;
+    const std::vector<size_t> omitted_entries =
+        co_await context_.access->backfill_entries(shard_id, index_.descriptor.id, entries_);
+    for (const size_t number : omitted_entries) locked_positions.push_back(entry_positions[number]);
+    std::ranges::sort(locked_positions);
+    co_return locked_positions;
+  }
+
+  // Returns false if `entries_` is full, or after an error, which counts only if the row's newest
+  // version causes it too.
+  bool try_assign_entry(std::span<const Value> row) {
+    if (entries_.get_byte_count() > kMaxUnlockedByteCount) return false;
+    try {
+      entry_.assign_row(index_, row, get_scanned_key(row), context_);
+      return true;
+    } catch (const SqlError&) {
+      return false;
+    }
+  }
+
   // Returns false if another transaction has locked `row`.
   Task<bool> backfill_row(std::span<Value> row) {
     const OperatorPtr lock = create_lock_operator(scan_, {kShareLock, wait_policy_},
@@ -94,17 +155,22 @@ class BackfillOperator final : public Operator {
     output[0] = Value::from_integer(*shard_id_);
     output[1] = Value::from_string(resume_key_);
     is_blocked_ = false;
+    locked_row_count_ = 0;
   }
 
   const ScanNode& scan_;
+  const BoundIndex& index_;
   LockWaitPolicy wait_policy_;
   OperatorPtr input_;
   ExecutionContext& context_;
   IndexWriter writer_;
   RowBatch rows_;
   RowBatch locked_rows_;
+  IndexEntry entry_;
+  RowBuffer entries_;
   std::optional<ShardId> shard_id_;
   std::string resume_key_;
+  size_t locked_row_count_ = 0;
   bool is_blocked_ = false;
 };
 

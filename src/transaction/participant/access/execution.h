@@ -3,6 +3,7 @@
 #include "transaction/participant/access/increment_writer.h"
 #include "transaction/participant/access/row_rechecker.h"
 #include "transaction/participant/access/row_writer.h"
+#include "transaction/participant/bulk/index_backfill.h"
 #include "transaction/participant/speculation/speculative_writer.h"
 #include "transaction/participant/spill/spill_writer.h"
 
@@ -119,6 +120,11 @@ class Execution final : public ShardAccess {
                                     size_t key_count) override;
   bool has_reused_keys(ShardId shard_id) override;
   void limit_commit_waits() override { context_.apply_nowait_policy(); }
+  Task<std::vector<size_t>> backfill_entries(ShardId shard_id, RelationId index_id,
+                                             const RowBuffer& entries) override {
+    return backfill_.write_entries({index_id, shard_id}, entries);
+  }
+  Task<> finish_backfill() override { return backfill_.wait_until_applied(); }
   void mark_locks_internal() override {
     for (RequestTarget& target : context_.get_targets())
       target.transaction->locks.is_internal = true;
@@ -143,6 +149,7 @@ class Execution final : public ShardAccess {
   IncrementWriter increments_{context_, locker_, validator_, provisional_, writer_};
   SpeculativeWriter speculation_{context_, locker_, increments_};
   SpillWriter spill_writer_{context_};
+  IndexBackfill backfill_{context_};
   TimePoint stabilization_time_ = TimePoint::max();
 };
 

@@ -3,12 +3,15 @@
 namespace tessera {
 namespace {
 
-// Other transactions' entries wait behind these bytes, on the disk and the network.
-constexpr size_t kMaxPendingByteCount = size_t{1} << 20;
 // Also makes an empty write count as buffered.
 constexpr size_t kRowOverhead = 2;
 
 }  // namespace
+
+Task<> wait_for_write_backlog(RequestContext& context) {
+  while (context.environment.store.has_write_backlog() && !context.is_canceled())
+    co_await context.environment.loop.sleep_for(kOverloadPollInterval);
+}
 
 RelationLoader& LoadAccess::select_loader(ShardId shard_id, RelationId relation_id) {
   if (target_ == nullptr || target_->primary->get_shard_id() != shard_id) {
@@ -56,9 +59,8 @@ Task<> LoadAccess::finish_writes() {
 }
 
 Task<> LoadAccess::yield_if_needed() {
-  co_await wait_for_entries(kMaxPendingByteCount);
-  while (context_.environment.store.has_write_backlog() && !context_.is_canceled())
-    co_await context_.environment.loop.sleep_for(kOverloadPollInterval);
+  co_await wait_for_entries(kMaxPendingLoadSize);
+  co_await wait_for_write_backlog(context_);
   co_await context_.yield_if_needed();
 }
 

@@ -6,6 +6,12 @@
 
 namespace tessera {
 
+// Other transactions' entries wait behind these bytes, on the disk and the network.
+inline constexpr size_t kMaxPendingLoadSize = size_t{1} << 20;
+
+// Returns when the store has no write backlog, or the request is canceled.
+Task<> wait_for_write_backlog(RequestContext& context);
+
 // The ShardAccess of a request with RunProgram::is_load. Its program writes only relations that the
 // transaction is creating. No other transaction can use those, so it takes no row locks, and its
 // writes go to the log at once. A rollback does not undo them, except by undoing the creation.

@@ -20,7 +20,7 @@ void append_loaded_row(std::string_view key, std::optional<std::string_view> val
 
 void UnpublishedRelations::apply_load(const proto::ShardEntry& entry) {
   for (const proto::LoadedRows& loaded : entry.loaded_rows()) {
-    owners_[loaded.relation_id()] = entry.transaction_id();
+    if (entry.transaction_id() != 0) owners_[loaded.relation_id()] = entry.transaction_id();
     const std::string_view rows = loaded.rows();
     CodedInputStream input(reinterpret_cast<const uint8_t*>(rows.data()),
                            static_cast<int>(rows.size()));
