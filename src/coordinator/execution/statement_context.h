@@ -27,7 +27,8 @@ struct StatementContext {
   const StatementPlan* plan = nullptr;
   const StatementContext* outer = nullptr;
   // Set in a function that is not volatile: the snapshot of the calling statement, which all
-  // statements of this level use. Its timestamp is 0 until one of them needs it.
+  // statements of this level use. Its timestamp is 0 until one of them needs it. Its command id is
+  // 0 too if only one statement can read tables, which then needs no snapshot of all shards.
   StatementSnapshot* inherited_snapshot = nullptr;
   // Portal::names of the running statement.
   const PortalNames* portal_names = nullptr;

@@ -61,6 +61,10 @@ Task<> acquire_function_snapshot(SessionContext& session, const StatementPlan& p
         SqlState::kFeatureNotSupported, "{} is not allowed in a non-volatile function",
         plan.command == CommandKind::kSelect ? "SELECT FOR UPDATE" : format_command(plan.command));
   }
+  if (inherited->command_id == 0) {
+    if (!plan.has_user_calls) co_return;
+    inherited->command_id = driver.get_statement_snapshot().command_id;
+  }
   if (inherited->timestamp == 0) {
     // The driver records the shards that a snapshot misses under its command id.
     const StatementRecord statement = driver.suspend_statement();

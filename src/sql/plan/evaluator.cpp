@@ -44,6 +44,27 @@ class Evaluator {
     return leaf != nullptr ? *leaf : evaluate_inner_node(node);
   }
 
+  // Finds the next call of a stored function without the exception, which costs as much as a short
+  // call, if only leaves and completed calls precede it. Returns false if the search must end.
+  bool find_leading_call(const Expression& node, PendingCall& call) {
+    if (find_leaf_value(node) != nullptr) return true;
+    if (node.kind == ExpressionKind::kCall || node.kind == ExpressionKind::kCast) {
+      for (const ExpressionPtr& child : node.children) {
+        if (!find_leading_call(*child, call)) break;
+      }
+      return false;
+    }
+    const auto is_logged = [](const ExpressionPtr& child) {
+      return child->can_suspend() || child->volatility == Volatility::kVolatile;
+    };
+    if (!node.user_function || std::ranges::any_of(node.children, is_logged)) return false;
+    call.arguments.clear();
+    if (evaluate_arguments(node, call.arguments) && node.session_function->is_strict) return true;
+    if (call_log_->next_index++ < call_log_->results.size()) return true;
+    call.node = &node;
+    return false;
+  }
+
  private:
   [[nodiscard]] const Value* find_leaf_value(const Expression& node) const {
     if (node.kind == ExpressionKind::kColumn) return &row_[node.index];
@@ -368,13 +389,18 @@ Value evaluate_expression(const Expression& expression, std::span<const Value> r
 std::optional<Value> SessionEvaluation::try_evaluate(const Expression& expression,
                                                      std::span<const Value> row) {
   CallLog call_log{services_, call_results_};
+  Evaluator evaluator(row, context_, &call_log);
+  PendingCall call{};
+  evaluator.find_leading_call(expression, call);
+  call_log.next_index = 0;
   try {
-    return Evaluator(row, context_, &call_log).evaluate_node(expression);
-  } catch (const PendingCall& call) {
-    pending_node_ = call.node;
-    pending_arguments_.assign(call.arguments.begin(), call.arguments.end());
-    return std::nullopt;
+    if (call.node == nullptr) return evaluator.evaluate_node(expression);
+  } catch (PendingCall& thrown_call) {
+    call = std::move(thrown_call);
   }
+  pending_node_ = call.node;
+  pending_arguments_.assign(call.arguments.begin(), call.arguments.end());
+  return std::nullopt;
 }
 
 Task<> SessionEvaluation::run_pending_call() {

@@ -47,6 +47,8 @@ END $$;
 SELECT n, t.* FROM generate_series(1, 3) AS n, transfer(3, 4, 40 + n) AS t;
 SELECT * FROM transfer(4, 5, 1);
 SELECT * FROM accounts ORDER BY id;
+CREATE FUNCTION read_around_deposit() RETURNS int[] STABLE RETURN ARRAY[deposit(5, 1), get_old_balance(5)];
+SELECT read_around_deposit();
 CREATE FUNCTION write_in_stable() RETURNS void STABLE LANGUAGE plpgsql AS 'BEGIN DELETE FROM calls; END';
 SELECT write_in_stable();
 BEGIN READ ONLY;

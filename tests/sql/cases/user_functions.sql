@@ -91,6 +91,17 @@ SELECT * FROM pg_temp.fill_cart();
 SELECT fill_cart();
 SELECT int2send(1::int2), int4send(-2), int8send(3), uuid_send('00000000-0000-0000-0000-0000000000ff');
 
+CREATE FUNCTION permute(offsets int[]) RETURNS int[] LANGUAGE plpgsql AS $$
+DECLARE result int[] := '{1}';
+BEGIN
+  FOR i IN 2..8 LOOP
+    result[i] := coalesce(result[offsets[i % 3]], result[i + 5], -1) + result[i - 1];
+    result[1] := CASE WHEN i <> 4 THEN coalesce(result[8 / (i - 4)], 0) ELSE cardinality(result) + result[2] END;
+    result[2] := CASE WHEN i <> 4 THEN coalesce(result[8 / (i - 4)], 0) ELSE 3 END;
+  END LOOP;
+  RETURN result;
+END $$;
+SELECT permute('{1,2}'), permute('[0:2]={2,NULL,1}'), permute(NULL);
 CREATE FUNCTION compute_factorial(n int) RETURNS numeric LANGUAGE sql AS 'SELECT CASE WHEN n < 2 THEN 1 ELSE n * compute_factorial(n - 1) END';
 SELECT compute_factorial(20);
 SELECT compute_factorial(1000000);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/execution/statement_compiler.h"
+#include "coordinator/routines/procedural/simple_expression.h"
 #include "sql/procedural/parser.h"
 
 namespace tessera::procedural {
@@ -15,9 +16,7 @@ struct CachedStatement {
   // Those that `statement` was compiled for.
   std::vector<DataType> parameter_types;
   // Set if `statement` only evaluates this expression.
-  ExpressionPtr simple_expression;
-  // Set if that appends one element to the array in this element of `parameters`.
-  std::optional<uint32_t> appended_array_index;
+  std::shared_ptr<const SimpleExpression> simple_expression;
 };
 
 // A parsed body. The calls of a routine on one event loop share it.

@@ -43,36 +43,6 @@ bool accepts_variables(const ast::Statement& statement) {
          std::holds_alternative<ast::RejectedStatement>(statement.node);
 }
 
-// Returns null unless `compiled` has one row and one column, and uses neither the catalog nor the
-// session.
-ExpressionPtr find_simple_expression(const CompiledStatement& compiled) {
-  const StatementPlan* plan = compiled.plan.get();
-  if (plan == nullptr || !compiled.relations.empty() || !plan->subqueries.empty() ||
-      !plan->ctes.empty() || plan->has_session_calls || plan->result_columns.size() != 1)
-    return nullptr;
-  const auto* project = std::get_if<ProjectNode>(&plan->root->operation);
-  const PlanNode& source = project != nullptr ? *plan->root->inputs[0] : *plan->root;
-  const auto* values = std::get_if<ValuesNode>(&source.operation);
-  if (values == nullptr || values->rows.size() != 1) return nullptr;
-  if (project == nullptr) return values->rows[0][0];
-  return values->rows[0].empty() ? project->expressions[0] : nullptr;
-}
-
-// If `expression` is `$n || element`, and `element` does not use $n, returns the index of $n.
-std::optional<uint32_t> find_appended_parameter(const ExpressionPtr& expression) {
-  if (!expression || expression->kind != ExpressionKind::kCall ||
-      (expression->function->name != "||" && expression->function->name != "array_append"))
-    return std::nullopt;
-  const Expression& array = *expression->children[0];
-  const Expression& element = *expression->children[1];
-  bool is_append = array.kind == ExpressionKind::kParameter &&
-                   get_element_type(array.type.id) == element.type.id;
-  visit_expression(element, [&](const Expression& node) {
-    is_append &= node.kind != ExpressionKind::kParameter || node.index != array.index;
-  });
-  return is_append ? std::optional(array.index) : std::nullopt;
-}
-
 // `types` are those of the values in `parameters`.
 Portal make_portal(PreparedStatementPtr statement, Row parameters,
                    std::span<const DataType> types) {
@@ -122,10 +92,15 @@ void append_error_context(SqlError& error, std::string_view line) {
 
 Task<TypedValue> EmbeddedSqlRunner::evaluate_expression(const EmbeddedSql& sql) {
   CachedStatement& cached = get_statement(sql);
+  if (try_bind_elements(cached)) {
+    const Expression& root = *cached.simple_expression->element_root;
+    co_return TypedValue{co_await evaluator_.evaluate_expression(root), root.type};
+  }
   while (!try_bind_parameters(cached, evaluator_.get_parameters()))
     co_await compile_statement(sql, cached);
-  if (const Expression* expression = cached.simple_expression.get())
-    co_return TypedValue{co_await evaluator_.evaluate_expression(*expression), expression->type};
+  if (const SimpleExpression* simple = cached.simple_expression.get())
+    co_return TypedValue{co_await evaluator_.evaluate_expression(*simple->root),
+                         simple->root->type};
   SqlResult result = co_await read_first_row(
       make_portal(cached.statement, evaluator_.get_parameters(), cached.parameter_types),
       /*max_row_count=*/2);
@@ -138,6 +113,37 @@ Task<TypedValue> EmbeddedSqlRunner::evaluate_expression(const EmbeddedSql& sql) 
                        columns[0].type};
 }
 
+std::optional<TypedValue> EmbeddedSqlRunner::try_evaluate_arithmetic(const EmbeddedSql& sql) {
+  const CachedStatement& cached = get_statement(sql);
+  const SimpleExpression* simple = cached.simple_expression.get();
+  if (simple == nullptr || !simple->is_arithmetic ||
+      !try_bind_parameters(cached, evaluator_.get_parameters()))
+    return std::nullopt;
+  return TypedValue{evaluator_.evaluate_arithmetic(*simple->root), simple->root->type};
+}
+
+bool EmbeddedSqlRunner::try_bind_elements(const CachedStatement& cached) {
+  if (!cached.simple_expression) return false;
+  const std::vector<SimpleExpression::ElementRead>& reads = cached.simple_expression->element_reads;
+  const auto is_expanded = [&](const SimpleExpression::ElementRead& read) {
+    return variables_.is_expanded(cached.parameters[read.parameter_index]);
+  };
+  Row& parameters = evaluator_.get_parameters();
+  if (std::ranges::none_of(reads, is_expanded) || !try_bind_parameters(cached, parameters, reads))
+    return false;
+  for (const auto& [index, subscript] : reads) {
+    if (!variables_.try_expand_array(cached.parameters[index])) return false;
+    try {
+      parameters.push_back(variables_.get_element(cached.parameters[index],
+                                                  evaluator_.evaluate_arithmetic(*subscript)));
+    } catch (const SqlError&) {
+      // The subscript can be in a branch that the expression does not take.
+      return false;
+    }
+  }
+  return true;
+}
+
 Task<Value> EmbeddedSqlRunner::evaluate_as_type(const EmbeddedSql& sql, DataType type) {
   TypedValue result = co_await evaluate_expression(sql);
   if (!ScalarEvaluator::needs_conversion(result, type)) co_return std::move(result.value);
@@ -146,13 +152,15 @@ Task<Value> EmbeddedSqlRunner::evaluate_as_type(const EmbeddedSql& sql, DataType
 
 Task<> EmbeddedSqlRunner::assign_expression(const Target& target, const EmbeddedSql& sql) {
   // A loop of `a := a || x` would otherwise take quadratic time.
-  if (const CachedStatement& cached = get_statement(sql);
-      cached.appended_array_index && cached.parameters[*cached.appended_array_index] == target &&
-      try_bind_parameters(cached, evaluator_.get_parameters(),
-                          &cached.parameters[*cached.appended_array_index])) {
+  const CachedStatement& cached = get_statement(sql);
+  const SimpleExpression* simple = cached.simple_expression.get();
+  if (simple != nullptr && simple->appended_array_index &&
+      cached.parameters[*simple->appended_array_index] == target &&
+      try_bind_parameters(
+          cached, evaluator_.get_parameters(),
+          std::array{SimpleExpression::ElementRead{*simple->appended_array_index}})) {
     if (const std::optional<size_t> size = variables_.try_expand_array(target)) {
-      const Value element =
-          co_await evaluator_.evaluate_expression(*cached.simple_expression->children[1]);
+      const Value element = co_await evaluator_.evaluate_expression(*simple->root->children[1]);
       variables_.try_set_element(target, Value::from_integer(static_cast<int64_t>(*size) + 1),
                                  element);
       co_return;
@@ -248,12 +256,14 @@ CachedStatement& EmbeddedSqlRunner::get_statement(const EmbeddedSql& sql) {
   return cached;
 }
 
-bool EmbeddedSqlRunner::try_bind_parameters(const CachedStatement& cached, Row& parameters,
-                                            const Target* unread_parameter) const {
+bool EmbeddedSqlRunner::try_bind_parameters(
+    const CachedStatement& cached, Row& parameters,
+    std::span<const SimpleExpression::ElementRead> unread_arrays) const {
   if (!cached.statement) return false;
   parameters.clear();
   for (const Target& parameter : cached.parameters) {
-    TypedValue current = &parameter == unread_parameter
+    TypedValue current = std::ranges::count(unread_arrays, parameters.size(),
+                                            &SimpleExpression::ElementRead::parameter_index) > 0
                              ? TypedValue{{}, variables_.get_type(parameter)}
                              : variables_.get_value(parameter);
     if (!is_same_type(current.type, cached.parameter_types[parameters.size()])) return false;
@@ -299,11 +309,8 @@ Task<> EmbeddedSqlRunner::compile_statement(const EmbeddedSql& sql, CachedStatem
         cached.source, cached.source->statements.data(), types, ParameterPolicy::kDeclaredOnly);
     cached.statement->has_fixed_result = false;
     cached.parameter_types = std::move(types);
-    cached.simple_expression = find_simple_expression(*cached.statement->compiled);
-    const std::optional<uint32_t> array_index = find_appended_parameter(cached.simple_expression);
-    // The assignment would apply a type modifier to the new element.
-    const bool is_append = array_index && cached.parameter_types[*array_index].typmod == kNoTypmod;
-    cached.appended_array_index = is_append ? array_index : std::nullopt;
+    cached.simple_expression =
+        analyze_simple_expression(*cached.statement->compiled, cached.parameter_types);
     const PreparedStatement& statement = *cached.statement;
     if (statement.compiled->is_cacheable && !statement.compiled->plan_memory.charge &&
         statement.catalog_generation != 0 &&

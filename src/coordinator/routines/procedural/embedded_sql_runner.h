@@ -35,6 +35,8 @@ class EmbeddedSqlRunner {
         compiler_(commands.get_compiler()) {}
 
   Task<TypedValue> evaluate_expression(const EmbeddedSql& sql);
+  // The same without a coroutine. Returns nothing, and has no effect, if it needs one.
+  std::optional<TypedValue> try_evaluate_arithmetic(const EmbeddedSql& sql);
   Task<Value> evaluate_as_type(const EmbeddedSql& sql, DataType type);
   Task<> assign_expression(const Target& target, const EmbeddedSql& sql);
   // `target` is an array, jsonb or a row.
@@ -61,9 +63,11 @@ class EmbeddedSqlRunner {
   // Returns the entry of `statements_`, which starts as a copy of a current shared one.
   CachedStatement& get_statement(const EmbeddedSql& sql);
   // Stores the current values in `parameters`. Returns false if `cached` needs compile_statement.
-  // `unread_parameter` gets NULL.
+  // `unread_arrays` get NULL.
   bool try_bind_parameters(const CachedStatement& cached, Row& parameters,
-                           const Target* unread_parameter = nullptr) const;
+                           std::span<const SimpleExpression::ElementRead> unread_arrays = {}) const;
+  // Sets the parameters of SimpleExpression::element_root, if that avoids the copy of an array.
+  bool try_bind_elements(const CachedStatement& cached);
   Task<> parse_statement(const EmbeddedSql& sql, CachedStatement& cached);
   Task<> compile_statement(const EmbeddedSql& sql, CachedStatement& cached);
   Task<uint64_t> dispatch_portal(Portal& portal, RowSink& sink, size_t max_row_count);

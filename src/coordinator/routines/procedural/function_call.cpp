@@ -5,8 +5,30 @@
 #include "catalog/routines.h"
 #include "coordinator/routines/procedural/interpreter.h"
 #include "coordinator/routines/routine_environment.h"
+#include "sql/plan/plan_traversal.h"
 
 namespace tessera {
+namespace {
+
+// Whether `plan` reads no table, and has one session call, which it makes once.
+bool has_only_one_call(const StatementPlan& plan) {
+  if (!plan.relations.empty() || !plan.subqueries.empty() || !plan.ctes.empty()) return false;
+  size_t call_count = 0;
+  for (PlanNode* node = plan.root.get();; node = node->inputs[0].get()) {
+    for_each_expression(node->operation, [&](const ExpressionPtr& root) {
+      visit_expression(*root, [&](const Expression& part) {
+        call_count += part.kind == ExpressionKind::kSessionCall ? 1 : 0;
+      });
+    });
+    if (const auto* values = std::get_if<ValuesNode>(&node->operation))
+      return values->rows.size() == 1 && call_count == 1;
+    if (node->inputs.size() != 1 ||
+        (call_count > 0 && !std::holds_alternative<ProjectNode>(node->operation)))
+      return false;
+  }
+}
+
+}  // namespace
 
 Task<Value> run_stored_routine(SessionContext& session, const RelationDescriptor& entry,
                                const UserFunction& call, std::span<const Value> arguments,
@@ -46,7 +68,8 @@ Task<Value> call_user_function(SessionContext& session, const UserFunction& func
   };
   if (entry->get_routine().volatility == 'v')
     co_return co_await run_stored_routine(session, *entry, function, arguments);
-  if (StatementSnapshot* inherited = session.statement->inherited_snapshot)
+  if (StatementSnapshot* inherited = session.statement->inherited_snapshot;
+      inherited != nullptr && inherited->command_id != 0)
     co_return co_await run_stored_routine(session, *entry, function, arguments, inherited);
   // Only an adopted snapshot covers every shard: see acquire_function_snapshot.
   StatementDriver& driver = session.transaction.get_distributed_transaction();
@@ -54,6 +77,14 @@ Task<Value> call_user_function(SessionContext& session, const UserFunction& func
   StatementSnapshot snapshot = caller.snapshot_command_id != 0
                                    ? StatementSnapshot{caller.snapshot, caller.snapshot_command_id}
                                    : StatementSnapshot{0, caller.command_id};
+  if (const StatementPlan* plan = session.statement->plan;
+      snapshot.timestamp == 0 &&
+      entry->get_routine().language == RoutineDefinition::Language::kSql && plan != nullptr &&
+      has_only_one_call(*plan)) {
+    const auto routine = co_await procedural::load_routine(session, *entry);
+    if (std::get<procedural::Block>(routine->syntax.body.node).body.size() == 1)
+      snapshot.command_id = 0;
+  }
   Value result = co_await run_stored_routine(session, *entry, function, arguments, &snapshot);
   if (snapshot.timestamp != 0 && !session.statement->uses_tables)
     driver.adopt_statement_snapshot(snapshot);

@@ -83,6 +83,15 @@ Task<Interpreter::Jump> Interpreter::run_statements(std::span<const Statement> s
     if (variables_.needs_type_refresh()) co_await variables_.refresh_types();
     if (index == statements.size()) break;
     statement_ = &statements[index];
+    if (const auto* assignment = std::get_if<Assignment>(&statement_->node);
+        assignment != nullptr && assignment->path.empty()) {
+      if (std::optional<TypedValue> value = sql_.try_evaluate_arithmetic(assignment->value)) {
+        if (variables_.try_assign_value(assignment->variable, *value)) continue;
+        const Target target{.variable = assignment->variable};
+        co_await variables_.assign_value(target, std::move(*value));
+        continue;
+      }
+    }
     jump = co_await std::visit(start_statement, statement_->node);
   }
   statement_ = outer_statement;
@@ -164,14 +173,18 @@ Task<Interpreter::Jump> Interpreter::run_statement(const Assignment& assignment)
 
 Task<const Branch*> Interpreter::select_branch(std::span<const Branch> branches) {
   for (const Branch& branch : branches) {
-    if ((co_await sql_.evaluate_as_type(branch.condition, TypeId::kBool)).is_true())
-      co_return &branch;
+    std::optional<TypedValue> condition = sql_.try_evaluate_arithmetic(branch.condition);
+    if (!condition) condition = co_await sql_.evaluate_expression(branch.condition);
+    if (condition->type.id != TypeId::kBool)
+      condition->value = co_await evaluator_.convert_value(*condition, TypeId::kBool);
+    if (condition->value.is_true()) co_return &branch;
   }
   co_return nullptr;
 }
 
 Task<Interpreter::Jump> Interpreter::run_statement(const If& statement) {
   const Branch* branch = co_await select_branch(statement.branches);
+  if (branch == nullptr && statement.else_body.empty()) co_return Jump{};
   co_return co_await run_statements(branch != nullptr ? branch->body : statement.else_body);
 }
 

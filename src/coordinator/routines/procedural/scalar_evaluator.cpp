@@ -1,5 +1,6 @@
 #include "coordinator/routines/procedural/scalar_evaluator.h"
 
+#include "coordinator/routines/procedural/simple_expression.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/executor/computation_step.h"
 #include "sql/functions/casts.h"
@@ -38,7 +39,8 @@ Task<Value> ScalarEvaluator::evaluate_expression(const Expression& expression) {
     co_return co_await evaluate_session_expression(expression, {}, context_);
   Value result;
   const auto step = [&] { result = tessera::evaluate_expression(expression, {}, context_); };
-  co_await ComputationStep(context_, step, /*can_be_long=*/expression.node_count > 1);
+  co_await ComputationStep(context_, step, /*can_be_long=*/expression.node_count > 1 &&
+                                               !is_arithmetic_expression(expression));
   co_return result;
 }
 

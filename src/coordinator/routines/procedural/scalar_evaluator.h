@@ -28,6 +28,11 @@ class ScalarEvaluator {
   Row& get_parameters() { return context_.parameters; }
   // `expression` has no column and no subquery.
   Task<Value> evaluate_expression(const Expression& expression);
+  // The same if is_arithmetic_expression holds.
+  Value evaluate_arithmetic(const Expression& expression) {
+    context_.membership_indexes.clear();
+    return tessera::evaluate_expression(expression, {}, context_);
+  }
 
   // False if convert_value would return `source.value`.
   static bool needs_conversion(const TypedValue& source, DataType target);

@@ -204,7 +204,21 @@ bool VariableStore::try_set_element(const Target& target, const Value& subscript
   return true;
 }
 
+Value VariableStore::get_element(const Target& target, const Value& subscript) const {
+  const Row& elements = expanded_arrays_.at(target.variable);
+  const int64_t index = subscript.is_null() ? -1 : subscript.get_integer() - 1;
+  return index >= 0 && index < std::ssize(elements) ? elements[index] : Value();
+}
+
+bool VariableStore::try_assign_value(VariableIndex variable, TypedValue& value) {
+  const DataType type = declared_types_[variable];
+  if (value.value.is_null() || ScalarEvaluator::needs_conversion(value, type)) return false;
+  set_value(variable, {std::move(value.value), type});
+  return true;
+}
+
 void VariableStore::add_byte_count(size_t added_count, size_t removed_count) {
+  if (added_count == removed_count) return;
   charge_.set_size(byte_count_ + added_count - removed_count);
   byte_count_ = byte_count_ + added_count - removed_count;
 }

@@ -39,6 +39,13 @@ class VariableStore {
   void reset_value(VariableIndex variable) { set_value(variable, {{}, declared_types_[variable]}); }
   // Converts `value` to the target's type, and checks NOT NULL.
   Task<> assign_value(const Target& target, TypedValue value);
+  // The same for a value that needs neither. Returns false, and has no effect, for any other.
+  bool try_assign_value(VariableIndex variable, TypedValue& value);
+  [[nodiscard]] bool is_expanded(const Target& target) const {
+    return expanded_arrays_.contains(target.variable);
+  }
+  // For an array that try_expand_array has accepted.
+  [[nodiscard]] Value get_element(const Target& target, const Value& subscript) const;
   // Prepares an array for try_set_element, and returns its size. Returns nothing if that would
   // fail.
   std::optional<size_t> try_expand_array(const Target& target);

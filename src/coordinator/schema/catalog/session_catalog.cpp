@@ -360,7 +360,13 @@ Task<std::vector<DescriptorPtr>> SessionCatalog::find_tables(std::span<const ast
 bool SessionCatalog::can_name_stored_function(const ast::TableName& name) const {
   if (!name.schema.empty() && (name.schema != "public" || !is_extension_object(name.name)))
     return true;
-  if (!is_builtin_function_name(get_session_functions(), name.name)) return true;
+  static const auto kSessionFunctionNames = [] {
+    std::set<std::string_view> names;
+    for (const SessionFunction& function : get_session_functions()) names.insert(function.name);
+    return names;
+  }();
+  if (!is_builtin_function_name({}, name.name) && !kSessionFunctionNames.contains(name.name))
+    return true;
   return std::ranges::any_of(get_search_path(), [&](const std::string& schema) {
     const auto* cached = get_loop().descriptor_cache.find_entry(
         make_overload_key(database_oid_, {schema, name.name}));
