@@ -78,3 +78,16 @@ load average near 100. No worker was suspected.
 A cluster of 4 workers and 2 coordinators shared 2 cores with its generator for 30 minutes, at b918eee. 256 clients ran in a closed
 loop, at 7,140 transactions/s. Compilers and tests used the same cores, at load averages of 40 to 440 on 32 cores. No worker was suspected, no primary
 changed, no transaction was retried, and the audit was exact. The slowest transaction took 1.3 s.
+
+## Slow workers, hung reads and busy links
+
+The durations are from `failover_test.cpp`, in virtual time, with three seeds.
+
+- **A worker that is stopped for 80 of every 100 ms** answered every other probe in time, and each such answer cancelled 50 ms of the slow ones.
+  The rule now limits the mean round trip.
+- **Hung reads** are measured at the system call. Timing whole store operations would accuse a worker for one long scan over tombstones.
+- **A kill** waited for the lease of 150 ms: the slowest transaction took 143 to 175 ms on lightly loaded links. A shorter lease for all links would need more heartbeats.
+  Links with 100 quick responses per second now ask for 60 ms, which gave 88 to 123 ms under a heavier load. A pause takes 162 to 198 ms there, and is bound by its detection.
+- **When all workers slowed down at once,** the first probes timed out before any response had raised the allowance, and a changed schedule made a test fail.
+  The waits of outstanding probes now count toward the median.
+- **Stalls of one worker after another** each caused a failover and a failback. After two, reports must agree for 1 s. A real pause then costs that much; a kill does not.

@@ -186,6 +186,12 @@ void run_command(const AdminArguments& arguments, AdminRequest::Kind kind) {
       fmt::print("Removed {}.\n", arguments.node_name);
       if (!arguments.data_directory.empty()) forget_local_node(arguments);
       break;
+    case AdminRequest::PAUSE_BALANCING:
+      fmt::print("Automatic balancing is paused.\n");
+      break;
+    case AdminRequest::RESUME_BALANCING:
+      fmt::print("Automatic balancing is active.\n");
+      break;
     case AdminRequest::ABANDON_WORKER:
       fmt::print("Abandoned the data of {}.\n", arguments.node_name);
       break;
@@ -252,6 +258,8 @@ void add_admin_command(CLI::App& app) {
   }
   add_command("rebalance", "Even out the size and load of the workers", AdminRequest::REBALANCE)
       ->add_flag("--plan", arguments->is_dry_run, "Only print the moves");
+  add_command("pause-balancing", "Stop automatic balancing", AdminRequest::PAUSE_BALANCING);
+  add_command("resume-balancing", "Resume automatic balancing", AdminRequest::RESUME_BALANCING);
   add_command("moves", "List the running and recent moves", AdminRequest::LIST_MOVES);
   add_command("cancel", "Cancel the move of a shard", AdminRequest::CANCEL_MOVE);
   add_command("cancel-all", "Cancel the moves of all `move` and `rebalance` commands",

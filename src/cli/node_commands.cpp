@@ -17,6 +17,7 @@
 #include "cli/local_files.h"
 #include "cli/machine_resources.h"
 #include "cli/memory_purger.h"
+#include "cli/restart_memory.h"
 #include "cli/tls_options.h"
 #include "cli/worker_repair.h"
 #include "common/corruption_error.h"
@@ -259,7 +260,8 @@ void serve_shards(const NodeArguments& arguments) {
       .corruption_handler = std::bind_front(&Runtime::terminate_on_corruption, runtime.get())};
   WorkerOptions options{.node = arguments.node,
                         .replication = {.copy_bytes_per_second = arguments.copy_rate_mib << 20},
-                        .decision_retention = arguments.decision_retention_seconds * 1s};
+                        .decision_retention = arguments.decision_retention_seconds * 1s,
+                        .restart_record = map_restart_record(arguments.data_directory)};
   divide_memory_budget(arguments.memory_size_mib << 20, arguments.cache_size_mib << 20,
                        arguments.thread_count, store_options, options);
   const auto store = open_rocksdb_store(arguments.data_directory + "/rocksdb", store_options);

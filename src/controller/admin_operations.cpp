@@ -114,6 +114,12 @@ class OperationStarter {
       case AdminRequest::SKIP_TRANSACTION_IDS:
         skip_transaction_ids();
         return true;
+      case AdminRequest::PAUSE_BALANCING:
+        pause_balancing();
+        return true;
+      case AdminRequest::RESUME_BALANCING:
+        state_.is_balancing_paused = false;
+        return true;
       default:
         throw SqlError(SqlState::kFeatureNotSupported, "request kind {} is not supported",
                        static_cast<int>(request_.kind()));
@@ -161,6 +167,7 @@ class OperationStarter {
       std::erase(replicas, choose_replaced_replica(state_, shard, target));
     }
     replicas.insert(replicas.begin(), target.id());
+    state_.shards[shard.id()].set_move_request_time(Duration(change_.wall_time) / 1s);
     if (shard.primary() == target.id() && shard.replicas(0) == target.id()) return true;
     ShardMove move =
         create_move(shard.id(), ShardMove::REQUEST, get_replicas(shard), replicas, size);
@@ -172,14 +179,7 @@ class OperationStarter {
   bool rebalance_shards() {
     if (has_unfinished_rebalance(state_)) return false;
     for (ShardMove& move : pending_.planned_moves) {
-      // The plan was made from an earlier state.
-      if (!state_.active_moves.contains(move.shard_id()) &&
-          std::ranges::equal(move.old_replicas(), state_.shards[move.shard_id()].replicas()) &&
-          std::ranges::all_of(move.new_replicas(), [this](NodeId id) {
-            return state_.nodes.contains(id) && !state_.nodes.at(id).is_removed();
-          })) {
-        add_move(std::move(move));
-      }
+      if (is_move_applicable(state_, move)) add_move(std::move(move));
     }
     spdlog::info("rebalancing with {} moves", operation_.move_count());
     return true;
@@ -213,9 +213,17 @@ class OperationStarter {
 
   void cancel_all_moves() {
     for (auto& [shard_id, move] : state_.active_moves) {
-      if (move.reason() == ShardMove::REQUEST || move.reason() == ShardMove::REBALANCE) {
+      if (move.reason() == ShardMove::REQUEST || move.reason() == ShardMove::REBALANCE ||
+          is_balancing_move(move)) {
         cancel_and_await(move);
       }
+    }
+  }
+
+  void pause_balancing() {
+    state_.is_balancing_paused = true;
+    for (auto& [shard_id, move] : state_.active_moves) {
+      if (is_balancing_move(move)) cancel_and_await(move);
     }
   }
 

@@ -40,6 +40,7 @@ Balancer::Balancer(const std::vector<BalancerWorker>& workers, std::vector<Balan
     for (const NodeId id : original.replicas) shard.replicas.push_back(worker_indexes.at(id));
     const auto size = static_cast<double>(original.load.size_bytes);
     const double write_rate = original.load.writes_per_second;
+    shard.byte_count = size;
     shard.loads[kReplica] = {1, size, write_rate};
     shard.loads[kPrimary] = {1, size, write_rate + original.load.reads_per_second};
   }
@@ -90,6 +91,7 @@ void Balancer::account_shard(const Shard& shard, int sign) {
   for (const size_t index : shard.replicas) {
     Worker& worker = workers_[index];
     add_load(worker, kReplica);
+    worker.replica_byte_count += sign * shard.byte_count;
     for (const size_t peer : shard.replicas) {
       if (peer != index && (worker.shared_shard_counts[peer] += sign) == 0) {
         worker.shared_shard_counts.erase(peer);
@@ -123,31 +125,37 @@ bool Balancer::exceeds_peer_limit(const Shard& shard, size_t source, size_t targ
   });
 }
 
+int Balancer::compute_zone_cost(const Shard& shard, size_t source, size_t target) const {
+  const auto count_zone_peers = [&](size_t index) {
+    return static_cast<int>(std::ranges::count_if(shard.replicas, [&](size_t peer) {
+      return peer != source && workers_[peer].zone_index == workers_[index].zone_index;
+    }));
+  };
+  return count_zone_peers(target) - count_zone_peers(source);
+}
+
+bool Balancer::can_take_replica(ShardId shard_id, size_t target) const {
+  return workers_[target].accepts_replicas &&
+         std::ranges::count(shards_[shard_id].replicas, target) == 0 &&
+         workers_[target].free_byte_count >=
+             original_shards_[shard_id].load.size_bytes + kDiskReserveBytes;
+}
+
 std::optional<Balancer::Candidate> Balancer::find_best_target(ShardId shard_id,
                                                               size_t replica_index,
                                                               bool is_required) const {
   const Shard& shard = shards_[shard_id];
   const size_t source = shard.replicas[replica_index];
   const size_t primary = shard.replicas.front();
-  const auto count_zone_peers = [&](size_t index) {
-    return static_cast<int>(std::ranges::count_if(shard.replicas, [&](size_t peer) {
-      return peer != source && workers_[peer].zone_index == workers_[index].zone_index;
-    }));
-  };
-  const int source_zone_peer_count = count_zone_peers(source);
   std::optional<Candidate> best;
   for (size_t target = 0; target < workers_.size(); ++target) {
-    if (!workers_[target].accepts_replicas || std::ranges::count(shard.replicas, target) > 0 ||
-        workers_[target].free_byte_count <
-            original_shards_[shard_id].load.size_bytes + kDiskReserveBytes) {
-      continue;
-    }
+    if (!can_take_replica(shard_id, target)) continue;
     // The target takes the primary too if it must, or if that is a gain by itself.
     const double primary_cost = compute_cost(shard, kPrimary, primary, target);
     const bool takes_primary = source == primary || primary_cost < -min_gain_;
     const double cost =
         compute_cost(shard, kReplica, source, target) + (takes_primary ? primary_cost : 0);
-    const int zone_cost = count_zone_peers(target) - source_zone_peer_count;
+    const int zone_cost = compute_zone_cost(shard, source, target);
     if (!is_required && std::pair(zone_cost, cost) >= std::pair(0, -min_gain_)) continue;
     const bool is_over_limit = exceeds_peer_limit(shard, source, target);
     if (!is_required && is_over_limit) continue;
@@ -204,13 +212,18 @@ bool Balancer::improve_replica(ShardId shard_id) {
   return best.has_value();
 }
 
-void Balancer::rebalance_shards() {
+std::vector<ShardId> Balancer::list_movable_shards() const {
   std::vector<ShardId> movable_ids = shard_order_;
   std::erase_if(movable_ids, [this](ShardId shard_id) {
     return original_shards_[shard_id].is_pinned ||
            std::ranges::any_of(shards_[shard_id].replicas,
                                [this](size_t index) { return !workers_[index].accepts_replicas; });
   });
+  return movable_ids;
+}
+
+void Balancer::rebalance_shards() {
+  const std::vector<ShardId> movable_ids = list_movable_shards();
   bool has_improved = true;
   for (int pass = 0; pass < kMaxPassCount && has_improved; ++pass) {
     has_improved = false;

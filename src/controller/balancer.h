@@ -41,6 +41,7 @@ class Balancer {
   // `shards` is indexed by ShardId, and names only elements of `workers`.
   Balancer(const std::vector<BalancerWorker>& workers, std::vector<BalancerShard> shards);
 
+  void pin_shard(ShardId shard_id) { original_shards_[shard_id].is_pinned = true; }
   // Makes only changes that bring a worker closer to within 3% of the mean.
   void rebalance_shards();
   // Gives the replica of `node_id` to the best other worker. Returns false if none can take it.
@@ -48,6 +49,19 @@ class Balancer {
   // Moves one replica to a zone that has fewer. Returns the target, unless none can take it.
   std::optional<NodeId> improve_zone_spread(ShardId shard_id);
 
+  // Gives the busiest primaries of `node_id` to other workers until its requests are near the mean,
+  // and copies shards only if their followers are too busy. Returns the fraction of its requests
+  // that it has lost.
+  double cool_worker(NodeId node_id);
+  // Gives the largest followers of `node_id` to workers that stay below `max_disk_usage`, until it
+  // is below that too.
+  void free_disk_space(NodeId node_id, double max_disk_usage);
+
+  // Returns the requests of the worker's primaries as a multiple of the mean, or less for a light
+  // load.
+  [[nodiscard]] double get_request_load(NodeId node_id) const;
+  // Returns the size of the worker's replicas as a fraction of the space that they can use.
+  [[nodiscard]] double get_disk_usage(NodeId node_id) const;
   [[nodiscard]] std::vector<NodeId> get_replicas(ShardId shard_id) const;
   [[nodiscard]] const std::vector<BalancerShard>& get_original_shards() const {
     return original_shards_;
@@ -63,10 +77,17 @@ class Balancer {
   using Replicas = std::vector<size_t>;
 
   struct Worker {
+    [[nodiscard]] double get_request_load() const { return loads[kPrimary][2]; }
+    [[nodiscard]] double get_disk_usage(double added_byte_count = 0) const {
+      return (replica_byte_count + added_byte_count) /
+             (replica_byte_count + static_cast<double>(free_byte_count) + 1);
+    }
+
     NodeId id = 0;
     size_t zone_index = 0;
     bool accepts_replicas = false;
     uint64_t free_byte_count = 0;
+    double replica_byte_count = 0;
     // Indexed by Role.
     std::array<Load, 2> loads{};
     // The number of shards that it shares with each peer.
@@ -74,6 +95,7 @@ class Balancer {
   };
   struct Shard {
     Replicas replicas;
+    double byte_count = 0;
     std::array<Load, 2> loads{};
   };
   struct Candidate {
@@ -87,6 +109,15 @@ class Balancer {
   void normalize_loads();
   void order_shards();
   void account_shard(const Shard& shard, int sign);
+  [[nodiscard]] size_t get_worker_index(NodeId node_id) const;
+  // Returns the shards, in the order of get_shard_order, that are not pinned and whose workers all
+  // accept replicas.
+  [[nodiscard]] std::vector<ShardId> list_movable_shards() const;
+  // Returns how many more replicas of `shard` would share a zone with `target` than with `source`.
+  [[nodiscard]] int compute_zone_cost(const Shard& shard, size_t source, size_t target) const;
+  [[nodiscard]] bool can_take_replica(ShardId shard_id, size_t target) const;
+  // Returns the replacements of followers that keep the spread over zones and the peer limit.
+  [[nodiscard]] std::vector<Candidate> list_follower_replacements(ShardId shard_id) const;
   bool improve_primary(ShardId shard_id);
   bool improve_replica(ShardId shard_id);
   [[nodiscard]] std::optional<Candidate> find_best_target(ShardId shard_id, size_t replica_index,

@@ -120,6 +120,7 @@ MetadataRecords encode_state(const ClusterState& state, const std::string& key_p
   header.set_departure_version(state.departure_version);
   header.mutable_departed_process_tokens()->Add(state.departed_process_tokens.begin(),
                                                 state.departed_process_tokens.end());
+  header.set_is_balancing_paused(state.is_balancing_paused);
   header.set_max_move_id(state.max_move_id);
   header.set_max_operation_id(state.max_operation_id);
   MetadataRecords values = {{key_prefix + "header", header.SerializeAsString()}};
@@ -153,7 +154,8 @@ ClusterState decode_state(const MetadataRecords& records, const std::string& key
                                                  header.departed_process_tokens().end()},
                      .failover_version = header.map_version(),
                      .max_move_id = header.max_move_id(),
-                     .max_operation_id = header.max_operation_id()};
+                     .max_operation_id = header.max_operation_id(),
+                     .is_balancing_paused = header.is_balancing_paused()};
   // Releases 0.1 and 0.2 stored no history.
   record_map(state.history, state.term_token, state.version);
   // Bucket keys sort by index, so the shards arrive in id order.

@@ -47,6 +47,7 @@ struct ClusterState {
   // By token: the unfinished and the most recent ones.
   std::map<uint64_t, proto::AdminOperation> operations;
   uint64_t max_operation_id = 0;
+  bool is_balancing_paused = false;
 };
 
 inline std::span<const NodeId> get_replicas(const proto::ClusterShardRecord& shard) {

@@ -9,6 +9,7 @@
 #include "common/metrics.h"
 #include "controller/abandonment.h"
 #include "controller/admin_service.h"
+#include "controller/automatic_balancer.h"
 #include "controller/cluster_state.h"
 #include "controller/confirmation_history.h"
 #include "controller/control_node_service.h"
@@ -131,7 +132,8 @@ class Controller::Service {
         admin_service_(
             rpc_node_, state_, monitor_,
             [this] { return is_leader() && monitor_.has_initial_reports(state_); },
-            [this] { request_change(); }) {
+            [this] { request_change(); }),
+        automatic_balancer_(rpc_node_, state_, monitor_, [this] { return is_leader(); }) {
     rpc_node_.register_handler<proto::NodeHeartbeatRequest>(
         [this](const proto::NodeHeartbeatRequest& heartbeat, RpcCaller caller) {
           rpc_node_.send_response(caller, handle_heartbeat(heartbeat, caller.connection_id));
@@ -173,8 +175,11 @@ class Controller::Service {
         get_gauge("unconfirmed_shards", "Shards that wait for a report of all their replicas.");
     prometheus::Gauge& concentrated_gauge =
         get_gauge("concentrated_shards", "Shards whose replicas could be spread over more zones.");
+    prometheus::Gauge& paused_gauge =
+        get_gauge("balancing_paused", "1 while automatic balancing is paused.");
     while (true) {
       co_await loop_.sleep_for(kMetricsInterval);
+      paused_gauge.Set(is_leader() && state_.is_balancing_paused ? 1 : 0);
       const proto::ClusterStatusResponse status = build_status();
       unconfirmed_gauge.Set(status.unconfirmed_shard_count());
       concentrated_gauge.Set(status.concentrated_shard_count());
@@ -247,6 +252,7 @@ class Controller::Service {
     StateChange change(state_, monitor_, admin_service_.get_loads(), loop_.get_wall_time(),
                        election_.has_exclusive_lease());
     plan_state_change(change, options_, pending_operations);
+    automatic_balancer_.enqueue_moves(change);
     if (!change.is_changed) {
       if (!election_.needs_renewal()) co_return true;
       co_return co_await write_records({});
@@ -478,6 +484,7 @@ class Controller::Service {
   RpcNode& rpc_node_;
   ConfirmationHistory confirmation_history_;
   AdminService admin_service_;
+  AutomaticBalancer automatic_balancer_;
 };
 
 Controller::Controller(Runtime& runtime, MetadataStore& metadata_store,

@@ -16,6 +16,12 @@ constexpr Duration kResponseTimeout = 20ms;
 constexpr Duration kAgreementDuration = 300ms;
 // One of several coordinators suffices after this long, since its clients have no other route.
 constexpr Duration kSingleCoordinatorDuration = 5s;
+// If this many other workers have stalled and recovered within kContentionPeriod, the cause is
+// probably contention for a shared host, which failovers increase. Observers must then agree
+// longer.
+constexpr size_t kContentionWorkerCount = 2;
+constexpr Duration kContentionPeriod = 60s;
+constexpr Duration kContendedAgreementDuration = 1s;
 constexpr Duration kProbeRequestInterval = 800ms;
 
 // A disk is slow if its syncs take this much longer than kSyncDelayFactor times those of any worker
@@ -95,15 +101,21 @@ std::map<NodeId, FailureDetector::Evidence> FailureDetector::collect_evidence(
   return evidence_by_worker;
 }
 
+bool FailureDetector::is_host_contended(NodeId worker_id) const {
+  return recovery_times_.size() - recovery_times_.count(worker_id) >= kContentionWorkerCount;
+}
+
 bool FailureDetector::confirm_suspicion(const Evidence& evidence, size_t live_coordinator_count,
-                                        Episode& episode, TimePoint now) {
+                                        bool is_contended, Episode& episode, TimePoint now) {
   const bool is_corroborated = evidence.observer_count >= 2;
+  episode.was_corroborated |= is_corroborated;
   if (!is_corroborated &&
       evidence.coordinator_count < std::max<size_t>(1, live_coordinator_count)) {
     episode.agreement_time.reset();
     return false;
   }
   if (!episode.agreement_time) episode.agreement_time = now;
+  if (is_contended) return now - *episode.agreement_time >= kContendedAgreementDuration;
   return now - *episode.agreement_time >= kAgreementDuration ||
          (is_corroborated && !episode.has_responded &&
           now - episode.probe_request_time >= kResponseTimeout);
@@ -158,6 +170,16 @@ FailureDetector::Evaluation FailureDetector::evaluate_reports(const ClusterState
   };
 
   const std::map<NodeId, Evidence> evidence_by_worker = collect_evidence(state, monitor);
+  for (const auto& [worker_id, episode] : episodes_) {
+    const auto worker = state.nodes.find(worker_id);
+    if (episode.was_corroborated && !evidence_by_worker.contains(worker_id) &&
+        worker != state.nodes.end() && monitor.is_responsive(worker->second) &&
+        monitor.has_reported_for(worker->second, now - episode.start_time)) {
+      recovery_times_[worker_id] = now;
+    }
+  }
+  std::erase_if(recovery_times_,
+                [now](const auto& entry) { return now - entry.second > kContentionPeriod; });
   std::erase_if(episodes_,
                 [&](const auto& entry) { return !evidence_by_worker.contains(entry.first); });
   std::vector<NodeId> unconfirmed_ids;
@@ -172,7 +194,8 @@ FailureDetector::Evaluation FailureDetector::evaluate_reports(const ClusterState
     if ((evidence.unreachable_count > 0 && monitor.record_exit_if_disconnected(worker)) ||
         (evidence.unreachable_count > 1 && monitor.record_absence_if_silent(worker))) {
       evaluation.has_new_failure = true;
-    } else if (confirm_suspicion(evidence, live_coordinator_count, episode, now)) {
+    } else if (confirm_suspicion(evidence, live_coordinator_count, is_host_contended(worker_id),
+                                 episode, now)) {
       // A new leader would otherwise wait for the first heartbeat of a worker that has failed.
       if (monitor.record_absence_if_silent(worker)) {
         evaluation.has_new_failure = true;
@@ -189,7 +212,8 @@ FailureDetector::Evaluation FailureDetector::evaluate_reports(const ClusterState
     }
   }
   for (const NodeId worker_id : find_slow_disks(state, monitor, now)) {
-    suspect_worker(state.nodes.at(worker_id), "its log syncs take much longer than its peers'");
+    suspect_worker(state.nodes.at(worker_id),
+                   "its log syncs or disk reads take much longer than its peers'");
   }
   // These are evaluated last, so that they expire if confirmed suspicions reach the limit.
   for (const NodeId worker_id : unconfirmed_ids) {

@@ -43,6 +43,7 @@ class FailureDetector {
     std::optional<TimePoint> agreement_time;
     // The worker has sent a heartbeat since `probe_request_time`.
     bool has_responded = false;
+    bool was_corroborated = false;
   };
   struct DiskStatus {
     Duration sync_delay{};
@@ -54,13 +55,16 @@ class FailureDetector {
   [[nodiscard]] std::map<NodeId, Evidence> collect_evidence(const ClusterState& state,
                                                             const NodeMonitor& monitor) const;
   static bool confirm_suspicion(const Evidence& evidence, size_t live_coordinator_count,
-                                Episode& episode, TimePoint now);
+                                bool is_contended, Episode& episode, TimePoint now);
+  [[nodiscard]] bool is_host_contended(NodeId worker_id) const;
   std::vector<NodeId> find_slow_disks(const ClusterState& state, const NodeMonitor& monitor,
                                       TimePoint now);
 
   // The observers that suspect any worker.
   std::map<NodeId, proto::PeerHealthReport> reports_;
   std::map<NodeId, Episode> episodes_;
+  // When a corroborated episode of each worker last ended without the loss of its process.
+  std::map<NodeId, TimePoint> recovery_times_;
   std::map<NodeId, DiskStatus> disks_;
 };
 

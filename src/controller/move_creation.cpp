@@ -59,7 +59,7 @@ class EvacuationPlanner {
         if (has_lost_worker(move.old_replicas())) continue;
         cancel_move(change_, move, "the lost worker has returned");
       } else if (has_lost_worker(move.old_replicas()) &&
-                 (move.reason() == ShardMove::REBALANCE ||
+                 (move.reason() == ShardMove::REBALANCE || is_balancing_move(move) ||
                   move.reason() == ShardMove::ZONE_SPREAD)) {
         cancel_move(change_, move, "a replica of the shard has to be replaced first");
       }
@@ -150,6 +150,10 @@ Balancer create_balancer(const ClusterState& state, const NodeMonitor& monitor,
 
 std::vector<ShardMove> plan_rebalance(Balancer& balancer) {
   balancer.rebalance_shards();
+  return list_planned_moves(balancer, ShardMove::REBALANCE);
+}
+
+std::vector<ShardMove> list_planned_moves(const Balancer& balancer, ShardMove::Reason reason) {
   std::vector<ShardMove> moves;
   for (const ShardId shard_id : balancer.get_shard_order()) {
     const BalancerShard& original = balancer.get_original_shards()[shard_id];
@@ -158,8 +162,8 @@ std::vector<ShardMove> plan_rebalance(Balancer& balancer) {
         std::ranges::is_permutation(replicas, original.replicas)) {
       continue;
     }
-    moves.push_back(create_move(shard_id, ShardMove::REBALANCE, original.replicas, replicas,
-                                original.load.size_bytes));
+    moves.push_back(
+        create_move(shard_id, reason, original.replicas, replicas, original.load.size_bytes));
   }
   return moves;
 }
@@ -172,9 +176,18 @@ ShardMove create_move(ShardId shard_id, ShardMove::Reason reason,
   move.set_reason(reason);
   move.mutable_old_replicas()->Add(old_replicas.begin(), old_replicas.end());
   move.mutable_new_replicas()->Add(new_replicas.begin(), new_replicas.end());
-  move.set_transfers_primary(old_replicas.front() != new_replicas.front());
+  move.set_transfers_primary(old_replicas.front() != new_replicas.front() &&
+                             !is_balancing_move(move));
   move.set_size_bytes(size_bytes);
   return move;
+}
+
+bool is_move_applicable(const ClusterState& state, const ShardMove& move) {
+  return !state.active_moves.contains(move.shard_id()) &&
+         std::ranges::equal(move.old_replicas(), state.shards[move.shard_id()].replicas()) &&
+         std::ranges::all_of(move.new_replicas(), [&](NodeId id) {
+           return state.nodes.contains(id) && !state.nodes.at(id).is_removed();
+         });
 }
 
 void enqueue_move(StateChange& change, ShardMove move) {

@@ -26,7 +26,20 @@ Balancer create_balancer(const ClusterState& state, const NodeMonitor& monitor,
 // Runs the rebalance of `balancer` and returns its moves, without ids. This can take seconds.
 std::vector<proto::ShardMove> plan_rebalance(Balancer& balancer);
 
-// Returns a move without an id. It transfers the primary if the preferred one changes.
+// Returns the moves that turn the original placement of `balancer` into its current one.
+std::vector<proto::ShardMove> list_planned_moves(const Balancer& balancer,
+                                                 proto::ShardMove::Reason reason);
+
+inline bool is_balancing_move(const proto::ShardMove& move) {
+  return move.reason() == proto::ShardMove::HOT_WORKER ||
+         move.reason() == proto::ShardMove::DISK_SPACE;
+}
+
+// False if `move` was planned for an earlier state that differs from `state`.
+bool is_move_applicable(const ClusterState& state, const proto::ShardMove& move);
+
+// Returns a move without an id. It transfers the primary if the preferred one changes. Automatic
+// balancing leaves that to a failback, which aborts no transaction.
 proto::ShardMove create_move(ShardId shard_id, proto::ShardMove::Reason reason,
                              std::span<const NodeId> old_replicas,
                              std::span<const NodeId> new_replicas, uint64_t size_bytes);

@@ -161,7 +161,7 @@ class MovePlanner {
   }
 
   [[nodiscard]] bool has_capacity(const ShardMove& move, const proto::ClusterShardRecord& shard) {
-    const bool is_paced = move.reason() == ShardMove::REBALANCE ||
+    const bool is_paced = move.reason() == ShardMove::REBALANCE || is_balancing_move(move) ||
                           move.reason() == ShardMove::DRAIN ||
                           move.reason() == ShardMove::ZONE_SPREAD;
     const auto is_free = [&](NodeId id) {

@@ -13,8 +13,10 @@ constexpr Duration kFailureTimeout = 1500ms;
 // Well below kFailureTimeout: when the controller loses contact with all workers, none of them is
 // still responsive by the time the first one has failed, so no primary moves.
 constexpr Duration kResponsiveTimeout = 800ms;
-// Well above the duration of a takeover, which includes the expiry of the previous lease.
-constexpr Duration kStallTimeout = 3s;
+// A surviving primary usually catches up a restarted follower within this time.
+constexpr Duration kCatchUpGracePeriod = 600ms;
+// The weight of one heartbeat in the average utilization.
+constexpr double kUtilizationWeight = 0.04;
 constexpr Duration kSuspicionDuration = 1s;
 // The backoff doubles with each suspicion that begins within kFlappingPeriod of its end.
 constexpr Duration kFlappingPeriod = 30s;
@@ -26,6 +28,7 @@ constexpr Duration kPersistentSuspicionDuration = 10s;
 
 void NodeMonitor::start_term(uint64_t term_token, uint64_t map_version) {
   stopped_ids_.clear();
+  witnessed_tokens_.clear();
   term_start_time_ = time_;
   term_reports_ = TermReports(term_token, map_version);
 }
@@ -38,6 +41,10 @@ void NodeMonitor::record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat,
   maxima_.timestamp = std::max(maxima_.timestamp, heartbeat.max_timestamp());
 
   if (heartbeat.final_log_id() != 0) stopped_ids_.insert(heartbeat.node().id());
+  if (heartbeat.node().incarnation() != 0 &&
+      heartbeat.leader_term_token() == term_reports_.get_term_token()) {
+    witnessed_tokens_[heartbeat.node().id()] = heartbeat.node().process_token();
+  }
   if (heartbeat.node().incarnation() != 0 && heartbeat.node().has_log_position()) {
     record_log_position(heartbeat.node().log_position());
   }
@@ -62,6 +69,8 @@ void NodeMonitor::record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat,
   status.connection_id = connection_id;
   ++status.heartbeat_number;
   status.heartbeat_time = time_;
+  status.utilization +=
+      kUtilizationWeight * (heartbeat.utilization_percent() / 100.0 - status.utilization);
   status.move_pacer.record_delay(Duration(heartbeat.foreground_delay_nanoseconds()), time_);
   if (heartbeat.node().incarnation() != 0) {
     status.reporting_start_time = std::min(status.reporting_start_time, time_);
@@ -286,6 +295,36 @@ bool NodeMonitor::has_incomplete_replica(const proto::ClusterNodeRecord& node,
          std::ranges::binary_search(status->heartbeat.incomplete_shards(), shard_id);
 }
 
+double NodeMonitor::get_utilization(const proto::ClusterNodeRecord& node) const {
+  const NodeStatus* status = find_status(node);
+  return status == nullptr ? 0 : status->utilization;
+}
+
+bool NodeMonitor::lacks_eligible_majority(const ClusterState& state,
+                                          const proto::ClusterShardRecord& shard) const {
+  size_t member_count = 0;
+  size_t eligible_count = 0;
+  bool has_dead_member = false;
+  for (const NodeId id : get_old_replicas(shard)) {
+    const proto::ClusterNodeRecord& node = state.nodes.at(id);
+    if (node.is_abandoned()) continue;
+    ++member_count;
+    has_dead_member |= !node.is_alive();
+    if (node.is_alive() && (node.has_verified_log() || !has_reported_on_replica(node, shard) ||
+                            has_current_replica(node, shard))) {
+      ++eligible_count;
+    }
+  }
+  // All members together need not be current, unless most of them have lost their logs.
+  if (eligible_count > member_count / 2 ||
+      (!has_dead_member && std::cmp_less_equal(shard.missing_logs_size(), member_count / 2))) {
+    return false;
+  }
+  const proto::ClusterNodeRecord& primary = state.nodes.at(shard.primary());
+  return shard.lacks_eligible_majority() ? !is_serving(primary, shard)
+                                         : is_stalled(primary, shard.id(), kCatchUpGracePeriod);
+}
+
 bool NodeMonitor::is_initialization_due(const ClusterState& state,
                                         const proto::ClusterShardRecord& shard) const {
   return !shard.is_initialized() && is_serving(state.nodes.at(shard.primary()), shard) &&
@@ -300,12 +339,13 @@ bool NodeMonitor::is_serving(const proto::ClusterNodeRecord& primary,
          std::ranges::count(find_status(primary)->heartbeat.unserved_shards(), shard.id()) == 0;
 }
 
-bool NodeMonitor::is_stalled(const proto::ClusterNodeRecord& primary, ShardId shard_id) const {
+bool NodeMonitor::is_stalled(const proto::ClusterNodeRecord& primary, ShardId shard_id,
+                             Duration duration) const {
   const NodeStatus* status = find_status(primary);
   if (status == nullptr) return false;
   const auto start_time = status->unserved_start_times.find(shard_id);
   return start_time != status->unserved_start_times.end() &&
-         status->heartbeat_time - start_time->second >= kStallTimeout;
+         status->heartbeat_time - start_time->second >= duration;
 }
 
 Duration NodeMonitor::get_heartbeat_age(const proto::ClusterNodeRecord& node) const {

@@ -12,6 +12,8 @@
 namespace tessera {
 
 inline constexpr Duration kMonitorTickInterval = 100ms;
+// Well above the duration of a takeover, which includes the expiry of the previous lease.
+inline constexpr Duration kStallTimeout = 3s;
 
 // The highest values that any node has reported.
 struct ReportedMaxima {
@@ -74,6 +76,16 @@ class NodeMonitor {
   [[nodiscard]] bool has_witnessed_stop(NodeId worker_id) const {
     return stopped_ids_.contains(worker_id);
   }
+  // True if the registered process of `node` has sent a heartbeat during this term.
+  [[nodiscard]] bool has_witnessed_process(const proto::ClusterNodeRecord& node) const {
+    const auto entry = witnessed_tokens_.find(node.id());
+    return entry != witnessed_tokens_.end() && entry->second == node.process_token();
+  }
+  // Returns the utilization of the busiest event loop of `node`, from 0 to 1, over about 5 s.
+  [[nodiscard]] double get_utilization(const proto::ClusterNodeRecord& node) const;
+  // Returns the value that shard.lacks_eligible_majority() should have.
+  [[nodiscard]] bool lacks_eligible_majority(const ClusterState& state,
+                                             const proto::ClusterShardRecord& shard) const;
   // True if the worker has reported a full disk for at least `duration`.
   [[nodiscard]] bool is_disk_full(const proto::ClusterNodeRecord& node, Duration duration) const;
   // True if `node` is responsive, neither suspected nor stopping, and its disk is not full.
@@ -110,8 +122,9 @@ class NodeMonitor {
   // True if the responsive `primary` has reported that it serves this version of `shard`.
   [[nodiscard]] bool is_serving(const proto::ClusterNodeRecord& primary,
                                 const proto::ClusterShardRecord& shard) const;
-  // True if `primary` has reported for several seconds that it cannot serve `shard_id`.
-  [[nodiscard]] bool is_stalled(const proto::ClusterNodeRecord& primary, ShardId shard_id) const;
+  // True if `primary` has reported for `duration` that it cannot serve `shard_id`.
+  [[nodiscard]] bool is_stalled(const proto::ClusterNodeRecord& primary, ShardId shard_id,
+                                Duration duration = kStallTimeout) const;
   // Returns the time since the last heartbeat of any process of `node`, or since the election.
   [[nodiscard]] Duration get_heartbeat_age(const proto::ClusterNodeRecord& node) const;
   // Returns 0 if `node` has not reported.
@@ -145,6 +158,7 @@ class NodeMonitor {
     // Extends the wait for the return of primaries after a suspicion.
     Duration suspicion_backoff{};
     MovePacer move_pacer;
+    double utilization = 0;
     // The last heartbeat that listed each shard as lagging, or the expiry of its primary's report.
     std::map<ShardId, Duration> lagging_times;
     // For each shard that the last heartbeat listed as unserved, the first one of that series.
@@ -172,6 +186,7 @@ class NodeMonitor {
   std::map<uint64_t, uint64_t> frame_counts_;
   std::set<NodeId> absent_ids_;
   std::set<NodeId> stopped_ids_;
+  std::map<NodeId, uint64_t> witnessed_tokens_;
   ReportedMaxima maxima_;
   TermReports term_reports_{0, 0};
 };

@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <span>
 #include <string>
 #include <string_view>
 #include <tuple>
+#include <utility>
 
 #include "common/check.h"
 
@@ -45,6 +47,46 @@ std::vector<const NodeInfo*> find_candidates(const std::vector<NodeInfo>& ring,
   return candidates;
 }
 
+// Zones of different sizes make the ring irregular, so some workers are candidates of more
+// primaries than others. Gives followers' replicas to candidates of the same zone that have fewer.
+void balance_followers(const std::vector<NodeInfo>& ring,
+                       std::vector<std::vector<NodeId>>& placement) {
+  std::map<NodeId, std::string_view> zones;
+  std::vector<std::vector<const NodeInfo*>> candidates;
+  for (const NodeInfo& worker : ring) {
+    zones[worker.id] = worker.zone;
+    candidates.push_back(find_candidates(ring, candidates.size(), placement.front().size()));
+  }
+  std::map<NodeId, int> replica_counts;
+  for (const std::vector<NodeId>& replicas : placement) {
+    for (const NodeId id : replicas) ++replica_counts[id];
+  }
+  for (bool has_changed = true; std::exchange(has_changed, false);) {
+    for (size_t shard_id = 0; shard_id < placement.size(); ++shard_id) {
+      for (NodeId& id : std::span(placement[shard_id]).subspan(1)) {
+        for (const NodeInfo* candidate : candidates[shard_id % ring.size()]) {
+          if (candidate->zone != zones[id] ||
+              replica_counts[candidate->id] + 1 >= replica_counts[id] ||
+              std::ranges::count(placement[shard_id], candidate->id) > 0) {
+            continue;
+          }
+          --replica_counts[std::exchange(id, candidate->id)];
+          ++replica_counts[id];
+          has_changed = true;
+        }
+      }
+    }
+  }
+}
+
+bool has_equal_zones(const std::vector<NodeInfo>& workers) {
+  std::map<std::string_view, size_t> zone_sizes;
+  for (const NodeInfo& worker : workers) ++zone_sizes[worker.zone];
+  return std::ranges::all_of(zone_sizes, [&](const auto& entry) {
+    return entry.second * zone_sizes.size() == workers.size();
+  });
+}
+
 }  // namespace
 
 std::vector<std::vector<NodeId>> place_shards(std::vector<NodeInfo> workers, uint32_t shard_count,
@@ -72,6 +114,7 @@ std::vector<std::vector<NodeId>> place_shards(std::vector<NodeInfo> workers, uin
       if (!candidates.empty()) std::ranges::rotate(candidates, candidates.begin() + 1);
     }
   }
+  if (!has_equal_zones(ring)) balance_followers(ring, placement);
   return placement;
 }
 

@@ -47,6 +47,7 @@ class StatePlanner {
       appoint_primaries();
       update_confirmations();
       record_initialized_shards();
+      update_majorities();
     }
     for (PendingOperation& operation : operations) start_operation(change_, operation);
     if (next_.shards.empty()) return;
@@ -89,10 +90,8 @@ class StatePlanner {
       node.set_is_draining(previous.is_draining());
       node.set_is_abandoned(previous.is_abandoned());
       if (previous.has_abandonment()) *node.mutable_abandonment() = previous.abandonment();
-      // The stored record alone can come from a backup, and match a disk of the same age.
-      node.set_has_verified_log(process.incarnation() == 0 && previous.final_log_id() != 0 &&
-                                monitor_.has_witnessed_stop(node.id()) &&
-                                previous.final_log_id() == heartbeat->recovered_log_id());
+      node.set_has_verified_log(has_complete_log(monitor_, previous, *heartbeat));
+      node.set_has_restart_proof(node.has_verified_log() && previous.final_log_id() == 0);
       // A process that already has an incarnation is missing from outdated metadata.
       if (node.incarnation() == 0) {
         node.set_incarnation(next_.version);
@@ -189,6 +188,19 @@ class StatePlanner {
       const bool is_unconfirmed = !is_confirmed(shard);
       if (shard.is_unconfirmed() == is_unconfirmed) continue;
       shard.set_is_unconfirmed(is_unconfirmed);
+      change_.mark_changed(shard);
+    }
+  }
+
+  void update_majorities() {
+    const bool has_dead_node = std::ranges::any_of(next_.nodes, [](const auto& entry) {
+      return !entry.second.is_alive() && !entry.second.is_removed();
+    });
+    for (proto::ClusterShardRecord& shard : next_.shards) {
+      const bool lacks_majority = (has_dead_node || !shard.missing_logs().empty()) &&
+                                  monitor_.lacks_eligible_majority(next_, shard);
+      if (shard.lacks_eligible_majority() == lacks_majority) continue;
+      shard.set_lacks_eligible_majority(lacks_majority);
       change_.mark_changed(shard);
     }
   }

@@ -104,6 +104,24 @@ void record_succession(StateChange& change, const proto::ClusterNodeRecord& pred
   }
 }
 
+// The stored record alone can come from a backup, and match a disk of the same age. So this leader
+// must have seen that no other process has followed `predecessor`.
+bool has_complete_log(const NodeMonitor& monitor, const proto::ClusterNodeRecord& predecessor,
+                      const proto::NodeHeartbeatRequest& heartbeat) {
+  if (heartbeat.node().incarnation() != 0) return false;
+  if (predecessor.final_log_id() != 0) {
+    return monitor.has_witnessed_stop(predecessor.id()) &&
+           predecessor.final_log_id() == heartbeat.recovered_log_id();
+  }
+  const proto::RecoveredDirectory& directory = heartbeat.recovered_directory();
+  const proto::LogPosition& position = directory.final_position();
+  return monitor.has_witnessed_process(predecessor) && !directory.is_unclosed_copy() &&
+         position.first_segment_id() != 0 &&
+         position.first_segment_id() == predecessor.log_position().first_segment_id() &&
+         directory.incarnation() == predecessor.incarnation() &&
+         has_log(directory, predecessor.incarnation(), position);
+}
+
 void record_missing_logs(StateChange& change, const proto::ClusterNodeRecord& predecessor,
                          const proto::NodeHeartbeatRequest& heartbeat) {
   const proto::RecoveredDirectory& directory = heartbeat.recovered_directory();

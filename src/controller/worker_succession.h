@@ -14,6 +14,10 @@ namespace tessera {
 void record_succession(StateChange& change, const proto::ClusterNodeRecord& predecessor,
                        const proto::NodeHeartbeatRequest& heartbeat);
 
+// True if the sender of `heartbeat` has every frame that `predecessor` has acknowledged.
+bool has_complete_log(const NodeMonitor& monitor, const proto::ClusterNodeRecord& predecessor,
+                      const proto::NodeHeartbeatRequest& heartbeat);
+
 // Marks the replicas of the sender of `heartbeat` as outdated if it lacks the log of `predecessor`.
 void record_missing_logs(StateChange& change, const proto::ClusterNodeRecord& predecessor,
                          const proto::NodeHeartbeatRequest& heartbeat);

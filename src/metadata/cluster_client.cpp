@@ -15,6 +15,7 @@
 #include "metadata/map_history.h"
 #include "metadata/membership.pb.h"
 #include "metadata/usage_marker.h"
+#include "runtime/network.h"
 
 namespace tessera {
 namespace {
@@ -47,6 +48,8 @@ void merge_report(const LoopReport& report, proto::NodeHeartbeatRequest& request
   request.set_max_timestamp(std::max(request.max_timestamp(), report.max_timestamp));
   request.set_is_starting(request.is_starting() || report.is_starting);
   request.set_is_disk_full(request.is_disk_full() || report.is_disk_full);
+  request.set_utilization_percent(
+      std::max(request.utilization_percent(), report.utilization_percent));
   request.set_recovered_log_id(report.recovered_log_id);
   request.set_max_epoch(std::max(request.max_epoch(), report.max_epoch));
   request.set_max_id_block(std::max(request.max_id_block(), report.max_id_block));
@@ -271,7 +274,9 @@ class HeartbeatClient final : public ClusterClient {
 
   // Runs on loop `loop_index`.
   void collect_report(size_t loop_index) {
-    LoopReport report{.is_active = loops_[loop_index].view.take_usage_flag()};
+    LoopReport report{.is_active = loops_[loop_index].view.take_usage_flag(),
+                      .utilization_percent =
+                          runtime_.get_loop(loop_index).get_network().get_utilization_percent()};
     for (const auto& reporter : loops_[loop_index].reporters) reporter(report);
     loop_.post_callback([this, report = std::move(report)] {
       merge_report(report, request_);
@@ -296,6 +301,8 @@ class HeartbeatClient final : public ClusterClient {
                                          report.recovered_segment_ids.end());
     directory.set_frame_count(report.recovered_frame_count);
     directory.set_is_unclosed_copy(is_unclosed_copy_);
+    directory.mutable_final_position()->set_first_segment_id(report.previous_first_segment_id);
+    directory.mutable_final_position()->set_frame_count(report.previous_frame_count);
   }
 
   void send_request() {

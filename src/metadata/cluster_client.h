@@ -74,7 +74,7 @@ struct LoopReport {
   bool is_starting = false;
   // Workers: the loop has served requests recently, so the process probes its peers.
   bool is_active = false;
-  // Workers: how long a write to the log currently waits for its sync.
+  // Workers: how long a write to the log currently waits for its sync, or reads have stalled.
   Duration sync_delay{};
   // Workers: the free disk space is below the reserve.
   bool is_disk_full = false;
@@ -87,6 +87,10 @@ struct LoopReport {
   uint64_t frame_count = 0;
   std::span<const uint64_t> recovered_segment_ids;
   uint64_t recovered_frame_count = 0;
+  uint64_t previous_first_segment_id = 0;
+  uint64_t previous_frame_count = 0;
+  // See Network::get_utilization_percent.
+  uint32_t utilization_percent = 0;
 };
 
 // Hands out ids that are unique in the cluster's lifetime and below 2^50. Thread-safe.

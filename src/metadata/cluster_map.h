@@ -30,8 +30,10 @@ struct NodeInfo {
   bool is_suspected = false;
   // The worker gets no new replicas, and its replicas are moved to other workers.
   bool is_draining = false;
-  // The process has recovered exactly the log that its predecessor closed in a clean stop.
+  // The process has recovered every frame that its predecessor acknowledged.
   bool has_verified_log = false;
+  // The proof of that is its RestartRecord, not a clean stop.
+  bool has_restart_proof = false;
   // An operator has declared the worker's data lost, so replication ignores it.
   bool is_abandoned = false;
   // Transactions with ids up to this block can have been lost in the worker's last abandonment.
@@ -76,6 +78,8 @@ struct ShardPlacement {
   bool is_epoch_unverified = false;
   // The shard has served with all of its replicas caught up, so an empty replica has lost data.
   bool is_initialized = false;
+  // The shard is not served, and too few of its live replicas are current for a takeover.
+  bool lacks_eligible_majority = false;
   // The replicas whose workers have started with an empty or an older directory, and that have not
   // reported a catch-up since.
   std::vector<NodeId> outdated_replicas{};
@@ -98,9 +102,10 @@ struct ClusterMap {
   uint64_t skipped_id_block = 0;
 };
 
-// False if the controller has lost so many replicas of the shard that no failover can restore it.
+// False if so many replicas of the shard are down or not current that no failover can restore it.
 inline bool has_live_majority(const ClusterMap& map, ShardId shard_id) {
   const ShardPlacement& shard = map.shards[shard_id];
+  if (shard.lacks_eligible_majority) return false;
   const auto is_majority_alive = [&](size_t replica_count) {
     size_t member_count = 0;
     size_t live_count = 0;

@@ -50,6 +50,7 @@ void apply_map_delta(const proto::ClusterMapDelta& delta, ClusterMap& map) {
                             .is_suspected = node.is_suspected(),
                             .is_draining = node.is_draining(),
                             .has_verified_log = node.has_verified_log(),
+                            .has_restart_proof = node.has_restart_proof(),
                             .is_abandoned = node.is_abandoned(),
                             .lost_id_block = node.abandonment().max_id_block(),
                             .lost_timestamp_ceiling = node.abandonment().max_timestamp(),
@@ -71,6 +72,7 @@ void apply_map_delta(const proto::ClusterMapDelta& delta, ClusterMap& map) {
                  .is_unconfirmed = shard.is_unconfirmed(),
                  .is_epoch_unverified = shard.is_unconfirmed() && !was_verified,
                  .is_initialized = shard.is_initialized(),
+                 .lacks_eligible_majority = shard.lacks_eligible_majority(),
                  .unannounced_replicas = {shard.unannounced_replicas().begin(),
                                           shard.unannounced_replicas().end()}};
     for (const proto::MissingLog& log : shard.missing_logs()) {

@@ -19,6 +19,11 @@ inline constexpr Duration kIdleHeartbeatInterval = 600ms;
 // maximum, so it must never fall below what an earlier release granted: 1 s in release 0.1.
 inline constexpr Duration kMinLeaseDuration = 150ms;
 inline constexpr Duration kMaxLeaseDuration = 1s;
+// Appends ask for this shorter lease while they renew it often and quickly: the last tick has had
+// kMinFastResponseCount responses within kFastResponseTime each. A failover waits for the lease.
+inline constexpr Duration kBusyLinkLeaseDuration = 60ms;
+inline constexpr Duration kFastResponseTime = 10ms;
+inline constexpr int kMinFastResponseCount = 10;
 // The grantor counts the duration from the arrival of the request, and the holder from sending it.
 // These margins tolerate monotonic clocks whose rates differ by up to 10%.
 constexpr Duration subtract_drift_margin(Duration duration) { return duration - duration / 10; }

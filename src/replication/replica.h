@@ -117,7 +117,11 @@ struct ReplicationLoopContext {
 // Called on the log's thread after each sync, with the fields of a proto::LogPosition.
 using SyncedFrameListener = std::function<void(uint64_t first_segment_id, uint64_t frame_count)>;
 
+class RestartProof;
+
 struct ReplicationOptions {
+  // If null, the replicas must catch up after a crash. It outlives the service.
+  RestartProof* restart_proof = nullptr;
   SyncedFrameListener synced_frame_listener = [](uint64_t, uint64_t) {};
   size_t segment_size = size_t{64} << 20;
   // A checkpoint starts after this many bytes have been logged since the previous one.

@@ -50,9 +50,19 @@ ReplicationLoop::ReplicationLoop(Runtime& runtime, size_t loop_index,
               .find_replica = [this](ShardId id) { return find_replica(id); }}),
       apply_queue_(event_loop_, context_.store),
       copier_(context_.rpc_node, view_, context_.store, copy_rate_limiter),
-      replica_context_{runtime,        event_loop_,  view_,          context_.store,
-                       context_.clock, log_writer_,  memory_budget_, ceiling_,
-                       links_,         apply_queue_, copier_,        context_.request_report} {
+      replica_context_{runtime,
+                       event_loop_,
+                       view_,
+                       context_.store,
+                       context_.clock,
+                       log_writer_,
+                       memory_budget_,
+                       ceiling_,
+                       links_,
+                       apply_queue_,
+                       copier_,
+                       context_.request_report,
+                       options.restart_proof} {
   shared_log.set_listener(loop_index, *this);
   context_.rpc_node.register_handler<proto::ReplicationRequest>(
       [this](proto::ReplicationRequest request, RpcCaller caller) {

@@ -98,6 +98,8 @@ class KeyValueStore {
   [[nodiscard]] virtual uint64_t get_compaction_space() const { return 0; }
   // True while compactions are behind.
   [[nodiscard]] virtual bool is_overloaded() const = 0;
+  // Returns how long reads of the disk have been in progress without any of them finishing.
+  [[nodiscard]] virtual std::chrono::nanoseconds get_read_stall_duration() const { return {}; }
   // Returns the disk space that is freed when the running compactions and reads end. It blocks.
   virtual uint64_t measure_transient_size() { return 0; }
   // True well before is_overloaded, while batches that can wait should.

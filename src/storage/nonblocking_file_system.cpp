@@ -25,6 +25,19 @@ thread_local bool is_nonblocking_thread = false;
 thread_local bool is_read_refused = false;
 thread_local PendingReads pending_reads;
 
+std::atomic<int> blocking_read_count = 0;
+// When a blocking read last finished, or started as the only one.
+std::atomic<std::chrono::steady_clock::time_point> read_progress_time;
+
+ssize_t read_blocking(int descriptor, const iovec& target, off_t position) {
+  if (blocking_read_count == 0) read_progress_time = std::chrono::steady_clock::now();
+  ++blocking_read_count;
+  const ssize_t count = preadv(descriptor, &target, 1, position);
+  read_progress_time = std::chrono::steady_clock::now();
+  --blocking_read_count;
+  return count;
+}
+
 rocksdb::IOStatus make_errno_status(const std::string& path) {
   return rocksdb::IOStatus::IOError(path, std::generic_category().message(errno));
 }
@@ -102,7 +115,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
       const auto position = static_cast<off_t>(offset + read_count);
       const ssize_t count = is_nonblocking_thread
                                 ? preadv2(random_descriptor_, &target, 1, position, RWF_NOWAIT)
-                                : preadv(descriptor_, &target, 1, position);
+                                : read_blocking(descriptor_, target, position);
       if (count > 0) {
         read_count += count;
       } else if (is_nonblocking_thread) {
@@ -175,6 +188,11 @@ class NonBlockingFileSystem final : public rocksdb::FileSystemWrapper {
 };
 
 }  // namespace
+
+std::chrono::nanoseconds get_table_read_stall_duration() {
+  if (blocking_read_count == 0) return {};
+  return std::chrono::steady_clock::now() - read_progress_time.load();
+}
 
 bool PendingRead::is_finished() const {
   char byte = 0;

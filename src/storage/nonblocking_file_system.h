@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 #include <rocksdb/file_system.h>
 
+#include <chrono>
 #include <functional>
 #include <memory>
 #include <string>
@@ -45,6 +46,9 @@ class NonBlockingReadScope {
   // one whole block of kTableFormatVersion with an XXH3 checksum.
   [[nodiscard]] const std::string* find_corrupt_file() const;
 };
+
+// Returns how long blocking reads of this process have been in progress without any finishing.
+std::chrono::nanoseconds get_table_read_stall_duration();
 
 // Returns the default file system, with random access files that obey NonBlockingReadScope. Any
 // other failed read calls `failure_handler` and stops the process, because a compaction could drop

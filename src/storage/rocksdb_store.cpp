@@ -397,6 +397,9 @@ class RocksDbStore final : public KeyValueStore {
     for (const auto& file : files) size += file.name.ends_with(".sst") ? file.size_bytes : 0;
     return size - std::min<uint64_t>(size, stored_size_);
   }
+  [[nodiscard]] std::chrono::nanoseconds get_read_stall_duration() const override {
+    return get_table_read_stall_duration();
+  }
   [[nodiscard]] bool is_overloaded() const override {
     return pacer_.is_overloaded() && !is_backpressure_disabled_;
   }

@@ -13,6 +13,9 @@
 namespace tessera {
 namespace {
 
+// The controller treats reads that stall for this long like a slow sync.
+constexpr Duration kMinReadStall = 500ms;
+
 // What one event loop of the worker owns.
 struct WorkerLoop {
   WorkerLoop(RpcNode& rpc_node, ClusterView& cluster_view, MvccStore& store,
@@ -31,6 +34,9 @@ struct WorkerLoop {
 }  // namespace
 
 struct Worker::Components {
+  KeyValueStore& key_value_store;
+  std::shared_ptr<RestartRecord> restart_record;
+  std::optional<RestartProof> restart_proof;
   std::unique_ptr<RpcServer> rpc_server;
   std::unique_ptr<ClusterClient> cluster_client;
   std::unique_ptr<StorageEngine> storage;
@@ -42,6 +48,10 @@ struct Worker::Components {
   void fill_report(size_t loop_index, LoopReport& report) {
     loops[loop_index].clock.observe_timestamp(cluster_client->get_min_clock_timestamp());
     replication->fill_report(loop_index, report);
+    report.previous_first_segment_id = restart_proof->get_previous_first_segment_id();
+    report.previous_frame_count = restart_proof->get_previous_frame_count();
+    if (const Duration stall = key_value_store.get_read_stall_duration(); stall >= kMinReadStall)
+      report.sync_delay = std::max(report.sync_delay, stall);
     loops[loop_index].participant.fill_report(report);
     storage->get_store(loop_index)
         .raise_garbage_collection_horizon(cluster_client->get_garbage_collection_horizon());
@@ -50,7 +60,7 @@ struct Worker::Components {
 };
 
 Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOptions& options)
-    : components_(std::make_unique<Components>()) {
+    : components_(std::make_unique<Components>(key_value_store, options.restart_record)) {
   Components& parts = *components_;
   parts.rpc_server =
       create_rpc_server(runtime, options.node.listen_address, options.node.cluster_name);
@@ -88,10 +98,16 @@ Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOpt
         index, [&parts, index](LoopReport& report) { parts.fill_report(index, report); });
   }
   ReplicationOptions replication_options = options.replication;
-  replication_options.synced_frame_listener =
-      std::bind_front(&ClusterClient::record_synced_frame, parts.cluster_client.get());
+  replication_options.restart_proof = &parts.restart_proof.emplace(*parts.restart_record);
+  replication_options.synced_frame_listener = [&parts](uint64_t segment_id, uint64_t frame_count) {
+    parts.restart_proof->record_synced_frame(segment_id, frame_count);
+    parts.cluster_client->record_synced_frame(segment_id, frame_count);
+  };
   parts.replication =
       create_replication_service(runtime, std::move(loop_contexts), replication_options);
+  LoopReport report;
+  parts.replication->fill_report(0, report);
+  parts.restart_proof->record_synced_frame(report.first_segment_id, report.frame_count);
   parts.time_leases =
       std::make_unique<TimeLeaseService>(runtime, parts.rpc_server->get_monitor_node(),
                                          parts.cluster_client->get_view(0), *parts.replication);

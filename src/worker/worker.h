@@ -4,6 +4,7 @@
 
 #include "metadata/cluster_client.h"
 #include "replication/replica.h"
+#include "replication/restart_proof.h"
 #include "transaction/participant/spill/spill_options.h"
 
 namespace tessera {
@@ -16,6 +17,8 @@ struct WorkerOptions {
   // Bytes for open transactions, for running statements, and for the row and block caches.
   size_t transaction_memory_size = kUnlimitedMemorySize;
   SpillOptions spill;
+  // The same memory for each process of this worker on one machine.
+  std::shared_ptr<RestartRecord> restart_record = std::make_shared<RestartRecord>();
 };
 
 // The worker role: shard replicas, and the transactions and plan fragments that run on them.

@@ -493,6 +493,10 @@ FunctionTable::FunctionTable() {
                run_admin_function<AdminRequest::CANCEL_ALL_MOVES>);
   add_function("tessera_rebalance", {}, kInt8, kVolatile,
                run_admin_function<AdminRequest::REBALANCE>);
+  add_function("tessera_pause_balancing", {}, kVoid, kVolatile,
+               run_admin_function<AdminRequest::PAUSE_BALANCING>);
+  add_function("tessera_resume_balancing", {}, kVoid, kVolatile,
+               run_admin_function<AdminRequest::RESUME_BALANCING>);
   add_function("tessera_drain_worker", {kText}, kVoid, kVolatile,
                run_admin_function<AdminRequest::DRAIN_WORKER>)
       .argument_names = {"worker_name"};

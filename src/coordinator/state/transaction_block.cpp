@@ -125,6 +125,7 @@ bool TransactionBlock::can_commit_in_statement() const {
 
 bool TransactionBlock::has_precommit_work() const {
   return session_.deferred_events.has_events() || session_.catalog.has_revoked_locks() ||
+         session_.catalog.has_routine_changes() ||
          !session_.catalog.get_temporary_schema().commit_actions.empty();
 }
 
@@ -132,6 +133,7 @@ Task<CommitActionKeys> TransactionBlock::run_precommit_work() {
   co_await session_.transaction.get_speculation().require_exclusive_locks();
   co_await session_.deferred_events.run_all_events();
   CommitActionKeys obsolete_actions = co_await run_commit_actions(session_);
+  if (session_.catalog.has_routine_changes()) co_await session_.access.announce_routine_changes();
   if (session_.catalog.has_revoked_locks()) co_await record_lost_invalidation(session_);
   co_return obsolete_actions;
 }

@@ -22,7 +22,9 @@ constexpr Duration kProbeTimeout = 100ms;
 constexpr Duration kReconnectTimeout = 250ms;
 // When many nodes connect at once, some TLS handshakes wait for seconds.
 constexpr Duration kFirstResponseTimeout = 10s;
-constexpr Duration kSlowRoundTrip = 40ms;
+// The limit of the mean. A worker that is stopped most of the time answers every other probe in
+// time.
+constexpr Duration kSlowRoundTrip = 10ms;
 constexpr Duration kMaxSlowDuration = 1s;
 
 // Bounds the effect of one probe that waited through a pause.
@@ -106,7 +108,13 @@ Task<> PeerProber::run_ticks() {
 void PeerProber::update_normal_round_trip() {
   std::vector<Duration> peaks;
   for (const auto& [id, target] : targets_) {
-    if (target.min_round_trip) peaks.push_back(target.peak_round_trip);
+    if (!target.min_round_trip) continue;
+    peaks.push_back(target.peak_round_trip);
+    // If all targets slow down at once, the first probe would time out before any response shows
+    // it.
+    if (target.wait_duration && !target.is_late &&
+        target.connection_state == ConnectionState::kOpen && targets_.size() > 1)
+      peaks.back() = std::clamp(*target.wait_duration, peaks.back(), kMaxPeakRoundTrip);
   }
   if (peaks.empty()) return;
   const auto median = peaks.begin() + (std::ssize(peaks) - 1) / 2;
@@ -211,13 +219,13 @@ void PeerProber::record_response(Target& target) {
   target.peak_round_trip =
       std::clamp(round_trip, target.peak_round_trip - target.peak_round_trip / kPeakDecayDivisor,
                  kMaxPeakRoundTrip);
-  const bool is_slow = round_trip >= kSlowRoundTrip + get_allowance(target);
-  target.slow_duration = std::clamp<Duration>(
-      target.slow_duration + (is_slow ? std::min(round_trip, kMaxPeakRoundTrip) : -kProbeInterval),
-      0ms, kMaxSlowDuration + kMaxPeakRoundTrip);
+  const Duration excess = round_trip - kSlowRoundTrip - get_allowance(target);
+  target.slow_duration =
+      std::clamp<Duration>(target.slow_duration + std::min(excess, kMaxPeakRoundTrip), 0ms,
+                           kMaxSlowDuration + kMaxPeakRoundTrip);
   if (target.slow_duration >= kMaxSlowDuration) {
     set_suspicion_flag(target.is_late, true);
-  } else if (!is_slow) {
+  } else if (excess <= 0ms) {
     set_suspicion_flag(target.is_late, false);
   }
 }

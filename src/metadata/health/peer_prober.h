@@ -48,7 +48,7 @@ class PeerProber {
     // The longest recent round trip, which decays, and the shortest one ever.
     Duration peak_round_trip{};
     std::optional<Duration> min_round_trip;
-    // The time spent waiting for slow responses, less one probe interval for each timely one.
+    // The sum of the round trips, less the limit of their mean for each.
     Duration slow_duration{};
   };
 

@@ -99,13 +99,15 @@ void PeerLink::handle_tick(TimePoint now) {
   discount_busy_time(now);
   if (remaining_used_ticks_ == 0) return;
   --remaining_used_ticks_;
-  catch_up_pacer_.handle_tick();
+  catch_up_pacer_.handle_tick(std::min(get_background_share(now), get_follower_share(now)));
+  is_busy_ = std::exchange(fast_response_count_, 0) >= kMinFastResponseCount &&
+             lease_expiry_ > now + kBusyLinkLeaseDuration / 3;
   // Unless appends have renewed it, a lease would expire before the next tick's response.
   const bool is_due = context_.ceiling.is_idle(now)
                           ? now - kIdleHeartbeatInterval >= heartbeat_time_
                           : lease_expiry_ < now + kReplicationTickInterval +
                                                 (lease_duration_ - kReplicationTickInterval) / 2;
-  if (is_due || !is_reachable_ || is_congested_) send_heartbeat();
+  if ((is_due && !is_busy_) || !is_reachable_ || is_congested_) send_heartbeat();
   lease_duration_ = std::max(lease_duration_ - lease_duration_ / 16, kMinLeaseDuration);
 }
 
@@ -131,7 +133,8 @@ void PeerLink::send_request(SentRequest sent) {
   in_flight_byte_count_ += sent.entry_byte_count;
   if (sent.is_partial()) ++in_flight_partial_count_;
   request_.set_timestamp_ceiling(sent.ceiling);
-  request_.set_lease_milliseconds(lease_duration_ / 1ms);
+  request_.set_lease_milliseconds(
+      (is_busy_ && !sent.is_heartbeat ? kBusyLinkLeaseDuration : lease_duration_) / 1ms);
   sent.lease_duration = request_.lease_milliseconds() * 1ms;
   sent.lease_ceiling = context_.ceiling.compute_lease_ceiling(sent.send_time, lease_duration_);
   request_.set_lease_ceiling(sent.lease_ceiling);
@@ -176,8 +179,9 @@ void PeerLink::handle_response(const SentRequest& sent, proto::ReplicationRespon
   lease_expiry_ =
       std::max(lease_expiry_, sent.send_time + subtract_drift_margin(sent.lease_duration));
   contact_time_ = std::max(contact_time_, sent.send_time);
+  const Duration response_time = context_.event_loop.get_time() - sent.send_time;
+  if (response_time <= kFastResponseTime) ++fast_response_count_;
   if (sent.is_heartbeat) {
-    const Duration response_time = context_.event_loop.get_time() - sent.send_time;
     lease_duration_ =
         std::clamp(kReplicationTickInterval + kLeaseDurationPerResponseTime * response_time,
                    lease_duration_, kMaxLeaseDuration);

@@ -135,6 +135,9 @@ class PeerLink {
   std::vector<Fence> fence_queue_;
   std::vector<RemovalQuery> removal_query_queue_;
   CatchUpPacer catch_up_pacer_;
+  // See kBusyLinkLeaseDuration.
+  int fast_response_count_ = 0;
+  bool is_busy_ = false;
   size_t in_flight_byte_count_ = 0;
   size_t in_flight_partial_count_ = 0;
   // After a failure only heartbeats are sent, until one succeeds.

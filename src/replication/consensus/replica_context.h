@@ -9,6 +9,7 @@
 #include "replication/consensus/timestamp_ceiling.h"
 #include "replication/log/log_memory_budget.h"
 #include "replication/log/log_writer.h"
+#include "replication/restart_proof.h"
 #include "replication/transfer/shard_copier.h"
 
 namespace tessera {
@@ -28,6 +29,8 @@ struct ReplicaContext {
   ShardCopier& copier;
   // See ReplicationLoopContext.
   const std::function<void()>& request_report;
+  // See ReplicationOptions.
+  RestartProof* restart_proof;
   // Reused for every record, to avoid allocations.
   proto::LogRecord scratch_record{};
   SharedLease shared_lease{};

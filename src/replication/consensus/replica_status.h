@@ -11,7 +11,8 @@ namespace tessera {
 enum class LogStatus : uint8_t {
   // From the start of the process, or a deletion, until a catch-up: the disk can be old or empty.
   kUnverified,
-  // It was current when a process closed it. It still is if NodeInfo::has_verified_log is true.
+  // It was current when the previous process ended. It still is if NodeInfo::has_verified_log is
+  // true.
   kCurrentAtStop,
   // Current, but the last append showed that committed entries are missing here.
   kBehind,

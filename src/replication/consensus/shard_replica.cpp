@@ -200,6 +200,7 @@ void ShardReplica::advance_takeover() {
   primary_ = std::make_unique<ShardPrimary>(context_, *this, takeover_->get_earlier_leases());
   takeover_.reset();
   primary_->append_membership(result->members, result->lost_id_block);
+  update_restart_proof();
 }
 
 void ShardReplica::handle_vote(PeerLink& link, const proto::ShardFence& fence,
@@ -274,9 +275,11 @@ std::optional<proto::AppendRejection> ShardReplica::handle_append(proto::ShardAp
     // A delayed append must not leave the replica of an idle shard marked as behind.
     if (is_current(log_status_) ||
         (is_accepted && append.completes_catch_up() && last_index >= removal_index_)) {
+      const bool was_current = is_current(log_status_);
       log_status_ =
           commit_index_ < append.commit_index() ? LogStatus::kBehind : LogStatus::kCaughtUp;
       if (std::exchange(is_incomplete_, false)) write_record(0);
+      if (!was_current) update_restart_proof();
     }
     if (is_accepted) {
       set_replicated_index(append.replicated_index());

@@ -114,6 +114,10 @@ class ShardReplica final : public Replica {
   ShardPrimary* get_primary() { return primary_.get(); }
 
  private:
+  // Unlike has_current_log, it includes a log that the controller has verified after a restart.
+  [[nodiscard]] bool is_proven_current() const;
+  // Call it when is_proven_current changes, and before a checkpoint replaces log records.
+  void update_restart_proof();
   // Writes a record with the entries from `first_index` on, or without entries if it is 0.
   void write_record(LogIndex first_index);
   // Sets the sequence number and the state that every record has.

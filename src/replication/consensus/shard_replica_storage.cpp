@@ -53,6 +53,11 @@ Task<> wait_until_durable(ReplicaContext& context) {
   while (!sync->is_finished) co_await sync->finished.wait_for_notification(context.event_loop);
 }
 
+bool has_local_flag(const ClusterView& view, bool NodeInfo::* flag) {
+  const auto node = view.get_map().nodes.find(view.get_local_node_id());
+  return node != view.get_map().nodes.end() && node->second.*flag;
+}
+
 }  // namespace
 
 Task<std::optional<std::string>> read_checkpoint(MvccStore& store, ShardId shard_id) {
@@ -90,20 +95,28 @@ void ShardReplica::write_checkpoint() {
   if (needs_checkpoint_) store_checkpoint(encode_checkpoint());
 }
 
+bool ShardReplica::is_proven_current() const {
+  if (log_status_ != LogStatus::kCurrentAtStop) return is_current(log_status_);
+  return has_local_flag(context_.view, &NodeInfo::has_verified_log);
+}
+
+void ShardReplica::update_restart_proof() {
+  if (context_.restart_proof == nullptr) return;
+  context_.restart_proof->set_record_sequence(shard_id_,
+                                              is_proven_current() ? record_sequence_ : 0);
+}
+
 void ShardReplica::write_stop_record() {
-  const auto& nodes = context_.view.get_map().nodes;
-  const auto local_node = nodes.find(context_.view.get_local_node_id());
   proto::LogRecord record;
   fill_record_header(record, /*has_entries=*/false);
-  record.set_is_current_at_stop(is_current(log_status_) ||
-                                (log_status_ == LogStatus::kCurrentAtStop &&
-                                 local_node != nodes.end() && local_node->second.has_verified_log));
+  record.set_is_current_at_stop(is_proven_current());
   context_.log_writer.write_record(shard_id_, record);
   needs_checkpoint_ = true;
 }
 
 void ShardReplica::store_checkpoint(std::string_view encoded) {
   needs_checkpoint_ = false;
+  update_restart_proof();
   // Recovery would skip a stop record that a checkpoint covers.
   if (encoded.empty() || context_.log_writer.is_closed()) return;
   context_.store.write_record(RecordSpace::kReplicaState, shard_id_, kCheckpointKey, encoded);
@@ -141,6 +154,13 @@ Task<> ShardReplica::recover_state(std::optional<std::string> encoded_checkpoint
     co_await restore_checkpoint(std::move(checkpoint));
   }
   for (proto::LogRecord& record : later_records) replay_record(std::move(record));
+  // After a crash, the last record can be the stop record of an earlier process.
+  if (has_local_flag(context_.view, &NodeInfo::has_restart_proof)) {
+    log_status_ = context_.restart_proof->was_replica_current(shard_id_, record_sequence_)
+                      ? LogStatus::kCurrentAtStop
+                      : LogStatus::kUnverified;
+  }
+  update_restart_proof();
   used_epoch_ = epoch_;
   // The first map can be outdated.
   lease_history_.record_grant(epoch_, {});
@@ -265,6 +285,7 @@ void ShardReplica::handle_removal(const proto::ReplicaRemoval& removal, uint64_t
 Task<> ShardReplica::delete_data(LogIndex removal_index) {
   data_status_.start_replacement();
   log_status_ = LogStatus::kUnverified;
+  update_restart_proof();
   is_incomplete_ = true;
   removal_index_ = removal_index;
   co_await mark_data_missing();

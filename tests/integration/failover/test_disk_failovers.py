@@ -1,4 +1,4 @@
-"""A worker that cannot write loses its primaries."""
+"""A worker that cannot write or read loses its primaries."""
 
 import os
 import signal
@@ -128,3 +128,25 @@ def test_enospc_without_failover(start_cluster, request):
         f"expected {INSERT_COUNT} inserts without a gap of {MAX_GAP_SECONDS} s; got {row_id},"
         f" the errors {sorted(sqlstates)} and the primary {primary}",
     )
+
+
+def test_worker_with_hung_reads_loses_primaries(start_cluster, disk_faults):
+    """A query that waits for a hung read continues on another replica, although syncs succeed."""
+    cluster = start_cluster(workers=3, shards=1, memory_mib=256)
+    connection = cluster.open_connection()
+    connection.execute("CREATE TABLE documents (id int PRIMARY KEY, payload bytea)")
+    load_random_rows(connection, "documents", 6000)
+    assert cluster.wait_for_catch_up()
+    primary = read_placements(connection)[0][0]
+    flag_path = cluster.get_disk_flag_path(primary).with_suffix(".reads")
+    flag_path.touch()
+    try:
+        query = "SELECT count(payload) FROM documents"
+        read = start_thread(cluster.open_session().fetch_value, query)
+        check_promise(
+            poll_until(read.done, TIMEOUT_SECONDS) and read.result() == 6000,
+            f"expected a result within {TIMEOUT_SECONDS} s while the reads of {primary} hang",
+        )
+        assert read_placements(connection)[0][0] != primary, "the query has read no table file"
+    finally:
+        flag_path.unlink()

@@ -17,7 +17,8 @@ constexpr size_t kClientCount = 4;
 // Each coordinator has clients that keep updating two accounts per transaction.
 class LoadedCluster : public ScenarioCluster {
  public:
-  explicit LoadedCluster(uint64_t seed = 1) : ScenarioCluster({.worker_count = 4}, seed) {
+  explicit LoadedCluster(uint64_t seed = 1, Duration think_time = 30ms)
+      : ScenarioCluster({.worker_count = 4}, seed), think_time_(think_time) {
     for (size_t index = 0; index < kClientCount; ++index) {
       SqlClient& client = open_client(*this, index % coordinators.size());
       client.get_loop().spawn_task(repeat_transaction(client, 2 * index));
@@ -76,20 +77,24 @@ class LoadedCluster : public ScenarioCluster {
       }
       max_latency_ = std::max(max_latency_, simulator.get_elapsed_time() - start_times_[&client]);
       start_times_.erase(&client);
-      co_await client.get_loop().sleep_for(30ms);
+      co_await client.get_loop().sleep_for(think_time_);
     }
   }
 
+  Duration think_time_;
   std::map<SqlClient*, Duration> start_times_;
   Duration max_latency_{};
 };
 
-void expect_max_latency(Duration limit, const std::function<void(LoadedCluster&)>& inject_fault) {
+void expect_max_latency(Duration limit, const std::function<void(LoadedCluster&)>& inject_fault,
+                        Duration think_time = 30ms) {
   for (const uint64_t seed : list_seeds(3)) {
-    LoadedCluster cluster(seed);
+    LoadedCluster cluster(seed, think_time);
     cluster.simulator.run_for(cluster.simulator.generate_duration(0ms, 200ms));
     inject_fault(cluster);
-    EXPECT_LT(cluster.measure_max_latency(2s) / 1ms, limit / 1ms) << "seed=" << seed;
+    const Duration latency = cluster.measure_max_latency(2s);
+    fmt::print("seed {}: the slowest transaction took {} ms\n", seed, latency / 1ms);
+    EXPECT_LT(latency / 1ms, limit / 1ms) << "seed=" << seed;
   }
 }
 
@@ -102,6 +107,45 @@ TEST(Failover, FollowsAPowerLossOrPauseWithin300Milliseconds) {
   expect_max_latency(300ms, [](LoadedCluster& cluster) {
     cluster.worker.crash_process({.is_power_loss = true, .is_silent = true});
   });
+}
+
+TEST(Failover, OfBusyWorkersFollowsAKillWithin150Milliseconds) {
+  expect_max_latency(150ms, [](LoadedCluster& cluster) { cluster.worker.crash_process(); }, 1ms);
+}
+
+TEST(Failover, OfBusyWorkersFollowsAPauseWithin250Milliseconds) {
+  expect_max_latency(250ms, [](LoadedCluster& cluster) { cluster.worker.pause_process(); }, 1ms);
+}
+
+TEST(Failover, DemotesAWorkerThatIsStoppedMostOfTheTime) {
+  for (const uint64_t seed : list_seeds(3)) {
+    LoadedCluster cluster(seed);
+    cluster.simulator.run_for(cluster.simulator.generate_duration(0ms, 100ms));
+    for (int count = 0; count < 150; ++count) {
+      if (count == 100) cluster.measure_max_latency(0s);
+      cluster.pause_worker(80ms);
+      cluster.simulator.run_for(20ms);
+    }
+    EXPECT_LT(cluster.measure_max_latency(0s) / 1ms, 30) << "seed=" << seed;
+    EXPECT_EQ(cluster.count_primaries(), "0") << "seed=" << seed;
+  }
+}
+
+TEST(Failover, StopsWhenOneWorkerAfterAnotherStallsBriefly) {
+  LoadedCluster cluster;
+  const auto stall_workers = [&] {
+    for (auto& worker : cluster.workers) {
+      worker.process.pause_process();
+      cluster.simulator.run_for(500ms);
+      worker.process.resume_process();
+      cluster.simulator.run_for(8s);
+    }
+    return cluster.find_max_epoch();
+  };
+  // Two failovers and their failbacks.
+  EXPECT_LE(std::stoi(stall_workers()), 7);
+  const std::string epoch = cluster.find_max_epoch();
+  EXPECT_EQ(stall_workers(), epoch);
 }
 
 TEST(Failover, FollowsTheLossOfAWorkerAndAControllerWithinTwoSeconds) {

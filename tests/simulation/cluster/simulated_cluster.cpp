@@ -92,6 +92,9 @@ void SimulatedCluster::add_worker(const std::optional<std::string>& node_name) {
   WorkerNode& node = workers.emplace_back(add_process(name, shape.loop_count),
                                           SimulatedKeyValueStore(simulator.generate_random()));
   if (shape.row_cache_budget) node.key_value_store.set_row_cache_budget(*shape.row_cache_budget);
+  node.process.add_crash_handler([record = options.restart_record](const CrashOptions& crash) {
+    if (crash.is_power_loss) std::construct_at(record.get());
+  });
   node.process.start_role([&node, options](SimulatedProcess& process) {
     auto role = std::make_shared<Worker>(process, node.key_value_store, options);
     node.role = role.get();

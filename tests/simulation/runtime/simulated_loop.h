@@ -33,6 +33,9 @@ class SimulatedLoop : public EventLoop, public Network {
   void connect_stream(const std::string& address, Duration timeout,
                       ConnectCallback callback) override;
 
+  [[nodiscard]] uint8_t get_utilization_percent() const override { return utilization_percent_; }
+
+  void set_utilization_percent(uint8_t percent) { utilization_percent_ = percent; }
   SimulatedProcess& get_process() { return process_; }
   // Ensures that an iteration is scheduled for the earliest pending work.
   void schedule_iteration();
@@ -60,6 +63,7 @@ class SimulatedLoop : public EventLoop, public Network {
   // The scheduled iteration, with the loop time of the work that it was scheduled for.
   TimerId iteration_event_id_ = 0;
   TimePoint iteration_time_ = TimePoint::max();
+  uint8_t utilization_percent_ = 0;
   bool is_iterating_ = false;
 };
 

@@ -186,5 +186,45 @@ TEST(Balancer, ReplacesAWorkerWithinItsZone) {
   EXPECT_NEAR(replica_counts[4], 1024, 50);
 }
 
+TEST(Balancer, CoolsAWorkerByCopiesOnlyIfItsFollowersAreBusy) {
+  for (const size_t worker_count : {6, 39}) {
+    Model model(worker_count, worker_count, 3);
+    for (BalancerShard& shard : model.shards)
+      shard.load.writes_per_second = shard.replicas[0] == 1 ? 1000 : 1;
+    Balancer balancer(model.workers, model.shards);
+    balancer.cool_worker(1);
+    for (const BalancerWorker& worker : model.workers)
+      EXPECT_LT(balancer.get_request_load(worker.id), worker_count == 6 ? 1.6 : 4) << worker.id;
+    size_t copy_count = 0;
+    for (const auto& move : list_planned_moves(balancer, proto::ShardMove::HOT_WORKER)) {
+      EXPECT_EQ(move.old_replicas(0), 1);
+      std::set<NodeId> zones;
+      for (const NodeId id : move.new_replicas()) zones.insert(id % 3);
+      EXPECT_EQ(zones.size(), 3);
+      if (!std::ranges::is_permutation(move.old_replicas(), move.new_replicas())) ++copy_count;
+    }
+    EXPECT_EQ(copy_count > 0, worker_count == 39);
+  }
+}
+
+TEST(Balancer, DoesNotMoveTheOnlyHotShard) {
+  Model model(6, 6);
+  model.shards[0].load.writes_per_second = 10'000;
+  Balancer balancer(model.workers, model.shards);
+  EXPECT_EQ(balancer.cool_worker(model.shards[0].replicas[0]), 0);
+}
+
+TEST(Balancer, FreesDiskSpaceWithoutFillingAnotherDisk) {
+  Model model(6, 6, 1, 120);
+  for (BalancerShard& shard : model.shards) shard.load.size_bytes = uint64_t{1} << 30;
+  for (BalancerWorker& worker : model.workers)
+    worker.free_byte_count = uint64_t{worker.id == 1 ? 5U : 32U} << 30;
+  Balancer balancer(model.workers, model.shards);
+  balancer.free_disk_space(1, 0.7);
+  for (const BalancerWorker& worker : model.workers)
+    EXPECT_NEAR(balancer.get_disk_usage(worker.id), 0.68, 0.02);
+  EXPECT_EQ(list_planned_moves(balancer, proto::ShardMove::DISK_SPACE).size(), 15);
+}
+
 }  // namespace
 }  // namespace tessera

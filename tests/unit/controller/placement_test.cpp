@@ -53,6 +53,24 @@ TEST(Placement, BalancesEveryEventLoop) {
   }
 }
 
+TEST(Placement, BalancesZonesOfDifferentSizes) {
+  constexpr uint32_t kShardCount = 2048;
+  for (const auto& zone_sizes : std::vector<std::vector<uint32_t>>{
+           {14, 13, 13}, {14, 14, 13}, {2, 1, 1}, {4, 3, 3}, {34, 33, 33}, {6, 5, 3}}) {
+    const std::vector<NodeInfo> workers = make_workers(zone_sizes);
+    std::map<NodeId, double> replica_counts;
+    for (const std::vector<NodeId>& replicas : place_shards(workers, kShardCount, 3)) {
+      for (const NodeId id : replicas) ++replica_counts[id];
+    }
+    for (const NodeInfo& worker : workers) {
+      const double expected = kShardCount / static_cast<double>(std::ranges::count(
+                                                workers, worker.zone, &NodeInfo::zone));
+      EXPECT_NEAR(replica_counts[worker.id], expected, 5)
+          << worker.name << " of " << workers.size();
+    }
+  }
+}
+
 TEST(Placement, UsesDistinctWorkersAndZones) {
   const std::vector<std::vector<uint32_t>> clusters = {
       {5}, {3, 3}, {2, 2, 2}, {20, 1, 1}, {9, 4, 3, 2}};

@@ -181,11 +181,21 @@ Task<> SessionAccess::store_roles(proto::RoleList list) {
   }
 }
 
-Task<> SessionAccess::replace_privileges(const RelationDescriptor& old_entry,
-                                         RelationDescriptor entry) {
+Task<> SessionAccess::replace_revision() {
   const auto roles = co_await lock_roles();
   if (!session_.catalog.get_changes().contains(make_roles_key()))
     co_await store_roles(roles->get_list());
+}
+
+Task<> SessionAccess::announce_routine_changes() {
+  const AnnouncementResult result =
+      co_await session_.access_share_locks.announce_lock(kRoleListOid);
+  if (result == AnnouncementResult::kIncomplete) co_await replace_revision();
+}
+
+Task<> SessionAccess::replace_privileges(const RelationDescriptor& old_entry,
+                                         RelationDescriptor entry) {
+  co_await replace_revision();
   co_await session_.catalog.replace_entry(old_entry, std::move(entry));
 }
 

@@ -33,12 +33,16 @@ class SessionAccess {
   Task<std::shared_ptr<const RoleDirectory>> lock_roles();
   // Call lock_roles first.
   Task<> store_roles(proto::RoleList list);
+  // Call it before committing a change of a routine. Each loop then either stops confirming its
+  // cached routines, or finds a new revision of the roles.
+  Task<> announce_routine_changes();
   // Like CatalogStore::replace_entry, for a new owner or access control list.
   Task<> replace_privileges(const RelationDescriptor& old_entry, RelationDescriptor entry);
   // Returns the OID of a role of the syntax tree. Throws 42704, also for "public".
   [[nodiscard]] uint32_t resolve_role(const RoleDirectory& roles, std::string_view role) const;
 
  private:
+  Task<> replace_revision();
   // See RoleCache.
   Task<> verify_revision();
   // Returns false unless the verified revision is current, although the catalog is unavailable.

@@ -98,8 +98,11 @@ Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source,
       const DescriptorCache::Entry* cached = cache.find_entry(key);
       if (cached == nullptr || cached->read_time < min_read_time) return nullptr;
       const TimePoint expiry_time = cached->read_time + kUncheckedEntryLifetime;
-      const bool is_valid = now < expiry_time || (is_authorization_key(key) &&
-                                                  is_extended_by_outage(loop_, expiry_time));
+      const bool is_routine =
+          cached->descriptor && cached->descriptor->kind == RelationKind::kRoutine;
+      const bool is_valid =
+          now < expiry_time || (is_routine && are_routines_confirmed(loop_)) ||
+          (is_authorization_key(key) && is_extended_by_outage(loop_, expiry_time));
       return is_valid || is_checked_by_shards(key, cached->descriptor) ? cached : nullptr;
     };
     if (const auto* cached = find_usable_entry()) co_return cached->descriptor;
@@ -125,7 +128,7 @@ Task<std::vector<DescriptorPtr>> CatalogStore::list_overloads(CatalogKey key, So
   if (const auto* cached = cache.find_entry(key);
       source == Source::kCache && cached != nullptr &&
       cached->read_time >= table_locks_.get_min_read_time() &&
-      now < cached->read_time + kUncheckedEntryLifetime) {
+      (now < cached->read_time + kUncheckedEntryLifetime || are_routines_confirmed(loop_))) {
     oids = cached->overload_oids;
   } else {
     co_await initialize_catalog();
@@ -541,6 +544,12 @@ Task<> CatalogStore::initialize_catalog() {
           .with_hint("Restart it with the --database that the cluster was created with.");
     }
   }
+}
+
+bool CatalogStore::has_routine_changes() const {
+  return std::ranges::any_of(changes_, [this](const auto& change) {
+    return is_overload_key(change.first) && !is_temporary_name(change.first);
+  });
 }
 
 std::vector<CatalogKey> CatalogStore::list_changed_keys() const {

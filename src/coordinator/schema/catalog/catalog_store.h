@@ -116,6 +116,7 @@ class CatalogStore {
   std::vector<QualifiedName> take_new_names() { return std::exchange(new_names_, {}); }
   // For savepoints.
   [[nodiscard]] const Changes& get_changes() const { return changes_; }
+  [[nodiscard]] bool has_routine_changes() const;
   void restore_changes(const Changes& changes) {
     changes_ = changes;
     new_names_.clear();

@@ -52,6 +52,8 @@ inline CatalogKey make_overload_key(uint32_t database_oid, QualifiedName name) {
   return {database_oid, std::move(name.schema), std::move(name.name), "*"};
 }
 
+inline bool is_overload_key(const CatalogKey& key) { return key.name_qualifier == "*"; }
+
 struct SharedDescriptorCache;
 
 // One event loop's committed descriptors. An entry can be stale: for a table, shards detect that

@@ -57,6 +57,13 @@ bool is_extended_by_outage(const LoopContext& loop, TimePoint expiry_time) {
   return start_time && expiry_time >= *start_time - kMaxOutageDetectionDelay;
 }
 
+bool are_routines_confirmed(const LoopContext& loop) {
+  const RoleCache& cache = loop.role_cache;
+  return loop.catalog_state.outage_start_time &&
+         cache.verified_announcement_count == cache.announcement_count &&
+         loop.event_loop.get_time() < std::max(cache.expiry_time, cache.confirmation_expiry_time);
+}
+
 void register_catalog_handlers(LoopContext& loop) {
   loop.cluster_view.add_listener([&loop] { update_outage_start_time(loop); });
   RpcNode& rpc_node = loop.rpc_node;

@@ -23,6 +23,10 @@ inline constexpr Duration kUncheckedEntryLifetime = 1s;
 // change.
 bool is_extended_by_outage(const LoopContext& loop, TimePoint expiry_time);
 
+// True if cached routines do not expire, because the catalog's shard has no majority and
+// SessionAccess::load_roles has shown that this loop has missed no change of a routine.
+bool are_routines_confirmed(const LoopContext& loop);
+
 void register_catalog_handlers(LoopContext& loop);
 
 // Runs `call` for every loop of every live coordinator, concurrently.

@@ -383,6 +383,8 @@ Task<std::vector<DescriptorPtr>> SessionCatalog::find_routines(const ast::TableN
     const ast::TableName own_name{.schema = own_schema, .name = name.name};
     co_return co_await find_routines(own_name, source);
   }
+  // See are_routines_confirmed.
+  if (source == Source::kCache) co_await access_.load_roles();
   if (!name.schema.empty()) co_await access_.require_schema_privilege(name.schema, kUsagePrivilege);
   for (const std::string& schema :
        name.schema.empty() ? get_search_path() : std::span(&name.schema, 1)) {

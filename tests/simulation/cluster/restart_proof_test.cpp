@@ -1,0 +1,88 @@
+// A worker crashes and restarts while another replica of its shards is down.
+
+#include <gtest/gtest.h>
+
+#include "simulation/cluster/lost_member_fixture.h"
+
+namespace tessera {
+namespace {
+
+class CrashDuringOutage : public LostMember {
+ protected:
+  CrashDuringOutage() { simulator.run_for(2s); }
+
+  // Leaves a deposit whose only live copy is on `first`. `survivor` is current, but lacks it.
+  void commit_deposit_without_survivor() {
+    for (WorkerNode* worker : {&first, &second})
+      simulator.partition_processes(worker->process, survivor.process);
+    run_deposit();
+    for (WorkerNode* worker : {&first, &second}) {
+      simulator.reset_connections(worker->process);
+      worker->process.crash_process();
+    }
+    simulator.heal_partitions();
+  }
+  void expect_immediate_refusal_until_second_returns() {
+    simulator.run_for(3s);
+    for (int count = 0; count < 20; ++count) {
+      const Reply reply = start_query(open_client(*this), make_balance_query(account));
+      simulator.run_for(50ms);
+      ASSERT_EQ(reply->value_or("timeout"), "error 40001");
+      simulator.run_for(400ms);
+    }
+    second.process.restart_process();
+    EXPECT_EQ(read_balance_once(), "1");
+  }
+};
+
+TEST_F(CrashDuringOutage, IntactDiskCountsAtOnce) {
+  commit_deposit_without_survivor();
+  for (WorkerNode* worker : {&first, &survivor, &first, &first}) {
+    worker->process.restart_process();
+    EXPECT_EQ(read_balance_once(), "1");
+  }
+  first.process.restart_process();
+  survivor.process.restart_process();
+  EXPECT_EQ(read_balance_once(), "1");
+}
+
+TEST_F(CrashDuringOutage, RebootLeavesNoProof) {
+  commit_deposit_without_survivor();
+  first.process.restart_process();
+  first.process.crash_process({.is_power_loss = true});
+  first.process.restart_process();
+  expect_immediate_refusal_until_second_returns();
+}
+
+TEST_F(CrashDuringOutage, ImageThatNoWitnessCanDetectIsRefused) {
+  SqlClient& client = open_client(*this);
+  // Uses up the burst of notices to the witnesses.
+  for (int count = 0; count < 40; ++count)
+    ASSERT_EQ(
+        run_query(client, fmt::format("UPDATE accounts SET balance = 0 WHERE id = {}", account.id)),
+        "");
+  const DiskImage image = save_disk(first);
+  commit_deposit_without_survivor();
+  restart_with_disk(first, image);
+  expect_immediate_refusal_until_second_returns();
+}
+
+TEST_F(CrashDuringOutage, SecondCrashDoesNotMakeAnOldDiskCurrent) {
+  const DiskImage image = save_disk(first);
+  commit_deposit_without_survivor();
+  restart_with_disk(first, image);
+  simulator.run_for(3s);
+  first.process.restart_process();
+  EXPECT_EQ(read_balance_once(), "error 40001");
+  second.process.restart_process();
+  EXPECT_EQ(read_balance_once(), "1");
+}
+
+TEST_F(CrashDuringOutage, EmptyDiskIsRefused) {
+  commit_deposit_without_survivor();
+  restart_with_disk(first, {});
+  expect_immediate_refusal_until_second_returns();
+}
+
+}  // namespace
+}  // namespace tessera
