@@ -21,10 +21,11 @@ add_tessera_library(sql_planner sql/planner tessera_sql_binder tessera_sql_execu
 add_tessera_library(storage storage tessera_runtime rocksdb)
 add_tessera_library(replication replication tessera_storage tessera_metadata)
 add_tessera_library(transaction transaction tessera_replication tessera_types)
+add_tessera_library(changes changes tessera_transaction)
 add_tessera_library(pgwire pgwire tessera_runtime tessera_types OpenSSL::Crypto)
-add_tessera_library(worker worker tessera_transaction tessera_sql_executor)
+add_tessera_library(worker worker tessera_changes tessera_sql_executor)
 add_tessera_library(coordinator coordinator
-  tessera_transaction tessera_sql_planner tessera_sql_procedural tessera_pgwire)
+  tessera_changes tessera_sql_planner tessera_sql_procedural tessera_pgwire)
 add_tessera_library(controller controller tessera_transaction)
 add_tessera_library(console console tessera_coordinator)
 add_tessera_library(bench cli/bench tessera_runtime pq)

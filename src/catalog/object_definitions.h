@@ -126,6 +126,18 @@ struct RoutineDefinition {
   }
 };
 
+struct PublicationDefinition {
+  // The bits of `actions`, which are stored.
+  enum Action : uint8_t { kInsert = 1, kUpdate = 2, kDelete = 4, kTruncate = 8 };
+
+  uint32_t actions = kInsert | kUpdate | kDelete | kTruncate;
+  bool has_all_tables = false;
+  // Can include dropped tables, whose OIDs are never reused.
+  std::vector<uint32_t> table_oids{};
+
+  bool operator==(const PublicationDefinition&) const = default;
+};
+
 struct RoleListDefinition {
   // A proto::RoleList.
   std::string encoded_roles;
@@ -135,6 +147,6 @@ struct RoleListDefinition {
 
 using ObjectDefinition =
     std::variant<std::monostate, SequenceDefinition, ViewDefinition, IndexLocation, TypeEntry,
-                 RoutineDefinition, RoleListDefinition>;
+                 RoutineDefinition, RoleListDefinition, PublicationDefinition>;
 
 }  // namespace tessera

@@ -247,6 +247,13 @@ struct DefinitionEncoder {
   void operator()(const RoleListDefinition& list) const {
     stored.set_encoded_roles(list.encoded_roles);
   }
+  void operator()(const PublicationDefinition& publication) const {
+    auto& stored_publication = *stored.mutable_publication();
+    stored_publication.set_actions(publication.actions);
+    stored_publication.set_has_all_tables(publication.has_all_tables);
+    stored_publication.mutable_table_oids()->Assign(publication.table_oids.begin(),
+                                                    publication.table_oids.end());
+  }
 
   proto::StoredRelation& stored;
 };
@@ -292,12 +299,24 @@ ObjectDefinition decode_definition(const proto::StoredRelation& stored) {
       return decode_routine(stored.routine());
     case RelationKind::kRoleList:
       return RoleListDefinition{stored.encoded_roles()};
+    case RelationKind::kPublication: {
+      const auto& publication = stored.publication();
+      return PublicationDefinition{
+          publication.actions(),
+          publication.has_all_tables(),
+          {publication.table_oids().begin(), publication.table_oids().end()}};
+    }
   }
   throw make_corruption_error(fmt::format("object kind {} is unknown", stored.kind()));
 }
 
 void encode_entry_fields(const RelationDescriptor& descriptor, proto::StoredRelation& stored) {
   std::visit(DefinitionEncoder{stored}, descriptor.definition);
+  stored.set_predecessor_id(descriptor.origin.predecessor_id);
+  stored.set_is_rewrite(descriptor.origin.is_rewrite);
+  if (descriptor.replica_identity != ReplicaIdentity::kDefault)
+    stored.set_replica_identity(static_cast<uint32_t>(descriptor.replica_identity));
+  stored.set_replica_identity_index_oid(descriptor.replica_identity_index_oid);
   for (const ObjectReference& reference : descriptor.references) {
     auto& stored_reference = *stored.add_references();
     stored_reference.set_oid(reference.oid);
@@ -328,6 +347,10 @@ void encode_entry_fields(const RelationDescriptor& descriptor, proto::StoredRela
 }
 
 void decode_entry_fields(const proto::StoredRelation& stored, RelationDescriptor& descriptor) {
+  descriptor.origin = {stored.predecessor_id(), stored.is_rewrite()};
+  if (stored.replica_identity() != 0)
+    descriptor.replica_identity = static_cast<ReplicaIdentity>(stored.replica_identity());
+  descriptor.replica_identity_index_oid = stored.replica_identity_index_oid();
   descriptor.definition = decode_definition(stored);
   for (const auto& reference : stored.references()) {
     descriptor.references.push_back(

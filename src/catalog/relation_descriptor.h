@@ -209,6 +209,21 @@ enum class RelationKind : uint8_t {
   kRoutine = 7,
   // The one entry that has all roles.
   kRoleList = 32,
+  // It has an empty `schema`.
+  kPublication = 33,
+};
+
+// The characters are those of pg_class.relreplident, and are stored.
+enum class ReplicaIdentity : char { kDefault = 'd', kNothing = 'n', kFull = 'f', kIndex = 'i' };
+
+// Where the rows came from that a table had when it got its present `id`.
+struct StorageOrigin {
+  // The previous `id`, or 0 if the table was created or truncated.
+  RelationId predecessor_id = 0;
+  // The rows are copies of the predecessor's. Otherwise they are new, and the predecessor had none.
+  bool is_rewrite = false;
+
+  bool operator==(const StorageOrigin&) const = default;
 };
 
 // The characters are those of pg_class.relpersistence, and are stored.
@@ -253,6 +268,10 @@ struct RelationDescriptor {
   // The OID of the index called `primary_key_name`.
   uint32_t primary_key_oid = 0;
   RelationPersistence persistence = RelationPersistence::kPermanent;
+  StorageOrigin origin{};
+  ReplicaIdentity replica_identity = ReplicaIdentity::kDefault;
+  // For ReplicaIdentity::kIndex. The index can have been dropped.
+  uint32_t replica_identity_index_oid = 0;
   // WITH (name = value).
   std::map<std::string, std::string> options;
   // COMMENT ON, by the OID of this entry or of one of its indexes and constraints.

@@ -29,6 +29,7 @@ void HorizonTracker::record_reports(const ClusterState& state, const NodeMonitor
   Duration max_report_age{};
   bool is_report_missing = false;
   bool has_worker_clock = false;
+  Timestamp horizon_limit = kMaxTimestamp;
   for (const auto& [id, node] : state.nodes) {
     if (node.is_removed() || monitor.get_heartbeat_age(node) >= kSnapshotReportLifetime ||
         has_only_failed_reads(state, monitor, node)) {
@@ -41,6 +42,8 @@ void HorizonTracker::record_reports(const ClusterState& state, const NodeMonitor
     sample.oldest_snapshot = std::min(sample.oldest_snapshot, heartbeat->oldest_snapshot());
     if (get_node_role(node) != NodeRole::kWorker) continue;
     has_worker_clock = true;
+    if (heartbeat->has_horizon_limit())
+      horizon_limit = std::min(horizon_limit, heartbeat->horizon_limit());
     if (monitor.is_responsive(node))
       sample.highest_clock = std::max(sample.highest_clock, heartbeat->oldest_snapshot());
   }
@@ -57,6 +60,8 @@ void HorizonTracker::record_reports(const ClusterState& state, const NodeMonitor
   const Duration report_delay = max_report_age * (heartbeat_interval / kHeartbeatInterval);
   vacuum_horizon_ =
       find_oldest_snapshot(now - std::min(kHorizonDelay, report_delay + kSnapshotTransitTime));
+  horizon_ = std::min(horizon_, horizon_limit);
+  vacuum_horizon_ = std::min(vacuum_horizon_, horizon_limit);
 }
 
 Timestamp HorizonTracker::find_oldest_snapshot(TimePoint start_time) const {

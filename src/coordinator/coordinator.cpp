@@ -1,10 +1,12 @@
 #include "coordinator/coordinator.h"
 
+#include "changes/resolved_timestamp.h"
 #include "common/shared_memory_pool.h"
 #include "coordinator/commands/ddl/temporary_tables.h"
 #include "coordinator/introspection/monitoring/statistics_views.h"
 #include "coordinator/introspection/progress/progress_views.h"
 #include "coordinator/introspection/session_activity.h"
+#include "coordinator/logical/slot_retention.h"
 #include "coordinator/schema/catalog/cache_prefetch.h"
 #include "coordinator/schema/catalog/invalidation.h"
 #include "coordinator/schema/catalog/lost_invalidations.h"
@@ -56,6 +58,7 @@ struct Coordinator::Components {
   std::unique_ptr<ClusterClient> cluster_client;
   std::unique_ptr<IdBlockClient> id_allocator;
   std::unique_ptr<SnapshotWindowPoller> window_poller;
+  std::deque<ResolvedTimestampTracker> resolved_timestamps;
   SharedDescriptorCache shared_descriptor_cache;
   StatisticsCache statistics_cache;
   std::vector<std::unique_ptr<LoopContext>> loops;
@@ -86,6 +89,9 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
     loop.spill_storage = create_spill_storage(runtime, index, components_->memory_pool);
     loop.copy_line_pool = &components_->copy_line_pool;
     loop.idle_statement_pool = &components_->idle_statement_pool;
+    loop.resolved_timestamp = &components_->resolved_timestamps.emplace_back(
+        loop.event_loop, view, window_poller->get_clock(index));
+    register_retention_handler(loop);
     register_catalog_handlers(loop);
     serve_lock_announcements(loop);
     loop.event_loop.spawn_task(confirm_departures(loop));

@@ -54,6 +54,9 @@ void merge_report(const LoopReport& report, proto::NodeHeartbeatRequest& request
   request.set_max_epoch(std::max(request.max_epoch(), report.max_epoch));
   request.set_max_id_block(std::max(request.max_id_block(), report.max_id_block));
   request.set_oldest_snapshot(std::min(request.oldest_snapshot(), report.oldest_snapshot));
+  if (report.horizon_limit <
+      (request.has_horizon_limit() ? request.horizon_limit() : kMaxTimestamp))
+    request.set_horizon_limit(report.horizon_limit);
   request.set_sync_delay_nanoseconds(
       std::max<uint64_t>(request.sync_delay_nanoseconds(), report.sync_delay.count()));
   for (const ShardProgress& progress : report.shard_progress) {

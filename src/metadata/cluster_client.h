@@ -68,6 +68,8 @@ struct LoopReport {
   uint64_t max_id_block = 0;
   // Coordinators: a lower bound of the snapshots in use. Workers: the loop's clock.
   Timestamp oldest_snapshot = kMaxTimestamp;
+  // Workers: the highest garbage collection horizon that keeps the changes for their consumers.
+  Timestamp horizon_limit = kMaxTimestamp;
   std::vector<ShardProgress> shard_progress;
   // Coordinators: the process has no id block yet, so it cannot run writes. Workers: the replicas
   // have not been recovered yet.

@@ -29,6 +29,8 @@ class ChannelSessionClient : public SessionClient {
   void send_copy_out_response(WireFormat format, size_t column_count) override;
   void send_copy_data(std::string_view data) override;
   void send_copy_done() override;
+  void send_copy_both_response() override { send_copy_response('W', WireFormat::kText, 0); }
+  [[nodiscard]] bool has_input() const override { return channel_.has_input(); }
 
   void set_interruption(const SqlError* error) override { channel_.set_interruption(error); }
   void set_stall_timeout(Duration timeout) override { channel_.set_stall_timeout(timeout); }

@@ -55,6 +55,7 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   FrontendMessage split_message();
   // Returns the received bytes that follow the last message taken.
   [[nodiscard]] std::string_view peek_input() const { return input_.get_bytes(); }
+  [[nodiscard]] bool has_input() const { return !input_.is_empty() || !read_ahead_.is_empty(); }
   // Waits for more bytes. Returns false if none will come.
   Task<bool> wait_for_input();
   // Throws SqlError 08006 if the input ends first.

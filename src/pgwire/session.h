@@ -72,6 +72,9 @@ class SessionClient {
   virtual void send_copy_out_response(WireFormat format, size_t column_count) = 0;
   virtual void send_copy_data(std::string_view data) = 0;
   virtual void send_copy_done() = 0;
+  virtual void send_copy_both_response() {}
+  // Whether the client has sent a part of another message.
+  [[nodiscard]] virtual bool has_input() const { return false; }
 
   // While `error` is not null, flush_output and read_copy_data throw it instead of waiting for the
   // client, also if they are waiting already. It must stay valid until the next call.

@@ -104,6 +104,11 @@ inline bool is_version_key(std::string_view key) {
   return key.size() >= kTablePrefixSize + kTimestampSize && key[kKindOffset] == kVersionKind;
 }
 
+inline RelationId get_relation_id(std::string_view version_key) {
+  return read_big_endian(
+      version_key.substr(key_format_internal::kKindOffset + 1, sizeof(RelationId)));
+}
+
 // Returns the part of `version_key` that all versions of its row share.
 inline std::string_view remove_timestamp(std::string_view version_key) {
   return version_key.substr(0, version_key.size() - kTimestampSize);

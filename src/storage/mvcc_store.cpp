@@ -3,10 +3,12 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bitset>
 #include <map>
 #include <stdexcept>
 #include <vector>
 
+#include "storage/change_index.h"
 #include "storage/engine_context.h"
 #include "storage/header_summary.h"
 #include "storage/key_format.h"
@@ -26,6 +28,7 @@ constexpr Duration kOverloadPollInterval = 10ms;
 constexpr size_t kMaxCopiedBufferSize = size_t{2} << 20;
 // Clearing a larger shard is worth a flush, after which its files can be removed unread.
 constexpr uint64_t kMinDiscardedSize = uint64_t{64} << 20;
+constexpr size_t kMaxChangeScanSize = size_t{256} << 10;
 
 class BufferedMvccStore final : public MvccStore {
  public:
@@ -47,7 +50,23 @@ class BufferedMvccStore final : public MvccStore {
     header_summary_.record_version(table, key, commit_timestamp, header, /*is_tombstone=*/!value);
     pipeline_.get_active_buffer().write_entry(scratch_key_, value, header);
     pipeline_.record_version(/*is_tombstone=*/!value);
+    if (has_change_index_[table.shard_id]) index_version(table, key, commit_timestamp);
     pipeline_.seal_if_full();
+  }
+
+  void set_change_indexing(ShardId shard_id, bool is_enabled) override {
+    has_change_index_[shard_id] = is_enabled;
+  }
+
+  Task<std::optional<std::string>> scan_change_index(ShardId shard_id, const KeyRange& range,
+                                                     size_t max_key_count,
+                                                     RowBuffer& keys) override {
+    const std::string prefix = make_table_prefix({kChangeIndexId, shard_id});
+    ScanResult result = co_await version_reader_.scan_range(
+        {prefix, range.start, range.end, kMaxTimestamp}, {max_key_count, kMaxChangeScanSize},
+        /*is_short=*/false);
+    keys = std::move(result.entries);
+    co_return std::move(result.resume_key);
   }
 
   void drop_table(TableShard table) override {
@@ -274,6 +293,15 @@ class BufferedMvccStore final : public MvccStore {
   }
 
  private:
+  void index_version(TableShard table, std::string_view key, Timestamp commit_timestamp) {
+    if (table.relation_id > kChangeIndexId) return;
+    encode_change_key({commit_timestamp, table.relation_id, key}, scratch_change_key_);
+    assign_version_key(scratch_key_, {kChangeIndexId, table.shard_id}, scratch_change_key_,
+                       commit_timestamp);
+    pipeline_.get_active_buffer().write_entry(scratch_key_, std::nullopt);
+    pipeline_.record_version(/*is_tombstone=*/true);
+  }
+
   [[nodiscard]] size_t count_buffered_bytes(ShardId shard_id) const {
     size_t byte_count = 0;
     for (const WriteBuffer* buffer = pipeline_.get_oldest_buffer().get(); buffer != nullptr;
@@ -323,6 +351,8 @@ class BufferedMvccStore final : public MvccStore {
   std::map<ShardId, ShardImporter> importers_;
   // Avoids an allocation per operation. Its contents do not survive a suspension.
   std::string scratch_key_;
+  std::string scratch_change_key_;
+  std::bitset<kMaxShardCount> has_change_index_;
   SpillRegistry spill_registry_;
   HeaderSummary header_summary_;
 };

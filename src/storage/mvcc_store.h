@@ -90,6 +90,15 @@ class MvccStore {
   // Discards all versions eventually. The relation is never read on this shard again.
   virtual void drop_table(TableShard table) = 0;
 
+  // While it is enabled, write_version also writes the shard's change index (change_index.h).
+  virtual void set_change_indexing(ShardId shard_id, bool is_enabled) = 0;
+  // Replaces `keys` by about `max_key_count` first keys of that index in `range`, and returns the
+  // next one, if any. Entries at or below the garbage collection horizon can be missing.
+  virtual Task<std::optional<std::string>> scan_change_index(ShardId shard_id,
+                                                             const KeyRange& range,
+                                                             size_t max_key_count,
+                                                             RowBuffer& keys) = 0;
+
   // Returns the newest version at or below `snapshot`. Reads throw SqlError 72000 if `snapshot` is
   // below the garbage collection horizon.
   virtual Task<RowVersion> read_row(TableShard table, std::string_view key, Timestamp snapshot) = 0;

@@ -1,5 +1,6 @@
 #include "storage/version_filter.h"
 
+#include "storage/change_index.h"
 #include "storage/key_format.h"
 
 namespace tessera {
@@ -15,6 +16,7 @@ bool is_version_shadowed(KeyValueCursor& cursor, std::string_view version_key, T
 
 bool VersionFilter::is_garbage(std::string_view key, std::string_view value) {
   if (!is_version_key(key) || get_timestamp(key) > horizon_) return false;
+  if (get_relation_id(key) == kChangeIndexId) return true;
   if (remove_timestamp(key) == shadowed_row_) return true;
   shadowed_row_ = remove_timestamp(key);
   // A tombstone must outlive every older version of its row. Those can be outside the compaction:

@@ -82,6 +82,11 @@ Task<> ParticipantService::send_result(Task<Response> task, RpcCaller caller) {
 void ParticipantService::fill_report(LoopReport& report) {
   report.max_id_block = std::max(report.max_id_block, shards_.get_max_id_block());
   report.oldest_snapshot = std::min(report.oldest_snapshot, executions_.find_oldest_snapshot());
+  const ShardEnvironment& environment = shards_.get_environment();
+  // A starting worker does not know yet whether its replicas have a change index.
+  report.horizon_limit = report.is_starting
+                             ? environment.store.get_garbage_collection_horizon()
+                             : environment.change_retention.get_horizon_limit(environment.store);
   report.has_running_statement = executions_.has_running_request();
 }
 

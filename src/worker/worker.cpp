@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 
+#include "changes/change_service.h"
 #include "sql/executor/spill/spill_storage.h"
 #include "worker/checksum_service.h"
 #include "worker/participant_service.h"
@@ -77,6 +78,7 @@ Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOpt
     WorkerLoop& loop = parts.loops.emplace_back(
         rpc_node, cluster_view, store, options.decision_retention,
         create_spill_storage(runtime, index, store.get_transaction_memory().get_pool()));
+    register_change_service(rpc_node, cluster_view, loop.participant.get_shards());
     register_checksum_service(rpc_node, loop.participant.get_shards());
     DiskWatchdog& watchdog = parts.disk_watchdogs.emplace_back(
         rpc_node, [&parts, index] { return parts.replication->get_log_stall_duration(index); });

@@ -185,6 +185,12 @@ Task<Response> fetch_locking_sessions(LoopContext& loop) {
   return fetch_sessions(loop, request);
 }
 
+Task<bool> has_session(LoopContext& loop, int32_t process_id) {
+  Request request;
+  request.set_process_id(process_id);
+  co_return !(co_await fetch_sessions(loop, request)).sessions().empty();
+}
+
 Task<bool> is_snapshot_in_use(LoopContext& loop, int32_t process_id, Timestamp snapshot) {
   Request request;
   request.set_process_id(process_id);

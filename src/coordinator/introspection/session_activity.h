@@ -71,6 +71,8 @@ void register_activity_handler(LoopContext& loop);
 // Returns the sessions that have a transaction id or a table lock, on the coordinators that answer.
 Task<proto::SessionActivityResponse> fetch_locking_sessions(LoopContext& loop);
 
+// Whether a coordinator that answers has the session `process_id`.
+Task<bool> has_session(LoopContext& loop, int32_t process_id);
 // Whether the session `process_id`, on any coordinator, has `snapshot` as its shareable snapshot.
 Task<bool> is_snapshot_in_use(LoopContext& loop, int32_t process_id, Timestamp snapshot);
 

@@ -9,6 +9,7 @@
 #include "coordinator/execution/client_error.h"
 #include "coordinator/execution/execute_statement.h"
 #include "coordinator/execution/statement_locks.h"
+#include "coordinator/logical/replication_session.h"
 #include "coordinator/schema/catalog/lost_invalidations.h"
 #include "coordinator/schema/locks/target_locks.h"
 #include "coordinator/session/client_row_sink.h"
@@ -169,6 +170,7 @@ class SqlSession final : public Session {
     // A wait for the database's lock has started a transaction.
     if (context_.transaction.has_started()) co_await block_.commit_transaction();
     co_await log_in_session(context_, std::move(startup_));
+    replication_ = co_await ReplicationSession::open_session(context_, block_);
   }
   Task<> execute_query(std::string_view text) override;
   Task<> parse_statement(std::string_view name, std::string_view text,
@@ -291,6 +293,8 @@ class SqlSession final : public Session {
   PortalTable portals_;
   TransactionBlock block_;
   UtilityRunner utilities_;
+  // Null unless this is a replication connection.
+  std::unique_ptr<ReplicationSession> replication_;
   // The portals with needs_bind_snapshot that have no snapshot yet. They get one before the next
   // other statement, Flush or Sync, so Bind followed by its Execute needs no snapshot round.
   std::vector<std::weak_ptr<Portal>> bound_queries_;
@@ -317,6 +321,7 @@ Task<> SqlSession::execute_query(std::string_view text) {
   compiler_.remove_statement("");
   portals_.remove_portal("");
   if (needs_invalidation_poll()) co_await wait_for_invalidation_poll(context_.loop);
+  if (replication_ && co_await replication_->try_run_command(text)) co_return;
   const PlanCache::Key key{.text = text};
   PreparedStatementPtr cached = compiler_.find_cached_statement(key);
   // Parse has cached this text with inferred parameters, which are an error here.
@@ -375,6 +380,10 @@ Task<> SqlSession::parse_statement(std::string_view name, std::string_view text,
                                    std::span<const uint32_t> parameter_type_oids) {
   cancel_idle_timer();
   const absl::Cleanup restore_interruption = [this] { interrupt_if_terminating(); };
+  if (replication_) {
+    throw SqlError(SqlState::kProtocolViolation,
+                   "extended query protocol not supported in a replication connection");
+  }
   context_.transaction.get_id_reservation().record_parse(text);
   if (name.empty()) compiler_.remove_statement(name);
   if (needs_invalidation_poll()) co_await wait_for_invalidation_poll(context_.loop);

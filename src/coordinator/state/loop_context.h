@@ -28,6 +28,7 @@ namespace procedural {
 struct CompiledRoutine;
 }
 class CatalogSnapshot;
+class ResolvedTimestampTracker;
 class SessionActivity;
 class StatisticsCache;
 
@@ -94,6 +95,7 @@ struct LoopContext {
   SharedMemoryPool* copy_line_pool = nullptr;
   // Limits the part of get_memory_pool that the prepared statements of idle sessions hold.
   SharedMemoryPool* idle_statement_pool = nullptr;
+  ResolvedTimestampTracker* resolved_timestamp = nullptr;
 
   // Null if the node has no memory budget.
   [[nodiscard]] SharedMemoryPool* get_memory_pool() const {

@@ -123,8 +123,10 @@ SessionSettings::SessionSettings(
   }
   for (const auto& [name, value] : startup_parameters) {
     if (name == "replication") {
-      if (parse_boolean_word(value) == false) continue;
-      throw SqlError(SqlState::kFeatureNotSupported, "replication connections are not supported");
+      is_replication_connection_ = value == "database";
+      if (is_replication_connection_ || parse_boolean_word(value) == false) continue;
+      throw SqlError(SqlState::kFeatureNotSupported,
+                     "physical replication connections are not supported");
     }
     if (name != "user" && name != "database" && name != "options") {
       apply_startup_setting(name, value);

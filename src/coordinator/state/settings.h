@@ -64,6 +64,7 @@ class SessionSettings {
   void mark_query_started() { has_started_query_ = true; }
   void unmark_query_started() { has_started_query_ = false; }
   [[nodiscard]] bool has_started_query() const { return has_started_query_; }
+  [[nodiscard]] bool is_replication_connection() const { return is_replication_connection_; }
   // With `keeps_modes`, the next transaction inherits the modes, as in COMMIT AND CHAIN.
   void end_transaction(bool is_committed, bool keeps_modes = false);
 
@@ -104,6 +105,7 @@ class SessionSettings {
   const RoleIdentity* role_override_ = nullptr;
   TransactionModes modes_;
   bool has_started_query_ = false;
+  bool is_replication_connection_ = false;
   bool has_savepoint_ = false;
 };
 

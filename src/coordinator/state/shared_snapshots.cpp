@@ -29,9 +29,13 @@ Task<std::string> export_snapshot(SessionContext& session) {
     throw SqlError(SqlState::kSerializationFailure,
                    "could not export the snapshot: a shard was unavailable when it was taken");
   }
+  co_return format_snapshot_id(session, snapshot);
+}
+
+std::string format_snapshot_id(const SessionContext& session, Timestamp snapshot) {
   std::string id = fmt::format("{}-{}", session.process_id, snapshot);
   if (const uint64_t version = get_abandonment_version(session)) id += fmt::format("-{}", version);
-  co_return id;
+  return id;
 }
 
 Task<> import_snapshot(SessionContext& session, std::string id) {
@@ -57,6 +61,10 @@ Task<> import_snapshot(SessionContext& session, std::string id) {
     throw SqlError(SqlState::kSerializationFailure,
                    "could not import the snapshot: a worker was abandoned after its export");
   }
+  adopt_shared_snapshot(session, snapshot);
+}
+
+void adopt_shared_snapshot(SessionContext& session, Timestamp snapshot) {
   session.transaction.begin_statement();
   session.transaction.get_distributed_transaction().adopt_snapshot(snapshot);
   session.access_share_locks.allow_overtaking();

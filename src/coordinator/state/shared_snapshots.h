@@ -12,4 +12,8 @@ namespace tessera {
 Task<std::string> export_snapshot(SessionContext& session);
 Task<> import_snapshot(SessionContext& session, std::string id);
 
+// The last steps of those two, for a snapshot that is stable on every shard.
+std::string format_snapshot_id(const SessionContext& session, Timestamp snapshot);
+void adopt_shared_snapshot(SessionContext& session, Timestamp snapshot);
+
 }  // namespace tessera

@@ -21,7 +21,7 @@ constexpr std::string_view kNames =
     "checkpoint_completion_target checkpoint_flush_after checkpoint_timeout checkpoint_warning "
     "client_connection_check_interval cluster_name commit_delay commit_siblings "
     "composite_type_mismatch compute_query_id config_file data_checksums data_directory "
-    "data_directory_mode data_sync_retry db_user_namespace debug_assertions debug_discard_caches "
+    "data_sync_retry db_user_namespace debug_assertions debug_discard_caches "
     "debug_pretty_print debug_print_parse debug_print_plan debug_print_rewritten "
     "default_text_search_config dynamic_library_path dynamic_shared_memory_type event_source "
     "exit_on_error extension_destdir external_pid_file fsync full_page_writes geqo_effort "
@@ -68,7 +68,7 @@ constexpr std::string_view kNames =
     "vacuum_freeze_min_age vacuum_freeze_table_age vacuum_multixact_failsafe_age "
     "vacuum_multixact_freeze_min_age vacuum_multixact_freeze_table_age wal_block_size wal_buffers "
     "wal_compression wal_consistency_checking wal_decode_buffer_size wal_init_zero wal_keep_size "
-    "wal_level wal_log_hints wal_receiver_create_temp_slot wal_receiver_status_interval "
+    "wal_log_hints wal_receiver_create_temp_slot wal_receiver_status_interval "
     "wal_receiver_timeout wal_recycle wal_retrieve_retry_interval wal_segment_size "
     "wal_sender_timeout wal_skip_threshold wal_sync_method wal_writer_delay "
     "wal_writer_flush_after xmlbinary zero_damaged_pages";

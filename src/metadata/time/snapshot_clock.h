@@ -32,10 +32,10 @@ class SnapshotClock {
   void set_window(const SnapshotWindow& window) { window_ = window; }
   // Returns a snapshot of at least `min_timestamp`, or nothing if the window has none.
   std::optional<Snapshot> try_take_snapshot(Timestamp min_timestamp);
-
- private:
+  // Frequent calls keep the time leases in force.
   void count_snapshot(TimePoint now);
 
+ private:
   const EventLoop& loop_;
   Callback request_windows_;
   SnapshotWindow window_;

@@ -35,6 +35,16 @@ std::string_view find_output_name(const StatementState& state, const ast::Expres
   return {};
 }
 
+// A set-returning function cannot read the catalog, so this one expands the result of another.
+ast::Expression add_publication_lookup(ast::Expression call) {
+  call.text = "tessera_describe_published_tables";
+  call.arguments = {ast::Expression{.kind = call.kind,
+                                    .position = call.position,
+                                    .text = "tessera_publication_table_oids",
+                                    .arguments = call.arguments}};
+  return call;
+}
+
 // Returns a source with one column for each of `values`.
 BoundSource build_function_source(ExpressionList values, std::vector<FunctionScanNode> calls) {
   if (calls.empty()) return ValuesNode{.rows = {std::move(values)}};
@@ -74,7 +84,9 @@ BoundSource FromClause::bind_function(const ast::Expression& call, const ast::Fr
   ExpressionBinder binder(
       state_, lateral_scope,
       {.name = kFromFunctionClause, .set_returning_calls = &calls, .record_type = record_type});
-  const std::vector<ast::Expression> parts = split_unnest(call);
+  const std::vector<ast::Expression> parts = call.text == "pg_get_publication_tables"
+                                                 ? std::vector{add_publication_lookup(call)}
+                                                 : split_unnest(call);
   ExpressionList values =
       parts.empty() ? ExpressionList{binder.bind_expression(call)} : binder.bind_expressions(parts);
   if (record_type != TypeId::kRecord && values[0]->type.id != record_type) {

@@ -243,6 +243,12 @@ Value number_elements(const Value& array) {
   });
 }
 
+// The binder passes the OIDs of a publication's tables, which have no column list or row filter.
+Value describe_published_tables(const Value& oids) {
+  return transform_array(oids,
+                         [](const Value& oid) { return make_record({oid, Value(), Value()}); });
+}
+
 Value split_options(const Value& options) {
   return transform_array(options, [](const Value& option) {
     const std::string_view text = option.get_string();
@@ -364,6 +370,10 @@ void register_array_functions(RegistryBuilder& builder) {
                            kFunction<list_subscripts>);
   builder.add_set_function("_pg_expandarray", {kAnyArray}, kRecord, kFunction<number_elements>)
       .result_fields = {{"x", kAnyElement}, {"n", kInt4}};
+  builder
+      .add_set_function("tessera_describe_published_tables", {kOidArray}, kRecord,
+                        kFunction<describe_published_tables>)
+      .result_fields = {{"relid", kOid}, {"attrs", kInt2Vector}, {"qual", kPgNodeTree}};
   builder.add_set_function("pg_options_to_table", {kTextArray}, kRecord, kFunction<split_options>)
       .result_fields = {{"option_name", kText}, {"option_value", kText}};
 }

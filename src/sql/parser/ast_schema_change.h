@@ -16,6 +16,7 @@ enum class ObjectKind : uint8_t {
   kType,
   kSchema,
   kDatabase,
+  kPublication,
   kDomain,
   kProcedure,
   kRoutine,
@@ -74,6 +75,7 @@ struct AlterAction {
     kResetOptions,
     kSetLogged,
     kSetUnlogged,
+    kSetReplicaIdentity,
     kSetOwner,
   };
   Kind kind = Kind::kAddColumn;
@@ -86,6 +88,8 @@ struct AlterAction {
   ColumnDefinition column;
   TableConstraints constraints;
   std::vector<Option> options;
+  // As in pg_class.relreplident. `name` is then that of an index, or empty.
+  char replica_identity = 0;
   // For kAlterConstraint.
   bool is_deferrable = false;
   bool is_initially_deferred = false;
@@ -261,13 +265,26 @@ struct ExtensionStatement {
   std::string comment;
 };
 
+// CREATE PUBLICATION, or ALTER PUBLICATION with tables or options.
+struct PublicationStatement {
+  enum class Action : uint8_t { kCreate, kAddTables, kDropTables, kSet };
+
+  [[nodiscard]] ObjectName get_object() const { return {ObjectKind::kPublication, {.name = name}}; }
+
+  Action action = Action::kCreate;
+  std::string name;
+  std::vector<TableName> tables;
+  std::vector<Option> options;
+  bool has_all_tables = false;
+};
+
 struct SchemaChange {
   std::variant<DropStatement, AlterStatement, RenameStatement, AlterSequenceStatement,
                CommentStatement, AccessChangeStatement, CreateSchemaStatement,
                CreateDatabaseStatement, CreateViewStatement, CreateEnumStatement,
                AlterEnumStatement, CreateDomainStatement, CreateCompositeStatement,
-               CreateTableAsStatement, ExtensionStatement, LabelStatement, CreateRoutineStatement,
-               AlterRoutineStatement>
+               CreateTableAsStatement, ExtensionStatement, PublicationStatement, LabelStatement,
+               CreateRoutineStatement, AlterRoutineStatement>
       node;
 };
 

@@ -23,8 +23,6 @@ std::string_view describe_unsupported_action(AlterTableType type) {
       return "SET ACCESS METHOD";
     case AT_SetTableSpace:
       return "SET TABLESPACE";
-    case AT_ReplicaIdentity:
-      return "REPLICA IDENTITY";
     case AT_DropOids:
       return "SET WITHOUT OIDS";
     default:
@@ -51,6 +49,7 @@ Kind convert_action_kind(const AlterTableCmd& command) {
       {AT_ChangeOwner, Kind::kSetOwner},
       {AT_SetLogged, Kind::kSetLogged},
       {AT_SetUnLogged, Kind::kSetUnlogged},
+      {AT_ReplicaIdentity, Kind::kSetReplicaIdentity},
       {AT_SetRelOptions, Kind::kSetOptions},
       {AT_ResetRelOptions, Kind::kResetOptions},
       {AT_AddIdentity, Kind::kAddIdentity},
@@ -156,6 +155,10 @@ void SchemaChangeConverter::convert_operands(const AlterTableCmd& command,
     case Kind::kSetOptions:
     case Kind::kResetOptions:
       action.options = convert_options(&cast_node<List>(command.def));
+      return;
+    case Kind::kSetReplicaIdentity:
+      action.replica_identity = cast_node<ReplicaIdentityStmt>(command.def).identity_type;
+      action.name = copy_optional_string(cast_node<ReplicaIdentityStmt>(command.def).name);
       return;
     case Kind::kSetOwner:
       action.name = convert_role(*command.newowner);

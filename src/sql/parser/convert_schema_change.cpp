@@ -162,12 +162,12 @@ ast::CreateSchemaStatement convert_create_schema(const CreateSchemaStmt& node) {
 
 std::optional<ObjectKind> convert_object_kind(ObjectType type) {
   constexpr std::pair<ObjectType, ObjectKind> kKinds[] = {
-      {OBJECT_TABLE, ObjectKind::kTable},         {OBJECT_SEQUENCE, ObjectKind::kSequence},
-      {OBJECT_VIEW, ObjectKind::kView},           {OBJECT_INDEX, ObjectKind::kIndex},
-      {OBJECT_TYPE, ObjectKind::kType},           {OBJECT_SCHEMA, ObjectKind::kSchema},
-      {OBJECT_DATABASE, ObjectKind::kDatabase},   {OBJECT_DOMAIN, ObjectKind::kDomain},
-      {OBJECT_PROCEDURE, ObjectKind::kProcedure}, {OBJECT_ROUTINE, ObjectKind::kRoutine},
-      {OBJECT_FUNCTION, ObjectKind::kFunction}};
+      {OBJECT_TABLE, ObjectKind::kTable},       {OBJECT_SEQUENCE, ObjectKind::kSequence},
+      {OBJECT_VIEW, ObjectKind::kView},         {OBJECT_INDEX, ObjectKind::kIndex},
+      {OBJECT_TYPE, ObjectKind::kType},         {OBJECT_SCHEMA, ObjectKind::kSchema},
+      {OBJECT_DATABASE, ObjectKind::kDatabase}, {OBJECT_PUBLICATION, ObjectKind::kPublication},
+      {OBJECT_DOMAIN, ObjectKind::kDomain},     {OBJECT_PROCEDURE, ObjectKind::kProcedure},
+      {OBJECT_ROUTINE, ObjectKind::kRoutine},   {OBJECT_FUNCTION, ObjectKind::kFunction}};
   for (const auto& [known_type, kind] : kKinds) {
     if (known_type == type) return kind;
   }
@@ -248,6 +248,10 @@ Change SchemaChangeConverter::convert_change(const Node* node) {
       return {{convert_create_schema(cast_node<CreateSchemaStmt>(node))}};
     case T_CreateExtensionStmt:
       return convert_create_extension(cast_node<CreateExtensionStmt>(node));
+    case T_CreatePublicationStmt:
+      return {{convert_publication(cast_node<CreatePublicationStmt>(node))}};
+    case T_AlterPublicationStmt:
+      return {{convert_publication(cast_node<AlterPublicationStmt>(node))}};
     case T_CreatedbStmt:
       return {
           {ast::CreateDatabaseStatement{cast_node<CreatedbStmt>(node).dbname,

@@ -16,6 +16,8 @@ ast::RoutineSelector convert_routine_selector(Converter& converter, const Object
 std::string convert_role(const RoleSpec& role);
 // Returns nothing unless `node` is a statement about roles or privileges.
 std::optional<ast::SchemaChange> convert_access_change(Converter& converter, const Node* node);
+ast::PublicationStatement convert_publication(const CreatePublicationStmt& node);
+ast::PublicationStatement convert_publication(const AlterPublicationStmt& node);
 
 // Converts the statements of ast_schema_change.h.
 class SchemaChangeConverter {

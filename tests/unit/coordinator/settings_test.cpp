@@ -87,7 +87,8 @@ TEST(Settings, ResetRestoresStartupValues) {
   settings.reset_all_settings();
   EXPECT_EQ(settings.get_setting("application_name"), "a b");
   EXPECT_THROW(create_settings({{"options", "-c"}}), SqlError);
-  EXPECT_THROW(create_settings({{"replication", "database"}}), SqlError);
+  EXPECT_THROW(create_settings({{"replication", "true"}}), SqlError);
+  EXPECT_TRUE(create_settings({{"replication", "database"}}).is_replication_connection());
 }
 
 TEST(Settings, ModesCannotBeRelaxedAfterAQuery) {

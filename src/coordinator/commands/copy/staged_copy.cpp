@@ -74,6 +74,7 @@ class CopyInsertion {
   Task<uint64_t> replace_table() {
     RelationDescriptor loaded = *table_;
     assign_relation_id(session_, loaded);
+    loaded.origin = {.predecessor_id = table_->id};
     const std::vector<DescriptorPtr> tables{std::make_shared<RelationDescriptor>(loaded)};
     std::shared_ptr<const StatementPlan> plan;
     const bool is_restore = is_restore_copy(statement_, session_.settings);

@@ -1,4 +1,5 @@
 
+#include "catalog/publications.h"
 #include "coordinator/commands/ddl/drop.h"
 #include "coordinator/commands/ddl/key_ddl.h"
 #include "coordinator/commands/ddl/object_lookup.h"
@@ -318,6 +319,10 @@ void TableAlteration::drop_not_null(uint32_t index) {
   if (std::ranges::count(table_.primary_key, index) > 0) {
     throw SqlError(SqlState::kInvalidTableDefinition, R"(column "{}" is in a primary key)",
                    column.name);
+  }
+  if (std::ranges::count(list_identity_columns(table_), index) > 0) {
+    throw SqlError(SqlState::kInvalidTableDefinition,
+                   R"(column "{}" is in index used as replica identity)", column.name);
   }
   column.is_not_null = false;
 }

@@ -8,6 +8,7 @@
 #include "coordinator/commands/ddl/table_alteration.h"
 #include "coordinator/commands/ddl/table_options.h"
 #include "coordinator/commands/ddl/type_users.h"
+#include "coordinator/logical/publication_ddl.h"
 #include "coordinator/schema/catalog/stored_sql.h"
 #include "coordinator/state/session_computation.h"
 #include "sql/binder/scope.h"
@@ -152,6 +153,8 @@ Task<> TableAlteration::run_action(const ast::AlterAction& action) {
     case Kind::kSetLogged:
     case Kind::kSetUnlogged:
       co_return co_await change_persistence(action.kind);
+    case Kind::kSetReplicaIdentity:
+      co_return set_replica_identity(action, table_);
     case Kind::kSetOwner:
       // change_owner runs it after the other actions.
       co_return;
@@ -162,6 +165,7 @@ Task<> TableAlteration::change_persistence(Kind kind) {
   const RelationPersistence old_persistence = table_.persistence;
   set_persistence(kind, table_);
   if (table_.persistence == old_persistence) co_return;
+  if (kind == Kind::kSetUnlogged) co_await check_table_is_unpublished(session_, table_);
   // A logged table cannot reference an unlogged one.
   std::vector<uint32_t> linked_oids;
   if (kind == Kind::kSetLogged) {

@@ -2,6 +2,7 @@
 
 #include "catalog/routines.h"
 #include "coordinator/commands/ddl/routine_ddl.h"
+#include "coordinator/logical/publication_ddl.h"
 
 namespace tessera {
 namespace {
@@ -14,6 +15,8 @@ SqlError make_undefined_object_error(const ast::ObjectName& object) {
       return make_undefined_schema_error(name);
     case ast::ObjectKind::kDatabase:
       return {SqlState::kInvalidCatalogName, R"(database "{}" does not exist)", name};
+    case ast::ObjectKind::kPublication:
+      return make_undefined_publication_error(name);
     case ast::ObjectKind::kType:
     case ast::ObjectKind::kDomain:
       return {SqlState::kUndefinedObject, R"(type "{}" does not exist)", name};
@@ -26,6 +29,8 @@ SqlError make_undefined_object_error(const ast::ObjectName& object) {
 
 Task<DescriptorPtr> lock_named_entry(SessionCatalog& catalog, const ast::ObjectName& object) {
   if (object.routine) co_return co_await lock_named_routine(catalog, object);
+  if (object.kind == ast::ObjectKind::kPublication)
+    co_return co_await catalog.lock_entry(make_publication_key(catalog, object.name.name));
   CatalogKey key{.name = object.name.name};
   if (object.kind == ast::ObjectKind::kSchema) {
     if (is_system_schema(key.name)) {
@@ -42,6 +47,7 @@ Task<DescriptorPtr> lock_named_entry(SessionCatalog& catalog, const ast::ObjectN
 }
 
 std::string_view get_kind_name(RelationKind kind) {
+  if (kind == RelationKind::kPublication) return "publication";
   constexpr std::string_view kNames[] = {"table", "sequence", "view",     "index",
                                          "type",  "schema",   "database", "function"};
   return kNames[static_cast<size_t>(kind)];
@@ -49,8 +55,8 @@ std::string_view get_kind_name(RelationKind kind) {
 
 RelationKind convert_object_kind(ast::ObjectKind kind) {
   using enum RelationKind;
-  constexpr RelationKind kKinds[] = {kTable,    kSequence, kView,    kIndex,   kType,   kSchema,
-                                     kDatabase, kType,     kRoutine, kRoutine, kRoutine};
+  constexpr RelationKind kKinds[] = {kTable,    kSequence,    kView, kIndex,   kType,    kSchema,
+                                     kDatabase, kPublication, kType, kRoutine, kRoutine, kRoutine};
   return kKinds[static_cast<size_t>(kind)];
 }
 

@@ -19,6 +19,7 @@
 #include "coordinator/commands/roles/privilege_commands.h"
 #include "coordinator/commands/roles/revocation_blockers.h"
 #include "coordinator/commands/roles/role_commands.h"
+#include "coordinator/logical/publication_ddl.h"
 #include "coordinator/schema/access_control/query_authorization.h"
 
 namespace tessera {
@@ -109,6 +110,11 @@ class ChangeRunner {
   }
   Task<std::string> operator()(const ast::DropOwnedStatement& statement) {
     return run_command("DROP OWNED", drop_owned_objects(session_, statement), /*can_revoke=*/true);
+  }
+  Task<std::string> operator()(const ast::PublicationStatement& statement) {
+    const bool is_new = statement.action == ast::PublicationStatement::Action::kCreate;
+    return run_command(is_new ? "CREATE PUBLICATION" : "ALTER PUBLICATION",
+                       define_publication(session_, statement));
   }
   Task<std::string> operator()(const ast::CreateSchemaStatement& statement) {
     return run_command("CREATE SCHEMA", create_schema(session_, statement));

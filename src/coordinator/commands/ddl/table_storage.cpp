@@ -154,6 +154,7 @@ Task<DescriptorPtr> lock_existing_table(SessionContext& session, const ast::Tabl
 void assign_relation_id(SessionContext& session, RelationDescriptor& relation) {
   relation.id = session.loop.id_allocator.allocate_unique_id();
   relation.version = kFirstVersion;
+  relation.origin = {};
   assign_index_ids(relation, [&] { return session.loop.id_allocator.allocate_unique_id(); });
 }
 
@@ -267,6 +268,7 @@ Task<DescriptorPtr> rewrite_table(SessionContext& session, DescriptorPtr table,
   session.progress.start_phase("waiting for writers");
   co_await lock_table_rows(session, *table, action);
   assign_relation_id(session, changed);
+  changed.origin = {table->id, /*is_rewrite=*/true};
   changed.missing_values.clear();
   co_await bind_table_expressions(session, changed);
   const auto plan = co_await plan_row_copy(session, *table, changed, new_values);

@@ -106,6 +106,14 @@ class CommandAuthorizer {
   Task<> operator()(const ast::CreateSchemaStatement& /*statement*/) {
     return check_creation(ast::ObjectKind::kSchema);
   }
+  Task<> operator()(const ast::PublicationStatement& statement) {
+    for (const ast::TableName& name : statement.tables) co_await check_schema_usage(name);
+    if (statement.action == ast::PublicationStatement::Action::kCreate) {
+      co_await check_creation(ast::ObjectKind::kSchema);
+    } else {
+      co_await check_ownership(statement.get_object());
+    }
+  }
   // As for PostgreSQL's trusted extensions, creation needs CREATE on the database.
   // change_extension checks the ownership for the other actions.
   Task<> operator()(const ast::ExtensionStatement& statement) {

@@ -317,6 +317,7 @@ std::span<const CatalogFunction> get_catalog_functions() {
     add_definition_functions(list);
     add_name_functions(list);
     add_privilege_functions(list);
+    add_replication_functions(list);
     add_size_functions(list);
     list.add_waiting_function("pg_export_snapshot", {}, kText, call_export_snapshot);
     return list;

@@ -47,6 +47,7 @@ class CatalogFunctionList {
 };
 
 void add_privilege_functions(CatalogFunctionList& list);
+void add_replication_functions(CatalogFunctionList& list);
 void add_size_functions(CatalogFunctionList& list);
 
 // The `signature` and `id` of the definitions are not set.

@@ -46,6 +46,7 @@ void write_index(const CatalogReader& catalog, const RelationObject& relation, S
                 {"indisunique", index.is_unique},
                 {"indnullsnotdistinct", index.has_equal_nulls},
                 {"indisprimary", relation.is_primary_key()},
+                {"indisreplident", relation.oid == relation.descriptor->replica_identity_index_oid},
                 {"indimmediate", !index.is_deferrable()},
                 {"indisvalid", index.state == IndexState::kValid},
                 {"indisready", !index.is_delete_only()},

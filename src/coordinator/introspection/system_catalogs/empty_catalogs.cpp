@@ -59,13 +59,7 @@ void add_empty_catalogs(SystemTableList& list) {
       3256, "pg_policy",
       "oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles _oid, "
       "polqual pg_node_tree, polwithcheck pg_node_tree");
-  list.add_catalog(
-      6104, "pg_publication",
-      "oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool, "
-      "pubdelete bool, pubtruncate bool, pubviaroot bool");
   list.add_catalog(6237, "pg_publication_namespace", "oid oid, pnpubid oid, pnnspid oid");
-  list.add_catalog(6106, "pg_publication_rel",
-                   "oid oid, prpubid oid, prrelid oid, prqual pg_node_tree, prattrs int2vector");
   list.add_catalog(
       3541, "pg_range",
       "rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid, rngsubopc oid, "
@@ -114,8 +108,6 @@ void add_empty_catalogs(SystemTableList& list) {
                 "cmd text, qual text, with_check text");
   list.add_view(kSystemSchemaName, "pg_prepared_xacts",
                 "transaction xid, gid text, prepared timestamptz, owner name, database name");
-  list.add_view(kSystemSchemaName, "pg_publication_tables",
-                "pubname name, schemaname name, tablename name, attnames _name, rowfilter text");
   list.add_view(kSystemSchemaName, "pg_rules",
                 "schemaname name, tablename name, rulename name, definition text");
   list.add_view(kSystemSchemaName, "pg_user_mappings",

@@ -65,11 +65,13 @@ void write_relations(const CatalogReader& catalog, SystemRows& rows) {
     if (relation.kind != Kind::kTable) continue;
     if (const auto statistics = catalog.find_statistics(descriptor))
       rows.set_fields({{"reltuples", double{static_cast<float>(statistics->row_count)}}});
-    rows.set_fields({{"relam", kHeapMethodOid},
-                     {"relhasindex", relation.has_indexes()},
-                     {"relchecks", descriptor.check_constraints.size()},
-                     {"relhastriggers", relation.has_triggers()},
-                     {"relreplident", relation.is_system() ? 'n' : 'd'}});
+    rows.set_fields(
+        {{"relam", kHeapMethodOid},
+         {"relhasindex", relation.has_indexes()},
+         {"relchecks", descriptor.check_constraints.size()},
+         {"relhastriggers", relation.has_triggers()},
+         {"relreplident",
+          relation.is_system() ? 'n' : static_cast<char>(descriptor.replica_identity)}});
   }
 }
 

@@ -18,9 +18,6 @@ std::shared_ptr<const StatementPlan> plan_internal_statement(
       .plan;
 }
 
-namespace {
-
-// The first `key_size` columns are the primary key.
 RelationDescriptor make_catalog_table(
     RelationId id, const std::string& name, uint32_t key_size,
     std::initializer_list<std::pair<const char*, TypeId>> columns) {
@@ -30,8 +27,6 @@ RelationDescriptor make_catalog_table(
   for (uint32_t index = 0; index < key_size; ++index) table.primary_key.push_back(index);
   return table;
 }
-
-}  // namespace
 
 CatalogPlans::CatalogPlans() {
   using enum TypeId;

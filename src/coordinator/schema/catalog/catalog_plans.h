@@ -12,9 +12,10 @@ inline constexpr RelationId kSequenceStateRelationId = 2;
 inline constexpr RelationId kObjectRelationId = 3;
 inline constexpr RelationId kNameRelationId = 4;
 inline constexpr RelationId kDependencyRelationId = 5;
+inline constexpr RelationId kSlotRelationId = 6;
 // The built-in tables of shard 0.
-inline constexpr std::array kCatalogRelationIds = {kRecordRelationId, kObjectRelationId,
-                                                   kNameRelationId, kDependencyRelationId};
+inline constexpr std::array kCatalogRelationIds = {
+    kRecordRelationId, kObjectRelationId, kNameRelationId, kDependencyRelationId, kSlotRelationId};
 
 // The plans that access the catalog's tables. Unless a comment says otherwise, $1 is a database
 // OID, and a query returns encoded RelationDescriptors.
@@ -87,6 +88,10 @@ struct CatalogPlans {
   std::shared_ptr<const StatementPlan> delete_sequence_state;
 };
 
+// The first `key_size` columns are the primary key.
+RelationDescriptor make_catalog_table(
+    RelationId id, const std::string& name, uint32_t key_size,
+    std::initializer_list<std::pair<const char*, TypeId>> columns);
 // Plans `text`, in which each of `tables` has its unqualified name.
 std::shared_ptr<const StatementPlan> plan_internal_statement(
     std::string_view text, std::initializer_list<RelationDescriptor> tables);

@@ -95,6 +95,8 @@ SqlError make_duplicate_entry_error(const RelationDescriptor& entry) {
       return {SqlState::kDuplicateSchema, R"(schema "{}" already exists)", entry.name};
     case RelationKind::kDatabase:
       return {SqlState::kDuplicateDatabase, R"(database "{}" already exists)", entry.name};
+    case RelationKind::kPublication:
+      return {SqlState::kDuplicateObject, R"(publication "{}" already exists)", entry.name};
     case RelationKind::kType:
       return {SqlState::kDuplicateObject, R"(type "{}" already exists)", entry.name};
     case RelationKind::kRoutine:

@@ -1,6 +1,7 @@
 #include "transaction/participant/commit/shard_state.h"
 
 #include "common/check.h"
+#include "storage/change_index.h"
 #include "transaction/participant/state/row_write_codec.h"
 
 namespace tessera {
@@ -199,9 +200,9 @@ void ShardState::apply_write_set(const std::string& bytes, TransactionId id,
     unpublished_relations_.remove_relation(lock.relation_id());
     if (lock.new_version() == 0) {
       relations_.erase(lock.relation_id());
-      spills_.drop_relation(lock.relation_id());
-      environment_.store.drop_table({lock.relation_id(), shard_id_});
+      change_capture_.drop_relation(lock.relation_id(), commit_timestamp);
     } else {
+      if (lock.relation_id() == kChangeIndexId) change_capture_.set_enabled(true);
       relations_.try_emplace(lock.relation_id(), Relation{.creation_timestamp = commit_timestamp})
           .first->second.version = lock.new_version();
     }
@@ -260,6 +261,7 @@ std::string ShardState::save_state() const {
   decisions_.save_state(state);
   increments_.save_state(state);
   spills_.save_state(state);
+  change_capture_.save_state(state);
   return state.SerializeAsString();
 }
 
@@ -297,6 +299,7 @@ void ShardState::restore_state(std::string_view bytes) {
   decisions_.restore_state(state);
   increments_.restore_state(state);
   spills_.restore_state(state);
+  change_capture_.restore_state(state);
   // New spill ids come from the clock.
   for (const auto& [id, spill] : spills_.get_spills())
     environment_.clock.observe_timestamp(id - make_spill_id(0));

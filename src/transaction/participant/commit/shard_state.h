@@ -11,6 +11,7 @@
 #include "runtime/wait_queue.h"
 #include "transaction/participant/bulk/unpublished_relations.h"
 #include "transaction/participant/commit/acknowledgement_delay.h"
+#include "transaction/participant/commit/change_capture.h"
 #include "transaction/participant/commit/decision_log.h"
 #include "transaction/participant/commit/id_range_set.h"
 #include "transaction/participant/commit/increment_merger.h"
@@ -59,6 +60,7 @@ struct ShardEnvironment {
   // Indexed by ShardId: the number of undecided transactions on its primary.
   std::vector<uint32_t> undecided_counts;
   AcknowledgementDelay acknowledgement_delay;
+  ChangeRetention change_retention;
 };
 
 // The state that every replica of a shard derives from its log: rows (in the store), relation
@@ -159,6 +161,8 @@ class ShardState {
   DecisionLog decisions_;
   IncrementMerger increments_;
   SpillSet spills_;
+  ChangeCapture change_capture_{environment_.change_retention, environment_.store, spills_,
+                                shard_id_};
 };
 
 }  // namespace tessera

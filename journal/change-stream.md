@@ -1,0 +1,36 @@
+# The stream of committed changes
+
+## Problem
+
+Feeds and archives need whole transactions of all shards in commit order. The log is a poor source: increments are logged as deltas out of
+order, spills contain undone writes and are logged twice, loads precede their commit, and a copied replica has no earlier entries.
+
+## Finding the changes
+
+| Option | Outcome |
+|---|---|
+| Scan the versions, with timestamp bounds on each table file | A compaction mixes new versions into old files, so a consumer that lags reads most of the data, and in key order. Not built. |
+| Buffers on the primaries, and that scan after a failover | Two mechanisms, of which the slow one runs when the cluster is weakest. Not built. |
+| Change records with old and new rows, written at apply | Needs no held horizon. But apply cannot read, so old rows would go through locks, spills, migrations and the log, and loads would still need a scan. Not built. |
+| **An index of keys by commit timestamp, with a held horizon** | Chosen. It is one branch in `write_version`, and changes no log format. Copies, restarts and garbage collection treat it as rows. |
+
+The price is that a lagging slot keeps the old versions of every table, and that the index also lists index entries and loads, which readers skip.
+
+## Positions
+
+Two transactions can share a timestamp, and their increments of one row then share a version. Numbering them separately would need a
+transaction id in each version, and a replay from a known point. Sending them as one transaction makes the timestamp the LSN, which is
+deterministic and comparable between slots without any state.
+
+## The resolved timestamp
+
+The plan sent a lower bound of cluster time through a tree of workers. Cluster time exists only under [time leases](time-intervals.md), so each loop
+resolves up to its own clock instead. The tree was not built: a round is one message per worker loop.
+
+The plan also flushed deferred `COMMIT_PREPARED` entries in each round. Versions do not need that, but a successor can restore
+as prepared what its predecessor had resolved. So each read resolves its shards again.
+
+## Wrong guesses
+
+- Keepalives reported the start of the current batch, which is below the commits already sent from it. The simulated subscriber's check
+  that LSNs never decrease found that in 9 of 16 runs.

@@ -1,0 +1,133 @@
+#include "changes/change_reader.h"
+
+#include <algorithm>
+#include <set>
+
+#include "runtime/task_group.h"
+#include "transaction/peer_groups.h"
+
+namespace tessera {
+namespace {
+
+// The worker loops share the first size, but each gets at least the second.
+constexpr size_t kChangeBatchSize = size_t{4} << 20;
+constexpr size_t kMinLoopBatchSize = size_t{32} << 10;
+constexpr Duration kChangeRequestTimeout = 10s;
+constexpr Duration kChangeRetryInterval = 50ms;
+
+// Moves `changes` to the result in the order of their delivery.
+std::vector<proto::RowChange> sort_changes(std::vector<proto::RowChange*> changes) {
+  std::vector<std::tuple<Timestamp, int, size_t>> order;
+  for (const proto::RowChange* change : changes)
+    order.emplace_back(change->commit_timestamp(), change->kind(), order.size());
+  std::ranges::sort(order);
+  std::vector<proto::RowChange> sorted;
+  sorted.reserve(changes.size());
+  for (const auto& [timestamp, kind, index] : order) sorted.push_back(std::move(*changes[index]));
+  return sorted;
+}
+
+}  // namespace
+
+Task<> ChangeReader::wait_before_retry(const SqlError& error) {
+  if (error.sqlstate != SqlState::kSerializationFailure &&
+      error.sqlstate != SqlState::kConnectionFailure)
+    throw SqlError(error);
+  co_await loop_.sleep_for(kChangeRetryInterval);
+  co_await handle_wait_();
+}
+
+Task<ChangeReader::Batch> ChangeReader::read_batch(Timestamp first, Timestamp last,
+                                                   const proto::ChangeFilter& filter) {
+  proto::ChangeBatchRequest request;
+  request.set_first_timestamp(first);
+  request.set_last_timestamp(last);
+  *request.mutable_filter() = filter;
+  Timestamp end_timestamp = last + 1;
+  std::vector<proto::ChangeBatch> responses;
+  for (std::vector<ShardId> missing_ids = list_all_shards(view_); !missing_ids.empty();) {
+    auto groups = std::move(group_by_primary(view_, std::exchange(missing_ids, {})).get_groups());
+    if (responses.empty())
+      request.set_max_byte_count(std::max(kChangeBatchSize / groups.size(), kMinLoopBatchSize));
+    std::vector<RpcResult<proto::ChangeBatch>> results(groups.size());
+    TaskGroup calls(loop_);
+    for (size_t index = 0; index < groups.size(); ++index) {
+      const auto& [peer, shard_ids] = groups[index];
+      request.mutable_shard_ids()->Assign(shard_ids.begin(), shard_ids.end());
+      calls.start_task(peer->call_method<proto::ChangeBatch>(request, kChangeRequestTimeout),
+                       results[index]);
+    }
+    co_await calls.wait_for_tasks();
+    const SqlError* error = nullptr;
+    for (size_t index = 0; index < groups.size(); ++index) {
+      if (results[index].error) {
+        error = results[index].error.get();
+        std::ranges::copy(groups[index].second, std::back_inserter(missing_ids));
+      } else {
+        end_timestamp = std::min(end_timestamp, results[index].response.end_timestamp());
+        responses.push_back(std::move(results[index].response));
+      }
+    }
+    if (error != nullptr) co_await wait_before_retry(*error);
+  }
+  std::vector<proto::RowChange*> changes;
+  for (proto::ChangeBatch& response : responses) {
+    for (proto::RowChange& change : *response.mutable_changes()) {
+      if (change.commit_timestamp() < end_timestamp) changes.push_back(&change);
+    }
+  }
+  co_return Batch{sort_changes(std::move(changes)), end_timestamp};
+}
+
+Task<> ChangeReader::read_transaction(Timestamp timestamp, const proto::ChangeFilter& filter,
+                                      Consumer consume) {
+  if (const Batch batch = co_await read_batch(timestamp, timestamp, filter);
+      batch.end_timestamp > timestamp)
+    co_return co_await consume(batch.changes);
+  proto::ChangePageRequest request;
+  request.set_timestamp(timestamp);
+  *request.mutable_filter() = filter;
+  // Each pass delivers one kind of change from one shard. A shard's first pass finds its others.
+  std::set<std::pair<proto::RowChange::Kind, ShardId>> passes;
+  for (const ShardId shard_id : list_all_shards(view_))
+    passes.emplace(proto::RowChange::DELETION, shard_id);
+  for (; !passes.empty(); passes.erase(passes.begin())) {
+    const auto [kind, shard_id] = *passes.begin();
+    co_await read_pages(request, shard_id, [&](std::span<const proto::RowChange> changes) {
+      for (const proto::RowChange& change : changes) {
+        if (change.kind() > kind) passes.insert({change.kind(), shard_id});
+      }
+      return consume(std::ranges::equal_range(changes, kind, {}, &proto::RowChange::kind));
+    });
+  }
+}
+
+Task<> ChangeReader::read_relation(Timestamp timestamp, RelationId id,
+                                   std::vector<ShardId> shard_ids, Consumer consume) {
+  proto::ChangePageRequest request;
+  request.set_timestamp(timestamp);
+  request.set_scanned_relation_id(id);
+  for (const ShardId shard_id : shard_ids) co_await read_pages(request, shard_id, consume);
+}
+
+Task<> ChangeReader::read_pages(proto::ChangePageRequest request, ShardId shard_id,
+                                Consumer consume) {
+  request.set_shard_id(shard_id);
+  while (true) {
+    auto result = co_await view_.get_primary_peer(shard_id).call_method<proto::ChangePage>(
+        request, kChangeRequestTimeout);
+    if (result.error) {
+      co_await wait_before_retry(*result.error);
+      continue;
+    }
+    auto& changes = *result.response.mutable_changes();
+    const std::vector<proto::RowChange> sorted =
+        sort_changes({changes.pointer_begin(), changes.pointer_end()});
+    co_await consume(sorted);
+    co_await handle_wait_();
+    if (!result.response.has_resume_key()) co_return;
+    request.set_start_key(result.response.resume_key());
+  }
+}
+
+}  // namespace tessera

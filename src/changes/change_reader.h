@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "changes/change_messages.pb.h"
+#include "metadata/cluster_view.h"
+
+namespace tessera {
+
+// Reads the committed changes of all shards at resolved timestamps, in bounded memory. It waits for
+// unavailable shards, and throws 72000 if the changes are no longer retained. Transactions with the
+// same commit timestamp count as one.
+class ChangeReader {
+ public:
+  using Consumer = std::function<Task<>(std::span<const proto::RowChange>)>;
+  struct Batch {
+    // Ordered by commit timestamp and kind.
+    std::vector<proto::RowChange> changes;
+    // As in proto::ChangeBatch.
+    Timestamp end_timestamp = 0;
+  };
+
+  // `handle_wait` is awaited between two requests of one call, and can throw to end that call.
+  ChangeReader(EventLoop& loop, ClusterView& view, std::function<Task<>()> handle_wait)
+      : loop_(loop), view_(view), handle_wait_(std::move(handle_wait)) {}
+
+  // Returns the first transactions from `first` through `last`. The batch ends at `first` if the
+  // transaction there needs read_transaction.
+  Task<Batch> read_batch(Timestamp first, Timestamp last, const proto::ChangeFilter& filter);
+  // Delivers the changes of a transaction of any size, ordered by kind.
+  Task<> read_transaction(Timestamp timestamp, const proto::ChangeFilter& filter, Consumer consume);
+  // Delivers the rows that a relation has at `timestamp` as insertions, even if it has been
+  // dropped.
+  Task<> read_relation(Timestamp timestamp, RelationId id, std::vector<ShardId> shard_ids,
+                       Consumer consume);
+
+ private:
+  Task<> read_pages(proto::ChangePageRequest request, ShardId shard_id, Consumer consume);
+  // Throws `error` unless it is transient.
+  Task<> wait_before_retry(const SqlError& error);
+
+  EventLoop& loop_;
+  ClusterView& view_;
+  std::function<Task<>()> handle_wait_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,60 @@
+#include "changes/resolved_timestamp.h"
+
+#include <algorithm>
+
+#include "transaction/peer_groups.h"
+
+namespace tessera {
+namespace {
+
+constexpr Duration kResolutionInterval = 100ms;
+constexpr Duration kResolutionTimeout = 1s;
+
+}  // namespace
+
+Task<> ResolvedTimestampTracker::wait_for_advance() {
+  const TimePoint now = loop_.get_time();
+  polling_deadline_ = now + kResolutionTimeout;
+  if (!std::exchange(is_polling_, true)) loop_.spawn_task(run_rounds());
+  co_await advanced_.wait_for_notification(loop_, now + 2 * kResolutionInterval);
+}
+
+Task<> ResolvedTimestampTracker::run_rounds() {
+  shard_timestamps_.resize(view_.get_shard_count());
+  while (loop_.get_time() < polling_deadline_) {
+    // Under time leases, the timestamps of independent transactions follow real time too.
+    snapshot_clock_.count_snapshot(loop_.get_time());
+    auto groups = group_by_primary(view_, list_all_shards(view_));
+    for (auto& [peer, shard_ids] : groups.get_groups()) send_request(*peer, std::move(shard_ids));
+    co_await loop_.sleep_for(kResolutionInterval);
+    // A call to a former primary can remain pending after its successor has answered.
+    publish_timestamp();
+  }
+  is_polling_ = false;
+}
+
+void ResolvedTimestampTracker::send_request(RpcPeer& peer, std::vector<ShardId> shard_ids) {
+  proto::ResolvedTimestampRequest request;
+  request.mutable_shard_ids()->Assign(shard_ids.begin(), shard_ids.end());
+  request.set_min_clock(max_clock_);
+  ++pending_call_count_;
+  peer.start_call<proto::ResolvedTimestampResponse>(
+      request, kResolutionTimeout,
+      [this, shard_ids = std::move(shard_ids)](RpcResult<proto::ResolvedTimestampResponse> result) {
+        if (std::ssize(shard_ids) == result.response.timestamps_size()) {
+          max_clock_ = std::max(max_clock_, result.response.clock());
+          for (int index = 0; index < result.response.timestamps_size(); ++index) {
+            Timestamp& known = shard_timestamps_[shard_ids[index]];
+            known = std::max(known, result.response.timestamps(index));
+          }
+        }
+        if (--pending_call_count_ == 0) publish_timestamp();
+      });
+}
+
+void ResolvedTimestampTracker::publish_timestamp() {
+  const Timestamp minimum = std::ranges::min(shard_timestamps_);
+  if (std::exchange(timestamp_, minimum) != minimum) advanced_.notify_all();
+}
+
+}  // namespace tessera

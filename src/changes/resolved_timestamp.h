@@ -1,0 +1,45 @@
+#pragma once
+
+#include <vector>
+
+#include "changes/change_messages.pb.h"
+#include "metadata/cluster_view.h"
+#include "metadata/time/snapshot_clock.h"
+#include "runtime/wait_queue.h"
+
+namespace tessera {
+
+// Tracks the cluster's resolved timestamp on one coordinator event loop: every commit at or below
+// it is in the stores of its primaries, and no further one can appear. It sends requests only while
+// a consumer waits. An unavailable shard or a transaction in doubt stops it.
+class ResolvedTimestampTracker {
+ public:
+  ResolvedTimestampTracker(EventLoop& loop, ClusterView& view, SnapshotClock& snapshot_clock)
+      : loop_(loop), view_(view), snapshot_clock_(snapshot_clock) {}
+
+  // Never decreases. 0 until every shard has answered.
+  [[nodiscard]] Timestamp get_timestamp() const { return timestamp_; }
+  // Returns the highest clock value that a worker has reported.
+  [[nodiscard]] Timestamp get_max_clock() const { return max_clock_; }
+  // Returns when the timestamp has advanced, or after 200 ms.
+  Task<> wait_for_advance();
+
+ private:
+  Task<> run_rounds();
+  void send_request(RpcPeer& peer, std::vector<ShardId> shard_ids);
+  void publish_timestamp();
+
+  EventLoop& loop_;
+  ClusterView& view_;
+  SnapshotClock& snapshot_clock_;
+  // Indexed by ShardId. A shard that does not answer keeps its value.
+  std::vector<Timestamp> shard_timestamps_;
+  Timestamp timestamp_ = 0;
+  Timestamp max_clock_ = 0;
+  size_t pending_call_count_ = 0;
+  TimePoint polling_deadline_;
+  bool is_polling_ = false;
+  WaitQueue advanced_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,251 @@
+#include "changes/shard_changes.h"
+
+#include <deque>
+
+#include "changes/shard_resolution.h"
+#include "storage/change_index.h"
+#include "storage/version_reader.h"
+#include "transaction/time_slice.h"
+
+namespace tessera {
+namespace {
+
+constexpr size_t kChangePageKeyCount = 4096;
+constexpr size_t kChangePageSize = size_t{1} << 20;
+// The approximate memory of a RowChange without its rows.
+constexpr size_t kChangeOverhead = 128;
+
+using RowChanges = google::protobuf::RepeatedPtrField<proto::RowChange>;
+// The value is `needs_old_rows`.
+using RelationFilter = absl::flat_hash_map<RelationId, bool>;
+
+RelationFilter decode_filter(const proto::ChangeFilter& filter) {
+  RelationFilter relations;
+  for (const auto& relation : filter.relations())
+    relations[relation.id()] = relation.needs_old_rows();
+  return relations;
+}
+
+// One primary's committed versions in an inclusive range of timestamps.
+class ShardChangeReader {
+ public:
+  ShardChangeReader(ShardSet& shards, ShardId shard_id, Timestamp first, Timestamp last)
+      : primary_(shards.find_primary(shard_id)),
+        store_(shards.get_environment().store),
+        shard_id_(shard_id),
+        first_timestamp_(first),
+        last_timestamp_(last) {
+    // A new primary can still be recovering a commit that its predecessor had resolved.
+    if (!primary_ || resolve_shard(*primary_, last) < last) throw make_unavailable_error(shard_id);
+    if (primary_->get_relation(kChangeIndexId).version == 0 ||
+        primary_->get_relation(kChangeIndexId).creation_timestamp >= first) {
+      throw SqlError(SqlState::kSnapshotTooOld, "shard {} has no change index for timestamp {}",
+                     shard_id, first);
+    }
+    ++primary_->store_read_count;
+  }
+  ShardChangeReader(const ShardChangeReader&) = delete;
+  ShardChangeReader& operator=(const ShardChangeReader&) = delete;
+  ~ShardChangeReader() { --primary_->store_read_count; }
+
+  [[nodiscard]] bool can_have_changes() const {
+    return primary_->get_max_timestamp() >= first_timestamp_;
+  }
+  [[nodiscard]] Duration get_response_delay() const {
+    return primary_->get_response_delay(last_timestamp_);
+  }
+
+  // Like MvccStore::scan_change_index.
+  Task<std::optional<std::string>> scan_index(KeyRange range, size_t max_key_count,
+                                              RowBuffer& keys) {
+    auto resume_key = co_await store_.scan_change_index(shard_id_, range, max_key_count, keys);
+    check_last_read();
+    co_return resume_key;
+  }
+
+  Task<std::optional<std::string>> scan_relation(RelationId id, KeyRange range,
+                                                 RowChanges& changes) {
+    RowBuffer rows;
+    auto resume_key = co_await store_.scan_uncached_rows({id, shard_id_}, range, last_timestamp_,
+                                                         kChangePageKeyCount, rows);
+    check_last_read();
+    for (size_t index = 0; index < rows.get_row_count(); ++index) {
+      add_change(proto::RowChange::INSERTION, {last_timestamp_, id}, changes)
+          .set_new_row(std::string(rows.get_value(index)));
+    }
+    co_return resume_key;
+  }
+
+  // Appends the changes that the version `key` stands for, and returns their memory size.
+  Task<size_t> read_version(ChangeKey key, bool needs_old_row, RowChanges& changes) {
+    const std::string stored_value = co_await read_stored_value(key, key.commit_timestamp);
+    const auto [header, payload] = decode_version(stored_value);
+    const bool is_update = payload && header.kind == VersionKind::kChange;
+    proto::RowChange* change = nullptr;
+    if (payload) {
+      change = &add_change(is_update ? proto::RowChange::UPDATE : proto::RowChange::INSERTION, key,
+                           changes);
+      change->set_new_row(std::string(*payload));
+    }
+    if (header.ends_prior_row(/*is_tombstone=*/!payload)) {
+      change = &add_change(proto::RowChange::DELETION, key, changes);
+    } else if (!is_update || !needs_old_row) {
+      co_return kChangeOverhead + stored_value.size();
+    }
+    const std::string old_value = co_await read_stored_value(key, key.commit_timestamp - 1);
+    const std::optional<std::string_view> old_row = get_payload(old_value);
+    if (!old_row) {
+      throw SqlError(SqlState::kInternalError,
+                     "a row of relation {} on shard {} has no version before its change at {}",
+                     key.relation_id, shard_id_, key.commit_timestamp);
+    }
+    change->set_old_row(std::string(*old_row));
+    co_return kChangeOverhead + stored_value.size() + old_value.size();
+  }
+
+ private:
+  static proto::RowChange& add_change(proto::RowChange::Kind kind, const ChangeKey& key,
+                                      RowChanges& changes) {
+    proto::RowChange& change = *changes.Add();
+    change.set_kind(kind);
+    change.set_commit_timestamp(key.commit_timestamp);
+    change.set_relation_id(key.relation_id);
+    return change;
+  }
+
+  Task<std::string> read_stored_value(const ChangeKey& key, Timestamp snapshot) {
+    StoredVersion version =
+        co_await store_.read_stored_version({key.relation_id, shard_id_}, key.row_key, snapshot);
+    check_last_read();
+    co_return std::move(version.stored_value);
+  }
+
+  // A move or a compaction can have removed entries during the read.
+  void check_last_read() const {
+    if (primary_->is_stopped()) throw make_unavailable_error(shard_id_);
+    check_snapshot(first_timestamp_ - 1, store_.get_garbage_collection_horizon());
+  }
+
+  std::shared_ptr<ShardParticipant> primary_;
+  MvccStore& store_;
+  ShardId shard_id_;
+  Timestamp first_timestamp_;
+  Timestamp last_timestamp_;
+};
+
+// Merges the change indexes of several shards. Whenever a limit is reached, it lowers the batch's
+// end to the timestamp of the first omitted change.
+class ChangeBatchBuilder {
+ public:
+  ChangeBatchBuilder(EventLoop& loop, const proto::ChangeBatchRequest& request)
+      : request_(request), time_slice_(loop) {}
+
+  // `reader` must outlive this object.
+  Task<> add_shard(ShardChangeReader& reader) {
+    const size_t max_key_count = request_.max_byte_count() / (2 * kChangeOverhead) + 1;
+    RowBuffer keys;
+    const auto resume_key = co_await reader.scan_index(
+        make_change_range(request_.first_timestamp(), end_timestamp_), max_key_count, keys);
+    if (resume_key) end_timestamp_ = decode_change_key(*resume_key).commit_timestamp;
+    for (size_t index = 0; index < keys.get_row_count(); ++index) {
+      const ChangeKey key = decode_change_key(keys.get_key(index));
+      if (key.commit_timestamp >= end_timestamp_) break;
+      if (!filter_.contains(key.relation_id)) continue;
+      entries_.emplace(key.commit_timestamp,
+                       Entry{key.relation_id, std::string(key.row_key), &reader});
+      if (entries_.size() <= max_key_count) continue;
+      end_timestamp_ = std::min(end_timestamp_, entries_.rbegin()->first);
+      entries_.erase(std::prev(entries_.end()));
+    }
+    co_await time_slice_.yield_if_expired();
+  }
+
+  Task<proto::ChangeBatch> read_batch() {
+    proto::ChangeBatch batch;
+    RowChanges& changes = *batch.mutable_changes();
+    size_t byte_count = 0;
+    for (const auto& [timestamp, entry] : entries_) {
+      const auto& [relation_id, row_key, reader] = entry;
+      if (byte_count >= request_.max_byte_count())
+        end_timestamp_ = std::min(end_timestamp_, timestamp);
+      if (timestamp >= end_timestamp_) break;
+      byte_count += co_await reader->read_version({timestamp, relation_id, row_key},
+                                                  filter_.at(relation_id), changes);
+      co_await time_slice_.yield_if_expired();
+    }
+    while (!changes.empty() && changes.rbegin()->commit_timestamp() >= end_timestamp_)
+      changes.RemoveLast();
+    batch.set_end_timestamp(end_timestamp_);
+    co_return batch;
+  }
+
+ private:
+  struct Entry {
+    RelationId relation_id = 0;
+    std::string row_key;
+    ShardChangeReader* reader = nullptr;
+  };
+
+  const proto::ChangeBatchRequest& request_;
+  TimeSlice time_slice_;
+  const RelationFilter filter_ = decode_filter(request_.filter());
+  Timestamp end_timestamp_ = request_.last_timestamp() + 1;
+  absl::btree_multimap<Timestamp, Entry> entries_;
+};
+
+Task<std::optional<std::string>> read_indexed_page(EventLoop& loop, ShardChangeReader& reader,
+                                                   const proto::ChangePageRequest& request,
+                                                   RowChanges& changes) {
+  const RelationFilter filter = decode_filter(request.filter());
+  KeyRange range = make_change_range(request.timestamp(), request.timestamp() + 1);
+  range.start = std::max(range.start, request.start_key());
+  RowBuffer keys;
+  auto resume_key = co_await reader.scan_index(std::move(range), kChangePageKeyCount, keys);
+  TimeSlice time_slice(loop);
+  for (size_t index = 0, byte_count = 0; index < keys.get_row_count(); ++index) {
+    if (byte_count >= kChangePageSize) co_return std::string(keys.get_key(index));
+    const ChangeKey key = decode_change_key(keys.get_key(index));
+    if (const auto relation = filter.find(key.relation_id); relation != filter.end())
+      byte_count += co_await reader.read_version(key, relation->second, changes);
+    co_await time_slice.yield_if_expired();
+  }
+  co_return resume_key;
+}
+
+}  // namespace
+
+Task<proto::ChangeBatch> read_changes(ShardSet& shards, const proto::ChangeBatchRequest& request) {
+  EventLoop& loop = shards.get_environment().loop;
+  std::deque<ShardChangeReader> readers;
+  ChangeBatchBuilder builder(loop, request);
+  TimePoint response_time = loop.get_time();
+  for (const ShardId shard_id : request.shard_ids()) {
+    ShardChangeReader& reader =
+        readers.emplace_back(shards, shard_id, request.first_timestamp(), request.last_timestamp());
+    if (!reader.can_have_changes()) continue;
+    response_time = std::max(response_time, loop.get_time() + reader.get_response_delay());
+    co_await builder.add_shard(reader);
+  }
+  proto::ChangeBatch batch = co_await builder.read_batch();
+  if (const TimePoint now = loop.get_time(); now < response_time)
+    co_await loop.sleep_for(response_time - now);
+  co_return batch;
+}
+
+Task<proto::ChangePage> read_changes(ShardSet& shards, const proto::ChangePageRequest& request) {
+  EventLoop& loop = shards.get_environment().loop;
+  ShardChangeReader reader(shards, request.shard_id(), request.timestamp(), request.timestamp());
+  proto::ChangePage page;
+  if (!reader.can_have_changes()) co_return page;
+  const Duration delay = reader.get_response_delay();
+  RowChanges& changes = *page.mutable_changes();
+  const std::optional<std::string> resume_key = co_await (
+      request.has_filter() ? read_indexed_page(loop, reader, request, changes)
+                           : reader.scan_relation(request.scanned_relation_id(),
+                                                  {.start = request.start_key()}, changes));
+  if (resume_key) page.set_resume_key(*resume_key);
+  if (delay > Duration::zero()) co_await loop.sleep_for(delay);
+  co_return page;
+}
+
+}  // namespace tessera

@@ -1,0 +1,227 @@
+#include "coordinator/logical/change_sender.h"
+
+#include <spdlog/spdlog.h>
+
+#include "catalog/publications.h"
+#include "changes/resolved_timestamp.h"
+#include "coordinator/logical/pgoutput_writer.h"
+#include "coordinator/logical/publication_ddl.h"
+#include "coordinator/logical/slot_commands.h"
+#include "coordinator/logical/table_change_stream.h"
+#include "pgwire/message_reader.h"
+
+namespace tessera {
+namespace {
+
+constexpr Duration kKeepaliveInterval = 100ms;
+constexpr Duration kSlotSaveInterval = 1s;
+// PostgreSQL's default wal_sender_timeout.
+constexpr Duration kReplyTimeout = 60s;
+
+struct PgoutputOptions {
+  std::vector<std::string> publication_names;
+  WireFormat format = WireFormat::kText;
+};
+
+// With "streaming", a server may send a transaction before its commit, but need not. No statement
+// produces what "messages" and "two_phase" ask for.
+PgoutputOptions parse_pgoutput_options(const ReplicationCommand& command) {
+  PgoutputOptions options;
+  for (const auto& [name, value] : command.options) {
+    if (name == "proto_version") {
+      if (value != "1" && value != "2" && value != "3")
+        throw SqlError(SqlState::kFeatureNotSupported,
+                       R"(proto_version "{}" is not supported; use 1, 2 or 3)", value);
+    } else if (name == "publication_names") {
+      options.publication_names = parse_identifier_list(value);
+    } else if (name != "binary" && name != "streaming" && name != "messages" &&
+               name != "two_phase") {
+      throw SqlError(SqlState::kInvalidParameterValue, "unrecognized pgoutput option: {}", name);
+    } else if (parse_boolean_option(name, value) && name == "binary") {
+      options.format = WireFormat::kBinary;
+    }
+  }
+  for (const char* name : {"proto_version", "publication_names"}) {
+    if (!command.options.contains(name))
+      throw SqlError(SqlState::kInvalidParameterValue, "{} parameter missing", name);
+  }
+  return options;
+}
+
+class ChangeSender final : public TableChangeConsumer {
+ public:
+  // The session has acquired `slot`.
+  ChangeSender(SessionContext& session, ReplicationSlot& slot, Lsn start_lsn,
+               PgoutputOptions options)
+      : session_(session),
+        slot_(slot),
+        options_(std::move(options)),
+        writer_(session, options_.format),
+        stream_(session, std::max(start_lsn, slot.confirmed_lsn), *this) {}
+
+  Task<> send_changes() {
+    session_.client.set_stall_timeout(kReplyTimeout);
+    session_.client.send_copy_both_response();
+    try {
+      while (true) {
+        co_await flush_changes();
+        co_await stream_.deliver_changes();
+      }
+    } catch (const CopyDone&) {
+      session_.client.send_copy_done();
+    }
+  }
+
+ private:
+  struct CopyDone : std::exception {};
+
+  void set_catalog(const StreamCatalog& catalog) override {
+    const size_t old_count = std::exchange(publications_, {}).size();
+    for (const auto& [oid, entry] : catalog) {
+      if (entry->kind == RelationKind::kPublication &&
+          std::ranges::count(options_.publication_names, entry->name) > 0)
+        publications_.push_back(entry);
+    }
+    if (publications_.size() < old_count) {
+      session_.send_notice(
+          NoticeSeverity::kWarning,
+          {SqlState::kWarning, "a publication of this stream was dropped or renamed at {}",
+           format_lsn(stream_.get_position())});
+    }
+    // A table that has left the publications keeps its actions for the transaction that removes it.
+    for (const auto& [oid, entry] : catalog) {
+      if (const uint32_t actions = compute_actions(*entry)) actions_[oid] = actions;
+    }
+  }
+
+  [[nodiscard]] uint32_t compute_actions(const RelationDescriptor& table) const {
+    uint32_t actions = 0;
+    for (const DescriptorPtr& publication : publications_) {
+      if (is_table_published(*publication, table))
+        actions |= publication->get_definition<PublicationDefinition>().actions;
+    }
+    return actions;
+  }
+
+  // An update never changes the primary key, because that is a deletion and an insertion.
+  [[nodiscard]] Interest get_interest(const RelationDescriptor& table) const override {
+    if (compute_actions(table) == 0) return Interest::kNone;
+    return !table.primary_key.empty() && list_identity_columns(table) == table.primary_key
+               ? Interest::kNewRows
+               : Interest::kOldAndNewRows;
+  }
+
+  void write_change(const DescriptorPtr& table, const proto::RowChange& change) override {
+    // Indexed by proto::RowChange::Kind.
+    constexpr uint32_t kActions[] = {PublicationDefinition::kDelete, PublicationDefinition::kUpdate,
+                                     PublicationDefinition::kInsert};
+    check_slot_is_valid(session_, slot_);
+    if ((actions_.at(table->oid) & kActions[change.kind()]) != 0)
+      writer_.write_change(table, change);
+  }
+
+  void write_truncation(Timestamp commit_timestamp,
+                        std::span<const DescriptorPtr> tables) override {
+    std::vector<DescriptorPtr> published_tables;
+    for (const DescriptorPtr& table : tables) {
+      if ((actions_.at(table->oid) & PublicationDefinition::kTruncate) != 0)
+        published_tables.push_back(table);
+    }
+    if (!published_tables.empty()) writer_.write_truncation(commit_timestamp, published_tables);
+  }
+
+  void end_transaction() override {
+    check_slot_is_valid(session_, slot_);
+    writer_.end_transaction();
+  }
+
+  Task<> flush_changes() override {
+    while (session_.client.has_input()) co_await read_reply();
+    const TimePoint now = session_.get_time();
+    if (now - reply_time_ > kReplyTimeout)
+      throw SqlError(SqlState::kConnectionFailure,
+                     "the replication client has not replied for {} s", kReplyTimeout / 1s);
+    if (now >= keepalive_time_) {
+      keepalive_time_ = now + kKeepaliveInterval;
+      writer_.write_keepalive(stream_.get_position(),
+                              /*requests_reply=*/now - reply_time_ > kReplyTimeout / 2);
+    }
+    co_await session_.client.flush_output();
+    co_await session_.transaction.yield_thread();
+    if (now >= save_time_) co_await save_slot();
+  }
+
+  Task<> read_reply() {
+    const std::optional<std::string_view> payload = co_await session_.client.read_copy_data();
+    if (!payload) throw CopyDone();
+    reply_time_ = session_.get_time();
+    MessageReader reader(*payload);
+    const auto type = reader.read_integer<uint8_t>();
+    // Hot standby feedback concerns physical replication.
+    if (type == 'h') co_return;
+    if (type != 'r')
+      throw SqlError(SqlState::kProtocolViolation, "unexpected replication message type 0x{:02X}",
+                     type);
+    // The position that the client has received.
+    reader.read_integer<Lsn>();
+    // `start_lsn` can be in the future, where later slots would find no changes retained.
+    const Lsn max_lsn =
+        std::min(stream_.get_position(), session_.loop.resolved_timestamp->get_timestamp() + 1);
+    slot_.confirmed_lsn =
+        std::max(slot_.confirmed_lsn, std::min(reader.read_integer<Lsn>(), max_lsn));
+    // The position that it has applied, and its clock.
+    reader.read_bytes(2 * sizeof(uint64_t));
+    if (reader.read_integer<uint8_t>() != 0) keepalive_time_ = reply_time_;
+  }
+
+  Task<> save_slot() {
+    bool is_owned = true;
+    try {
+      is_owned = co_await update_slot(session_.loop, slot_, slot_.owner_id);
+    } catch (const SqlError& error) {
+      spdlog::debug(R"(could not save replication slot "{}": {})", slot_.name, error.message);
+    }
+    save_time_ = session_.get_time() + kSlotSaveInterval;
+    if (is_owned) co_return;
+    check_slot_is_valid(session_, co_await fetch_slot(session_.loop, slot_.name));
+    throw SqlError(SqlState::kObjectInUse,
+                   R"(another session has taken over replication slot "{}")", slot_.name);
+  }
+
+  SessionContext& session_;
+  ReplicationSlot& slot_;
+  const PgoutputOptions options_;
+  PgoutputWriter writer_;
+  TableChangeStream stream_;
+  std::vector<DescriptorPtr> publications_;
+  // By table OID.
+  absl::flat_hash_map<uint32_t, uint32_t> actions_;
+  TimePoint reply_time_ = session_.get_time();
+  TimePoint keepalive_time_ = reply_time_;
+  TimePoint save_time_ = reply_time_ + kSlotSaveInterval;
+};
+
+}  // namespace
+
+Task<> send_slot_changes(SessionContext& session, const ReplicationCommand& command) {
+  PgoutputOptions options = parse_pgoutput_options(command);
+  for (const std::string& name : options.publication_names) {
+    if (!co_await session.catalog.find_entry(make_publication_key(session.catalog, name),
+                                             CatalogStore::Source::kCatalog))
+      throw make_undefined_publication_error(name);
+  }
+  ReplicationSlot slot = co_await acquire_slot(session, command.slot_name);
+  std::exception_ptr failure;
+  try {
+    ChangeSender sender(session, slot, command.start_lsn, std::move(options));
+    co_await sender.send_changes();
+  } catch (const SqlError&) {
+    failure = std::current_exception();
+  }
+  // An invalidation can be the cause of `failure`.
+  if (!co_await update_slot(session.loop, slot, /*new_owner_id=*/0))
+    check_slot_is_valid(session, co_await fetch_slot(session.loop, slot.name));
+  if (failure) std::rethrow_exception(failure);
+}
+
+}  // namespace tessera

@@ -1,0 +1,135 @@
+#include "coordinator/logical/pgoutput_writer.h"
+
+#include <boost/endian/conversion.hpp>
+
+#include "catalog/publications.h"
+#include "types/byte_order.h"
+
+namespace tessera {
+namespace {
+
+// PostgreSQL reserves the lower transaction ids.
+constexpr uint32_t kFirstNormalXid = 3;
+
+}  // namespace
+
+int64_t convert_to_timestamptz(Timestamp timestamp) {
+  constexpr std::chrono::sys_days kEpoch = std::chrono::year(2000) / 1 / 1;
+  return (Duration(timestamp) - kEpoch.time_since_epoch()) / 1us;
+}
+
+void PgoutputWriter::append_number(uint64_t number, size_t byte_count) {
+  append_big_endian(number, byte_count, message_);
+}
+
+void PgoutputWriter::start_message(char type, Lsn lsn) {
+  message_ = 'w';
+  append_number(lsn, 8);
+  append_number(lsn, 8);
+  append_number(send_time_, 8);
+  message_ += type;
+}
+
+void PgoutputWriter::write_keepalive(Lsn lsn, bool requests_reply) {
+  message_ = 'k';
+  append_number(lsn, 8);
+  append_number(convert_to_timestamptz(session_.loop.event_loop.get_wall_time()), 8);
+  append_number(requests_reply ? 1 : 0, 1);
+  session_.client.send_copy_data(message_);
+}
+
+void PgoutputWriter::begin_transaction(Timestamp commit_timestamp) {
+  if (std::exchange(commit_lsn_, commit_timestamp) != 0) return;
+  send_time_ = convert_to_timestamptz(session_.loop.event_loop.get_wall_time());
+  start_message('B', commit_lsn_);
+  append_number(commit_lsn_, 8);
+  append_number(convert_to_timestamptz(commit_lsn_), 8);
+  append_number(kFirstNormalXid + commit_lsn_ % (UINT32_MAX - kFirstNormalXid), 4);
+  session_.client.send_copy_data(message_);
+}
+
+void PgoutputWriter::end_transaction() {
+  if (commit_lsn_ == 0) return;
+  const Lsn end_lsn = commit_lsn_ + 1;
+  start_message('C', end_lsn);
+  append_number(/*number=*/0, 1);
+  append_number(commit_lsn_, 8);
+  append_number(end_lsn, 8);
+  append_number(convert_to_timestamptz(std::exchange(commit_lsn_, 0)), 8);
+  session_.client.send_copy_data(message_);
+}
+
+const PgoutputWriter::SentRelation& PgoutputWriter::describe_relation(const DescriptorPtr& table) {
+  SentRelation& relation = relations_[table->oid];
+  if (relation.table == table) return relation;
+  relation = {table, list_published_columns(*table), list_identity_columns(*table)};
+  start_message('R', commit_lsn_);
+  append_number(table->oid, 4);
+  message_ += table->schema + '\0' + table->name + '\0';
+  message_ += static_cast<char>(relation.identity_columns.empty() ? ReplicaIdentity::kFull
+                                                                  : table->replica_identity);
+  append_number(relation.columns.size(), 2);
+  for (const uint32_t index : relation.columns) {
+    const ColumnDescriptor& column = table->columns[index];
+    append_number(relation.is_identity_column(index) ? 1 : 0, 1);
+    message_ += column.name + '\0';
+    append_number(get_type_oid(column.type.get_declared_type()), 4);
+    append_number(column.type.typmod, 4);
+  }
+  session_.client.send_copy_data(message_);
+  return relation;
+}
+
+void PgoutputWriter::append_tuple(const SentRelation& relation, std::string_view stored_row,
+                                  bool is_identity) {
+  const Row row = decode_stored_row(*relation.table, stored_row);
+  append_number(relation.columns.size(), 2);
+  for (const uint32_t index : relation.columns) {
+    if (row[index].is_null() || (is_identity && !relation.is_identity_column(index))) {
+      message_ += 'n';
+      continue;
+    }
+    message_ += format_ == WireFormat::kBinary ? 'b' : 't';
+    append_number(/*number=*/0, 4);
+    const size_t start = message_.size();
+    const TypeId type = relation.table->columns[index].type.id;
+    if (format_ == WireFormat::kBinary) {
+      append_binary_value(row[index], type, message_);
+    } else {
+      append_text_value(row[index], type, format_context_, message_);
+    }
+    boost::endian::store_big_u32(reinterpret_cast<unsigned char*>(&message_[start - 4]),
+                                 message_.size() - start);
+  }
+}
+
+void PgoutputWriter::write_change(const DescriptorPtr& table, const proto::RowChange& change) {
+  // Indexed by proto::RowChange::Kind.
+  constexpr std::string_view kMessageTypes = "DUI";
+  begin_transaction(change.commit_timestamp());
+  const SentRelation& relation = describe_relation(table);
+  start_message(kMessageTypes[change.kind()], commit_lsn_);
+  append_number(table->oid, 4);
+  if (change.has_old_row()) {
+    message_ += relation.identity_columns.empty() ? 'O' : 'K';
+    append_tuple(relation, change.old_row(), /*is_identity=*/true);
+  }
+  if (change.has_new_row()) {
+    message_ += 'N';
+    append_tuple(relation, change.new_row(), /*is_identity=*/false);
+  }
+  session_.client.send_copy_data(message_);
+}
+
+void PgoutputWriter::write_truncation(Timestamp commit_timestamp,
+                                      std::span<const DescriptorPtr> tables) {
+  begin_transaction(commit_timestamp);
+  for (const DescriptorPtr& table : tables) describe_relation(table);
+  start_message('T', commit_lsn_);
+  append_number(tables.size(), 4);
+  append_number(/*number=*/0, 1);
+  for (const DescriptorPtr& table : tables) append_number(table->oid, 4);
+  session_.client.send_copy_data(message_);
+}
+
+}  // namespace tessera

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <span>
+#include <string>
+
+#include "changes/change_messages.pb.h"
+#include "coordinator/logical/replication_command.h"
+#include "coordinator/state/session_context.h"
+
+namespace tessera {
+
+// Converts nanoseconds since 1970 to a timestamptz value.
+int64_t convert_to_timestamptz(Timestamp timestamp);
+
+// Sends the messages of PostgreSQL's pgoutput plugin to the client of a session.
+class PgoutputWriter {
+ public:
+  PgoutputWriter(SessionContext& session, WireFormat format)
+      : session_(session),
+        format_(format),
+        format_context_(session.transaction.get_format_context()) {}
+
+  // These two first send Begin and Relation if those are due.
+  void write_change(const DescriptorPtr& table, const proto::RowChange& change);
+  void write_truncation(Timestamp commit_timestamp, std::span<const DescriptorPtr> tables);
+  // Sends Commit if there has been a Begin.
+  void end_transaction();
+  void write_keepalive(Lsn lsn, bool requests_reply);
+
+ private:
+  // The last Relation message of a table.
+  struct SentRelation {
+    DescriptorPtr table;
+    std::vector<uint32_t> columns;
+    // Empty for a full identity.
+    std::vector<uint32_t> identity_columns;
+
+    [[nodiscard]] bool is_identity_column(uint32_t index) const {
+      return identity_columns.empty() || std::ranges::count(identity_columns, index) > 0;
+    }
+  };
+
+  void begin_transaction(Timestamp commit_timestamp);
+  const SentRelation& describe_relation(const DescriptorPtr& table);
+  void start_message(char type, Lsn lsn);
+  void append_number(uint64_t number, size_t byte_count);
+  void append_tuple(const SentRelation& relation, std::string_view stored_row, bool is_identity);
+
+  SessionContext& session_;
+  const WireFormat format_;
+  const FormatContext format_context_;
+  // By OID.
+  absl::flat_hash_map<uint32_t, SentRelation> relations_;
+  // 0 between transactions.
+  Lsn commit_lsn_ = 0;
+  int64_t send_time_ = 0;
+  std::string message_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,139 @@
+// The catalogs, views and functions of publications and replication slots.
+
+#include "catalog/publications.h"
+#include "coordinator/introspection/system_catalogs/catalog_functions.h"
+#include "coordinator/logical/pgoutput_writer.h"
+#include "coordinator/logical/publication_ddl.h"
+#include "coordinator/logical/slot_commands.h"
+#include "types/array.h"
+
+namespace tessera {
+namespace {
+
+std::vector<DescriptorPtr> list_publications(const CatalogReader& catalog) {
+  std::vector<DescriptorPtr> entries = catalog.get_objects().get_entries();
+  std::erase_if(entries, [](const DescriptorPtr& entry) {
+    return entry->kind != RelationKind::kPublication;
+  });
+  return entries;
+}
+
+std::vector<DescriptorPtr> list_published_tables(const CatalogReader& catalog,
+                                                 const RelationDescriptor& publication) {
+  std::vector<DescriptorPtr> entries = catalog.get_objects().get_entries();
+  std::erase_if(entries, [&](const DescriptorPtr& entry) {
+    return !is_table_published(publication, *entry);
+  });
+  return entries;
+}
+
+void write_publications(const CatalogReader& catalog, SystemRows& rows) {
+  using enum PublicationDefinition::Action;
+  for (const DescriptorPtr& entry : list_publications(catalog)) {
+    const auto& definition = entry->get_definition<PublicationDefinition>();
+    const auto has_action = [&](uint32_t action) { return (definition.actions & action) != 0; };
+    rows.add_values({entry->oid, entry->name, get_owner_oid(*entry), definition.has_all_tables,
+                     has_action(kInsert), has_action(kUpdate), has_action(kDelete),
+                     has_action(kTruncate)});
+  }
+}
+
+void write_publication_members(const CatalogReader& catalog, SystemRows& rows) {
+  absl::flat_hash_set<uint32_t> used_oids;
+  for (const DescriptorPtr& publication : list_publications(catalog)) {
+    if (publication->get_definition<PublicationDefinition>().has_all_tables) continue;
+    for (const DescriptorPtr& table : list_published_tables(catalog, *publication))
+      rows.add_values(
+          {derive_oid(publication->oid, table->oid, used_oids), publication->oid, table->oid});
+  }
+}
+
+void write_publication_tables(const CatalogReader& catalog, SystemRows& rows) {
+  for (const DescriptorPtr& publication : list_publications(catalog)) {
+    for (const DescriptorPtr& table : list_published_tables(catalog, *publication)) {
+      Row names;
+      for (const uint32_t index : list_published_columns(*table))
+        names.push_back(Value::from_string(table->columns[index].name));
+      rows.add_values({publication->name, table->schema, table->name, make_array(names)});
+    }
+  }
+}
+
+Task<> write_slots(SessionContext& session, SystemRows& rows) {
+  const std::vector<DescriptorPtr> databases = co_await session.catalog.list_entries(0);
+  for (const ReplicationSlot& slot : co_await list_slots(session.loop)) {
+    const bool is_active = co_await is_slot_active(session.loop, slot);
+    const std::string reason = find_invalidation_reason(slot, session.loop.cluster_view.get_map());
+    rows.add_row({{"slot_name", slot.name},
+                  {"datoid", slot.database_oid},
+                  {"active", is_active},
+                  {"wal_status", reason.empty() ? "reserved" : "lost"},
+                  {"invalidation_reason", make_optional_text(reason)}});
+    const auto database = std::ranges::find(databases, slot.database_oid, &RelationDescriptor::oid);
+    if (database != databases.end()) rows.set_fields({{"database", (*database)->name}});
+    if (is_active) rows.set_fields({{"active_pid", slot.owner_id}});
+    if (slot.confirmed_lsn == 0) continue;
+    rows.set_fields({{"confirmed_flush_lsn", format_lsn(slot.confirmed_lsn)},
+                     {"confirmed_flush_time", convert_to_timestamptz(slot.confirmed_lsn)}});
+    if (reason.empty()) rows.set_fields({{"restart_lsn", format_lsn(slot.confirmed_lsn)}});
+  }
+}
+
+SystemValue list_publication_table_oids(const CatalogCall& call) {
+  const std::string_view name = call.arguments[0].get_string();
+  for (const DescriptorPtr& publication : list_publications(call.catalog)) {
+    if (publication->name != name) continue;
+    Row oids;
+    for (const DescriptorPtr& table : list_published_tables(call.catalog, *publication))
+      oids.push_back(Value::from_integer(table->oid));
+    return make_array(oids);
+  }
+  throw make_undefined_publication_error(name);
+}
+
+SystemValue get_replica_identity_index(const CatalogCall& call) {
+  const RelationObject* table =
+      find_object(call.catalog.get_objects().relations, call.get_object_oid(0, TypeId::kRegclass));
+  if (table == nullptr || table->kind != RelationObject::Kind::kTable) return {};
+  const uint32_t oid = find_replica_identity_index(*table->descriptor);
+  return oid != 0 ? SystemValue(oid) : SystemValue();
+}
+
+Task<Value> call_drop_slot(SessionContext& session, CatalogCall call) {
+  co_await require_replication_privilege(session, "use replication slots");
+  co_await drop_slot(session, std::string(call.arguments[0].get_string()), /*waits=*/false);
+  co_return Value::from_string("");
+}
+
+}  // namespace
+
+void add_replication_catalogs(SystemTableList& list) {
+  list.add_catalog(
+      6104, "pg_publication",
+      "oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool, "
+      "pubdelete bool, pubtruncate bool, pubviaroot bool",
+      write_publications);
+  list.add_catalog(6106, "pg_publication_rel",
+                   "oid oid, prpubid oid, prrelid oid, prqual pg_node_tree, prattrs int2vector",
+                   write_publication_members);
+  list.add_view(kSystemSchemaName, "pg_publication_tables",
+                "pubname name, schemaname name, tablename name, attnames _name, rowfilter text",
+                write_publication_tables);
+  list.add_session_view(
+      "pg_replication_slots",
+      "slot_name name, plugin name=pgoutput, slot_type text=logical, datoid oid, database name, "
+      "temporary bool=f, active bool, active_pid int4, xmin xid, catalog_xmin xid, "
+      "restart_lsn text, confirmed_flush_lsn text, wal_status text, safe_wal_size int8, "
+      "two_phase bool=f, invalidation_reason text, confirmed_flush_time timestamptz",
+      write_slots);
+}
+
+void add_replication_functions(CatalogFunctionList& list) {
+  using enum TypeId;
+  list.add_function("tessera_publication_table_oids", {kText}, kOidArray,
+                    list_publication_table_oids);
+  list.add_function("pg_get_replica_identity_index", {kRegclass}, kOid, get_replica_identity_index);
+  list.add_waiting_function("pg_drop_replication_slot", {kName}, kVoid, call_drop_slot);
+}
+
+}  // namespace tessera

@@ -1,0 +1,130 @@
+#include "coordinator/logical/slot_commands.h"
+
+#include "changes/resolved_timestamp.h"
+#include "coordinator/schema/access_control/role_directory.h"
+
+namespace tessera {
+namespace {
+
+constexpr size_t kMaxSlotNameSize = 63;
+constexpr Duration kSlotPollInterval = 100ms;
+
+void validate_slot_name(std::string_view name) {
+  if (!name.empty() && name.size() <= kMaxSlotNameSize &&
+      name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_") == std::string_view::npos)
+    return;
+  throw SqlError(SqlState::kInvalidName, R"(replication slot name "{}" is invalid)", name)
+      .with_hint(
+          fmt::format("Use 1 to {} lower case letters, digits and underscores.", kMaxSlotNameSize));
+}
+
+SqlError make_active_slot_error(const ReplicationSlot& slot) {
+  return {SqlState::kObjectInUse, R"(replication slot "{}" is active for PID {})", slot.name,
+          slot.owner_id};
+}
+
+Task<bool> is_used_by_other_session(SessionContext& session, const ReplicationSlot& slot) {
+  co_return slot.owner_id != session.process_id&& co_await is_slot_active(session.loop, slot);
+}
+
+// Returns a resolved timestamp above which every replica indexes all commits. After the first wait,
+// each primary has its change index. After the second, it has applied the entries that precede the
+// index in its log, which its followers do not index. The third passes their commit timestamps.
+Task<Timestamp> find_consistent_point(SessionContext& session) {
+  ResolvedTimestampTracker& resolved = *session.loop.resolved_timestamp;
+  Timestamp point = co_await fetch_current_timestamp(session);
+  for (int wait_count = 0; wait_count < 3; ++wait_count) {
+    if (wait_count > 0) point = resolved.get_max_clock();
+    while (resolved.get_timestamp() < point) {
+      co_await resolved.wait_for_advance();
+      session.transaction.throw_if_canceled();
+    }
+  }
+  co_return point;
+}
+
+}  // namespace
+
+Task<Timestamp> fetch_current_timestamp(SessionContext& session) {
+  while (true) {
+    const auto transaction = session.loop.transaction_driver->create_transaction();
+    transaction->begin_statement({.isolation_level = IsolationLevel::kRepeatableRead});
+    co_await transaction->acquire_snapshot({}, {});
+    if (const Timestamp snapshot = transaction->get_shareable_snapshot()) co_return snapshot;
+    co_await session.transaction.sleep_for(kSlotPollInterval);
+  }
+}
+
+Task<> require_replication_privilege(SessionContext& session, std::string_view action) {
+  const RoleRights rights = co_await session.access.load_rights();
+  const auto roles = co_await session.access.load_roles();
+  if (!rights.is_superuser() && !roles->get_role(rights.get_role_oid()).can_replicate())
+    throw SqlError(SqlState::kInsufficientPrivilege, "must be superuser or replication role to {}",
+                   action);
+}
+
+Task<Timestamp> create_slot(SessionContext& session, std::string name) {
+  validate_slot_name(name);
+  ReplicationSlot slot{
+      .name = std::move(name),
+      .id = session.loop.id_allocator.allocate_unique_id(),
+      .database_oid = session.catalog.get_database_oid(),
+      .owner_id = session.process_id,
+      .abandonment_version = session.loop.cluster_view.get_map().abandonment_version,
+      .max_lag = session.settings.get_values().max_slot_lag};
+  co_await insert_slot(session.loop, slot);
+  std::exception_ptr failure;
+  try {
+    slot.confirmed_lsn = co_await find_consistent_point(session) + 1;
+    if (co_await update_slot(session.loop, slot, /*new_owner_id=*/0))
+      co_return slot.confirmed_lsn - 1;
+    throw SqlError(SqlState::kSerializationFailure,
+                   R"(replication slot "{}" was dropped during its creation)", slot.name);
+  } catch (const SqlError&) {
+    failure = std::current_exception();
+  }
+  co_await delete_slot(session.loop, slot);
+  std::rethrow_exception(failure);
+}
+
+Task<> drop_slot(SessionContext& session, std::string name, bool waits) {
+  while (true) {
+    const ReplicationSlot slot = co_await fetch_slot(session.loop, name);
+    if (!co_await is_used_by_other_session(session, slot)) {
+      if (co_await delete_slot(session.loop, slot)) co_return;
+    } else if (!waits) {
+      throw make_active_slot_error(slot);
+    }
+    co_await session.transaction.sleep_for(kSlotPollInterval);
+  }
+}
+
+Task<ReplicationSlot> acquire_slot(SessionContext& session, std::string name) {
+  while (true) {
+    ReplicationSlot slot = co_await fetch_slot(session.loop, name);
+    if (co_await is_used_by_other_session(session, slot)) throw make_active_slot_error(slot);
+    if (slot.database_oid != session.catalog.get_database_oid() || slot.confirmed_lsn == 0) {
+      throw SqlError(SqlState::kObjectNotInPrerequisiteState,
+                     R"(replication slot "{}" was not created {})", name,
+                     slot.confirmed_lsn == 0 ? "completely" : "in this database");
+    }
+    check_slot_is_valid(session, slot);
+    // The previous owner can have advanced the slot since the first read.
+    if (co_await update_slot(session.loop, slot, session.process_id)) {
+      slot = co_await fetch_slot(session.loop, name);
+      if (slot.owner_id == session.process_id) co_return slot;
+    }
+    co_await session.transaction.sleep_for(kSlotPollInterval);
+  }
+}
+
+void check_slot_is_valid(const SessionContext& session, const ReplicationSlot& slot) {
+  const std::string reason = find_invalidation_reason(slot, session.loop.cluster_view.get_map());
+  if (reason.empty()) return;
+  throw SqlError(SqlState::kObjectNotInPrerequisiteState,
+                 R"(cannot read from logical replication slot "{}")", slot.name)
+      .with_detail(fmt::format("This slot has been invalidated because {}.", reason))
+      .with_hint("Drop the slot, create a new one, and copy the tables again.");
+}
+
+}  // namespace tessera

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "coordinator/logical/slot_store.h"
+
+// What sessions do with replication slots. None of it is undone by a rollback.
+namespace tessera {
+
+// Returns a timestamp at or above each commit that has been acknowledged.
+Task<Timestamp> fetch_current_timestamp(SessionContext& session);
+// Throws 42501 unless the current role is a superuser or has the attribute REPLICATION.
+Task<> require_replication_privilege(SessionContext& session, std::string_view action);
+
+// Returns the snapshot that has exactly the commits that the new slot does not send.
+Task<Timestamp> create_slot(SessionContext& session, std::string name);
+// Throws 55006 if another session uses the slot, unless `waits` is set.
+Task<> drop_slot(SessionContext& session, std::string name, bool waits);
+// Makes the session the owner of a valid slot of its database.
+Task<ReplicationSlot> acquire_slot(SessionContext& session, std::string name);
+// Throws 55000 with the result of find_invalidation_reason.
+void check_slot_is_valid(const SessionContext& session, const ReplicationSlot& slot);
+
+}  // namespace tessera

@@ -1,0 +1,97 @@
+#include "coordinator/logical/slot_retention.h"
+
+#include <spdlog/spdlog.h>
+
+#include "changes/change_messages.pb.h"
+#include "coordinator/logical/slot_store.h"
+#include "runtime/task_group.h"
+
+namespace tessera {
+namespace {
+
+constexpr Duration kRetentionRequestTimeout = 1s;
+// Old versions are kept for about half of this time even without a slot.
+constexpr Duration kMaxLagWithFullDisk = 30s;
+
+struct WorkerStatus {
+  // The lowest one, so that a single wall clock that is ahead invalidates no slot at once.
+  Timestamp clock = kMaxTimestamp;
+  bool has_full_disk = false;
+};
+
+Task<> send_retention_request(RpcPeer& peer, const proto::ChangeRetentionRequest& request,
+                              WorkerStatus& status) {
+  const auto result =
+      co_await peer.call_method<proto::ChangeRetentionResponse>(request, kRetentionRequestTimeout);
+  if (result.error) co_return;
+  status.clock = std::min(status.clock, result.response.clock());
+  status.has_full_disk |= result.response.is_disk_full();
+}
+
+Task<WorkerStatus> release_changes(LoopContext& loop, Lsn min_lsn) {
+  proto::ChangeRetentionRequest request;
+  request.set_consumed_timestamp(std::max<Lsn>(min_lsn, 1) - 1);
+  WorkerStatus status;
+  TaskGroup calls(loop.event_loop);
+  for (const auto& [id, node] : loop.cluster_view.get_map().nodes) {
+    if (node.role != NodeRole::kWorker || !node.is_alive) continue;
+    for (uint32_t index = 0; index < node.loop_count; ++index)
+      calls.start_task(
+          send_retention_request(loop.rpc_node.get_peer(node.rpc_address, index), request, status));
+  }
+  co_await calls.wait_for_tasks();
+  co_return status;
+}
+
+Duration compute_lag(Lsn lsn, const WorkerStatus& workers) {
+  if (lsn == 0 || workers.clock == kMaxTimestamp) return {};
+  return Duration(workers.clock - std::min(workers.clock, lsn));
+}
+
+Task<> enforce_slot_limits(LoopContext& loop, const ReplicationSlot& slot,
+                           const WorkerStatus& workers) {
+  if (slot.confirmed_lsn == 0) {
+    if (!co_await is_slot_active(loop, slot)) co_await delete_slot(loop, slot);
+    co_return;
+  }
+  const Duration lag = compute_lag(slot.confirmed_lsn, workers);
+  std::string reason = find_invalidation_reason(slot, loop.cluster_view.get_map());
+  if (slot.max_lag > Duration::zero() && lag > slot.max_lag)
+    reason = "its lag exceeded tessera.max_slot_lag";
+  if (workers.has_full_disk && lag > kMaxLagWithFullDisk)
+    reason = "it retained changes while a worker's disk was full";
+  if (reason.empty()) co_return;
+  co_await invalidate_slot(loop, slot, reason);
+  spdlog::warn(R"(invalidated replication slot "{}": {})", slot.name, reason);
+}
+
+Task<> maintain_slots(LoopContext& loop) {
+  std::vector<ReplicationSlot> slots = co_await list_slots(loop);
+  std::erase_if(slots, std::not_fn(&ReplicationSlot::is_valid));
+  if (slots.empty()) co_return;
+  const Lsn min_lsn = std::ranges::min(slots, {}, &ReplicationSlot::confirmed_lsn).confirmed_lsn;
+  const WorkerStatus workers = co_await release_changes(loop, min_lsn);
+  for (const ReplicationSlot& slot : slots) co_await enforce_slot_limits(loop, slot, workers);
+}
+
+Task<> try_maintain_slots(LoopContext& loop, std::shared_ptr<bool> is_running) {
+  try {
+    co_await maintain_slots(loop);
+  } catch (const SqlError& error) {
+    spdlog::debug("could not maintain the replication slots: {}", error.message);
+  }
+  *is_running = false;
+}
+
+}  // namespace
+
+void register_retention_handler(LoopContext& loop) {
+  loop.rpc_node.register_handler<proto::ChangeRetentionNotice>(
+      [&loop, is_running = std::make_shared<bool>()](const proto::ChangeRetentionNotice& /*notice*/,
+                                                     RpcCaller /*caller*/) {
+        if (loop.cluster_view.has_map() && !std::exchange(*is_running, true))
+          loop.event_loop.spawn_task(try_maintain_slots(loop, is_running));
+      });
+}
+
+}  // namespace tessera

@@ -1,0 +1,155 @@
+#include "coordinator/logical/slot_store.h"
+
+#include "coordinator/commands/ddl/background_transaction.h"
+#include "storage/change_index.h"
+#include "transaction/peer_groups.h"
+
+namespace tessera {
+namespace {
+
+constexpr size_t kMaxSlotCount = 256;
+
+struct SlotPlans {
+  static std::shared_ptr<const StatementPlan> plan_text(std::string_view text) {
+    using enum TypeId;
+    return plan_internal_statement(text, {make_catalog_table(kSlotRelationId, "slots", 1,
+                                                             {{"name", kText},
+                                                              {"id", kInt8},
+                                                              {"owner_id", kInt8},
+                                                              {"database_oid", kInt8},
+                                                              {"confirmed_lsn", kInt8},
+                                                              {"abandonment_version", kInt8},
+                                                              {"max_lag", kInt8},
+                                                              {"invalidation_reason", kText}})});
+  }
+
+  std::shared_ptr<const StatementPlan> select_slots = plan_text("SELECT * FROM slots");
+  std::shared_ptr<const StatementPlan> insert_slot = plan_text(
+      "INSERT INTO slots VALUES ($1, $2, $3, $4, 0, $5, $6, '') ON CONFLICT DO NOTHING RETURNING "
+      "id");
+  std::shared_ptr<const StatementPlan> update_slot = plan_text(
+      "UPDATE slots SET owner_id = $4, confirmed_lsn = greatest(confirmed_lsn, $5) "
+      "WHERE name = $1 AND id = $2 AND owner_id = $3 AND invalidation_reason = '' RETURNING id");
+  std::shared_ptr<const StatementPlan> delete_slot =
+      plan_text("DELETE FROM slots WHERE name = $1 AND id = $2 AND owner_id = $3 RETURNING id");
+  std::shared_ptr<const StatementPlan> invalidate_slot = plan_text(
+      "UPDATE slots SET invalidation_reason = $3, owner_id = 0 WHERE name = $1 AND id = $2");
+};
+
+const SlotPlans& get_slot_plans() {
+  thread_local const SlotPlans kPlans;
+  return kPlans;
+}
+
+template <typename... Numbers>
+Row make_slot_parameters(const ReplicationSlot& slot, Numbers... numbers) {
+  return {Value::from_string(slot.name), Value::from_integer(static_cast<int64_t>(slot.id)),
+          Value::from_integer(static_cast<int64_t>(numbers))...};
+}
+
+Task<std::vector<ReplicationSlot>> select_slots(SessionContext& session) {
+  std::vector<ReplicationSlot> slots;
+  const auto execution = session.transaction.start_plan(get_slot_plans().select_slots, {});
+  for (const Row& row : co_await read_all_rows(*execution)) {
+    slots.push_back({.name = std::string(row[0].get_string()),
+                     .id = static_cast<uint64_t>(row[1].get_integer()),
+                     .database_oid = static_cast<uint32_t>(row[3].get_integer()),
+                     .confirmed_lsn = static_cast<Lsn>(row[4].get_integer()),
+                     .owner_id = static_cast<int32_t>(row[2].get_integer()),
+                     .abandonment_version = static_cast<uint64_t>(row[5].get_integer()),
+                     .max_lag = Duration(row[6].get_integer()),
+                     .invalidation_reason = std::string(row[7].get_string())});
+  }
+  co_return slots;
+}
+
+Task<> run_slot_transaction(LoopContext& loop, std::function<Task<>(SessionContext&)> work) {
+  if (const auto error = co_await try_in_new_session(loop, /*database_oid=*/0, std::move(work)))
+    throw SqlError(*error);
+}
+
+// Returns the version that the change index must have.
+Task<uint64_t> compute_index_version(SessionContext& session) {
+  const std::vector<ReplicationSlot> slots = co_await select_slots(session);
+  if (slots.size() > kMaxSlotCount) {
+    throw SqlError(SqlState{encode_sqlstate("53400")}, "all {} replication slots are in use",
+                   kMaxSlotCount);
+  }
+  co_return std::ranges::any_of(slots, &ReplicationSlot::is_valid) ? 1 : 0;
+}
+
+// Runs a plan that can change the set of valid slots, and returns whether it has returned a row.
+Task<bool> change_slot_set(LoopContext& loop, std::shared_ptr<const StatementPlan> plan,
+                           Row parameters) {
+  bool has_row = false;
+  co_await run_slot_transaction(loop, [&](SessionContext& session) -> Task<> {
+    co_await session.catalog.initialize_catalog();
+    co_await session.transaction.run_plan(loop.catalog_plans.lock_setup_record);
+    const uint64_t old_version = co_await compute_index_version(session);
+    has_row = (co_await session.transaction.run_plan(plan, parameters)).has_value();
+    const uint64_t new_version = co_await compute_index_version(session);
+    if (new_version == old_version) co_return;
+    const std::vector<ShardId> shard_ids = list_all_shards(loop.cluster_view);
+    session.transaction.begin_statement();
+    co_await session.transaction.get_distributed_transaction().change_relation(
+        {kChangeIndexId, old_version, new_version}, shard_ids);
+  });
+  co_return has_row;
+}
+
+}  // namespace
+
+Task<std::vector<ReplicationSlot>> list_slots(LoopContext& loop) {
+  std::vector<ReplicationSlot> slots;
+  co_await run_slot_transaction(
+      loop, [&](SessionContext& session) -> Task<> { slots = co_await select_slots(session); });
+  co_return slots;
+}
+
+Task<ReplicationSlot> fetch_slot(LoopContext& loop, std::string name) {
+  for (ReplicationSlot& slot : co_await list_slots(loop)) {
+    if (slot.name == name) co_return std::move(slot);
+  }
+  throw SqlError(SqlState::kUndefinedObject, R"(replication slot "{}" does not exist)", name);
+}
+
+Task<> insert_slot(LoopContext& loop, ReplicationSlot slot) {
+  Row parameters = make_slot_parameters(slot, slot.owner_id, slot.database_oid,
+                                        slot.abandonment_version, slot.max_lag.count());
+  if (!co_await change_slot_set(loop, get_slot_plans().insert_slot, std::move(parameters)))
+    throw SqlError(SqlState::kDuplicateObject, R"(replication slot "{}" already exists)",
+                   slot.name);
+}
+
+Task<bool> update_slot(LoopContext& loop, ReplicationSlot slot, int32_t new_owner_id) {
+  std::optional<Row> row;
+  co_await run_slot_transaction(loop, [&](SessionContext& session) -> Task<> {
+    row = co_await session.transaction.run_plan(
+        get_slot_plans().update_slot,
+        make_slot_parameters(slot, slot.owner_id, new_owner_id, slot.confirmed_lsn));
+  });
+  co_return row.has_value();
+}
+
+Task<bool> delete_slot(LoopContext& loop, ReplicationSlot slot) {
+  co_return co_await change_slot_set(loop, get_slot_plans().delete_slot,
+                                     make_slot_parameters(slot, slot.owner_id));
+}
+
+Task<> invalidate_slot(LoopContext& loop, ReplicationSlot slot, std::string reason) {
+  Row parameters = make_slot_parameters(slot);
+  parameters.push_back(Value::from_string(reason));
+  co_await change_slot_set(loop, get_slot_plans().invalidate_slot, std::move(parameters));
+}
+
+Task<bool> is_slot_active(LoopContext& loop, const ReplicationSlot& slot) {
+  co_return slot.owner_id != 0 && co_await has_session(loop, slot.owner_id);
+}
+
+std::string find_invalidation_reason(const ReplicationSlot& slot, const ClusterMap& map) {
+  if (slot.is_valid() && slot.abandonment_version < map.abandonment_version)
+    return "a worker was abandoned, so commits that it has sent can be lost";
+  return slot.invalidation_reason;
+}
+
+}  // namespace tessera

@@ -1,0 +1,69 @@
+"""A pgoutput consumer on the replication client of psycopg2."""
+
+import io
+import select
+import time
+
+import psycopg2
+from psycopg2.extras import LogicalReplicationConnection
+
+
+def read_integer(stream, size):
+    return int.from_bytes(stream.read(size), "big")
+
+
+def read_tuple(stream):
+    return tuple(
+        stream.read(read_integer(stream, 4)).decode() if stream.read(1) == b"t" else None
+        for _ in range(read_integer(stream, 2))
+    )
+
+
+class Consumer:
+    """Reads the publication "changes" from a slot that has the name of the database."""
+
+    def __init__(self, server, coordinator_index=0, **options):
+        parameters = server.get_connection_parameters(coordinator_index) | options
+        self.connection = psycopg2.connect(
+            connection_factory=LogicalReplicationConnection, **parameters
+        )
+        self.cursor = self.connection.cursor()
+        self.slot_name = server.database_name
+        self.table_names = {}
+        self.end_lsn = 0
+
+    def create_slot(self):
+        """Returns the name of the exported snapshot."""
+        self.cursor.create_replication_slot(self.slot_name, output_plugin="pgoutput")
+        return self.cursor.fetchone()[2]
+
+    def start_stream(self):
+        options = {"proto_version": "1", "publication_names": "changes"}
+        self.cursor.start_replication(self.slot_name, options=options)
+
+    def confirm_transactions(self):
+        self.cursor.send_feedback(flush_lsn=self.end_lsn, force=True)
+
+    def read_message(self):
+        deadline = time.monotonic() + 60
+        while not (message := self.cursor.read_message()):
+            assert time.monotonic() < deadline, "no message has arrived in 60 s"
+            select.select([self.cursor], [], [], 0.1)
+        return message
+
+    def read_transaction(self):
+        """Returns a tuple of the message type, the table name and the rows for each change."""
+        changes = []
+        while (message := self.read_message()).payload[:1] != b"C":
+            stream = io.BytesIO(message.payload)
+            message_type, number = stream.read(1).decode(), read_integer(stream, 4)
+            if message_type == "R":
+                self.table_names[number] = stream.read().split(b"\0")[1].decode()
+            elif message_type == "T":
+                stream.read(1)
+                changes += [("T", self.table_names[read_integer(stream, 4)]) for _ in range(number)]
+            elif message_type in "IUD":
+                rows = [read_tuple(stream) for _ in iter(lambda: stream.read(1), b"")]
+                changes.append((message_type, self.table_names[number], *rows))
+        self.end_lsn = message.data_start
+        return changes

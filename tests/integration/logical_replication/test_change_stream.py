@@ -1,0 +1,184 @@
+"""What a replication slot sends for each kind of write."""
+
+import psycopg2
+import pytest
+
+from harness.concurrency import wait_until
+from harness.postgres_server import POSTGRES_BINARY_DIRECTORY
+from harness.programs import run_program
+from harness.promises import check_equal
+from harness.session import Session
+from integration.logical_replication.consumer import Consumer
+
+SCHEMA = """
+    CREATE TABLE items (id int PRIMARY KEY, amount int);
+    SELECT create_distributed_table('items', 'id');
+    INSERT INTO items VALUES (1, 10), (2, 20);
+    CREATE PUBLICATION changes FOR ALL TABLES"""
+
+
+@pytest.fixture
+def session(database):
+    database.session_type = Session
+    session = database.open_session()
+    session.run_query(SCHEMA)
+    return session
+
+
+@pytest.fixture
+def consumer(database, session):
+    consumer = Consumer(database)
+    consumer.create_slot()
+    consumer.start_stream()
+    yield consumer
+    consumer.connection.close()
+
+
+def fetch_slot_column(session, column):
+    return session.fetch_value(
+        f"SELECT {column} FROM pg_replication_slots WHERE database = current_database()"
+    )
+
+
+def test_publication_commands(check_sql_case):
+    """Publications and replica identities have PostgreSQL's catalogs and errors."""
+    check_sql_case()
+
+
+def test_net_effects(session, consumer):
+    """Each transaction arrives with its net effect, under the definitions of its time."""
+    cases = {
+        "UPDATE items SET amount = 0 WHERE id = 1;"
+        "UPDATE items SET amount = 11 WHERE id = 1": [("U", "items", ("1", "11"))],
+        "UPDATE items SET id = 3 WHERE id = 2": [
+            ("D", "items", ("2", None)), ("I", "items", ("3", "20"))
+        ],
+        "ALTER TABLE items REPLICA IDENTITY FULL, ADD note text DEFAULT 'a';"
+        "DELETE FROM items WHERE id = 3": [("D", "items", ("3", "20", "a"))],
+        "UPDATE items SET amount = 12; ALTER TABLE items ALTER amount TYPE numeric, DROP note;"
+        "UPDATE items SET amount = 13": [
+            ("U", "items", ("1", "11", "a"), ("1", "12", "a")),
+            ("U", "items", ("1", "12"), ("1", "13")),
+        ],
+        "CREATE TABLE copies AS TABLE items; CREATE UNLOGGED TABLE drafts AS TABLE items":
+            [("I", "copies", ("1", "13"))],
+        "UPDATE copies SET amount = NULL": [("U", "copies", ("1", "13"), ("1", None))],
+        "DELETE FROM items; TRUNCATE items; INSERT INTO items VALUES (4, 40)":
+            [("T", "items"), ("I", "items", ("4", "40"))],
+        "ALTER PUBLICATION changes SET (publish = 'insert'); DELETE FROM items;"
+        "INSERT INTO copies VALUES (5, 50); ALTER TABLE copies RENAME TO renamed":
+            [("I", "renamed", ("5", "50"))],
+    }
+    for statement, expected_changes in cases.items():
+        session.run_query(statement)
+        check_equal(consumer.read_transaction(), expected_changes)
+
+
+def test_large_transactions(session, consumer):
+    """A bulk load and a change of all keys arrive whole, with deletions before insertions."""
+    row_count, payload = 60000, "x" * 200
+    session.run_query("CREATE TABLE loaded (id int PRIMARY KEY, payload text)")
+    with session.connection.cursor().copy("COPY loaded FROM STDIN") as copy:
+        copy.write("".join(f"{key}\t{payload}\n" for key in range(row_count)))
+    session.run_query("SELECT create_distributed_table_concurrently('loaded', 'id')")
+    session.run_query("UPDATE loaded SET id = -1 - id")
+    session.run_query("DROP TABLE loaded")
+    keys = range(row_count)
+    insertions = sorted(("I", "loaded", (str(key), payload)) for key in keys)
+    assert sorted(consumer.read_transaction()) == insertions
+    changes = consumer.read_transaction()
+    assert set(changes[:row_count]) == {("D", "loaded", (str(key), None)) for key in keys}
+    insertions = sorted(("I", "loaded", (str(-1 - key), payload)) for key in keys)
+    assert sorted(changes[row_count:]) == insertions
+
+
+def test_exported_snapshot(database, session):
+    """The snapshot lacks exactly the commits that the slot sends."""
+    consumer = Consumer(database)
+    snapshot_name = consumer.create_slot()
+    session.run_query("INSERT INTO items VALUES (3, 30)")
+    reader = database.open_session(1)
+    reader.run_query("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    reader.run_query(f"SET TRANSACTION SNAPSHOT '{snapshot_name}'")
+    consumer.start_stream()
+    check_equal(reader.fetch_value("SELECT count(*) FROM items"), 2)
+    check_equal(consumer.read_transaction(), [("I", "items", ("3", "30"))])
+
+
+def test_resumption(database, session, consumer):
+    """A slot has one consumer, and repeats its unconfirmed transactions with the same LSNs."""
+    for key in (3, 4):
+        session.run_query(f"INSERT INTO items VALUES ({key}, 0)")
+    consumer.read_transaction()
+    consumer.confirm_transactions()
+    unconfirmed_changes = consumer.read_transaction()
+    with pytest.raises(psycopg2.errors.ObjectInUse):
+        Consumer(database, 1).start_stream()
+    consumer.connection.close()
+    wait_until(lambda: not fetch_slot_column(session, "active"))
+    successor = Consumer(database, 1)
+    successor.start_stream()
+    check_equal(successor.read_transaction(), unconfirmed_changes)
+    check_equal(successor.end_lsn, consumer.end_lsn)
+
+
+def test_invalidation(database, session):
+    """A slot past its limit gives an error instead of a gap, and can be dropped."""
+    consumer = Consumer(database, options="-c tessera.max_slot_lag=1s")
+    consumer.create_slot()
+    wait_until(lambda: fetch_slot_column(session, "wal_status") == "lost")
+    with pytest.raises(psycopg2.errors.ObjectNotInPrerequisiteState, match="max_slot_lag"):
+        consumer.start_stream()
+    statement = f"SELECT pg_drop_replication_slot('{consumer.slot_name}')"
+    check_equal([session.try_query(statement).sqlstate for _ in range(2)], [None, "42704"])
+
+
+def test_replication_privilege(database, session):
+    """Only a role with REPLICATION can connect for replication or drop a slot."""
+    session.run_query("CREATE ROLE feed LOGIN PASSWORD 'secret'")
+    login = {"user": "feed", "password": "secret"}
+    with pytest.raises(psycopg2.OperationalError, match="replication role"):
+        Consumer(database, **login)
+    result = database.open_session(**login).try_query("SELECT pg_drop_replication_slot('a')")
+    check_equal(result.sqlstate, "42501")
+    session.run_query("ALTER ROLE feed REPLICATION")
+    assert Consumer(database, **login).create_slot()
+
+
+def test_invalid_commands(database, session):
+    """Each error leaves the connection usable."""
+    connection = database.open_session(replication="database")
+    start = "START_REPLICATION SLOT a LOGICAL 0/0"
+    expected_sqlstates = {
+        "CREATE_REPLICATION_SLOT a PHYSICAL": "0A000",
+        "CREATE_REPLICATION_SLOT a TEMPORARY LOGICAL pgoutput": "0A000",
+        "CREATE_REPLICATION_SLOT a LOGICAL wal2json": "0A000",
+        'CREATE_REPLICATION_SLOT "A" LOGICAL pgoutput': "42602",
+        "CREATE_REPLICATION_SLOT a LOGICAL pgoutput (SNAPSHOT 'use')": "25001",
+        "DROP_REPLICATION_SLOT a": "42704",
+        f"{start} (": "42601",
+        f"{start} (proto_version '1')": "22023",
+        f"{start} (proto_version '1', publication_names 'missing')": "42704",
+        "IDENTIFY_SYSTEM": None,
+    }
+    sqlstates = {text: connection.try_query(text).sqlstate for text in expected_sqlstates}
+    check_equal(sqlstates, expected_sqlstates)
+
+
+def test_pg_recvlogical(database, session, tmp_path):
+    """PostgreSQL's own client creates, reads and drops a slot."""
+    def run_client(*arguments):
+        program = POSTGRES_BINARY_DIRECTORY / "pg_recvlogical"
+        arguments += ("--dbname", database.database_name, "--slot=tool", "--no-loop")
+        run_program(program, *arguments, environment=database.get_tool_environment())
+
+    run_client("--create-slot", "--plugin=pgoutput")
+    for amount in (123456, 654321):
+        session.run_query(f"UPDATE items SET amount = {amount} WHERE id = 1")
+        lsn = database.open_session(replication="database").run_query("IDENTIFY_SYSTEM")[0][2]
+        path = tmp_path / str(amount)
+        options = ("-o", "proto_version=1", "-o", "publication_names=changes")
+        run_client("--start", *options, f"--endpos={lsn}", f"--file={path}")
+        output = path.read_bytes()
+        check_equal([value for value in (123456, 654321) if b"%d" % value in output], [amount])
+    run_client("--drop-slot")

@@ -1,0 +1,92 @@
+// Directed scenarios for the resolved timestamp and the stream of committed changes.
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include "changes/change_messages.pb.h"
+#include "simulation/cluster/scenario_cluster.h"
+#include "simulation/cluster/subscriber.h"
+#include "transaction/messages.pb.h"
+
+namespace tessera {
+namespace {
+
+class ChangeStream : public testing::Test {
+ protected:
+  ChangeStream() {
+    simulator_.run_task(client_.get_loop(), subscriber_.start_subscription(client_));
+  }
+  ~ChangeStream() override { simulator_.crash_all_processes(); }
+
+  void run_statement(const std::string& text) {
+    simulator_.run_task(client_.get_loop(), client_.execute_with_retries(text));
+  }
+  void expect_equal_copy() {
+    subscriber_.is_paused = false;
+    EXPECT_TRUE(simulator_.run_task(client_.get_loop(), subscriber_.wait_for_table(client_)));
+    EXPECT_EQ(subscriber_.violations, std::vector<std::string>());
+  }
+
+  ScenarioCluster cluster_{{.spill = {.shard_memory_size = 2000, .batch_row_count = 1}}};
+  Simulator& simulator_ = cluster_.simulator;
+  SqlClient& client_ = open_client(cluster_);
+  Subscriber subscriber_{cluster_, "accounts"};
+  const ScenarioCluster::Account& first_ = cluster_.accounts[0];
+  const ScenarioCluster::Account& second_ = cluster_.find_remote_account(first_);
+};
+
+TEST_F(ChangeStream, CommitArrivesWithinTwoRoundsDespiteAWallClockThatIsAhead) {
+  simulator_.run_for(200ms);
+  // The cluster uses rounds until the next time term has started, and time leases after that.
+  first_.primary->shift_wall_clock(1h);
+  for (int count = 1; count <= 30; ++count) {
+    run_statement(make_deposit(first_));
+    ASSERT_TRUE(
+        simulator_.run_until([&] { return subscriber_.transaction_count == count; }, 250ms));
+  }
+  expect_equal_copy();
+}
+
+TEST_F(ChangeStream, LargeTransactionArrivesWholeAfterItsMerge) {
+  subscriber_.check_rows = [this] { EXPECT_EQ(subscriber_.rows.size(), 3000); };
+  run_statement("INSERT INTO accounts SELECT generate_series(64, 2999), 0");
+  expect_equal_copy();
+}
+
+TEST_F(ChangeStream, PausedConsumerGetsTheChangesOfADroppedRelationAfterARestart) {
+  subscriber_.is_paused = true;
+  simulator_.run_for(1s);
+  run_statement(make_deposit(first_));
+  run_statement("UPDATE accounts SET note = 'a'; ALTER TABLE accounts ALTER balance TYPE numeric");
+  run_statement(make_deposit(second_));
+  simulator_.run_for(15s);
+  for (auto& worker : cluster_.workers) worker.process.crash_process({.is_power_loss = true});
+  simulator_.run_for(1s);
+  cluster_.heal_cluster();
+  simulator_.run_for(15s);
+  ASSERT_EQ(subscriber_.transaction_count, 0);
+  expect_equal_copy();
+  EXPECT_EQ(subscriber_.transaction_count, 3);
+}
+
+TEST_F(ChangeStream, RewritesIndexBuildsAndMovesEmitNothing) {
+  run_statement("ALTER TABLE accounts ALTER balance TYPE numeric");
+  run_statement("CREATE INDEX ON accounts (note)");
+  run_statement(fmt::format("SELECT tessera_move_shard({}, '{}')", first_.shard_id,
+                            second_.primary->get_name()));
+  run_statement(make_deposit(first_));
+  expect_equal_copy();
+  EXPECT_EQ(subscriber_.transaction_count, 1);
+}
+
+TEST_F(ChangeStream, RoundsStopWithoutAWaitingConsumer) {
+  subscriber_.is_paused = true;
+  simulator_.run_for(2s);
+  cluster_.tap.add_listener([](const TappedFrame& frame) {
+    EXPECT_FALSE(frame.is_request<proto::ResolvedTimestampRequest>());
+  });
+  simulator_.run_for(2s);
+}
+
+}  // namespace
+}  // namespace tessera
