@@ -30,6 +30,8 @@ std::atomic<int> blocking_read_count = 0;
 std::atomic<std::chrono::steady_clock::time_point> read_progress_time;
 
 ssize_t read_blocking(int descriptor, const iovec& target, off_t position) {
+  // A compaction has a low priority, so on a busy host it can wait for a core within the call.
+  if (!is_in_scope) return preadv(descriptor, &target, 1, position);
   if (blocking_read_count == 0) read_progress_time = std::chrono::steady_clock::now();
   ++blocking_read_count;
   const ssize_t count = preadv(descriptor, &target, 1, position);

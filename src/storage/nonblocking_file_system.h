@@ -47,7 +47,7 @@ class NonBlockingReadScope {
   [[nodiscard]] const std::string* find_corrupt_file() const;
 };
 
-// Returns how long blocking reads of this process have been in progress without any finishing.
+// Returns how long the blocking reads within scopes have been in progress without any finishing.
 std::chrono::nanoseconds get_table_read_stall_duration();
 
 // Returns the default file system, with random access files that obey NonBlockingReadScope. Any
