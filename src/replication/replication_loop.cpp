@@ -65,8 +65,9 @@ ReplicationLoop::ReplicationLoop(Runtime& runtime, size_t loop_index,
                        options.restart_proof} {
   shared_log.set_listener(loop_index, *this);
   context_.rpc_node.register_handler<proto::ReplicationRequest>(
-      [this](proto::ReplicationRequest request, RpcCaller caller) {
-        if (check_request(request, caller)) handle_request(request, caller);
+      [this](const proto::ReplicationRequest& request, RpcCaller caller) {
+        const std::optional<std::vector<ShardAppend>> appends = parse_appends(request.appends());
+        if (check_request(request, caller, appends)) handle_request(request, *appends, caller);
       });
   context_.rpc_node.register_handler<proto::ShardCopyRequest>(
       [this](const proto::ShardCopyRequest& request, RpcCaller caller) {
@@ -223,7 +224,8 @@ void ReplicationLoop::handle_tick() {
 }
 
 template <typename Request>
-bool ReplicationLoop::check_request(const Request& request, RpcCaller caller) {
+bool ReplicationLoop::check_request(const Request& request, RpcCaller caller,
+                                    const std::optional<std::vector<ShardAppend>>& appends) {
   std::string reason;
   if (request.version() != kReplicationProtocolVersion) {
     reason = fmt::format("its protocol version is {}; expected {}", request.version(),
@@ -235,9 +237,11 @@ bool ReplicationLoop::check_request(const Request& request, RpcCaller caller) {
     reason = fmt::format("it is addressed to incarnation {} of node {}",
                          request.receiver_incarnation(), request.receiver_id());
   } else if constexpr (std::is_same_v<Request, proto::ReplicationRequest>) {
-    const auto is_owned = [this](const auto& part) { return owns_shard(part.shard_id()); };
-    if (!std::ranges::all_of(request.appends(), is_owned) ||
-        !std::ranges::all_of(request.fences(), is_owned)) {
+    const auto is_owned = [this](ShardId shard_id) { return owns_shard(shard_id); };
+    if (!appends) {
+      reason = "its appends are malformed";
+    } else if (!std::ranges::all_of(*appends, is_owned, &ShardAppend::shard_id) ||
+               !std::ranges::all_of(request.fences(), is_owned, &proto::ShardFence::shard_id)) {
       reason = fmt::format("it names a shard that loop {} does not own", loop_index_);
     }
   }
@@ -248,7 +252,8 @@ bool ReplicationLoop::check_request(const Request& request, RpcCaller caller) {
   return false;
 }
 
-void ReplicationLoop::handle_request(proto::ReplicationRequest& request, RpcCaller caller) {
+void ReplicationLoop::handle_request(const proto::ReplicationRequest& request,
+                                     std::span<const ShardAppend> appends, RpcCaller caller) {
   LeaseSession& session =
       sessions_[{request.sender_id(), request.sender_incarnation(), request.sender_loop()}];
   const TimePoint now = event_loop_.get_time();
@@ -258,9 +263,9 @@ void ReplicationLoop::handle_request(proto::ReplicationRequest& request, RpcCall
   log_writer_.raise_ceiling(request.timestamp_ceiling());
 
   proto::ReplicationResponse response;
-  for (int index = 0; index < request.appends_size(); ++index) {
-    proto::ShardAppend& append = *request.mutable_appends(index);
-    ShardReplica& replica = get_or_create_replica(append.shard_id());
+  for (size_t index = 0; index < appends.size(); ++index) {
+    const ShardAppend& append = appends[index];
+    ShardReplica& replica = get_or_create_replica(append.shard_id);
     if (std::optional<proto::AppendRejection> rejection =
             replica.handle_append(append, request.sender_id(), session)) {
       rejection->set_append_index(index);

@@ -8,6 +8,7 @@
 
 #include "replication/consensus/lease.h"
 #include "replication/consensus/replica_context.h"
+#include "replication/log/shard_append.h"
 #include "replication/log/shared_log.h"
 #include "replication/replica.h"
 
@@ -47,8 +48,10 @@ class ReplicationLoop final : public SharedLogListener {
   void request_flush();
   // Answers with an error, and returns false, if this process cannot handle `request`.
   template <typename Request>
-  bool check_request(const Request& request, RpcCaller caller);
-  void handle_request(proto::ReplicationRequest& request, RpcCaller caller);
+  bool check_request(const Request& request, RpcCaller caller,
+                     const std::optional<std::vector<ShardAppend>>& appends = {});
+  void handle_request(const proto::ReplicationRequest& request,
+                      std::span<const ShardAppend> appends, RpcCaller caller);
 
   Runtime& runtime_;
   const size_t loop_index_;

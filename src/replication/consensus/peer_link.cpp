@@ -10,6 +10,7 @@
 namespace tessera {
 namespace {
 
+constexpr size_t kMaxRetainedAppendBytes = size_t{32} << 10;
 constexpr int kLeaseDurationPerResponseTime = 3;
 // A longer interval between two ticks is a stall of this loop.
 constexpr Duration kMaxTickInterval = 3 * kReplicationTickInterval;
@@ -160,10 +161,9 @@ void PeerLink::send_request(SentRequest sent) {
           context_.request_flush();
         }
       });
-  for (proto::ShardAppend& append : *request_.mutable_appends()) {
-    ShardLog::reclaim_entries(*append.mutable_entries());
-  }
   request_.clear_appends();
+  if (request_.appends().capacity() > kMaxRetainedAppendBytes)
+    request_.mutable_appends()->shrink_to_fit();
   request_.clear_fences();
   request_.clear_removal_queries();
 }

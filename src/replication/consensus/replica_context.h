@@ -31,8 +31,6 @@ struct ReplicaContext {
   const std::function<void()>& request_report;
   // See ReplicationOptions.
   RestartProof* restart_proof;
-  // Reused for every record, to avoid allocations.
-  proto::LogRecord scratch_record{};
   SharedLease shared_lease{};
   TimeLeaseRegistry time_leases{clock};
 };

@@ -23,8 +23,8 @@ ShardPrimary::ShardPrimary(ReplicaContext& context, ShardReplica& replica,
     : context_(context),
       replica_(replica),
       log_(replica.get_log()),
-      earlier_leases_(std::move(earlier_leases)),
-      start_index_(log_.get_last_index() + 1) {
+      start_index_(log_.get_last_index() + 1),
+      earlier_leases_(std::move(earlier_leases)) {
   context_.ceiling.inherit_ceiling(earlier_leases_.get_bound().ceiling);
   // Ends the loop's idleness, so that this primary's lease is valid when the earlier ones expire.
   context_.ceiling.use_ceiling(0, context_.event_loop.get_time());
@@ -34,10 +34,11 @@ void ShardPrimary::append_membership(const std::vector<NodeId>& members, uint64_
   must_repeat_membership_ =
       !std::ranges::all_of(log_.get_members(replica_.get_commit_index()),
                            [&](NodeId node_id) { return contains_node(members, node_id); });
-  proto::LogEntry entry;
-  entry.mutable_members()->Add(members.begin(), members.end());
-  entry.set_lost_id_block(lost_id_block);
-  replica_.append_local_entry(std::move(entry));
+  proto::LogEntry message;
+  message.mutable_members()->Add(members.begin(), members.end());
+  message.set_lost_id_block(lost_id_block);
+  LogEntry entry = make_log_entry(std::move(message));
+  replica_.append_local_entries({&entry, 1});
   update_followers();
   replicate_entries();
 }
@@ -102,16 +103,21 @@ void ShardPrimary::replicate_entries() {
   for (Follower& follower : followers_) enqueue_follower(follower);
 }
 
+void ShardPrimary::append_entry(std::string payload) {
+  deferred_entries_.push_back({.content = std::move(payload)});
+  append_deferred_entries();
+}
+
 void ShardPrimary::defer_entry(std::string payload) {
-  deferred_payloads_.push_back(std::move(payload));
+  deferred_entries_.push_back({.content = std::move(payload)});
   if (is_moving_) append_deferred_entries();
 }
 
 void ShardPrimary::append_deferred_entries() {
-  if (deferred_payloads_.empty()) return;
-  for (std::string& payload : std::exchange(deferred_payloads_, {})) {
-    replica_.append_entry(std::move(payload));
-  }
+  if (deferred_entries_.empty()) return;
+  replica_.append_local_entries(deferred_entries_);
+  deferred_entries_.clear();
+  replicate_entries();
 }
 
 void ShardPrimary::enqueue_follower(Follower& follower) {
@@ -139,31 +145,28 @@ std::optional<SentAppend> ShardPrimary::add_append(PeerLink& link,
   }
 
   const LogIndex previous_index = follower->next_index - 1;
-  proto::ShardAppend& append = *request.add_appends();
+  ShardAppend append{.shard_id = replica_.get_shard_id(),
+                     .is_log_start = previous_index == base_index,
+                     .epoch = replica_.get_epoch(),
+                     .previous_index = previous_index,
+                     .previous_epoch = tracker.get_epoch(previous_index),
+                     .commit_index = replica_.get_commit_index(),
+                     .replicated_index = replicated_index_};
   if (follower->mode == Follower::Mode::kStreaming && previous_index < log_.get_base_index()) {
-    const std::optional<size_t> byte_count = tracker.find_spill()->lend_entries(
-        follower->next_index, kMaxMessageEntryBytes - entry_byte_count, *append.mutable_entries());
-    if (!byte_count) {
-      // The end of the read enqueues the follower again.
-      request.mutable_appends()->RemoveLast();
-      return std::nullopt;
-    }
+    const std::optional<size_t> byte_count = tracker.find_spill()->list_entries(
+        follower->next_index, kMaxMessageEntryBytes - entry_byte_count, append.entries);
+    // The end of the read enqueues the follower again.
+    if (!byte_count) return std::nullopt;
     entry_byte_count += *byte_count;
   } else if (follower->mode == Follower::Mode::kStreaming) {
-    entry_byte_count += log_.lend_entries(
-        follower->next_index, kMaxMessageEntryBytes - entry_byte_count, *append.mutable_entries());
+    entry_byte_count += log_.list_entries(follower->next_index,
+                                          kMaxMessageEntryBytes - entry_byte_count, append.entries);
   } else {
     follower->mode = Follower::Mode::kProbeInFlight;
   }
-  const LogIndex last_index = previous_index + append.entries_size();
-  append.set_shard_id(replica_.get_shard_id());
-  append.set_epoch(replica_.get_epoch());
-  append.set_previous_index(previous_index);
-  append.set_previous_epoch(tracker.get_epoch(previous_index));
-  append.set_commit_index(replica_.get_commit_index());
-  append.set_replicated_index(replicated_index_);
-  append.set_is_log_start(previous_index == base_index);
-  append.set_completes_catch_up(last_index >= follower->catch_up_index);
+  const LogIndex last_index = append.get_last_index();
+  append.completes_catch_up = last_index >= follower->catch_up_index;
+  encode_append(append, *request.mutable_appends());
 
   follower->next_index = last_index + 1;
   follower->sent_commit_index = replica_.get_commit_index();
@@ -207,7 +210,7 @@ void ShardPrimary::try_start_streaming(Follower& follower) {
     if (!pacer.try_start_shard()) return;
     for (LogIndex index = std::max(follower.next_index, log_.get_base_index() + 1);
          index <= log_.get_last_index(); ++index) {
-      pacer.charge_bytes(log_.get_entry(index).payload().size());
+      pacer.charge_bytes(log_.get_entry(index).content.size());
     }
   }
   follower.mode = Follower::Mode::kStreaming;
@@ -254,8 +257,7 @@ void ShardPrimary::handle_failure(const SentAppend& append) {
 }
 
 void ShardPrimary::advance_commit_index() {
-  // Each unsynced record of a primary holds one entry.
-  const LogIndex local_index = log_.get_last_index() - replica_.get_unsynced_record_count();
+  const LogIndex local_index = log_.get_last_index() - replica_.get_unsynced_entry_count();
   absl::InlinedVector<LogIndex, 6> member_indexes;
   if (is_local_voter_) member_indexes.push_back(local_index);
   replicated_index_ = local_index;

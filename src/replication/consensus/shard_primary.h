@@ -31,7 +31,8 @@ class ShardPrimary final : public SharedLease::Member {
   void append_membership(const std::vector<NodeId>& members, uint64_t lost_id_block = 0);
   // Call it after appending to the log.
   void replicate_entries();
-  // See Replica::defer_entry.
+  // See Replica for these two.
+  void append_entry(std::string payload);
   void defer_entry(std::string payload);
   void append_deferred_entries();
   void handle_map_change();
@@ -43,8 +44,8 @@ class ShardPrimary final : public SharedLease::Member {
   // `node_id` has imported a copy from this replica.
   void handle_copy_end(NodeId node_id);
 
-  // Adds this shard's part to `request` for `link`, and the size of its entries, which are lent
-  // from the log, to `entry_byte_count`.
+  // Adds this shard's part to `request` for `link`, and the size of its entries to
+  // `entry_byte_count`.
   std::optional<SentAppend> add_append(PeerLink& link, proto::ReplicationRequest& request,
                                        size_t& entry_byte_count);
   void handle_acknowledgement(const SentAppend& append, bool is_backlogged);
@@ -153,12 +154,11 @@ class ShardPrimary final : public SharedLease::Member {
   ReplicaContext& context_;
   ShardReplica& replica_;
   ShardLog& log_;
-  EarlierLeases earlier_leases_;
   // The index of the first entry of this epoch.
   const LogIndex start_index_;
   absl::InlinedVector<Follower, 2> followers_;
   // Empty unless serving. A move waits for the whole log, so its first step empties it too.
-  absl::InlinedVector<std::string, 1> deferred_payloads_;
+  absl::InlinedVector<LogEntry, 2> deferred_entries_;
   size_t majority_size_ = 0;
   // See Follower::is_voter.
   bool is_local_voter_ = false;
@@ -170,8 +170,6 @@ class ShardPrimary final : public SharedLease::Member {
   // A change of the membership whose commit the controller has to learn of, or 0.
   LogIndex unreported_membership_index_ = 0;
   NodeId transfer_target_ = 0;
-  // Exists only while serving with a transfer target.
-  std::optional<ShardCutover> cutover_;
   // The shard may not have reached its placement, so each acknowledgement can make a step due.
   bool is_moving_ = false;
   bool is_move_step_scheduled_ = false;
@@ -179,6 +177,10 @@ class ShardPrimary final : public SharedLease::Member {
   bool has_served_ = false;
   TimePoint awaited_lease_expiry_ = TimePoint::min();
   Timestamp served_timestamp_ = 0;
+  // Commits use none of the members below, so those above share fewer cache lines.
+  EarlierLeases earlier_leases_;
+  // Exists only while serving with a transfer target.
+  std::optional<ShardCutover> cutover_;
 };
 
 }  // namespace tessera

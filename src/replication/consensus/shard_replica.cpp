@@ -65,14 +65,8 @@ LogIndex ShardReplica::append_entry(std::string payload) {
   TESSERA_CHECK(is_serving(), "append_entry on shard {}, which is not serving", shard_id_);
   TESSERA_CHECK(payload.size() <= kMaxEntryPayloadSize, "entry payload of {} bytes",
                 payload.size());
-  primary_->append_deferred_entries();
-  proto::LogEntry entry;
-  entry.set_payload(std::move(payload));
-  const LogIndex index = append_local_entry(std::move(entry));
-  primary_->replicate_entries();
-  if (catch_up_tracker_.is_limiting())
-    catch_up_tracker_.charge_entry(context_.event_loop.get_time());
-  return index;
+  primary_->append_entry(std::move(payload));
+  return log_.get_last_index();
 }
 
 void ShardReplica::defer_entry(std::string payload) {
@@ -90,38 +84,45 @@ bool ShardReplica::has_shared_lease(Timestamp timestamp) {
   return context_.shared_lease.has_lease(now, timestamp);
 }
 
-LogIndex ShardReplica::append_local_entry(proto::LogEntry&& entry) {
-  entry.set_epoch(epoch_);
-  log_.append_entry(std::move(entry));
-  write_record(log_.get_last_index());
-  return log_.get_last_index();
+void ShardReplica::append_local_entries(std::span<LogEntry> entries) {
+  const LogIndex first_index = log_.get_last_index() + 1;
+  for (LogEntry& entry : entries) {
+    if (catch_up_tracker_.is_limiting() && !entry.is_membership)
+      catch_up_tracker_.charge_entry(context_.event_loop.get_time());
+    entry.epoch = epoch_;
+    log_.append_entry(std::move(entry));
+  }
+  write_entries(first_index);
 }
 
-void ShardReplica::fill_record_header(proto::LogRecord& record, bool has_entries) {
+void ShardReplica::write_entries(LogIndex first_index) {
+  EntryRecord record{++record_sequence_, epoch_, commit_index_, first_index, is_incomplete_};
+  log_.list_entries(first_index, kUnlimitedByteCount, record.entries);
+  context_.log_writer.write_record(shard_id_, record);
+  needs_checkpoint_ = true;
+  await_record_sync(record.entries.size());
+}
+
+proto::LogRecord ShardReplica::create_state_record() {
+  proto::LogRecord record;
   record.set_sequence(++record_sequence_);
   record.set_epoch(epoch_);
-  record.set_voted_takeover_id(has_entries ? 0 : voted_takeover_id_);
+  record.set_voted_takeover_id(voted_takeover_id_);
   record.set_is_incomplete(is_incomplete_);
+  return record;
 }
 
-void ShardReplica::write_record(LogIndex first_index) {
-  proto::LogRecord& record = context_.scratch_record;
-  fill_record_header(record, /*has_entries=*/first_index != 0);
-  record.set_commit_index(commit_index_);
-  record.set_first_index(first_index);
-  if (first_index != 0) {
-    log_.lend_entries(first_index, kUnlimitedByteCount, *record.mutable_entries());
-  }
-  context_.log_writer.write_record(shard_id_, record);
-  ShardLog::reclaim_entries(*record.mutable_entries());
+void ShardReplica::write_state() {
+  context_.log_writer.write_record(shard_id_, create_state_record());
   needs_checkpoint_ = true;
-  if (is_appointed()) await_record_sync();
+  await_record_sync(/*entry_count=*/1);
 }
 
-void ShardReplica::await_record_sync() {
-  ++unsynced_record_count_;
-  context_.log_writer.call_when_durable([this] {
-    --unsynced_record_count_;
+void ShardReplica::await_record_sync(uint64_t entry_count) {
+  if (!is_appointed()) return;
+  unsynced_entry_count_ += entry_count;
+  context_.log_writer.call_when_durable([this, entry_count] {
+    unsynced_entry_count_ -= entry_count;
     if (primary_ != nullptr) primary_->advance_commit_index();
     advance_takeover();
   });
@@ -141,13 +142,13 @@ void ShardReplica::raise_epoch(Epoch epoch) {
   lease_history_.detach_session(shard_id_, epoch_, epoch);
   epoch_ = epoch;
   voted_takeover_id_ = 0;
-  write_record(0);
+  write_state();
 }
 
 bool ShardReplica::try_cast_vote(uint64_t takeover_id) {
   if (voted_takeover_id_ == 0) {
     voted_takeover_id_ = takeover_id;
-    write_record(0);
+    write_state();
   }
   return voted_takeover_id_ == takeover_id;
 }
@@ -246,43 +247,39 @@ void ShardReplica::handle_fence(const proto::ShardFence& fence, proto::ShardVote
   }
   const LogIndex previous_index =
       std::clamp(fence.fetch_index(), log_.get_base_index(), log_.get_last_index());
-  proto::ShardAppend& fetched = *vote.mutable_fetched();
-  fetched.set_previous_index(previous_index);
-  fetched.set_previous_epoch(log_.get_epoch(previous_index));
-  fetched.set_commit_index(commit_index_);
-  fetched.set_is_log_start(previous_index == log_.get_base_index());
-  EntryList entries;
-  entry_byte_count +=
-      log_.lend_entries(previous_index + 1, kMaxMessageEntryBytes - entry_byte_count, entries);
-  *fetched.mutable_entries() = entries;
-  ShardLog::reclaim_entries(entries);
+  ShardAppend fetched{.is_log_start = previous_index == log_.get_base_index(),
+                      .previous_index = previous_index,
+                      .previous_epoch = log_.get_epoch(previous_index),
+                      .commit_index = commit_index_};
+  entry_byte_count += log_.list_entries(previous_index + 1,
+                                        kMaxMessageEntryBytes - entry_byte_count, fetched.entries);
+  encode_append(fetched, *vote.mutable_fetched());
 }
 
-std::optional<proto::AppendRejection> ShardReplica::handle_append(proto::ShardAppend& append,
+std::optional<proto::AppendRejection> ShardReplica::handle_append(const ShardAppend& append,
                                                                   NodeId sender_id,
                                                                   LeaseSession& session) {
-  raise_epoch(append.epoch());
+  raise_epoch(append.epoch);
   const bool is_epoch_unverified = get_placement().is_epoch_unverified;
-  if (append.epoch() == epoch_ && !is_epoch_unverified) {
+  if (append.epoch == epoch_ && !is_epoch_unverified) {
     TESSERA_CHECK(primary_ == nullptr, "shard {} has two primaries in epoch {}", shard_id_, epoch_);
     // The sender has won this epoch, even if restored metadata gives it to this process too.
     takeover_.reset();
     used_epoch_ = epoch_;
     ++request_count_;
     lease_history_.attach_session(session);
-    const LogIndex last_index = append.previous_index() + append.entries_size();
+    const LogIndex last_index = append.get_last_index();
     const bool is_accepted = accept_entries(append, sender_id);
     // A delayed append must not leave the replica of an idle shard marked as behind.
     if (is_current(log_status_) ||
-        (is_accepted && append.completes_catch_up() && last_index >= removal_index_)) {
+        (is_accepted && append.completes_catch_up && last_index >= removal_index_)) {
       const bool was_current = is_current(log_status_);
-      log_status_ =
-          commit_index_ < append.commit_index() ? LogStatus::kBehind : LogStatus::kCaughtUp;
-      if (std::exchange(is_incomplete_, false)) write_record(0);
+      log_status_ = commit_index_ < append.commit_index ? LogStatus::kBehind : LogStatus::kCaughtUp;
+      if (std::exchange(is_incomplete_, false)) write_state();
       if (!was_current) update_restart_proof();
     }
     if (is_accepted) {
-      set_replicated_index(append.replicated_index());
+      set_replicated_index(append.replicated_index);
       return std::nullopt;
     }
   }
@@ -296,32 +293,32 @@ std::optional<proto::AppendRejection> ShardReplica::handle_append(proto::ShardAp
   return rejection;
 }
 
-bool ShardReplica::accept_entries(proto::ShardAppend& append, NodeId sender_id) {
+bool ShardReplica::accept_entries(const ShardAppend& append, NodeId sender_id) {
   if (is_copying()) return false;
   // The entries up to the base are committed, and so equal to the sender's.
-  const bool is_match = append.previous_index() < log_.get_base_index() ||
-                        log_.contains_entry(append.previous_index(), append.previous_epoch());
-  if (data_status_.is_missing() || (!is_match && append.is_log_start())) {
+  const bool is_match = append.previous_index < log_.get_base_index() ||
+                        log_.contains_entry(append.previous_index, append.previous_epoch);
+  if (data_status_.is_missing() || (!is_match && append.is_log_start)) {
     if (PeerLink* link = context_.links.find_link(sender_id, shard_id_)) start_copy(*link);
     return false;
   }
   if (!is_match) return false;
 
-  LogIndex index = append.previous_index();
+  LogIndex index = append.previous_index;
   LogIndex first_new_index = 0;
-  for (proto::LogEntry& entry : *append.mutable_entries()) {
+  for (const LogEntryView& entry : append.entries) {
     ++index;
-    if (index <= log_.get_base_index() || log_.contains_entry(index, entry.epoch())) continue;
+    if (index <= log_.get_base_index() || log_.contains_entry(index, entry.epoch)) continue;
     if (first_new_index == 0) {
       TESSERA_CHECK(index > commit_index_, "shard {}: conflict at index {} with commit index {}",
                     shard_id_, index, commit_index_);
       first_new_index = index;
       log_.truncate_entries(index);
     }
-    log_.append_entry(std::move(entry));
+    log_.append_entry({entry.epoch, std::string(entry.content), entry.is_membership});
   }
-  raise_commit_index(std::min(append.commit_index(), index));
-  if (first_new_index != 0) write_record(first_new_index);
+  raise_commit_index(std::min(append.commit_index, index));
+  if (first_new_index != 0) write_entries(first_new_index);
   return true;
 }
 
@@ -351,11 +348,11 @@ void ShardReplica::apply_entries(TimePoint deadline) {
   while (log_.get_applied_index() < commit_index_) {
     log_.mark_next_entry_applied();
     needs_checkpoint_ = true;
-    const proto::LogEntry& entry = log_.get_entry(log_.get_applied_index());
-    if (entry.members().empty()) {
-      state_machine_->apply_entry(log_.get_applied_index(), entry.epoch(), entry.payload());
-    } else if (entry.lost_id_block() != 0) {
-      state_machine_->record_data_loss(entry.lost_id_block());
+    const LogEntry& entry = log_.get_entry(log_.get_applied_index());
+    if (!entry.is_membership) {
+      state_machine_->apply_entry(log_.get_applied_index(), entry.epoch, entry.content);
+    } else if (const uint64_t lost_id_block = make_entry_message(entry).lost_id_block()) {
+      state_machine_->record_data_loss(lost_id_block);
     }
     if (log_.get_applied_index() < commit_index_ && context_.event_loop.get_time() >= deadline)
       break;

@@ -9,6 +9,7 @@
 #include "replication/consensus/replica_status.h"
 #include "replication/consensus/shard_primary.h"
 #include "replication/consensus/shard_takeover.h"
+#include "replication/log/shard_append.h"
 #include "replication/log/shard_log.h"
 #include "replication/replica.h"
 #include "replication/transfer/catch_up_tracker.h"
@@ -65,7 +66,7 @@ class ShardReplica final : public Replica {
   void handle_tick(TimePoint now, bool is_removal_check_due);
   // Does nothing unless `epoch` is higher than the current one. Deposes a primary.
   void raise_epoch(Epoch epoch);
-  std::optional<proto::AppendRejection> handle_append(proto::ShardAppend& append, NodeId sender_id,
+  std::optional<proto::AppendRejection> handle_append(const ShardAppend& append, NodeId sender_id,
                                                       LeaseSession& session);
   // Adds the size of the fetched entries to `entry_byte_count`.
   void handle_fence(const proto::ShardFence& fence, proto::ShardVote& vote,
@@ -81,12 +82,14 @@ class ShardReplica final : public Replica {
   [[nodiscard]] proto::ShardVote create_vote() const;
   // Adds the entries of `append`, whose sender has every committed entry. Returns false if the
   // preceding entry does not match, after starting a copy from `sender_id` if that is necessary.
-  bool accept_entries(proto::ShardAppend& append, NodeId sender_id);
-  LogIndex append_local_entry(proto::LogEntry&& entry);
+  bool accept_entries(const ShardAppend& append, NodeId sender_id);
+  // Moves `entries` to the log in the current epoch, and writes them as one record.
+  void append_local_entries(std::span<LogEntry> entries);
   void raise_commit_index(LogIndex index);
   void set_replicated_index(LogIndex index);
-  // Returns the number of records written as the appointed primary that are not durable yet.
-  [[nodiscard]] uint64_t get_unsynced_record_count() const { return unsynced_record_count_; }
+  // Returns the number of entries written as the appointed primary that are not durable yet. A
+  // record without entries counts as one.
+  [[nodiscard]] uint64_t get_unsynced_entry_count() const { return unsynced_entry_count_; }
 
   // ---- State ----
 
@@ -118,14 +121,17 @@ class ShardReplica final : public Replica {
   [[nodiscard]] bool is_proven_current() const;
   // Call it when is_proven_current changes, and before a checkpoint replaces log records.
   void update_restart_proof();
-  // Writes a record with the entries from `first_index` on, or without entries if it is 0.
-  void write_record(LogIndex first_index);
-  // Sets the sequence number and the state that every record has.
-  void fill_record_header(proto::LogRecord& record, bool has_entries);
+  // Writes a record with the entries from `first_index` on.
+  void write_entries(LogIndex first_index);
+  // Writes a record with the epoch, the vote and `is_incomplete_`.
+  void write_state();
+  // Returns the next record, with the fields of write_state.
+  proto::LogRecord create_state_record();
   // Returns false if another takeover has this replica's vote in the current epoch.
   bool try_cast_vote(uint64_t takeover_id);
   void replay_record(proto::LogRecord record);
-  void await_record_sync();
+  // Call it after writing a record. `entry_count` is as in get_unsynced_entry_count.
+  void await_record_sync(uint64_t entry_count);
   void advance_takeover();
   void enqueue_apply();
   void apply_entries(TimePoint deadline);
@@ -157,7 +163,7 @@ class ShardReplica final : public Replica {
   // Since when `replicated_index_` has been unchanged and below the applied index, on a primary.
   std::optional<TimePoint> stall_start_time_;
   uint64_t record_sequence_ = 0;
-  uint64_t unsynced_record_count_ = 0;
+  uint64_t unsynced_entry_count_ = 0;
   uint64_t request_count_ = 0;
   // An append that ends below this index predates the deletion of this replica's data.
   LogIndex removal_index_ = 0;

@@ -13,7 +13,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <limits>
 #include <stdexcept>
 #include <vector>
 
@@ -80,10 +79,9 @@ std::string ShardReplica::encode_checkpoint() {
   checkpoint.set_is_data_missing(data_status_.is_missing());
   if (!data_status_.is_missing()) checkpoint.set_state(state_machine_->save_state());
   *checkpoint.mutable_base() = log_.describe_applied_entry();
-  log_.lend_entries(log_.get_applied_index() + 1, std::numeric_limits<size_t>::max(),
-                    *checkpoint.mutable_entries());
+  for (LogIndex index = log_.get_applied_index() + 1; index <= log_.get_last_index(); ++index)
+    *checkpoint.add_entries() = make_entry_message(log_.get_entry(index));
   std::string encoded = checkpoint.SerializeAsString();
-  ShardLog::reclaim_entries(*checkpoint.mutable_entries());
   if (encoded.empty()) {
     context_.runtime.terminate_process(
         fmt::format("the checkpoint of shard {} exceeds the size limit of 2 GiB", shard_id_));
@@ -107,8 +105,7 @@ void ShardReplica::update_restart_proof() {
 }
 
 void ShardReplica::write_stop_record() {
-  proto::LogRecord record;
-  fill_record_header(record, /*has_entries=*/false);
+  proto::LogRecord record = create_state_record();
   record.set_is_current_at_stop(is_proven_current());
   context_.log_writer.write_record(shard_id_, record);
   needs_checkpoint_ = true;
@@ -123,15 +120,14 @@ void ShardReplica::store_checkpoint(std::string_view encoded) {
 }
 
 Task<> ShardReplica::write_replacement(proto::ReplicaReplacement replacement) {
-  proto::LogRecord record;
-  fill_record_header(record, /*has_entries=*/false);
+  proto::LogRecord record = create_state_record();
   replacement.set_checkpoint(encode_checkpoint());
   replacement.set_garbage_collection_horizon(context_.store.get_garbage_collection_horizon());
   store_checkpoint(replacement.checkpoint());
   const bool is_logged = replacement.checkpoint().size() <= kMaxLoggedCheckpointSize;
   if (is_logged) *record.mutable_replacement() = std::move(replacement);
   context_.log_writer.write_record(shard_id_, record);
-  if (is_appointed()) await_record_sync();
+  await_record_sync(/*entry_count=*/1);
   if (!is_logged) co_await context_.store.flush_writes();
 }
 
@@ -176,7 +172,8 @@ Task<> ShardReplica::restore_checkpoint(proto::ReplicaCheckpoint checkpoint) {
   is_incomplete_ = checkpoint.is_incomplete();
   log_.install_base(checkpoint.base());
   commit_index_ = log_.get_applied_index();
-  for (proto::LogEntry& entry : *checkpoint.mutable_entries()) log_.append_entry(std::move(entry));
+  for (proto::LogEntry& entry : *checkpoint.mutable_entries())
+    log_.append_entry(make_log_entry(std::move(entry)));
   // An empty store is the valid state of an empty log.
   if (data_status_.is_missing() && log_.get_last_index() == 0) {
     co_await context_.store.clear_shard(shard_id_);
@@ -219,7 +216,8 @@ void ShardReplica::replay_record(proto::LogRecord record) {
                                       log_.get_last_index() + 1));
   }
   log_.truncate_entries(record.first_index());
-  for (proto::LogEntry& entry : *record.mutable_entries()) log_.append_entry(std::move(entry));
+  for (proto::LogEntry& entry : *record.mutable_entries())
+    log_.append_entry(make_log_entry(std::move(entry)));
   raise_commit_index(std::min(record.commit_index(), log_.get_last_index()));
 }
 

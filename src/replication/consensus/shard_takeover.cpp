@@ -55,7 +55,7 @@ std::optional<ShardTakeover::Result> ShardTakeover::advance_takeover() {
 
   // A replica whose data is missing lacks a committed entry, so it is never the best of a quorum.
   if (best_voter == nullptr) {
-    if (local_vote.is_data_missing() || replica_.get_unsynced_record_count() > 0) {
+    if (local_vote.is_data_missing() || replica_.get_unsynced_entry_count() > 0) {
       return std::nullopt;
     }
     if (result->lost_id_block != 0) {
@@ -167,10 +167,11 @@ void ShardTakeover::handle_vote(PeerLink& link, proto::ShardVote* vote) {
   const bool is_unchanged = voter.vote && get_log_position(*voter.vote) == get_log_position(*vote);
   if (&link == fetch_source_ && !is_unchanged) fetched_index_ = 0;
   // The source was the best of a quorum, so local entries that conflict with it are uncommitted.
-  if (&link == fetch_source_ && is_unchanged && vote->has_fetched()) {
-    proto::ShardAppend& fetched = *vote->mutable_fetched();
-    const bool is_accepted = replica_.accept_entries(fetched, link.get_node_id());
-    fetched_index_ = is_accepted ? fetched.previous_index() + fetched.entries_size() : 0;
+  if (&link == fetch_source_ && is_unchanged && !vote->fetched().empty()) {
+    const std::optional<std::vector<ShardAppend>> fetched = parse_appends(vote->fetched());
+    const bool is_accepted =
+        fetched && replica_.accept_entries(fetched->front(), link.get_node_id());
+    fetched_index_ = is_accepted ? fetched->front().get_last_index() : 0;
     voter.is_delayed = !is_accepted;
   }
   voter.is_delayed |= vote->is_data_missing();

@@ -1,6 +1,7 @@
 #include "replication/log/log_format.h"
 
 #include <fmt/core.h>
+#include <google/protobuf/wire_format_lite.h>
 #include <xxhash.h>
 
 #include <bit>
@@ -9,6 +10,7 @@
 #include <stdexcept>
 
 #include "common/corruption_error.h"
+#include "replication/log/varint_buffer.h"
 
 namespace tessera {
 namespace {
@@ -34,6 +36,28 @@ struct RecordHeader {
   uint32_t message_size = 0;
   uint32_t shard_id = 0;
 };
+
+using google::protobuf::internal::WireFormatLite;
+
+constexpr uint32_t make_number_tag(int field_number) {
+  return WireFormatLite::MakeTag(field_number, WireFormatLite::WIRETYPE_VARINT);
+}
+
+constexpr uint32_t make_bytes_tag(int field_number) {
+  return WireFormatLite::MakeTag(field_number, WireFormatLite::WIRETYPE_LENGTH_DELIMITED);
+}
+
+// Adds `entry` as an element of LogRecord.entries.
+void append_entry_field(const LogEntryView& entry, std::string& output) {
+  const VarintBuffer epoch(make_number_tag(proto::LogEntry::kEpochFieldNumber), entry.epoch);
+  const VarintBuffer payload_header(make_bytes_tag(proto::LogEntry::kPayloadFieldNumber),
+                                    entry.content.size());
+  const std::string_view header = entry.is_membership ? "" : payload_header.get_bytes();
+  output += VarintBuffer(make_bytes_tag(proto::LogRecord::kEntriesFieldNumber),
+                         epoch.get_bytes().size() + header.size() + entry.content.size())
+                .get_bytes();
+  output.append(epoch.get_bytes()).append(header).append(entry.content);
+}
 
 uint64_t compute_checksum(uint64_t salt, std::string_view bytes) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), salt);
@@ -114,6 +138,22 @@ void append_record(ShardId shard_id, const proto::LogRecord& record, std::string
   std::memcpy(&output[offset], &header, sizeof(header));
   record.SerializeWithCachedSizesToArray(
       reinterpret_cast<uint8_t*>(&output[offset + sizeof(header)]));
+}
+
+void append_record(ShardId shard_id, const EntryRecord& record, std::string& output) {
+  using Message = proto::LogRecord;
+  const size_t offset = output.size();
+  output.append(sizeof(RecordHeader), '\0');
+  output += VarintBuffer(make_number_tag(Message::kSequenceFieldNumber), record.sequence,
+                         make_number_tag(Message::kEpochFieldNumber), record.epoch,
+                         make_number_tag(Message::kCommitIndexFieldNumber), record.commit_index,
+                         make_number_tag(Message::kFirstIndexFieldNumber), record.first_index,
+                         make_number_tag(Message::kIsIncompleteFieldNumber), record.is_incomplete)
+                .get_bytes();
+  for (const LogEntryView& entry : record.entries) append_entry_field(entry, output);
+  const RecordHeader header{static_cast<uint32_t>(output.size() - offset - sizeof(RecordHeader)),
+                            shard_id};
+  std::memcpy(&output[offset], &header, sizeof(header));
 }
 
 void split_records(std::string_view records,

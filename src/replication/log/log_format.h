@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "replication/log/log_entry.h"
 #include "replication/replication.pb.h"
 
 // The byte format of the shared log. A segment is a sequence of aligned frames, and a frame's body
@@ -38,7 +39,18 @@ void encode_frame(uint64_t salt, uint64_t sequence, Timestamp timestamp_ceiling,
 // has been synced, so an invalid frame that precedes a valid one is corruption, not a torn write.
 std::vector<LogFrame> parse_segment(uint64_t salt, std::string_view segment);
 
+// The fields of a proto::LogRecord that has entries. It is stored as that message.
+struct EntryRecord {
+  uint64_t sequence = 0;
+  Epoch epoch = 0;
+  LogIndex commit_index = 0;
+  LogIndex first_index = 0;
+  bool is_incomplete = false;
+  EntryList entries{};
+};
+
 void append_record(ShardId shard_id, const proto::LogRecord& record, std::string& output);
+void append_record(ShardId shard_id, const EntryRecord& record, std::string& output);
 
 // Calls `visitor(shard_id, encoded_record)` for each record of `records`.
 void split_records(std::string_view records,

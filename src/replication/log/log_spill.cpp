@@ -6,6 +6,8 @@
 #include <stdexcept>
 #include <utility>
 
+#include "replication/log/shard_append.h"
+
 namespace tessera {
 namespace {
 
@@ -37,14 +39,16 @@ void LogSpill::start_write(size_t byte_count) {
 Task<> LogSpill::write_blocks(std::shared_ptr<LogSpill> /*self*/, size_t byte_count) {
   const uint64_t final_size = file_size_ + byte_count;
   while (is_usable() && file_size_ < final_size && last_index_ < log_.get_applied_index()) {
-    proto::LogRecord record;
+    ShardAppend append;
     LogIndex index = last_index_;
     for (size_t size = 0; size < kBlockSize && index < log_.get_applied_index();) {
-      const proto::LogEntry& entry = log_.get_entry(++index);
-      if (entry.epoch() != get_epoch(index)) epochs_.emplace(index, entry.epoch());
-      *record.add_entries() = entry;
+      const LogEntry& entry = log_.get_entry(++index);
+      if (entry.epoch != get_epoch(index)) epochs_.emplace(index, entry.epoch);
+      append.entries.push_back(entry.get_view());
       size += get_entry_size(entry);
     }
+    std::string data;
+    encode_append(append, data);
     Block block{.offset = file_size_};
     std::shared_ptr<File> file = file_;
     const std::string path =
@@ -57,7 +61,6 @@ Task<> LogSpill::write_blocks(std::shared_ptr<LogSpill> /*self*/, size_t byte_co
         file = file_system_.open_file(path);
         file_system_.remove_file(path);
       }
-      const std::string data = record.SerializeAsString();
       block.byte_count = data.size();
       block.checksum = XXH3_64bits(data.data(), data.size());
       file->write_at(block.offset, data);
@@ -72,7 +75,7 @@ Task<> LogSpill::write_blocks(std::shared_ptr<LogSpill> /*self*/, size_t byte_co
   if (is_closed_) close_file();
 }
 
-std::optional<size_t> LogSpill::lend_entries(LogIndex first_index, size_t max_byte_count,
+std::optional<size_t> LogSpill::list_entries(LogIndex first_index, size_t max_byte_count,
                                              EntryList& entries) {
   const LogIndex block_index = std::prev(blocks_.upper_bound(first_index))->first;
   const auto cached = cached_blocks_.find(block_index);
@@ -81,32 +84,32 @@ std::optional<size_t> LogSpill::lend_entries(LogIndex first_index, size_t max_by
       loop_.spawn_task(read_block(shared_from_this(), block_index));
     return std::nullopt;
   }
-  proto::LogRecord& record = cached->second.record;
+  const EntryList& block_entries = cached->second.entries;
   size_t byte_count = 0;
-  auto offset = static_cast<int>(first_index - block_index);
-  for (; offset < record.entries_size() && byte_count < max_byte_count; ++offset) {
-    entries.UnsafeArenaAddAllocated(record.mutable_entries(offset));
-    byte_count += get_entry_size(record.entries(offset));
-  }
-  cached->second.is_fully_lent = offset == record.entries_size();
+  size_t offset = first_index - block_index;
+  for (; offset < block_entries.size() && byte_count < max_byte_count; ++offset)
+    byte_count += get_entry_size(entries.emplace_back(block_entries[offset]));
+  cached->second.is_fully_listed = offset == block_entries.size();
   return byte_count;
 }
 
 Task<> LogSpill::read_block(std::shared_ptr<LogSpill> /*self*/, LogIndex first_index) {
   const Block block = blocks_.at(first_index);
   std::shared_ptr<File> file = file_;
-  proto::LogRecord record;
+  CachedBlock cached;
   const bool is_read = co_await access_file([&] {
-    std::string data(block.byte_count, '\0');
+    std::vector<char>& data = cached.data;
+    data.resize(block.byte_count);
     std::exchange(file, nullptr)->read_at(block.offset, data);
-    if (XXH3_64bits(data.data(), data.size()) != block.checksum || !record.ParseFromString(data))
+    if (XXH3_64bits(data.data(), data.size()) != block.checksum)
       throw std::runtime_error(fmt::format("the block at offset {} is corrupt", block.offset));
+    cached.entries = std::move(parse_appends({data.data(), data.size()}).value().front().entries);
   });
   is_reading_ = false;
   if (is_read) {
-    std::erase_if(cached_blocks_, [](const auto& entry) { return entry.second.is_fully_lent; });
+    std::erase_if(cached_blocks_, [](const auto& entry) { return entry.second.is_fully_listed; });
     if (cached_blocks_.size() == kMaxCachedBlockCount) cached_blocks_.clear();
-    cached_blocks_[first_index].record = std::move(record);
+    cached_blocks_[first_index] = std::move(cached);
   } else {
     close_file();
   }

@@ -38,9 +38,9 @@ class LogSpill : public std::enable_shared_from_this<LogSpill> {
   // Appends about `byte_count` of the next applied entries, unless a write is running or has
   // failed.
   void start_write(size_t byte_count);
-  // Like ShardLog::lend_entries. If the entry `first_index` is not in memory, starts to read it and
+  // Like ShardLog::list_entries. If the entry `first_index` is not in memory, starts to read it and
   // returns nothing.
-  std::optional<size_t> lend_entries(LogIndex first_index, size_t max_byte_count,
+  std::optional<size_t> list_entries(LogIndex first_index, size_t max_byte_count,
                                      EntryList& entries);
   // Frees the disk space outside the event loop.
   void close_file();
@@ -52,8 +52,10 @@ class LogSpill : public std::enable_shared_from_this<LogSpill> {
     uint64_t checksum = 0;
   };
   struct CachedBlock {
-    proto::LogRecord record;
-    bool is_fully_lent = false;
+    std::vector<char> data;
+    // These point into `data`.
+    EntryList entries;
+    bool is_fully_listed = false;
   };
 
   Task<> write_blocks(std::shared_ptr<LogSpill> self, size_t byte_count);

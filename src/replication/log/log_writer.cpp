@@ -1,6 +1,5 @@
 #include "replication/log/log_writer.h"
 
-#include "replication/log/log_format.h"
 #include "replication/protocol_constants.h"
 
 namespace tessera {
@@ -22,11 +21,6 @@ void LogWriter::open_batch() {
   ++opened_batch_count_;
   records_.reserve(kInitialBatchCapacity);
   request_flush_();
-}
-
-void LogWriter::write_record(ShardId shard_id, const proto::LogRecord& record) {
-  open_batch();
-  append_record(shard_id, record, records_);
 }
 
 void LogWriter::raise_ceiling(Timestamp timestamp_ceiling) {

@@ -5,8 +5,8 @@
 #include <optional>
 #include <string>
 
+#include "replication/log/log_format.h"
 #include "replication/log/shared_log.h"
-#include "replication/replication.pb.h"
 
 namespace tessera {
 
@@ -16,7 +16,11 @@ class LogWriter {
   // `request_flush` is called when a batch gets its first content, and must lead to submit_batch.
   LogWriter(SharedLog& shared_log, size_t loop_index, Callback request_flush);
 
-  void write_record(ShardId shard_id, const proto::LogRecord& record);
+  // `record` is a proto::LogRecord or an EntryRecord.
+  void write_record(ShardId shard_id, const auto& record) {
+    open_batch();
+    append_record(shard_id, record, records_);
+  }
   void raise_ceiling(Timestamp timestamp_ceiling);
   [[nodiscard]] Timestamp get_durable_ceiling() const { return durable_ceiling_; }
   // Runs `callback` once all earlier records and ceilings are durable, which can be at once.

@@ -1,18 +1,18 @@
 #include "replication/log/shard_log.h"
 
+#include <utility>
+
 #include "common/check.h"
 
 namespace tessera {
 
 MemberList ShardLog::get_members(LogIndex index) const {
-  const auto next = std::ranges::upper_bound(membership_indexes_, index);
-  const auto& members =
-      next == membership_indexes_.begin() ? base_.members() : get_entry(*(next - 1)).members();
-  return {members.data(), static_cast<size_t>(members.size())};
+  const auto next = std::ranges::upper_bound(memberships_, index, {}, &Membership::index);
+  return next == memberships_.begin() ? base_members_ : std::prev(next)->members;
 }
 
 LogIndex ShardLog::get_membership_index() const {
-  return membership_indexes_.empty() ? base_.index() : membership_indexes_.back();
+  return memberships_.empty() ? base_index_ : memberships_.back().index;
 }
 
 proto::LogBase ShardLog::describe_applied_entry() const {
@@ -23,23 +23,34 @@ proto::LogBase ShardLog::describe_applied_entry() const {
   return base;
 }
 
-void ShardLog::append_entry(proto::LogEntry&& entry) {
+void ShardLog::append_entry(LogEntry entry) {
   const size_t size = get_entry_size(entry);
   usage_.unapplied_byte_count += size;
   recent_byte_count_ = recent_byte_count_ == 0
                            ? size * kAveragedEntryCount
                            : recent_byte_count_ - recent_byte_count_ / kAveragedEntryCount + size;
-  if (!entry.members().empty()) membership_indexes_.push_back(get_last_index() + 1);
+  ++last_index_;
+  if (std::exchange(last_epoch_, entry.epoch) != entry.epoch) last_epoch_index_ = last_index_;
+  if (entry.is_membership) {
+    const proto::LogEntry message = make_entry_message(entry);
+    memberships_.push_back({last_index_, {message.members().begin(), message.members().end()}});
+  }
   entries_.push_back(std::move(entry));
+}
+
+void ShardLog::update_last_entry() {
+  last_epoch_index_ = last_index_ = base_index_ + entries_.size();
+  last_epoch_ = entries_.empty() ? base_epoch_ : entries_.back().epoch;
 }
 
 void ShardLog::truncate_entries(LogIndex index) {
   TESSERA_CHECK(index > applied_index_, "truncation at index {} with applied index {}", index,
                 applied_index_);
   while (get_last_index() >= index) {
-    if (!entries_.back().members().empty()) membership_indexes_.pop_back();
+    if (entries_.back().is_membership) memberships_.pop_back();
     usage_.unapplied_byte_count -= get_entry_size(entries_.back());
     entries_.pop_back();
+    update_last_entry();
   }
 }
 
@@ -51,14 +62,14 @@ void ShardLog::mark_next_entry_applied() {
 }
 
 void ShardLog::trim_entries(LogIndex index) {
-  while (base_.index() < index) {
-    const proto::LogEntry& entry = entries_.front();
-    if (!entry.members().empty()) {
-      *base_.mutable_members() = entry.members();
-      membership_indexes_.erase(membership_indexes_.begin());
+  while (base_index_ < index) {
+    const LogEntry& entry = entries_.front();
+    if (entry.is_membership) {
+      base_members_ = std::move(memberships_.front().members);
+      memberships_.erase(memberships_.begin());
     }
-    base_.set_index(base_.index() + 1);
-    base_.set_epoch(entry.epoch());
+    ++base_index_;
+    base_epoch_ = entry.epoch;
     usage_.applied_byte_count -= get_entry_size(entry);
     applied_byte_count_ -= get_entry_size(entry);
     entries_.pop_front();
@@ -72,22 +83,18 @@ void ShardLog::install_base(const proto::LogBase& base) {
     truncate_entries(applied_index_ + 1);
   }
   trim_entries(applied_index_);
-  base_ = base;
-  applied_index_ = base.index();
+  applied_index_ = base_index_ = base.index();
+  base_epoch_ = base.epoch();
+  base_members_.assign(base.members().begin(), base.members().end());
+  update_last_entry();
 }
 
-size_t ShardLog::lend_entries(LogIndex first_index, size_t max_byte_count, EntryList& entries) {
+size_t ShardLog::list_entries(LogIndex first_index, size_t max_byte_count,
+                              EntryList& entries) const {
   size_t byte_count = 0;
-  for (size_t offset = first_index - base_.index() - 1;
-       offset < entries_.size() && byte_count < max_byte_count; ++offset) {
-    entries.UnsafeArenaAddAllocated(&entries_[offset]);
-    byte_count += get_entry_size(entries_[offset]);
-  }
+  for (LogIndex index = first_index; index <= last_index_ && byte_count < max_byte_count; ++index)
+    byte_count += get_entry_size(entries.emplace_back(get_entry(index).get_view()));
   return byte_count;
-}
-
-void ShardLog::reclaim_entries(EntryList& entries) {
-  while (!entries.empty()) static_cast<void>(entries.UnsafeArenaReleaseLast());
 }
 
 }  // namespace tessera

@@ -7,11 +7,11 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "replication/log/log_entry.h"
 #include "replication/replication.pb.h"
 
 namespace tessera {
 
-using EntryList = google::protobuf::RepeatedPtrField<proto::LogEntry>;
 using MemberList = std::span<const NodeId>;
 
 inline bool contains_node(MemberList nodes, NodeId node_id) {
@@ -32,20 +32,21 @@ class ShardLog {
  public:
   explicit ShardLog(LogMemoryUsage& usage) : usage_(usage) {}
 
-  [[nodiscard]] LogIndex get_base_index() const { return base_.index(); }
+  [[nodiscard]] LogIndex get_base_index() const { return base_index_; }
   [[nodiscard]] LogIndex get_applied_index() const { return applied_index_; }
-  [[nodiscard]] LogIndex get_last_index() const { return base_.index() + entries_.size(); }
-  [[nodiscard]] Epoch get_last_epoch() const { return get_epoch(get_last_index()); }
+  [[nodiscard]] LogIndex get_last_index() const { return last_index_; }
+  [[nodiscard]] Epoch get_last_epoch() const { return last_epoch_; }
   // `index` is between the base index and the last index.
   [[nodiscard]] Epoch get_epoch(LogIndex index) const {
-    return index == base_.index() ? base_.epoch() : get_entry(index).epoch();
+    if (index >= last_epoch_index_) return last_epoch_;
+    return index == base_index_ ? base_epoch_ : get_entry(index).epoch;
   }
   [[nodiscard]] bool contains_entry(LogIndex index, Epoch epoch) const {
-    return index >= base_.index() && index <= get_last_index() && get_epoch(index) == epoch;
+    return index >= base_index_ && index <= get_last_index() && get_epoch(index) == epoch;
   }
   // The reference stays valid until the entry is removed.
-  [[nodiscard]] const proto::LogEntry& get_entry(LogIndex index) const {
-    return entries_[index - base_.index() - 1];
+  [[nodiscard]] const LogEntry& get_entry(LogIndex index) const {
+    return entries_[index - base_index_ - 1];
   }
   [[nodiscard]] size_t get_applied_byte_count() const { return applied_byte_count_; }
   // Returns the average size of the last few hundred entries. Never 0.
@@ -60,7 +61,7 @@ class ShardLog {
   [[nodiscard]] LogIndex get_membership_index() const;
   [[nodiscard]] proto::LogBase describe_applied_entry() const;
 
-  void append_entry(proto::LogEntry&& entry);
+  void append_entry(LogEntry entry);
   // Removes the entries from `index` on, none of which is applied.
   void truncate_entries(LogIndex index);
   void mark_next_entry_applied();
@@ -70,29 +71,36 @@ class ShardLog {
   // the entries from the applied index on.
   void install_base(const proto::LogBase& base);
 
-  // Adds the entries from `first_index` on to `entries` without copying them, until
-  // `max_byte_count` is reached, and returns their size. Call reclaim_entries before `entries` is
-  // cleared or destroyed and before this log changes.
-  size_t lend_entries(LogIndex first_index, size_t max_byte_count, EntryList& entries);
-  static void reclaim_entries(EntryList& entries);
+  // Adds the entries from `first_index` on to `entries`, until `max_byte_count` is reached, and
+  // returns their size.
+  size_t list_entries(LogIndex first_index, size_t max_byte_count, EntryList& entries) const;
 
  private:
   static constexpr size_t kAveragedEntryCount = 256;
 
+  struct Membership {
+    LogIndex index = 0;
+    std::vector<NodeId> members;
+  };
+
+  // Sets the three `last_` members from the base and `entries_`.
+  void update_last_entry();
+
   LogMemoryUsage& usage_;
-  proto::LogBase base_;
-  std::deque<proto::LogEntry> entries_;
-  // The indexes of the membership entries in `entries_`, ascending.
-  std::vector<LogIndex> membership_indexes_;
+  LogIndex base_index_ = 0;
+  Epoch base_epoch_ = 0;
   LogIndex applied_index_ = 0;
+  LogIndex last_index_ = 0;
+  // The entries from `last_epoch_index_` on have `last_epoch_`, so an append reads no old entry.
+  LogIndex last_epoch_index_ = 0;
+  Epoch last_epoch_ = 0;
   size_t applied_byte_count_ = 0;
   // An exponential moving sum.
   size_t recent_byte_count_ = 0;
+  std::deque<LogEntry> entries_;
+  // Of the membership entries in `entries_`, ascending.
+  std::vector<Membership> memberships_;
+  std::vector<NodeId> base_members_;
 };
-
-// Returns the approximate memory use of `entry`.
-inline size_t get_entry_size(const proto::LogEntry& entry) {
-  return sizeof(entry) + sizeof(std::string) + entry.payload().size();
-}
 
 }  // namespace tessera

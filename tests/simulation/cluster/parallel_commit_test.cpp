@@ -6,7 +6,7 @@
 #include <map>
 #include <set>
 
-#include "replication/replication.pb.h"
+#include "replication/log/shard_append.h"
 #include "simulation/cluster/scenario_cluster.h"
 #include "transaction/log_entries.pb.h"
 #include "transaction/messages.pb.h"
@@ -366,11 +366,12 @@ TEST_F(ParallelCommit, RecoveryCommitsAtTheHighestVoteTimestamp) {
   cluster.tap.add_listener([this, timestamps](const TappedFrame& frame) {
     const auto request = frame.parse_request<proto::ReplicationRequest>();
     if (!request) return;
-    for (const proto::ShardAppend& append : request->appends()) {
-      for (const proto::LogEntry& log_entry : append.entries()) {
+    for (const auto appends = parse_appends(request->appends());
+         const ShardAppend& append : appends.value()) {
+      for (const LogEntryView& log_entry : append.entries) {
         proto::ShardEntry entry;
-        if (append.shard_id() != participant.shard_id ||
-            !entry.ParseFromString(log_entry.payload()))
+        if (append.shard_id != participant.shard_id ||
+            !entry.ParseFromString(std::string(log_entry.content)))
           continue;
         (*timestamps)[entry.has_vote() ? proto::TransactionStatus::VOTED
                                        : proto::TransactionStatus::COMMITTED] = entry.timestamp();

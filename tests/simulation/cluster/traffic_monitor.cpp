@@ -14,11 +14,12 @@ void TrafficMonitor::inspect_frame(const TappedFrame& frame) {
   // A replayed frame says nothing about the nodes.
   if (frame.source.get_name() == "replayer") return;
   if (const auto request = frame.parse_request<proto::ReplicationRequest>()) {
-    for (const proto::ShardAppend& append : request->appends()) {
-      LogIndex index = append.previous_index();
-      for (const proto::LogEntry& entry : append.entries()) {
-        if (inspected_entries_.emplace(append.shard_id(), entry.epoch(), ++index).second) {
-          inspect_entry(append.shard_id(), entry);
+    for (const auto appends = parse_appends(request->appends());
+         const ShardAppend& append : appends.value()) {
+      LogIndex index = append.previous_index;
+      for (const LogEntryView& entry : append.entries) {
+        if (inspected_entries_.emplace(append.shard_id, entry.epoch, ++index).second) {
+          inspect_entry(append.shard_id, entry);
         }
       }
     }
@@ -34,9 +35,9 @@ void TrafficMonitor::inspect_frame(const TappedFrame& frame) {
   }
 }
 
-void TrafficMonitor::inspect_entry(ShardId shard_id, const proto::LogEntry& log_entry) {
+void TrafficMonitor::inspect_entry(ShardId shard_id, const LogEntryView& log_entry) {
   proto::ShardEntry entry;
-  if (!entry.ParseFromString(log_entry.payload())) return;
+  if (!entry.ParseFromString(std::string(log_entry.content))) return;
   const std::pair key(shard_id, entry.transaction_id());
   if (entry.kind() == proto::ShardEntry::COMMIT_PREPARED) committed_ids_.push_back(key);
   switch (entry.kind()) {
@@ -54,12 +55,12 @@ void TrafficMonitor::inspect_entry(ShardId shard_id, const proto::LogEntry& log_
       break;
     case proto::ShardEntry::PREPARE:
       if (!entry.vote().predecessor_ids().empty()) ++path_counts_["conditional vote"];
-      if (!prepare_epochs_.emplace(key, log_entry.epoch()).second) ++path_counts_["chunked commit"];
+      if (!prepare_epochs_.emplace(key, log_entry.epoch).second) ++path_counts_["chunked commit"];
       break;
     case proto::ShardEntry::COMMIT_PREPARED:
     case proto::ShardEntry::ABORT_PREPARED:
       if (const auto prepare = prepare_epochs_.extract(key);
-          prepare && prepare.mapped() != log_entry.epoch()) {
+          prepare && prepare.mapped() != log_entry.epoch) {
         ++path_counts_[entry.timestamp() != 0 ? "restored and committed" : "restored and aborted"];
       }
       break;

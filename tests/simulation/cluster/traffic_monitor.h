@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "common/ids.h"
-#include "replication/replication.pb.h"
+#include "replication/log/shard_append.h"
 #include "simulation/cluster/message_tap.h"
 
 namespace tessera {
@@ -34,7 +34,7 @@ class TrafficMonitor {
  private:
   std::vector<std::pair<ShardId, TransactionId>> committed_ids_;
   void inspect_frame(const TappedFrame& frame);
-  void inspect_entry(ShardId shard_id, const proto::LogEntry& log_entry);
+  void inspect_entry(ShardId shard_id, const LogEntryView& log_entry);
 
   PathCounts path_counts_;
   std::map<std::string, Timestamp> oldest_snapshots_;

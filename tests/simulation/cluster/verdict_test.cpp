@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "replication/replication.pb.h"
+#include "replication/log/shard_append.h"
 #include "simulation/cluster/scenario_cluster.h"
 #include "transaction/log_entries.pb.h"
 #include "transaction/messages.pb.h"
@@ -35,11 +35,12 @@ bool wait_for_expire_entry(ScenarioCluster& cluster, ShardId shard_id) {
   cluster.tap.add_listener([is_appended, shard_id](const TappedFrame& frame) {
     const auto request = frame.parse_request<proto::ReplicationRequest>();
     if (!request) return;
-    for (const proto::ShardAppend& append : request->appends()) {
-      for (const proto::LogEntry& log_entry : append.entries()) {
+    for (const auto appends = parse_appends(request->appends());
+         const ShardAppend& append : appends.value()) {
+      for (const LogEntryView& log_entry : append.entries) {
         proto::ShardEntry entry;
-        *is_appended |= append.shard_id() == shard_id &&
-                        entry.ParseFromString(log_entry.payload()) &&
+        *is_appended |= append.shard_id == shard_id &&
+                        entry.ParseFromString(std::string(log_entry.content)) &&
                         entry.kind() == proto::ShardEntry::EXPIRE;
       }
     }

@@ -22,9 +22,7 @@ CatchUpResult run_catch_up(double receiver_rate, bool is_move_target,
   ShardLog log(usage);
   CatchUpTracker tracker(log);
   const auto append_entry = [&] {
-    proto::LogEntry entry;
-    entry.set_payload(std::string(400, 'x'));
-    log.append_entry(std::move(entry));
+    log.append_entry({.content = std::string(400, 'x')});
     log.mark_next_entry_applied();
   };
   constexpr LogIndex kInitialLag = 20000;
