@@ -28,6 +28,18 @@ size_t CachePage::find_lower_bound(std::string_view key) const {
   return first_index;
 }
 
+std::optional<size_t> CachePage::find_record(std::string_view key) const {
+  return index_.find_offset(key, [&](size_t offset) {
+    prefetch_bytes(records_.data() + offset, kPrefetchedRecordSize);
+    return decode_record(offset).key == key;
+  });
+}
+
+std::optional<CachedRow> CachePage::find_row(std::string_view key) const {
+  const std::optional<size_t> offset = find_record(key);
+  return offset ? std::optional(decode_record(*offset)) : std::nullopt;
+}
+
 bool CachePage::is_before_end(std::string_view key) const {
   if (end_key_.empty()) return true;
   const std::strong_ordering order = KeyHead<2>(key).compare_to(end_head_);
@@ -43,7 +55,7 @@ size_t CachePage::get_memory_size() const {
   // The allocator's size classes add an eighth on average.
   constexpr size_t kIndexEntrySize = 48;
   return (sizeof(*this) + kIndexEntrySize + start_key.size() + end_key_.size() +
-          slots_.capacity() * sizeof(Slot) + records_.capacity()) *
+          slots_.capacity() * sizeof(Slot) + records_.capacity() + index_.get_memory_size()) *
          9 / 8;
 }
 
@@ -73,12 +85,17 @@ void CachePage::append_row(const CachedRow& row) { slots_.push_back(append_recor
 
 void CachePage::write_row(const CachedRow& row, Timestamp horizon) {
   const size_t size = get_record_size(row);
+  std::optional<size_t> old_offset = find_record(row.key);
+  if (old_offset) {
+    const CachedRow old_row = decode_record(*old_offset);
+    if (old_row.commit_timestamp > row.commit_timestamp) return;
+    if (get_record_size(old_row) == size) return encode_record(row, *old_offset);
+  }
   size_t index = find_lower_bound(row.key);
-  if (index < slots_.size() && get_row(index).key == row.key) {
-    if (get_row(index).commit_timestamp > row.commit_timestamp) return;
+  if (old_offset) {
     Slot& slot = slots_[index];
-    if (size <= slot.size) {
-      garbage_size_ += slot.size - std::exchange(slot.size, size);
+    if (size < slot.size) {
+      garbage_size_ += std::exchange(slot.size, size) - size;
       return encode_record(row, slot.offset);
     }
     garbage_size_ += slot.size;
@@ -87,8 +104,11 @@ void CachePage::write_row(const CachedRow& row, Timestamp horizon) {
   if (records_.size() + size > records_.capacity() || slots_.size() == slots_.capacity()) {
     compact_records(horizon, size + get_record_byte_count() / 4);
     index = find_lower_bound(row.key);
+    old_offset.reset();
   }
-  slots_.insert(slots_.begin() + static_cast<ptrdiff_t>(index), append_record(row));
+  const Slot slot = append_record(row);
+  slots_.insert(slots_.begin() + static_cast<ptrdiff_t>(index), slot);
+  index_.set_offset(row.key, slot.offset, old_offset);
 }
 
 std::unique_ptr<CachePage> CachePage::split_page(size_t index, Timestamp horizon) {
@@ -110,11 +130,13 @@ void CachePage::compact_records(Timestamp horizon, size_t extra_size) {
   slots.reserve(slots_.size() + (extra_size > 0 ? 1 + slots_.size() / 4 : 0));
   std::string records;
   records.reserve(get_record_byte_count() + extra_size);
+  index_ = RecordIndex(slots.capacity(), records.capacity());
   for (size_t index = 0; index < slots_.size(); ++index) {
     const CachedRow row = get_row(index);
     if (!row.value && row.can_respond(horizon)) continue;
     const Slot& slot = slots_[index];
     slots.push_back({slot.head, static_cast<uint32_t>(records.size()), slot.size});
+    index_.set_offset(row.key, records.size());
     records.append(records_, slot.offset, slot.size);
   }
   slots_.swap(slots);

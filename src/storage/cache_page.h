@@ -11,8 +11,10 @@
 #include <string_view>
 #include <vector>
 
+#include "common/prefetch.h"
 #include "storage/key_head.h"
 #include "storage/mvcc_store.h"
+#include "storage/record_index.h"
 
 namespace tessera {
 
@@ -49,31 +51,22 @@ class CachePage : public boost::intrusive::list_base_hook<
   // Returns the index of the first row at or after `key`.
   [[nodiscard]] size_t find_lower_bound(std::string_view key) const;
   [[nodiscard]] CachedRow get_row(size_t index) const {
-    const char* record = records_.data() + slots_[index].offset;
-    RecordHeader header;
-    std::memcpy(&header, record, sizeof(header));
-    const char* key = record + sizeof(header);
-    CachedRow row{.key = {key, header.key_size},
-                  .commit_timestamp = header.commit_timestamp,
-                  .is_value_omitted = header.value_size == kOmittedValue};
-    if (header.value_size < kOmittedValue) row.value = {key + header.key_size, header.value_size};
-    return row;
+    return decode_record(slots_[index].offset);
   }
+  // Uses the hash index, so it reads no slot.
+  [[nodiscard]] std::optional<CachedRow> find_row(std::string_view key) const;
   // Starts to load the beginning of a row into the CPU's cache. `index` can be past the last row.
   void prefetch_row(size_t index) const {
-    constexpr size_t kLineSize = 64;
     if (index >= slots_.size()) return;
-    const size_t size = std::min<size_t>(slots_[index].size, 4 * kLineSize);
-    for (size_t offset = 0; offset < size; offset += kLineSize) {
-      __builtin_prefetch(records_.data() + slots_[index].offset + offset);
-    }
+    prefetch_bytes(records_.data() + slots_[index].offset,
+                   std::min<size_t>(slots_[index].size, kPrefetchedRecordSize));
   }
   [[nodiscard]] size_t get_record_byte_count() const { return records_.size() - garbage_size_; }
   [[nodiscard]] size_t get_memory_size() const;
 
   // Stores `row`, unless the page has a newer version of it.
   void write_row(const CachedRow& row, Timestamp horizon);
-  // Adds `row`, whose key is above all others.
+  // Adds `row`, whose key is above all others. compact_records must follow the last call.
   void append_row(const CachedRow& row);
   // Moves the rows from `index` on, and their key range, into a new page.
   std::unique_ptr<CachePage> split_page(size_t index, Timestamp horizon);
@@ -86,6 +79,7 @@ class CachePage : public boost::intrusive::list_base_hook<
   bool is_referenced = false;
 
  private:
+  static constexpr size_t kPrefetchedRecordSize = 256;
   static constexpr uint32_t kOmittedValue = UINT32_MAX - 1;
   static constexpr uint32_t kTombstone = UINT32_MAX;
 
@@ -101,14 +95,28 @@ class CachePage : public boost::intrusive::list_base_hook<
     uint32_t size;
   };
 
+  [[nodiscard]] CachedRow decode_record(size_t offset) const {
+    const char* record = records_.data() + offset;
+    RecordHeader header;
+    std::memcpy(&header, record, sizeof(header));
+    const char* key = record + sizeof(header);
+    CachedRow row{.key = {key, header.key_size},
+                  .commit_timestamp = header.commit_timestamp,
+                  .is_value_omitted = header.value_size == kOmittedValue};
+    if (header.value_size < kOmittedValue) row.value = {key + header.key_size, header.value_size};
+    return row;
+  }
   static size_t get_record_size(const CachedRow& row);
   void encode_record(const CachedRow& row, size_t offset);
   Slot append_record(const CachedRow& row);
+  // Returns the offset of the record of `key`, or nothing.
+  [[nodiscard]] std::optional<size_t> find_record(std::string_view key) const;
 
   KeyHead<2> end_head_;
   std::string end_key_;
   std::vector<Slot> slots_;
   std::string records_;
+  RecordIndex index_;
   size_t garbage_size_ = 0;
 };
 

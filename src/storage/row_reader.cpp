@@ -154,12 +154,10 @@ Task<RowVersion> RowReader::read_row(TableShard table, std::string_view key, Tim
   }
   if (page != nullptr) {
     check_snapshot(snapshot, context_.horizon);
-    const size_t index = page->find_lower_bound(key);
-    if (index == page->get_row_count()) co_return RowVersion{};
-    const CachedRow row = page->get_row(index);
-    if (row.key != key) co_return RowVersion{};
-    if (row.can_respond(snapshot)) {
-      co_return RowVersion{row.commit_timestamp, std::optional<std::string>(row.value)};
+    const std::optional<CachedRow> row = page->find_row(key);
+    if (!row) co_return RowVersion{};
+    if (row->can_respond(snapshot)) {
+      co_return RowVersion{row->commit_timestamp, std::optional<std::string>(row->value)};
     }
   }
   auto [commit_timestamp, value] = co_await version_reader_.read_version(table, key, snapshot);
