@@ -72,7 +72,10 @@ struct TypeEntry {
 };
 
 // The `columns` of its descriptor are the parameters, whose names can be empty. A function has one
-// more, with the type of its result.
+// more, with the type of its result. An aggregate has one for its state before that. Instead of
+// defaults, these two have the stored names of its transition and final functions, and its `body`
+// is
+// "=" and the initial state, or empty.
 struct RoutineDefinition {
   // The characters of pg_proc.proargmodes.
   static constexpr char kInMode = 'i';
@@ -110,7 +113,8 @@ struct RoutineDefinition {
 
   bool operator==(const RoutineDefinition&) const = default;
 
-  [[nodiscard]] bool is_function() const { return kind == 'f'; }
+  [[nodiscard]] bool is_function() const { return kind != 'p'; }
+  [[nodiscard]] bool is_aggregate() const { return kind == 'a'; }
   [[nodiscard]] size_t get_parameter_count() const { return parameter_modes.size(); }
   [[nodiscard]] bool is_input(size_t index) const {
     return parameter_modes[index] != kOutMode && parameter_modes[index] != kTableMode;

@@ -27,6 +27,9 @@ inline TypeId get_variadic_element_type(TypeId type) {
 inline std::span<const ColumnDescriptor> get_parameters(const RelationDescriptor& routine) {
   return std::span(routine.columns).first(routine.get_routine().get_parameter_count());
 }
+inline const ColumnDescriptor& get_state_column(const RelationDescriptor& aggregate) {
+  return aggregate.columns[aggregate.columns.size() - 2];
+}
 // Returns pg_proc.prorettype, which can be a pseudo-type such as kRecord or kTrigger.
 DataType get_result_type(const RelationDescriptor& routine);
 // Returns the output parameters. One without a name is called columnN.

@@ -103,7 +103,8 @@ ExpressionPtr ExpressionBinder::bind_function(const ast::Expression& call) {
     return bind_function(reduced_call);
   }
   if (ExpressionPtr result = try_bind_user_function(call)) {
-    if (state_.last_called_function) reject_aggregate_clauses(call);
+    if (state_.last_called_function && !state_.last_called_function->get_routine().is_aggregate())
+      reject_aggregate_clauses(call);
     return result;
   }
   ExpressionPtr result = bind_builtin_function(call);

@@ -2,6 +2,7 @@
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/function_inlining.h"
 #include "sql/binder/side_effects.h"
+#include "sql/binder/user_aggregates.h"
 #include "sql/parser/extension_list.h"
 
 // Calls of stored functions.
@@ -75,13 +76,19 @@ ExpressionPtr ExpressionBinder::try_bind_user_function(const ast::Expression& ca
   BoundRoutineCall bound;
   try {
     const TypeId record_type = std::exchange(rules_.record_type, TypeId::kRecord);
-    bound = bind_routine_call(state_,
-                              {{call.qualifier, call.text, call.position},
-                               /*is_procedure=*/false,
-                               /*has_variadic_array=*/call.is_negated,
-                               call.arguments,
-                               bind_routine_arguments(call.arguments)},
-                              candidates, record_type);
+    const auto is_aggregate = [](const auto& routine) {
+      return routine->get_routine().is_aggregate();
+    };
+    bound = !candidates.empty() && std::ranges::all_of(candidates, is_aggregate)
+                ? bind_user_aggregate(state_, call,
+                                      bind_builtin_function(make_row_collection(call)), candidates)
+                : bind_routine_call(state_,
+                                    {{call.qualifier, call.text, call.position},
+                                     /*is_procedure=*/false,
+                                     /*has_variadic_array=*/call.is_negated,
+                                     call.arguments,
+                                     bind_routine_arguments(call.arguments)},
+                                    candidates, record_type);
   } catch (const SqlError& error) {
     if (builtin_error && error.sqlstate == SqlState::kUndefinedFunction)
       std::rethrow_exception(builtin_error);
@@ -89,6 +96,11 @@ ExpressionPtr ExpressionBinder::try_bind_user_function(const ast::Expression& ca
   }
   const UserFunction& function = *bound.function;
   const DataType type = function.value_type;
+  if (function.routine->get_routine().is_aggregate() && !function.aggregation) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "calling aggregate {} is not supported, because a function has the same name",
+                   function.name);
+  }
   if (type.id == TypeId::kTrigger)
     throw SqlError(SqlState::kFeatureNotSupported,
                    "trigger functions can only be called as triggers");

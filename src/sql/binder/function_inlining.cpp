@@ -204,7 +204,8 @@ ExpressionPtr try_inline_function(const BindingContext& context, const BoundRout
   const UserFunction& function = *call.function;
   const RoutineDefinition& definition = function.routine->get_routine();
   const bool is_immutable = function.volatility == Volatility::kImmutable;
-  if (definition.returns_set || definition.is_security_definer) return nullptr;
+  if (definition.returns_set || definition.is_aggregate() || definition.is_security_definer)
+    return nullptr;
   // The search path does not affect built-in names.
   const auto is_search_path = [](const std::string& setting) {
     return setting.starts_with("search_path=");

@@ -3,6 +3,7 @@
 #include "catalog/routines.h"
 #include "sql/binder/table_definition.h"
 #include "sql/binder/type_binder.h"
+#include "sql/binder/user_aggregates.h"
 #include "sql/functions/polymorphism.h"
 #include "sql/functions/resolution.h"
 
@@ -93,7 +94,9 @@ void bind_routine(const ast::CreateRoutineStatement& statement, const BindingCon
                   RelationDescriptor& entry) {
   using enum RoutineDefinition::Language;
   RoutineDefinition definition{
-      .kind = statement.is_procedure ? 'p' : 'f',
+      .kind = statement.is_procedure ? 'p'
+              : statement.aggregate  ? 'a'
+                                     : 'f',
       .body = statement.body,
       .language = statement.is_sql ? kSql : kProcedural,
       .body_form = static_cast<RoutineDefinition::BodyForm>(statement.body_form),
@@ -105,7 +108,8 @@ void bind_routine(const ast::CreateRoutineStatement& statement, const BindingCon
   entry.definition = std::move(definition);
   entry.name_qualifier =
       make_routine_qualifier(list_parameter_types(entry, /*includes_out=*/false));
-  if (!statement.is_procedure)
+  if (statement.aggregate) bind_aggregate_definition(*statement.aggregate, context, entry);
+  if (!statement.is_procedure && !statement.aggregate)
     entry.columns.push_back(
         {.type = bind_result_type(statement, context, list_output_fields(entry))});
   validate_polymorphic_types(entry);
@@ -151,7 +155,7 @@ void reject_hidden_overload(const RelationDescriptor& entry) {
 void validate_routine_replacement(const RelationDescriptor& old_entry,
                                   const RelationDescriptor& entry) {
   const bool is_function = old_entry.get_routine().is_function();
-  if (is_function != entry.get_routine().is_function()) {
+  if (old_entry.get_routine().kind != entry.get_routine().kind) {
     throw SqlError(SqlState::kWrongObjectType, "cannot change routine kind")
         .with_detail(fmt::format(R"("{}" is a {}.)", entry.name, get_routine_kind_name(old_entry)));
   }

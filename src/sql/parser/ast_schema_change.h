@@ -21,6 +21,7 @@ enum class ObjectKind : uint8_t {
   kProcedure,
   kRoutine,
   kFunction,
+  kAggregate,
 };
 
 // Selects one of the routines that share a name.
@@ -38,7 +39,7 @@ struct ObjectName {
   ObjectKind kind = ObjectKind::kTable;
   TableName name;
   bool if_exists = false;
-  // Set for kProcedure, kRoutine and kFunction.
+  // Set for the kinds of routines.
   std::shared_ptr<const RoutineSelector> routine{};
 };
 
@@ -219,6 +220,13 @@ struct RoutineAttributes {
   std::vector<SetStatement> settings;
 };
 
+struct AggregateDefinition {
+  TypeName state_type;
+  TableName transition_function;
+  // Its name can be empty.
+  TableName final_function;
+};
+
 struct CreateRoutineStatement {
   TableName name;
   bool is_procedure = false;
@@ -233,6 +241,8 @@ struct CreateRoutineStatement {
   enum class BodyForm : uint8_t { kString, kReturn, kAtomic };
   BodyForm body_form = BodyForm::kString;
   std::string body;
+  // Set for CREATE AGGREGATE.
+  std::optional<AggregateDefinition> aggregate{};
 };
 
 struct AlterRoutineStatement {

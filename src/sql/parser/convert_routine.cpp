@@ -29,6 +29,12 @@ ast::SetStatement convert_routine_setting(Converter& converter, const Node* node
   return std::get<ast::SetStatement>(converter.convert_statement(node).node);
 }
 
+char convert_parallel_safety(std::string_view value) {
+  if (value == "safe" || value == "restricted" || value == "unsafe") return value[0];
+  throw SqlError(SqlState::kSyntaxError,
+                 R"(parameter "parallel" must be SAFE, RESTRICTED, or UNSAFE)");
+}
+
 float convert_estimate(const DefElem& option, std::string_view keyword) {
   const float value = IsA(option.arg, Integer)
                           ? static_cast<float>(cast_node<Integer>(option.arg).ival)
@@ -51,12 +57,7 @@ ast::RoutineAttributes convert_routine_attributes(Converter& converter, const Li
     } else if (name == "volatility") {
       attributes.volatility = cast_node<String>(option.arg).sval[0];
     } else if (name == "parallel") {
-      const std::string_view value = cast_node<String>(option.arg).sval;
-      if (value != "safe" && value != "restricted" && value != "unsafe") {
-        throw SqlError(SqlState::kSyntaxError,
-                       R"(parameter "parallel" must be SAFE, RESTRICTED, or UNSAFE)");
-      }
-      attributes.parallel_safety = value[0];
+      attributes.parallel_safety = convert_parallel_safety(cast_node<String>(option.arg).sval);
     } else if (name == "strict") {
       attributes.is_strict = cast_node<Boolean>(option.arg).boolval;
     } else if (name == "security") {
@@ -176,6 +177,49 @@ ast::CreateRoutineStatement SchemaChangeConverter::convert_create_routine(
          static_cast<char>(parameter.mode == FUNC_PARAM_DEFAULT ? FUNC_PARAM_IN : parameter.mode),
          converter_.convert_optional_expression(parameter.defexpr)});
   }
+  return statement;
+}
+
+ast::CreateRoutineStatement SchemaChangeConverter::convert_create_aggregate(
+    const DefineStmt& node) {
+  if (node.oldstyle) throw_unsupported("CREATE AGGREGATE without a parameter list");
+  if (cast_node<Integer>(get_cells(node.args)[1].ptr_value).ival >= 0)
+    throw_unsupported("a user-defined ordered-set aggregate");
+  ast::CreateRoutineStatement statement{.name = convert_qualified_name(get_cells(node.defnames)),
+                                        .is_replacing = node.replace};
+  for (const ListCell& cell : get_cells(get_cells(node.args)[0].ptr_value)) {
+    const auto& parameter = cast_node<FunctionParameter>(cell.ptr_value);
+    if (parameter.mode == FUNC_PARAM_VARIADIC) throw_unsupported("a VARIADIC aggregate");
+    statement.parameters.push_back(
+        {.name = copy_optional_string(parameter.name),
+         .type = convert_signature_type(converter_, *parameter.argType)});
+  }
+  ast::AggregateDefinition& aggregate = statement.aggregate.emplace();
+  const std::vector<ast::Option> options = convert_options(node.definition);
+  for (size_t index = 0; index < options.size(); ++index) {
+    const ast::Option& option = options[index];
+    const auto* type = get_if_tagged<TypeName>(
+        cast_node<DefElem>(get_cells(node.definition)[index].ptr_value).arg, T_TypeName);
+    if (option.name == "stype" && type != nullptr) {
+      aggregate.state_type = convert_signature_type(converter_, *type);
+    } else if ((option.name == "sfunc" || option.name == "finalfunc") && type != nullptr) {
+      ast::TableName& name =
+          option.name == "sfunc" ? aggregate.transition_function : aggregate.final_function;
+      name = convert_qualified_name(get_cells(type->names));
+      name.is_function = true;
+      if (name.schema == "pg_catalog") name.schema.clear();
+      converter_.referenced_tables_.push_back(name);
+    } else if (option.name == "initcond" && option.value) {
+      statement.body = '=' + *option.value;
+    } else if (option.name == "parallel" && option.value) {
+      statement.attributes.parallel_safety = convert_parallel_safety(*option.value);
+    } else {
+      throw_unsupported(fmt::format(R"(this aggregate attribute "{}")", option.name));
+    }
+  }
+  if (aggregate.state_type.name.empty() || aggregate.transition_function.name.empty())
+    throw SqlError(SqlState::kInvalidFunctionDefinition,
+                   "aggregate stype and sfunc must be specified");
   return statement;
 }
 

@@ -162,12 +162,13 @@ ast::CreateSchemaStatement convert_create_schema(const CreateSchemaStmt& node) {
 
 std::optional<ObjectKind> convert_object_kind(ObjectType type) {
   constexpr std::pair<ObjectType, ObjectKind> kKinds[] = {
-      {OBJECT_TABLE, ObjectKind::kTable},       {OBJECT_SEQUENCE, ObjectKind::kSequence},
-      {OBJECT_VIEW, ObjectKind::kView},         {OBJECT_INDEX, ObjectKind::kIndex},
-      {OBJECT_TYPE, ObjectKind::kType},         {OBJECT_SCHEMA, ObjectKind::kSchema},
-      {OBJECT_DATABASE, ObjectKind::kDatabase}, {OBJECT_PUBLICATION, ObjectKind::kPublication},
-      {OBJECT_DOMAIN, ObjectKind::kDomain},     {OBJECT_PROCEDURE, ObjectKind::kProcedure},
-      {OBJECT_ROUTINE, ObjectKind::kRoutine},   {OBJECT_FUNCTION, ObjectKind::kFunction}};
+      {OBJECT_TABLE, ObjectKind::kTable},        {OBJECT_SEQUENCE, ObjectKind::kSequence},
+      {OBJECT_VIEW, ObjectKind::kView},          {OBJECT_INDEX, ObjectKind::kIndex},
+      {OBJECT_TYPE, ObjectKind::kType},          {OBJECT_SCHEMA, ObjectKind::kSchema},
+      {OBJECT_DATABASE, ObjectKind::kDatabase},  {OBJECT_PUBLICATION, ObjectKind::kPublication},
+      {OBJECT_DOMAIN, ObjectKind::kDomain},      {OBJECT_PROCEDURE, ObjectKind::kProcedure},
+      {OBJECT_ROUTINE, ObjectKind::kRoutine},    {OBJECT_FUNCTION, ObjectKind::kFunction},
+      {OBJECT_AGGREGATE, ObjectKind::kAggregate}};
   for (const auto& [known_type, kind] : kKinds) {
     if (known_type == type) return kind;
   }
@@ -238,6 +239,9 @@ Change SchemaChangeConverter::convert_change(const Node* node) {
       return {{convert_create_composite(cast_node<CompositeTypeStmt>(node))}};
     case T_CreateFunctionStmt:
       return {{convert_create_routine(cast_node<CreateFunctionStmt>(node))}};
+    case T_DefineStmt:
+      if (cast_node<DefineStmt>(node).kind != OBJECT_AGGREGATE) return std::nullopt;
+      return {{convert_create_aggregate(cast_node<DefineStmt>(node))}};
     case T_AlterFunctionStmt:
       return {{convert_alter_routine(cast_node<AlterFunctionStmt>(node))}};
     case T_CommentStmt:

@@ -40,6 +40,7 @@ class SchemaChangeConverter {
 
   // convert_routine.cpp
   ast::CreateRoutineStatement convert_create_routine(const CreateFunctionStmt& node);
+  ast::CreateRoutineStatement convert_create_aggregate(const DefineStmt& node);
   ast::AlterRoutineStatement convert_alter_routine(const AlterFunctionStmt& node);
 
   // convert_type_definition.cpp

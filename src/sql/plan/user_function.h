@@ -14,6 +14,19 @@ struct UserFunction : SessionFunction {
   std::vector<DataType> parameter_types;
   // That of the result, or of each element of a set. A call returns a set as an array.
   DataType value_type;
+
+  // A call of an aggregate gets an array with one record of arguments for each row. The parameters
+  // of these expressions are the state and the fields of a record.
+  struct Aggregation {
+    ExpressionPtr initial_state;
+    ExpressionPtr transition{};
+    // Set if the transition function is strict, and the first row then gives the initial state.
+    ExpressionPtr first_state{};
+    // Rows with a NULL field are skipped.
+    bool is_strict = false;
+    ExpressionPtr result{};
+  };
+  std::optional<Aggregation> aggregation;
 };
 
 inline const UserFunction* find_user_function(const SessionFunction& function) {

@@ -182,7 +182,10 @@ def test_backup_keeps_functions(start_cluster, tmp_path):
         CREATE UNIQUE INDEX ON items (negate(id));
         CREATE FUNCTION list_items(n int DEFAULT negate(1)) RETURNS SETOF items SECURITY DEFINER
             SET search_path = public, pg_temp LANGUAGE sql AS 'TABLE items';
-        CREATE VIEW listed AS SELECT negate(id) FROM list_items();
+        CREATE AGGREGATE count_items(int) (SFUNC = array_append, STYPE = int[], INITCOND = '{}',
+            FINALFUNC = cardinality);
+        CREATE AGGREGATE alternate(*) (SFUNC = negate, STYPE = int, INITCOND = 1);
+        CREATE VIEW listed AS SELECT negate(count_items(id)), alternate(*) FROM list_items();
         CREATE FUNCTION get_listed() RETURNS listed BEGIN ATOMIC TABLE listed; END;
         INSERT INTO items DEFAULT VALUES""")
     source.run_tool("backup", tmp_path / "backup")

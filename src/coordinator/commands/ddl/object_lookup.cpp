@@ -55,8 +55,9 @@ std::string_view get_kind_name(RelationKind kind) {
 
 RelationKind convert_object_kind(ast::ObjectKind kind) {
   using enum RelationKind;
-  constexpr RelationKind kKinds[] = {kTable,    kSequence,    kView, kIndex,   kType,    kSchema,
-                                     kDatabase, kPublication, kType, kRoutine, kRoutine, kRoutine};
+  constexpr RelationKind kKinds[] = {kTable,   kSequence, kView,        kIndex, kType,
+                                     kSchema,  kDatabase, kPublication, kType,  kRoutine,
+                                     kRoutine, kRoutine,  kRoutine};
   return kKinds[static_cast<size_t>(kind)];
 }
 

@@ -57,8 +57,10 @@ Task<DescriptorPtr> find_named_routine(SessionCatalog& catalog, const ast::Objec
     }
   }
   if (match && !has_routine_kind(*match, object.kind)) {
-    throw SqlError(SqlState::kWrongObjectType, "{} is not a {}", format_routine_signature(*match),
-                   match->get_routine().is_function() ? "procedure" : "function");
+    throw SqlError(SqlState::kWrongObjectType, "{} is not {}", format_routine_signature(*match),
+                   object.kind == ast::ObjectKind::kAggregate ? "an aggregate"
+                   : match->get_routine().is_function()       ? "a procedure"
+                                                              : "a function");
   }
   co_return match;
 }
@@ -134,7 +136,8 @@ Task<> create_routine(SessionContext& session, const ast::CreateRoutineStatement
   reject_hidden_overload(entry);
   const bool checks_body = session.settings.get_setting("check_function_bodies") != "off" ||
                            statement.body_form != ast::CreateRoutineStatement::BodyForm::kString;
-  if (checks_body) co_await procedural::compile_stored_routine(session, entry);
+  if (checks_body && !statement.aggregate)
+    co_await procedural::compile_stored_routine(session, entry);
   DescriptorPtr stored;
   if (old_entry) {
     RelationDescriptor changed = *old_entry;
@@ -153,6 +156,8 @@ Task<> create_routine(SessionContext& session, const ast::CreateRoutineStatement
 Task<> alter_routine(SessionContext& session, const ast::AlterRoutineStatement& statement) {
   const DescriptorPtr entry =
       co_await lock_object(session, statement.object, /*requires_kind=*/true);
+  if (entry->get_routine().is_aggregate())
+    throw SqlError(SqlState::kWrongObjectType, R"("{}" is an aggregate function)", entry->name);
   RelationDescriptor changed = *entry;
   apply_routine_attributes(session.settings, statement.attributes, changed);
   co_await update_function_users(
@@ -160,6 +165,7 @@ Task<> alter_routine(SessionContext& session, const ast::AlterRoutineStatement& 
 }
 
 bool has_routine_kind(const RelationDescriptor& routine, ast::ObjectKind kind) {
+  if (kind == ast::ObjectKind::kAggregate) return routine.get_routine().is_aggregate();
   return kind == ast::ObjectKind::kRoutine ||
          routine.get_routine().is_function() == (kind == ast::ObjectKind::kFunction);
 }

@@ -65,7 +65,9 @@ class ChangeRunner {
     return run_command("CREATE TYPE", create_composite_type(session_, statement));
   }
   Task<std::string> operator()(const ast::CreateRoutineStatement& statement) {
-    return run_command(statement.is_procedure ? "CREATE PROCEDURE" : "CREATE FUNCTION",
+    return run_command(statement.aggregate      ? "CREATE AGGREGATE"
+                       : statement.is_procedure ? "CREATE PROCEDURE"
+                                                : "CREATE FUNCTION",
                        create_routine(session_, statement));
   }
   Task<std::string> operator()(const ast::AlterRoutineStatement& statement) {
@@ -146,6 +148,7 @@ class ChangeRunner {
 
   static std::string make_tag(std::string_view verb, ast::ObjectKind kind) {
     if (kind == ast::ObjectKind::kRoutine) return fmt::format("{} ROUTINE", verb);
+    if (kind == ast::ObjectKind::kAggregate) return fmt::format("{} AGGREGATE", verb);
     if (kind == ast::ObjectKind::kProcedure) return fmt::format("{} PROCEDURE", verb);
     if (kind == ast::ObjectKind::kDomain) return fmt::format("{} DOMAIN", verb);
     return fmt::format(

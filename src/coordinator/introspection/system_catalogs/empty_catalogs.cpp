@@ -6,14 +6,6 @@ namespace tessera {
 
 void add_empty_catalogs(SystemTableList& list) {
   list.add_catalog(
-      2600, "pg_aggregate",
-      "aggfnoid regproc, aggkind char, aggnumdirectargs int2, aggtransfn regproc, "
-      "aggfinalfn regproc, aggcombinefn regproc, aggserialfn regproc, aggdeserialfn regproc, "
-      "aggmtransfn regproc, aggminvtransfn regproc, aggmfinalfn regproc, aggfinalextra bool, "
-      "aggmfinalextra bool, aggfinalmodify char, aggmfinalmodify char, aggsortop oid, "
-      "aggtranstype oid, aggtransspace int4, aggmtranstype oid, aggmtransspace int4, "
-      "agginitval text, aggminitval text");
-  list.add_catalog(
       2602, "pg_amop",
       "oid oid, amopfamily oid, amoplefttype oid, amoprighttype oid, amopstrategy int2, "
       "amoppurpose char, amopopr oid, amopmethod oid, amopsortfamily oid");

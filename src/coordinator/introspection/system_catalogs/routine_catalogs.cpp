@@ -3,11 +3,14 @@
 #include <fmt/ranges.h>
 
 #include "catalog/routines.h"
+#include "coordinator/introspection/system_catalogs/function_list.h"
 #include "coordinator/introspection/system_catalogs/object_definitions.h"
 #include "coordinator/introspection/system_catalogs/oid_aliases.h"
 #include "coordinator/state/setting_definitions.h"
 #include "sql/functions/quoting.h"
+#include "sql/plan/stored_text.h"
 #include "types/array.h"
+#include "types/oid_alias.h"
 
 namespace tessera {
 namespace {
@@ -43,7 +46,33 @@ std::string format_routine_attributes(const RoutineDefinition& definition) {
   return text;
 }
 
+// `name` is stored text, or empty.
+Value make_function_alias(const CatalogReader& catalog, std::string_view name) {
+  if (name.empty()) return make_oid_alias(0, "-");
+  if (const std::vector<Placeholder> placeholders = list_placeholders(name); !placeholders.empty())
+    return make_oid_alias(placeholders[0].id,
+                          format_object_name(catalog, TypeId::kRegproc, placeholders[0].id));
+  name = name.substr(1, name.size() - 2);
+  return make_oid_alias(find_function_objects(name).front()->oid, quote_identifier(name));
+}
+
 }  // namespace
+
+void write_aggregates(const CatalogReader& catalog, SystemRows& rows) {
+  for (const auto& [oid, routine] : catalog.get_objects().routines) {
+    const RelationDescriptor& entry = *routine.descriptor;
+    if (!entry.get_routine().is_aggregate()) continue;
+    const ColumnDescriptor& state = get_state_column(entry);
+    rows.add_row(
+        {{"aggfnoid",
+          make_oid_alias(oid, format_routine_name(catalog, routine, /*includes_types=*/false))},
+         {"aggtransfn", make_function_alias(catalog, state.default_expression)},
+         {"aggfinalfn", make_function_alias(catalog, entry.columns.back().default_expression)},
+         {"aggtranstype", get_type_oid(state.type.get_declared_type())}});
+    if (const std::string& body = entry.get_routine().body; !body.empty())
+      rows.set_fields({{"agginitval", body.substr(1)}});
+  }
+}
 
 void write_routines(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, routine] : catalog.get_objects().routines) {
@@ -83,7 +112,9 @@ void write_routines(const CatalogReader& catalog, SystemRows& rows) {
                   {"pronargdefaults", definition.default_count},
                   {"prorettype", get_type_oid(get_result_type(entry).get_declared_type())},
                   {"proargtypes", make_array(input_types, 0)},
-                  {"prosrc", has_string_body ? definition.body : ""},
+                  {"prosrc", definition.is_aggregate() ? "aggregate_dummy"
+                             : has_string_body         ? definition.body
+                                                       : ""},
                   {"proacl", format_acl(entry, catalog.get_roles())}});
     if (definition.parameter_modes.find_first_not_of(RoutineDefinition::kInMode) !=
         std::string::npos)
@@ -184,6 +215,8 @@ std::string format_standard_body(const RoutineDefinition& definition) {
 std::string format_routine_definition(const CatalogReader& catalog, const RoutineObject& routine) {
   const RelationDescriptor& entry = *routine.descriptor;
   const RoutineDefinition& definition = entry.get_routine();
+  if (definition.is_aggregate())
+    throw SqlError(SqlState::kWrongObjectType, R"("{}" is an aggregate function)", entry.name);
   std::string text = fmt::format(
       "CREATE OR REPLACE {} {}({})\n", definition.is_function() ? "FUNCTION" : "PROCEDURE",
       format_with_schema(*routine.schema, entry.name),

@@ -8,7 +8,8 @@ namespace tessera {
 inline constexpr uint32_t kSqlLanguageOid = 14;
 inline constexpr uint32_t kProceduralLanguageOid = 13567;
 
-// Adds their rows of pg_proc.
+// These add their rows of pg_aggregate and pg_proc.
+void write_aggregates(const CatalogReader& catalog, SystemRows& rows);
 void write_routines(const CatalogReader& catalog, SystemRows& rows);
 
 // Returns the routines that `name` can mean. One in an earlier schema hides those with its types.

@@ -204,6 +204,15 @@ void add_type_catalogs(SystemTableList& list) {
       "oid oid, lanname name, lanowner oid, lanispl bool, lanpltrusted bool, lanplcallfoid oid, "
       "laninline oid, lanvalidator oid, lanacl _aclitem",
       write_languages);
+  list.add_catalog(
+      2600, "pg_aggregate",
+      "aggfnoid regproc, aggkind char=n, aggnumdirectargs int2, aggtransfn regproc, "
+      "aggfinalfn regproc, aggcombinefn regproc, aggserialfn regproc, aggdeserialfn regproc, "
+      "aggmtransfn regproc, aggminvtransfn regproc, aggmfinalfn regproc, aggfinalextra bool, "
+      "aggmfinalextra bool, aggfinalmodify char=r, aggmfinalmodify char=r, aggsortop oid, "
+      "aggtranstype oid, aggtransspace int4, aggmtranstype oid, aggmtransspace int4, "
+      "agginitval text, aggminitval text",
+      write_aggregates);
 }
 
 }  // namespace tessera

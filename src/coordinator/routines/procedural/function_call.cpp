@@ -6,6 +6,7 @@
 #include "coordinator/routines/procedural/interpreter.h"
 #include "coordinator/routines/routine_environment.h"
 #include "sql/plan/plan_traversal.h"
+#include "types/array.h"
 
 namespace tessera {
 namespace {
@@ -17,7 +18,9 @@ bool has_only_one_call(const StatementPlan& plan) {
   for (PlanNode* node = plan.root.get();; node = node->inputs[0].get()) {
     for_each_expression(node->operation, [&](const ExpressionPtr& root) {
       visit_expression(*root, [&](const Expression& part) {
-        call_count += part.kind == ExpressionKind::kSessionCall ? 1 : 0;
+        // An aggregate makes further calls.
+        if (part.kind == ExpressionKind::kSessionCall)
+          call_count += part.user_function && part.user_function->aggregation ? 2 : 1;
       });
     });
     if (const auto* values = std::get_if<ValuesNode>(&node->operation))
@@ -26,6 +29,26 @@ bool has_only_one_call(const StatementPlan& plan) {
         (call_count > 0 && !std::holds_alternative<ProjectNode>(node->operation)))
       return false;
   }
+}
+
+Task<Value> compute_aggregate(SessionContext& session, const UserFunction::Aggregation& aggregation,
+                              const Value& rows) {
+  procedural::ScalarEvaluator evaluator(session);
+  Row& parameters = evaluator.get_parameters();
+  Value state = co_await evaluator.evaluate_expression(*aggregation.initial_state);
+  const Expression* step =
+      (aggregation.first_state ? aggregation.first_state : aggregation.transition).get();
+  const Value records = rows.is_null() ? make_array(Row()) : rows;
+  for (const Value& record : ArrayView(records)) {
+    co_await session.transaction.get_distributed_transaction().yield_if_needed();
+    parameters = ArrayView(record).list_elements();
+    if (aggregation.is_strict && std::ranges::any_of(parameters, &Value::is_null)) continue;
+    parameters.insert(parameters.begin(), std::move(state));
+    state =
+        co_await evaluator.evaluate_expression(*std::exchange(step, aggregation.transition.get()));
+  }
+  parameters.assign(1, state);
+  co_return co_await evaluator.evaluate_expression(*aggregation.result);
 }
 
 }  // namespace
@@ -63,6 +86,8 @@ Task<Value> call_user_function(SessionContext& session, const UserFunction& func
                    function.name);
   }
   if (entry->acl) co_await session.access.require_privilege(entry, kExecutePrivilege);
+  if (function.aggregation)
+    co_return co_await compute_aggregate(session, *function.aggregation, arguments[0]);
   const absl::Cleanup record_effects = [&, effect_count = session.routine_effect_count] {
     if (session.routine_effect_count != effect_count) session.record_irreversible_call();
   };

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "sql/binder/routine_resolution.h"
+#include "sql/parser/ast_schema_change.h"
+
+// A user-defined aggregate is a function of array_agg(ROW(arguments)), which workers compute in
+// parts.
+namespace tessera {
+
+// Adds the columns of the state and of the result to `entry`, which has its parameters.
+void bind_aggregate_definition(const ast::AggregateDefinition& aggregate,
+                               const BindingContext& context, RelationDescriptor& entry);
+
+// Returns the call of array_agg for `call`.
+ast::Expression make_row_collection(const ast::Expression& call);
+// `rows` is that call. Selects among `candidates` like bind_routine_call.
+BoundRoutineCall bind_user_aggregate(StatementState& state, const ast::Expression& call,
+                                     ExpressionPtr rows, RoutineList candidates);
+
+}  // namespace tessera
