@@ -13,6 +13,7 @@ std::set<uint32_t> list_dependencies(const RelationDescriptor& entry) {
   }
   if (const TypeId type = entry.get_defined_type(); is_domain_type(type)) {
     for (const uint32_t oid : get_domain_definition(type).default_relation_oids) oids.insert(oid);
+    for (const auto& function : get_domain_definition(type).functions) oids.insert(function.first);
   }
   for (const ViewSource& source : entry.get_view().sources) oids.insert(source.oid);
   for (const uint32_t oid : entry.get_routine().body_oids) oids.insert(oid);

@@ -293,6 +293,8 @@ class TypeDecoder {
       domain.checks.push_back({read_string(), read_string(), read_oid(), read_integer() != 0});
     domain.default_relation_oids.resize(read_integer());
     for (uint32_t& oid : domain.default_relation_oids) oid = read_oid();
+    domain.functions.resize(read_integer());
+    for (auto& function : domain.functions) function = {read_oid(), read_string()};
     while (!input_.empty()) domain.expression_types.push_back(read_type().get_declared_type());
     return domain;
   }
@@ -380,6 +382,11 @@ TypeId intern_domain_type(DomainDefinition definition) {
   }
   encode_integer(std::ssize(definition.default_relation_oids), encoder.encoding);
   for (const uint32_t oid : definition.default_relation_oids) encode_integer(oid, encoder.encoding);
+  encode_integer(std::ssize(definition.functions), encoder.encoding);
+  for (const auto& [oid, encoded_routine] : definition.functions) {
+    encode_integer(oid, encoder.encoding);
+    encode_string(encoded_routine, encoder.encoding);
+  }
   for (const TypeId type : definition.expression_types) encoder.append_type(resolve_domain(type));
   return encoder.intern_type(nullptr, [&](DefinedType& type) {
     set_definition(std::move(definition), {.category = TypeCategory::kDomain}, type);

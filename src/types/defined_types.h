@@ -62,6 +62,8 @@ struct DomainDefinition : TypeIdentity {
   std::vector<TypeId> expression_types{};
   // The sequences and other relations that the default depends on.
   std::vector<uint32_t> default_relation_oids{};
+  // The OID and ObjectReference::encoded_routine of each function in the expressions.
+  std::vector<std::pair<uint32_t, std::string>> functions{};
 };
 
 struct CompositeDefinition : TypeIdentity {

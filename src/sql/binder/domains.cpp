@@ -14,6 +14,8 @@ RelationDescriptor make_domain_table(const DomainDefinition& domain) {
   for (const DomainCheck& check : domain.checks)
     table.check_constraints.push_back({check.name, check.expression});
   for (const TypeId type : domain.expression_types) add_named_type_reference(type, table);
+  for (const auto& [oid, encoded_routine] : domain.functions)
+    table.references.push_back({.oid = oid, .encoded_routine = encoded_routine});
   return table;
 }
 

@@ -5,12 +5,18 @@
 #include "sql/binder/type_binder.h"
 #include "sql/binder/user_aggregates.h"
 #include "sql/functions/polymorphism.h"
+#include "sql/functions/registry.h"
 #include "sql/functions/resolution.h"
 
 namespace tessera {
 namespace {
 
 constexpr SqlState kInvalidRoutine = SqlState::kInvalidFunctionDefinition;
+
+bool is_untyped_null(const ast::Expression& value) {
+  const bool is_cast = value.kind == ast::ExpressionKind::kCast && value.type->name == "unknown";
+  return (is_cast ? value.arguments[0] : value).kind == ast::ExpressionKind::kNull;
+}
 
 void add_parameter(const ast::RoutineParameter& parameter, const BindingContext& context,
                    RoutineDefinition& definition, RelationDescriptor& entry) {
@@ -41,7 +47,7 @@ void add_parameter(const ast::RoutineParameter& parameter, const BindingContext&
     if (!is_input) throw SqlError(kInvalidRoutine, "only input parameters can have default values");
     if (!is_polymorphic_type(type.id)) {
       bind_column_default(*parameter.default_value, context, index, entry);
-    } else if (parameter.default_value->kind != ast::ExpressionKind::kNull) {
+    } else if (!is_untyped_null(*parameter.default_value)) {
       throw SqlError(SqlState::kFeatureNotSupported,
                      "a default for a parameter of type {} is not supported",
                      format_type_name(type));
@@ -88,6 +94,32 @@ void validate_polymorphic_types(const RelationDescriptor& routine) {
   }
 }
 
+// Throws if a built-in function accepts `arguments`, although `parameters` match them better.
+void reject_hidden_call(const RelationDescriptor& entry, const std::vector<TypeId>& parameters,
+                        std::span<const TypeId> arguments) {
+  const FunctionSignature* builtin = nullptr;
+  try {
+    const ResolvedFunction resolved = resolve_function(entry.name, arguments);
+    builtin = resolved.scalar;
+    if (builtin == nullptr) builtin = resolved.aggregate;
+    std::vector<TypeId> signatures[] = {builtin->argument_types, parameters};
+    if (builtin->is_variadic)
+      signatures[0].resize(arguments.size(), builtin->argument_types.back());
+    for (TypeId& type : signatures[1]) type = resolve_domain(type).id;
+    // An argument of a domain is an exact match.
+    if (select_overload(entry.name, signatures, arguments) == 0 &&
+        (signatures[1] == parameters || !std::ranges::equal(signatures[1], arguments)))
+      return;
+  } catch (const SqlError&) {
+    return;
+  }
+  throw SqlError(
+      SqlState::kFeatureNotSupported,
+      "function {} is not supported, because built-in function {} accepts some of its calls",
+      format_routine_signature(entry), builtin->signature)
+      .with_hint("Use another name.");
+}
+
 }  // namespace
 
 void bind_routine(const ast::CreateRoutineStatement& statement, const BindingContext& context,
@@ -121,7 +153,9 @@ void bind_routine(const ast::CreateRoutineStatement& statement, const BindingCon
 
 void reject_hidden_overload(const RelationDescriptor& entry) {
   const RoutineDefinition& definition = entry.get_routine();
-  if (!definition.is_function()) return;
+  if (!definition.is_function() ||
+      (get_function_overloads(entry.name).empty() && !is_aggregate_name(entry.name)))
+    return;
   std::vector<TypeId> types = list_parameter_types(entry, /*includes_out=*/false);
   if (definition.parameter_modes.find(RoutineDefinition::kVariadicMode) != std::string::npos)
     types.back() = get_variadic_element_type(types.back());
@@ -133,22 +167,17 @@ void reject_hidden_overload(const RelationDescriptor& entry) {
   for (const TypeId type : types)
     arguments.push_back(resolve_domain(examples.resolve_type(type)).id);
   for (size_t count = types.size() - definition.default_count; count <= types.size(); ++count) {
-    const FunctionSignature* builtin = nullptr;
-    try {
-      const ResolvedFunction resolved =
-          resolve_function(entry.name, std::span(arguments).first(count));
-      builtin = resolved.scalar;
-      if (builtin == nullptr) builtin = resolved.aggregate;
-    } catch (const SqlError&) {
-      continue;
+    const std::vector<TypeId> parameters(types.begin(),
+                                         types.begin() + static_cast<ptrdiff_t>(count));
+    std::vector<TypeId> call(arguments.begin(), arguments.begin() + static_cast<ptrdiff_t>(count));
+    reject_hidden_call(entry, parameters, call);
+    for (size_t index = 0; index < count; ++index) {
+      for (const TypeInfo& type : get_all_types()) {
+        call[index] = type.id;
+        if (type.category != TypeCategory::kPseudo) reject_hidden_call(entry, parameters, call);
+      }
+      call[index] = arguments[index];
     }
-    if (std::ranges::equal(builtin->argument_types, std::span(types).first(count)) ||
-        std::ranges::equal(builtin->argument_types, std::span(arguments).first(count)))
-      continue;
-    throw SqlError(
-        SqlState::kFeatureNotSupported,
-        "function {} is not supported, because built-in function {} accepts its arguments",
-        format_routine_signature(entry), builtin->signature);
   }
 }
 

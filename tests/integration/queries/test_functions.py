@@ -160,6 +160,7 @@ def test_endless_function_is_stopped(database, result_type, body, expected):
     "statement",
     [
         "ALTER TABLE calls ADD CHECK (get_balance(id) > 0)",
+        "CREATE FUNCTION log(text) RETURNS text RETURN $1",
         "ALTER TABLE calls RENAME TO other_calls",
         "CREATE FUNCTION concat(text, VARIADIC anyarray) RETURNS text LANGUAGE sql AS 'SELECT $1'",
         "CREATE FUNCTION f(int) RETURNS bool RETURN true; ALTER TABLE calls ADD CHECK (f(id));"
@@ -179,6 +180,8 @@ def test_backup_keeps_functions(start_cluster, tmp_path):
     source.run_script(LEDGER + """
         CREATE FUNCTION negate(int) RETURNS int IMMUTABLE STRICT RETURN -$1;
         CREATE TABLE items (id int DEFAULT record_call(1) CHECK (negate(id) < 0));
+        CREATE FUNCTION echo(anyelement = NULL) RETURNS anyelement LANGUAGE sql AS 'SELECT $1';
+        CREATE DOMAIN positive AS int CHECK (negate(VALUE) < 0);
         CREATE UNIQUE INDEX ON items (negate(id));
         CREATE FUNCTION list_items(n int DEFAULT negate(1)) RETURNS SETOF items SECURITY DEFINER
             SET search_path = public, pg_temp LANGUAGE sql AS 'TABLE items';
@@ -191,7 +194,7 @@ def test_backup_keeps_functions(start_cluster, tmp_path):
     source.run_tool("backup", tmp_path / "backup")
     target.run_tool("restore", tmp_path / "backup")
     query = """SELECT pg_get_functiondef(oid), get_listed(), (SELECT count(*) FROM calls)
-        FROM pg_proc WHERE pronamespace = 'public'::regnamespace ORDER BY 1"""
+        FROM pg_proc WHERE pronamespace = 'public'::regnamespace AND prokind = 'f' ORDER BY 1"""
     check_equal(target.run_script(query), source.run_script(query))
     connection = target.open_connection()
     check_equal(get_sqlstate(connection, "INSERT INTO items DEFAULT VALUES"), "23505")

@@ -54,6 +54,17 @@ DROP SCHEMA tools CASCADE;
 \d people
 SELECT to_regclass('names');
 ROLLBACK;
+CREATE FUNCTION is_code(code text) RETURNS bool LANGUAGE plpgsql AS 'DECLARE size int := length(code); BEGIN RETURN size < 3 AND code > size::text; END';
+CREATE DOMAIN short_code AS text DEFAULT tools.make_code('d') CHECK (is_code(VALUE));
+CREATE TABLE coupons (code short_code CHECK (is_code(code)));
+INSERT INTO coupons VALUES (DEFAULT), ('ab') RETURNING *;
+SELECT 'abc'::short_code;
+CREATE OR REPLACE FUNCTION is_code(code text) RETURNS bool RETURN code <> 'ab';
+INSERT INTO coupons VALUES ('abc');
+SELECT 'ab'::short_code;
+DROP FUNCTION is_code;
+DROP FUNCTION is_code CASCADE;
+INSERT INTO coupons VALUES ('ab');
 CREATE TYPE mood AS ENUM ('sad');
 CREATE FUNCTION get_mood() RETURNS mood LANGUAGE plpgsql AS 'BEGIN RETURN enum_last(NULL::app.mood); END';
 CREATE TABLE moods (id int, mood mood DEFAULT get_mood());

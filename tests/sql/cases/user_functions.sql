@@ -25,8 +25,8 @@ SELECT describe_number(NULL) IS NULL, describe_number(3), describe_number(nullif
 CREATE SEQUENCE numbers;
 CREATE FUNCTION double_number(n bigint) RETURNS bigint LANGUAGE sql AS 'SELECT CASE n WHEN 0 THEN n ELSE n + n END';
 SELECT double_number(nextval('numbers')), double_number(double_number(nextval('numbers')));
-CREATE FUNCTION round(value float8, digit_count int) RETURNS numeric LANGUAGE sql RETURN round(value::numeric, digit_count);
-SELECT round(1.256::float8, 2), round(1.256, 1), round(avg(id)::float8, 1) FROM items;
+CREATE FUNCTION length(value int) RETURNS int LANGUAGE sql RETURN -length(value::text);
+SELECT length(125), length('125'), length(max(id)) FROM items;
 
 CREATE FUNCTION join_words(separator text, VARIADIC words text[]) RETURNS text LANGUAGE plpgsql AS $$
 BEGIN RETURN array_to_string(words, separator); END $$;
@@ -162,6 +162,9 @@ COMMENT ON FUNCTION list_squares(int) IS 'squares';
 SELECT obj_description('list_squares'::regproc, 'pg_proc');
 SELECT proname, prokind, provolatile, proisstrict, proretset, prorettype::regtype, provariadic, pronargs, pronargdefaults, proargmodes, proargnames, proconfig
 FROM pg_proc WHERE pronamespace = 'app'::regnamespace ORDER BY 1, 3;
+SELECT routine_name, routine_type, r.data_type, type_udt_name, routine_body, external_language, is_deterministic, is_null_call, security_type,
+  md5(routine_definition), ordinal_position, parameter_mode, parameter_name, p.data_type, p.udt_name, p.numeric_precision, parameter_default
+FROM information_schema.routines r LEFT JOIN information_schema.parameters p USING (specific_name) WHERE routine_schema = 'app' ORDER BY 1, 3, 11;
 \df list_*
 \sf list_squares
 \sf join_words

@@ -41,11 +41,19 @@ void insert_check(DomainDefinition& domain, DomainCheck check) {
   std::ranges::sort(domain.checks, {}, &DomainCheck::name);
 }
 
-void reject_function_references(const RelationDescriptor& table) {
+// `table` is from make_domain_table.
+void copy_references(const RelationDescriptor& table, DomainDefinition& domain) {
+  domain.expression_types = list_used_types(table);
+  domain.functions.clear();
   for (const ObjectReference& reference : table.references) {
     if (reference.encoded_routine.empty()) continue;
-    throw SqlError(SqlState::kFeatureNotSupported,
-                   "a user-defined function in a domain is not supported");
+    // Any other type can come to contain the domain, whose definition would then contain itself.
+    if (!std::ranges::all_of(list_used_types(decode_relation_descriptor(reference.encoded_routine)),
+                             is_enum_type)) {
+      throw SqlError(SqlState::kFeatureNotSupported,
+                     "a function with a domain or a composite type is not supported in a domain");
+    }
+    domain.functions.emplace_back(reference.oid, reference.encoded_routine);
   }
 }
 
@@ -57,14 +65,13 @@ Task<std::string> add_check(SessionContext& session, DomainDefinition& domain,
   co_await run_binding(session, [&](const BindingContext& context) {
     bind_constraints({.checks = {syntax}}, context, table);
   });
-  reject_function_references(table);
   DomainCheck check{syntax.name, table.check_constraints[0].expression, 0, syntax.is_validated};
   check.oid = co_await session.catalog.allocate_oid();
   for (int number = 0; syntax.name.empty() && (number == 0 || has_check(domain, check.name));
        ++number)
     check.name = join_name(domain.name, "", number == 0 ? "check" : fmt::format("check{}", number));
   insert_check(domain, check);
-  domain.expression_types = list_used_types(table);
+  copy_references(table, domain);
   co_return check.expression;
 }
 
@@ -78,10 +85,9 @@ Task<> set_default(SessionContext& session, DomainDefinition& domain,
   co_await run_binding(session, [&](const BindingContext& context) {
     bind_column_default(*value, context, 0, table);
   });
-  reject_function_references(table);
   co_await resolve_relation_placeholders(session, table);
   domain.default_expression = table.columns[0].default_expression;
-  domain.expression_types = list_used_types(table);
+  copy_references(table, domain);
   for (const ObjectReference& reference : table.references) {
     if (reference.relation_oid != 0) domain.default_relation_oids.push_back(reference.relation_oid);
   }
@@ -91,7 +97,7 @@ TypeId intern_domain(DomainDefinition domain) {
   RelationDescriptor table = make_domain_table(domain);
   remove_unused_references(table);
   table.columns.clear();
-  domain.expression_types = list_used_types(table);
+  copy_references(table, domain);
   return intern_domain_type(std::move(domain));
 }
 

@@ -90,7 +90,7 @@ bool survives_drop(const RelationDescriptor& dependent, const RelationDescriptor
   if (!is_domain_type(dependent.get_defined_type())) return true;
   const DomainDefinition& domain = get_domain_definition(dependent.get_defined_type());
   const uint32_t oid = get_mentioned_oid(entry);
-  return uses_entry_type(dependent, entry) &&
+  return (uses_entry_type(dependent, entry) || entry.kind == RelationKind::kRoutine) &&
          get_type_oid(find_named_type(domain.base_type)) != oid &&
          !mentions_object(domain.default_expression, oid) &&
          !mentions_object(domain.default_expression, entry.oid);

@@ -4,10 +4,12 @@
 #include "coordinator/commands/ddl/dependencies.h"
 #include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/commands/ddl/table_storage.h"
+#include "coordinator/commands/ddl/type_users.h"
 #include "coordinator/routines/procedural/interpreter.h"
 #include "coordinator/routines/session_functions.h"
 #include "coordinator/state/session_computation.h"
 #include "sql/binder/binder.h"
+#include "sql/binder/domains.h"
 #include "sql/binder/table_definition.h"
 #include "sql/functions/polymorphism.h"
 #include "sql/plan/stored_text.h"
@@ -57,24 +59,40 @@ void reject_changed_fields(const RelationDescriptor& view, const RelationDescrip
 }  // namespace
 
 Task<> update_function_users(SessionContext& session, DescriptorPtr function) {
-  const auto is_user = [&](const RelationDescriptor& entry) {
-    return std::ranges::any_of(entry.references, [&](const ObjectReference& reference) {
-      return reference.oid == function->oid && !reference.encoded_routine.empty();
-    });
+  const auto make_text_owner = [](const RelationDescriptor& entry) {
+    const TypeId type = entry.get_defined_type();
+    return is_domain_type(type) ? make_domain_table(get_domain_definition(type)) : entry;
   };
-  for (const DescriptorPtr& user : co_await lock_dependents(session, *function, is_user)) {
-    RelationDescriptor changed = *user;
+  const auto is_user = [&](const RelationDescriptor& entry) {
+    return std::ranges::any_of(
+        make_text_owner(entry).references, [&](const ObjectReference& reference) {
+          return reference.oid == function->oid && !reference.encoded_routine.empty();
+        });
+  };
+  for (DescriptorPtr user : co_await lock_dependents(session, *function, is_user)) {
+    // The update of a domain changes its tables.
+    if (session.catalog.has_changed_entry(*user))
+      user = co_await session.catalog.find_object(user->oid);
     if (user->kind == RelationKind::kView) reject_changed_fields(*user, *function);
+    RelationDescriptor changed = make_text_owner(*user);
     add_function_reference(*function, changed);
-    if (user->kind == RelationKind::kTable) {
-      // A check or an index needs a body that can be inlined.
-      co_await run_binding(session, [&](const BindingContext& context) {
-        validate_stored_expressions(context, changed);
-      });
-      co_await store_table_version(session, user, std::move(changed));
-    } else {
+    if (user->kind != RelationKind::kTable && user->kind != RelationKind::kType) {
       co_await session.catalog.replace_entry(*user, std::move(changed));
+      continue;
     }
+    // A check or an index needs a body that can be inlined.
+    co_await run_binding(session, [&](const BindingContext& context) {
+      validate_stored_expressions(context, changed);
+    });
+    if (user->kind == RelationKind::kTable) {
+      co_await store_table_version(session, user, std::move(changed));
+      continue;
+    }
+    DomainDefinition domain = get_domain_definition(user->get_defined_type());
+    for (auto& [oid, encoded_routine] : domain.functions) {
+      if (oid == function->oid) encoded_routine = encode_relation_descriptor(*function);
+    }
+    co_await replace_type(session, user, *user, intern_domain_type(std::move(domain)));
   }
 }
 

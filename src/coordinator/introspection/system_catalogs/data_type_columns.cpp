@@ -21,14 +21,11 @@ void set_numeric_precision(DataType type, SystemRows& rows) {
   }
 }
 
-void set_data_type(const CatalogReader& catalog, DataType type, SystemRows& rows,
-                   const std::string& udt_prefix) {
-  constexpr int kMaxCharacterSize = 4;
-  constexpr int kMaxTextSize = 1 << 30;
+void set_type_names(const CatalogReader& catalog, DataType type, SystemRows& rows,
+                    const std::string& udt_prefix) {
   type.id = type.get_declared_type();
   const TypeInfo& info = get_type_info(type.id);
   const TypeObject* object = find_object(catalog.get_objects().types, info.oid);
-  const bool has_typmod = type.typmod != kNoTypmod;
   rows.set_fields(
       {{"data_type", is_array_type(type.id)                                   ? "ARRAY"
                      : is_defined_type(type.id) || type.id == TypeId::kCitext ? "USER-DEFINED"
@@ -36,6 +33,16 @@ void set_data_type(const CatalogReader& catalog, DataType type, SystemRows& rows
        {udt_prefix + "udt_catalog", catalog.get_database_name()},
        {udt_prefix + "udt_schema", object == nullptr ? kSystemSchemaName : object->schema->name},
        {udt_prefix + "udt_name", object == nullptr ? info.name : object->name}});
+}
+
+void set_data_type(const CatalogReader& catalog, DataType type, SystemRows& rows,
+                   const std::string& udt_prefix) {
+  constexpr int kMaxCharacterSize = 4;
+  constexpr int kMaxTextSize = 1 << 30;
+  type.id = type.get_declared_type();
+  const TypeInfo& info = get_type_info(type.id);
+  const bool has_typmod = type.typmod != kNoTypmod;
+  set_type_names(catalog, type, rows, udt_prefix);
   if (has_ascii_letters(type.collation)) {
     rows.set_fields({{"collation_catalog", catalog.get_database_name()},
                      {"collation_schema", kSystemSchemaName},

@@ -12,9 +12,12 @@ inline constexpr std::string_view kDataTypeColumns =
     "numeric_precision_radix int4, numeric_scale int4, datetime_precision int4, "
     "interval_type varchar, interval_precision int4";
 
-// Both set fields of the last row.
+// These set fields of the last row.
 void set_numeric_precision(DataType type, SystemRows& rows);
-// Also sets udt_catalog, udt_schema and udt_name, each after `udt_prefix`.
+// Sets data_type, and udt_catalog, udt_schema and udt_name, each after `udt_prefix`.
+void set_type_names(const CatalogReader& catalog, DataType type, SystemRows& rows,
+                    const std::string& udt_prefix = "");
+// Sets those and the rest of kDataTypeColumns.
 void set_data_type(const CatalogReader& catalog, DataType type, SystemRows& rows,
                    const std::string& udt_prefix = "");
 

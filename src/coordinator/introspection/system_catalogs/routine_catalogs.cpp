@@ -7,6 +7,7 @@
 #include "coordinator/introspection/system_catalogs/object_definitions.h"
 #include "coordinator/introspection/system_catalogs/oid_aliases.h"
 #include "coordinator/state/setting_definitions.h"
+#include "sql/functions/polymorphism.h"
 #include "sql/functions/quoting.h"
 #include "sql/plan/stored_text.h"
 #include "types/array.h"
@@ -169,6 +170,15 @@ std::string format_routine_name(const CatalogReader& catalog, const RoutineObjec
   return fmt::format("{}({})", name, fmt::join(type_names, ","));
 }
 
+std::string format_parameter_default(const CatalogReader& catalog,
+                                     const RelationDescriptor& routine, size_t index) {
+  const ColumnDescriptor& parameter = routine.columns[index];
+  if (!parameter.default_expression.empty()) return format_column_default(catalog, routine, index);
+  return "NULL::" + (is_polymorphic_type(parameter.type.id)
+                         ? "unknown"
+                         : format_signature_type(catalog, parameter.type));
+}
+
 std::string format_routine_parameters(const CatalogReader& catalog, const RoutineObject& routine,
                                       bool includes_defaults) {
   const RelationDescriptor& entry = *routine.descriptor;
@@ -183,12 +193,9 @@ std::string format_routine_parameters(const CatalogReader& catalog, const Routin
     if (mode == RoutineDefinition::kVariadicMode) text += "VARIADIC ";
     if (definition.is_output(index)) text += definition.is_input(index) ? "INOUT " : "OUT ";
     if (!parameter.name.empty()) text += quote_identifier(parameter.name) + ' ';
-    const std::string type_name = format_signature_type(catalog, parameter.type);
-    text += type_name;
-    if (!includes_defaults || !definition.has_default(index)) continue;
-    text += " DEFAULT ";
-    text += parameter.default_expression.empty() ? "NULL::" + type_name
-                                                 : format_column_default(catalog, entry, index);
+    text += format_signature_type(catalog, parameter.type);
+    if (includes_defaults && definition.has_default(index))
+      text += " DEFAULT " + format_parameter_default(catalog, entry, index);
   }
   return text;
 }

@@ -27,5 +27,7 @@ std::string format_routine_definition(const CatalogReader& catalog, const Routin
 // These return the text of pg_get_function_result and pg_get_function_sqlbody.
 std::string format_routine_result(const CatalogReader& catalog, const RelationDescriptor& function);
 std::string format_standard_body(const RoutineDefinition& definition);
+std::string format_parameter_default(const CatalogReader& catalog,
+                                     const RelationDescriptor& routine, size_t index);
 
 }  // namespace tessera

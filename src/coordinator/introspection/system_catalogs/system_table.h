@@ -81,6 +81,7 @@ void add_constraint_catalogs(SystemTableList& list);
 void add_dependency_catalogs(SystemTableList& list);
 void add_type_catalogs(SystemTableList& list);
 void add_type_views(SystemTableList& list);
+void add_routine_views(SystemTableList& list);
 void add_replication_catalogs(SystemTableList& list);
 void add_role_catalogs(SystemTableList& list);
 void add_server_catalogs(SystemTableList& list);
