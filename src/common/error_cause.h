@@ -14,6 +14,8 @@ enum class ErrorCause : uint8_t {
   kChangedRow,
   // 40001: see make_speculative_lock_error.
   kSpeculativeLock,
+  // 40001: see make_rerun_error.
+  kRerun,
   // 40001: every attempt with the same snapshot fails. Clients get kOutdatedSnapshotRoutine.
   kOutdatedSnapshot,
   // 08006: the peer has been silent for kRpcReceiveTimeout.

@@ -27,7 +27,7 @@ constexpr std::pair<std::string_view, std::string_view> kQueries[] = {
         round(reads_per_second * 10) / 10 AS reads, round(writes_per_second * 10) / 10 AS writes
       FROM tessera_shards ORDER BY shard_id)"},
     {"hot_keys", R"(
-      SELECT schemaname, relname, key, shard_id, reads_per_second, locks_per_second
+      SELECT schemaname, relname, key, shard_id, reads_per_second, locks_per_second, suggestion
       FROM tessera_hot_keys ORDER BY reads_per_second + locks_per_second DESC LIMIT 8)"},
     {"prepared_xacts", R"(
       SELECT xact_id::text AS xact_id, array_agg(shard_id ORDER BY shard_id) AS shard_ids,

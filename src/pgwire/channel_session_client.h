@@ -23,6 +23,8 @@ class ChannelSessionClient : public SessionClient {
 
   [[nodiscard]] bool is_output_full() const override { return channel_.is_output_full(); }
   Task<> flush_output() override;
+  bool try_hold_cycle() override;
+  void release_cycle() override { channel_.release_cycle(); }
 
   void send_copy_in_response(WireFormat format, size_t column_count) override;
   Task<std::optional<std::string_view>> read_copy_data() override;

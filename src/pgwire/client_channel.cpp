@@ -103,6 +103,7 @@ std::optional<std::string_view> ClientChannel::take_payload(size_t length_offset
 }
 
 Task<bool> ClientChannel::wait_for_input() {
+  release_cycle();
   while (read_ahead_.is_empty()) {
     if (has_input_ended_) co_return false;
     throw_if_interrupted();
@@ -180,6 +181,29 @@ Task<bool> ClientChannel::flush_output(TimePoint deadline) {
   co_return !is_broken_;
 }
 
+bool ClientChannel::try_hold_cycle() {
+  if (is_write_blocked_ || is_output_full()) return false;
+  // The requested flush of earlier cycles must not include this one.
+  if (is_linked()) {
+    const IoResult result =
+        stream_->write_bytes(output_.get_bytes().substr(0, cycle_mark_.output_size));
+    output_.consume_bytes(result.byte_count);
+    cycle_mark_.output_size -= result.byte_count;
+    if (cycle_mark_.output_size > 0) return false;
+    unlink();
+  }
+  cycle_mark_.is_held = true;
+  return true;
+}
+
+void ClientChannel::rewind_cycle() {
+  ByteQueue input;
+  input.append_bytes(cycle_mark_.input);
+  input_ = std::move(input);
+  output_.truncate_bytes(cycle_mark_.output_size);
+  release_cycle();
+}
+
 TimePoint ClientChannel::compute_stall_deadline() const {
   return stall_timeout_ == Duration::zero() ? TimePoint::max()
                                             : group_.loop.get_time() + stall_timeout_;
@@ -205,6 +229,7 @@ void ClientChannel::begin_close() {
 }
 
 void ClientChannel::stop_input() {
+  release_cycle();
   input_.consume_bytes(input_.get_size());
   read_ahead_ = {};
   end_input();
@@ -234,6 +259,7 @@ void ClientChannel::handle_writable() {
 }
 
 void ClientChannel::write_output() {
+  release_cycle();
   if (is_write_blocked_) return;
   if (is_broken_ || !output_.write_to_stream(*stream_)) {
     is_broken_ = true;

@@ -70,6 +70,17 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   // `deadline` passes.
   Task<bool> flush_output(TimePoint deadline = TimePoint::max());
 
+  // Records the positions of the input and the output before the first message of a cycle.
+  void mark_cycle() { cycle_mark_ = {peek_input(), output_.get_size()}; }
+  // Returns the input from that position on. It is empty after a write or a wait for input.
+  [[nodiscard]] std::string_view get_cycle_input() const { return cycle_mark_.input; }
+  // As in SessionClient. It requires that get_cycle_input has the whole cycle.
+  bool try_hold_cycle();
+  void release_cycle() { cycle_mark_ = {}; }
+  [[nodiscard]] bool is_cycle_held() const { return cycle_mark_.is_held; }
+  // Returns the input and the output of a held cycle to their marked positions.
+  void rewind_cycle();
+
   // While `error` is not null, the methods above throw it instead of waiting for the client.
   void set_interruption(const SqlError* error);
   // As in SessionClient.
@@ -83,6 +94,12 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   void begin_close();
 
  private:
+  struct CycleMark {
+    std::string_view input;
+    size_t output_size = 0;
+    bool is_held = false;
+  };
+
   void handle_readable() override;
   void handle_writable() override;
   std::optional<std::string_view> take_payload(size_t length_offset, size_t max_size);
@@ -97,6 +114,7 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   // Separate from `input_`, because appending there would invalidate the current message.
   ByteQueue read_ahead_;
   ByteQueue output_;
+  CycleMark cycle_mark_;
   WaitQueue progress_;
   Callback disconnect_handler_;
   const SqlError* interruption_ = nullptr;

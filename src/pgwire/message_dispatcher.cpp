@@ -118,6 +118,26 @@ NamedObject read_named_object(MessageReader reader, std::string_view message_nam
 
 }  // namespace
 
+bool has_repeatable_cycle(std::string_view input) {
+  if (input.starts_with(kQuery)) return true;
+  bool has_parse = false;
+  // The cycle can use the unnamed statement of an earlier one, which a Parse would replace.
+  bool uses_earlier_statement = false;
+  while (!input.starts_with(kSyncMessage)) {
+    if (const auto parse = take_buffered_message(input, kParse)) {
+      if (uses_earlier_statement || !parse->starts_with('\0')) return false;
+      has_parse = true;
+    } else if (const auto bind = take_buffered_message(input, kBind)) {
+      uses_earlier_statement |= !has_parse && bind->substr(bind->find('\0') + 1).starts_with('\0');
+    } else if (const auto describe = take_buffered_message(input, kDescribe)) {
+      uses_earlier_statement |= !has_parse && describe->starts_with('S');
+    } else if (!take_buffered_message(input, kExecute)) {
+      return false;
+    }
+  }
+  return true;
+}
+
 Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
   send_ready_for_query(status);
   bool is_skipping_until_sync = false;
@@ -132,6 +152,7 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
       throw SqlError(SqlState::kAdminShutdown,
                      "terminating connection due to administrator command");
     }
+    if (is_idle_) channel_.mark_cycle();
     std::optional<FrontendMessage> message = take_message();
     std::exception_ptr refusal;
     // CopyData remains from a failed COPY or a refused message, so it must get no response. The
@@ -175,6 +196,10 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
       co_await handle_message(*message);
       if (channel_.is_output_full()) co_await session_.acquire_deferred_snapshots();
     } catch (const SqlError& error) {
+      if (channel_.is_cycle_held() && session_.try_undo_cycle(error)) {
+        channel_.rewind_cycle();
+        continue;
+      }
       get_counter("errors_total", "Errors sent to clients.",
                   {{"sqlstate", format_sqlstate(error.sqlstate)}})
           .Increment();

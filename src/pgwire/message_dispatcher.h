@@ -9,6 +9,10 @@
 
 namespace tessera {
 
+// Whether `input` starts with a Query, or with messages up to a Sync that request no flush and have
+// the same effect if they run again after an abort.
+bool has_repeatable_cycle(std::string_view input);
+
 // Runs the simple and extended query protocols of a client that has logged in.
 class MessageDispatcher {
  public:

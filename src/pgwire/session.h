@@ -29,6 +29,13 @@ inline SqlError make_idle_timeout_error() {
           "terminating connection due to idle-in-transaction timeout"};
 }
 
+// The client gets this error only if its connection is closing. See SessionClient::try_hold_cycle.
+inline SqlError make_rerun_error() {
+  return SqlError(SqlState::kSerializationFailure,
+                  "could not serialize access: the transaction must run again without speculation")
+      .with_cause(ErrorCause::kRerun);
+}
+
 // One field of RowDescription.
 struct FieldDescription {
   std::string_view name;
@@ -62,6 +69,11 @@ class SessionClient {
   [[nodiscard]] virtual bool is_output_full() const = 0;
   // Writes the output buffer. Throws SqlError 08006 if the connection has closed.
   virtual Task<> flush_output() = 0;
+  // A cycle is a Query, or the messages up to a Sync. Returns true if all of the current one has
+  // arrived and none of its output has been written, so that it can run again. Until release_cycle,
+  // the output then stays in the buffer, and flush_output throws make_rerun_error.
+  virtual bool try_hold_cycle() { return false; }
+  virtual void release_cycle() {}
 
   virtual void send_copy_in_response(WireFormat format, size_t column_count) = 0;
   // Flushes the output and returns the payload of the next CopyData, valid until the next call, or
@@ -165,6 +177,9 @@ class Session {
   // table throws `error`. Drivers and pools assume that others, such as BEGIN and RESET, cannot
   // fail.
   virtual void report_overload(const SqlError& error) { throw SqlError(error); }
+  // Precedes fail_transaction in a held cycle. If it returns true, the session has its state from
+  // before the cycle. The caller then discards `error` and the output, and runs the cycle again.
+  virtual bool try_undo_cycle(const SqlError& /*error*/) { return false; }
   // Aborts the open transaction; a transaction block enters the failed state. Call it for every
   // ErrorResponse, also for the protocol layer's own errors.
   virtual void fail_transaction() = 0;

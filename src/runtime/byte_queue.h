@@ -31,6 +31,8 @@ class ByteQueue {
     start_ += size;
     if (start_ == end_) start_ = end_ = 0;
   }
+  // Keeps only the first `size` bytes.
+  void truncate_bytes(size_t size) { end_ = start_ + size; }
   // Frees the allocation if the queue is empty and the allocation exceeds `max_capacity`.
   void release_memory(size_t max_capacity) {
     if (capacity_ > max_capacity && is_empty()) *this = {};

@@ -297,6 +297,7 @@ Task<> ExecutionService::send_batch(Stream& stream, proto::ExecuteResponse& resp
   co_await wait_until_answerable(context);
   // DDL continues only once every shard has its revocation, so one shard is enough.
   context.get_targets().front().primary->check_lock_tokens(context.request.lock_tokens());
+  response.set_requests_receipts(stream.execution.get_provisional_reader().requests_receipts());
   response.set_is_speculative(stream.execution.get_speculative_writer().has_incremented());
   stream.execution.get_validator().report_reads(response);
   response.set_timestamp(shards_.get_environment().clock.generate_timestamp());

@@ -103,6 +103,7 @@ proto::HotKeyResponse list_hot_keys(ShardSet& shards) {
     key.set_key(hot_key.key);
     key.set_reads_per_second(hot_key.reads_per_second);
     key.set_locks_per_second(hot_key.locks_per_second);
+    key.set_queued_updates_per_second(hot_key.queued_updates_per_second);
   }
   return response;
 }

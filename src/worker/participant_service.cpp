@@ -2,6 +2,7 @@
 
 #include "rpc/transport.pb.h"
 #include "runtime/task_group.h"
+#include "transaction/participant/early_release/receipts.h"
 #include "worker/migration_handlers.h"
 #include "worker/monitoring_handlers.h"
 
@@ -59,6 +60,7 @@ ParticipantService::ParticipantService(RpcNode& rpc_node, ClusterView& cluster_v
       });
   register_migration_handlers(rpc_node, shards_);
   register_monitoring_handlers(rpc_node, shards_);
+  register_receipt_handlers(rpc_node, shards_);
   rpc_node.add_disconnect_handler([this](ConnectionId id) { handle_disconnect(id); });
   rpc_node.get_loop().spawn_task(update_load_rates());
 }

@@ -26,6 +26,7 @@ export function renderHotKeys(keys) {
     ["Shard", (key) => createShardLink(key.shard_id), "number"],
     ["Reads/s", (key) => formatCount(key.reads_per_second), "number"],
     ["Locks/s", (key) => formatCount(key.locks_per_second), "number"],
+    ["Suggestion", (key) => key.suggestion ?? "", "long code"],
   ]);
 }
 

@@ -141,8 +141,11 @@ class PortalRun {
     session_.statement->portal_names = portal_.names.get();
     sink.start_attempt(get_compiled());
     if (declared_) check_cursor_relations(*declared_, get_compiled());
-    // A routine can open a savepoint at any time, which speculation excludes.
-    is_locked_write_ = starts_plan_ && is_user_statement() && session_.statement->depth == 0 &&
+    // A routine can open a savepoint at any time, which takes a rerun.
+    const bool allows_increments =
+        session_.statement->depth == 0 ||
+        (speculation_.is_non_interactive() && !session_.statement->is_within_order_dependent_plan);
+    is_locked_write_ = starts_plan_ && is_user_statement() && allows_increments &&
                        portal_.statistics == nullptr && plan != nullptr &&
                        plan->speculation.role != SpeculationRole::kOrderDependent;
   }
@@ -154,7 +157,9 @@ class PortalRun {
   }
 
   [[nodiscard]] bool depends_on_increment_order() const {
-    return !is_locked_write_ && is_user_statement() && speculation_.has_candidates();
+    // The portal of a CALL only returns the output parameters.
+    return !is_locked_write_ && is_user_statement() && speculation_.has_candidates() &&
+           !get_compiled().call;
   }
 
   // The first query fixes the transaction's snapshot even if it reads no shard.
@@ -175,7 +180,10 @@ class PortalRun {
   void begin_statement() {
     nextval_count_ = session_.sequence_values.nextval_count;
     const std::shared_ptr<const StatementPlan>& plan = get_compiled().plan;
-    allows_speculation_ = is_locked_write_ && speculation_.allows_speculation(*plan);
+    allows_speculation_ =
+        is_locked_write_ &&
+        speculation_.try_speculate(*plan, /*is_nested=*/session_.statement->depth > 0,
+                                   options_.is_last_statement);
     if (const SystemStatement* statement = options_.system_statement) {
       const StatementSnapshot first_snapshot{transaction_.get_statement_snapshot().timestamp,
                                              /*command_id=*/1};
@@ -183,9 +191,8 @@ class PortalRun {
           plan, portal_.parameters, /*is_last_statement=*/false, statement->isolation_level);
       if (statement->ignores_own_writes) transaction_.adopt_statement_snapshot(first_snapshot);
     } else if (starts_plan_) {
-      // A write after a speculative increment must not commit before its row count is known.
       start_execution(session_, portal_,
-                      options_.is_last_statement && !speculation_.has_increments());
+                      options_.is_last_statement && speculation_.allows_commit_in_statement(*plan));
       if (allows_speculation_) transaction_.allow_speculation();
     } else if (portal_.snapshot || (plan && plan->has_session_calls)) {
       // Its requests must not have the options of the session's last statement.

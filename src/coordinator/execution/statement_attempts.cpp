@@ -40,6 +40,10 @@ void StatementAttempts::begin_attempt() {
 bool StatementAttempts::is_retryable(const SqlError& error) const {
   const TransactionSpeculation& speculation = session_.transaction.get_speculation();
   if (speculation.has_failed_revalidation()) return false;
+  // An undo does not withdraw the increments of a function.
+  if (const auto& plan = portal_.statement->compiled->plan;
+      speculation.has_increments() && plan && plan->has_user_calls)
+    return false;
   if (error.cause == ErrorCause::kChangedRow)
     return !portal_.snapshot && !speculation.has_increments();
   if (error.sqlstate == SqlState::kDeadlockDetected) return !session_.statement->is_within_plan;

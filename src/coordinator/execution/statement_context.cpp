@@ -39,6 +39,10 @@ NestedStatementScope::NestedStatementScope(SessionContext& session, StatementCal
     throw SqlError(SqlState::kStatementTooComplex, "stack depth limit exceeded")
         .with_detail(fmt::format("Statements can be nested {} levels deep.", kMaxStatementDepth));
   }
+  context_.is_within_order_dependent_plan =
+      outer_context_->is_within_order_dependent_plan ||
+      (caller == StatementCaller::kPlan &&
+       (outer_context_->plan == nullptr || !outer_context_->plan->speculation.is_function_call));
   session.statement = &context_;
 }
 

@@ -3,11 +3,13 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include "common/metrics.h"
 #include "common/prefetch.h"
 #include "coordinator/commands/copy/copy_from.h"
 #include "coordinator/commands/utility_runner.h"
 #include "coordinator/execution/client_error.h"
 #include "coordinator/execution/execute_statement.h"
+#include "coordinator/execution/speculation/command_speculation.h"
 #include "coordinator/execution/statement_locks.h"
 #include "coordinator/logical/replication_session.h"
 #include "coordinator/schema/catalog/lost_invalidations.h"
@@ -93,15 +95,6 @@ CommandTag make_query_tag(const CompiledStatement& compiled, uint64_t row_count)
   if (compiled.find_node<ast::CopyStatement>() != nullptr) return {"COPY", row_count};
   if (compiled.find_node<ast::FetchStatement>() != nullptr) return {"FETCH", row_count};
   return {.command = compiled.find_node<ast::ShowStatement>() != nullptr ? "SHOW" : "EXPLAIN"};
-}
-
-// execute_statement examines the plannable statements.
-bool is_order_dependent_command(const CompiledStatement& compiled) {
-  using enum ast::TransactionStatement::Kind;
-  if (const auto* control = compiled.find_node<ast::TransactionStatement>()) {
-    return control->kind != kCommit && control->kind != kRollback;
-  }
-  return compiled.syntax != nullptr && !compiled.syntax->is_plannable();
 }
 
 template <typename... Nodes>
@@ -198,6 +191,7 @@ class SqlSession final : public Session {
   void report_overload(const SqlError& error) override {
     overload_error_ = std::make_unique<SqlError>(error);
   }
+  bool try_undo_cycle(const SqlError& error) override;
   void fail_transaction() override {
     group_executions_.clear();
     ungrouped_count_ = 0;
@@ -304,6 +298,9 @@ class SqlSession final : public Session {
   GroupExecutions group_executions_;
   // This many further statements of a pipeline run alone, because their group has not succeeded.
   size_t ungrouped_count_ = 0;
+  // The state of currval and lastval before the current cycle.
+  std::map<uint32_t, int64_t> initial_sequence_values_;
+  uint32_t initial_sequence_oid_ = 0;
   TimerId idle_timer_id_ = 0;
   // No message has arrived since ReadyForQuery.
   bool is_idle_ = false;
@@ -369,6 +366,7 @@ Task<> SqlSession::execute_query(std::string_view text) {
       portal.statement->has_fixed_result = false;
       co_await run_portal(portal, kNoRowLimit, index + 1 >= statements.size());
     }
+    context_.transaction.get_speculation().require_interactive();
   } catch (SqlError& error) {
     // COPY FROM may have invalidated `text`.
     prepare_client_error(error, source && !is_template ? source->text : text);
@@ -669,10 +667,8 @@ Task<> SqlSession::run_portal(Portal& portal, size_t max_row_count,
     portal.has_started = true;
   }
   const auto* copy = compiled->find_node<ast::CopyStatement>();
-  if (auto& speculation = context_.transaction.get_speculation();
-      speculation.has_candidates() && is_order_dependent_command(*compiled)) {
-    co_await speculation.require_exclusive_locks();
-  }
+  if (compiled->syntax != nullptr && !compiled->syntax->is_plannable())
+    co_await restrict_speculation(context_.transaction.get_speculation(), *compiled);
   CommandTag tag;
   // Any other error would tell the client that a committed transaction has aborted.
   std::unique_ptr<SqlError> lost_result_error;
@@ -759,6 +755,7 @@ void SqlSession::send_command_tag(const CommandTag& tag) {
 }
 
 Task<> SqlSession::acquire_deferred_snapshots() {
+  context_.transaction.get_speculation().require_interactive();
   // The members of a group have their snapshot.
   if (!group_executions_.empty()) co_return;
   const bool has_bound_queries = prune_bound_queries(nullptr);
@@ -795,7 +792,25 @@ Task<> SqlSession::synchronize_pipeline() {
   }
 }
 
+bool SqlSession::try_undo_cycle(const SqlError& error) {
+  if (termination_error_ || !context_.transaction.get_speculation().allows_rerun(error))
+    return false;
+  get_counter("speculation_reruns_total", "Transactions that ran again without speculation.")
+      .Increment();
+  group_executions_.clear();
+  ungrouped_count_ = 0;
+  block_.abort_transaction(/*keeps_modes=*/false);
+  context_.sequence_values.current_values = initial_sequence_values_;
+  context_.sequence_values.last_oid = initial_sequence_oid_;
+  return true;
+}
+
 BlockStatus SqlSession::enter_idle_state() {
+  if (block_.get_status() == BlockStatus::kIdle) {
+    context_.transaction.get_speculation().begin_non_interactive();
+    initial_sequence_values_ = context_.sequence_values.current_values;
+    initial_sequence_oid_ = context_.sequence_values.last_oid;
+  }
   context_.settings.report_changes(context_.client);
   cancel_idle_timer();
   compiler_.evict_statements();

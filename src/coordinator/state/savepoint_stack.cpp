@@ -3,6 +3,7 @@
 namespace tessera {
 
 void SavepointStack::create_savepoint(std::string name) {
+  session_.transaction.get_speculation().require_interactive();
   constexpr size_t kCatalogChangeSize = 192;
   const Savepoint* outer = is_empty() ? nullptr : &savepoints_.back();
   size_t byte_count = sizeof(Savepoint) + (outer == nullptr ? 0 : outer->total_byte_count);

@@ -16,7 +16,9 @@ SessionContext::SessionContext(LoopContext& loop_context, const SessionStartup& 
       catalog(loop, settings, transaction, access, access_share_locks) {}
 
 void SessionContext::send_notice(NoticeSeverity severity, const SqlError& notice) {
-  if (severity >= settings.get_values().min_notice_severity) client.send_notice(severity, notice);
+  if (severity < settings.get_values().min_notice_severity) return;
+  transaction.get_speculation().require_interactive();
+  client.send_notice(severity, notice);
 }
 
 BindingContext SessionContext::create_binding_context(
@@ -34,7 +36,10 @@ Task<Value> SessionContext::call_function(const SessionFunction& function,
                                           std::span<const Value> arguments) {
   if (const UserFunction* user_function = find_user_function(function))
     return call_user_function(*this, *user_function, arguments);
-  if (!is_repeatable_function(function)) ++irreversible_call_count_;
+  if (!is_repeatable_function(function)) {
+    transaction.get_speculation().require_interactive();
+    ++irreversible_call_count_;
+  }
   if (!client.is_output_full()) return call_session_function(*this, function, arguments);
   // Each call can add a notice.
   return [](Task<> flush, auto call) -> Task<Value> {

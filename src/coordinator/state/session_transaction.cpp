@@ -124,7 +124,7 @@ void SessionTransaction::begin_statement(bool is_last_statement, IsolationLevel 
   transaction_->begin_statement(
       {.isolation_level = level,
        .is_last_statement = is_last_statement,
-       .lock_timeout = lock_timeout,
+       .lock_timeout = speculation_.limit_lock_timeout(lock_timeout),
        .savepoint_id = savepoint_id_,
        .subtransaction_id = subtransaction_id_,
        .allows_parallel_commit = settings_.get_values().allows_parallel_commit,

@@ -130,6 +130,7 @@ bool TransactionBlock::has_precommit_work() const {
 }
 
 Task<CommitActionKeys> TransactionBlock::run_precommit_work() {
+  session_.transaction.get_speculation().require_interactive();
   co_await session_.transaction.get_speculation().require_exclusive_locks();
   co_await session_.deferred_events.run_all_events();
   CommitActionKeys obsolete_actions = co_await run_commit_actions(session_);

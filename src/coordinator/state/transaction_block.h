@@ -58,13 +58,14 @@ class TransactionBlock {
   void fail_transaction();
   // The same, ignoring savepoints.
   void fail_whole_transaction();
+  // Aborts, and ends the block. `keeps_modes` is for a chained transaction.
+  void abort_transaction(bool keeps_modes);
 
  private:
   Task<std::string_view> run_savepoint_statement(const ast::TransactionStatement& statement);
   [[nodiscard]] bool has_precommit_work() const;
   // Runs the deferred checks and the ON COMMIT actions, and records a lost invalidation.
   Task<CommitActionKeys> run_precommit_work();
-  void abort_transaction(bool keeps_modes);
   void reset_state(BlockStatus status);
 
   SessionContext& session_;

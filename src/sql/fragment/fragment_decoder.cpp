@@ -81,12 +81,12 @@ class FragmentDecoder {
     std::optional<ProvisionalUpdate> provisional_update;
     if (auto* update = std::get_if<UpdateNode>(&root->operation)) {
       const auto* scan = std::get_if<ScanNode>(&root->inputs[0]->operation);
-      if (update->strategy == UpdateNode::Strategy::kProvisional) {
+      const bool requires_receipts =
+          update->strategy == UpdateNode::Strategy::kProvisionalAfterReceipts;
+      if (update->strategy == UpdateNode::Strategy::kProvisional || requires_receipts) {
         provisional_update = analyze_provisional_update(*root);
+        if (provisional_update) provisional_update->requires_receipts = requires_receipts;
         if (scan != nullptr) update->speculation = analyze_speculative_update(*update, *scan);
-      } else if (update->strategy == UpdateNode::Strategy::kProvisionalInCommit) {
-        provisional_update = analyze_provisional_update(*root);
-        if (provisional_update) provisional_update->requires_commit = true;
       } else if (update->strategy == UpdateNode::Strategy::kEscrow && scan != nullptr) {
         update->escrow = analyze_escrow_update(*update, *scan);
       }

@@ -296,9 +296,9 @@ struct UpdateNode {
     kProvisional,
     // It adds to escrow columns under a shared lock.
     kEscrow,
-    // kProvisional in a request that also commits, and otherwise kExclusive. No client then holds
-    // the lock before the previous writer has ended.
-    kProvisionalInCommit,
+    // kProvisional in a request that also commits. Any other request first waits until the writer
+    // has appended its vote on all shards, so that no session can miss its commit.
+    kProvisionalAfterReceipts,
   };
 
   std::vector<Assignment> assignments;
@@ -510,6 +510,11 @@ enum class SpeculationRole : uint8_t {
 
 struct SpeculationTraits {
   SpeculationRole role = SpeculationRole::kOrderDependent;
+  // For kIncrement: it may speculate in an interactive transaction too.
+  bool has_table_option = false;
+  // It is a SELECT without FROM in which only the stored functions can depend on the order, so that
+  // their statements may speculate.
+  bool is_function_call = false;
   // For kIncrement: identifies the statement, whatever its parameters are.
   uint64_t statement_hash = 0;
 };

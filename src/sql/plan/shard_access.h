@@ -80,8 +80,8 @@ struct ProvisionalUpdate {
   std::vector<uint32_t> revealed_columns;
   // The filter uses only the primary key, so it gives the same result for every version of a row.
   bool filters_by_key = false;
-  // It does so only in a request that also commits.
-  bool requires_commit = false;
+  // See UpdateNode::Strategy::kProvisionalAfterReceipts.
+  bool requires_receipts = false;
 };
 
 // The newest version of a row whose key an INSERT ... ON CONFLICT proposes.

@@ -65,12 +65,19 @@ bool is_locked_write(const StatementPlan& plan) {
   return scan != nullptr && selects_one_key(*scan);
 }
 
+bool is_function_call(StatementPlan& plan) {
+  return plan.has_user_calls && plan.subqueries.empty() && plan.ctes.empty() &&
+         has_constant_rows(*plan.root) && !has_expression(*plan.root, [](const Expression& node) {
+           return (node.session_function != nullptr && !node.user_function) ||
+                  (node.function != nullptr && depends_on_execution_time(*node.function));
+         });
+}
+
 bool allows_speculation(const RelationDescriptor& relation) {
   // Increments of escrow columns would ignore the claims of speculative ones.
-  return has_speculation_option(relation) &&
-         std::ranges::none_of(relation.columns, [](const ColumnDescriptor& column) {
-           return column.is_escrow && !column.is_dropped;
-         });
+  return std::ranges::none_of(relation.columns, [](const ColumnDescriptor& column) {
+    return column.is_escrow && !column.is_dropped;
+  });
 }
 
 }  // namespace
@@ -118,6 +125,7 @@ std::shared_ptr<const SpeculativeUpdate> analyze_speculative_update(const Update
 }
 
 SpeculationTraits analyze_speculation_traits(StatementPlan& plan) {
+  if (is_function_call(plan)) return {.is_function_call = true};
   if (!is_locked_write(plan) || has_expression(*plan.root, [](const Expression& node) {
         return node.function != nullptr && depends_on_execution_time(*node.function);
       })) {
@@ -135,6 +143,7 @@ SpeculationTraits analyze_speculation_traits(StatementPlan& plan) {
   }
   const Fragment& fragment = std::get<GatherNode>(plan.root->operation).fragment;
   return {.role = SpeculationRole::kIncrement,
+          .has_table_option = has_speculation_option(*plan.relations[0]),
           .statement_hash = std::hash<std::string>()(fragment.program)};
 }
 

@@ -12,7 +12,7 @@ UpdateNode::Strategy choose_update_strategy(const PlanNode& node) {
   if (scan == nullptr) return kExclusive;
   if (analyze_escrow_update(std::get<UpdateNode>(node.operation), *scan)) return kEscrow;
   if (!analyze_provisional_update(node)) return kExclusive;
-  return has_speculation_option(*scan->relation) ? kProvisional : kProvisionalInCommit;
+  return has_speculation_option(*scan->relation) ? kProvisional : kProvisionalAfterReceipts;
 }
 
 }  // namespace tessera

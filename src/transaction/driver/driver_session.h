@@ -61,6 +61,8 @@ struct TransactionRecord {
   // It has sent a program that can lock or write rows.
   bool has_locking_program = false;
   bool allows_parallel_commit = true;
+  // See ExecuteResponse.requests_receipts.
+  bool needs_receipts = false;
   // An ExecuteRequest has committed the transaction.
   bool is_committed = false;
   bool is_committing = false;

@@ -444,6 +444,7 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
     session_.observe_timestamp(response.timestamp());
     session_.transaction.is_committed |= response.is_committed();
     if (response.is_committed()) session_.observe_acknowledgement_delay(response);
+    session_.transaction.needs_receipts |= response.requests_receipts();
     if (response.is_speculative()) {
       session_.transaction.speculative_shard_ids.push_back(call->request.shard_ids(0));
     }

@@ -19,7 +19,8 @@ namespace tessera {
 // least frequent keys are dropped when the table is full.
 class HotKeySampler {
  public:
-  enum class Access : uint8_t { kRead, kLock };
+  // kQueuedUpdate is a kLock that the table option speculative_increments would speed up.
+  enum class Access : uint8_t { kRead, kLock, kQueuedUpdate };
 
   struct HotKey {
     ShardId shard_id = 0;
@@ -28,6 +29,7 @@ class HotKeySampler {
     std::string key;
     double reads_per_second = 0;
     double locks_per_second = 0;
+    double queued_updates_per_second = 0;
   };
 
   static constexpr size_t kMaxKeySize = 256;
@@ -46,10 +48,11 @@ class HotKeySampler {
 
  private:
   using Key = std::tuple<ShardId, RelationId, std::string>;
-  // All three decay with time.
+  // These decay with time.
   struct Counts {
     double read_count = 0;
     double lock_count = 0;
+    double queued_update_count = 0;
     double sample_count = 0;
   };
   using CountMap = absl::flat_hash_map<Key, Counts>;

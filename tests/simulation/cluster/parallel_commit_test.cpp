@@ -132,6 +132,101 @@ TEST_F(DefaultRowLock, IsGrantedOnlyWhenOtherSessionsSeeThePreviousHolder) {
   cluster.run_query(successor, "ROLLBACK");
 }
 
+TEST_F(DefaultRowLock, IsNotGrantedWithAMissingReceipt) {
+  const Reply update = start_and_settle(successor, "BEGIN;" + make_deposit(home));
+  ASSERT_EQ(cluster.run_query(writer, make_deposit(home)), "");
+  start_commit();
+  EXPECT_EQ(*update, std::nullopt);
+  finish_commit(/*is_committed=*/false);
+  EXPECT_EQ(cluster.wait_for_reply(update), "");
+  EXPECT_EQ(cluster.run_query(successor, "COMMIT"), "");
+  EXPECT_EQ(read_balance(home), "1");
+}
+
+// The successor has its lock, and no vote of the predecessor is durable.
+class ReleaseAfterReceipts : public DefaultRowLock {
+ protected:
+  void release_lock() {
+    // Only a contended lock asks for receipts.
+    const Reply update = start_and_settle(successor, "BEGIN;" + make_deposit(home));
+    ASSERT_EQ(cluster.run_query(writer, make_deposit(home)), "");
+    for (const Account* account : {&home, &participant}) {
+      for (SimulatedProcess* follower : account->followers)
+        cluster.simulator.block_link(*account->primary, *follower);
+    }
+    commit = ScenarioCluster::start_query(writer, "COMMIT");
+    ASSERT_TRUE(cluster.simulator.run_until([&] { return update->has_value(); }, kSettleDuration));
+    ASSERT_EQ(*update, "");
+    ASSERT_EQ(*commit, std::nullopt);
+  }
+  // Returns the answer to `text`, which another session sends directly after the release.
+  std::string observe_release(const std::string& text) {
+    release_lock();
+    const Reply reply = ScenarioCluster::start_query(observer, text);
+    cluster.simulator.run_for(30ms);
+    finish_commit(/*is_committed=*/true);
+    std::string answer = cluster.wait_for_reply(reply);
+    EXPECT_EQ(cluster.run_query(successor, "COMMIT"), "");
+    EXPECT_EQ(read_balance(home), "3");
+    return answer;
+  }
+  // `query` returns the participant's balance. The home shard's clock sets the commit timestamp.
+  void check_visibility(const std::string& query, bool allows_clock_snapshots) {
+    home.primary->shift_wall_clock(500ms);
+    cluster.run_query(observer,
+                      fmt::format("SET tessera.clock_snapshots = {}", allows_clock_snapshots));
+    for (int index = 0; index < 30; ++index) ASSERT_EQ(*start_and_settle(observer, query), "0");
+    home.primary->shift_wall_clock(500ms);
+    EXPECT_EQ(observe_release(query), "1");
+  }
+  [[nodiscard]] std::string make_sum_query() const {
+    return fmt::format("SELECT sum(balance) FROM accounts WHERE id IN ({}, {})", participant.id,
+                       find_third_account().id);
+  }
+
+  SqlClient& observer = open_client(cluster, 1);
+};
+
+TEST_F(ReleaseAfterReceipts, SnapshotRoundHasThePredecessor) {
+  check_visibility(make_sum_query(), /*allows_clock_snapshots=*/false);
+}
+
+TEST_F(ReleaseAfterReceipts, ClockSnapshotHasThePredecessor) {
+  check_visibility(make_sum_query(), /*allows_clock_snapshots=*/true);
+}
+
+TEST_F(ReleaseAfterReceipts, JoinOnOneShardHasThePredecessor) {
+  check_visibility(
+      fmt::format("SELECT a.balance FROM accounts a JOIN accounts b USING (id) WHERE id = {}",
+                  participant.id),
+      /*allows_clock_snapshots=*/false);
+}
+
+TEST_F(ReleaseAfterReceipts, NowaitFindsNoLockOfThePredecessor) {
+  cluster.run_query(writer, fmt::format("SELECT 1 FROM accounts WHERE id = {} FOR UPDATE",
+                                        find_third_account().id));
+  const std::string query = fmt::format("SELECT 1 FROM accounts WHERE id = {} FOR UPDATE NOWAIT",
+                                        find_third_account().id);
+  EXPECT_EQ(cluster.run_query(observer, query), "error 55P03");
+  EXPECT_EQ(observe_release(query), "1");
+}
+
+TEST_F(ReleaseAfterReceipts, PredecessorIsNotInProgress) {
+  const std::string query = fmt::format("SELECT pg_xact_status('{}')", id);
+  EXPECT_EQ(cluster.run_query(observer, query), "in progress");
+  EXPECT_EQ(observe_release(query), "committed");
+}
+
+TEST_F(ReleaseAfterReceipts, LostVoteAbortsTheSuccessor) {
+  release_lock();
+  participant.primary->crash_process();
+  for (SimulatedProcess* follower : home.followers)
+    cluster.simulator.unblock_link(*home.primary, *follower);
+  EXPECT_EQ(cluster.wait_for_reply(commit), "error 40001");
+  EXPECT_EQ(cluster.run_query(successor, "COMMIT"), "error 40001");
+  EXPECT_EQ(read_balance(home), "0");
+}
+
 class EarlyRelease : public ParallelCommit, public testing::WithParamInterface<bool> {
  protected:
   static bool is_committed() { return GetParam(); }

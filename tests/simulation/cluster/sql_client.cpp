@@ -20,12 +20,20 @@ Task<> SqlClient::begin_request() {
   session_->enter_idle_state();
 }
 
-Task<> SqlClient::run_request(Task<> request) {
+Task<> SqlClient::run_request(std::function<Task<>()> start_request) {
   std::exception_ptr error;
-  try {
-    co_return co_await request;
-  } catch (const SqlError&) {
-    error = std::current_exception();
+  while (!error) {
+    try {
+      co_return co_await start_request();
+    } catch (const SqlError& request_error) {
+      if (session_->try_undo_cycle(request_error)) {
+        ++rerun_count_;
+        results_.clear();
+        rows_.clear();
+      } else {
+        error = std::current_exception();
+      }
+    }
   }
   session_->fail_transaction();
   co_await session_->wait_for_releases();
@@ -39,7 +47,8 @@ void SqlClient::close_session() {
 
 Task<TextRows> SqlClient::execute_query(std::string text) {
   co_await begin_request();
-  co_await run_request(session_->execute_query(text));
+  is_cycle_buffered_ = true;
+  co_await run_request([&] { return session_->execute_query(text); });
   TextRows rows;
   for (const StatementResult& result : results_) {
     rows.insert(rows.end(), result.rows.begin(), result.rows.end());
@@ -72,7 +81,8 @@ Task<> SqlClient::start_group(std::span<const BoundStatement> next_statements) {
 
 Task<> SqlClient::execute_pipeline(std::vector<BoundStatement> statements, bool is_sync_buffered) {
   co_await begin_request();
-  co_await run_request(send_pipeline(std::move(statements), is_sync_buffered));
+  is_cycle_buffered_ = is_sync_buffered;
+  co_await run_request([&] { return send_pipeline(statements, is_sync_buffered); });
 }
 
 Task<> SqlClient::send_pipeline(std::vector<BoundStatement> statements, bool is_sync_buffered) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -40,6 +41,7 @@ class SqlClient final : private SessionClient {
   Task<> execute_pipeline(std::vector<BoundStatement> statements, bool is_sync_buffered);
   // Returns the result of each completed statement of the last query or pipeline.
   [[nodiscard]] const std::vector<StatementResult>& get_results() const { return results_; }
+  [[nodiscard]] int get_rerun_count() const { return rerun_count_; }
   // Disconnects. The next query opens a new session.
   void close_session();
   void cancel_statement() { session_->cancel_statement(); }
@@ -53,8 +55,8 @@ class SqlClient final : private SessionClient {
  private:
   // Opens the session if necessary, and discards the previous results.
   Task<> begin_request();
-  // Handles an error of `request` as the protocol layer does, and rethrows it.
-  Task<> run_request(Task<> request);
+  // Handles an error of the request as the protocol layer does: runs it again, or rethrows.
+  Task<> run_request(std::function<Task<>()> start_request);
   Task<> send_pipeline(std::vector<BoundStatement> statements, bool is_sync_buffered);
   // Returns the name of the prepared statement.
   Task<std::string> prepare_statement(std::string text);
@@ -74,6 +76,9 @@ class SqlClient final : private SessionClient {
     return !rows_.empty() && get_loop().get_time() < output_resume_time_;
   }
   Task<> flush_output() override;
+  bool try_hold_cycle() override {
+    return is_cycle_buffered_ && get_loop().get_time() >= output_resume_time_;
+  }
   void set_interruption(const SqlError* error) override { interruption_ = error; }
   void send_copy_in_response(WireFormat /*format*/, size_t /*column_count*/) override {}
   Task<std::optional<std::string_view>> read_copy_data() override { co_return std::nullopt; }
@@ -90,6 +95,8 @@ class SqlClient final : private SessionClient {
   // Of the running statement.
   TextRows rows_;
   TimePoint output_resume_time_ = TimePoint::min();
+  bool is_cycle_buffered_ = false;
+  int rerun_count_ = 0;
   const SqlError* interruption_ = nullptr;
   std::unique_ptr<Session> session_;
 };

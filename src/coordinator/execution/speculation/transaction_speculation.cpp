@@ -7,11 +7,69 @@
 #include "coordinator/state/session_transaction.h"
 
 namespace tessera {
+namespace {
 
-bool TransactionSpeculation::allows_speculation(const StatementPlan& plan) const {
-  return plan.speculation.role == SpeculationRole::kIncrement &&
-         !transaction_.is_repeatable_read() && !transaction_.has_savepoint() &&
-         policy_.allows_speculation(plan.speculation.statement_hash);
+// A transaction with hidden increments runs again if it waits longer for a lock. NOWAIT and SKIP
+// LOCKED, which wait for its rows, therefore do not reach kMaxSpeculativeLockWait.
+constexpr Duration kHiddenLockTimeout = 200ms;
+
+}  // namespace
+
+void TransactionSpeculation::require_interactive() {
+  if (!is_non_interactive_) return;
+  const auto needs_hiding = [this](const LockedWrite& write) {
+    return is_cycle_held_ || !write.traits.has_table_option;
+  };
+  for (const LockedWrite& write : writes_) {
+    if (write.traits.role == SpeculationRole::kIncrement && needs_hiding(write))
+      policy_.record_revalidation(write.traits.statement_hash);
+  }
+  if (has_hidden_increments()) throw make_rerun_error();
+  if (std::ranges::all_of(writes_, needs_hiding)) writes_.clear();
+  forbid_rerun();
+}
+
+// A transaction with increments has sent no commit. Other errors are not caused by the speculation,
+// and a rerun would double the time until a refusal.
+bool TransactionSpeculation::allows_rerun(const SqlError& error) const {
+  if (error.cause == ErrorCause::kRerun) return is_cycle_held_;
+  return has_hidden_increments() &&
+         (error.cause == ErrorCause::kChangedRow || error.sqlstate == SqlState::kDeadlockDetected ||
+          error.sqlstate == SqlState::kLockNotAvailable);
+}
+
+void TransactionSpeculation::forbid_rerun() {
+  is_non_interactive_ = false;
+  if (std::exchange(is_cycle_held_, false)) client_.release_cycle();
+}
+
+Duration TransactionSpeculation::limit_lock_timeout(Duration lock_timeout) const {
+  if (!has_hidden_increments()) return lock_timeout;
+  return lock_timeout == Duration::zero() ? kHiddenLockTimeout
+                                          : std::min(lock_timeout, kHiddenLockTimeout);
+}
+
+bool TransactionSpeculation::try_speculate(const StatementPlan& plan, bool is_nested,
+                                           bool is_last_statement) {
+  if (plan.speculation.role != SpeculationRole::kIncrement || transaction_.is_repeatable_read() ||
+      transaction_.has_savepoint() ||
+      !policy_.allows_speculation(plan.speculation.statement_hash)) {
+    return false;
+  }
+  if (is_cycle_held_ || (plan.speculation.has_table_option && !is_nested)) return true;
+  // An UPDATE that commits in its own request releases its lock early anyway. A rerun could not
+  // have the reserved id.
+  is_cycle_held_ =
+      is_non_interactive_ &&
+      (!is_last_statement || transaction_.get_distributed_transaction().has_transaction_id()) &&
+      !transaction_.get_id_reservation().is_active() && client_.try_hold_cycle();
+  return is_cycle_held_;
+}
+
+bool TransactionSpeculation::allows_statement_group() const {
+  return !has_increments() && std::ranges::none_of(writes_, [](const LockedWrite& write) {
+    return write.traits.has_table_option;
+  });
 }
 
 void TransactionSpeculation::record_results(const std::shared_ptr<const StatementPlan>& plan,
@@ -28,7 +86,9 @@ void TransactionSpeculation::record_results(const std::shared_ptr<const Statemen
 }
 
 void TransactionSpeculation::record_locked_write(const StatementPlan& plan) {
-  if (writes_.empty() && plan.speculation.role != SpeculationRole::kIncrement) return;
+  const bool is_candidate = plan.speculation.role == SpeculationRole::kIncrement &&
+                            (plan.speculation.has_table_option || is_non_interactive_);
+  if (writes_.empty() && !is_candidate) return;
   writes_.push_back(
       {plan.speculation, plan.relations[0]->id, plan.command == CommandKind::kInsert});
 }
@@ -37,10 +97,12 @@ Task<> TransactionSpeculation::require_exclusive_locks() {
   for (const LockedWrite& write : writes_) {
     if (write.traits.role != SpeculationRole::kIncrement) continue;
     // The transaction would wait for the row while it holds locks that it has taken afterwards.
-    if (&write != &writes_.back()) policy_.record_error_risk(write.traits.statement_hash);
+    if (&write != &writes_.back() && write.traits.has_table_option)
+      policy_.record_error_risk(write.traits.statement_hash);
     policy_.record_revalidation(write.traits.statement_hash);
   }
   writes_.clear();
+  if (is_cycle_held_) require_interactive();
   if (increments_.empty()) co_return;
   try {
     co_await revalidate_increments();
@@ -81,7 +143,7 @@ Task<bool> TransactionSpeculation::repeat_statement(const SpeculativeIncrement& 
 // A cycle that the exclusive lock would have prevented has a member that waits while it holds a
 // lock that it has taken after the increment.
 void TransactionSpeculation::record_deadlock() {
-  if (writes_.size() > 1) record_error();
+  if (writes_.size() > 1 && !is_cycle_held_) record_error();
 }
 
 void TransactionSpeculation::record_error() {
@@ -125,6 +187,7 @@ void TransactionSpeculation::record_commit() {
 
 void TransactionSpeculation::end_transaction(bool is_commit) {
   if (is_commit) record_commit();
+  forbid_rerun();
   increments_.clear();
   writes_.clear();
 }

@@ -9,6 +9,7 @@
 
 namespace tessera {
 
+class SessionClient;
 class SessionTransaction;
 
 // The speculative increments of a session's current transaction
@@ -16,13 +17,37 @@ class SessionTransaction;
 //
 // Invariant: while there are any, the transaction has no savepoint, and each statement that has
 // completed since the first one is a locked write that has affected a row.
+//
+// A non-interactive transaction has run within one protocol cycle, and has had no effect that an
+// abort leaves behind. Its increments need no table option, and can be in a routine. Such hidden
+// increments are never revalidated: the cycle runs again without speculation instead.
 class TransactionSpeculation {
  public:
-  TransactionSpeculation(SessionTransaction& transaction, SpeculationPolicy& policy)
-      : transaction_(transaction), policy_(policy) {}
+  TransactionSpeculation(SessionTransaction& transaction, SpeculationPolicy& policy,
+                         SessionClient& client)
+      : transaction_(transaction), policy_(policy), client_(client) {}
+
+  // Precedes a cycle that starts outside a transaction.
+  void begin_non_interactive() { is_non_interactive_ = true; }
+  [[nodiscard]] bool is_non_interactive() const { return is_non_interactive_; }
+  // Precedes output, a savepoint, or an effect that outlasts an abort. Throws make_rerun_error if
+  // there are hidden increments.
+  void require_interactive();
+  // Whether the cycle may run again after `error`.
+  [[nodiscard]] bool allows_rerun(const SqlError& error) const;
+  // Returns the lock_timeout of the next statement, given the session's.
+  [[nodiscard]] Duration limit_lock_timeout(Duration lock_timeout) const;
 
   [[nodiscard]] bool has_increments() const { return !increments_.empty(); }
-  [[nodiscard]] bool allows_speculation(const StatementPlan& plan) const;
+  // Returns whether the next statement may speculate. `is_nested` says that a routine runs it.
+  bool try_speculate(const StatementPlan& plan, bool is_nested, bool is_last_statement);
+  // A write after a speculative increment must not commit before its row count is known, and rows
+  // that fill a held output buffer cause a rerun.
+  [[nodiscard]] bool allows_commit_in_statement(const StatementPlan& plan) const {
+    return !has_increments() && !(is_cycle_held_ && plan.returns_rows());
+  }
+  // False if the next statements must run one at a time.
+  [[nodiscard]] bool allows_statement_group() const;
 
   // True if the transaction has run a statement that could have speculated. require_exclusive_locks
   // has no effect otherwise.
@@ -35,7 +60,7 @@ class TransactionSpeculation {
     return has_increments() && !has_candidates();
   }
 
-  // Follows each batch of results of a statement for which allows_speculation was true.
+  // Follows each batch of results of a statement for which try_speculate was true.
   void record_results(const std::shared_ptr<const StatementPlan>& plan, const Row& parameters,
                       const RowBatch& batch);
   // Follows a statement that is not kOrderDependent, and has affected a row.
@@ -56,14 +81,20 @@ class TransactionSpeculation {
     bool is_insert = false;
   };
 
+  [[nodiscard]] bool has_hidden_increments() const { return is_cycle_held_ && has_increments(); }
   Task<> revalidate_increments();
   // Returns whether the statement has the same result under the exclusive lock.
   Task<bool> repeat_statement(const SpeculativeIncrement& increment);
+  void forbid_rerun();
   void record_commit();
   void record_error();
 
   SessionTransaction& transaction_;
   SpeculationPolicy& policy_;
+  SessionClient& client_;
+  bool is_non_interactive_ = false;
+  // SessionClient::try_hold_cycle has succeeded. All increments then count as hidden.
+  bool is_cycle_held_ = false;
   std::vector<SpeculativeIncrement> increments_;
   // The consecutive locked writes from the first kIncrement on, even if none was speculative.
   std::vector<LockedWrite> writes_;

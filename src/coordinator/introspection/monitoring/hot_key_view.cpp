@@ -3,6 +3,8 @@
 #include "coordinator/introspection/monitoring/relation_resolver.h"
 #include "coordinator/introspection/monitoring/worker_query.h"
 #include "coordinator/state/session_context.h"
+#include "sql/functions/quoting.h"
+#include "sql/plan/speculative_update.h"
 #include "transaction/monitoring.pb.h"
 
 namespace tessera {
@@ -10,6 +12,18 @@ namespace {
 
 // The view is an estimate, so it omits a worker that is slow.
 constexpr Duration kHotKeyTimeout = 500ms;
+// The fraction of a row's locks that must have queued for a suggestion.
+constexpr double kMinQueuedFraction = 0.2;
+
+std::optional<std::string> suggest_statement(const RelationObject& relation,
+                                             const proto::HotKeyResponse::Key& key) {
+  if (key.queued_updates_per_second() <= kMinQueuedFraction * key.locks_per_second() ||
+      has_speculation_option(*relation.descriptor)) {
+    return std::nullopt;
+  }
+  return fmt::format("ALTER TABLE {}.{} SET ({} = true)", quote_identifier(relation.schema->name),
+                     quote_identifier(relation.name), kSpeculationOptionName);
+}
 
 Task<> write_hot_keys(SessionContext& session, SystemRows& rows) {
   auto merged = co_await query_workers<proto::HotKeyResponse>(session.loop, proto::HotKeyRequest(),
@@ -25,7 +39,8 @@ Task<> write_hot_keys(SessionContext& session, SystemRows& rows) {
     if (relation == nullptr) continue;
     rows.add_values({relation->oid, relation->schema->name, relation->name,
                      resolver.format_key(*relation, key.key()), key.shard_id(),
-                     key.reads_per_second(), key.locks_per_second()});
+                     key.reads_per_second(), key.locks_per_second(),
+                     suggest_statement(*relation, key)});
   }
 }
 
@@ -34,7 +49,7 @@ Task<> write_hot_keys(SessionContext& session, SystemRows& rows) {
 void add_hot_key_view(SystemTableList& list) {
   list.add_session_view("tessera_hot_keys",
                         "relid oid, schemaname name, relname name, key text, shard_id int8, "
-                        "reads_per_second float8, locks_per_second float8",
+                        "reads_per_second float8, locks_per_second float8, suggestion text",
                         write_hot_keys);
 }
 

@@ -6,6 +6,7 @@
 
 #include "coordinator/execution/compiled_call.h"
 #include "coordinator/execution/execute_statement.h"
+#include "coordinator/execution/speculation/command_speculation.h"
 #include "coordinator/state/membership_lease.h"
 #include "coordinator/state/session_computation.h"
 #include "sql/parser/ast_schema_change.h"
@@ -443,6 +444,7 @@ Task<uint64_t> EmbeddedSqlRunner::dispatch_portal(Portal& portal, RowSink& sink,
       throw SqlError(SqlState::kFeatureNotSupported,
                      "a utility statement is not allowed in a non-volatile function");
     }
+    co_await restrict_speculation(session_.transaction.get_speculation(), *compiled);
     if (!check_membership_lease(session_.loop)) co_await acquire_membership_lease(session_);
     if (!compiled->returns_rows && !compiled->call &&
         compiled->find_node<ast::ExecuteStatement>() == nullptr) {

@@ -32,6 +32,12 @@ void ScalarEvaluator::reload_settings() {
 Task<Value> ScalarEvaluator::evaluate_expression(const Expression& expression) {
   // After COMMIT, only a new statement passes a cancellation on to ComputationStep.
   if (!session_.transaction.has_started()) session_.transaction.begin_statement();
+  // A clock reading would reveal the order of the increments.
+  if (TransactionSpeculation& speculation = session_.transaction.get_speculation();
+      speculation.has_candidates() &&
+      (expression.volatility == Volatility::kVolatile || expression.can_suspend())) {
+    co_await speculation.require_exclusive_locks();
+  }
   // These were built from earlier parameters.
   context_.membership_indexes.clear();
   context_.sorted_arrays.clear();

@@ -55,8 +55,10 @@ std::optional<GroupKind> find_plan_kind(const StatementPlan& plan) {
         std::ranges::none_of(plan.relations[0]->indexes, &IndexDescriptor::is_deferrable);
     return is_insert ? std::optional(GroupKind::kInsert) : std::nullopt;
   }
-  // An increment can speculate if it runs alone, which matters more for a hot row.
-  if (plan.speculation.role == SpeculationRole::kLockedWrite) return GroupKind::kKeyedWrite;
+  // With the option, an increment can speculate if it runs alone, which matters more for a hot row.
+  if (plan.speculation.role != SpeculationRole::kOrderDependent &&
+      !plan.speculation.has_table_option)
+    return GroupKind::kKeyedWrite;
   return std::nullopt;
 }
 
@@ -166,7 +168,7 @@ std::optional<GroupKind> find_group_kind(SessionContext& session, const Statemen
   if (portal.has_started || !portal.enum_parameters.empty() || !compiled.plan ||
       !compiled.syntax->is_plannable() ||
       session.transaction.get_isolation_level() == IsolationLevel::kSerializable ||
-      session.transaction.get_speculation().has_candidates() ||
+      !session.transaction.get_speculation().allows_statement_group() ||
       !session.transaction.get_id_reservation().allows_write()) {
     return std::nullopt;
   }

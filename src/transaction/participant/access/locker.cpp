@@ -34,11 +34,11 @@ bool has_speculative_holder(const RowEntry& row) {
          });
 }
 
-// Whether the client of `holder` can know that its transaction is over.
+// Whether the client of `holder`, or of a successor, can know that its transaction is over.
 bool is_finishing(const ShardTransaction& holder, TimePoint now) {
   const CommitState& commit = holder.commit;
   return commit.get_phase() >= CommitPhase::kApplying || holder.resolution.is_outcome_queued ||
-         (commit.is_prepared() && now < commit.get_prepare_time() + kMaxOutcomeDelay);
+         (commit.awaits_outcome() && now < commit.get_prepare_time() + kMaxOutcomeDelay);
 }
 
 // A client learns of an outcome before its shards do, and a large transaction then releases its
@@ -46,7 +46,8 @@ bool is_finishing(const ShardTransaction& holder, TimePoint now) {
 // return before the release.
 Task<> wait_for_release(RequestContext& context, const RequestTarget& target,
                         ShardTransactionPointer holder) {
-  const bool awaits_outcome = holder->commit.is_prepared() && !holder->resolution.is_outcome_queued;
+  const bool awaits_outcome =
+      holder->commit.awaits_outcome() && !holder->resolution.is_outcome_queued;
   const TimePoint start_time =
       awaits_outcome ? holder->commit.get_prepare_time() : context.environment.loop.get_time();
   co_await context.wait_for_transaction(target, *holder, start_time + kMaxOutcomeDelay);
@@ -61,7 +62,7 @@ Task<> wait_for_outcome(RequestContext& context, const RequestTarget& target,
   const bool uses_lock_timeout = lock_timeout != Duration::zero() && lock_timeout < kMaxInDoubtWait;
   EventLoop& loop = context.environment.loop;
   const TimePoint deadline = loop.get_time() + (uses_lock_timeout ? lock_timeout : kMaxInDoubtWait);
-  while (holder->commit.is_prepared() && !holder->resolution.is_outcome_queued) {
+  while (holder->commit.awaits_outcome() && !holder->resolution.is_outcome_queued) {
     if (loop.get_time() >= deadline) {
       throw SqlError(
           uses_lock_timeout ? SqlState::kLockNotAvailable : SqlState::kSerializationFailure,
@@ -108,7 +109,7 @@ Task<> wait_for_finishing_holders(RequestContext& context, const RequestTarget& 
     return holder.commit.is_active() && holder.id != target.transaction->id;
   };
   const auto is_prepared = [](const ShardTransaction& holder) {
-    return holder.commit.is_prepared();
+    return holder.commit.awaits_outcome();
   };
   while (true) {
     while (ShardTransactionPointer holder =
@@ -352,7 +353,7 @@ Task<bool> Locker::wait_for_spilled_locks(const RequestTarget& target, RowIdView
       continue;
     }
     if (policy.wait_policy == LockWaitPolicy::kSkipLocked &&
-        conflict->owner->commit.is_prepared()) {
+        conflict->owner->commit.awaits_outcome()) {
       co_await wait_for_outcome(context_, target, conflict->owner);
       continue;
     }
@@ -403,6 +404,11 @@ Task<RowEntry*> Locker::acquire_row_lock(const RequestTarget& target, RelationId
   // As in PostgreSQL, a shared row lock does not wait for requests that are themselves waiting.
   const bool ignores_queue = policy.mode == kKeyShareLock || policy.mode == kShareLock;
   if (policy.mode != kKeyShareLock) record_contention(target, row);
+  if (accepts_provisional_version && provisional_.requires_receipts() &&
+      row->second.lock.has_waiters() && !context_.request.run_program().allows_speculation()) {
+    context_.environment.hot_keys.count_access(HotKeySampler::Access::kQueuedUpdate,
+                                               target.primary->get_shard_id(), relation_id, key);
+  }
   if (accepts_provisional_version) release_row_early(row->second);
   // In PostgreSQL's order of events, a window has not taken its locks yet. Reporting the row as
   // locked would reveal the speculation, and waiting only delays the result.
@@ -428,6 +434,9 @@ Task<RowEntry*> Locker::acquire_row_lock(const RequestTarget& target, RelationId
   if (is_locked && !versions.empty() && policy.mode != kKeyShareLock &&
       (!accepts_provisional_version || versions.back().writer->commit.is_restored())) {
     co_await provisional_.wait_for_provisional_versions(target, row->second);
+  } else if (is_locked && accepts_provisional_version &&
+             (!versions.empty() || row->second.lock.has_waiters())) {
+    co_await provisional_.wait_for_visible_versions(target, row->second);
   }
   // Deleting or moving a row that the transaction has moved before changes the successor of its
   // original key, whose entry must therefore be in memory.

@@ -66,6 +66,7 @@ Task<> SnapshotReader::fix_snapshot(ShardId shard_id, RelationId relation_id) {
   auto undecided = find_writers();
   std::erase_if(undecided, [this](const ShardTransactionPointer& other) {
     return (other->commit.get_phase() == CommitPhase::kPreparing &&
+            !other->commit.has_commit_vote() &&
             std::ranges::count(context_.request.predecessor_ids(), other->id) == 0) ||
            other->commit.get_phase() == CommitPhase::kCommitting;
   });

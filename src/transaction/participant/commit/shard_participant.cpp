@@ -342,6 +342,7 @@ Task<Timestamp> ShardParticipant::log_prepare(ShardTransaction& transaction,
     if (vote != nullptr && row_index == transaction.locks.rows.size()) {
       check_commit_barrier(transaction);
       transaction.commit.record_commit_vote();
+      transaction.commit.set_prepare_time(environment_.loop.get_time());
     }
     transaction.commit.add_chunk(timestamp);
     if (transaction.commit.has_commit_vote() && transaction.commit.get_chunk_count() == 1) {
@@ -384,7 +385,12 @@ Task<Timestamp> ShardParticipant::commit_transaction(TransactionId id, bool must
   const Timestamp commit_timestamp = environment_.clock.generate_timestamp();
   count_undecided(*transaction);
   transaction->commit.start_committing(commit_timestamp);
+  transaction->commit.set_prepare_time(environment_.loop.get_time());
   if (!is_chunked) {
+    mark_commit_visible(*transaction,
+                        transaction->commit.get_prepare_time() +
+                            std::max(get_response_delay(commit_timestamp),
+                                     environment_.clock.get_commit_wait(commit_timestamp)));
     record_commit(*transaction, commit_timestamp);
     release_rows_early(*transaction);
   }

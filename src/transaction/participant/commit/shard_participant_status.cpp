@@ -46,7 +46,8 @@ Task<proto::TransactionStatus> ShardParticipant::resolve_transaction(Transaction
       if (is_stopped_) break;
     }
     if (is_in_progress()) {
-      if (has_lease(0)) co_return make_status(proto::TransactionStatus::IN_PROGRESS);
+      if (has_lease(0) && !locks_.find_transaction(id)->commit.is_syncing_last_entry())
+        co_return make_status(proto::TransactionStatus::IN_PROGRESS);
       // The lease of a healthy primary expires too, after idleness or a short delay.
       co_await environment_.loop.sleep_for(kLeasePollInterval);
       continue;

@@ -25,12 +25,17 @@ class DependencySet {
   // Call it once the last entry before the outcome is encoded. Has no effect if the chain is too
   // long.
   void allow_early_release();
+  void set_visibility_time(TimePoint time) { visibility_time_ = time; }
 
   [[nodiscard]] bool is_empty() const { return predecessors_.empty(); }
   [[nodiscard]] const std::vector<ShardTransactionPointer>& get_predecessors() const {
     return predecessors_;
   }
   [[nodiscard]] bool can_release_early() const { return can_release_early_; }
+  // See mark_commit_visible. It is TimePoint::max() until that call.
+  [[nodiscard]] TimePoint get_visibility_time() const { return visibility_time_; }
+  // Whether each predecessor had a visibility time when this transaction read its version.
+  [[nodiscard]] bool are_predecessors_visible() const { return are_predecessors_visible_; }
   // True if it has started from a provisional version that will never commit.
   [[nodiscard]] bool has_aborted_predecessor() const;
   // False if a commit vote cannot name a predecessor, because its outcome precedes it in the log.
@@ -50,6 +55,8 @@ class DependencySet {
 
   std::vector<ShardTransactionPointer> predecessors_;
   std::vector<TransactionId> preparing_ids_;
+  TimePoint visibility_time_ = TimePoint::max();
+  bool are_predecessors_visible_ = true;
   bool can_release_early_ = false;
 };
 

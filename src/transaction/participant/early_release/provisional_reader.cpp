@@ -21,7 +21,6 @@ bool are_columns_equal(std::span<const uint32_t> columns, std::string_view left,
 }  // namespace
 
 void ProvisionalReader::accept_provisional_versions(const ProvisionalUpdate& update) {
-  if (update.requires_commit && !context_.request.run_program().commits()) return;
   if (!context_.is_repeatable_read()) provisional_update_ = &update;
 }
 
@@ -64,6 +63,24 @@ Task<> ProvisionalReader::wait_for_provisional_versions(const RequestTarget& tar
     co_await context_.wait_until_ended(
         target, {row.provisional_versions.back().writer->shared_from_this()});
   }
+}
+
+Task<> ProvisionalReader::wait_for_visible_versions(const RequestTarget& target,
+                                                    const RowEntry& row) {
+  if (!requires_receipts()) co_return;
+  requests_receipts_ = true;
+  const EventLoop& loop = context_.environment.loop;
+  const TimePoint deadline = loop.get_time() + kReceiptTimeout;
+  for (TimePoint now = loop.get_time(); now < deadline; now = loop.get_time()) {
+    const auto version = std::ranges::find_if(row.provisional_versions, [now](const auto& other) {
+      return other.writer->dependencies.get_visibility_time() > now;
+    });
+    if (version == row.provisional_versions.end()) co_return;
+    const ShardTransactionPointer writer = version->writer->shared_from_this();
+    co_await context_.wait_for_transaction(
+        target, *writer, std::min(deadline, writer->dependencies.get_visibility_time()));
+  }
+  co_await wait_for_provisional_versions(target, row);
 }
 
 Task<RowVersion> ProvisionalReader::read_provisional_version(const RequestTarget& target,

@@ -23,6 +23,9 @@ class ProvisionalReader {
                                           std::span<const KeyRange> ranges);
   // The transaction holds a lock of `row` that conflicts with writers.
   Task<> wait_for_provisional_versions(const RequestTarget& target, const RowEntry& row);
+  // The same for a request that accepts provisional versions. It waits only until its client may
+  // learn that their writers have released the lock.
+  Task<> wait_for_visible_versions(const RequestTarget& target, const RowEntry& row);
   // Like read_newest_version for a row with a provisional version, whose writer becomes a
   // predecessor.
   Task<RowVersion> read_provisional_version(const RequestTarget& target, RelationId relation_id,
@@ -35,6 +38,12 @@ class ProvisionalReader {
     return provisional_update_ != nullptr && mode == kNoKeyUpdateLock;
   }
   [[nodiscard]] bool has_provisional_reads() const { return has_provisional_reads_; }
+  // Requires accepts_versions. A request that commits responds after its predecessors' outcomes.
+  [[nodiscard]] bool requires_receipts() const {
+    return provisional_update_->requires_receipts && !context_.request.run_program().commits();
+  }
+  // See ExecuteResponse.requests_receipts.
+  [[nodiscard]] bool requests_receipts() const { return requests_receipts_; }
   // Whether a cursor can have missed versions at or below the snapshot.
   [[nodiscard]] bool scans_outdated_versions() const { return scans_outdated_versions_; }
 
@@ -44,6 +53,7 @@ class ProvisionalReader {
   const ProvisionalUpdate* provisional_update_ = nullptr;
   bool scans_outdated_versions_ = false;
   bool has_provisional_reads_ = false;
+  bool requests_receipts_ = false;
   bool reveals_provisional_values_ = false;
 };
 

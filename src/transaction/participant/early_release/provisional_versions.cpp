@@ -32,6 +32,11 @@ void release_rows_early(ShardTransaction& transaction) {
   }
 }
 
+void mark_commit_visible(ShardTransaction& transaction, TimePoint visibility_time) {
+  transaction.dependencies.set_visibility_time(visibility_time);
+  transaction.progress.notify_all();
+}
+
 // Nobody reads the value: a restored transaction has no new successors.
 void restore_provisional_version(RowEntry& row) {
   ShardTransaction* writer = row.lock.find_holder(RowEntry::kWriteModes);

@@ -4,6 +4,9 @@
 
 namespace tessera {
 
+// After this long without receipts, a successor waits for its predecessor's outcome.
+inline constexpr std::chrono::milliseconds kReceiptTimeout{50};
+
 // Whether `writer` has updated the row, without inserting, deleting, moving or incrementing it.
 // Only such a write can become a provisional version.
 bool is_overwritten_by(const RowEntry& row, const ShardTransaction& writer);
@@ -14,5 +17,7 @@ void release_row_early(RowEntry& row);
 void release_rows_early(ShardTransaction& transaction);
 // Makes the write of a restored transaction to `row`, if there is one, provisional.
 void restore_provisional_version(RowEntry& row);
+// From `visibility_time` on, no statement of any session can miss the commit of `transaction`.
+void mark_commit_visible(ShardTransaction& transaction, TimePoint visibility_time);
 
 }  // namespace tessera

@@ -30,6 +30,8 @@ class CommitState {
   void add_chunk(Timestamp timestamp);
   // The last PREPARE entry carries a commit vote.
   void record_commit_vote();
+  // Call it when is_syncing_last_entry becomes true.
+  void set_prepare_time(TimePoint now) { prepare_time_ = now; }
   void finish_preparing(TimePoint now);
   // Continues a transaction that an earlier primary has logged.
   void restore_prepared(Timestamp timestamp, uint32_t chunk_count, TimePoint now);
@@ -43,13 +45,21 @@ class CommitState {
   [[nodiscard]] CommitPhase get_phase() const { return phase_; }
   [[nodiscard]] bool is_active() const { return phase_ == CommitPhase::kActive; }
   [[nodiscard]] bool is_prepared() const { return phase_ == CommitPhase::kPrepared; }
+  // True if its vote or COMMIT entry is appended and not durable. A successor's client can already
+  // take it for committed.
+  [[nodiscard]] bool is_syncing_last_entry() const {
+    return phase_ == CommitPhase::kCommitting ||
+           (phase_ == CommitPhase::kPreparing && has_commit_vote_);
+  }
+  [[nodiscard]] bool awaits_outcome() const { return is_prepared() || is_syncing_last_entry(); }
   [[nodiscard]] bool has_ended() const { return phase_ == CommitPhase::kEnded; }
   // True if it has a timestamp and its writes are not yet known to be in the store or discarded.
   [[nodiscard]] bool is_undecided() const { return !is_active() && !has_ended(); }
   // True if it is undecided after its vote. A client can then know of its commit, whose timestamp
   // can be above this primary's clock.
   [[nodiscard]] bool is_undecided_voter() const {
-    return phase_ == CommitPhase::kPrepared || phase_ == CommitPhase::kApplying;
+    return phase_ == CommitPhase::kPrepared || phase_ == CommitPhase::kApplying ||
+           (phase_ == CommitPhase::kPreparing && has_commit_vote_);
   }
   // True until this primary has started to log or apply an outcome.
   [[nodiscard]] bool accepts_abort() const { return phase_ <= CommitPhase::kPrepared; }
