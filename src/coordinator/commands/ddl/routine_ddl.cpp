@@ -7,9 +7,12 @@
 #include "coordinator/commands/ddl/function_users.h"
 #include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/routines/procedural/compiled_routine.h"
+#include "coordinator/routines/session_functions.h"
 #include "coordinator/state/session_computation.h"
+#include "sql/binder/binder.h"
 #include "sql/binder/routine_definition.h"
 #include "sql/binder/type_binder.h"
+#include "sql/functions/unsupported_functions.h"
 
 namespace tessera {
 namespace {
@@ -176,6 +179,13 @@ Task<DescriptorPtr> lock_named_routine(SessionCatalog& catalog, const ast::Objec
 }
 
 SqlError make_undefined_routine_error(const ast::ObjectName& object) {
+  if (!object.if_exists && object.kind != ast::ObjectKind::kProcedure &&
+      (object.name.schema.empty() || object.name.schema == "pg_catalog") &&
+      (is_builtin_function_name(get_session_functions(), object.name.name) ||
+       is_unsupported_function(object.name.name))) {
+    return {SqlState::kFeatureNotSupported, R"(changing built-in function "{}" is not supported)",
+            object.name.name};
+  }
   const std::string_view kind =
       object.kind == ast::ObjectKind::kProcedure ? "procedure" : "function";
   const auto& type_names = object.routine->parameter_types;
