@@ -91,3 +91,7 @@ The durations are from `failover_test.cpp`, in virtual time, with three seeds.
 - **When all workers slowed down at once,** the first probes timed out before any response had raised the allowance, and a changed schedule made a test fail.
   The waits of outstanding probes now count toward the median.
 - **Stalls of one worker after another** each caused a failover and a failback. After two, reports must agree for 1 s. A real pause then costs that much; a kill does not.
+
+Real processes showed no clear gain. `latency_events` offered 2,000 transactions/s to development builds on three cores, at load averages of 25 to 70.
+In two alternating runs the slowest transaction took 195 and 214 ms before these changes and 256 and 156 ms after them for a kill, and 233 and 247 against 309 and 268 ms for a pause.
+The paused worker's own wait then shifted the median of the peaks. Peaks and waits now have separate medians, which was not measured. Neither was the slower catch-up on busy hosts.

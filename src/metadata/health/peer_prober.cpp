@@ -107,19 +107,23 @@ Task<> PeerProber::run_ticks() {
 
 void PeerProber::update_normal_round_trip() {
   std::vector<Duration> peaks;
+  std::vector<Duration> waits;
   for (const auto& [id, target] : targets_) {
     if (!target.min_round_trip) continue;
     peaks.push_back(target.peak_round_trip);
-    // If all targets slow down at once, the first probe would time out before any response shows
-    // it.
-    if (target.wait_duration && !target.is_late &&
-        target.connection_state == ConnectionState::kOpen && targets_.size() > 1)
-      peaks.back() = std::clamp(*target.wait_duration, peaks.back(), kMaxPeakRoundTrip);
+    const bool is_healthy = !target.is_late && target.connection_state == ConnectionState::kOpen;
+    waits.push_back(is_healthy ? target.wait_duration.value_or(0ms) : 0ms);
   }
   if (peaks.empty()) return;
-  const auto median = peaks.begin() + (std::ssize(peaks) - 1) / 2;
-  std::ranges::nth_element(peaks, median);
-  normal_round_trip_ = *median;
+  const auto find_median = [](std::vector<Duration>& durations) {
+    const auto median = durations.begin() + (std::ssize(durations) - 1) / 2;
+    std::ranges::nth_element(durations, median);
+    return *median;
+  };
+  normal_round_trip_ = find_median(peaks);
+  // If all targets slow down at once, the first probe would time out before any response shows it.
+  if (waits.size() > 1)
+    normal_round_trip_ = std::clamp(find_median(waits), normal_round_trip_, kMaxPeakRoundTrip);
 }
 
 Duration PeerProber::get_allowance(const Target& target) const {

@@ -71,7 +71,7 @@ class PeerProber {
   const NodeRole role_;
   std::function<void(Suspicions)> listener_;
   std::map<NodeId, Target> targets_;
-  // The median of the targets' peaks.
+  // The median of the targets' peaks, or of their current waits.
   Duration normal_round_trip_{};
   NodeId last_routine_target_id_ = 0;
   TimePoint activity_deadline_ = TimePoint::min();
