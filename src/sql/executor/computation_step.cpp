@@ -3,6 +3,7 @@
 #include "common/allocation_tracking.h"
 #include "common/pool_charge.h"
 #include "runtime/background_throttle.h"
+#include "sql/executor/index/global_index_requests.h"
 #include "sql/executor/spill/spill_storage.h"
 #include "types/large_value_scope.h"
 
@@ -158,6 +159,10 @@ Task<Value> evaluate_session_expression(const Expression& expression, std::span<
   while (true) {
     co_await ComputationStep(context, [&] { result = evaluation.try_evaluate(expression, row); });
     if (result) co_return std::move(*result);
+    // The statements of a volatile function use the global indexes of the rows written so far.
+    if (!context.global_entry_changes.empty() && context.plan->has_user_calls &&
+        expression.volatility == Volatility::kVolatile)
+      co_await write_global_entries(context);
     co_await evaluation.run_pending_call();
   }
 }

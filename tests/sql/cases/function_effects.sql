@@ -37,6 +37,22 @@ SELECT CASE WHEN id = 3 THEN record_call(id) END FROM accounts WHERE id < 4 ORDE
 SELECT r, r FROM record_call(30) AS r;
 SELECT take_calls();
 
+CREATE TABLE users (id int PRIMARY KEY, code int UNIQUE, previous_id int);
+SELECT create_distributed_table('users', 'id') \g /dev/null
+CREATE FUNCTION find_user(int) RETURNS int LANGUAGE sql AS 'SELECT id FROM users WHERE code = $1';
+CREATE FUNCTION delete_user(int) RETURNS int LANGUAGE sql AS 'DELETE FROM users WHERE id = $1 RETURNING id';
+INSERT INTO users SELECT n, n, find_user(n - 1) FROM generate_series(1, 4) AS n;
+UPDATE users SET code = 10 WHERE id = 1 RETURNING find_user(code), find_user(1);
+UPDATE users SET id = id + 50 WHERE id > 2 RETURNING find_user(code) = id;
+INSERT INTO users VALUES (20, 20) RETURNING delete_user(id);
+WITH added AS (INSERT INTO users VALUES (21, 20) RETURNING code) SELECT find_user(code) FROM added;
+ALTER TABLE users ALTER previous_id SET DEFAULT find_user(30);
+COPY users (id, code) FROM STDIN;
+30	30
+31	31
+\.
+SELECT * FROM users ORDER BY id;
+
 CREATE FUNCTION transfer(source_id int, target_id int, amount int, OUT is_done bool, OUT code text) LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM deposit(target_id, amount), deposit(source_id, -amount);
