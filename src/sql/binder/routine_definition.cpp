@@ -1,6 +1,8 @@
 #include "sql/binder/routine_definition.h"
 
 #include "catalog/routines.h"
+#include "sql/binder/binder.h"
+#include "sql/binder/expression_binder.h"
 #include "sql/binder/table_definition.h"
 #include "sql/binder/type_binder.h"
 #include "sql/binder/user_aggregates.h"
@@ -94,6 +96,36 @@ void validate_polymorphic_types(const RelationDescriptor& routine) {
   }
 }
 
+SqlError make_hidden_overload_error(const RelationDescriptor& entry) {
+  return SqlError(
+             SqlState::kFeatureNotSupported,
+             "function {} is not supported, because a built-in function accepts some of its calls",
+             format_routine_signature(entry))
+      .with_hint("Use another name.");
+}
+
+// For a function outside the registry: whether it accepts `types` after a cast.
+bool is_inexact_builtin_call(BindingContext context, const std::string& name,
+                             std::span<const TypeId> types) {
+  context.tables = {};
+  StatementState state(context, std::vector<DataType>(types.begin(), types.end()));
+  ast::Expression call{.kind = ast::ExpressionKind::kFunction, .text = name};
+  for (int number = 1; number <= std::ssize(types); ++number)
+    call.arguments.push_back({.kind = ast::ExpressionKind::kParameter, .integer = number});
+  const Scope scope;
+  std::vector<FunctionScanNode> sets;
+  try {
+    ExpressionList parts{
+        ExpressionBinder(state, scope, {.name = name, .set_returning_calls = &sets})
+            .bind_expression(call)};
+    if (!sets.empty()) parts = sets[0].arguments;
+    return std::ranges::any_of(
+        parts, [](const auto& part) { return part->contains_kind(ExpressionKind::kCast); });
+  } catch (const SqlError&) {
+    return false;
+  }
+}
+
 // Throws if a built-in function accepts `arguments`, although `parameters` match them better.
 void reject_hidden_call(const RelationDescriptor& entry, const std::vector<TypeId>& parameters,
                         std::span<const TypeId> arguments) {
@@ -113,11 +145,7 @@ void reject_hidden_call(const RelationDescriptor& entry, const std::vector<TypeI
   } catch (const SqlError&) {
     return;
   }
-  throw SqlError(
-      SqlState::kFeatureNotSupported,
-      "function {} is not supported, because built-in function {} accepts some of its calls",
-      format_routine_signature(entry), builtin->signature)
-      .with_hint("Use another name.");
+  throw make_hidden_overload_error(entry);
 }
 
 }  // namespace
@@ -151,10 +179,9 @@ void bind_routine(const ast::CreateRoutineStatement& statement, const BindingCon
     throw SqlError(kInvalidRoutine, "trigger functions cannot have declared arguments");
 }
 
-void reject_hidden_overload(const RelationDescriptor& entry) {
+void reject_hidden_overload(const RelationDescriptor& entry, const BindingContext& context) {
   const RoutineDefinition& definition = entry.get_routine();
-  if (!definition.is_function() ||
-      (get_function_overloads(entry.name).empty() && !is_aggregate_name(entry.name)))
+  if (!definition.is_function() || !is_builtin_function_name(context.session_functions, entry.name))
     return;
   std::vector<TypeId> types = list_parameter_types(entry, /*includes_out=*/false);
   if (definition.parameter_modes.find(RoutineDefinition::kVariadicMode) != std::string::npos)
@@ -170,6 +197,11 @@ void reject_hidden_overload(const RelationDescriptor& entry) {
     const std::vector<TypeId> parameters(types.begin(),
                                          types.begin() + static_cast<ptrdiff_t>(count));
     std::vector<TypeId> call(arguments.begin(), arguments.begin() + static_cast<ptrdiff_t>(count));
+    if (get_function_overloads(entry.name).empty() && !is_aggregate_name(entry.name)) {
+      if (is_inexact_builtin_call(context, entry.name, call))
+        throw make_hidden_overload_error(entry);
+      continue;
+    }
     reject_hidden_call(entry, parameters, call);
     for (size_t index = 0; index < count; ++index) {
       for (const TypeInfo& type : get_all_types()) {

@@ -15,6 +15,6 @@ void validate_routine_replacement(const RelationDescriptor& old_entry,
 
 // A call without a schema means a built-in function whenever one accepts its arguments. Throws
 // 0A000 if PostgreSQL would prefer `entry` to that function.
-void reject_hidden_overload(const RelationDescriptor& entry);
+void reject_hidden_overload(const RelationDescriptor& entry, const BindingContext& context);
 
 }  // namespace tessera

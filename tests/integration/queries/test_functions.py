@@ -161,6 +161,7 @@ def test_endless_function_is_stopped(database, result_type, body, expected):
     [
         "ALTER TABLE calls ADD CHECK (get_balance(id) > 0)",
         "CREATE FUNCTION log(text) RETURNS text RETURN $1",
+        "CREATE FUNCTION generate_series(date, date, interval) RETURNS date RETURN $1",
         "ALTER TABLE calls RENAME TO other_calls",
         "CREATE FUNCTION concat(text, VARIADIC anyarray) RETURNS text LANGUAGE sql AS 'SELECT $1'",
         "CREATE FUNCTION f(int) RETURNS bool RETURN true; ALTER TABLE calls ADD CHECK (f(id));"

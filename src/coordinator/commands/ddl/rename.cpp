@@ -33,7 +33,7 @@ Task<> move_entry(SessionContext& session, DescriptorPtr entry, QualifiedName na
   changed.schema = name.schema;
   changed.name = name.name;
   if (name == entry->get_qualified_name()) throw make_duplicate_entry_error(changed);
-  reject_hidden_overload(changed);
+  reject_hidden_overload(changed, session.create_binding_context({}));
   const DescriptorPtr moved = co_await store_entry(session, entry, std::move(changed));
   co_await reject_rename_in_bodies(session, *entry);
   if (moved->kind == RelationKind::kRoutine) co_await update_function_users(session, moved);

@@ -136,7 +136,7 @@ Task<> create_routine(SessionContext& session, const ast::CreateRoutineStatement
     (co_await session.access.load_rights()).require_ownership(*old_entry);
     validate_routine_replacement(*old_entry, entry);
   }
-  reject_hidden_overload(entry);
+  reject_hidden_overload(entry, session.create_binding_context({}));
   const bool checks_body = session.settings.get_setting("check_function_bodies") != "off" ||
                            statement.body_form != ast::CreateRoutineStatement::BodyForm::kString;
   if (checks_body && !statement.aggregate)
