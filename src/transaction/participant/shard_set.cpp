@@ -103,6 +103,8 @@ std::unique_ptr<ShardStateMachine> ShardSet::create_state_machine(ShardId shard_
 }
 
 void ShardSet::set_primary(ShardId shard_id, std::shared_ptr<ShardParticipant> primary) {
+  if (shard_id >= primaries_by_shard_.size()) primaries_by_shard_.resize(shard_id + 1);
+  primaries_by_shard_[shard_id] = primary;
   if (primary) {
     primaries_[shard_id] = std::move(primary);
   } else {
@@ -134,8 +136,7 @@ LogIndex ShardSet::get_applied_index(ShardId shard_id) const {
 }
 
 std::shared_ptr<ShardParticipant> ShardSet::find_primary(ShardId shard_id) const {
-  const auto found = primaries_.find(shard_id);
-  return found == primaries_.end() ? nullptr : found->second;
+  return shard_id < primaries_by_shard_.size() ? primaries_by_shard_[shard_id] : nullptr;
 }
 
 }  // namespace tessera

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
+#include <vector>
 
 #include "transaction/participant/primary_table.h"
 
@@ -49,6 +50,8 @@ class ShardSet {
 
   ShardEnvironment environment_;
   Primaries primaries_;
+  // The same, indexed by ShardId.
+  std::vector<std::shared_ptr<ShardParticipant>> primaries_by_shard_;
   absl::flat_hash_map<ShardId, const Replica*> replicas_;
   absl::flat_hash_map<ShardId, Migration> migrations_;
   std::shared_ptr<PrimaryTable> primary_table_;

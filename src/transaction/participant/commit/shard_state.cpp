@@ -139,7 +139,7 @@ void ShardState::apply_commit_prepared(TransactionId id, Timestamp commit_timest
   if (!prepared.is_applied_early) {
     apply_write_set(prepared.write_sets.front(), id, commit_timestamp);
   }
-  prepared.write_sets.pop_front();
+  prepared.write_sets.erase(prepared.write_sets.begin());
   if (!prepared.write_sets.empty()) return;
   // The home shard of a parallel commit can still ask for this shard's vote.
   if (prepared.vote_timestamp != 0) decisions_.record_commit({id, commit_timestamp});

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
 
-#include <list>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -78,7 +78,7 @@ class ShardState {
   struct PreparedTransaction {
     Timestamp prepare_timestamp = 0;
     // Serialized WriteSets that have not been applied.
-    std::list<std::string> write_sets;
+    absl::InlinedVector<std::string, 1> write_sets;
     // The timestamp of the PREPARE entry that has a CommitVote, or of a later commit of a
     // predecessor. 0 without a vote, or with a void one.
     Timestamp vote_timestamp = 0;
