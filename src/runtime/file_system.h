@@ -9,6 +9,8 @@
 
 namespace tessera {
 
+inline constexpr size_t kDirectIoAlignment = 4096;
+
 // Every method blocks, so call it at startup or through EventLoop::submit_blocking, and throws
 // std::system_error on failure. Thread-safe.
 class File {
@@ -21,6 +23,10 @@ class File {
   // After a failure, the unsynced data is in an unknown state and a retry proves nothing.
   virtual void sync_data() = 0;
   virtual uint64_t get_size() = 0;
+  // If the file system supports it, evicts the file from the page cache and bypasses that cache.
+  // Each later offset, size and buffer address must be a multiple of kDirectIoAlignment. Durability
+  // still requires sync_data.
+  virtual void enable_direct_io() = 0;
 };
 
 // The files of one node. Paths are relative to its data directory. Blocks and throws like File.

@@ -82,6 +82,19 @@ class PosixFile : public File {
     return status.st_size;
   }
 
+  void enable_direct_io() override {
+    struct statx status{};
+    run_system_call("stat", path_, [&] {
+      return ::statx(descriptor_, "", AT_EMPTY_PATH, STATX_DIOALIGN, &status);
+    });
+    // Both are 0 without support, as on tmpfs and before Linux 6.1.
+    const size_t alignment = std::max(status.stx_dio_mem_align, status.stx_dio_offset_align);
+    if (alignment == 0 || kDirectIoAlignment % alignment != 0) return;
+    run_system_call("configure", path_, [&] { return ::fcntl(descriptor_, F_SETFL, O_DIRECT); });
+    // Otherwise each direct write would have to evict its pages.
+    ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED);
+  }
+
  private:
   const fs::path path_;
   const int descriptor_;

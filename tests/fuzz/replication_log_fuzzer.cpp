@@ -17,13 +17,13 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     for (const tessera::ShardAppend& append : *appends) tessera::encode_append(append, encoded);
     TESSERA_CHECK(tessera::parse_appends(encoded) == appends, "the appends did not round-trip");
   }
-  std::string segment;
+  tessera::FrameBuffer segment;
   tessera::encode_frame(kSalt, /*sequence=*/1, /*timestamp_ceiling=*/2, {&input, 1}, segment);
   const std::vector<tessera::LogFrame> frames = tessera::parse_segment(kSalt, segment);
   TESSERA_CHECK(frames.size() == 1 && frames[0].body == input, "the frame did not round-trip");
   try {
     tessera::parse_segment(kSalt, input);
-    tessera::parse_segment(kSalt, segment.substr(0, size) + input);
+    tessera::parse_segment(kSalt, segment.substr(0, size).append(input));
     tessera::split_records(
         input, [](tessera::ShardId, std::string_view record) { tessera::parse_record(record); });
   } catch (const std::runtime_error&) {

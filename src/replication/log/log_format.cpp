@@ -99,7 +99,7 @@ std::optional<LogFrame> parse_frame(uint64_t salt, std::string_view bytes) {
 }  // namespace
 
 void encode_frame(uint64_t salt, uint64_t sequence, Timestamp timestamp_ceiling,
-                  std::span<const std::string> body_parts, std::string& output) {
+                  std::span<const std::string> body_parts, FrameBuffer& output) {
   output.assign(sizeof(FrameHeader), '\0');
   for (const std::string& part : body_parts) output += part;
   const std::string_view body = std::string_view(output).substr(sizeof(FrameHeader));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/align/aligned_allocator.hpp>
+
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -18,6 +20,8 @@ namespace tessera {
 
 // Frames never share a disk block, so a torn write cannot damage an earlier frame.
 inline constexpr size_t kFrameAlignment = 4096;
+using FrameBuffer = std::basic_string<char, std::char_traits<char>,
+                                      boost::alignment::aligned_allocator<char, kFrameAlignment>>;
 
 // The unit of one write and one sync.
 struct LogFrame {
@@ -33,7 +37,7 @@ struct LogFrame {
 // Replaces `output` with a frame whose body is the concatenation of `body_parts`. `salt` is unique
 // to one use of a segment file, which invalidates the earlier contents of a recycled file.
 void encode_frame(uint64_t salt, uint64_t sequence, Timestamp timestamp_ceiling,
-                  std::span<const std::string> body_parts, std::string& output);
+                  std::span<const std::string> body_parts, FrameBuffer& output);
 
 // Returns the valid frames at the start of `segment`. A frame is written only after its predecessor
 // has been synced, so an invalid frame that precedes a valid one is corruption, not a torn write.

@@ -9,10 +9,11 @@
 #include <stdexcept>
 
 #include "common/corruption_error.h"
-#include "replication/log/log_format.h"
 
 namespace tessera {
 namespace {
+
+static_assert(kFrameAlignment % kDirectIoAlignment == 0);
 
 constexpr char kLogDirectory[] = "log";
 constexpr size_t kInitialSegmentSize = size_t{1} << 20;
@@ -107,7 +108,7 @@ SegmentFiles::WriteResult SegmentFiles::write_frame(std::span<const std::string>
   const WriteResult result{current_segment_.number, frame_buffer_.size(),
                            current_segment_.compute_frame_id(last_frame_sequence_)};
   write_offset_ += result.byte_count;
-  if (frame_buffer_.capacity() > kMaxRetainedBufferSize) std::string().swap(frame_buffer_);
+  if (frame_buffer_.capacity() > kMaxRetainedBufferSize) FrameBuffer().swap(frame_buffer_);
   return result;
 }
 
@@ -125,6 +126,7 @@ void SegmentFiles::start_segment_if_spare_exists() {
   file_system_.rename_file(spare_path, current_segment_.get_path());
   file_system_.sync_directory(kLogDirectory);
   current_file_ = file_system_.open_file(current_segment_.get_path());
+  current_file_->enable_direct_io();
   current_capacity_ = std::min<uint64_t>(current_file_->get_size(), options_.segment_size);
   write_offset_ = 0;
 }
@@ -148,6 +150,8 @@ void SegmentFiles::create_spare_file() {
     file->write_at(offset, zeros);
   }
   file->sync_data();
+  // The eviction then does not delay the first frame.
+  file->enable_direct_io();
   next_spare_size_ = std::min(2 * next_spare_size_, options_.segment_size);
   const std::lock_guard lock(mutex_);
   spare_paths_.push_back(std::move(path));

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "replication/log/log_format.h"
 #include "replication/replica.h"
 #include "runtime/file_system.h"
 
@@ -74,7 +75,7 @@ class SegmentFiles {
   uint64_t current_capacity_ = 0;
   uint64_t write_offset_ = 0;
   uint64_t last_frame_sequence_ = 0;
-  std::string frame_buffer_;
+  FrameBuffer frame_buffer_;
 
   // Used by create_spare_file only.
   size_t next_spare_size_;

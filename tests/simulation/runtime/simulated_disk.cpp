@@ -8,6 +8,8 @@
 #include <system_error>
 #include <utility>
 
+#include "common/check.h"
+
 namespace tessera {
 namespace {
 
@@ -53,6 +55,9 @@ class SimulatedDisk::SimulatedFile : public File {
   }
 
   void write_at(uint64_t offset, std::string_view data) override {
+    TESSERA_CHECK(
+        (offset | data.size() | reinterpret_cast<uintptr_t>(data.data())) % alignment_ == 0,
+        "misaligned direct write of {} bytes at offset {}", data.size(), offset);
     if (disk_.is_frozen_ || data.empty()) return;
     const bool is_failing = disk_.draw_boolean(disk_.write_failure_probability_);
     if (is_failing) data = data.substr(0, disk_.random_() % data.size());
@@ -78,10 +83,12 @@ class SimulatedDisk::SimulatedFile : public File {
   }
 
   uint64_t get_size() override { return inode_->content.size(); }
+  void enable_direct_io() override { alignment_ = kDirectIoAlignment; }
 
  private:
   SimulatedDisk& disk_;
   std::shared_ptr<Inode> inode_;
+  size_t alignment_ = 1;
 };
 
 SimulatedDisk::SimulatedDisk(uint64_t seed) : random_(seed) { restore_image({}); }
