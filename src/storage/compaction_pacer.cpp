@@ -18,6 +18,10 @@ constexpr uint64_t kOverloadByteCount = uint64_t{64} << 30;
 constexpr double kUnlimitedFraction = 0.8;
 constexpr double kMinShare = 0.05;
 constexpr Duration kReadWindow = 250ms;
+// Compactions are deferred for this long after a bulk write, below this debt and read share.
+constexpr Duration kDeferralTime = 5s;
+constexpr double kMaxDeferredDebt = 0.7;
+constexpr double kMaxDeferredReadShare = 0.5;
 
 }  // namespace
 
@@ -37,15 +41,23 @@ void CompactionPacer::update_debt(int level0_file_count, uint64_t pending_byte_c
                    pending_byte_count >= kOverloadByteCount;
 }
 
-double CompactionPacer::compute_min_share(TimePoint now) {
-  if (waiter_count_ > 0) return 1;
+double CompactionPacer::measure_read_share(TimePoint now) {
   const std::lock_guard lock(read_window_mutex_);
   if (const Duration window = now - read_window_start_time_; window >= kReadWindow) {
     read_share_ =
         static_cast<double>(read_duration_.exchange(0)) / static_cast<double>(window.count());
     read_window_start_time_ = now;
   }
-  return std::min(kMinShare + debt_ + read_share_ * level0_file_count_ / writer_count_, 1.0);
+  return read_share_ * level0_file_count_ / writer_count_;
+}
+
+double CompactionPacer::compute_min_share(TimePoint now) {
+  return waiter_count_ > 0 ? 1 : std::min(kMinShare + debt_ + measure_read_share(now), 1.0);
+}
+
+bool CompactionPacer::should_defer_compactions(TimePoint now) {
+  return now < bulk_write_time_.load() + kDeferralTime && waiter_count_ == 0 &&
+         debt_ < kMaxDeferredDebt && measure_read_share(now) < kMaxDeferredReadShare;
 }
 
 void CompactionPacer::pause_if_due() {

@@ -30,6 +30,12 @@ class CompactionPacer {
   void add_waiter() { ++waiter_count_; }
   void remove_waiter() { --waiter_count_; }
 
+  // Call it before a batch of bulk writes is added to level 0.
+  void record_bulk_write(TimePoint now) { bulk_write_time_ = now; }
+  // True while more bulk writes are likely, and level 0 can take them at little cost for reads.
+  // One rewrite of the lower levels then serves all of them (journal/bulk-costs.md).
+  bool should_defer_compactions(TimePoint now);
+
   // Returns the share of a core that compactions get at least. 1 means no limit.
   double compute_min_share(TimePoint now);
   // A compaction calls it after about 100 microseconds of work.
@@ -42,6 +48,9 @@ class CompactionPacer {
   [[nodiscard]] bool is_overloaded() const { return is_overloaded_; }
 
  private:
+  // Returns the share of a core that reads spend on level 0.
+  double measure_read_share(TimePoint now);
+
   const int writer_count_;
   const int level0_trigger_;
   const int backlog_file_count_;
@@ -50,6 +59,7 @@ class CompactionPacer {
   std::atomic<double> debt_ = 0;
   std::atomic<bool> is_overloaded_ = false;
   std::atomic<int> waiter_count_ = 0;
+  std::atomic<TimePoint> bulk_write_time_ = TimePoint::min();
   // Since `read_window_start_time_`.
   std::atomic<Duration::rep> read_duration_ = 0;
   std::mutex read_window_mutex_;

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <utility>
 
+#include "storage/compaction_inputs.h"
 #include "storage/key_format.h"
 #include "storage/table_file_sample.h"
 #include "storage/version_filter.h"
@@ -17,7 +18,7 @@ namespace {
 // A compaction must free this many bytes, and this share of the bytes that it reads.
 constexpr double kMinGarbageSize = 256 << 10;
 constexpr double kMinGarbageShare = 0.2;
-// The first rewrite removes old versions, and the second their tombstones.
+// The second rewrite removes the tombstones whose older versions were in other files.
 constexpr int kMaxRewriteCount = 2;
 
 // CompactFiles creates its filter on the calling thread.
@@ -235,8 +236,11 @@ bool GarbageCompactor::try_compaction(const std::vector<std::string>& input_name
   options.compression = rocksdb::kDisableCompressionOption;
   options.output_file_size_limit = database_.GetOptions().target_file_size_base;
   std::vector<std::string> output_paths;
+  for (const std::string& name : input_names)
+    compaction_input_files.push_back(files_.at(get_file_name(name)).properties);
   const rocksdb::Status status = database_.CompactFiles(
       options, input_names, static_cast<int>(output_level), /*output_path_id=*/-1, &output_paths);
+  compaction_input_files.clear();
   if (is_compaction_cancellation(status)) {
     spdlog::warn("could not reclaim space: {}", status.ToString());
     has_canceled_compaction_ = true;

@@ -61,6 +61,8 @@ class KeyValueBatch {
   // While the event loops are busy, sleeps so that the caller uses as little as `min_share` of a
   // core. A caller that can wait calls it after about 100 microseconds of work.
   virtual void pause_if_due(double /*min_share*/) {}
+  // Predicts that more batches follow soon, so the store can defer its compactions.
+  virtual void mark_bulk_write() {}
   // Returns when the batch, which must not be empty, is durable.
   virtual void commit_batch() = 0;
 };

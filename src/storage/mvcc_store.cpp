@@ -49,6 +49,7 @@ class BufferedMvccStore final : public MvccStore {
     spill_registry_.record_write(table);
     header_summary_.record_version(table, key, commit_timestamp, header, /*is_tombstone=*/!value);
     pipeline_.get_active_buffer().write_entry(scratch_key_, value, header);
+    pipeline_.get_active_buffer().record_timestamp(commit_timestamp);
     pipeline_.record_version(/*is_tombstone=*/!value);
     if (has_change_index_[table.shard_id]) index_version(table, key, commit_timestamp);
     pipeline_.seal_if_full();

@@ -40,12 +40,12 @@ bool OlderVersionFinder::has_older_version(std::string_view version_key) {
     remaining_lookup_count_ = lookup_backoff_ = std::min(4 * lookup_backoff_, kMaxLookupBackoff);
   }
   --remaining_lookup_count_;
-  if (!point_cursor_) point_cursor_ = store_.open_cursor({.is_point_lookup = true});
+  if (!point_cursor_) point_cursor_ = open_cursor_({.is_point_lookup = true});
   return seek_older_version(*point_cursor_, version_key);
 }
 
 std::optional<bool> OlderVersionFinder::scan_for_older_version(std::string_view version_key) {
-  if (!scan_cursor_) scan_cursor_ = store_.open_cursor({});
+  if (!scan_cursor_) scan_cursor_ = open_cursor_({});
   KeyValueCursor& cursor = *scan_cursor_;
   if (!std::exchange(is_scanning_, true)) cursor.seek_key(version_key);
   for (size_t step_count = 0; cursor.is_valid() && cursor.get_key() <= version_key; ++step_count) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -12,13 +13,15 @@ namespace tessera {
 // none.
 bool seek_older_version(KeyValueCursor& cursor, std::string_view version_key);
 
+using CursorFactory = std::function<std::unique_ptr<KeyValueCursor>(const CursorOptions&)>;
+
 // Tests ascending version keys for older versions in a store. A seek costs as much as 30 steps of a
 // cursor, so adjacent keys share one sequential scan (journal/space-reclamation.md).
 class OlderVersionFinder {
  public:
-  explicit OlderVersionFinder(KeyValueStore& store) : store_(store) {}
+  explicit OlderVersionFinder(CursorFactory open_cursor) : open_cursor_(std::move(open_cursor)) {}
 
-  // Returns false only if the store has no older version of the row. After many consecutive keys
+  // Returns false only if the cursors have no older version of the row. After many consecutive keys
   // that have one, it reads only a sample, and returns true for the others. Blocks.
   bool can_have_older_version(std::string_view version_key);
 
@@ -27,7 +30,7 @@ class OlderVersionFinder {
   // Returns nothing if `version_key` is too far from the previous key.
   std::optional<bool> scan_for_older_version(std::string_view version_key);
 
-  KeyValueStore& store_;
+  CursorFactory open_cursor_;
   std::unique_ptr<KeyValueCursor> point_cursor_;
   std::unique_ptr<KeyValueCursor> scan_cursor_;
   // True if `scan_cursor_` is at the first entry after the previous key.

@@ -28,6 +28,7 @@
 #include "runtime/blocking_thread_pool.h"
 #include "runtime/monotonic_clock.h"
 #include "runtime/posix_file_system.h"
+#include "storage/compaction_inputs.h"
 #include "storage/compaction_pacer.h"
 #include "storage/engine_context.h"
 #include "storage/garbage_compactor.h"
@@ -156,7 +157,7 @@ rocksdb::Options make_database_options(const RocksDbOptions& store_options,
 class RocksDbCursor final : public KeyValueCursor {
  public:
   RocksDbCursor(rocksdb::DB& database, std::string_view session_id, CompactionPacer& pacer,
-                const CursorOptions& options)
+                const CursorOptions& options, const TableFileList& omitted_files = {})
       : pacer_(options.writer_id ? &pacer : nullptr),
         may_block_(options.may_block),
         is_point_lookup_(options.is_point_lookup),
@@ -173,6 +174,11 @@ class RocksDbCursor final : public KeyValueCursor {
       read_options.table_filter = [tag = make_writer_tag(session_id, *options.writer_id)](
                                       const rocksdb::TableProperties& properties) {
         return !is_from_other_writer(properties, tag);
+      };
+    } else if (!omitted_files.empty()) {
+      read_options.table_filter = [omitted_files](const rocksdb::TableProperties& properties) {
+        return std::ranges::none_of(omitted_files,
+                                    [&](const auto& file) { return file.get() == &properties; });
       };
     }
     iterator_.reset(database.NewIterator(read_options));
@@ -252,10 +258,11 @@ class RocksDbCursor final : public KeyValueCursor {
 // Removes garbage, and paces its compaction.
 class GarbageFilter final : public rocksdb::CompactionFilter {
  public:
-  GarbageFilter(Timestamp horizon, KeyValueStore& store, CompactionPacer& pacer)
+  GarbageFilter(Timestamp horizon, KeyValueStore& store, CompactionPacer& pacer,
+                CursorFactory open_other_files)
       : horizon_(horizon), store_(store), pacer_(pacer) {
     // The horizon is 0 for compactions that start before the store can be read.
-    if (horizon != 0) filter_.emplace(horizon, &store);
+    if (horizon != 0) filter_.emplace(horizon, std::move(open_other_files));
   }
 
   [[nodiscard]] const char* Name() const override { return "TesseraGarbageFilter"; }
@@ -441,6 +448,10 @@ class RocksDbStore final : public KeyValueStore {
       check_status(value ? writer_.Put(key, *value) : writer_.Delete(key), "write a table file");
     }
     void pause_if_due(double min_share) override { throttle_.pause_if_due(min_share); }
+    void mark_bulk_write() override {
+      store_.pacer_.record_bulk_write(read_monotonic_clock());
+      store_.update_overload(*store_.database_);
+    }
     void commit_batch() override {
       check_status(writer_.Finish(), "write a table file");
       rocksdb::IngestExternalFileOptions options;
@@ -472,7 +483,14 @@ class RocksDbStore final : public KeyValueStore {
     [[nodiscard]] const char* Name() const override { return "TesseraGarbageFilterFactory"; }
     std::unique_ptr<rocksdb::CompactionFilter> CreateCompactionFilter(
         const rocksdb::CompactionFilter::Context& /*context*/) override {
-      return std::make_unique<GarbageFilter>(store_.horizon_, store_, store_.pacer_);
+      const auto open_other_files =
+          [&store = store_,
+           inputs = std::exchange(compaction_input_files, {})](const CursorOptions& options) {
+            return std::make_unique<RocksDbCursor>(*store.database_, store.session_id_,
+                                                   store.pacer_, options, inputs);
+          };
+      return std::make_unique<GarbageFilter>(store_.horizon_, store_, store_.pacer_,
+                                             open_other_files);
     }
 
    private:
@@ -486,11 +504,15 @@ class RocksDbStore final : public KeyValueStore {
 
     // Runs on the thread of the compaction.
     void OnCompactionBegin(rocksdb::DB* /*database*/,
-                           const rocksdb::CompactionJobInfo& /*info*/) override {
+                           const rocksdb::CompactionJobInfo& info) override {
+      compaction_input_files.clear();
+      for (const auto& [path, properties] : info.table_properties)
+        compaction_input_files.push_back(properties);
       set_current_thread_priority(ThreadPriority::kBackground);
     }
     void OnCompactionCompleted(rocksdb::DB* database,
                                const rocksdb::CompactionJobInfo& info) override {
+      compaction_input_files.clear();
       get_counter("store_compacted_bytes_total", "Bytes that compactions have written.")
           .Increment(static_cast<double>(info.stats.total_output_bytes));
       store_.update_overload(*database);
@@ -566,6 +588,14 @@ class RocksDbStore final : public KeyValueStore {
     }
     level0_file_count_ = level0_file_count;
     if (pause_time_) return;
+    // A level that exceeds its size would be rewritten again with the next files of level 0.
+    bool has_oversized_level = false;
+    for (int level = 1; level + 1 < options_.num_levels; ++level)
+      has_oversized_level |= get_statistic(fmt::format("compaction.L{}.Score", level).c_str()) > 1;
+    if (!has_oversized_level && pacer_.should_defer_compactions(read_monotonic_clock())) {
+      options_.compaction_thread_limiter->SetMaxOutstandingTask(0);
+      return;
+    }
     // Beside a compaction of level 0, RocksDB would rewrite every four new files of that level.
     options_.compaction_thread_limiter->SetMaxOutstandingTask(
         pacer_.needs_parallel_compactions() ? options_.max_background_compactions : 1);

@@ -21,7 +21,7 @@ bool VersionFilter::is_garbage(std::string_view key, std::string_view value) {
   shadowed_row_ = remove_timestamp(key);
   // A tombstone must outlive every older version of its row. Those can be outside the compaction:
   // on a lower level, in the next file of any level, or on a higher level after a log replay. So
-  // the whole store is consulted. An older version that is replayed after this check is followed
+  // all other files are read. An older version that is replayed after this check is followed
   // by a new copy of the tombstone, which this removal does not affect.
   return is_tombstone(value) && finder_ && !finder_->can_have_older_version(key);
 }

@@ -16,12 +16,14 @@ bool is_version_shadowed(KeyValueCursor& cursor, std::string_view version_key, T
 // the store's entries in ascending key order, such as the input of one compaction.
 class VersionFilter {
  public:
-  // If `store` is null, every tombstone that is its row's newest version at `horizon` is kept.
-  VersionFilter(Timestamp horizon, KeyValueStore* store) : horizon_(horizon) {
-    if (store != nullptr) finder_.emplace(*store);
+  // The cursors of `open_cursor` can omit the entries that the filter is given, if its garbage is
+  // removed atomically. If it is null, every tombstone that is its row's newest version at
+  // `horizon` is kept.
+  VersionFilter(Timestamp horizon, CursorFactory open_cursor) : horizon_(horizon) {
+    if (open_cursor) finder_.emplace(std::move(open_cursor));
   }
 
-  // May block if the filter has a store.
+  // May block if the filter has `open_cursor`.
   bool is_garbage(std::string_view key, std::string_view value);
 
  private:

@@ -107,6 +107,16 @@ class WriteBuffer {
   void fill_batch(KeyValueBatch& batch, Timestamp horizon,
                   absl::FunctionRef<void(double)> report_progress) const;
 
+  // Call it for each row version.
+  void record_timestamp(Timestamp timestamp) {
+    ++version_count_;
+    if (std::exchange(last_timestamp_, timestamp) != timestamp) ++timestamp_change_count_;
+  }
+  // True if the row versions are from large transactions or loads.
+  [[nodiscard]] bool has_bulk_writes() const {
+    return version_count_ > kMinBulkRunLength * timestamp_change_count_;
+  }
+
   // Returns the approximate memory use, which is 0 only if nothing has been written.
   [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
   // Returns the part of it that the rows and kShardState records of `shard_id` have caused.
@@ -120,6 +130,7 @@ class WriteBuffer {
 
  private:
   static constexpr uint32_t kPrefixDeletion = UINT32_MAX;
+  static constexpr size_t kMinBulkRunLength = 4;
 
   // Returns memory that is aligned for a Write.
   char* allocate_bytes(size_t size);
@@ -140,6 +151,9 @@ class WriteBuffer {
   // No element is a prefix of another.
   absl::btree_set<std::string> deleted_prefixes_;
   size_t byte_count_ = 0;
+  size_t version_count_ = 0;
+  size_t timestamp_change_count_ = 0;
+  Timestamp last_timestamp_ = 0;
 };
 
 }  // namespace tessera

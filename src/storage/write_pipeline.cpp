@@ -142,6 +142,7 @@ void WritePipeline::commit_buffer(const WriteBuffer& buffer, Timestamp horizon) 
   buffer.fill_batch(*batch, horizon, [&](double progress) {
     batch->pause_if_due(is_commit_urgent(buffer, progress) ? 1 : kMinCommitShare);
   });
+  if (buffer.has_bulk_writes() && !context_.is_disk_full) batch->mark_bulk_write();
   batch->commit_batch();
   context_.key_value_store.raise_garbage_collection_horizon(horizon);
 }

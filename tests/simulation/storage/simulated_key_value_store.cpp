@@ -156,7 +156,7 @@ EntryMap& SimulatedKeyValueStore::get_mutable_entries() {
 void SimulatedKeyValueStore::compact_subset(uint64_t included_percent) {
   std::vector<std::string> garbage_keys;
   {
-    VersionFilter filter(horizon_, this);
+    VersionFilter filter(horizon_, [this](const auto& options) { return open_cursor(options); });
     for (const auto& [key, value] : *entries_) {
       if (random_() % 100 < included_percent && filter.is_garbage(key, value)) {
         garbage_keys.push_back(key);

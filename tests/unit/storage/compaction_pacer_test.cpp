@@ -25,6 +25,32 @@ TEST(CompactionPacer, RemovesTheLimitBeforeWritersPause) {
   }
 }
 
+TEST(CompactionPacer, DefersOnlyBetweenBulkWrites) {
+  CompactionPacer pacer(/*writer_count=*/1);
+  pacer.update_debt(/*level0_file_count=*/10, 0);
+  EXPECT_FALSE(pacer.should_defer_compactions(kStartTime));
+  pacer.record_bulk_write(kStartTime);
+  EXPECT_TRUE(pacer.should_defer_compactions(kStartTime));
+  pacer.add_waiter();
+  EXPECT_FALSE(pacer.should_defer_compactions(kStartTime));
+  pacer.remove_waiter();
+  pacer.record_reads(100ms);
+  EXPECT_FALSE(pacer.should_defer_compactions(kStartTime + 1s));
+  EXPECT_TRUE(pacer.should_defer_compactions(kStartTime + 2s));
+  EXPECT_FALSE(pacer.should_defer_compactions(kStartTime + 5s));
+}
+
+TEST(CompactionPacer, StopsDeferringWhileCompactionsAreStillLimited) {
+  for (const int writer_count : {1, 2, 8, 64}) {
+    CompactionPacer pacer(writer_count);
+    pacer.record_bulk_write(kStartTime);
+    int file_count = 0;
+    while (pacer.should_defer_compactions(kStartTime)) pacer.update_debt(++file_count, 0);
+    EXPECT_GT(file_count, 3 * pacer.get_level0_trigger());
+    EXPECT_LT(pacer.compute_min_share(kStartTime), 1);
+  }
+}
+
 TEST(CompactionPacer, CountsTheDebtOfLowerLevels) {
   CompactionPacer pacer(/*writer_count=*/2);
   pacer.update_debt(/*level0_file_count=*/0, uint64_t{60} << 30);

@@ -35,6 +35,10 @@ class SpaceReclamation : public testing::Test {
     return get_store().reclaim_space(std::move(options)).get();
   }
   KeyValueStore& get_store() { return fixture_.get_key_value_store(); }
+  OlderVersionFinder create_finder() {
+    return OlderVersionFinder(
+        [this](const auto& options) { return get_store().open_cursor(options); });
+  }
   double get_size() { return static_cast<double>(get_store().estimate_size("", kKeySpaceEnd)); }
   size_t count_rows(Timestamp snapshot) { return fixture_.scan_rows(kTable, {}, snapshot).size(); }
 
@@ -84,13 +88,39 @@ TEST_F(SpaceReclamation, RewritesLittleGarbageOnlyOnRequest) {
   EXPECT_EQ(count_rows(20), kRowCount * 9 / 10);
 }
 
+TEST_F(SpaceReclamation, RemovesTombstonesTogetherWithTheirRows) {
+  load_rows();
+  write_rows(20, /*step=*/2, /*is_deletion=*/true);
+  get_store().raise_garbage_collection_horizon(20);
+  get_store().compact_entries();
+  int version_count = 0;
+  const auto cursor = get_store().open_cursor({});
+  for (cursor->seek_key(make_table_prefix(kTable)); cursor->is_valid(); cursor->move_next())
+    ++version_count;
+  EXPECT_EQ(version_count, kRowCount / 2);
+  EXPECT_EQ(count_rows(20), kRowCount / 2);
+}
+
+// The rows exceed the base level, so the tombstones are first compacted without them.
+TEST_F(SpaceReclamation, KeepsTombstonesAboveTheirRows) {
+  constexpr ShardId kShardCount = 12;
+  for (ShardId shard_id = 1; shard_id < kShardCount; ++shard_id)
+    write_rows(10, /*step=*/1, /*is_deletion=*/false, {kTable.relation_id, shard_id});
+  load_rows();
+  write_rows(20, /*step=*/2, /*is_deletion=*/true);
+  get_store().raise_garbage_collection_horizon(20);
+  get_store().compact_entries();
+  fixture_.restart_process();
+  EXPECT_EQ(count_rows(20), kRowCount / 2);
+}
+
 // The distances select sequential scans, point lookups and the changes between them.
 TEST_F(SpaceReclamation, FindsOlderVersionsAtAnyDistance) {
   write_rows(10, /*step=*/3, /*is_deletion=*/false);
   write_rows(20, /*step=*/1, /*is_deletion=*/true);
   std::string key;
   for (const int max_distance : {1, 5, 30, 500}) {
-    OlderVersionFinder finder(get_store());
+    OlderVersionFinder finder = create_finder();
     std::uniform_int_distribution distance(1, max_distance);
     for (int index = 0; index < kRowCount; index += distance(random_)) {
       assign_version_key(key, kTable, fmt::format("{:08}", index), 20);
@@ -102,7 +132,7 @@ TEST_F(SpaceReclamation, FindsOlderVersionsAtAnyDistance) {
 TEST_F(SpaceReclamation, StopsSamplingAfterTheLastOlderVersion) {
   constexpr TableShard kNextTable{.relation_id = kTable.relation_id + 1};
   write_rows(10, /*step=*/1, /*is_deletion=*/false);
-  OlderVersionFinder finder(get_store());
+  OlderVersionFinder finder = create_finder();
   const auto count_matches = [&](TableShard table) {
     int match_count = 0;
     std::string key;
