@@ -4,6 +4,7 @@
 
 #include "catalog/routines.h"
 #include "sql/binder/expression_binder.h"
+#include "sql/binder/type_binder.h"
 #include "sql/functions/polymorphism.h"
 #include "sql/parser/parser.h"
 #include "sql/plan/stored_text.h"

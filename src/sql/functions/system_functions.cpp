@@ -1,5 +1,6 @@
 #include "sql/functions/registry_builder.h"
 
+#include "common/sql_error.h"
 #include "types/defined_types.h"
 #include "types/oid_alias.h"
 

@@ -4,6 +4,7 @@
 
 #include "sql/binder/implication.h"
 #include "sql/binder/index_definition.h"
+#include "sql/planner/conditions.h"
 #include "sql/planner/restrictions.h"
 
 namespace tessera {
