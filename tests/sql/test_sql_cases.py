@@ -47,9 +47,10 @@ def test_output_equals_postgres(
     coordinator_index: int,
 ) -> None:
     expected = get_expected_output(path, postgres)
-    actual = run_script(
-        read_case(path, is_distributed), shared_cluster.get_environment(coordinator_index)
-    )
+    environment = shared_cluster.get_environment(coordinator_index)
+    if coordinator_index == 1:
+        environment = {**environment, "PGOPTIONS": "-c tessera.point_plans=off"}
+    actual = run_script(read_case(path, is_distributed), environment)
     assert_equal_output(expected, actual)
 
 

@@ -162,7 +162,8 @@ std::unique_ptr<StatementExecution> SessionTransaction::start_execution(
                          {.allows_whole_statement = allows_whole_statement,
                           .work_memory = settings_.get_values().work_memory,
                           .spill_storage = loop_.spill_storage.get(),
-                          .temp_file_limit = settings_.get_values().temp_file_limit});
+                          .temp_file_limit = settings_.get_values().temp_file_limit,
+                          .allows_point_plan = settings_.get_values().allows_point_plans});
 }
 
 Task<std::optional<Row>> SessionTransaction::run_plan(std::shared_ptr<const StatementPlan> plan,

@@ -461,6 +461,8 @@ constexpr SettingDefinition kDefinitions[] = {
      "The lag at which a replication slot that the session creates is invalidated."},
     {"tessera.parallel_commit", "on", parse_value_flag<&SettingValues::allows_parallel_commit>,
      "Whether the shards of a small transaction log their votes in one round."},
+    {"tessera.point_plans", "on", parse_value_flag<&SettingValues::allows_point_plans>,
+     "Whether a statement with one small request runs without coordinator operators."},
     {"TimeZone", "UTC", parse_time_zone, "The time zone for timestamptz text.", kReported},
     {"transaction_deferrable", "off", parse_mode_flag<&TransactionModes::is_deferrable>,
      "Whether this transaction is deferrable.", kTransactionMode},

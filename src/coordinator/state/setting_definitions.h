@@ -48,6 +48,7 @@ struct SettingValues {
   size_t work_memory = kDefaultWorkMemory;
   // In bytes. Negative: no limit.
   int64_t temp_file_limit = -1;
+  bool allows_point_plans = true;
   absl::TimeZone time_zone;
   std::optional<std::string> zone_abbreviation;
   int extra_float_digits = 1;

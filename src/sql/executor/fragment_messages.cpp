@@ -136,7 +136,7 @@ void finish_result_batch(ExecutionContext& context, std::string& batch) {
   changes.clear();
 }
 
-std::string_view open_result_batch(std::string_view batch, ExecutionContext& context) {
+ResultBatchParts split_result_batch(std::string_view batch) {
   const auto* header = reinterpret_cast<const unsigned char*>(batch.data());
   const size_t trailer_size = batch.size() < kBatchHeaderSize
                                   ? 0
@@ -145,10 +145,17 @@ std::string_view open_result_batch(std::string_view batch, ExecutionContext& con
     throw SqlError(SqlState::kProtocolViolation, "result batch has {} bytes; expected at least {}",
                    batch.size(), kBatchHeaderSize + trailer_size);
   }
-  context.affected_row_count += boost::endian::load_little_u32(header);
-  if (trailer_size > 0)
-    context.pending_keys->add_reference_changes(batch.substr(batch.size() - trailer_size));
-  return batch.substr(kBatchHeaderSize, batch.size() - kBatchHeaderSize - trailer_size);
+  return {boost::endian::load_little_u32(header),
+          batch.substr(kBatchHeaderSize, batch.size() - kBatchHeaderSize - trailer_size),
+          batch.substr(batch.size() - trailer_size)};
+}
+
+std::string_view open_result_batch(std::string_view batch, ExecutionContext& context) {
+  const ResultBatchParts parts = split_result_batch(batch);
+  context.affected_row_count += parts.affected_row_count;
+  if (!parts.reference_changes.empty())
+    context.pending_keys->add_reference_changes(parts.reference_changes);
+  return parts.rows;
 }
 
 }  // namespace tessera

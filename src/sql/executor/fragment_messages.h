@@ -27,7 +27,15 @@ void decode_arguments(std::string_view arguments, const FragmentProgram& program
 // affected row count and the reference changes from `context`. A batch with nothing becomes empty.
 void begin_result_batch(std::string& batch);
 void finish_result_batch(ExecutionContext& context, std::string& batch);
-// Adds those two to the coordinator's `context`, and returns the rows.
+
+struct ResultBatchParts {
+  uint32_t affected_row_count = 0;
+  std::string_view rows;
+  std::string_view reference_changes;
+};
+ResultBatchParts split_result_batch(std::string_view batch);
+// Adds the affected row count and the reference changes to the coordinator's `context`, and returns
+// the rows.
 std::string_view open_result_batch(std::string_view batch, ExecutionContext& context);
 
 }  // namespace tessera

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "catalog/table_indexes.h"
+#include "common/check.h"
 #include "sql/executor/dml/pending_keys.h"
 #include "sql/executor/dml/row_errors.h"
 #include "sql/executor/fragment_messages.h"
@@ -105,9 +106,17 @@ void ResultDecoder::start_batch(ExecutionContext& context) {
   remaining_rows_ = open_result_batch(buffer_, context);
 }
 
-void ResultDecoder::decode_rows(RowBatch& batch, size_t max_row_count) {
+uint64_t ResultDecoder::start_plain_batch() {
+  const ResultBatchParts parts = split_result_batch(buffer_);
+  TESSERA_CHECK(parts.reference_changes.empty(), "a plain result batch has reference changes");
+  remaining_rows_ = parts.rows;
+  return parts.affected_row_count;
+}
+
+void ResultDecoder::decode_rows(RowBatch& batch, size_t max_row_count, bool skips_ordinal) {
   while (has_rows() && batch.get_row_count() < max_row_count) {
     decode_next_row(remaining_rows_, row_);
+    if (skips_ordinal && !row_.empty()) row_.pop_back();
     if (row_.size() != batch.get_column_count()) {
       throw SqlError(SqlState::kProtocolViolation, "fragment returned {} columns; expected {}",
                      row_.size(), batch.get_column_count());

@@ -18,6 +18,10 @@ std::unique_ptr<ShardStream> send_fragment(const PlanNode& node, const Fragment&
                                            std::vector<ShardInput> shards, bool is_last_request,
                                            ExecutionContext& context, bool is_concurrent = false);
 
+// Returns the input of a request that inserts only `row`. It is in routed_insert_operator.cpp.
+std::vector<ShardInput> encode_inserted_row(const RoutedInsertNode& insert,
+                                            std::span<const Value> row, uint32_t shard_count);
+
 // Fixes the snapshot for all the relations of the statement on `shards`.
 Task<> acquire_statement_snapshot(std::span<const ShardId> shards, ExecutionContext& context);
 
@@ -31,9 +35,12 @@ class ResultDecoder {
   std::string& get_buffer() { return buffer_; }
   // Adds the batch's affected row count to `context`.
   void start_batch(ExecutionContext& context);
+  // The same for a fragment that changes no references. Returns the affected row count.
+  uint64_t start_plain_batch();
   [[nodiscard]] bool has_rows() const { return !remaining_rows_.empty(); }
-  // Appends rows to `batch` until it has `max_row_count`.
-  void decode_rows(RowBatch& batch, size_t max_row_count);
+  // Appends rows to `batch` until it has `max_row_count`. `skips_ordinal` omits the last column of
+  // an Insert's rows.
+  void decode_rows(RowBatch& batch, size_t max_row_count, bool skips_ordinal = false);
 
  private:
   std::string buffer_;

@@ -10,6 +10,7 @@
 #include "sql/executor/index/unique_key_changes.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/plan_statistics.h"
+#include "sql/executor/point_execution.h"
 #include "sql/executor/shard_requests.h"
 #include "sql/executor/spill/cte_store.h"
 #include "sql/executor/spill/spill_storage.h"
@@ -113,6 +114,7 @@ class PlanExecution final : public StatementExecution {
     statistics.nodes.clear();
     context_.statistics = &statistics;
   }
+  ExecutionContext& get_context() { return context_; }
 
  private:
   [[nodiscard]] bool writes_global_entries() const {
@@ -213,6 +215,12 @@ std::unique_ptr<StatementExecution> start_statement(std::shared_ptr<const Statem
                                                     ShardDispatcher& dispatcher,
                                                     SessionServices& services,
                                                     const ExecutionOptions& options) {
+  if (plan->point_source != nullptr && options.allows_point_plan) {
+    auto execution = std::make_unique<PlanExecution>(plan, std::move(parameters), context,
+                                                     dispatcher, services, options);
+    ExecutionContext& execution_context = execution->get_context();
+    return create_point_execution(std::move(plan), std::move(execution), execution_context);
+  }
   if (plan->fallback) {
     auto execution =
         std::make_unique<PlanExecution>(plan, parameters, context, dispatcher, services, options);

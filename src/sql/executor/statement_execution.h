@@ -31,6 +31,8 @@ struct ExecutionOptions {
   SpillStorage* spill_storage = nullptr;
   // The bytes of temporary files before 53400, counted like `memory_limit`. Negative: no limit.
   int64_t temp_file_limit = -1;
+  // See point_execution.h.
+  bool allows_point_plan = true;
 };
 
 // One execution of a StatementPlan on a coordinator. Destroying it early cancels its requests; if

@@ -6,6 +6,7 @@
 #include "common/sql_error.h"
 #include "sql/fragment/evaluation_order.h"
 #include "sql/fragment/fragment_codec.h"
+#include "sql/fragment/point_plan.h"
 #include "sql/plan/plan_traversal.h"
 #include "sql/plan/reference_changes.h"
 #include "sql/plan/speculative_update.h"
@@ -259,6 +260,7 @@ std::shared_ptr<const StatementPlan> create_statement_plan(StatementDefinition d
   PlanFinalizer(*plan).finalize_plan();
   enforce_evaluation_order(*plan);
   plan->speculation = analyze_speculation_traits(*plan);
+  plan->point_source = find_point_source(*plan);
   return plan;
 }
 

@@ -544,6 +544,8 @@ struct StatementPlan : StatementDefinition {
   // The statement can change values on either side of a foreign key.
   bool changes_references = false;
   SpeculationTraits speculation;
+  // For a point plan (point_execution.h): the Scan or Values that determines its shard.
+  const PlanNode* point_source = nullptr;
 
   // Whether the client gets a result set: SELECT, or RETURNING.
   [[nodiscard]] bool returns_rows() const {

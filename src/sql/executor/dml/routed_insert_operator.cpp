@@ -275,6 +275,13 @@ class RoutedInsertOperator final : public Operator {
 
 }  // namespace
 
+std::vector<ShardInput> encode_inserted_row(const RoutedInsertNode& insert,
+                                            std::span<const Value> row, uint32_t shard_count) {
+  ChunkBuilder chunk(insert, shard_count, /*is_relocation=*/false);
+  chunk.add_row(row, /*ordinal=*/0);
+  return chunk.take_inputs();
+}
+
 OperatorPtr create_routed_insert_operator(const PlanNode& node, OperatorPtr input,
                                           ExecutionContext& context) {
   return std::make_unique<RoutedInsertOperator>(node, std::move(input), context);
