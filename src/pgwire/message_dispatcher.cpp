@@ -193,7 +193,7 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
           !channel_.get_admission_queue().try_admit()) {
         co_await wait_for_admission();
       }
-      co_await handle_message(*message);
+      if (std::optional<Task<>> task = handle_message(*message)) co_await *task;
       if (channel_.is_output_full()) co_await session_.acquire_deferred_snapshots();
     } catch (const SqlError& error) {
       if (channel_.is_cycle_held() && session_.try_undo_cycle(error)) {
@@ -256,45 +256,41 @@ std::optional<FrontendMessage> MessageDispatcher::take_message() {
   }
 }
 
-Task<> MessageDispatcher::handle_message(FrontendMessage message) {
+std::optional<Task<>> MessageDispatcher::handle_message(FrontendMessage message) {
   MessageReader reader(message.payload);
   switch (message.type) {
     case kQuery: {
       const std::string_view text = reader.read_string();
       reader.require_end();
-      co_await session_.execute_query(text);
-      break;
+      return session_.execute_query(text);
     }
     case kParse:
-      co_await handle_parse(reader);
-      break;
+      return handle_parse(reader);
     case kBind:
       if (message.payload.size() >= kMinLargeMessageSize || !try_handle_bind(reader))
-        co_await handle_large_bind(reader);
+        return handle_large_bind(reader);
       break;
     case kDescribe:
       handle_describe(reader);
       break;
     case kExecute:
-      co_await handle_execute(reader);
-      break;
+      return handle_execute(reader);
     case kClose:
       handle_close(reader);
       break;
     case kFlush:
       reader.require_end();
-      co_await handle_flush();
-      break;
+      return handle_flush();
     case kSync:
       reader.require_end();
-      co_await session_.synchronize_pipeline();
-      break;
+      return session_.synchronize_pipeline();
     case kFunctionCall:
       throw SqlError(SqlState::kFeatureNotSupported, "the FunctionCall message is not supported");
     default:
       // The remaining messages of a failed COPY are discarded.
       break;
   }
+  return std::nullopt;
 }
 
 Task<> MessageDispatcher::handle_parse(MessageReader reader) {

@@ -31,7 +31,8 @@ class MessageDispatcher {
  private:
   std::optional<FrontendMessage> take_message();
   Task<> wait_for_admission();
-  Task<> handle_message(FrontendMessage message);
+  // Returns the remaining work, if the message has any that can suspend.
+  std::optional<Task<>> handle_message(FrontendMessage message);
   Task<> handle_parse(MessageReader reader);
   // Returns false if the statement needs handle_large_bind.
   bool try_handle_bind(MessageReader reader);

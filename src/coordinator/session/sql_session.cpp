@@ -229,6 +229,7 @@ class SqlSession final : public Session {
   // remain, and can get their snapshots now.
   bool prune_bound_queries(const Portal* starting_portal);
   Task<> acquire_bound_snapshots();
+  Task<> commit_pipeline();
   void defer_transaction_snapshot(const CompiledStatement& compiled) {
     if (context_.transaction.is_repeatable_read() && fixes_transaction_snapshot(compiled))
       deferring_transaction_number_ = context_.access_share_locks.get_transaction_number();
@@ -779,7 +780,10 @@ bool SqlSession::can_execute_before_flush(std::string_view name) {
 }
 
 Task<> SqlSession::synchronize_pipeline() {
-  if (!block_.has_implicit_transaction()) co_return co_await acquire_deferred_snapshots();
+  return block_.has_implicit_transaction() ? commit_pipeline() : acquire_deferred_snapshots();
+}
+
+Task<> SqlSession::commit_pipeline() {
   if (termination_error_) throw SqlError(*termination_error_);
   bound_queries_.clear();
   // Deferred checks can wait for locks.

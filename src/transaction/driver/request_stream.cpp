@@ -42,12 +42,48 @@ void reject_missed_shards(std::span<const ShardInput> shards,
   }
 }
 
-std::vector<ShardInput> list_shard_inputs(const proto::ExecuteRequest& request) {
-  std::vector<ShardInput> shards;
-  for (const ShardId shard_id : request.shard_ids())
-    shards.push_back({shard_id, std::string(get_shard_input(request, shards.size()))});
-  return shards;
-}
+// An empty ExecuteRequest with the buffers of the thread's previous one. It must not exist across a
+// suspension. Clear would free the submessages, so the request only borrows them.
+class ReusedRequest {
+ public:
+  explicit ReusedRequest(const ShardRequest& source)
+      : messages_(get_thread_messages()),
+        is_large_(source.program.size() + source.arguments.size() > kMaxReusedByteCount) {
+    if (!source.program.empty())
+      messages_.request.unsafe_arena_set_allocated_run_program(&messages_.run_program);
+    if (source.takes_locks)
+      messages_.request.unsafe_arena_set_allocated_locking(&messages_.locking);
+  }
+  ReusedRequest(const ReusedRequest&) = delete;
+  ReusedRequest& operator=(const ReusedRequest&) = delete;
+  ~ReusedRequest() {
+    if (auto* locking = messages_.request.unsafe_arena_release_locking()) locking->Clear();
+    if (auto* run_program = messages_.request.unsafe_arena_release_run_program())
+      run_program->Clear();
+    if (is_large_) proto::ExecuteRequest::RunProgram().Swap(&messages_.run_program);
+    messages_.request.Clear();
+  }
+
+  [[nodiscard]] proto::ExecuteRequest& get_message() const { return messages_.request; }
+
+ private:
+  static constexpr size_t kMaxReusedByteCount = size_t{16} << 10;
+
+  struct Messages {
+    proto::ExecuteRequest request;
+    proto::ExecuteRequest::RunProgram run_program;
+    proto::ExecuteRequest::Locking locking;
+  };
+
+  // Not inlined, because a loop can change its thread between two calls.
+  [[gnu::noinline]] static Messages& get_thread_messages() {
+    thread_local Messages messages;
+    return messages;
+  }
+
+  Messages& messages_;
+  bool is_large_;
+};
 
 // All shards have accepted the relation versions in the first run. Like a read that is still
 // running, this one needs only that its relations exist and that its table locks are valid.
@@ -184,7 +220,7 @@ RequestStream::~RequestStream() {
 
 void RequestStream::cancel_call(const Call& call) {
   proto::CancelRequest request;
-  request.set_execution_id(call.request.execution_id());
+  request.set_execution_id(call.execution_id);
   call.peer.send_message(request);
 }
 
@@ -216,8 +252,8 @@ void RequestStream::send_calls(std::vector<ShardInput> shards,
                                .epoch = view.get_map().shards[input.shard_id].epoch};
     CallPointer& call = groups.open_group(*participant.peer);
     if (!call) call = std::make_shared<Call>(*participant.peer, this);
-    add_request_shard(call->request, input.shard_id, participant.epoch, participant.request_count,
-                      std::move(input.data));
+    call->shards.push_back(
+        {input.shard_id, participant.request_count, participant.epoch, std::move(input.data)});
     if (request_.takes_locks) {
       ++participant.request_count;
       participant.is_confirmed &= savepoint_id_ != 0;
@@ -235,18 +271,34 @@ void RequestStream::send_calls(std::vector<ShardInput> shards,
                 transaction.participants.size() == 1 && transaction.has_home_participant();
   if (position) groups.get_groups().front().second->position = std::move(position);
   for (auto& [peer, call] : groups.get_groups()) {
-    fill_request(call->request, holds_other_locks);
-    if (call->position) call->request.set_snapshot(call->position->get_snapshot());
-    if (call->position || request_.accepts_any_version)
-      prepare_continued_read(session_, call->request);
-    call->retry_delay_count = retry_delay_count_;
-    send_rpc(call, call->request);
-    // Freeing these is cheaper now than after the response, when they have left the cache.
-    call->can_commit = call->request.run_program().commits();
-    call->request.clear_operation();
-    call->request.clear_locking();
+    send_call(call, holds_other_locks);
     calls_.push_back(std::move(call));
   }
+}
+
+void RequestStream::send_call(const CallPointer& call, bool holds_other_locks) {
+  const ReusedRequest reused_request(request_);
+  proto::ExecuteRequest& request = reused_request.get_message();
+  for (CallShard& shard : call->shards)
+    add_request_shard(request, shard.id, shard.epoch, shard.prior_request_count,
+                      std::move(shard.input));
+  fill_request(request, holds_other_locks);
+  if (call->position) request.set_snapshot(call->position->get_snapshot());
+  if (call->position || request_.accepts_any_version) prepare_continued_read(session_, request);
+  call->execution_id = request.execution_id();
+  call->can_commit = request.run_program().commits();
+  call->retry_delay_count = retry_delay_count_;
+  send_rpc(call, request);
+  // A refused call is sent again.
+  for (int index = 0; index < request.inputs_size(); ++index)
+    call->shards[index].input.swap(*request.mutable_inputs(index));
+}
+
+std::vector<ShardInput> RequestStream::Call::list_inputs() const {
+  std::vector<ShardInput> inputs;
+  inputs.reserve(shards.size());
+  for (const CallShard& shard : shards) inputs.push_back({shard.id, shard.input});
+  return inputs;
 }
 
 void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_other_locks) {
@@ -357,8 +409,8 @@ void RequestStream::record_refusal(Call& call, const RpcResult<proto::ExecuteRes
                     (result.status == RpcStatus::kNotDelivered || is_refusal(*result.error));
   if (!call.is_refused || transaction == nullptr) return;
   auto& participants = transaction->participants;
-  for (const ShardId shard_id : call.request.shard_ids()) {
-    if (--participants.at(shard_id).request_count == 0) participants.erase(shard_id);
+  for (const CallShard& shard : call.shards) {
+    if (--participants.at(shard.id).request_count == 0) participants.erase(shard.id);
   }
 }
 
@@ -368,7 +420,7 @@ void RequestStream::schedule_watch() {
     RequestStream* stream = call->stream;
     if (stream == nullptr) return;
     stream->calls_.clear();
-    stream->send_calls({{.shard_id = call->request.shard_ids(0)}});
+    stream->send_calls({{.shard_id = call->shards[0].id}});
   });
 }
 
@@ -379,14 +431,14 @@ void RequestStream::record_result(Call& call, RpcResult<proto::ExecuteResponse> 
       request_.takes_locks && transaction_number_ == session_.transaction_number;
   record_refusal(call, result, is_counted ? &session_.transaction : nullptr);
   if (is_counted && result.status == RpcStatus::kOk && !result.response.has_more()) {
-    for (const ShardId shard_id : call.request.shard_ids())
-      session_.transaction.participants.at(shard_id).is_confirmed = true;
+    for (const CallShard& shard : call.shards)
+      session_.transaction.participants.at(shard.id).is_confirmed = true;
   }
   // A rollback that fails leaves the shard to the rollback of an enclosing savepoint.
   if (is_rollback_ && result.status == RpcStatus::kOk &&
       transaction_number_ == session_.transaction_number) {
-    for (const ShardId shard_id : call.request.shard_ids()) {
-      session_.transaction.participants.at(shard_id).last_command_id = savepoint_id_ - 1;
+    for (const CallShard& shard : call.shards) {
+      session_.transaction.participants.at(shard.id).last_command_id = savepoint_id_ - 1;
     }
   }
   if (request_.operation == ShardOperation::kWatchTransaction)
@@ -395,19 +447,17 @@ void RequestStream::record_result(Call& call, RpcResult<proto::ExecuteResponse> 
   session_.wakeup.notify_all();
 }
 
-Task<RequestStream::CallPointer> RequestStream::wait_for_result() {
-  while (true) {
-    if (!can_commit_) session_.throw_if_canceled();
-    const auto ready = std::ranges::find_if(
-        calls_, [](const CallPointer& call) { return call->result.has_value(); });
-    if (ready != calls_.end()) {
-      CallPointer call = std::move(*ready);
-      calls_.erase(ready);
-      co_return call;
-    }
+RequestStream::CallPointer RequestStream::take_finished_call() {
+  if (!can_commit_) session_.throw_if_canceled();
+  const auto finished = std::ranges::find_if(
+      calls_, [](const CallPointer& call) { return call->result.has_value(); });
+  if (finished == calls_.end()) {
     if (session_.cancellation) cancel_call(*calls_.front());
-    co_await session_.wakeup.wait_for_notification(session_.context.loop);
+    return nullptr;
   }
+  CallPointer call = std::move(*finished);
+  calls_.erase(finished);
+  return call;
 }
 
 Task<bool> RequestStream::read_batch(std::string& batch) {
@@ -423,7 +473,9 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
   if (!request_.shards.empty()) send_calls(std::exchange(request_.shards, {}));
   while (!calls_.empty() && (withheld_batches_.empty() || withholding_budget_ > 0)) {
     const TimePoint wait_start_time = session_.context.loop.get_time();
-    const CallPointer call = co_await wait_for_result();
+    CallPointer call = take_finished_call();
+    for (; !call; call = take_finished_call())
+      co_await session_.wakeup.wait_for_notification(session_.context.loop);
     // NOLINTNEXTLINE(bugprone-unchecked-optional-access)
     RpcResult<proto::ExecuteResponse> result = std::move(*call->result);
     call->result.reset();
@@ -446,7 +498,7 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
     if (response.is_committed()) session_.observe_acknowledgement_delay(response);
     session_.transaction.needs_receipts |= response.requests_receipts();
     if (response.is_speculative()) {
-      session_.transaction.speculative_shard_ids.push_back(call->request.shard_ids(0));
+      session_.transaction.speculative_shard_ids.push_back(call->shards[0].id);
     }
     for (const TransactionId id : response.predecessor_ids()) {
       auto& known_ids = session_.transaction.predecessor_ids;
@@ -459,7 +511,7 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
     if (response.has_more()) {
       call->has_received_batch = true;
       proto::FetchRequest fetch;
-      fetch.set_execution_id(call->request.execution_id());
+      fetch.set_execution_id(call->execution_id);
       send_rpc(call, fetch);
       calls_.push_back(call);
     }
@@ -481,8 +533,8 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
 void RequestStream::advance_read(Call& call, proto::ExecuteResponse& response) {
   if (!call.position && !call.has_received_batch && !request_.takes_locks &&
       response.snapshot() != 0) {
-    call.position = std::make_unique<ReadPosition>(session_.context, response.snapshot(),
-                                                   list_shard_inputs(call.request));
+    call.position =
+        std::make_unique<ReadPosition>(session_.context, response.snapshot(), call.list_inputs());
   }
   if (!call.position) return;
   if (call.position->has_restarted()) retry_pacer_.restart_timeout();
@@ -507,24 +559,24 @@ void RequestStream::continue_read(std::unique_ptr<ReadPosition> position) {
 }
 
 void RequestStream::record_failed_reads(const Call& call) {
-  for (const ShardId shard_id : call.request.shard_ids()) {
-    session_.transaction.record_read(make_read_range(shard_id, request_.relation.relation_id, {}));
+  for (const CallShard& shard : call.shards) {
+    session_.transaction.record_read(make_read_range(shard.id, request_.relation.relation_id, {}));
     for (const RelationVersion& relation : request_.joined_relations) {
-      session_.transaction.record_read(make_read_range(shard_id, relation.relation_id, {}));
+      session_.transaction.record_read(make_read_range(shard.id, relation.relation_id, {}));
     }
   }
 }
 
 bool RequestStream::has_same_primaries(const Call& call) const {
-  return std::ranges::all_of(call.request.shard_ids(), [&](ShardId shard_id) {
-    return &session_.context.cluster_view.get_primary_peer(shard_id) == &call.peer;
+  return std::ranges::all_of(call.shards, [&](const CallShard& shard) {
+    return &session_.context.cluster_view.get_primary_peer(shard.id) == &call.peer;
   });
 }
 
 Task<bool> RequestStream::wait_before_retry(const Call& call) {
   if (call.retry_delay_count < retry_delay_count_) co_return true;
   ++retry_delay_count_;
-  co_return co_await retry_pacer_.wait_for_shard(call.request.shard_ids(0));
+  co_return co_await retry_pacer_.wait_for_shard(call.shards[0].id);
 }
 
 bool RequestStream::can_resend(const Call& call, RpcStatus status) const {
@@ -533,24 +585,23 @@ bool RequestStream::can_resend(const Call& call, RpcStatus status) const {
   if (status == RpcStatus::kRemoteError) return true;
   if (request_.takes_locks && !call.is_refused) return false;
   // Any other locking request to one of the shards depends on the unreachable primary.
-  return std::ranges::none_of(call.request.shard_ids(), [&](ShardId shard_id) {
-    return session_.transaction.participants.contains(shard_id);
+  return std::ranges::none_of(call.shards, [&](const CallShard& shard) {
+    return session_.transaction.participants.contains(shard.id);
   });
 }
 
 bool RequestStream::record_lost_read(const Call& call) {
   const ClusterMap& map = session_.context.cluster_view.get_map();
-  for (int index = 0; index < call.request.shard_ids_size(); ++index) {
-    const ShardId shard_id = call.request.shard_ids(index);
-    if (map.shards[shard_id].epoch == call.request.epochs(index)) continue;
-    if (std::ranges::count(failed_shard_ids_, shard_id) > 0) return true;
-    failed_shard_ids_.push_back(shard_id);
+  for (const CallShard& shard : call.shards) {
+    if (map.shards[shard.id].epoch == shard.epoch) continue;
+    if (std::ranges::count(failed_shard_ids_, shard.id) > 0) return true;
+    failed_shard_ids_.push_back(shard.id);
   }
   return false;
 }
 
 Task<> RequestStream::handle_failure(Call& call, RpcStatus status, const SqlError& error) {
-  const ShardId first_shard_id = call.request.shard_ids(0);
+  const ShardId first_shard_id = call.shards[0].id;
   if (call.can_commit && !call.has_received_batch &&
       (status == RpcStatus::kOutcomeUnknown ||
        error.sqlstate == SqlState::kTransactionResolutionUnknown)) {
@@ -586,11 +637,11 @@ Task<> RequestStream::handle_failure(Call& call, RpcStatus status, const SqlErro
     if (call.has_received_batch) {
       call.position->restart_read();
     } else {
-      call.position->return_shards(call.request.shard_ids_size());
+      call.position->return_shards(call.shards.size());
     }
     co_return continue_read(std::move(call.position));
   }
-  std::vector<ShardInput> shards = list_shard_inputs(call.request);
+  std::vector<ShardInput> shards = call.list_inputs();
   // A shard that has refused every request has nothing to undo.
   std::erase_if(shards, [this](const ShardInput& shard) {
     return is_rollback_ && !session_.transaction.participants.contains(shard.shard_id);

@@ -37,6 +37,12 @@ class RequestStream final : public ShardStream {
   void forward_probe(const proto::DeadlockProbe& probe) const;
 
  private:
+  struct CallShard {
+    ShardId id = 0;
+    uint32_t prior_request_count = 0;
+    Epoch epoch = 0;
+    std::string input;
+  };
   // The part of the request for one worker event loop.
   struct Call {
     RpcPeer& peer;
@@ -44,8 +50,9 @@ class RequestStream final : public ShardStream {
     RequestStream* stream = nullptr;
     // Set if the call counts there. It expires when the transaction starts to end.
     std::weak_ptr<DetachedCalls> detached_calls;
-    // Has no operation and no `locking` once it has been sent.
-    proto::ExecuteRequest request;
+    uint64_t execution_id = 0;
+    // Ascending.
+    absl::InlinedVector<CallShard, 1> shards;
     bool can_commit = false;
     bool has_received_batch = false;
     // For a read with several batches. It passes on to the call that continues the read.
@@ -56,6 +63,8 @@ class RequestStream final : public ShardStream {
     uint32_t retry_delay_count = 0;
     // Empty while an RPC is outstanding.
     std::optional<RpcResult<proto::ExecuteResponse>> result;
+
+    [[nodiscard]] std::vector<ShardInput> list_inputs() const;
   };
   using CallPointer = std::shared_ptr<Call>;
 
@@ -67,6 +76,7 @@ class RequestStream final : public ShardStream {
   // Removes the rows that the read has delivered before a failure, and starts its next call.
   void advance_read(Call& call, proto::ExecuteResponse& response);
   void continue_read(std::unique_ptr<ReadPosition> position);
+  void send_call(const CallPointer& call, bool holds_other_locks);
   void fill_request(proto::ExecuteRequest& request, bool holds_other_locks);
   void fill_operation(proto::ExecuteRequest& request) const;
   template <typename Request>
@@ -85,7 +95,8 @@ class RequestStream final : public ShardStream {
   // An error can reveal any row that the call could read.
   void record_failed_reads(const Call& call);
   static void cancel_call(const Call& call);
-  Task<CallPointer> wait_for_result();
+  // Returns null if no call has a result yet. Passes on or throws a cancellation.
+  CallPointer take_finished_call();
   // Sends the call's shards again, or throws.
   Task<> handle_failure(Call& call, RpcStatus status, const SqlError& error);
   [[nodiscard]] bool has_same_primaries(const Call& call) const;
