@@ -51,6 +51,11 @@ A second comparison, of 118 handwritten queries, found five differences that no 
 - Volatile sort keys run in the order of the select list, not of `ORDER BY`.
 - `WITH TIES` computes the row that ends the ties.
 
+Two more depend on PostgreSQL's plan. It ignores the volatility of a correlated subquery, and postpones one only if it costs over ten
+operators, so the planner estimates that cost. A refusal would have hit every volatile stored function in such a subquery. An
+incremental sort reads 32 rows or its bound, then the remaining ties and one row. That is copied for a plain `LIMIT`; other forms sort all rows, which
+is PostgreSQL's other plan.
+
 Calls in `WHERE` below grouping, `min`, `DISTINCT` or a keyed window still run for all rows. So do PostgreSQL's when it scans the table.
 
 ## Cost

@@ -10,8 +10,9 @@
 #include <array>
 #include <utility>
 
+#include "cli/allocator_values.h"
+
 // Sanitizer builds do not link jemalloc.
-#pragma weak mallctl
 #pragma weak mallocx
 #pragma weak dallocx
 
@@ -32,25 +33,10 @@ constexpr Duration kBusyPollInterval = 10ms;
 // A loop that allocates less between two polls is idle.
 constexpr uint64_t kMinBusyByteCount = 256 << 10;
 constexpr size_t kPageSize = 4096;
-constexpr size_t kBlockSize = 2 << 20;
 constexpr size_t kReservedBlockCount = 4;
 // jemalloc returns a free extent of this size to the kernel at once. The reserve would reach its
 // default of 8 MiB.
 constexpr size_t kMinImmediatelyPurgedSize = 64 << 20;
-
-template <typename Result>
-Result read_allocator_value(const char* name) {
-  Result value{};
-  size_t size = sizeof(value);
-  mallctl(name, &value, &size, nullptr, 0);
-  return value;
-}
-
-bool is_resident(void* block) {
-  std::array<unsigned char, kBlockSize / kPageSize> states{};
-  return mincore(block, kBlockSize, states.data()) != 0 ||
-         std::ranges::all_of(states, [](unsigned char state) { return (state & 1) != 0; });
-}
 
 // jemalloc reuses freed pages before it maps others, so the reserve is simply freed memory.
 void fill_reserve(unsigned arena_index) {
@@ -62,8 +48,8 @@ void fill_reserve(unsigned arena_index) {
     std::array<void*, kReservedBlockCount> resident_blocks{};
     void* new_block = nullptr;
     for (void*& block : resident_blocks) {
-      block = mallocx(kBlockSize, flags);
-      if (block == nullptr || is_resident(block)) continue;
+      block = mallocx(kHugePageSize, flags);
+      if (block == nullptr || measure_resident_size(block) == kHugePageSize) continue;
       std::swap(block, new_block);
       break;
     }
@@ -72,7 +58,7 @@ void fill_reserve(unsigned arena_index) {
       if (block != nullptr) dallocx(block, MALLOCX_TCACHE_NONE);
     }
     if (new_block == nullptr) return;
-    for (size_t offset = 0; offset < kBlockSize; offset += kPageSize)
+    for (size_t offset = 0; offset < kHugePageSize; offset += kPageSize)
       static_cast<volatile char*>(new_block)[offset] = 0;
     dallocx(new_block, MALLOCX_TCACHE_NONE);
   }
@@ -98,6 +84,13 @@ Task<> use_huge_pages(EventLoop& loop, size_t min_resident_size) {
 }
 
 }  // namespace
+
+size_t measure_resident_size(void* block) {
+  std::array<unsigned char, kHugePageSize / kPageSize> states{};
+  if (mincore(block, kHugePageSize, states.data()) != 0) return kHugePageSize;
+  return kPageSize *
+         std::ranges::count_if(states, [](unsigned char state) { return (state & 1) != 0; });
+}
 
 void set_huge_pages_enabled(bool is_enabled) {
   prctl(PR_SET_THP_DISABLE, is_enabled ? 0 : 1, 0, 0, 0);

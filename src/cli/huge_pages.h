@@ -4,6 +4,11 @@
 
 namespace tessera {
 
+inline constexpr size_t kHugePageSize = 2 << 20;
+
+// Returns how many of the kHugePageSize bytes at `block` are resident, or all after an error.
+size_t measure_resident_size(void* block);
+
 // Selects whether this process's heap uses transparent huge pages from now on. They save a tenth of
 // a busy node's CPU time, and add tens of MiB to an idle node (journal/cpu-per-transaction.md).
 void set_huge_pages_enabled(bool is_enabled);

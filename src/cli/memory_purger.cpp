@@ -18,13 +18,6 @@ constexpr size_t kPurgeMargin = size_t{64} << 20;
 constexpr Duration kShortPollInterval = 20ms;
 constexpr Duration kLongPollInterval = 200ms;
 
-size_t read_resident_size() {
-  size_t mapped_page_count = 0;
-  size_t resident_page_count = 0;
-  std::ifstream("/proc/self/statm") >> mapped_page_count >> resident_page_count;
-  return resident_page_count * sysconf(_SC_PAGESIZE);
-}
-
 void purge_arenas() {
   mallctl(fmt::format("arena.{}.purge", MALLCTL_ARENAS_ALL).c_str(), nullptr, nullptr, nullptr, 0);
 }
@@ -40,6 +33,13 @@ Task<> run_purger(EventLoop& loop, size_t memory_size) {
 }
 
 }  // namespace
+
+size_t read_resident_size() {
+  size_t mapped_page_count = 0;
+  size_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> mapped_page_count >> resident_page_count;
+  return resident_page_count * sysconf(_SC_PAGESIZE);
+}
 
 void start_memory_purger(Runtime& runtime, size_t memory_size) {
   EventLoop& loop = runtime.get_monitor_loop();

@@ -4,6 +4,9 @@
 
 namespace tessera {
 
+// Returns the resident bytes of this process.
+size_t read_resident_size();
+
 // Returns freed pages to the kernel whenever the resident set approaches `memory_size`. The
 // allocator keeps them for a second, in which a bulk operation frees a large part of a small
 // budget.

@@ -17,6 +17,7 @@
 #include "cli/local_files.h"
 #include "cli/machine_resources.h"
 #include "cli/memory_purger.h"
+#include "cli/page_retention.h"
 #include "cli/restart_memory.h"
 #include "cli/tls_options.h"
 #include "cli/worker_repair.h"
@@ -223,8 +224,10 @@ void run_coordinator(const NodeArguments& arguments) {
                               .busy_poll_duration = arguments.busy_poll_microseconds * 1us,
                               .tls_context = arguments.tls_context});
   // A small budget has no space for the loops' reserves.
-  if (arguments.memory_size_mib >= kMinHugePageMemorySizeMib)
+  if (arguments.memory_size_mib >= kMinHugePageMemorySizeMib) {
     start_using_huge_pages(*runtime, /*min_resident_size=*/0);
+    start_page_retention(*runtime, arguments.memory_size_mib << 20);
+  }
   start_memory_purger(*runtime, arguments.memory_size_mib << 20);
   Coordinator coordinator(*runtime, options);
   runtime->set_shutdown_handler(std::bind_front(&Coordinator::prepare_exit, &coordinator));
@@ -270,6 +273,7 @@ void serve_shards(const NodeArguments& arguments) {
   runtime->set_shutdown_handler(std::bind_front(&Worker::prepare_exit, &worker));
   if (std::min(arguments.memory_size_mib, arguments.cache_size_mib) >= kMinHugePageMemorySizeMib) {
     start_using_huge_pages(*runtime, kMinHugePageResidentSize);
+    start_page_retention(*runtime, arguments.memory_size_mib << 20);
   }
   serve_requests(*runtime, arguments);
 }
