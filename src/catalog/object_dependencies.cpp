@@ -17,6 +17,7 @@ std::set<uint32_t> list_dependencies(const RelationDescriptor& entry) {
   }
   for (const ViewSource& source : entry.get_view().sources) oids.insert(source.oid);
   for (const uint32_t oid : entry.get_routine().body_oids) oids.insert(oid);
+  for (const TriggerDescriptor& trigger : entry.triggers) oids.insert(trigger.function_oid);
   if (get_owner_table_oid(entry) != 0) oids.insert(get_owner_table_oid(entry));
   std::erase_if(oids, [&](uint32_t oid) { return oid < kFirstUserTypeOid || oid == entry.oid; });
   return oids;

@@ -310,6 +310,36 @@ ObjectDefinition decode_definition(const proto::StoredRelation& stored) {
   throw make_corruption_error(fmt::format("object kind {} is unknown", stored.kind()));
 }
 
+void encode_trigger(const TriggerDescriptor& trigger, proto::StoredRelation::Trigger& stored) {
+  stored.set_name(trigger.name);
+  stored.set_oid(trigger.oid);
+  stored.set_function_oid(trigger.function_oid);
+  stored.set_type(trigger.type);
+  stored.set_firing_mode(trigger.firing_mode);
+  stored.mutable_arguments()->Assign(trigger.arguments.begin(), trigger.arguments.end());
+  stored.mutable_columns()->Assign(trigger.columns.begin(), trigger.columns.end());
+  stored.set_condition(trigger.condition);
+  stored.set_old_table_name(trigger.old_table_name);
+  stored.set_new_table_name(trigger.new_table_name);
+  stored.set_is_constraint(trigger.is_constraint);
+  stored.set_timing(static_cast<uint32_t>(trigger.timing));
+}
+
+TriggerDescriptor decode_trigger(const proto::StoredRelation::Trigger& stored) {
+  return {.name = stored.name(),
+          .oid = stored.oid(),
+          .function_oid = stored.function_oid(),
+          .type = static_cast<TriggerType>(stored.type()),
+          .firing_mode = static_cast<char>(stored.firing_mode()),
+          .arguments = {stored.arguments().begin(), stored.arguments().end()},
+          .columns = {stored.columns().begin(), stored.columns().end()},
+          .condition = stored.condition(),
+          .old_table_name = stored.old_table_name(),
+          .new_table_name = stored.new_table_name(),
+          .is_constraint = stored.is_constraint(),
+          .timing = static_cast<ConstraintTiming>(stored.timing())};
+}
+
 void encode_entry_fields(const RelationDescriptor& descriptor, proto::StoredRelation& stored) {
   std::visit(DefinitionEncoder{stored}, descriptor.definition);
   stored.set_predecessor_id(descriptor.origin.predecessor_id);
@@ -325,6 +355,10 @@ void encode_entry_fields(const RelationDescriptor& descriptor, proto::StoredRela
     stored_reference.set_encoded_routine(reference.encoded_routine);
   }
   stored.set_kind(static_cast<uint32_t>(descriptor.kind));
+  for (const TriggerDescriptor& trigger : descriptor.triggers)
+    encode_trigger(trigger, *stored.add_triggers());
+  for (const uint32_t oid : descriptor.disabled_foreign_key_oids)
+    stored.add_disabled_foreign_key_oids(oid);
   stored.set_database_oid(descriptor.database_oid);
   stored.set_primary_key_oid(descriptor.primary_key_oid);
   stored.set_name_qualifier(descriptor.name_qualifier);
@@ -361,6 +395,10 @@ void decode_entry_fields(const proto::StoredRelation& stored, RelationDescriptor
          reference.encoded_routine()});
   }
   descriptor.kind = static_cast<RelationKind>(stored.kind());
+  for (const auto& trigger : stored.triggers())
+    descriptor.triggers.push_back(decode_trigger(trigger));
+  for (const uint32_t oid : stored.disabled_foreign_key_oids())
+    descriptor.disabled_foreign_key_oids.push_back(oid);
   descriptor.database_oid = stored.database_oid();
   descriptor.primary_key_oid = stored.primary_key_oid();
   descriptor.name_qualifier = stored.name_qualifier();
@@ -385,6 +423,7 @@ std::vector<std::string*> list_stored_texts(RelationDescriptor& descriptor) {
     for (IndexKey& key : index.keys) add_text(key.expression);
     add_text(index.predicate);
   }
+  for (TriggerDescriptor& trigger : descriptor.triggers) add_text(trigger.condition);
   return texts;
 }
 

@@ -165,6 +165,48 @@ struct ReferencingKey {
   bool operator==(const ReferencingKey&) const = default;
 };
 
+// The bits of pg_trigger.tgtype. A trigger without kBeforeTrigger and kInsteadTrigger runs AFTER.
+using TriggerType = uint8_t;
+inline constexpr TriggerType kRowTrigger = 1;
+inline constexpr TriggerType kBeforeTrigger = 2;
+inline constexpr TriggerType kInsertEvent = 4;
+inline constexpr TriggerType kDeleteEvent = 8;
+inline constexpr TriggerType kUpdateEvent = 16;
+inline constexpr TriggerType kTruncateEvent = 32;
+inline constexpr TriggerType kInsteadTrigger = 64;
+
+struct TriggerDescriptor {
+  std::string name;
+  // The constraint of a constraint trigger has the next OID.
+  uint32_t oid = 0;
+  uint32_t function_oid = 0;
+  TriggerType type = 0;
+  // pg_trigger.tgenabled: it fires on the origin ('O'), a replica ('R'), always ('A') or never
+  // ('D').
+  char firing_mode = 'O';
+  std::vector<std::string> arguments;
+  // UPDATE OF.
+  std::vector<uint32_t> columns;
+  // WHEN as stored text over the rows "old" and "new", or empty.
+  std::string condition;
+  // The names of the transition tables, or empty.
+  std::string old_table_name;
+  std::string new_table_name;
+  bool is_constraint = false;
+  ConstraintTiming timing = ConstraintTiming::kNotDeferrable;
+
+  bool operator==(const TriggerDescriptor&) const = default;
+
+  // `kind` has the bits for the level and the timing, and any of `events` suffices.
+  [[nodiscard]] bool matches_type(TriggerType kind, TriggerType events) const {
+    return (type & (kRowTrigger | kBeforeTrigger | kInsteadTrigger)) == kind &&
+           (type & events) != 0;
+  }
+  [[nodiscard]] bool has_transition_table() const {
+    return !old_table_name.empty() || !new_table_name.empty();
+  }
+};
+
 // Where the rows of a relation are stored.
 struct RelationPlacement {
   enum class Kind : uint8_t {
@@ -292,6 +334,10 @@ struct RelationDescriptor {
   // The defaults, checks and index expressions that statements evaluate, by a hash of their text
   // and types: see sql/binder/bound_form.h.
   std::map<uint64_t, std::string> bound_expressions{};
+  // Sorted by name, which is the order of firing.
+  std::vector<TriggerDescriptor> triggers{};
+  // After DISABLE TRIGGER ALL, changes of this table's rows cause no check or action of these.
+  std::vector<uint32_t> disabled_foreign_key_oids{};
 
   bool operator==(const RelationDescriptor&) const = default;
 

@@ -72,6 +72,7 @@ enum class SqlState : uint32_t {
   kInFailedSqlTransaction = encode_sqlstate("25P02"),
   kIdleInTransactionSessionTimeout = encode_sqlstate("25P03"),
   kInvalidSqlStatementName = encode_sqlstate("26000"),
+  kTriggeredDataChangeViolation = encode_sqlstate("27000"),
   kInvalidAuthorizationSpecification = encode_sqlstate("28000"),
   kInvalidPassword = encode_sqlstate("28P01"),
   kDependentObjectsStillExist = encode_sqlstate("2BP01"),

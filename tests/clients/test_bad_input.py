@@ -167,7 +167,7 @@ INVALID_STATEMENTS = {
     "SELECT 1" + ", 1" * 2000: "54011",
     "SELECT count(*) FROM notes TABLESAMPLE SYSTEM (1)": "0A000",
     "SELECT * FROM notes TABLESAMPLE SYSTEM (1)": "0A000",
-    "CREATE TRIGGER t AFTER INSERT ON notes EXECUTE FUNCTION f()": "0A000",
+    "CREATE EVENT TRIGGER t ON sql_drop EXECUTE FUNCTION f()": "0A000",
     "LISTEN events": "0A000",
     "COPY notes FROM 'notes.csv'": "0A000",
 }

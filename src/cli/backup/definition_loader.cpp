@@ -31,6 +31,12 @@ void run_as_grantor(SqlConnection& connection, const ScriptStatement& statement)
   connection.run_query(cleanup_sql);
 }
 
+// A trigger must not fire for the restored rows.
+bool must_follow_rows(const ScriptStatement& statement) {
+  return adds_row_constraint(statement) || statement.text.starts_with("CREATE TRIGGER ") ||
+         statement.text.starts_with("CREATE CONSTRAINT TRIGGER ");
+}
+
 // As in pg_dump's own script, (alias).* then has the meaning that it had in the dumped view.
 void enable_dump_syntax(SqlConnection& connection) {
   connection.run_query("SET LOCAL check_function_bodies = off");
@@ -72,7 +78,7 @@ std::optional<QueryError> DefinitionLoader::try_statement(const ScriptStatement&
 }
 
 void DefinitionLoader::run_statement(ScriptStatement statement) {
-  if (!adds_row_constraint(statement)) {
+  if (!must_follow_rows(statement)) {
     const std::optional<QueryError> error = try_statement(statement);
     if (!error || create_table_in_parts(statement, *error)) return;
   }
@@ -81,7 +87,7 @@ void DefinitionLoader::run_statement(ScriptStatement statement) {
 
 void DefinitionLoader::retry_statements() {
   const auto try_definition = [&](const PendingStatement& pending) {
-    return !adds_row_constraint(pending.statement) && !try_statement(pending.statement);
+    return !must_follow_rows(pending.statement) && !try_statement(pending.statement);
   };
   while (std::erase_if(pending_, try_definition) > 0) {
   }

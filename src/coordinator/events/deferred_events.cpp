@@ -1,6 +1,7 @@
 #include "coordinator/events/deferred_events.h"
 
 #include "catalog/table_indexes.h"
+#include "catalog/triggers.h"
 #include "coordinator/events/foreign_keys/enforcement.h"
 #include "coordinator/events/foreign_keys/key_definition.h"
 #include "coordinator/schema/access_control/query_authorization.h"
@@ -8,6 +9,10 @@
 
 namespace tessera {
 namespace {
+
+[[noreturn]] void throw_not_deferrable(std::string_view name) {
+  throw SqlError(SqlState::kWrongObjectType, R"(constraint "{}" is not deferrable)", name);
+}
 
 // Returns the OIDs of the foreign keys and indexes that are called `name`, in the first schema that
 // has such a constraint.
@@ -21,14 +26,20 @@ Task<std::vector<uint32_t>> resolve_constraint(SessionContext& session,
     bool is_found = false;
     std::vector<uint32_t> oids;
     for (const DescriptorPtr& table : entries) {
+      if (const TriggerDescriptor* trigger = find_trigger(*table, name.name);
+          table->schema == schema && trigger != nullptr && trigger->is_constraint) {
+        if (must_be_deferrable && trigger->timing == ConstraintTiming::kNotDeferrable)
+          throw_not_deferrable(name.name);
+        is_found = true;
+        oids.push_back(trigger->oid);
+      }
       if (table->schema != schema || !has_constraint(*table, name.name)) continue;
       const ForeignKey* key = find_foreign_key(*table, name.name);
       const IndexDescriptor* index = find_index(*table, name.name);
       if (must_be_deferrable &&
           (key == nullptr || key->timing == ConstraintTiming::kNotDeferrable) &&
           (index == nullptr || !index->is_deferrable())) {
-        throw SqlError(SqlState::kWrongObjectType, R"(constraint "{}" is not deferrable)",
-                       name.name);
+        throw_not_deferrable(name.name);
       }
       is_found = true;
       if (key != nullptr) oids.push_back(key->oid);
@@ -49,6 +60,14 @@ const std::shared_ptr<SpillFile>& DeferredEvents::open_key_file() {
   return file_;
 }
 
+void DeferredEvents::reject_pending_events(const RelationDescriptor& table,
+                                           std::string_view command) const {
+  if (!foreign_key_checks_.has_checks(table) && !triggers_.has_events(table)) return;
+  throw SqlError(SqlState::kObjectInUse, R"(cannot {} "{}" because it has pending trigger events)",
+                 command, table.name)
+      .with_hint("Run SET CONSTRAINTS ALL IMMEDIATE first.");
+}
+
 Task<> DeferredEvents::set_constraints(const ast::SetConstraintsStatement& statement) {
   if (statement.constraints.empty()) {
     foreign_key_checks_.get_modes() = {.for_all = statement.is_deferred};
@@ -63,12 +82,14 @@ Task<> DeferredEvents::set_constraints(const ast::SetConstraintsStatement& state
   }
   co_await deferrable_keys_.verify_pending_keys(/*includes_deferred=*/false);
   co_await run_foreign_key_checks();
+  co_await triggers_.run_immediate_events();
 }
 
 Task<> DeferredEvents::run_all_events() {
   foreign_key_checks_.get_modes() = {.for_all = false};
   co_await run_foreign_key_checks();
   co_await deferrable_keys_.verify_pending_keys(/*includes_deferred=*/true);
+  co_await triggers_.run_immediate_events();
 }
 
 Task<> DeferredEvents::run_foreign_key_checks() {
@@ -81,6 +102,7 @@ Task<> DeferredEvents::run_foreign_key_checks() {
 void DeferredEvents::end_transaction() {
   foreign_key_checks_ = {};
   deferrable_keys_.end_transaction();
+  triggers_.restore_mark({});
   file_.reset();
 }
 

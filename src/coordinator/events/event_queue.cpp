@@ -20,18 +20,44 @@ class EventQueue {
       }
       deferrable_keys_.push_back(std::move(keys));
     }
+    for (TriggerEvents& modification : events.trigger_events)
+      triggers_.add_modification(std::move(modification));
+    // In PostgreSQL, foreign keys are triggers too.
+    std::erase_if(events.reference_changes, [&](const ReferenceChange& change) {
+      return session_.settings.get_values().is_replica_role ||
+             std::ranges::count(change.relation->disabled_foreign_key_oids, change.get_key().oid) >
+                 0;
+    });
+    new_change_count_ += events.reference_changes.size();
     co_await foreign_keys_.queue_changes(std::move(events.reference_changes));
   }
 
+  // The events of a cascade follow the triggers of the statement that has caused it.
   Task<> run_events() {
-    while (true) {
-      for (const DeferrableKeyWrites& keys : std::exchange(deferrable_keys_, {}))
-        co_await enforce_deferrable_keys(keys);
-      if (!foreign_keys_.has_queued_changes()) break;
-      co_await foreign_keys_.enforce_first_changes();
-    }
-    foreign_keys_.throw_first_violation();
+    do {
+      const size_t modification_count = triggers_.get_modification_count();
+      if (modification_count > 0 && foreign_keys_.has_queued_changes() &&
+          co_await triggers_.run_early_triggers(modification_count))
+        foreign_keys_.record_action();
+      new_change_count_ = 0;
+      // A cascade counts as a trigger.
+      ++session_.statement->trigger_depth;
+      while (true) {
+        for (const DeferrableKeyWrites& keys : std::exchange(deferrable_keys_, {}))
+          co_await enforce_deferrable_keys(keys);
+        if (!foreign_keys_.has_queued_changes()) break;
+        if (triggers_.get_modification_count() > 0 &&
+            foreign_keys_.get_queued_count() <= new_change_count_)
+          break;
+        co_await foreign_keys_.enforce_first_changes();
+      }
+      foreign_keys_.throw_first_violation();
+      --session_.statement->trigger_depth;
+      if (modification_count > 0) co_await triggers_.finish_modifications(modification_count);
+    } while (triggers_.get_modification_count() > 0 || foreign_keys_.has_queued_changes());
   }
+
+  [[nodiscard]] const AfterTriggerQueue& get_triggers() const { return triggers_; }
 
  private:
   Task<> enforce_deferrable_keys(const DeferrableKeyWrites& keys) {
@@ -46,7 +72,16 @@ class EventQueue {
   SessionContext& session_;
   std::vector<DeferrableKeyWrites> deferrable_keys_;
   ForeignKeyEnforcer foreign_keys_;
+  AfterTriggerQueue triggers_{session_};
+  // The last elements of the queue of `foreign_keys_`, which the running cascades have added.
+  size_t new_change_count_ = 0;
 };
+
+bool has_queued_modification(const SessionContext& session, const RelationDescriptor& table,
+                             TriggerType event) {
+  const EventQueue* queue = session.statement->event_queue;
+  return queue != nullptr && queue->get_triggers().has_open_group(table, event);
+}
 
 Task<> run_or_queue_events(SessionContext& session, StatementEvents events) {
   if (EventQueue* outer_queue = session.statement->event_queue)

@@ -30,6 +30,7 @@ NestedStatementScope::NestedStatementScope(SessionContext& session, StatementCal
       outer_context_(session.statement),
       outer_state_(session.transaction.get_distributed_transaction().suspend_statement()),
       context_{.depth = outer_context_->depth + 1,
+               .trigger_depth = outer_context_->trigger_depth,
                .is_within_plan =
                    outer_context_->is_within_plan ||
                    (caller == StatementCaller::kPlan &&

@@ -11,6 +11,7 @@ class Interpreter;
 }
 class EventQueue;
 class PortalNames;
+class TransitionTables;
 struct SessionContext;
 struct StatementPlan;
 
@@ -18,6 +19,10 @@ struct StatementPlan;
 // outermost level. The statements of one level run one after another.
 struct StatementContext {
   uint32_t depth = 0;
+  // The triggers among this level and the outer ones.
+  uint32_t trigger_depth = 0;
+  // Those of the trigger that this level runs, or null.
+  const TransitionTables* transition_tables = nullptr;
   // An outer level has a locking plan that has not ended. Only the undo of that plan can resolve
   // a deadlock, because the cycle can go through its locks.
   bool is_within_plan = false;

@@ -328,6 +328,10 @@ Task<Value> release_advisory_locks(Call call) {
   co_return make_void();
 }
 
+Task<Value> get_trigger_depth(Call call) {
+  co_return Value::from_integer(call.session.statement->trigger_depth);
+}
+
 Task<Value> get_process_id(Call call) { co_return Value::from_integer(call.session.process_id); }
 
 template <bool kIsTermination>
@@ -535,6 +539,7 @@ FunctionTable::FunctionTable() {
   add_advisory_functions</*kIsShared=*/false>();
   add_advisory_functions</*kIsShared=*/true>();
   add_function("pg_advisory_unlock_all", {}, kVoid, kVolatile, release_advisory_locks);
+  add_function("pg_trigger_depth", {}, kInt4, kStable, get_trigger_depth);
   add_function("pg_backend_pid", {}, kInt4, kStable, get_process_id);
   add_function("pg_cancel_backend", {kInt4}, kBool, kVolatile, signal_backend<false>);
   add_function("pg_terminate_backend", {kInt4}, kBool, kVolatile, signal_backend<true>);

@@ -2,6 +2,7 @@
 
 #include "coordinator/events/event_queue.h"
 #include "coordinator/routines/procedural/function_call.h"
+#include "coordinator/routines/procedural/trigger_call.h"
 #include "coordinator/routines/session_functions.h"
 
 namespace tessera {
@@ -29,7 +30,10 @@ BindingContext SessionContext::create_binding_context(
           .format_context = transaction.get_format_context(),
           .stored_expression_cache = &loop.stored_expression_cache,
           .search_path = catalog.get_search_path(),
-          .relation_uses = relation_uses};
+          .relation_uses = relation_uses,
+          .transition_tables = statement->transition_tables != nullptr
+                                   ? statement->transition_tables->get_descriptors()
+                                   : std::span<const DescriptorPtr>()};
 }
 
 Task<Value> SessionContext::call_function(const SessionFunction& function,
@@ -48,6 +52,25 @@ Task<Value> SessionContext::call_function(const SessionFunction& function,
   }(client.flush_output(), [this, &function, arguments] {
            return call_session_function(*this, function, arguments);
          });
+}
+
+std::unique_ptr<RowSource> SessionContext::open_virtual_table(const RelationDescriptor& relation,
+                                                              std::vector<ColumnLookup> lookups) {
+  if (relation.oid != 0) return system_catalog.open_table(relation, std::move(lookups));
+  if (statement->transition_tables != nullptr) {
+    if (auto rows = statement->transition_tables->open_table(relation)) return rows;
+  }
+  throw SqlError(SqlState::kFeatureNotSupported,
+                 R"(reading transition table "{}" outside its trigger is not supported)",
+                 relation.name);
+}
+
+Task<std::shared_ptr<TriggerFunction>> SessionContext::load_trigger(
+    const RelationDescriptor& relation, const TriggerDescriptor& trigger) {
+  if (trigger.firing_mode != 'A' &&
+      trigger.firing_mode != (settings.get_values().is_replica_role ? 'R' : 'O'))
+    co_return nullptr;
+  co_return co_await load_stored_trigger(*this, relation, trigger);
 }
 
 Task<> SessionContext::run_statement_events(StatementEvents events) {

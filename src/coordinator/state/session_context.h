@@ -86,9 +86,9 @@ struct SessionContext final : SessionServices {
   std::optional<Value> try_call_function(const SessionFunction& function,
                                          std::span<const Value> arguments) override;
   std::unique_ptr<RowSource> open_virtual_table(const RelationDescriptor& relation,
-                                                std::vector<ColumnLookup> lookups) override {
-    return system_catalog.open_table(relation, std::move(lookups));
-  }
+                                                std::vector<ColumnLookup> lookups) override;
+  Task<std::shared_ptr<TriggerFunction>> load_trigger(const RelationDescriptor& relation,
+                                                      const TriggerDescriptor& trigger) override;
   std::unique_ptr<RowSource> open_copy_source() override { return std::move(copy_source); }
   int64_t take_copy_ordinal() override { return copy_ordinals->take_ordinal(); }
   Task<> run_statement_events(StatementEvents events) override;

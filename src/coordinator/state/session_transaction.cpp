@@ -148,7 +148,7 @@ std::unique_ptr<StatementExecution> SessionTransaction::start_plan(
   // A session function can fail, or run further statements, after the plan's last request.
   // An INSERT has called all of its functions before that, but a stored one can leave work for
   // the commit.
-  begin_statement(is_last_statement && !plan->has_user_calls &&
+  begin_statement(is_last_statement && !plan->has_user_calls && !plan->has_triggers &&
                       (!plan->has_session_calls || plan->command == CommandKind::kInsert),
                   level);
   return start_execution(std::move(plan), std::move(parameters), *transaction_);

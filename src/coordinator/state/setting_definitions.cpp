@@ -188,6 +188,15 @@ std::string parse_message_level(const SettingDefinition& definition, std::string
   return level;
 }
 
+std::string parse_replication_role(const SettingDefinition& definition, std::string_view text,
+                                   SettingValues& values) {
+  std::string role = absl::AsciiStrToLower(std::string(text));
+  if (role != "origin" && role != "replica" && role != "local")
+    throw make_invalid_value_error(definition, text);
+  values.is_replica_role = role == "replica";
+  return role;
+}
+
 // Every level gets the guarantee of the strongest.
 std::string parse_commit_level(const SettingDefinition& definition, std::string_view text,
                                SettingValues& values) {
@@ -444,8 +453,8 @@ constexpr SettingDefinition kDefinitions[] = {
      kReported},
     {"server_version_num", "150000", nullptr, "server_version as an integer."},
     {"session_authorization", "", nullptr, "The role that logged in.", kReported},
-    {"session_replication_role", "origin", parse_default_word,
-     "Whether foreign keys are enforced."},
+    {"session_replication_role", "origin", parse_replication_role,
+     "Which triggers fire, and whether foreign keys are enforced.", SettingDefinition::kSuperuser},
     {"standard_conforming_strings", "on", parse_default_word,
      "Whether a backslash in a string literal is an ordinary character.", kReported},
     {"statement_timeout", "0", parse_timeout<&SettingValues::statement_timeout>,

@@ -54,6 +54,8 @@ struct SettingValues {
   int extra_float_digits = 1;
   TextStyles styles;
   NoticeSeverity min_notice_severity = NoticeSeverity::kNotice;
+  // session_replication_role is "replica".
+  bool is_replica_role = false;
   bool allows_parallel_commit = true;
   bool allows_clock_snapshots = true;
   std::vector<std::string> search_path;

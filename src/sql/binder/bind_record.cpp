@@ -124,6 +124,9 @@ ExpressionPtr ExpressionBinder::bind_field(const ast::Expression& selection) {
     throw SqlError(SqlState::kSyntaxError, "number of columns does not match number of values");
   }
   if (is_field_expansion(selection)) {
+    // As one value, variable.* is the whole record.
+    if (selection.arguments[0].kind == Syntax::kParameter)
+      return bind_expression(selection.arguments[0]);
     throw SqlError(SqlState::kFeatureNotSupported, "row expansion via \"*\" is not supported here");
   }
   // (table).name is the column table.name.

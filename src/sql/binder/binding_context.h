@@ -58,6 +58,8 @@ struct BindingContext {
   StatisticsSource* statistics = nullptr;
   // The statement restores a dump: see RoutedInsertNode::is_restore and bind_view_definition.
   bool is_restore = false;
+  // Those of the running trigger. They hide tables, and are read like `virtual_tables`.
+  std::span<const std::shared_ptr<const RelationDescriptor>> transition_tables{};
 };
 
 }  // namespace tessera

@@ -5,6 +5,7 @@
 
 #include "sql/binder/index_definition.h"
 #include "sql/binder/stored_expressions.h"
+#include "sql/binder/trigger_binder.h"
 #include "sql/plan/expression_codec.h"
 #include "sql/plan/stored_text.h"
 #include "sql/plan/user_function.h"
@@ -27,6 +28,8 @@ std::vector<ExpressionSite> list_expression_sites(const RelationDescriptor& tabl
     for (const IndexKey& key : index.keys) sites.push_back({Kind::kIndexKey, key.expression});
     sites.push_back({Kind::kIndexPredicate, index.predicate});
   }
+  for (const TriggerDescriptor& trigger : table.triggers)
+    sites.push_back({Kind::kTriggerCondition, trigger.condition});
   std::erase_if(sites, [](const ExpressionSite& site) { return site.text.empty(); });
   return sites;
 }
@@ -76,6 +79,8 @@ ExpressionPtr bind_site(const BindingContext& context, const RelationDescriptor&
                                        : bind_default(state, *site.column, syntax);
     case Kind::kCheck:
       return bind_check(state, table, syntax);
+    case Kind::kTriggerCondition:
+      return bind_trigger_condition(state, table, syntax);
     case Kind::kIndexKey:
       return bind_index_key(state, table, syntax);
     case Kind::kIndexPredicate:

@@ -8,10 +8,16 @@
 // the types that it uses, so DDL that changes either has the text bound again.
 namespace tessera {
 
-// One default, generation expression, check, index key or index predicate of a table.
+// One default, generation expression, check, index key, index predicate or WHEN clause of a table.
 struct ExpressionSite {
   // The numbers are part of the stored hash.
-  enum class Kind : uint8_t { kColumnValue = 0, kCheck = 1, kIndexKey = 2, kIndexPredicate = 3 };
+  enum class Kind : uint8_t {
+    kColumnValue = 0,
+    kCheck = 1,
+    kIndexKey = 2,
+    kIndexPredicate = 3,
+    kTriggerCondition = 4
+  };
 
   Kind kind = Kind::kColumnValue;
   std::string_view text;

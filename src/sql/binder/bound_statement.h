@@ -130,6 +130,8 @@ struct BoundInsert {
   ExpressionList check_constraints;
   ExpressionList returning;
   std::optional<ConflictAction> on_conflict = std::nullopt;
+  // Null if it fires none.
+  std::shared_ptr<const TriggerSet> triggers{};
 };
 
 struct BoundUpdate {
@@ -140,6 +142,10 @@ struct BoundUpdate {
   std::vector<Assignment> assignments;
   ExpressionList check_constraints;
   ExpressionList returning;
+  // Null if it fires none.
+  std::shared_ptr<const TriggerSet> triggers{};
+  // If `relation` is a view: its rows, with two NULL columns in place of the row identity.
+  std::unique_ptr<BoundSelect> view_rows{};
 };
 
 struct BoundDelete {
@@ -148,6 +154,8 @@ struct BoundDelete {
   std::optional<BoundFromItem> from;
   ExpressionPtr where;
   ExpressionList returning;
+  std::shared_ptr<const TriggerSet> triggers{};
+  std::unique_ptr<BoundSelect> view_rows{};
 };
 
 using BoundCommand = std::variant<BoundSelect, BoundInsert, BoundUpdate, BoundDelete>;

@@ -86,7 +86,8 @@ class Deparser {
            const DeparseOptions& options)
       : state_(context), options_(options) {
     state_.stored_table = &table;
-    scope_.add_table(table);
+    scope_.add_table(table, options.is_trigger_condition ? "old" : "");
+    if (options.is_trigger_condition) scope_.add_table(table, "new");
   }
 
   DeparsedExpression deparse_root(const ast::Expression& root) {
@@ -420,6 +421,8 @@ class Deparser {
       }
       case Syntax::kColumn:
         if (state_.stored_table->kind == RelationKind::kType) return {"VALUE"};
+        if (options_.is_trigger_condition && !expression.qualifier.empty())
+          return {expression.qualifier + '.' + quote_identifier(expression.text)};
         return {quote_identifier(expression.text)};
       case Syntax::kValueFunction:
         return {to_upper_case(format_expression(expression))};

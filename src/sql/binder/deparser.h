@@ -23,6 +23,8 @@ struct DeparseOptions {
   // Returns the schema and dot, if any, to print before the functions of an extension. Can be
   // empty.
   std::function<std::string(std::string_view)> format_extension_qualifier;
+  // The expression is a WHEN clause, over the rows "old" and "new".
+  bool is_trigger_condition = false;
 };
 
 struct DeparsedExpression {

@@ -272,6 +272,11 @@ BoundSource FromClause::bind_table(const ast::TableName& name, const ast::FromIt
                              store_columns(table->columns), item.column_aliases);
     return source;
   }
+  for (const auto& table : state_.context.transition_tables) {
+    if (!name.schema.empty() || name.name != table->name) continue;
+    scope_.add_table(*table, item.alias, item.column_aliases);
+    return VirtualTableNode{table};
+  }
   auto [relation, is_virtual] = resolve_source(state_.context, state_.find_text_owner(), name);
   record_relation_read(state_, name, *relation);
   scope_.add_table(*relation, item.alias, item.column_aliases,

@@ -12,6 +12,7 @@
 #include "sql/binder/set_function_levels.h"
 #include "sql/binder/side_effects.h"
 #include "sql/binder/stored_expressions.h"
+#include "sql/binder/trigger_binder.h"
 #include "sql/parser/copy_statement.h"
 
 namespace tessera {
@@ -69,6 +70,12 @@ BoundSelect compute_generated_columns(BoundSelect rows, const RelationDescriptor
                                       const StoredExpressions& stored,
                                       std::span<const uint32_t> supplied_columns = {}) {
   if (std::ranges::none_of(relation.columns, &ColumnDescriptor::is_generated)) return rows;
+  // plan_with_triggers computes them from the result of the triggers.
+  if (std::ranges::any_of(relation.triggers, [](const TriggerDescriptor& trigger) {
+        return trigger.firing_mode != 'D' &&
+               trigger.matches_type(kBeforeTrigger | kRowTrigger, kInsertEvent);
+      }))
+    return rows;
   ExpressionList outputs;
   for (const ColumnDescriptor& column : relation.columns) {
     const size_t index = outputs.size();
@@ -420,6 +427,11 @@ BoundStatement bind_insert(StatementState& state, const ast::InsertStatement& in
   validate_xmax_uses(*relation, returning.outputs);
   BoundInsert bound{relation, std::move(rows), stored->checks, std::move(returning.outputs),
                     std::move(on_conflict)};
+  const bool can_update = insert.on_conflict && !insert.on_conflict->assignments.empty();
+  bound.triggers = can_update && bound.on_conflict
+                       ? bind_triggers(state.context, relation, kInsertEvent | kUpdateEvent,
+                                       bound.on_conflict->assignments)
+                       : bind_triggers(state.context, relation, kInsertEvent);
   resolve_returned_sequence_values(state, bound);
   return {.node = std::move(bound), .result_columns = std::move(returning.columns)};
 }
@@ -437,6 +449,8 @@ BoundStatement bind_update(StatementState& state, const ast::UpdateStatement& up
       relation,         std::move(from),
       std::move(where), bind_assignments(state, scope, target, *stored, update.assignments),
       stored->checks,   std::move(returning.outputs)};
+  bound.triggers = bind_triggers(state.context, relation, kUpdateEvent, bound.assignments);
+  bound.view_rows = target.bind_view_rows(state);
   if (target.is_view())
     unshare_single_use_subqueries(state, bound.where, bound.returning, bound.assignments);
   resolve_returned_sequence_values(state, bound);
@@ -452,13 +466,19 @@ BoundStatement bind_delete(StatementState& state, const ast::DeleteStatement& de
   ExpressionPtr where = target.restrict_condition(bind_where(state, scope, deletion.where));
   SelectList returning = bind_returning(state, scope, deletion.returning);
   if (target.is_view()) unshare_single_use_subqueries(state, where, returning.outputs);
-  return {.node = BoundDelete{relation, std::move(from), std::move(where),
-                              std::move(returning.outputs)},
-          .result_columns = std::move(returning.columns)};
+  return {
+      .node = BoundDelete{relation, std::move(from), std::move(where), std::move(returning.outputs),
+                          bind_triggers(state.context, relation, kDeleteEvent),
+                          target.bind_view_rows(state)},
+      .result_columns = std::move(returning.columns)};
 }
 
 BoundCopy bind_copy_from(const ast::CopyStatement& copy, const BindingContext& context) {
-  if (resolve_table(context, copy.table).relation->kind == RelationKind::kView) {
+  if (const auto view = resolve_table(context, copy.table).relation;
+      view->kind == RelationKind::kView) {
+    if (bind_triggers(context, view, kInsertEvent))
+      throw SqlError(SqlState::kFeatureNotSupported,
+                     "COPY into a view with triggers is not supported");
     throw SqlError(SqlState::kWrongObjectType, R"(cannot copy to view "{}")", copy.table.name);
   }
   StatementState state(context);
@@ -482,7 +502,9 @@ BoundCopy bind_copy_from(const ast::CopyStatement& copy, const BindingContext& c
   return {BoundInsert{relation,
                       compute_generated_columns(std::move(rows), *relation, *stored, targets),
                       stored->checks,
-                      {}},
+                      {},
+                      std::nullopt,
+                      bind_triggers(context, relation, kInsertEvent)},
           std::move(targets)};
 }
 

@@ -4,6 +4,7 @@
 
 #include "sql/binder/errors.h"
 #include "sql/binder/relation_uses.h"
+#include "sql/binder/select_binder.h"
 #include "sql/binder/view_binder.h"
 #include "sql/functions/internal_functions.h"
 
@@ -17,15 +18,31 @@ SqlError make_read_only_error(const RelationDescriptor& view) {
           "GROUP BY, LIMIT, aggregates, windows or set operations.");
 }
 
+bool has_instead_trigger(const RelationDescriptor& view, Privileges privileges) {
+  const TriggerType event = (privileges & kInsertPrivilege) != 0   ? kInsertEvent
+                            : (privileges & kDeletePrivilege) != 0 ? kDeleteEvent
+                                                                   : kUpdateEvent;
+  return std::ranges::any_of(view.triggers, [&](const TriggerDescriptor& trigger) {
+    return trigger.matches_type(kInsteadTrigger | kRowTrigger, event);
+  });
+}
+
 // Whether `view`, which has been expanded, and the views below it each select from one relation.
-bool has_single_table(const BindingContext& context, const RelationDescriptor& view) {
+bool has_single_table(const BindingContext& context, const RelationDescriptor& view,
+                      Privileges privileges) {
   const ast::SelectStatement query = parse_view_query(view);
   const auto* name =
       query.from.size() == 1 ? std::get_if<ast::TableName>(&query.from[0].source) : nullptr;
   if (name == nullptr || !query.with.tables.empty()) return false;
   const ResolvedTable source = resolve_source(context, &view, *name);
+  if (has_instead_trigger(*source.relation, privileges)) {
+    throw SqlError(
+        SqlState::kFeatureNotSupported,
+        R"(modifying view "{}" through the INSTEAD OF trigger of view "{}" is not supported)",
+        view.name, source.relation->name);
+  }
   return !source.is_virtual && (source.relation->kind == RelationKind::kTable ||
-                                has_single_table(context, *source.relation));
+                                has_single_table(context, *source.relation, privileges));
 }
 
 // Replaces column i in `expression`, which can be null, by values[i].
@@ -49,11 +66,18 @@ ModificationTarget::ModificationTarget(StatementState& state, const ast::TableNa
   if (table_->get_view().is_sequence) {
     throw SqlError(SqlState::kWrongObjectType, R"(cannot change sequence "{}")", name.name);
   }
+  if (has_instead_trigger(*table_, privileges)) {
+    if (state.context.relation_uses == nullptr) return;
+    const auto column_reads = std::make_shared<std::deque<bool>>(table_->columns.size());
+    state.context.relation_uses->push_back({table_.get(), nullptr, privileges, column_reads});
+    column_reads_ = column_reads.get();
+    return;
+  }
   const std::vector<RelationUse>* uses = state.context.relation_uses;
   const size_t first_use_index = uses != nullptr ? uses->size() : 0;
   if (table_->kind == RelationKind::kView) {
     const BoundSelect select = expand_view(state, *named_relation_);
-    if (!has_single_table(state.context, *named_relation_))
+    if (!has_single_table(state.context, *named_relation_, privileges))
       throw make_read_only_error(*named_relation_);
     flatten_view(select);
     for (const ExpressionPtr& value : view_values_) {
@@ -63,6 +87,17 @@ ModificationTarget::ModificationTarget(StatementState& state, const ast::TableNa
     }
   }
   column_reads_ = record_relation_write(state, *named_relation_, privileges, first_use_index);
+}
+
+std::unique_ptr<BoundSelect> ModificationTarget::bind_view_rows(StatementState& state) const {
+  if (table_->kind != RelationKind::kView) return nullptr;
+  BoundSelect rows = expand_view(state, *table_);
+  ExpressionList outputs;
+  for (const ColumnDescriptor& column : table_->columns)
+    outputs.push_back(make_column(outputs.size(), column.type));
+  outputs.push_back(make_constant({}, TypeId::kInt4));
+  outputs.push_back(make_constant({}, TypeId::kBytea));
+  return std::make_unique<BoundSelect>(project_select(std::move(rows), std::move(outputs)));
 }
 
 void ModificationTarget::flatten_view(const BoundSelect& select) {

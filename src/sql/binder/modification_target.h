@@ -16,6 +16,8 @@ class ModificationTarget {
   }
   [[nodiscard]] bool is_view() const { return named_relation_ != table_; }
 
+  // Returns BoundUpdate::view_rows. A view with an INSTEAD OF trigger is its own "table".
+  [[nodiscard]] std::unique_ptr<BoundSelect> bind_view_rows(StatementState& state) const;
   // Adds the names of the columns to `scope`.
   void add_to_scope(Scope& scope, std::string_view alias) const;
   // Returns `where`, which can be null, restricted to the rows of the view.

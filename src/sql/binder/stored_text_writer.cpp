@@ -119,6 +119,20 @@ std::string StoredTextWriter::write_expression(const ast::Expression& expression
        .replace_function_name = std::bind_front(&StoredTextWriter::replace_function_name, this)});
 }
 
+std::string StoredTextWriter::write_trigger_condition(const ast::Expression& condition,
+                                                      const RelationDescriptor& table) {
+  const auto replace_node = [&](const ast::Expression& node) {
+    if (node.kind != Syntax::kColumn) return replace_literal(node);
+    const std::optional<uint32_t> index = table.find_column(node.text);
+    return index ? node.qualifier + '.' + format_placeholder({Kind::kColumn, *index}) : "";
+  };
+  return format_expression(
+      condition,
+      {.replace_expression = replace_node,
+       .replace_type = std::bind_front(&StoredTextWriter::replace_type, this),
+       .replace_function_name = std::bind_front(&StoredTextWriter::replace_function_name, this)});
+}
+
 std::string StoredTextWriter::replace_literal(const ast::Expression& node) {
   if (find_sequence_argument(node) != nullptr) sequence_arguments_.insert(node.arguments.data());
   const bool is_cast = node.kind == Syntax::kCast;

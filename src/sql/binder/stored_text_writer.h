@@ -20,6 +20,9 @@ class StoredTextWriter {
 
   // `expression` is over the columns of `table`.
   std::string write_expression(const ast::Expression& expression, const RelationDescriptor& table);
+  // The same for a WHEN clause, whose references to the rows keep their qualifiers.
+  std::string write_trigger_condition(const ast::Expression& condition,
+                                      const RelationDescriptor& table);
   // These implement FormatHooks.
   std::string replace_literal(const ast::Expression& node);
   std::string replace_type(const ast::TypeName& type_name);

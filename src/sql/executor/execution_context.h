@@ -70,6 +70,8 @@ struct ExecutionContext : EvaluationContext {
   std::vector<const RowBatch*> work_tables;
   // Encoded GlobalEntryOperations of the kinds kRetryRow and kRelocateRow.
   std::string upsert_operations;
+  // A BEFORE ROW trigger can read tables, so each row is written before the next one is computed.
+  bool writes_row_by_row = false;
   // The client can stop reading before the last row.
   bool has_row_limit = false;
   // Set after the first page of a plan for which is_paged_cursor holds.

@@ -296,6 +296,12 @@ class NodeDescriber {
   }
   std::string operator()(const IndexTaskNode& /*node*/) { return "Index Task"; }
   std::string operator()(const GlobalEntriesNode& /*node*/) { return "Global Index Entries"; }
+  std::string operator()(const TriggerNode& node) {
+    columns_ = list_numbered_columns(node.output_column_count);
+    return fmt::format("{} on {}",
+                       node.stage == TriggerNode::Stage::kRows ? "Row Triggers" : "Triggers",
+                       node.triggers->relation->name);
+  }
   std::string operator()(const RelocateNode& /*node*/) { return "Move Rows Between Shards"; }
   std::string operator()(const RoutedInsertNode& node) {
     const std::string_view name = !node.on_conflict ? "Routed Insert"

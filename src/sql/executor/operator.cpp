@@ -4,6 +4,7 @@
 
 #include "sql/executor/broadcast.h"
 #include "sql/executor/dml/conflict_finder.h"
+#include "sql/executor/dml/trigger_operators.h"
 #include "sql/executor/operators/update_lock_operator.h"
 #include "sql/executor/plan_statistics.h"
 #include "sql/executor/spill/cte_store.h"
@@ -93,7 +94,7 @@ class OperatorFactory {
   OperatorPtr operator()(const LockNode& lock) {
     if (lock.policy.wait_policy == LockWaitPolicy::kNoWait) context_.access->limit_commit_waits();
     if (lock.key_change_condition) context_.access->make_row_locks_tentative();
-    return create_locked_input(lock.policy, lock.key_change_condition);
+    return create_locked_input(lock);
   }
   OperatorPtr operator()(const UpdateNode& update) {
     if (update.escrow) {
@@ -103,15 +104,18 @@ class OperatorFactory {
     OperatorPtr write = create_update_operator(
         update, *get_scan().relation,
         create_update_lock_operator(get_scan(), update, create_input(), context_), context_);
+    if (update.returns_old_row) return write;
     if (update.speculation && context_.access->can_speculate()) {
       write = create_speculative_update_operator(update, get_scan(), std::move(write), context_);
     }
     return add_returning(update.returning, std::move(write));
   }
   OperatorPtr operator()(const DeleteNode& deletion) {
-    return add_returning(deletion.returning,
-                         create_delete_operator(deletion, *get_scan().relation,
-                                                create_locked_input({kUpdateLock}), context_));
+    return add_returning(
+        deletion.returning,
+        create_delete_operator(
+            deletion, *get_scan().relation,
+            create_locked_input({.policy = {kUpdateLock}, .precedes_write = true}), context_));
   }
   OperatorPtr operator()(const InsertNode& insert) {
     return add_returning(insert.returning, create_insert_operator(insert, context_));
@@ -125,6 +129,9 @@ class OperatorFactory {
       return create_sort_operator({}, std::move(result), context_);
     }
     return result;
+  }
+  OperatorPtr operator()(const TriggerNode& trigger) {
+    return create_trigger_operator(trigger, create_input(), context_);
   }
   OperatorPtr operator()(const RelocateNode& /*relocate*/) {
     return create_relocate_operator(node_, create_input(), context_);
@@ -184,10 +191,8 @@ class OperatorFactory {
  private:
   OperatorPtr create_input() { return create_operator(*node_.inputs[0], context_); }
 
-  OperatorPtr create_locked_input(RowLockPolicy policy,
-                                  ExpressionPtr key_change_condition = nullptr) {
-    return create_lock_operator(get_scan(), policy, create_input(), context_,
-                                std::move(key_change_condition));
+  OperatorPtr create_locked_input(const LockNode& lock) {
+    return create_lock_operator(get_scan(), lock, create_input(), context_);
   }
 
   [[nodiscard]] const ScanNode& get_scan() const {

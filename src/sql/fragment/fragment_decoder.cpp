@@ -165,7 +165,8 @@ class FragmentDecoder {
         return LockNode{{decode_enum(message.lock_rows().mode(), kUpdateLock, "lock mode"),
                          decode_enum(message.lock_rows().wait_policy(), LockWaitPolicy::kSkipLocked,
                                      "wait policy")},
-                        find_expression(message.lock_rows().key_change_condition())};
+                        find_expression(message.lock_rows().key_change_condition()),
+                        message.lock_rows().precedes_write()};
       case Message::Operation::kUpdateRows:
         return decode_update(message.update_rows());
       case Message::Operation::kDeleteRows:
@@ -302,11 +303,15 @@ class FragmentDecoder {
   }
 
   [[nodiscard]] UpdateNode decode_update(const Message::Write& write) const {
+    check_field(
+        !write.returns_old_row() || write.returning_size() >= std::ssize(relation_->columns),
+        "returned column count");
     return {.assignments = decode_assignments(write),
             .check_constraints = decode_check_constraints(write),
             .returning = get_expressions(write.returning()),
             .indexes = decode_indexes(write),
-            .strategy = static_cast<UpdateNode::Strategy>(write.update_strategy())};
+            .strategy = static_cast<UpdateNode::Strategy>(write.update_strategy()),
+            .returns_old_row = write.returns_old_row()};
   }
 
   [[nodiscard]] InsertNode decode_insert(const Message::Write& write) const {
@@ -317,6 +322,12 @@ class FragmentDecoder {
       node.on_conflict = {decode_assignments(write),
                           find_expression(write.conflict_condition()),
                           {write.arbiters().begin(), write.arbiters().end()}};
+      node.on_conflict->returns_old_row = write.returns_old_row();
+      for (uint32_t index = 0; const uint32_t id : write.triggered_values()) {
+        check_field(index < relation_->columns.size() && write.returns_old_row(),
+                    "triggered value");
+        node.on_conflict->triggered_assignments.push_back({index++, get_expression(id)});
+      }
     }
     return node;
   }

@@ -257,12 +257,14 @@ class FragmentEncoder {
     Message::Lock& lock = *operation.mutable_lock_rows();
     lock.set_mode(static_cast<uint32_t>(node.policy.mode));
     lock.set_wait_policy(static_cast<uint32_t>(node.policy.wait_policy));
+    lock.set_precedes_write(node.precedes_write);
     lock.set_key_change_condition(encode_expression(node.key_change_condition));
     takes_locks_ = true;
   }
 
   void encode_operation(const UpdateNode& node, Message::Operation& operation) {
     Message::Write& write = *operation.mutable_update_rows();
+    if (node.returns_old_row) write.set_returns_old_row(true);
     write.set_update_strategy(static_cast<uint32_t>(node.strategy));
     encode_assignments(node.assignments, write);
     encode_indexes(node.indexes, write);
@@ -283,6 +285,9 @@ class FragmentEncoder {
     write.mutable_arbiters()->Assign(node.on_conflict->arbiters.begin(),
                                      node.on_conflict->arbiters.end());
     encode_assignments(node.on_conflict->assignments, write);
+    write.set_returns_old_row(node.on_conflict->returns_old_row);
+    for (const Assignment& assignment : node.on_conflict->triggered_assignments)
+      write.add_triggered_values(encode_expression(assignment.value));
     write.set_conflict_condition(encode_expression(node.on_conflict->condition));
   }
 

@@ -125,6 +125,8 @@ class PlanFinalizer {
     if (auto* update = std::get_if<UpdateNode>(&operation)) {
       update->strategy = choose_update_strategy(node);
     }
+    if (std::holds_alternative<TriggerNode>(operation))
+      plan_.has_triggers = plan_.has_session_calls = has_call_before_scans_ = true;
     plan_.changes_references |= can_change_references(node);
     if (const auto* scan = std::get_if<CteScanNode>(&operation)) finalize_cte(scan->cte_index);
     if (gather != nullptr) {

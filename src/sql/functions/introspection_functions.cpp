@@ -134,7 +134,7 @@ void register_introspection_functions(RegistryBuilder& builder) {
       .add_set_function("pg_partition_ancestors", {kRegclass}, kRegclass,
                         [](const Value& /*relation*/) { return Value(); })
       .result_fields = {{"relid", kRegclass}};
-  for (const char* name : {"pg_get_triggerdef", "pg_get_statisticsobjdef", "pg_get_partkeydef",
+  for (const char* name : {"pg_get_statisticsobjdef", "pg_get_partkeydef",
                            "pg_get_statisticsobjdef_columns", "pg_get_partition_constraintdef"}) {
     builder.add_implementation(name, {kOid}, kText, return_null);
   }
@@ -142,7 +142,6 @@ void register_introspection_functions(RegistryBuilder& builder) {
                            "ts_config", "ts_dict", "ts_parser", "ts_template"}) {
     builder.add_implementation(fmt::format("pg_{}_is_visible", kind), {kOid}, kBool, return_null);
   }
-  builder.add_implementation("pg_get_triggerdef", {kOid, kBool}, kText, return_null);
   builder.add_function("pg_tablespace_location", {kOid}, kText, [](int64_t /*oid*/) { return ""; });
 }
 

@@ -242,7 +242,7 @@ constexpr const char* kFunctionNames =
     "pg_stat_reset_single_function_counters pg_stat_reset_single_table_counters "
     "pg_stat_reset_slru pg_stat_reset_subscription_stats pg_stop_making_pinned_objects "
     "pg_switch_wal pg_tablespace_databases pg_tablespace_size pg_timezone_abbrevs "
-    "pg_timezone_names pg_trigger_depth pg_visible_in_snapshot pg_wal_lsn_diff "
+    "pg_timezone_names pg_visible_in_snapshot pg_wal_lsn_diff "
     "pg_wal_replay_pause pg_wal_replay_resume pg_walfile_name pg_walfile_name_offset "
     "pg_xact_commit_timestamp pg_xact_commit_timestamp_origin phraseto_tsquery plainto_tsquery "
     "plpgsql_call_handler plpgsql_validator point point_above point_add point_below "

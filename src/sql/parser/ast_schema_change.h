@@ -77,6 +77,8 @@ struct AlterAction {
     kSetLogged,
     kSetUnlogged,
     kSetReplicaIdentity,
+    // ENABLE or DISABLE TRIGGER. `name` is empty for USER, and for ALL with `is_cascading`.
+    kSetTriggerMode,
     kSetOwner,
   };
   Kind kind = Kind::kAddColumn;
@@ -94,6 +96,8 @@ struct AlterAction {
   // For kAlterConstraint.
   bool is_deferrable = false;
   bool is_initially_deferred = false;
+  // For kSetTriggerMode, as in pg_trigger.tgenabled.
+  char firing_mode = 'O';
 };
 
 // ALTER TABLE and its like with a list of actions, or OWNER TO of any object.
@@ -104,7 +108,7 @@ struct AlterStatement {
 
 // RENAME or SET SCHEMA.
 struct RenameStatement {
-  enum class Part : uint8_t { kName, kSchema, kColumn, kConstraint };
+  enum class Part : uint8_t { kName, kSchema, kColumn, kConstraint, kTrigger };
   ObjectName object;
   Part part = Part::kName;
   // For a column or a constraint.
@@ -124,6 +128,7 @@ struct CommentStatement {
   std::string constraint_name;
   // Empty to remove the comment.
   std::string text;
+  std::string trigger_name{};
 };
 
 // SECURITY LABEL, with which pg_dump saves the properties that PostgreSQL does not have.
@@ -250,6 +255,29 @@ struct AlterRoutineStatement {
   RoutineAttributes attributes;
 };
 
+struct CreateTriggerStatement {
+  std::string name;
+  ObjectName table;
+  ObjectName function;
+  // As in pg_trigger.tgtype.
+  uint8_t type = 0;
+  std::vector<std::string> arguments;
+  std::vector<std::string> columns;
+  std::optional<Expression> condition;
+  std::string old_table_name;
+  std::string new_table_name;
+  bool is_replacing = false;
+  bool is_constraint = false;
+  bool is_deferrable = false;
+  bool is_initially_deferred = false;
+};
+
+struct DropTriggerStatement {
+  std::string name;
+  // Its `if_exists` applies to the trigger too.
+  ObjectName table;
+};
+
 // ADD VALUE, or RENAME VALUE if `old_label` is set.
 struct AlterEnumStatement {
   ObjectName object;
@@ -289,12 +317,12 @@ struct PublicationStatement {
 };
 
 struct SchemaChange {
-  std::variant<DropStatement, AlterStatement, RenameStatement, AlterSequenceStatement,
-               CommentStatement, AccessChangeStatement, CreateSchemaStatement,
-               CreateDatabaseStatement, CreateViewStatement, CreateEnumStatement,
-               AlterEnumStatement, CreateDomainStatement, CreateCompositeStatement,
-               CreateTableAsStatement, ExtensionStatement, PublicationStatement, LabelStatement,
-               CreateRoutineStatement, AlterRoutineStatement>
+  std::variant<DropStatement, CreateTriggerStatement, DropTriggerStatement, AlterStatement,
+               RenameStatement, AlterSequenceStatement, CommentStatement, AccessChangeStatement,
+               CreateSchemaStatement, CreateDatabaseStatement, CreateViewStatement,
+               CreateEnumStatement, AlterEnumStatement, CreateDomainStatement,
+               CreateCompositeStatement, CreateTableAsStatement, ExtensionStatement,
+               PublicationStatement, LabelStatement, CreateRoutineStatement, AlterRoutineStatement>
       node;
 };
 

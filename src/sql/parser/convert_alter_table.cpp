@@ -8,7 +8,6 @@ namespace {
 using Kind = ast::AlterAction::Kind;
 
 std::string_view describe_unsupported_action(AlterTableType type) {
-  if (type >= AT_EnableTrig && type <= AT_DisableTrigUser) return "ENABLE or DISABLE TRIGGER";
   if (type >= AT_EnableRule && type <= AT_DisableRule) return "ENABLE or DISABLE RULE";
   if (type >= AT_AddInherit && type <= AT_DropOf) return "INHERIT or OF";
   if (type >= AT_EnableRowSecurity && type <= AT_NoForceRowSecurity) return "ROW LEVEL SECURITY";
@@ -55,6 +54,8 @@ Kind convert_action_kind(const AlterTableCmd& command) {
       {AT_AddIdentity, Kind::kAddIdentity},
       {AT_SetIdentity, Kind::kSetIdentity},
       {AT_DropIdentity, Kind::kDropIdentity}};
+  if (command.subtype >= AT_EnableTrig && command.subtype <= AT_DisableTrigUser)
+    return Kind::kSetTriggerMode;
   if (command.subtype == AT_ColumnDefault) {
     return command.def != nullptr ? Kind::kSetDefault : Kind::kDropDefault;
   }
@@ -63,6 +64,12 @@ Kind convert_action_kind(const AlterTableCmd& command) {
   }
   throw_unsupported(
       fmt::format("ALTER TABLE with {}", describe_unsupported_action(command.subtype)));
+}
+
+char convert_firing_mode(AlterTableType type) {
+  if (type == AT_EnableAlwaysTrig) return 'A';
+  if (type == AT_EnableReplicaTrig) return 'R';
+  return type == AT_EnableTrig || type == AT_EnableTrigAll || type == AT_EnableTrigUser ? 'O' : 'D';
 }
 
 ast::ColumnDefinition::Generation convert_identity(int generated_when) {
@@ -159,6 +166,10 @@ void SchemaChangeConverter::convert_operands(const AlterTableCmd& command,
     case Kind::kSetReplicaIdentity:
       action.replica_identity = cast_node<ReplicaIdentityStmt>(command.def).identity_type;
       action.name = copy_optional_string(cast_node<ReplicaIdentityStmt>(command.def).name);
+    case Kind::kSetTriggerMode:
+      action.firing_mode = convert_firing_mode(command.subtype);
+      action.is_cascading =
+          command.subtype == AT_EnableTrigAll || command.subtype == AT_DisableTrigAll;
       return;
     case Kind::kSetOwner:
       action.name = convert_role(*command.newowner);

@@ -24,8 +24,22 @@ Change convert_create_extension(const CreateExtensionStmt& node) {
   return {{std::move(statement)}};
 }
 
+// Sets the table of the qualified name of a column or constraint, and returns its last part.
+std::string convert_member_name(const Node* name, ast::TableName& table) {
+  const auto parts = get_cells(name);
+  if (parts.size() < 2) throw SqlError(SqlState::kSyntaxError, "column name must be qualified");
+  table = convert_qualified_name(parts.first(parts.size() - 1));
+  return std::string(get_string(parts.back()));
+}
+
 // DROP INDEX has a statement of its own.
 Change convert_drop(Converter& converter, const DropStmt& node) {
+  if (node.removeType == OBJECT_TRIGGER) {
+    ast::DropTriggerStatement statement{.table = {.if_exists = node.missing_ok}};
+    statement.name = convert_member_name(&cast_node<Node>(get_cells(node.objects)[0].ptr_value),
+                                         statement.table.name);
+    return {{std::move(statement)}};
+  }
   if (node.removeType == OBJECT_EXTENSION) {
     return {{ast::ExtensionStatement{.action = ast::ExtensionStatement::Action::kDrop,
                                      .names = convert_names(node.objects),
@@ -51,6 +65,7 @@ Change convert_rename(Converter& converter, const RenameStmt& node) {
   using Part = ast::RenameStatement::Part;
   constexpr std::tuple<ObjectType, Part, ObjectKind> kMembers[] = {
       {OBJECT_TABCONSTRAINT, Part::kConstraint, ObjectKind::kTable},
+      {OBJECT_TRIGGER, Part::kTrigger, ObjectKind::kTable},
       {OBJECT_DOMCONSTRAINT, Part::kConstraint, ObjectKind::kDomain},
       {OBJECT_ATTRIBUTE, Part::kColumn, ObjectKind::kType}};
   Part part = node.renameType == OBJECT_COLUMN ? Part::kColumn : Part::kName;
@@ -85,14 +100,6 @@ Change convert_set_owner(Converter& converter, const AlterOwnerStmt& node) {
       {{.kind = ast::AlterAction::Kind::kSetOwner, .name = convert_role(*node.newowner)}}}}};
 }
 
-// Sets the table of the qualified name of a column or constraint, and returns its last part.
-std::string convert_member_name(const Node* name, ast::TableName& table) {
-  const auto parts = get_cells(name);
-  if (parts.size() < 2) throw SqlError(SqlState::kSyntaxError, "column name must be qualified");
-  table = convert_qualified_name(parts.first(parts.size() - 1));
-  return std::string(get_string(parts.back()));
-}
-
 Change convert_label(const SecLabelStmt& node) {
   if (node.provider != nullptr && node.provider != ast::kLabelProvider)
     throw_unsupported(fmt::format(R"(security label provider "{}")", node.provider), -1);
@@ -123,6 +130,10 @@ Change convert_comment(Converter& converter, const CommentStmt& node) {
     return {{ast::ExtensionStatement{.action = ast::ExtensionStatement::Action::kComment,
                                      .names = {convert_object_name(node.object).name},
                                      .comment = statement.text}}};
+  }
+  if (node.objtype == OBJECT_TRIGGER) {
+    statement.trigger_name = convert_member_name(node.object, statement.object.name);
+    return {{std::move(statement)}};
   }
   if (node.objtype == OBJECT_DOMCONSTRAINT) {
     const auto parts = get_cells(node.object);
@@ -244,6 +255,8 @@ Change SchemaChangeConverter::convert_change(const Node* node) {
       return {{convert_create_aggregate(cast_node<DefineStmt>(node))}};
     case T_AlterFunctionStmt:
       return {{convert_alter_routine(cast_node<AlterFunctionStmt>(node))}};
+    case T_CreateTrigStmt:
+      return {{convert_create_trigger(cast_node<CreateTrigStmt>(node))}};
     case T_CommentStmt:
       return convert_comment(converter_, cast_node<CommentStmt>(node));
     case T_SecLabelStmt:

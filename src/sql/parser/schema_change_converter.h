@@ -43,6 +43,9 @@ class SchemaChangeConverter {
   ast::CreateRoutineStatement convert_create_aggregate(const DefineStmt& node);
   ast::AlterRoutineStatement convert_alter_routine(const AlterFunctionStmt& node);
 
+  // convert_trigger.cpp
+  ast::CreateTriggerStatement convert_create_trigger(const CreateTrigStmt& node);
+
   // convert_type_definition.cpp
   ast::CreateDomainStatement convert_create_domain(const CreateDomainStmt& node);
   ast::AlterStatement convert_alter_domain(const AlterDomainStmt& node);

@@ -61,6 +61,7 @@ uint32_t count_output_columns(const PlanNode& node) {
           [](const IndexTaskNode& task) { return task.count_output_columns(); },
           [](const GlobalEntriesNode&) { return size_t{2}; },
           [](const RelocateNode& relocate) { return size_t{relocate.output_column_count}; },
+          [](const TriggerNode& trigger) { return size_t{trigger.output_column_count}; },
           [](const ProjectNode& project) { return project.expressions.size(); },
           [](const AggregateNode& aggregate) { return count_aggregate_columns(aggregate); },
           [](const BroadcastScanNode& scan) { return size_t{scan.column_count}; },
@@ -99,6 +100,7 @@ bool is_arbiter(const ConflictAction& action, const BoundIndex& index) {
 
 bool spans_shards(const std::optional<ConflictAction>& action, const RelationDescriptor& table,
                   const IndexList& indexes) {
+  if (action && !action->triggered_assignments.empty()) return true;
   if (!action || !table.is_hash_distributed()) return false;
   // With local arbiters, the existing and the proposed row have the same distribution value.
   const uint32_t column = table.placement.distribution_column;

@@ -13,6 +13,7 @@
 #include "sql/plan/index_nodes.h"
 #include "sql/plan/query_nodes.h"
 #include "sql/plan/shard_access.h"
+#include "sql/plan/trigger_nodes.h"
 
 // Physical plans. The planner builds one tree per statement and per subquery, and passes them to
 // create_statement_plan. The subtree below a GatherNode is a fragment: it runs once on each worker
@@ -253,6 +254,9 @@ struct LockNode {
   // If set and TRUE for a scanned row, kUpdateLock replaces `policy.mode`. An error counts as
   // FALSE.
   ExpressionPtr key_change_condition{};
+  // The statement updates or deletes the rows, so one that a nested statement has written gives
+  // 27000.
+  bool precedes_write = false;
 };
 
 // The three modifying nodes output `returning`, evaluated over the table's columns (of the new
@@ -280,6 +284,14 @@ struct ConflictAction {
   bool has_deferrable_arbiter = false;
   // The subqueries with Subquery::follows_input_rows. Coordinator only.
   std::vector<uint32_t> dependent_subqueries{};
+  // InsertNode::returning also sees the columns of the existing row, after the others.
+  bool returns_old_row = false;
+  // With BEFORE UPDATE row triggers: one assignment for each column. A conflict then only gives
+  // ConflictOutcome::kUpdatePending. The coordinator sends the proposed row again, followed by the
+  // triggers' result, which these assignments see in place of the proposed row.
+  std::vector<Assignment> triggered_assignments{};
+  // Set with `triggered_assignments`. Coordinator only.
+  std::shared_ptr<const TriggerSet> triggers{};
 };
 
 struct EscrowUpdate;
@@ -310,6 +322,8 @@ struct UpdateNode {
   Strategy strategy = Strategy::kExclusive;
   // For kProvisional, the worker sets it to the result of analyze_speculative_update.
   std::shared_ptr<const SpeculativeUpdate> speculation = nullptr;
+  // The old row replaces the first columns of `returning`. The strategy is then kExclusive.
+  bool returns_old_row = false;
 };
 
 // The root of a fragment. The input is a Scan, whose rows it locks.
@@ -414,7 +428,7 @@ using PlanOperation =
                  RelocateNode, GatherNode, RoutedInsertNode, RoutedLockNode, KeyedGatherNode,
                  JoinNode, LateralJoinNode, SetOperationNode, RecursiveUnionNode, WorkTableNode,
                  BroadcastScanNode, CteScanNode, WindowNode, ProjectSetNode, PagedReadNode,
-                 ForEachChunkNode>;
+                 ForEachChunkNode, TriggerNode>;
 
 struct PlanNode;
 using PlanNodePtr = std::unique_ptr<PlanNode>;
@@ -541,6 +555,8 @@ struct StatementPlan : StatementDefinition {
   // One of them is that of a stored function, or of a STABLE one.
   bool has_user_calls = false;
   bool has_stable_user_calls = false;
+  // It has a TriggerNode, which implies `has_session_calls`.
+  bool has_triggers = false;
   // The statement can change values on either side of a foreign key.
   bool changes_references = false;
   SpeculationTraits speculation;

@@ -162,6 +162,7 @@ void for_each_expression(PlanOperation& operation,
                  [](CopySourceNode&) {},
                  [&](LockNode& node) { visit_all(node.key_change_condition); },
                  [](RelocateNode&) {},
+                 [](TriggerNode&) {},
                  [](GatherNode&) {},
              },
              operation);

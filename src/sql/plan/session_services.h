@@ -55,6 +55,12 @@ class SessionServices {
     throw SqlError(SqlState::kFeatureNotSupported,
                    "foreign keys and deferrable constraints are not supported here");
   }
+  // Returns null if the session does not fire `trigger`, which belongs to `relation`. Both outlive
+  // the result.
+  virtual Task<std::shared_ptr<TriggerFunction>> load_trigger(
+      const RelationDescriptor& /*relation*/, const TriggerDescriptor& /*trigger*/) {
+    throw SqlError(SqlState::kFeatureNotSupported, "triggers are not supported here");
+  }
   // Reads the monotonic clock.
   [[nodiscard]] virtual TimePoint get_time() const = 0;
 };

@@ -71,6 +71,8 @@ struct LockedRow {
   // With kUpdated: the row's key, which is locked too, if an update has changed it.
   std::optional<std::string> new_key;
   std::string snapshot_value;
+  // With kSkipped: a statement that is nested in this one has written the row.
+  bool is_written_by_nested_statement = false;
 };
 
 // An UPDATE that can start from a row's provisional version: the write of a transaction that is

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "runtime/task.h"
 #include "sql/plan/reference_changes.h"
 
 namespace tessera {
@@ -18,10 +19,43 @@ struct DeferrableKeyWrites {
   [[nodiscard]] bool is_empty() const { return operations.empty() && spilled_operations.empty(); }
 };
 
+// The function of one trigger, for the duration of a statement.
+class TriggerFunction {
+ public:
+  virtual ~TriggerFunction() = default;
+  // `row` is a change row (see TriggerSet), or empty for a statement trigger. The result of a
+  // BEFORE ROW or INSTEAD OF trigger replaces its new columns. Returns false if that result is
+  // NULL.
+  virtual Task<bool> call_function(TriggerType event, std::span<Value> row) = 0;
+  // Whether a call can neither observe nor change a table, a sequence or a setting.
+  [[nodiscard]] virtual bool is_row_local() const = 0;
+};
+
+class RowSpool;
+
+// What the AFTER triggers of one modification fire for.
+struct TriggerEvents {
+  std::shared_ptr<const TriggerSet> triggers;
+  // Parallel to TriggerSet::triggers. Null for one that session_replication_role disables.
+  std::vector<std::shared_ptr<TriggerFunction>> functions;
+  // Null unless TriggerSet::captures_rows. Each row has the old and the new columns, the event, and
+  // a string with one byte for each trigger, which is 1 if it fires for this row.
+  std::shared_ptr<RowSpool> rows;
+};
+
+// These read the last two columns of TriggerEvents::rows.
+inline TriggerType get_row_event(std::span<const Value> row) {
+  return static_cast<TriggerType>(row[row.size() - 2].get_integer());
+}
+inline bool fires_trigger(std::span<const Value> row, size_t trigger_index) {
+  return row.back().get_string()[trigger_index] != 0;
+}
+
 // What the session must do once a statement has made all of its changes.
 struct StatementEvents {
   DeferrableKeyWrites deferrable_keys;
   std::vector<ReferenceChange> reference_changes;
+  std::vector<TriggerEvents> trigger_events;
 };
 
 }  // namespace tessera

@@ -21,6 +21,7 @@
 #include "sql/planner/row_demand.h"
 #include "sql/planner/select_planner.h"
 #include "sql/planner/source_order.h"
+#include "sql/planner/trigger_planner.h"
 #include "types/record_type_scope.h"
 
 namespace tessera {
@@ -120,6 +121,8 @@ PlanNodePtr plan_modification(Statement& statement, Modification& modification,
   return pipeline.take_root();
 }
 
+}  // namespace
+
 StatementDefinition plan_node(BoundInsert&& insert, PlanningContext& context) {
   RoutedInsertNode node{.relation = std::move(insert.relation),
                         .check_constraints = std::move(insert.check_constraints),
@@ -132,6 +135,7 @@ StatementDefinition plan_node(BoundInsert&& insert, PlanningContext& context) {
 StatementDefinition plan_node(BoundUpdate&& update, PlanningContext& context) {
   UpdateNode node{std::move(update.assignments), std::move(update.check_constraints),
                   std::move(update.returning)};
+  node.returns_old_row = update.triggers && update.triggers->captures_rows();
   PlanNodePtr relocation = prepare_relocation(update.relation, node);
   PlanNodePtr root = plan_modification(update, node, node.assignments, context);
   if (relocation) relocation->inputs[0] = std::move(root);
@@ -142,6 +146,14 @@ StatementDefinition plan_node(BoundUpdate&& update, PlanningContext& context) {
 StatementDefinition plan_node(BoundDelete&& deletion, PlanningContext& context) {
   DeleteNode node{std::move(deletion.returning)};
   return {.command = CommandKind::kDelete, .root = plan_modification(deletion, node, {}, context)};
+}
+
+namespace {
+
+// Sets RoutedInsertNode::is_restore for an INSERT or COPY.
+void mark_restore(PlanNode& node) {
+  if (auto* insert = std::get_if<RoutedInsertNode>(&node.operation)) insert->is_restore = true;
+  if (!node.inputs.empty()) mark_restore(*node.inputs[0]);
 }
 
 // Whether `output` can read what a call of `writer` has set.
@@ -155,6 +167,12 @@ bool reads_session_change(const Expression& output, const SessionAccesses& write
 // without keys completes the modification before the first of them is used.
 template <typename Command>
 StatementDefinition plan_with_returning(Command& command, PlanningContext& context) {
+  if (command.triggers) {
+    return {.command = std::is_same_v<Command, BoundInsert>   ? CommandKind::kInsert
+                       : std::is_same_v<Command, BoundUpdate> ? CommandKind::kUpdate
+                                                              : CommandKind::kDelete,
+            .root = plan_with_triggers(command, context)};
+  }
   if (absl::c_any_of(command.returning, [&](const ExpressionPtr& output) {
         return (needs_coordinator(*output) && !output->is_row_independent()) ||
                reads_session_change(*output, context.session_accesses);
@@ -267,8 +285,7 @@ std::shared_ptr<const StatementPlan> plan_bound_statement(
   context.has_correlated_cte = std::ranges::any_of(context.ctes, &BoundCte::is_correlated);
   estimate_nested_queries(context);
   StatementDefinition definition = plan_command(statement.node, context, demand);
-  if (auto* insert = std::get_if<RoutedInsertNode>(&definition.root->operation))
-    insert->is_restore = binding_context.is_restore;
+  if (binding_context.is_restore) mark_restore(*definition.root);
   plan_nested_queries(definition, context);
   if (!context.broadcasts.empty()) {
     definition.fallback = plan_bound_statement(bind_again(binding_context), binding_context,
@@ -315,7 +332,11 @@ PlannedStatement plan_statement(const ast::Statement& statement, const BindingCo
                           parameter_policy == ParameterPolicy::kInferUndeclared);
   };
   BoundStatement bound = bind_syntax(context);
-  const bool is_cacheable = !bound.depends_on_session;
+  const auto is_referenced = [&](const auto& table) {
+    return std::ranges::count(query.referenced_tables, table->name, &ast::TableName::name) > 0;
+  };
+  const bool is_cacheable =
+      !bound.depends_on_session && std::ranges::none_of(context.transition_tables, is_referenced);
   const auto* select = std::get_if<BoundSelect>(&bound.node);
   const uint64_t max_row_count = select != nullptr ? derive_max_row_count(*select) : UINT64_MAX;
   const RowDemand demand = (cursor != nullptr && !cursor->is_holdable) || locks_on_demand
@@ -331,9 +352,9 @@ PlannedCopy plan_copy_from(const ast::CopyStatement& statement, const BindingCon
   BoundCopy copy = bind_copy_from(statement, context);
   auto relation = copy.insert.relation;
   PlanningContext planning_context{.estimator = Estimator(context)};
-  StatementDefinition definition = plan_node(std::move(copy.insert), planning_context);
+  StatementDefinition definition = plan_with_returning(copy.insert, planning_context);
   definition.command = CommandKind::kCopy;
-  std::get<RoutedInsertNode>(definition.root->operation).is_restore = is_restore;
+  if (is_restore) mark_restore(*definition.root);
   apply_indexes(definition, planning_context.estimator);
   return {create_statement_plan(std::move(definition)), std::move(relation),
           std::move(copy.column_indexes)};

@@ -6,6 +6,7 @@
 #include "coordinator/commands/ddl/row_size_check.h"
 #include "coordinator/commands/ddl/sequence_ddl.h"
 #include "coordinator/commands/ddl/table_alteration.h"
+#include "coordinator/commands/ddl/trigger_ddl.h"
 #include "coordinator/schema/catalog/stored_sql.h"
 #include "coordinator/state/session_computation.h"
 #include "sql/binder/binder.h"
@@ -191,6 +192,9 @@ Task<> TableAlteration::drop_column_dependents(uint32_t index, DropCascade& casc
     const ast::AlterAction action{.name = column.name, .is_cascading = true};
     co_await drop_column(action);
   }
+  drop_dependent_triggers(
+      table_, [&](const auto& trigger) { return trigger_uses_column(trigger, index); }, object,
+      cascade);
   std::vector<DescriptorPtr> views = co_await lock_column_views(session_, table_, index);
   if (!views.empty() || !table_.foreign_keys.empty() || !table_.referencing_keys.empty()) {
     co_await store_changes();
@@ -215,6 +219,12 @@ Task<> TableAlteration::drop_column_sequences(std::vector<DescriptorPtr> sequenc
 }
 
 Task<> TableAlteration::check_type_change(uint32_t index) {
+  if (std::ranges::any_of(table_.triggers, [&](const auto& trigger) {
+        return trigger_uses_column(trigger, index);
+      })) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "cannot alter type of a column used in a trigger definition");
+  }
   if (std::ranges::count(retyped_columns_, index) > 0) {
     throw SqlError(SqlState::kFeatureNotSupported, R"(cannot alter type of column "{}" twice)",
                    table_.columns[index].name);

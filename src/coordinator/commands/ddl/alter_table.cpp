@@ -7,6 +7,7 @@
 #include "coordinator/commands/ddl/sequence_ddl.h"
 #include "coordinator/commands/ddl/table_alteration.h"
 #include "coordinator/commands/ddl/table_options.h"
+#include "coordinator/commands/ddl/trigger_ddl.h"
 #include "coordinator/commands/ddl/type_users.h"
 #include "coordinator/logical/publication_ddl.h"
 #include "coordinator/schema/catalog/stored_sql.h"
@@ -79,7 +80,7 @@ Task<> alter_object(SessionContext& session, const ast::AlterStatement& statemen
 
 Task<> alter_table(SessionContext& session, DescriptorPtr table,
                    std::span<const ast::AlterAction> actions) {
-  session.deferred_events.get_foreign_key_checks().reject_pending_checks(*table, "ALTER TABLE");
+  session.deferred_events.reject_pending_events(*table, "ALTER TABLE");
   TableAlteration alteration(session, std::move(table));
   co_await alteration.run_actions(actions);
 }
@@ -155,6 +156,8 @@ Task<> TableAlteration::run_action(const ast::AlterAction& action) {
       co_return co_await change_persistence(action.kind);
     case Kind::kSetReplicaIdentity:
       co_return set_replica_identity(action, table_);
+    case Kind::kSetTriggerMode:
+      co_return co_await set_trigger_mode(session_, action, table_);
     case Kind::kSetOwner:
       // change_owner runs it after the other actions.
       co_return;

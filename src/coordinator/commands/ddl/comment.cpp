@@ -3,6 +3,7 @@
 #include "catalog/table_indexes.h"
 #include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/commands/ddl/table_alteration.h"
+#include "coordinator/commands/ddl/trigger_ddl.h"
 
 namespace tessera {
 namespace {
@@ -35,7 +36,9 @@ Task<> store_comment(SessionContext& session, const ast::CommentStatement& state
   DescriptorPtr entry = co_await lock_object(session, object, /*requires_kind=*/!is_column);
   if (object.kind != statement.object.kind)
     (co_await session.access.load_rights()).require_ownership(*entry);
-  const uint32_t oid = statement.constraint_name.empty()
+  const uint32_t oid = !statement.trigger_name.empty()
+                           ? entry->triggers[get_trigger_index(*entry, statement.trigger_name)].oid
+                       : statement.constraint_name.empty()
                            ? entry->oid
                            : get_constraint_oid(*entry, statement.constraint_name);
   if (entry->kind == RelationKind::kIndex && !is_column)

@@ -4,6 +4,7 @@
 #include "coordinator/commands/ddl/domains.h"
 #include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/commands/ddl/table_storage.h"
+#include "coordinator/commands/ddl/trigger_ddl.h"
 #include "coordinator/commands/ddl/type_users.h"
 #include "coordinator/commands/indexes/index_ddl.h"
 #include "coordinator/schema/locks/definition_locks.h"
@@ -68,7 +69,10 @@ Task<> drop_table_expressions(SessionContext& session, DescriptorPtr table,
                           object);
     return true;
   });
-  if (changed != *table) co_await store_table_version(session, table, std::move(changed));
+  drop_dependent_triggers(
+      changed, [&](const auto& trigger) { return trigger_uses_object(trigger, oid); }, object,
+      cascade);
+  if (changed != *table) co_await store_entry(session, table, std::move(changed));
 }
 
 Task<> drop_domain_checks(SessionContext& session, DescriptorPtr domain,
@@ -86,6 +90,9 @@ Task<> drop_domain_checks(SessionContext& session, DescriptorPtr domain,
 }  // namespace
 
 bool survives_drop(const RelationDescriptor& dependent, const RelationDescriptor& entry) {
+  // No query can call the function of a view's trigger.
+  if (std::ranges::count(dependent.triggers, entry.oid, &TriggerDescriptor::function_oid) > 0)
+    return true;
   if (dependent.kind != RelationKind::kType) return false;
   if (!is_domain_type(dependent.get_defined_type())) return true;
   const DomainDefinition& domain = get_domain_definition(dependent.get_defined_type());
@@ -114,7 +121,7 @@ Task<> drop_type_uses(SessionContext& session, const RelationDescriptor& entry,
       co_await alter_composite_type(session, user, actions);
     } else {
       if (cascade.is_cascading()) user = co_await exclude_table_readers(session, user);
-      co_await alter_table(session, user, actions);
+      if (user->kind == RelationKind::kTable) co_await alter_table(session, user, actions);
       user = co_await session.catalog.lock_entry(get_oid_key(*listed));
       co_await drop_table_expressions(session, user, entry, cascade);
     }

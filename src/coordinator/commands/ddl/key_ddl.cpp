@@ -45,7 +45,7 @@ Task<DescriptorPtr> change_table(SessionContext& session, uint32_t oid,
 
 void reject_pending_checks(SessionContext& session, const RelationDescriptor& table,
                            std::string_view command) {
-  session.deferred_events.get_foreign_key_checks().reject_pending_checks(table, command);
+  session.deferred_events.reject_pending_events(table, command);
 }
 
 Task<> validate_rows(SessionContext& session, uint32_t table_oid, const ForeignKey& key) {

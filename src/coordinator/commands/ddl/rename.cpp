@@ -9,6 +9,7 @@
 #include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/commands/ddl/sequence_ddl.h"
 #include "coordinator/commands/ddl/table_alteration.h"
+#include "coordinator/commands/ddl/trigger_ddl.h"
 #include "coordinator/commands/ddl/type_users.h"
 #include "sql/binder/routine_definition.h"
 #include "sql/binder/scope.h"
@@ -17,14 +18,6 @@ namespace tessera {
 namespace {
 
 using Part = ast::RenameStatement::Part;
-
-Task<DescriptorPtr> store_entry(SessionContext& session, DescriptorPtr entry,
-                                RelationDescriptor changed) {
-  if (entry->kind == RelationKind::kTable) {
-    co_return co_await store_table_version(session, entry, std::move(changed));
-  }
-  co_return co_await session.catalog.replace_entry(*entry, std::move(changed));
-}
 
 // Gives the locked `entry`, which is not an index, the name `name`. Its sequences follow it to
 // another schema.
@@ -153,6 +146,10 @@ Task<> rename_object(SessionContext& session, const ast::RenameStatement& statem
   const std::string& name = statement.new_name;
   if (statement.part == Part::kSchema) {
     co_await change_schema(session, entry, name);
+  } else if (statement.part == Part::kTrigger) {
+    RelationDescriptor changed = *entry;
+    rename_trigger(changed, statement.old_name, name);
+    co_await store_entry(session, entry, std::move(changed));
   } else if (statement.part == Part::kColumn) {
     co_await rename_column(session, entry, statement.old_name, name);
   } else if (statement.part == Part::kConstraint && object.kind == ast::ObjectKind::kDomain) {

@@ -15,6 +15,7 @@
 #include "coordinator/commands/ddl/routine_ddl.h"
 #include "coordinator/commands/ddl/sequence_ddl.h"
 #include "coordinator/commands/ddl/table_labels.h"
+#include "coordinator/commands/ddl/trigger_ddl.h"
 #include "coordinator/commands/ddl/views.h"
 #include "coordinator/commands/roles/privilege_commands.h"
 #include "coordinator/commands/roles/revocation_blockers.h"
@@ -49,7 +50,9 @@ class ChangeRunner {
     co_return tag;
   }
   Task<std::string> operator()(const ast::RenameStatement& statement) {
-    return run_command(make_tag("ALTER", statement.object.kind),
+    return run_command(statement.part == ast::RenameStatement::Part::kTrigger
+                           ? "ALTER TRIGGER"
+                           : make_tag("ALTER", statement.object.kind),
                        rename_object(session_, statement));
   }
   Task<std::string> operator()(const ast::AlterSequenceStatement& statement) {
@@ -73,6 +76,12 @@ class ChangeRunner {
   Task<std::string> operator()(const ast::AlterRoutineStatement& statement) {
     return run_command(make_tag("ALTER", statement.object.kind),
                        alter_routine(session_, statement));
+  }
+  Task<std::string> operator()(const ast::CreateTriggerStatement& statement) {
+    return run_command("CREATE TRIGGER", create_trigger(session_, statement));
+  }
+  Task<std::string> operator()(const ast::DropTriggerStatement& statement) {
+    return run_command("DROP TRIGGER", drop_trigger(session_, statement));
   }
   Task<std::string> operator()(const ast::AlterEnumStatement& statement) {
     return run_command("ALTER TYPE", alter_enum(session_, statement));

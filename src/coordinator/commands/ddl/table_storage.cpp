@@ -72,6 +72,7 @@ Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session
   // Both keep their name, which errors show.
   source.schema = "source";
   target.schema = "target";
+  target.triggers.clear();
   // The caller checks these if values change.
   target.foreign_keys.clear();
   target.referencing_keys.clear();
@@ -250,6 +251,14 @@ Task<DescriptorPtr> store_table_version(SessionContext& session, DescriptorPtr t
     co_await change_version(session, *table, table->version, changed.version, mode);
   }
   co_return co_await session.catalog.replace_entry(*table, std::move(changed));
+}
+
+Task<DescriptorPtr> store_entry(SessionContext& session, DescriptorPtr entry,
+                                RelationDescriptor changed) {
+  if (entry->kind == RelationKind::kTable) {
+    co_return co_await store_table_version(session, entry, std::move(changed));
+  }
+  co_return co_await session.catalog.replace_entry(*entry, std::move(changed));
 }
 
 Task<> invalidate_table_plans(SessionContext& session, DescriptorPtr table) {

@@ -49,6 +49,9 @@ Task<> bind_table_expressions(SessionContext& session, RelationDescriptor& table
 // takes kWriteBlockingChangeLock.
 Task<DescriptorPtr> store_table_version(SessionContext& session, DescriptorPtr table,
                                         RelationDescriptor changed);
+// The same for a table, and replace_entry for another entry.
+Task<DescriptorPtr> store_entry(SessionContext& session, DescriptorPtr entry,
+                                RelationDescriptor changed);
 // Gives `table` a new version with the same definition, under SHARE UPDATE EXCLUSIVE.
 Task<> invalidate_table_plans(SessionContext& session, DescriptorPtr table);
 

@@ -59,6 +59,7 @@ Task<> delete_all_rows(SessionContext& session, RelationDescriptor table) {
               referencing->name, table.name));
     }
   }
+  table.triggers.clear();
   std::string text =
       fmt::format("DELETE FROM {}.{}", format_name(table.schema), format_name(table.name));
   std::vector<DescriptorPtr> tables{std::make_shared<RelationDescriptor>(std::move(table))};

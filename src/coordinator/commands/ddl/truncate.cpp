@@ -6,8 +6,26 @@
 #include "coordinator/routines/sequences/retired_states.h"
 #include "coordinator/routines/sequences/sequence_functions.h"
 #include "coordinator/schema/locks/definition_locks.h"
+#include "sql/binder/trigger_binder.h"
 
 namespace tessera {
+namespace {
+
+// `timing` is kBeforeTrigger or 0.
+Task<> run_truncate_triggers(SessionContext& session, std::span<const DescriptorPtr> tables,
+                             TriggerType timing) {
+  for (const DescriptorPtr& table : tables) {
+    TriggerEvents events{
+        .triggers = bind_triggers(session.create_binding_context({}), table, kTruncateEvent)};
+    if (!events.triggers) continue;
+    SessionServices& services = session;
+    for (const BoundTrigger& trigger : events.triggers->triggers)
+      events.functions.push_back(co_await services.load_trigger(*table, *trigger.descriptor));
+    co_await run_statement_triggers(session, events, timing, kTruncateEvent);
+  }
+}
+
+}  // namespace
 
 Task<> truncate_tables(SessionContext& session, const ast::TruncateStatement& statement) {
   session.transaction.check_writable("TRUNCATE TABLE");
@@ -16,8 +34,10 @@ Task<> truncate_tables(SessionContext& session, const ast::TruncateStatement& st
     tables.push_back(co_await lock_existing_table(session, name));
   }
   co_await add_truncated_tables(session, tables, statement.is_cascading);
-  for (DescriptorPtr& table : tables) {
+  for (const DescriptorPtr& table : tables)
     co_await session.access.require_privilege(table, kTruncatePrivilege);
+  co_await run_truncate_triggers(session, tables, kBeforeTrigger);
+  for (DescriptorPtr& table : tables) {
     if (statement.is_cascading) table = co_await exclude_table_readers(session, table);
     co_await replace_with_empty_table(session, table);
     if (!statement.restarts_identity) continue;
@@ -33,6 +53,7 @@ Task<> truncate_tables(SessionContext& session, const ast::TruncateStatement& st
       co_await session.catalog.replace_entry(*sequence, std::move(restarted));
     }
   }
+  co_await run_truncate_triggers(session, tables, /*timing=*/0);
 }
 
 }  // namespace tessera

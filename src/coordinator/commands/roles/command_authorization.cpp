@@ -94,6 +94,13 @@ class CommandAuthorizer {
   Task<> operator()(const ast::AlterSequenceStatement& statement) {
     co_await check_ownership(statement.object);
   }
+  Task<> operator()(const ast::CreateTriggerStatement& statement) {
+    co_await check_privilege(statement.table.name, kTriggerPrivilege);
+    co_await check_schema_usage(statement.function.name);
+  }
+  Task<> operator()(const ast::DropTriggerStatement& statement) {
+    co_await check_ownership(statement.table);
+  }
   Task<> operator()(const ast::AlterEnumStatement& statement) {
     co_await check_ownership(statement.object);
   }

@@ -23,15 +23,10 @@ bool DeferredChecks::is_deferred(uint32_t oid, ConstraintTiming timing) const {
   return modes_.for_all.value_or(timing == ConstraintTiming::kDeferred);
 }
 
-void DeferredChecks::reject_pending_checks(const RelationDescriptor& table,
-                                           std::string_view command) const {
-  if (std::ranges::any_of(checks_, [&](const Check& check) {
-        return !check.is_taken && check.change.relation->oid == table.oid;
-      })) {
-    throw SqlError(SqlState::kObjectInUse,
-                   R"(cannot {} "{}" because it has pending trigger events)", command, table.name)
-        .with_hint("Run SET CONSTRAINTS ALL IMMEDIATE first.");
-  }
+bool DeferredChecks::has_checks(const RelationDescriptor& table) const {
+  return std::ranges::any_of(checks_, [&](const Check& check) {
+    return !check.is_taken && check.change.relation->oid == table.oid;
+  });
 }
 
 void DeferredChecks::add_check(ReferenceChange change) {

@@ -30,8 +30,7 @@ class DeferredChecks {
   [[nodiscard]] bool is_deferred(const ReferenceChange& change) const;
   [[nodiscard]] bool is_deferred(uint32_t oid, ConstraintTiming timing) const;
   [[nodiscard]] bool has_checks() const { return checks_.size() > taken_indexes_.size(); }
-  // Throws 55006, naming `command`, if a change of `table` awaits its check.
-  void reject_pending_checks(const RelationDescriptor& table, std::string_view command) const;
+  [[nodiscard]] bool has_checks(const RelationDescriptor& table) const;
   [[nodiscard]] size_t get_memory_size() const {
     return checks_.empty() ? 0 : checks_.back().total_byte_count;
   }

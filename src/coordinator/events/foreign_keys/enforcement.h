@@ -22,6 +22,9 @@ class ForeignKeyEnforcer {
   Task<> queue_changes(std::vector<ReferenceChange> changes);
   // False also if no queued change could replace the violation that has been found.
   [[nodiscard]] bool has_queued_changes() const;
+  [[nodiscard]] size_t get_queued_count() const { return queued_changes_.size(); }
+  // Call it after a statement that can have changed the rows of the queued changes again.
+  void record_action() { has_run_action_ = true; }
   // Runs the next actions and immediate checks, or defers the next check.
   Task<> enforce_first_changes();
   // Call it once has_queued_changes is false. Throws 23503 if a check has failed.

@@ -87,6 +87,16 @@ SystemValue get_constraint_definition(const CatalogCall& call) {
   return format_constraint(call.catalog, *constraint, call.arguments[1].get_bool());
 }
 
+SystemValue get_trigger_definition(const CatalogCall& call) {
+  for (const auto& [oid, relation] : call.catalog.get_objects().relations) {
+    for (const TriggerDescriptor& trigger : relation.descriptor->triggers) {
+      if (trigger.oid == call.arguments[0].get_integer() && relation.index == nullptr)
+        return format_trigger(call.catalog, relation, trigger, call.arguments[1].get_bool());
+    }
+  }
+  return {};
+}
+
 SystemValue get_view_definition(const CatalogCall& call) {
   const RelationObject* view =
       find_object(call.catalog.get_objects().relations, call.get_object_oid(0, kRegclass));
@@ -232,6 +242,8 @@ void add_definition_functions(CatalogFunctionList& list) {
   list.add_function("pg_get_indexdef", {kOid, kInt4, kBool}, kText, get_index_definition)
       .definition.default_arguments = {Value::from_integer(0), no_flag};
   list.add_function("pg_get_constraintdef", {kOid, kBool}, kText, get_constraint_definition)
+      .definition.default_arguments = {no_flag};
+  list.add_function("pg_get_triggerdef", {kOid, kBool}, kText, get_trigger_definition)
       .definition.default_arguments = {no_flag};
   list.add_function("pg_get_ruledef", {kOid, kBool}, kText, get_rule_definition)
       .definition.default_arguments = {no_flag};

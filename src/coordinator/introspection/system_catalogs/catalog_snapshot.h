@@ -24,6 +24,7 @@ inline constexpr uint32_t kTypeCatalogOid = 1247;
 inline constexpr uint32_t kRoutineCatalogOid = 1255;
 inline constexpr uint32_t kRelationCatalogOid = 1259;
 inline constexpr uint32_t kDefaultCatalogOid = 2604;
+inline constexpr uint32_t kTriggerCatalogOid = 2620;
 inline constexpr uint32_t kConstraintCatalogOid = 2606;
 inline constexpr uint32_t kSchemaCatalogOid = 2615;
 inline constexpr uint32_t kRuleCatalogOid = 2618;
@@ -68,7 +69,8 @@ struct RelationObject {
   }
   // PostgreSQL implements foreign keys with triggers, and psql shows none without this flag.
   [[nodiscard]] bool has_triggers() const {
-    return !descriptor->foreign_keys.empty() || !descriptor->referencing_keys.empty();
+    return !descriptor->triggers.empty() || !descriptor->foreign_keys.empty() ||
+           !descriptor->referencing_keys.empty();
   }
   // For a view: pg_rewrite.oid.
   [[nodiscard]] uint32_t get_rule_oid() const { return oid + 1; }

@@ -97,6 +97,19 @@ void write_constraints(const CatalogReader& catalog, SystemRows& rows) {
                        {"confdelsetcols", make_column_numbers(key->delete_set_columns)}});
     }
   }
+  for (const auto& [oid, table] : catalog.get_objects().relations) {
+    for (const TriggerDescriptor& trigger : table.descriptor->triggers) {
+      if (!trigger.is_constraint || table.index != nullptr) continue;
+      rows.add_row({{"oid", trigger.oid + 1},
+                    {"conname", trigger.name},
+                    {"connamespace", table.schema->oid},
+                    {"contype", 't'},
+                    {"condeferrable", trigger.timing != ConstraintTiming::kNotDeferrable},
+                    {"condeferred", trigger.timing == ConstraintTiming::kDeferred},
+                    {"conrelid", oid},
+                    {"connoinherit", true}});
+    }
+  }
   for (const auto& [oid, constraint] : catalog.get_objects().domain_constraints) {
     const auto& [domain, check] = constraint;
     rows.add_row(

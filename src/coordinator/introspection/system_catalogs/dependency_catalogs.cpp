@@ -48,6 +48,12 @@ class DependencyWriter {
     }
     for (const auto& [oid, relation] : objects_.relations) {
       if (!relation.is_system()) add_relation(relation);
+      if (relation.index != nullptr) continue;
+      for (const TriggerDescriptor& trigger : relation.descriptor->triggers) {
+        const ObjectAddress address{kTriggerCatalogOid, trigger.oid};
+        add_row(address, {kRoutineCatalogOid, trigger.function_oid}, kNormal);
+        add_row(address, {kRelationCatalogOid, oid}, kAutomatic);
+      }
     }
     for (const auto& [oid, constraint] : objects_.constraints) add_constraint(constraint);
     for (const auto& [oid, routine] : objects_.routines) {
@@ -185,8 +191,10 @@ void write_descriptions(const CatalogReader& catalog, SystemRows& rows) {
     const bool is_schema = entry->kind == RelationKind::kSchema;
     for (const auto& [oid, comment] : entry->comments) {
       const uint32_t catalog_oid =
-          is_schema && oid == entry->oid   ? kSchemaCatalogOid
-          : is_schema                      ? kExtensionCatalogOid
+          is_schema && oid == entry->oid ? kSchemaCatalogOid
+          : is_schema                    ? kExtensionCatalogOid
+          : std::ranges::count(entry->triggers, oid, &TriggerDescriptor::oid) > 0
+              ? kTriggerCatalogOid
           : objects.routines.contains(oid) ? kRoutineCatalogOid
           : objects.types.contains(oid)    ? kTypeCatalogOid
           : objects.constraints.contains(oid) || objects.domain_constraints.contains(oid)

@@ -73,12 +73,6 @@ void add_empty_catalogs(SystemTableList& list) {
                    "srsubid oid, srrelid oid, srsubstate char, srsublsn text");
   list.add_catalog(3576, "pg_transform",
                    "oid oid, trftype oid, trflang oid, trffromsql regproc, trftosql regproc");
-  list.add_catalog(
-      2620, "pg_trigger",
-      "oid oid, tgrelid oid, tgparentid oid, tgname name, tgfoid oid, tgtype int2, "
-      "tgenabled char, tgisinternal bool, tgconstrrelid oid, tgconstrindid oid, "
-      "tgconstraint oid, tgdeferrable bool, tginitdeferred bool, tgnargs int2, "
-      "tgattr int2vector, tgargs bytea, tgqual pg_node_tree, tgoldtable name, tgnewtable name");
   list.add_catalog(3602, "pg_ts_config",
                    "oid oid, cfgname name, cfgnamespace oid, cfgowner oid, cfgparser oid");
   list.add_catalog(3600, "pg_ts_dict",
@@ -105,14 +99,6 @@ void add_empty_catalogs(SystemTableList& list) {
   list.add_view(kSystemSchemaName, "pg_user_mappings",
                 "umid oid, srvid oid, srvname name, umuser oid, usename name, umoptions _text");
   list.add_catalog(6243, "pg_parameter_acl", "oid oid, parname text, paracl _aclitem");
-  list.add_view(
-      kInformationSchemaName, "triggers",
-      "trigger_catalog name, trigger_schema name, trigger_name name, "
-      "event_manipulation varchar, event_object_catalog name, event_object_schema name, "
-      "event_object_table name, action_order int4, action_condition varchar, "
-      "action_statement varchar, action_orientation varchar, action_timing varchar, "
-      "action_reference_old_table name, action_reference_new_table name, "
-      "action_reference_old_row name, action_reference_new_row name, created timestamptz");
 }
 
 }  // namespace tessera

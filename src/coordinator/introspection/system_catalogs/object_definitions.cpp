@@ -41,7 +41,9 @@ DeparsedExpression deparse_text(const CatalogReader& catalog, const RelationDesc
             return relation == nullptr ? std::string(name) : catalog.format_relation(*relation);
           },
       .format_extension_qualifier =
-          std::bind_front(&CatalogReader::format_extension_qualifier, &catalog)};
+          std::bind_front(&CatalogReader::format_extension_qualifier, &catalog),
+      .is_trigger_condition =
+          std::ranges::count(table.triggers, text, &TriggerDescriptor::condition) > 0};
   const std::string expanded_text = expand_definition(catalog, table, text);
   try {
     return deparse_expression(catalog.create_binding_context(), table, expanded_text, options);

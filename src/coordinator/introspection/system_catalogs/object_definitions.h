@@ -46,6 +46,8 @@ std::string format_constraint(const CatalogReader& catalog, const ConstraintObje
                               bool is_pretty);
 std::string format_constraint(const CatalogReader& catalog,
                               const DomainConstraintObject& constraint, bool is_pretty);
+std::string format_trigger(const CatalogReader& catalog, const RelationObject& relation,
+                           const TriggerDescriptor& trigger, bool is_pretty);
 std::string format_view(const CatalogReader& catalog, const RelationObject& view);
 
 std::string_view format_referential_action(ReferentialAction action);

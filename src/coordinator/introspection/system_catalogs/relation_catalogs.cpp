@@ -61,6 +61,7 @@ void write_relations(const CatalogReader& catalog, SystemRows& rows) {
       rows.set_fields({{"reltype", make_type_identity(descriptor).oid}});
     if (relation.kind == Kind::kCompositeType) continue;
     rows.set_fields({{"relacl", format_acl(descriptor, catalog.get_roles())},
+                     {"relhastriggers", relation.index == nullptr && relation.has_triggers()},
                      {"reloptions", format_options(descriptor)}});
     if (relation.kind != Kind::kTable) continue;
     if (const auto statistics = catalog.find_statistics(descriptor))
@@ -69,7 +70,6 @@ void write_relations(const CatalogReader& catalog, SystemRows& rows) {
         {{"relam", kHeapMethodOid},
          {"relhasindex", relation.has_indexes()},
          {"relchecks", descriptor.check_constraints.size()},
-         {"relhastriggers", relation.has_triggers()},
          {"relreplident",
           relation.is_system() ? 'n' : static_cast<char>(descriptor.replica_identity)}});
   }

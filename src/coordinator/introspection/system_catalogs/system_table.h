@@ -78,6 +78,7 @@ void add_hot_key_view(SystemTableList& list);
 void add_empty_catalogs(SystemTableList& list);
 void add_relation_catalogs(SystemTableList& list);
 void add_constraint_catalogs(SystemTableList& list);
+void add_trigger_catalogs(SystemTableList& list);
 void add_dependency_catalogs(SystemTableList& list);
 void add_type_catalogs(SystemTableList& list);
 void add_type_views(SystemTableList& list);

@@ -36,6 +36,8 @@ struct CompiledRoutine {
   absl::flat_hash_map<const EmbeddedSql*, SharedStatement> statements;
   // Parallel to Routine::variables: the declared types that are known to be built in, or kNone.
   std::vector<DataType> builtin_types;
+  // The result of TriggerFunction::is_row_local, once it is known.
+  std::optional<bool> is_row_local;
 };
 
 Task<std::shared_ptr<CompiledRoutine>> compile_routine(SessionContext& session,

@@ -492,6 +492,7 @@ Task<> CatalogStore::assign_oids(RelationDescriptor& entry) {
   for (CheckConstraint& check : entry.check_constraints) oids.push_back(&check.oid);
   for (IndexDescriptor& index : entry.indexes) oids.push_back(&index.oid);
   for (ForeignKey& key : entry.foreign_keys) oids.push_back(&key.oid);
+  for (TriggerDescriptor& trigger : entry.triggers) oids.push_back(&trigger.oid);
   std::vector<DomainCheck> domain_checks;
   if (is_domain_type(entry.get_defined_type()))
     domain_checks = get_domain_definition(entry.get_defined_type()).checks;

@@ -34,6 +34,10 @@ std::vector<ast::TableName> list_altered_relations(const ast::Statement& stateme
     objects = drop->objects;
   } else if (const auto* sequence = find_change<ast::AlterSequenceStatement>(statement)) {
     objects = {&sequence->object, 1};
+  } else if (const auto* creation = find_change<ast::CreateTriggerStatement>(statement)) {
+    objects = {&creation->table, 1};
+  } else if (const auto* removal = find_change<ast::DropTriggerStatement>(statement)) {
+    objects = {&removal->table, 1};
   } else if (const auto* rename = find_change<ast::RenameStatement>(statement)) {
     objects = {&rename->object, 1};
   } else if (const auto* alter = find_change<ast::AlterStatement>(statement);

@@ -10,6 +10,8 @@
 #include "sql/executor/computation_step.h"
 #include "sql/executor/dml/conflict_finder.h"
 #include "sql/executor/dml/constraints.h"
+#include "sql/executor/dml/row_updater.h"
+#include "sql/executor/dml/trigger_operators.h"
 #include "sql/executor/index/global_index_requests.h"
 #include "sql/executor/operators/buffered_input.h"
 #include "sql/executor/shard_requests.h"
@@ -39,7 +41,8 @@ class GlobalUpsertOperator final : public Operator {
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     if (results_.empty()) {
-      if (!input_.has_next_row()) co_await input_.replace_rows(kBatchRowCount);
+      if (!input_.has_next_row())
+        co_await input_.replace_rows(context_.writes_row_by_row ? 1 : kBatchRowCount);
       co_await ComputationStep(context_, [&] { take_group(); });
       // A statement without rows sends one request too, which checks the relation's version.
       if (!group_.empty() || (first_ordinal_ == 0 && input_.is_exhausted())) co_await write_group();
@@ -59,6 +62,8 @@ class GlobalUpsertOperator final : public Operator {
     std::vector<IndexEntry> entries;
     bool is_pending = true;
     std::optional<ShardId> conflict_shard = std::nullopt;
+    // Once the BEFORE UPDATE triggers have run: `values`, followed by their result.
+    Row triggered_values{};
   };
 
   void take_group() {
@@ -68,6 +73,11 @@ class GlobalUpsertOperator final : public Operator {
     for (size_t byte_count = 0; input_.has_next_row() && byte_count < kMaxGroupByteCount;
          input_.skip_row()) {
       ProposedRow row{input_.get_next_row(), std::vector<IndexEntry>(arbiters_.size())};
+      // A pending update can take the key of the next row.
+      if (!group_.empty() && insert_.on_conflict->triggers &&
+          (context_.writes_row_by_row ||
+           assigns_key_column(*insert_.relation, insert_.on_conflict->assignments)))
+        return;
       for (size_t number = 0; number < arbiters_.size(); ++number) {
         IndexEntry& entry = row.entries[number];
         entry.assign_row(*arbiters_[number], row.values, /*row_key=*/"-", context_);
@@ -89,7 +99,27 @@ class GlobalUpsertOperator final : public Operator {
       for (ProposedRow& row : group_) row.is_pending = false;
       std::vector<ShardInput> relocated_rows = take_worker_operations();
       if (!relocated_rows.empty()) co_await send_rows(std::move(relocated_rows));
+      if (insert_.on_conflict->triggers)
+        co_await fire_update_triggers(*insert_.on_conflict->triggers);
     } while (std::ranges::any_of(group_, &ProposedRow::is_pending));
+  }
+
+  // Removes the results with ConflictOutcome::kUpdatePending, and marks their rows to send again.
+  Task<> fire_update_triggers(const TriggerSet& triggers) {
+    const size_t column_count = insert_.relation->columns.size();
+    for (size_t index = 0; index < group_.size(); ++index) {
+      const auto result = results_.find(first_ordinal_ + static_cast<int64_t>(index));
+      if (result == results_.end() || result->second[2 * column_count].get_integer() !=
+                                          static_cast<int64_t>(ConflictOutcome::kUpdatePending))
+        continue;
+      Row change = std::move(result->second);
+      results_.erase(result);
+      ProposedRow& row = group_[index];
+      row.is_pending = co_await fire_row_triggers(triggers, kUpdateEvent, change, context_);
+      std::ranges::copy(row.values, change.begin());
+      change.resize(2 * column_count);
+      row.triggered_values = std::move(change);
+    }
   }
 
   // Marks the rows to try again, and returns the inputs that insert the relocated ones.
@@ -152,8 +182,8 @@ class GlobalUpsertOperator final : public Operator {
       const int64_t ordinal = first_ordinal_ + static_cast<int64_t>(index);
       encode_value(Value::from_integer(row.conflict_shard ? ~ordinal : ordinal), data);
       const size_t row_offset = data.size();
-      encode_row(row.values, data);
-      check_row_size(data.size() - row_offset);
+      encode_row(row.triggered_values.empty() ? row.values : row.triggered_values, data);
+      check_row_size((data.size() - row_offset) / (row.triggered_values.empty() ? 1 : 2));
     }
     if (data_by_shard.empty()) data_by_shard[get_first_shard(*insert_.relation)];
     return list_shard_inputs(std::move(data_by_shard));

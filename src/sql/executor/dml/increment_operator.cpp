@@ -57,7 +57,8 @@ class IncrementOperator final : public Operator {
   Task<bool> update_exclusively(std::span<Value> row) {
     const OperatorPtr update = create_update_operator(
         node_, relation_,
-        create_lock_operator(scan_, {kNoKeyUpdateLock}, create_single_row_operator(row), context_),
+        create_lock_operator(scan_, {.policy = {kNoKeyUpdateLock}, .precedes_write = true},
+                             create_single_row_operator(row), context_),
         context_);
     RowBatch result;
     co_await update->read_batch(result, 1);

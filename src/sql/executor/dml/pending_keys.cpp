@@ -135,7 +135,8 @@ Task<> PendingKeys::enforce_keys() {
   StatementEvents events{
       .deferrable_keys = {.operations = std::exchange(deferrable_keys_, {}),
                           .spilled_operations = std::exchange(spilled_deferrable_keys_, {})},
-      .reference_changes = std::exchange(reference_changes_, {})};
+      .reference_changes = std::exchange(reference_changes_, {}),
+      .trigger_events = std::exchange(trigger_events_, {})};
   if (!events.deferrable_keys.is_empty()) events.deferrable_keys.tables = context_.plan->relations;
   co_await context_.services->run_statement_events(std::move(events));
   memory_.release_all_bytes();

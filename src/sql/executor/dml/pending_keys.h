@@ -36,7 +36,11 @@ class PendingKeys {
   // Returns a stream that calls spill_keys as needed before it reads from `stream`.
   std::unique_ptr<ShardStream> limit_memory(std::unique_ptr<ShardStream> stream);
 
-  [[nodiscard]] bool has_keys() const { return memory_.get_byte_count() > 0 || file_; }
+  [[nodiscard]] bool has_keys() const {
+    return memory_.get_byte_count() > 0 || file_ || !trigger_events_.empty();
+  }
+  // The modifications that have started, whose AFTER triggers follow the enforcement of the keys.
+  std::vector<TriggerEvents>& get_trigger_events() { return trigger_events_; }
   // Gives all keys to the session.
   Task<> enforce_keys();
 
@@ -48,6 +52,7 @@ class PendingKeys {
   MemoryReservation memory_;
   std::shared_ptr<SpillFile> file_;
   std::vector<ReferenceChange> reference_changes_;
+  std::vector<TriggerEvents> trigger_events_;
   // Encoded operations.
   std::string deferrable_keys_;
   std::vector<SpilledBlock> spilled_deferrable_keys_;

@@ -35,8 +35,13 @@ class RelocateOperator final : public Operator {
       for (size_t index = 0; index < batch.get_row_count(); ++index) {
         const std::span<Value> row = batch.get_row(index);
         const std::span<Value> new_row = row.subspan(output_column_count_, relation.columns.size());
-        if (get_row_shard(relation, new_row, context_.shard_count) != row.back().get_integer())
-          moved_rows.get_spool()->append_row(new_row);
+        if (get_row_shard(relation, new_row, context_.shard_count) != row.back().get_integer()) {
+          if (context_.writes_row_by_row) {
+            co_await insert_rows(create_single_row_operator(new_row));
+          } else {
+            moved_rows.get_spool()->append_row(new_row);
+          }
+        }
         if (output_column_count_ > 0)
           output_rows_.get_spool()->append_row(row.first(output_column_count_));
       }
@@ -52,10 +57,13 @@ class RelocateOperator final : public Operator {
     }
     output_ = create_spool_operator(output_rows_.get_spool(), output_column_count_, context_);
     if (moved_rows.get_spool()->get_row_count() == 0) co_return;
+    co_await insert_rows(
+        create_spool_operator(moved_rows.get_spool(), relation.columns.size(), context_));
+  }
 
-    const OperatorPtr insert = create_routed_insert_operator(
-        insert_, create_spool_operator(moved_rows.get_spool(), relation.columns.size(), context_),
-        context_);
+  Task<> insert_rows(OperatorPtr rows) {
+    const OperatorPtr insert = create_routed_insert_operator(insert_, std::move(rows), context_);
+    RowBatch batch;
     for (bool has_more = true; has_more;)
       has_more = co_await insert->read_batch(batch, kBatchRowCount);
   }

@@ -147,7 +147,7 @@ class RoutedInsertOperator final : public Operator {
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     while (next_index_ == returned_order_.size() && (input_ || !streams_.empty())) {
       const size_t max_chunk_count =
-          node_.is_row_by_row || has_uncharged_chunk_ ? 1 : kMaxChunksInFlight;
+          is_row_by_row() || has_uncharged_chunk_ ? 1 : kMaxChunksInFlight;
       if (input_ && streams_.size() + queued_chunks_.size() < max_chunk_count) {
         try {
           const bool has_more = co_await input_->read_batch(batch, kBatchRowCount);
@@ -177,6 +177,9 @@ class RoutedInsertOperator final : public Operator {
   }
 
  private:
+  [[nodiscard]] bool is_row_by_row() const {
+    return node_.is_row_by_row || context_.writes_row_by_row;
+  }
   [[nodiscard]] bool is_copy() const { return context_.first_row_error != nullptr; }
   // A COPY must know all errors of a chunk before it reports one.
   [[nodiscard]] bool must_write_entries() const {
@@ -207,7 +210,7 @@ class RoutedInsertOperator final : public Operator {
       chunk_.add_row(row, ordinal);
     }
     has_uncharged_chunk_ = is_copy() && chunk_.needs_charge() && !try_charge_chunks();
-    if (has_more && (node_.is_row_by_row || has_uncharged_chunk_) && batch.get_row_count() > 0)
+    if (has_more && (is_row_by_row() || has_uncharged_chunk_) && batch.get_row_count() > 0)
       send_chunk(/*is_last=*/false);
     if (has_more) return;
     // The last chunk can be empty. It is then sent to check the relation's version.

@@ -32,7 +32,9 @@ class InsertOperator final : public Operator {
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     if (next_shard_index_ > 0) co_await context_.yield_if_needed();
     ShardAccess& access = *context_.access;
-    batch.reset_rows(relation_.columns.size() + 2);
+    const size_t column_count = relation_.columns.size();
+    const bool returns_old_row = node_.on_conflict && node_.on_conflict->returns_old_row;
+    batch.reset_rows(column_count + 2 + (returns_old_row ? column_count : 0));
     for (size_t row_count = 0; row_count < max_row_count && has_input_row(); ++row_count) {
       // The ordinal is complemented for a row that must have a conflict, and NULL for the second
       // half of an update that moves a row, which has been counted and returned. A row's given key
@@ -42,7 +44,7 @@ class InsertOperator final : public Operator {
       const bool has_given_key = sent_ordinal.get_kind() == ValueKind::kString;
       ordinal_ = is_relocated || has_given_key ? 0 : sent_ordinal.get_integer();
       can_insert_ = ordinal_ >= 0;
-      is_updated_ = false;
+      outcome_ = ConflictOutcome::kNoConflict;
       if (!can_insert_) ordinal_ = ~ordinal_;
       if (first_error_.precedes_row(ordinal_) || (first_error_.has_error() && is_relocated)) {
         input_ = {};
@@ -52,6 +54,10 @@ class InsertOperator final : public Operator {
       decode_next_row(input_, row_);
       // The coordinator's encoding of the row is also the stored one.
       std::string stored_row(row_start.substr(0, row_start.size() - input_.size()));
+      if (returns_old_row) {
+        old_row_.assign(column_count, Value());
+        split_triggered_row(stored_row);
+      }
       try {
         const auto step = [&] {
           check_row_constraints(relation_, node_.check_constraints, row_, context_);
@@ -82,11 +88,12 @@ class InsertOperator final : public Operator {
         continue;
       }
       if (is_relocated) continue;
-      ++context_.affected_row_count;
+      if (outcome_ != ConflictOutcome::kUpdatePending) ++context_.affected_row_count;
       if (!node_.returning.empty()) {
         const auto last_columns = std::ranges::move(row_, batch.append_row().begin()).out;
         last_columns[0] = Value::from_integer(ordinal_);
-        last_columns[1] = Value::from_integer(is_updated_);
+        last_columns[1] = Value::from_integer(static_cast<int64_t>(outcome_));
+        std::ranges::move(old_row_, last_columns + 2);
       }
     }
     if (has_input_row()) co_return true;
@@ -95,6 +102,25 @@ class InsertOperator final : public Operator {
   }
 
  private:
+  // Moves the columns of `row_` that follow the proposed row to `triggered_row_`.
+  void split_triggered_row(std::string& stored_row) {
+    triggered_row_.assign(row_.begin() + std::ssize(relation_.columns), row_.end());
+    if (triggered_row_.empty()) return;
+    row_.resize(relation_.columns.size());
+    stored_row.clear();
+    encode_row(row_, stored_row);
+  }
+
+  // Sets `row_` to NEW of the BEFORE UPDATE triggers. `rows` has the existing and the proposed row.
+  void compute_pending_update(const ConflictAction& action, std::span<const Value> rows) {
+    row_ = old_row_;
+    for (const auto& [index, value] : action.assignments) {
+      if (!relation_.columns[index].is_generated)
+        row_[index] = evaluate_expression(*value, rows, context_);
+    }
+    outcome_ = ConflictOutcome::kUpdatePending;
+  }
+
   // Returns false if nothing was written. Otherwise `row_` is the written row.
   Task<bool> insert_or_resolve_row(const ConflictAction& action, std::string stored_row) {
     const bool is_update = !action.assignments.empty();
@@ -128,14 +154,22 @@ class InsertOperator final : public Operator {
           .with_hint("Remove the proposed rows that have the same unique key.");
     }
     Row row = decode_stored_row(relation_, conflict->row.value);
-    std::ranges::move(row_, std::back_inserter(row));
+    if (action.returns_old_row) old_row_ = row;
+    const bool follows_triggers = !triggered_row_.empty();
+    std::ranges::move(follows_triggers ? triggered_row_ : row_, std::back_inserter(row));
     bool is_matching = false;
     const auto test_step = [&] {
-      is_matching = evaluate_condition(action.condition, row, context_);
+      is_matching = follows_triggers || evaluate_condition(action.condition, row, context_);
     };
     co_await ComputationStep(context_, test_step);
     if (!is_matching) co_return false;
-    RowUpdater updater(relation_, action.assignments, node_.check_constraints, context_);
+    if (!action.triggered_assignments.empty() && !follows_triggers) {
+      co_await ComputationStep(context_, [&] { compute_pending_update(action, row); });
+      co_return true;
+    }
+    RowUpdater updater(relation_,
+                       follows_triggers ? action.triggered_assignments : action.assignments,
+                       node_.check_constraints, context_);
     const auto update_step = [&] {
       index_writer_.record_old_row(conflict->key, row);
       updater.compute_row(row);
@@ -148,7 +182,7 @@ class InsertOperator final : public Operator {
       co_await index_writer_.report_key_changes(shard_id_, row, /*is_update=*/true, ordinal_);
     row.resize(relation_.columns.size());
     row_ = std::move(row);
-    is_updated_ = true;
+    outcome_ = ConflictOutcome::kUpdated;
     if (get_row_shard(relation_, row_, context_.shard_count) != shard_id_) {
       GlobalEntryOperation{.kind = GlobalEntryOperation::Kind::kRelocateRow, .values = row_}
           .encode_operation(context_.global_entry_changes);
@@ -178,7 +212,10 @@ class InsertOperator final : public Operator {
   Row row_;
   int64_t ordinal_ = 0;
   bool can_insert_ = true;
-  bool is_updated_ = false;
+  ConflictOutcome outcome_ = ConflictOutcome::kNoConflict;
+  // These two are empty without ConflictAction::returns_old_row.
+  Row old_row_;
+  Row triggered_row_;
   std::string key_;
 };
 
@@ -196,6 +233,7 @@ class UpdateOperator final : public Operator {
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     const bool has_more = co_await input_->read_batch(batch, max_row_count);
+    if (node_.returns_old_row) old_rows_ = std::make_unique<RowBatch>(batch);
     for (size_t index = 0; index < batch.get_row_count(); ++index) {
       const std::span<Value> row = batch.get_row(index);
       const ShardId shard_id = get_scanned_shard(row);
@@ -214,11 +252,29 @@ class UpdateOperator final : public Operator {
     }
     context_.affected_row_count += batch.get_row_count();
     if (node_.returning.empty()) batch.truncate_rows(0);
+    if (old_rows_) {
+      const auto results = std::make_unique<RowBatch>();
+      co_await ComputationStep(context_, [&] { compute_results(batch, *results); });
+      batch = std::move(*results);
+    }
     co_return has_more;
   }
 
  private:
+  void compute_results(const RowBatch& new_rows, RowBatch& results) {
+    results.reset_rows(node_.returning.size());
+    for (size_t index = 0; index < new_rows.get_row_count(); ++index) {
+      const std::span<Value> result = results.append_row();
+      evaluate_expressions(node_.returning, new_rows.get_row(index), context_, result);
+      const std::span<const Value> old_row = old_rows_->get_row(index);
+      // The row identity follows the table's columns.
+      std::ranges::copy(old_row.first(old_row.size() - 2), result.begin());
+    }
+  }
+
   const UpdateNode& node_;
+  // For UpdateNode::returns_old_row, with which this operator evaluates RETURNING itself.
+  std::unique_ptr<RowBatch> old_rows_;
   OperatorPtr input_;
   ExecutionContext& context_;
   RowUpdater updater_;

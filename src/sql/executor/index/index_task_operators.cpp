@@ -135,7 +135,7 @@ class BackfillOperator final : public Operator {
 
   // Returns false if another transaction has locked `row`.
   Task<bool> backfill_row(std::span<Value> row) {
-    const OperatorPtr lock = create_lock_operator(scan_, {kShareLock, wait_policy_},
+    const OperatorPtr lock = create_lock_operator(scan_, {.policy = {kShareLock, wait_policy_}},
                                                   create_single_row_operator(row), context_);
     try {
       co_await lock->read_batch(locked_rows_, 1);

@@ -237,8 +237,10 @@ class KeyedGatherOperator final : public RowLockingOperator {
     if (next_index_ == results_.get_row_count()) {
       if (!input_.has_next_row()) {
         input_.clear_rows();
-        co_await input_.buffer_rows(gather_.is_ordered || node_.is_row_by_row ? max_row_count
-                                                                              : kChunkRowCount);
+        const size_t row_count =
+            gather_.is_ordered || node_.is_row_by_row ? max_row_count : kChunkRowCount;
+        co_await input_.buffer_rows(
+            context_.writes_row_by_row && gather_.fragment.writes_rows ? 1 : row_count);
       }
       co_await run_fragment(take_inputs(max_row_count));
     }

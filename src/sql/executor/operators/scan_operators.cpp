@@ -206,6 +206,7 @@ class LockOperator final : public Operator {
                std::span<const Assignment> assignments = {})
       : scan_(scan),
         policy_(lock.policy),
+        precedes_write_(lock.precedes_write),
         key_change_condition_(std::move(lock.key_change_condition)),
         assignments_(assignments),
         input_(std::move(input)),
@@ -240,6 +241,15 @@ class LockOperator final : public Operator {
         throw;
       }
       if (recheck_error_) continue;
+      if (locked_row.is_written_by_nested_statement && precedes_write_) {
+        throw SqlError(
+            SqlState::kTriggeredDataChangeViolation,
+            "tuple to be {} was already modified by an operation triggered by the current command",
+            policy_.mode == kUpdateLock ? "deleted" : "updated")
+            .with_hint(
+                "Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes "
+                "to other rows.");
+      }
       if (policy_.mode == kKeyShareLock) resolve_key_share(scan_, locked_row);
       bool is_matching = locked_row.state == LockedRow::State::kUnchanged;
       if (locked_row.state == LockedRow::State::kUpdated) {
@@ -290,6 +300,7 @@ class LockOperator final : public Operator {
 
   const ScanNode& scan_;
   RowLockPolicy policy_;
+  bool precedes_write_;
   ExpressionPtr key_change_condition_;
   // Those of an update that assigns a key column, otherwise empty.
   std::span<const Assignment> assignments_;
@@ -309,18 +320,18 @@ OperatorPtr create_single_row_operator(std::span<const Value> row) {
   return std::make_unique<SingleRowOperator>(row);
 }
 
-OperatorPtr create_lock_operator(const ScanNode& scan, RowLockPolicy policy, OperatorPtr input,
-                                 ExecutionContext& context, ExpressionPtr key_change_condition) {
-  return std::make_unique<LockOperator>(scan, LockNode{policy, std::move(key_change_condition)},
-                                        std::move(input), context);
+OperatorPtr create_lock_operator(const ScanNode& scan, LockNode lock, OperatorPtr input,
+                                 ExecutionContext& context) {
+  return std::make_unique<LockOperator>(scan, std::move(lock), std::move(input), context);
 }
 
 OperatorPtr create_update_lock_operator(const ScanNode& scan, const UpdateNode& update,
                                         OperatorPtr input, ExecutionContext& context) {
   std::span<const Assignment> assignments = update.assignments;
   if (!assigns_key_column(*scan.relation, assignments)) assignments = {};
-  return std::make_unique<LockOperator>(scan, LockNode{{kNoKeyUpdateLock}}, std::move(input),
-                                        context, assignments);
+  return std::make_unique<LockOperator>(
+      scan, LockNode{.policy = {kNoKeyUpdateLock}, .precedes_write = true}, std::move(input),
+      context, assignments);
 }
 
 }  // namespace tessera

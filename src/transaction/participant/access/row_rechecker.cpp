@@ -116,6 +116,13 @@ Task<LockedRow> RowRechecker::lock_row(ShardId shard_id, RelationId relation_id,
   }
   const bool is_provisional = accepts_provisional_version && !row->provisional_versions.empty();
   const TransactionId id = target.transaction->id;
+  if (const uint32_t nested_id = context_.request.command_id() + 1;
+      (row->escrow && row->escrow->is_incremented_since(id, nested_id)) ||
+      (!row->writes.empty() && row->is_writer(*target.transaction) &&
+       row->writes.back().command_id >= nested_id)) {
+    co_return LockedRow{.state = LockedRow::State::kSkipped,
+                        .is_written_by_nested_statement = true};
+  }
   if (row->escrow && row->escrow->is_incremented_since(id, context_.request.command_id())) {
     co_return LockedRow{.state = LockedRow::State::kSkipped};
   }

@@ -1,0 +1,24 @@
+# Triggers
+
+## Problem
+
+Workers lock and write rows in one request, but have neither a catalog nor an interpreter. A `BEFORE UPDATE` trigger needs the locked
+row before the write, and can change the row's shard. A statement can also start again after a lock wait.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Storage | A catalog entry for each trigger; a list in the table's descriptor | The list. The shards' version check then rejects a plan that lacks a trigger. |
+| Execution | Hooks in the write operators; plan nodes | Nodes. Other plans are unchanged, and a fast path that matches a plan's root cannot skip a trigger. |
+| Locks | Lock each row before its trigger; lock all rows first | All first. It needs one request, and a restart after a changed row repeats no row trigger. |
+| Batches | Always write row by row; inspect the body | The body. A function that cannot read a table cannot observe a batch. |
+| `ON CONFLICT DO UPDATE` | Update the conflicting row by key; send the proposed row twice | Twice. The conflicting row can be newer than the snapshot, so a scan would miss it. |
+| `OLD` for `AFTER UPDATE` | Read, lock and write in three requests; let the worker return it | The worker. |
+| 27000 | Compare row counts on the coordinator; compare command ids on the worker | The worker, which also covers statement triggers and volatile functions. |
+
+The first version ran all cascades before any `AFTER` trigger. PostgreSQL's regression test for a self-referencing table then gave other
+transition tables. The queue now alternates: one level of cascades, then the triggers of the statements that caused it. Within a statement,
+cascades remain batched, which is a [known issue](../docs/known-issues.md).
+
+A restore created triggers before it loaded the rows, and so fired them. It now creates them last.

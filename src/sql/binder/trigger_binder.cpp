@@ -1,0 +1,74 @@
+#include "sql/binder/trigger_binder.h"
+
+#include "sql/binder/bound_form.h"
+#include "sql/binder/expression_binder.h"
+#include "sql/binder/stored_expressions.h"
+#include "sql/binder/stored_text_writer.h"
+
+namespace tessera {
+
+ExpressionPtr bind_trigger_condition(StatementState& state, const RelationDescriptor& relation,
+                                     const ast::Expression& condition) {
+  Scope scope;
+  scope.add_table(relation, "old");
+  scope.add_table(relation, "new");
+  return ExpressionBinder(state, scope,
+                          {.name = "trigger WHEN condition", .allows_subqueries = false})
+      .bind_condition(condition, "WHEN");
+}
+
+std::string define_trigger_condition(const BindingContext& context,
+                                     const ast::Expression& condition, TriggerType type,
+                                     RelationDescriptor& relation) {
+  const auto reject_if = [](bool is_invalid, std::string_view kind, std::string_view values) {
+    if (!is_invalid) return;
+    throw SqlError(SqlState::kInvalidObjectDefinition,
+                   "{} trigger's WHEN condition cannot reference {}", kind, values);
+  };
+  StatementState state(context);
+  visit_expression(
+      *bind_trigger_condition(state, relation, condition), [&](const Expression& node) {
+        if (node.kind != ExpressionKind::kColumn) return;
+        const bool is_new = node.index >= relation.columns.size();
+        reject_if((type & kRowTrigger) == 0, "statement", "column values");
+        reject_if(!is_new && (type & kInsertEvent) != 0, "INSERT", "OLD values");
+        reject_if(is_new && (type & kDeleteEvent) != 0, "DELETE", "NEW values");
+        reject_if(is_new && (type & kBeforeTrigger) != 0 &&
+                      relation.columns[node.index - relation.columns.size()].is_generated,
+                  "BEFORE", "NEW generated columns");
+      });
+  StoredTextWriter writer(state);
+  std::string text = writer.write_trigger_condition(condition, relation);
+  writer.add_references(relation);
+  return text;
+}
+
+std::shared_ptr<const TriggerSet> bind_triggers(
+    const BindingContext& context, const std::shared_ptr<const RelationDescriptor>& relation,
+    TriggerType events, std::span<const Assignment> assignments) {
+  std::vector<BoundTrigger> triggers;
+  for (const TriggerDescriptor& trigger : relation->triggers) {
+    const auto is_assigned = [&](uint32_t index) {
+      return std::ranges::count(assignments, index, &Assignment::column_index) > 0;
+    };
+    TriggerType firing_events = events & trigger.type;
+    if (!trigger.columns.empty() && std::ranges::none_of(trigger.columns, is_assigned))
+      firing_events &= ~kUpdateEvent;
+    if (firing_events == 0 || trigger.firing_mode == 'D') continue;
+    triggers.push_back({&trigger, firing_events,
+                        trigger.condition.empty()
+                            ? nullptr
+                            : load_table_expression(
+                                  context, *relation,
+                                  {ExpressionSite::Kind::kTriggerCondition, trigger.condition})});
+  }
+  if (triggers.empty()) return nullptr;
+  const auto stored = StoredExpressionCache::load_expressions(context, relation);
+  ExpressionList values;
+  for (const ColumnDescriptor& column : relation->columns)
+    values.push_back(column.is_generated ? stored->defaults[values.size()]
+                                         : make_column(values.size(), column.type));
+  return std::make_shared<TriggerSet>(relation, events, std::move(triggers), std::move(values));
+}
+
+}  // namespace tessera

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "catalog/relation_descriptor.h"
+#include "sql/plan/expression.h"
+
+namespace tessera {
+
+struct BoundTrigger {
+  // An element of the `triggers` of TriggerSet::relation.
+  const TriggerDescriptor* descriptor = nullptr;
+  // The events of the modification for which it fires.
+  TriggerType events = 0;
+  // WHEN, over a change row, or null.
+  ExpressionPtr condition;
+
+  [[nodiscard]] bool matches_type(TriggerType kind, TriggerType any_events) const {
+    return descriptor->matches_type(kind, events & any_events);
+  }
+};
+
+// The triggers that one INSERT, UPDATE or DELETE can fire. A change row starts with the old and the
+// new columns of the relation, and an integer that is a ConflictOutcome.
+struct TriggerSet {
+  std::shared_ptr<const RelationDescriptor> relation;
+  // One event, or two for ON CONFLICT DO UPDATE.
+  TriggerType events = 0;
+  // In the order of firing.
+  std::vector<BoundTrigger> triggers;
+  // For each column: its generation expression, or a reference to itself.
+  ExpressionList stored_values;
+
+  [[nodiscard]] bool has_trigger(TriggerType kind, TriggerType any_events) const {
+    return std::ranges::any_of(triggers, [&](const BoundTrigger& trigger) {
+      return trigger.matches_type(kind, any_events);
+    });
+  }
+  // Whether an AFTER trigger reads the changed rows.
+  [[nodiscard]] bool captures_rows() const {
+    return has_trigger(kRowTrigger, events) || has_transition_table();
+  }
+  [[nodiscard]] bool has_transition_table() const {
+    return std::ranges::any_of(triggers, &TriggerDescriptor::has_transition_table,
+                               &BoundTrigger::descriptor);
+  }
+  [[nodiscard]] size_t count_change_columns() const { return (2 * relation->columns.size()) + 1; }
+};
+
+// What an INSERT has done with a proposed row. The numbers are part of the plan format.
+enum class ConflictOutcome : uint8_t {
+  kNoConflict = 0,
+  kUpdated = 1,
+  // The existing row is locked, and its update awaits the BEFORE UPDATE triggers.
+  kUpdatePending = 2,
+};
+
+// Fires triggers on the coordinator.
+struct TriggerNode {
+  enum class Stage : uint8_t {
+    // Below the write. Runs the BEFORE ROW or INSTEAD OF triggers for each change row of its input,
+    // and passes those that no trigger has skipped, with the new columns that they have returned.
+    kRows,
+    // Above the write. Runs the BEFORE STATEMENT triggers, reads its whole input, and queues the
+    // AFTER triggers. The input has change rows if TriggerSet::captures_rows.
+    kStatement,
+  };
+  Stage stage = Stage::kStatement;
+  std::shared_ptr<const TriggerSet> triggers;
+  // The last columns of the input that it outputs. With 0, there are no output rows.
+  uint32_t output_column_count = 0;
+};
+
+}  // namespace tessera
