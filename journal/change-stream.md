@@ -34,3 +34,6 @@ as prepared what its predecessor had resolved. So each read resolves its shards 
 
 - Keepalives reported the start of the current batch, which is below the commits already sent from it. The simulated subscriber's check
   that LSNs never decrease found that in 9 of 16 runs.
+- Net effects in key order break a subscriber's unique indexes: a transaction that clears one row's `is_default` and sets another's can arrive
+  in the opposite order. Such updates are now split, at the cost of reading the old row and sending each update of that table twice to the coordinator.
+- Not every rewrite is a load. With a deferrable key, the copies are ordinary insertions, and would have been sent as new rows.

@@ -16,13 +16,11 @@ constexpr size_t kChangePageSize = size_t{1} << 20;
 constexpr size_t kChangeOverhead = 128;
 
 using RowChanges = google::protobuf::RepeatedPtrField<proto::RowChange>;
-// The value is `needs_old_rows`.
-using RelationFilter = absl::flat_hash_map<RelationId, bool>;
+using RelationFilter = absl::flat_hash_map<RelationId, const proto::ChangeFilter::Relation*>;
 
 RelationFilter decode_filter(const proto::ChangeFilter& filter) {
   RelationFilter relations;
-  for (const auto& relation : filter.relations())
-    relations[relation.id()] = relation.needs_old_rows();
+  for (const auto& relation : filter.relations()) relations[relation.id()] = &relation;
   return relations;
 }
 
@@ -77,7 +75,8 @@ class ShardChangeReader {
   }
 
   // Appends the changes that the version `key` stands for, and returns their memory size.
-  Task<size_t> read_version(ChangeKey key, bool needs_old_row, RowChanges& changes) {
+  Task<size_t> read_version(ChangeKey key, const proto::ChangeFilter::Relation& filter,
+                            RowChanges& changes) {
     const std::string stored_value = co_await read_stored_value(key, key.commit_timestamp);
     const auto [header, payload] = decode_version(stored_value);
     const bool is_update = payload && header.kind == VersionKind::kChange;
@@ -89,7 +88,7 @@ class ShardChangeReader {
     }
     if (header.ends_prior_row(/*is_tombstone=*/!payload)) {
       change = &add_change(proto::RowChange::DELETION, key, changes);
-    } else if (!is_update || !needs_old_row) {
+    } else if (!is_update || !(filter.needs_old_rows() || filter.splits_updates())) {
       co_return kChangeOverhead + stored_value.size();
     }
     const std::string old_value = co_await read_stored_value(key, key.commit_timestamp - 1);
@@ -100,7 +99,12 @@ class ShardChangeReader {
                      key.relation_id, shard_id_, key.commit_timestamp);
     }
     change->set_old_row(std::string(*old_row));
-    co_return kChangeOverhead + stored_value.size() + old_value.size();
+    const size_t byte_count = kChangeOverhead + stored_value.size() + old_value.size();
+    if (!is_update || !filter.splits_updates()) co_return byte_count;
+    change->set_kind(proto::RowChange::DELETION);
+    *changes.Add() = *change;
+    change->set_kind(proto::RowChange::INSERTION);
+    co_return 2 * byte_count;
   }
 
  private:
@@ -170,7 +174,7 @@ class ChangeBatchBuilder {
         end_timestamp_ = std::min(end_timestamp_, timestamp);
       if (timestamp >= end_timestamp_) break;
       byte_count += co_await reader->read_version({timestamp, relation_id, row_key},
-                                                  filter_.at(relation_id), changes);
+                                                  *filter_.at(relation_id), changes);
       co_await time_slice_.yield_if_expired();
     }
     while (!changes.empty() && changes.rbegin()->commit_timestamp() >= end_timestamp_)
@@ -206,7 +210,7 @@ Task<std::optional<std::string>> read_indexed_page(EventLoop& loop, ShardChangeR
     if (byte_count >= kChangePageSize) co_return std::string(keys.get_key(index));
     const ChangeKey key = decode_change_key(keys.get_key(index));
     if (const auto relation = filter.find(key.relation_id); relation != filter.end())
-      byte_count += co_await reader.read_version(key, relation->second, changes);
+      byte_count += co_await reader.read_version(key, *relation->second, changes);
     co_await time_slice.yield_if_expired();
   }
   co_return resume_key;

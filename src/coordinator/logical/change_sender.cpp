@@ -104,11 +104,14 @@ class ChangeSender final : public TableChangeConsumer {
   }
 
   // An update never changes the primary key, because that is a deletion and an insertion.
-  [[nodiscard]] Interest get_interest(const RelationDescriptor& table) const override {
-    if (compute_actions(table) == 0) return Interest::kNone;
-    return !table.primary_key.empty() && list_identity_columns(table) == table.primary_key
-               ? Interest::kNewRows
-               : Interest::kOldAndNewRows;
+  [[nodiscard]] std::optional<Interest> get_interest(
+      const RelationDescriptor& table) const override {
+    using enum PublicationDefinition::Action;
+    const uint32_t actions = compute_actions(table);
+    if (actions == 0) return std::nullopt;
+    return Interest{.needs_old_rows = table.primary_key.empty() ||
+                                      list_identity_columns(table) != table.primary_key,
+                    .splits_unique_updates = (~actions & (kInsert | kUpdate | kDelete)) == 0};
   }
 
   void write_change(const DescriptorPtr& table, const proto::RowChange& change) override {

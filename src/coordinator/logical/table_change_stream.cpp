@@ -1,6 +1,8 @@
 #include "coordinator/logical/table_change_stream.h"
 
 #include "changes/resolved_timestamp.h"
+#include "sql/plan/stored_text.h"
+#include "types/row_codec.h"
 
 namespace tessera {
 namespace {
@@ -17,7 +19,23 @@ proto::ChangeFilter add_catalog_relation(proto::ChangeFilter filter) {
 bool is_streamed_entry(const RelationDescriptor& entry) {
   return entry.kind == RelationKind::kPublication ||
          (entry.kind == RelationKind::kTable &&
-          entry.persistence == RelationPersistence::kPermanent);
+          entry.persistence != RelationPersistence::kTemporary);
+}
+
+// Returns the columns on which the entries of unique secondary indexes depend.
+std::vector<uint32_t> list_unique_columns(const RelationDescriptor& table) {
+  std::vector<uint32_t> columns;
+  for (uint32_t column = 0; column < table.columns.size(); ++column) {
+    const auto is_in_key = [&](const IndexKey& key) {
+      return key.column == column || mentions_column(key.expression, column);
+    };
+    const auto is_in_index = [&](const IndexDescriptor& index) {
+      return index.is_unique && (std::ranges::any_of(index.keys, is_in_key) ||
+                                 mentions_column(index.predicate, column));
+    };
+    if (std::ranges::any_of(table.indexes, is_in_index)) columns.push_back(column);
+  }
+  return columns;
 }
 
 }  // namespace
@@ -36,6 +54,7 @@ proto::ChangeFilter TableChangeStream::make_filter(const Selection& selection) {
     auto& relation = *filter.add_relations();
     relation.set_id(id);
     relation.set_needs_old_rows(table.needs_old_rows);
+    relation.set_splits_updates(!table.unique_columns.empty());
   }
   return filter;
 }
@@ -53,13 +72,14 @@ Task<> TableChangeStream::load_catalog() {
 }
 
 void TableChangeStream::select_tables() {
-  using enum TableChangeConsumer::Interest;
   consumer_.set_catalog(*catalog_);
   selection_.clear();
   for (const auto& [oid, entry] : *catalog_) {
     if (entry->kind != RelationKind::kTable) continue;
-    if (const auto interest = consumer_.get_interest(*entry); interest != kNone)
-      selection_[entry->id] = {entry, interest == kOldAndNewRows};
+    const auto interest = consumer_.get_interest(*entry);
+    if (!interest) continue;
+    SelectedTable& table = selection_[entry->id] = {entry, interest->needs_old_rows};
+    if (interest->splits_unique_updates) table.unique_columns = list_unique_columns(*entry);
   }
 }
 
@@ -104,9 +124,28 @@ Task<> TableChangeStream::write_changes(const Selection& selection,
       position_ = change.commit_timestamp();
     }
     if (change.relation_id() != kObjectRelationId)
-      consumer_.write_change(selection.at(change.relation_id()).descriptor, change);
+      write_change(selection.at(change.relation_id()), change);
     if ((index + 1) % kChangeCountPerFlush == 0) co_await consumer_.flush_changes();
   }
+}
+
+void TableChangeStream::write_change(const SelectedTable& table, const proto::RowChange& change) {
+  if (table.unique_columns.empty() || !change.has_old_row() || !change.has_new_row())
+    return consumer_.write_change(table.descriptor, change);
+  // Workers do not know the columns, so they have split every update of the table.
+  const Row old_row = decode_stored_row(*table.descriptor, change.old_row());
+  const Row new_row = decode_stored_row(*table.descriptor, change.new_row());
+  const bool is_split = std::ranges::any_of(
+      table.unique_columns, [&](uint32_t index) { return old_row[index] != new_row[index]; });
+  proto::RowChange part = change;
+  if (change.kind() == proto::RowChange::DELETION) {
+    if (!is_split) return;
+    part.clear_new_row();
+  } else {
+    if (!is_split) part.set_kind(proto::RowChange::UPDATE);
+    if (is_split || !table.needs_old_rows) part.clear_old_row();
+  }
+  consumer_.write_change(table.descriptor, part);
 }
 
 Task<> TableChangeStream::apply_catalog_changes() {

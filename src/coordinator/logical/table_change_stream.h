@@ -7,19 +7,26 @@
 
 namespace tessera {
 
-// The permanent tables and the publications of one database at one timestamp, by OID.
+// The publications and non-temporary tables of one database at one timestamp, by OID.
 using StreamCatalog = std::map<uint32_t, DescriptorPtr>;
 
 // Receives whole transactions in the order of their commit timestamps.
 class TableChangeConsumer {
  public:
-  enum class Interest : uint8_t { kNone, kNewRows, kOldAndNewRows };
+  struct Interest {
+    // For updates. A deletion always has its old row.
+    bool needs_old_rows = false;
+    // An update of a column of a unique index becomes a deletion and an insertion. No order of the
+    // updates could pass two rows' values to each other without a duplicate.
+    bool splits_unique_updates = false;
+  };
 
   virtual ~TableChangeConsumer() = default;
   // Precedes the first change, and each transaction that changes `catalog`.
   virtual void set_catalog(const StreamCatalog& catalog) = 0;
-  // A deletion always has its old row.
-  [[nodiscard]] virtual Interest get_interest(const RelationDescriptor& table) const = 0;
+  // Returns nothing to omit the table.
+  [[nodiscard]] virtual std::optional<Interest> get_interest(
+      const RelationDescriptor& table) const = 0;
   virtual void write_change(const DescriptorPtr& table, const proto::RowChange& change) = 0;
   virtual void write_truncation(Timestamp commit_timestamp,
                                 std::span<const DescriptorPtr> tables) = 0;
@@ -44,6 +51,8 @@ class TableChangeStream {
   struct SelectedTable {
     DescriptorPtr descriptor;
     bool needs_old_rows = false;
+    // Those whose updates are split.
+    std::vector<uint32_t> unique_columns{};
   };
   using Selection = std::map<RelationId, SelectedTable>;
 
@@ -58,6 +67,7 @@ class TableChangeStream {
   Task<> apply_catalog_changes();
   Task<> deliver_indexed_changes(const Selection& selection);
   Task<> write_changes(const Selection& selection, std::span<const proto::RowChange> changes);
+  void write_change(const SelectedTable& table, const proto::RowChange& change);
 
   SessionContext& session_;
   TableChangeConsumer& consumer_;

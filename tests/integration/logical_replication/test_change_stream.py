@@ -74,6 +74,43 @@ def test_net_effects(session, consumer):
         check_equal(consumer.read_transaction(), expected_changes)
 
 
+def test_unique_values_pass_between_rows(session, consumer):
+    """A subscriber with the same unique indexes never has a duplicate."""
+    session.run_query("CREATE UNIQUE INDEX ON items (abs(amount)); ALTER TABLE items ADD note int")
+    session.run_query("UPDATE items SET amount = amount + 1; UPDATE items SET amount = 31 - amount")
+    changes = consumer.read_transaction()
+    check_equal([change[0] for change in changes], ["D", "D", "I", "I"])
+    check_equal({change[2] for change in changes[2:]}, {("1", "20", None), ("2", "10", None)})
+    session.run_query("UPDATE items SET note = 7 WHERE id = 1")
+    check_equal(consumer.read_transaction(), [("U", "items", ("1", "20", "7"))])
+
+
+def test_schema_changes_repeat_no_row(session, consumer):
+    """Existing rows are sent again only after a truncation, and new enum labels are known."""
+    session.run_query("ALTER TABLE items SET UNLOGGED; CREATE TYPE color AS ENUM ('red')")
+    session.run_query("ALTER TABLE items SET LOGGED, ADD UNIQUE (amount) DEFERRABLE, ADD c color")
+    session.run_query("ALTER TABLE items ALTER amount TYPE numeric")
+    check_equal([change[0] for change in consumer.read_transaction()], ["T", "I", "I"])
+    session.run_query("ALTER TYPE color ADD VALUE 'blue' BEFORE 'red'")
+    session.run_query("UPDATE items SET c = 'blue' WHERE id = 1")
+    check_equal(consumer.read_transaction(), [("U", "items", ("1", "10", "blue"))])
+
+
+def test_backup_has_publications(start_cluster, tmp_path):
+    """A restored cluster publishes the same tables with the same identities."""
+    source, target = start_cluster(), start_cluster()
+    source.open_session().run_query(
+        f"{SCHEMA}; CREATE PUBLICATION p FOR TABLE items; ALTER TABLE items REPLICA IDENTITY FULL"
+    )
+    source.run_tool("backup", tmp_path / "backup")
+    target.run_tool("restore", tmp_path / "backup")
+    rows = target.open_session().run_query(
+        "SELECT pubname, relreplident FROM pg_publication_tables"
+        " JOIN pg_class ON relname = tablename ORDER BY 1"
+    )
+    check_equal(rows, [("changes", "f"), ("p", "f")])
+
+
 def test_large_transactions(session, consumer):
     """A bulk load and a change of all keys arrive whole, with deletions before insertions."""
     row_count, payload = 60000, "x" * 200

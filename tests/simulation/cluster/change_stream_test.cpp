@@ -4,9 +4,9 @@
 #include <gtest/gtest.h>
 
 #include "changes/change_messages.pb.h"
+#include "metadata/heartbeat.pb.h"
 #include "simulation/cluster/scenario_cluster.h"
 #include "simulation/cluster/subscriber.h"
-#include "transaction/messages.pb.h"
 
 namespace tessera {
 namespace {
@@ -77,6 +77,42 @@ TEST_F(ChangeStream, RewritesIndexBuildsAndMovesEmitNothing) {
   run_statement(make_deposit(first_));
   expect_equal_copy();
   EXPECT_EQ(subscriber_.transaction_count, 1);
+}
+
+TEST_F(ChangeStream, DeposedPrimaryResolvesNoTimestampOfItsSuccessor) {
+  cluster_.coordinators[1].process.crash_process();
+  simulator_.run_for(5s);
+  cluster_.coordinators[1].process.restart_process();
+  simulator_.run_for(1s);
+  ASSERT_EQ(cluster_.run_with_retries(make_balance_query(first_)), "0");
+  SimulatedProcess& coordinator = cluster_.coordinators[0].process;
+  for (SimulatedProcess* process : cluster_.list_processes()) {
+    if (process != first_.primary && process != &coordinator)
+      simulator_.partition_processes(*process, *first_.primary);
+  }
+  for (SimulatedProcess* controller : cluster_.controllers)
+    simulator_.partition_processes(*controller, coordinator);
+  ASSERT_EQ(cluster_.run_with_retries(make_deposit(first_)), "");
+  simulator_.run_for(2s);
+  cluster_.heal_cluster();
+  expect_equal_copy();
+}
+
+TEST_F(ChangeStream, FullDiskInvalidatesALaggingSlotAndReleasesTheHorizon) {
+  subscriber_.is_paused = true;
+  for (auto& worker : cluster_.workers) worker.process.get_disk().set_free_byte_count(1 << 20);
+  simulator_.run_for(35s);
+  EXPECT_EQ(cluster_.run_query(client_, "SELECT wal_status FROM pg_replication_slots"), "lost");
+  cluster_.tap.add_listener([](const TappedFrame& frame) {
+    const auto heartbeat = frame.parse_request<proto::NodeHeartbeatRequest>();
+    EXPECT_FALSE(heartbeat && heartbeat->has_horizon_limit());
+    EXPECT_FALSE(frame.is_request<proto::ChangeRetentionNotice>());
+  });
+  subscriber_.is_paused = false;
+  simulator_.run_for(3s);
+  ASSERT_FALSE(subscriber_.violations.empty());
+  EXPECT_EQ(subscriber_.violations.front(),
+            R"(the stream failed: cannot read from logical replication slot "accounts")");
 }
 
 TEST_F(ChangeStream, RoundsStopWithoutAWaitingConsumer) {

@@ -214,7 +214,7 @@ Task<> rewrite_table_concurrently(SessionContext& session, DescriptorPtr table,
   changed.placement = placement;
   changed.missing_values.clear();
   assign_relation_id(session, changed);
-  changed.origin = {table->id, /*is_rewrite=*/true};
+  record_rewrite_origin(*table, changed);
   co_await session.access_share_locks.lock_table(*table);
   co_await create_on_shards(session, changed);
 

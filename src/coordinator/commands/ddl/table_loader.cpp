@@ -47,6 +47,10 @@ bool can_load_indexes(std::span<const IndexDescriptor> indexes) {
   return std::ranges::none_of(indexes, &IndexDescriptor::is_deferrable);
 }
 
+void record_rewrite_origin(const RelationDescriptor& source, RelationDescriptor& copy) {
+  if (can_load_indexes(copy.indexes)) copy.origin = {source.id, /*is_rewrite=*/true};
+}
+
 Task<uint64_t> run_load(SessionContext& session, RelationId table_id,
                         std::span<const IndexDescriptor> written_indexes,
                         std::shared_ptr<const StatementPlan> plan, Row parameters) {

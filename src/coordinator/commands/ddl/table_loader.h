@@ -15,6 +15,9 @@ Task<uint64_t> count_affected_rows(std::unique_ptr<StatementExecution> execution
 
 // Whether run_load can write `indexes` without row locks. Deferrable keys are verified under locks.
 bool can_load_indexes(std::span<const IndexDescriptor> indexes);
+// Sets the `origin` of `copy`, unless its rows cannot be loaded. A change feed cannot tell ordinary
+// insertions from the transaction's own, and so treats that rewrite as a truncation.
+void record_rewrite_origin(const RelationDescriptor& source, RelationDescriptor& copy);
 
 // Runs `plan` in the session's current statement, and returns the number of affected rows. Of the
 // table `table_id` and its indexes, it writes only relations that the same client statement has

@@ -277,7 +277,7 @@ Task<DescriptorPtr> rewrite_table(SessionContext& session, DescriptorPtr table,
   session.progress.start_phase("waiting for writers");
   co_await lock_table_rows(session, *table, action);
   assign_relation_id(session, changed);
-  changed.origin = {table->id, /*is_rewrite=*/true};
+  record_rewrite_origin(*table, changed);
   changed.missing_values.clear();
   co_await bind_table_expressions(session, changed);
   const auto plan = co_await plan_row_copy(session, *table, changed, new_values);
