@@ -30,6 +30,28 @@ resolves up to its own clock instead. The tree was not built: a round is one mes
 The plan also flushed deferred `COMMIT_PREPARED` entries in each round. Versions do not need that, but a successor can restore
 as prepared what its predecessor had resolved. So each read resolves its shards again.
 
+## Measurements
+
+`bench/run marketplace/change_feed` ran the uniform mix with 96 clients for 5 or 6 s, with the servers on three cores of a busy machine.
+That gives 6,000 to 13,000 tps, so only the CPU and the lag mean something. The lag is that of a probe row on the slot of the mix.
+
+| Optimized build, first version | Server CPU per transaction in three alternating runs, µs |
+|---|---|
+| No slot | 187, 189, 188 |
+| An unread slot | 201, 212, 255 |
+| `pg_recvlogical` on that slot | 217, 242, 229 |
+
+That misses the target of 10% with 15 to 28%. The lag was worse:
+
+| Version | Build | Highest lag in each run, ms |
+|---|---|---|
+| First | Optimized | 3,269; 1,914; 3,001 |
+| First | Development | 4,434 |
+| Index scans of 256 keys on the loop instead of one thread handoff per shard, and a flush per 1,024 changes instead of 128 | Development | 1,357 |
+| Also no background throttle for the reads | Development | 170; 155 |
+
+The last version took 297 and 274 µs with the stream, against 245 and 259 µs without a slot. Not measured: 100,000 tps, and data beyond memory.
+
 ## Wrong guesses
 
 - Keepalives reported the start of the current batch, which is below the commits already sent from it. The simulated subscriber's check
@@ -37,3 +59,10 @@ as prepared what its predecessor had resolved. So each read resolves its shards 
 - Net effects in key order break a subscriber's unique indexes: a transaction that clears one row's `is_default` and sets another's can arrive
   in the opposite order. Such updates are now split, at the cost of reading the old row and sending each update of that table twice to the coordinator.
 - Not every rewrite is a load. With a deferrable key, the copies are ordinary insertions, and would have been sent as new rows.
+- Random faults did not detect the removal of the lease check or of the second resolution. With three workers, replication carries every clock to every
+  worker, which hid the removal of `min_clock`. All three now have directed scenarios with seven workers.
+
+## Limits
+
+- An abandonment can lose the transaction that created or dropped the change index on some shards. Slot commands would then fail, or the horizon stay. Not tested.
+- Each slot reads the workers by itself, on one coordinator loop, and its batches are not charged to the memory budget.

@@ -14,6 +14,9 @@ constexpr size_t kChangePageKeyCount = 4096;
 constexpr size_t kChangePageSize = size_t{1} << 20;
 // The approximate memory of a RowChange without its rows.
 constexpr size_t kChangeOverhead = 128;
+// A throttled stream would fall behind whenever the loop is busy, which is when it has the most
+// changes.
+constexpr TimeSlice::Mode kChangeReadMode = TimeSlice::Mode::kUnthrottled;
 
 using RowChanges = google::protobuf::RepeatedPtrField<proto::RowChange>;
 using RelationFilter = absl::flat_hash_map<RelationId, const proto::ChangeFilter::Relation*>;
@@ -142,26 +145,22 @@ class ShardChangeReader {
 class ChangeBatchBuilder {
  public:
   ChangeBatchBuilder(EventLoop& loop, const proto::ChangeBatchRequest& request)
-      : request_(request), time_slice_(loop) {}
+      : request_(request), time_slice_(loop, kChangeReadMode) {}
 
   // `reader` must outlive this object.
   Task<> add_shard(ShardChangeReader& reader) {
-    const size_t max_key_count = request_.max_byte_count() / (2 * kChangeOverhead) + 1;
-    RowBuffer keys;
-    const auto resume_key = co_await reader.scan_index(
-        make_change_range(request_.first_timestamp(), end_timestamp_), max_key_count, keys);
-    if (resume_key) end_timestamp_ = decode_change_key(*resume_key).commit_timestamp;
-    for (size_t index = 0; index < keys.get_row_count(); ++index) {
-      const ChangeKey key = decode_change_key(keys.get_key(index));
-      if (key.commit_timestamp >= end_timestamp_) break;
-      if (!filter_.contains(key.relation_id)) continue;
-      entries_.emplace(key.commit_timestamp,
-                       Entry{key.relation_id, std::string(key.row_key), &reader});
-      if (entries_.size() <= max_key_count) continue;
-      end_timestamp_ = std::min(end_timestamp_, entries_.rbegin()->first);
-      entries_.erase(std::prev(entries_.end()));
+    KeyRange range = make_change_range(request_.first_timestamp(), end_timestamp_);
+    for (size_t key_count = 0; key_count < max_key_count_; key_count += kShortChangeScanKeyCount) {
+      RowBuffer keys;
+      auto resume_key = co_await reader.scan_index(range, kShortChangeScanKeyCount, keys);
+      for (size_t index = 0; index < keys.get_row_count(); ++index)
+        add_entry(decode_change_key(keys.get_key(index)), reader);
+      co_await time_slice_.yield_if_expired();
+      if (!resume_key || decode_change_key(*resume_key).commit_timestamp >= end_timestamp_)
+        co_return;
+      range.start = std::move(*resume_key);
     }
-    co_await time_slice_.yield_if_expired();
+    end_timestamp_ = decode_change_key(range.start).commit_timestamp;
   }
 
   Task<proto::ChangeBatch> read_batch() {
@@ -190,7 +189,17 @@ class ChangeBatchBuilder {
     ShardChangeReader* reader = nullptr;
   };
 
+  void add_entry(const ChangeKey& key, ShardChangeReader& reader) {
+    if (key.commit_timestamp >= end_timestamp_ || !filter_.contains(key.relation_id)) return;
+    entries_.emplace(key.commit_timestamp,
+                     Entry{key.relation_id, std::string(key.row_key), &reader});
+    if (entries_.size() <= max_key_count_) return;
+    end_timestamp_ = std::min(end_timestamp_, entries_.rbegin()->first);
+    entries_.erase(std::prev(entries_.end()));
+  }
+
   const proto::ChangeBatchRequest& request_;
+  const size_t max_key_count_ = request_.max_byte_count() / (2 * kChangeOverhead) + 1;
   TimeSlice time_slice_;
   const RelationFilter filter_ = decode_filter(request_.filter());
   Timestamp end_timestamp_ = request_.last_timestamp() + 1;
@@ -205,7 +214,7 @@ Task<std::optional<std::string>> read_indexed_page(EventLoop& loop, ShardChangeR
   range.start = std::max(range.start, request.start_key());
   RowBuffer keys;
   auto resume_key = co_await reader.scan_index(std::move(range), kChangePageKeyCount, keys);
-  TimeSlice time_slice(loop);
+  TimeSlice time_slice(loop, kChangeReadMode);
   for (size_t index = 0, byte_count = 0; index < keys.get_row_count(); ++index) {
     if (byte_count >= kChangePageSize) co_return std::string(keys.get_key(index));
     const ChangeKey key = decode_change_key(keys.get_key(index));

@@ -17,6 +17,8 @@ namespace tessera {
 // The relation of the entries. UniqueIdAllocator returns only lower ids, and the versions of higher
 // ones, such as spills, get no entries.
 inline constexpr RelationId kChangeIndexId = (RelationId{1} << 62) - 1;
+// A scan of at most this many entries runs on the event loop, unless it needs the disk.
+inline constexpr size_t kShortChangeScanKeyCount = 256;
 
 struct ChangeKey {
   Timestamp commit_timestamp = 0;

@@ -65,7 +65,7 @@ class BufferedMvccStore final : public MvccStore {
     const std::string prefix = make_table_prefix({kChangeIndexId, shard_id});
     ScanResult result = co_await version_reader_.scan_range(
         {prefix, range.start, range.end, kMaxTimestamp}, {max_key_count, kMaxChangeScanSize},
-        /*is_short=*/false);
+        /*is_short=*/max_key_count <= kShortChangeScanKeyCount);
     keys = std::move(result.entries);
     co_return std::move(result.resume_key);
   }

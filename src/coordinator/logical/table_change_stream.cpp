@@ -7,7 +7,7 @@
 namespace tessera {
 namespace {
 
-constexpr size_t kChangeCountPerFlush = 128;
+constexpr size_t kChangeCountPerFlush = 1024;
 
 proto::ChangeFilter add_catalog_relation(proto::ChangeFilter filter) {
   auto& relation = *filter.add_relations();

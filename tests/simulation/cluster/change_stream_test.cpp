@@ -27,7 +27,8 @@ class ChangeStream : public testing::Test {
     EXPECT_EQ(subscriber_.violations, std::vector<std::string>());
   }
 
-  ScenarioCluster cluster_{{.spill = {.shard_memory_size = 2000, .batch_row_count = 1}}};
+  ScenarioCluster cluster_{
+      {.worker_count = 7, .spill = {.shard_memory_size = 2000, .batch_row_count = 1}}};
   Simulator& simulator_ = cluster_.simulator;
   SqlClient& client_ = open_client(cluster_);
   Subscriber subscriber_{cluster_, "accounts"};
@@ -36,9 +37,11 @@ class ChangeStream : public testing::Test {
 };
 
 TEST_F(ChangeStream, CommitArrivesWithinTwoRoundsDespiteAWallClockThatIsAhead) {
-  simulator_.run_for(200ms);
-  // The cluster uses rounds until the next time term has started, and time leases after that.
+  // The time leases expire, and start again during the loop.
+  subscriber_.is_paused = true;
+  simulator_.run_for(10s);
   first_.primary->shift_wall_clock(1h);
+  subscriber_.is_paused = false;
   for (int count = 1; count <= 30; ++count) {
     run_statement(make_deposit(first_));
     ASSERT_TRUE(
@@ -94,6 +97,34 @@ TEST_F(ChangeStream, DeposedPrimaryResolvesNoTimestampOfItsSuccessor) {
     simulator_.partition_processes(*controller, coordinator);
   ASSERT_EQ(cluster_.run_with_retries(make_deposit(first_)), "");
   simulator_.run_for(2s);
+  cluster_.heal_cluster();
+  expect_equal_copy();
+}
+
+TEST_F(ChangeStream, SuccessorRecoversAResolvedCommitBeforeItAnswers) {
+  const auto& home = *std::ranges::find_if(cluster_.accounts, [this](const auto& account) {
+    return account.primary != first_.primary &&
+           std::ranges::count(first_.followers, account.primary) == 0 &&
+           std::ranges::count(account.followers, first_.primary) == 0;
+  });
+  int request_count = 0;
+  cluster_.tap.add_listener([&](const TappedFrame& frame) {
+    if (&frame.target == first_.primary && frame.is_request<proto::ChangeBatchRequest>())
+      ++request_count;
+  });
+  ASSERT_TRUE(simulator_.run_until([&] { return request_count == 20; }));
+  simulator_.run_for(70ms);
+  run_statement(make_deposit(home) + ";" + make_deposit(first_));
+  // The followers never get the deferred COMMIT_PREPARED entry.
+  for (SimulatedProcess* follower : first_.followers)
+    simulator_.block_link(*first_.primary, *follower);
+  ASSERT_TRUE(simulator_.run_until([&] { return request_count == 21; }));
+  first_.primary->crash_process({.is_power_loss = true});
+  simulator_.reset_connections(*first_.primary);
+  simulator_.heal_partitions();
+  simulator_.run_for(10ms);
+  simulator_.isolate_process(*home.primary);
+  simulator_.run_for(5s);
   cluster_.heal_cluster();
   expect_equal_copy();
 }
