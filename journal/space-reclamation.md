@@ -27,6 +27,29 @@ is rewritten at most twice in a row. Files of release 0.1 have no sample, and ne
 
 The horizon is made durable by a batch of its own, which needs no flush because it is the maximum of all records.
 
+## The cost of tombstones
+
+A tombstone must outlive the older versions of its row, so the filter did one seek through the whole store for each, in each
+compaction. That took 65% of the reclaiming thread. `bench/run maintenance/bulk_costs` deletes half of the orders, which have one index.
+These are single runs on a loaded machine, in CPU seconds of all nodes.
+
+| Variant | `VACUUM`, 2 million rows | `DELETE` and its reclamation, 6 million |
+|---|---|---|
+| A seek for each tombstone | 80 | 729 |
+| Adjacent tombstones share a scan, and after 128 with older versions only one in 64 is tested | 24 | 269 |
+| And the scan omits the compaction's inputs (chosen) | 16 | Not run |
+| PostgreSQL 15, one copy | 2 | 13 |
+
+Keeping a tombstone is always correct, which permits the sampling. Omitting the inputs is correct because the same compaction removes
+the older versions in them. It saves the second rewrite of the last level. Distant tombstones still use seeks, which have bloom filters.
+
+## The wait of `VACUUM`
+
+The horizon trails the snapshot reports by 12 s, because a report can be 10 s old. `VACUUM` waited for that, and up to 16 s after a
+node had failed. A shorter delay for everything would shorten the pause that a coordinator's snapshots survive. Instead the controller
+also publishes a horizon that trails by the actual age of the oldest report plus 3 s, and only `VACUUM` applies it. It gives up after
+7 s, and leaves the remainder to the automatic reclamation.
+
 ## A full disk
 
 The first design had a second threshold at which a follower refuses entries. It deadlocks: with two such
