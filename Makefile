@@ -5,7 +5,7 @@ BUILD_PACKAGES := ccache clang-19 cmake lld-19 ninja-build protobuf-compiler \
   libjemalloc-dev libmpfr-dev libpg-query-dev libpq-dev libprotobuf-c-dev libprotobuf-dev \
   librapidcheck-dev libre2-dev librocksdb-dev libspdlog-dev libssl-dev libtomlplusplus-dev \
   libutf8proc-dev libxxhash-dev libzstd-dev nlohmann-json3-dev postgresql-server-dev-15 \
-  prometheus-cpp-dev
+  liblz4-dev prometheus-cpp-dev
 RUN_PACKAGES := etcd-server postgresql-client-15 tzdata
 TEST_PACKAGES := chromium chromium-driver python3-selenium \
   default-jdk-headless iproute2 libpostgresql-jdbc-java pgbouncer postgresql-15 \

@@ -3,6 +3,7 @@
 #include "metadata/heartbeat.pb.h"
 #include "transaction/log_entries.pb.h"
 #include "transaction/messages.pb.h"
+#include "transaction/participant/bulk/entry_compression.h"
 
 namespace tessera {
 
@@ -38,6 +39,7 @@ void TrafficMonitor::inspect_frame(const TappedFrame& frame) {
 void TrafficMonitor::inspect_entry(ShardId shard_id, const LogEntryView& log_entry) {
   proto::ShardEntry entry;
   if (!entry.ParseFromString(std::string(log_entry.content))) return;
+  if (entry.kind() == proto::ShardEntry::COMPRESSED) entry.ParseFromString(decompress_entry(entry));
   const std::pair key(shard_id, entry.transaction_id());
   if (entry.kind() == proto::ShardEntry::COMMIT_PREPARED) committed_ids_.push_back(key);
   switch (entry.kind()) {

@@ -44,7 +44,7 @@ Task<std::vector<size_t>> IndexBackfill::write_entries(TableShard index, const R
     }
   }
   pending_byte_count_ += loaded.rows().size();
-  pending_entries_.emplace_back(&target, target.primary->append_entry(log_entry));
+  pending_entries_.emplace_back(&target, target.primary->append_bulk_entry(log_entry));
   co_return omitted_positions;
 }
 

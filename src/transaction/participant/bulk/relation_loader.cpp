@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "storage/transaction_memory.h"
+#include "transaction/participant/bulk/entry_compression.h"
 
 namespace tessera {
 namespace {
@@ -51,7 +52,7 @@ LogIndex RelationLoader::flush_buffer() {
       loaded.set_rows(std::exchange(relation.buffered_rows, {}));
     }
     buffered_byte_count_ = buffered_row_count_ = 0;
-    entry_indexes_.push_back(replica_.append_entry(entry.SerializeAsString()));
+    entry_indexes_.push_back(replica_.append_entry(serialize_bulk_entry(entry)));
     reserve_or_evict_hashes();
   }
   return entry_indexes_.empty() ? last_evicted_index_ : entry_indexes_.back();

@@ -1,6 +1,7 @@
 #include "transaction/participant/commit/shard_participant.h"
 
 #include "common/check.h"
+#include "transaction/participant/bulk/entry_compression.h"
 #include "transaction/participant/early_release/provisional_versions.h"
 #include "transaction/participant/state/row_write_codec.h"
 #include "types/row_codec.h"
@@ -199,6 +200,11 @@ LogIndex ShardParticipant::append_entry(proto::ShardEntry::Kind kind, Transactio
     add_inherited_delay(entry);
   if (vote != nullptr) *entry.mutable_vote() = *vote;
   return append_entry(entry);
+}
+
+LogIndex ShardParticipant::append_bulk_entry(const proto::ShardEntry& entry) {
+  environment_.loop.record_indirect_work();
+  return replica_.append_entry(serialize_bulk_entry(entry));
 }
 
 Task<bool> ShardParticipant::wait_until_applied(LogIndex index) {

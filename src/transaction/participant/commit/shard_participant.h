@@ -138,6 +138,8 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
     environment_.loop.record_indirect_work();
     return replica_.append_entry(entry.SerializeAsString());
   }
+  // For an entry with the rows of a load or a spill.
+  LogIndex append_bulk_entry(const proto::ShardEntry& entry);
   // Returns false if the primary stopped first.
   Task<bool> wait_until_applied(LogIndex index);
 

@@ -2,6 +2,7 @@
 
 #include "common/check.h"
 #include "storage/change_index.h"
+#include "transaction/participant/bulk/entry_compression.h"
 #include "transaction/participant/state/row_write_codec.h"
 
 namespace tessera {
@@ -15,6 +16,7 @@ void ShardState::apply_entry(std::string_view payload) {
   proto::ShardEntry& entry = environment_.entry_buffer;
   TESSERA_CHECK(entry.ParseFromArray(payload.data(), static_cast<int>(payload.size())),
                 "malformed log entry on shard {}", shard_id_);
+  if (entry.kind() == proto::ShardEntry::COMPRESSED) return apply_entry(decompress_entry(entry));
   const TransactionId id = entry.transaction_id();
   // A SPILL entry changes no table, so its writer can still skip rereading the rows that it locks.
   if (entry.kind() != proto::ShardEntry::SPILL) observe_timestamp(entry.timestamp());

@@ -155,7 +155,7 @@ size_t RowEviction::append_batch() {
     byte_count += write.key().size() + write.value().size();
     ++row_count;
   }
-  last_index_ = primary_.append_entry(entry);
+  last_index_ = primary_.append_bulk_entry(entry);
   return byte_count;
 }
 

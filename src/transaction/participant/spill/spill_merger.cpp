@@ -121,7 +121,7 @@ Task<> SpillMerger::merge_batch(SpillId id, RelationId relation_id, std::string 
     if (!row.successors().empty()) successor = decode_successor(*row.successors().rbegin());
     encode_version(decode_write(*row.writes().rbegin()), &successor, write);
   }
-  co_await primary_.wait_until_applied(primary_.append_entry(entry));
+  co_await primary_.wait_until_applied(primary_.append_bulk_entry(entry));
 }
 
 }  // namespace tessera
