@@ -21,7 +21,7 @@ constexpr Duration kMaxDuration = 10s;
 constexpr Duration kClientRoundTrip = 200us;
 constexpr Duration kBlockingDelay = 500us;
 
-enum class Load : uint8_t { kCheckout, kTransfer, kAutocommit };
+enum class Load : uint8_t { kCheckout, kTransfer, kAutocommit, kCall };
 
 class HotRowRun {
  public:
@@ -41,8 +41,10 @@ class HotRowRun {
                         "CREATE TABLE orders (id bigint PRIMARY KEY);"
                         "SELECT create_distributed_table('counters', 'id'), "
                         "create_distributed_table('orders', 'id');"
+                        "CREATE PROCEDURE checkout(order_id bigint) LANGUAGE plpgsql AS $$ BEGIN "
+                        "{}; INSERT INTO orders VALUES (order_id); {}; END $$;"
                         "INSERT INTO counters SELECT id, 0 FROM generate_series(0, {}) AS id; {}",
-                        kSellerCount, table_setup)));
+                        make_update(0), make_update(1), kSellerCount, table_setup)));
   }
   HotRowRun(const HotRowRun&) = delete;
   HotRowRun& operator=(const HotRowRun&) = delete;
@@ -75,6 +77,7 @@ class HotRowRun {
 
   std::vector<std::string> draw_statements(Load load) {
     if (load == Load::kAutocommit) return {make_update(0)};
+    if (load == Load::kCall) return {fmt::format("CALL checkout({})", ++order_count_)};
     if (load == Load::kTransfer) {
       return {"BEGIN", make_update(sellers_(random_)), make_update(sellers_(random_)), "COMMIT"};
     }
@@ -113,15 +116,15 @@ int main(int argument_count, char** arguments) {
   using namespace tessera;  // NOLINT(google-build-using-namespace)
   spdlog::set_level(spdlog::level::off);
   const int client_count = argument_count > 1 ? std::stoi(arguments[1]) : kDefaultClientCount;
-  fmt::print("commits/s with {} clients\n{:>10} {:>11} {:>9} {:>11}\n", client_count, "round trip",
-             "one listing", "transfers", "autocommit");
+  fmt::print("commits/s with {} clients\n{:>10} {:>11} {:>9} {:>11} {:>9}\n", client_count,
+             "round trip", "one listing", "transfers", "autocommit", "CALL");
   for (const Duration round_trip : {200us, 1000us, 3000us}) {
     const auto measure_load = [&](Load load) {
       return HotRowRun(round_trip, argument_count > 2 ? arguments[2] : "")
           .measure_load(load, client_count);
     };
-    fmt::print("{:>7} us {:>11.0f} {:>9.0f} {:>11.0f}\n", round_trip / 1us,
+    fmt::print("{:>7} us {:>11.0f} {:>9.0f} {:>11.0f} {:>9.0f}\n", round_trip / 1us,
                measure_load(Load::kCheckout), measure_load(Load::kTransfer),
-               measure_load(Load::kAutocommit));
+               measure_load(Load::kAutocommit), measure_load(Load::kCall));
   }
 }

@@ -66,12 +66,12 @@ void ChannelSessionClient::send_notice(NoticeSeverity severity, const SqlError& 
 }
 
 Task<> ChannelSessionClient::flush_output() {
-  if (channel_.is_cycle_held()) throw make_rerun_error();
+  if (channel_.get_cycle_mark().is_held) throw make_rerun_error();
   if (!co_await channel_.flush_output()) throw make_disconnect_error();
 }
 
 bool ChannelSessionClient::try_hold_cycle() {
-  return has_repeatable_cycle(channel_.get_cycle_input()) && channel_.try_hold_cycle();
+  return has_repeatable_cycle(channel_.get_cycle_mark().input) && channel_.try_hold_cycle();
 }
 
 void ChannelSessionClient::send_copy_in_response(WireFormat format, size_t column_count) {

@@ -196,11 +196,11 @@ bool ClientChannel::try_hold_cycle() {
   return true;
 }
 
-void ClientChannel::rewind_cycle() {
+void ClientChannel::rewind_cycle(const CycleMark& mark) {
   ByteQueue input;
-  input.append_bytes(cycle_mark_.input);
+  input.append_bytes(mark.input);
   input_ = std::move(input);
-  output_.truncate_bytes(cycle_mark_.output_size);
+  output_.truncate_bytes(mark.output_size);
   release_cycle();
 }
 

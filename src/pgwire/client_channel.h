@@ -33,6 +33,12 @@ class TlsAcceptor;
 class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnlink>,
                       private StreamObserver {
  public:
+  struct CycleMark {
+    std::string_view input;
+    size_t output_size = 0;
+    bool is_held = false;
+  };
+
   ClientChannel(ChannelGroup& group, std::unique_ptr<Stream> stream);
 
   // Writes the output, and continues as the server of a TLS session. Throws SqlError 08P01 if input
@@ -72,14 +78,13 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
 
   // Records the positions of the input and the output before the first message of a cycle.
   void mark_cycle() { cycle_mark_ = {peek_input(), output_.get_size()}; }
-  // Returns the input from that position on. It is empty after a write or a wait for input.
-  [[nodiscard]] std::string_view get_cycle_input() const { return cycle_mark_.input; }
-  // As in SessionClient. It requires that get_cycle_input has the whole cycle.
+  // The result is empty after a write or a wait for input.
+  [[nodiscard]] CycleMark get_cycle_mark() const { return cycle_mark_; }
+  // As in SessionClient. It requires that the marked input has the whole cycle.
   bool try_hold_cycle();
   void release_cycle() { cycle_mark_ = {}; }
-  [[nodiscard]] bool is_cycle_held() const { return cycle_mark_.is_held; }
   // Returns the input and the output of a held cycle to their marked positions.
-  void rewind_cycle();
+  void rewind_cycle(const CycleMark& mark);
 
   // While `error` is not null, the methods above throw it instead of waiting for the client.
   void set_interruption(const SqlError* error);
@@ -94,12 +99,6 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   void begin_close();
 
  private:
-  struct CycleMark {
-    std::string_view input;
-    size_t output_size = 0;
-    bool is_held = false;
-  };
-
   void handle_readable() override;
   void handle_writable() override;
   std::optional<std::string_view> take_payload(size_t length_offset, size_t max_size);

@@ -196,8 +196,10 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
       if (std::optional<Task<>> task = handle_message(*message)) co_await *task;
       if (channel_.is_output_full()) co_await session_.acquire_deferred_snapshots();
     } catch (const SqlError& error) {
-      if (channel_.is_cycle_held() && session_.try_undo_cycle(error)) {
-        channel_.rewind_cycle();
+      // The undo releases the channel's own mark.
+      if (const auto mark = channel_.get_cycle_mark();
+          mark.is_held && session_.try_undo_cycle(error)) {
+        channel_.rewind_cycle(mark);
         continue;
       }
       get_counter("errors_total", "Errors sent to clients.",

@@ -55,24 +55,63 @@ def test_procedure_stops_at_zero(cluster):
         (0, 1000)]
 
 
-@pytest.mark.parametrize("is_prepared", [False, True])
-def test_pipeline_that_reads_after_its_increment_has_a_mutex(cluster, is_prepared):
+def count_reruns(cluster):
+    return sum(cluster.read_metric(f"coordinator-{number}", "speculation_reruns_total")
+               for number in (1, 2))
+
+
+def run_pipeline(connection, statements):
+    """Sends `statements` and the Sync in one packet, and returns their command tags."""
+    client = connection.pgconn
+    client.enter_pipeline_mode()
+    for statement in statements:
+        client.send_query_params(statement.encode(), None)
+    client.pipeline_sync()
+    results = [connection.wait(psycopg.generators.execute(client)) for _ in [*statements, "Sync"]]
+    client.exit_pipeline_mode()
+    return [result.command_status.decode() for [result] in results[:-1]]
+
+
+def run_simple_query(connection, statements):
+    cursor = connection.execute("; ".join(statements))
+    tags = [cursor.statusmessage]
+    while cursor.nextset():
+        tags.append(cursor.statusmessage)
+    return tags
+
+
+@pytest.mark.parametrize("run_statements", [run_pipeline, run_simple_query])
+def test_read_after_an_increment_has_a_mutex(cluster, run_statements):
     session = create_items(cluster, available=10_000)
 
     def sell(connection, sale_id):
-        number = "(SELECT count(*) FROM sales)" if sale_id % 200 < 3 else "NULL"
-        insert = f"INSERT INTO sales VALUES (%s, {number}) RETURNING id"
-        with connection.pipeline():
-            cursors = [
-                connection.execute(text, parameters, prepare=is_prepared)
-                for text, parameters in [
-                    ("BEGIN", ()), (SALE, ()), (insert, (sale_id,)), ("COMMIT", ())]]
-        assert [cursor.fetchall() for cursor in cursors[1:3]] == [[(1,)], [(sale_id,)]]
+        number = "(SELECT count(*) FROM sales)" if sale_id % 150 < 2 else "NULL"
+        statements = ["BEGIN", SALE, f"INSERT INTO sales VALUES ({sale_id}, {number})", "COMMIT"]
+        tags = run_statements(connection, statements)
+        assert tags == ["BEGIN", "UPDATE 1", "INSERT 0 1", "COMMIT"]
 
+    rerun_count = count_reruns(cluster)
     sale_count = len(run_sales(cluster, sell))
+    assert count_reruns(cluster) > rerun_count
     assert session.run_query("""
         SELECT count(*), count(number) - count(DISTINCT number), (SELECT available FROM items)
         FROM sales""") == [(sale_count, 0, 10_000 - sale_count)]
+
+
+@pytest.mark.parametrize("clock_snapshots", ["on", "off"])
+def test_lock_protects_a_read_on_another_connection(cluster, clock_snapshots):
+    session = create_items(cluster, available=10_000)
+    reader = cluster.open_session()
+    reader.run_query(f"SET tessera.clock_snapshots = {clock_snapshots}")
+
+    def sell(connection, sale_id):
+        with connection.transaction():
+            connection.execute(SALE)
+            [(number,)] = reader.run_query("SELECT count(*) FROM sales")
+            connection.execute("INSERT INTO sales VALUES (%s, %s)", (sale_id, number))
+
+    sale_count = len(run_sales(cluster, sell))
+    assert session.run_query("SELECT count(DISTINCT number) FROM sales") == [(sale_count,)]
 
 
 def test_hot_keys_suggest_the_option_for_an_interactive_queue(cluster):

@@ -3,6 +3,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <set>
+
+#include "simulation/cluster/faulted_workload.h"
 #include "simulation/cluster/scenario_cluster.h"
 #include "transaction/messages.pb.h"
 
@@ -140,6 +143,81 @@ TEST_F(HiddenSpeculation, UnknownOutcomeCausesNoRerun) {
   EXPECT_EQ(client_.get_rerun_count(), 0);
   cluster_.heal_cluster();
   EXPECT_EQ(count_sales(), "1");
+}
+
+// Calls and interactive transactions sell one item, which often sells out. Some use its row as the
+// mutex for numbering their sale.
+class TicketWorkload final : public FaultedWorkload {
+ public:
+  explicit TicketWorkload(SimulatedCluster& cluster) : FaultedWorkload(cluster, {}) {}
+
+  Task<> create_table(SqlClient& client) const override {
+    co_await client.execute_with_retries(R"(
+        DROP TABLE IF EXISTS items, sales;
+        CREATE TABLE items (id int PRIMARY KEY, available int, sold int);
+        CREATE TABLE sales (id int PRIMARY KEY, number int);
+        SELECT create_distributed_table('items', 'id'), create_distributed_table('sales', 'id');
+        INSERT INTO items VALUES (0, 50, 0);
+        CREATE OR REPLACE PROCEDURE sell(sale_id int, is_numbered bool, OUT is_sold bool)
+        LANGUAGE plpgsql AS $$ DECLARE sale_number int; BEGIN
+          UPDATE items SET available = available - 1, sold = sold + 1 WHERE id = 0 AND available > 0;
+          is_sold := FOUND;
+          IF is_numbered THEN SELECT count(*) INTO sale_number FROM sales; END IF;
+          IF is_sold THEN INSERT INTO sales VALUES (sale_id, sale_number); END IF;
+        END $$)");
+  }
+
+  Task<std::vector<std::string>> check_final_state(SqlClient& client) override {
+    check_audit(co_await client.execute_with_retries(kAuditQuery));
+    const TextRows sales = co_await client.execute_with_retries("SELECT id FROM sales");
+    for (const auto& sale : sales) acknowledged_ids_.erase(std::stoi(sale[0]));
+    if (!acknowledged_ids_.empty()) violations_.emplace_back("an acknowledged sale is missing");
+    co_return violations_;
+  }
+
+ private:
+  static constexpr char kAuditQuery[] =
+      "SELECT least(available, 0), sold - (SELECT count(*) FROM sales),"
+      "  (SELECT count(number) - count(DISTINCT number) FROM sales) FROM items";
+
+  [[nodiscard]] int get_burst_length() const override { return 25; }
+
+  void check_audit(const TextRows& rows) {
+    if (rows == TextRows{{"0", "0", "0"}}) return;
+    violations_.push_back(fmt::format("available is {}, {} sales are missing, {} numbers repeat",
+                                      rows[0][0], rows[0][1], rows[0][2]));
+  }
+
+  Task<> run_operation(SqlClient& client) override {
+    const int choice = draw_below(100);
+    if (choice == 0) co_return check_audit(co_await client.execute_query(kAuditQuery));
+    const int sale_id = ++last_sale_id_;
+    const int rerun_count = client.get_rerun_count();
+    const bool is_interactive = sale_id % 200 < 30;
+    if (is_interactive) co_await client.execute_query("BEGIN");
+    const TextRows rows = co_await client.execute_query(
+        fmt::format("CALL sell({}, {}, NULL)", sale_id, choice < (is_interactive ? 50 : 4)));
+    if (is_interactive) co_await client.execute_query("COMMIT");
+    if (client.get_rerun_count() > rerun_count) ++path_counts_["rerun"];
+    if (rows[0][0] == "t") {
+      acknowledged_ids_.insert(sale_id);
+      ++path_counts_["acknowledged sale"];
+      co_return;
+    }
+    ++path_counts_["sold out"];
+    co_await client.execute_query("UPDATE items SET available = 50 WHERE id = 0 AND available = 0");
+  }
+
+  int last_sale_id_ = 0;
+  std::set<int> acknowledged_ids_;
+};
+
+TEST(HiddenSpeculationFaults, EachSaleCountsOnceAndHasTheMutex) {
+  expect_no_violations(
+      [](SimulatedCluster& cluster, std::mt19937_64& /*random*/) {
+        return std::make_unique<TicketWorkload>(cluster);
+      },
+      /*default_seed_count=*/10, "acknowledged sale", {"rerun", "sold out", "conditional vote"});
 }
 
 }  // namespace
