@@ -43,6 +43,9 @@ These are single runs on a loaded machine, in CPU seconds of all nodes.
 Keeping a tombstone is always correct, which permits the sampling. Omitting the inputs is correct because the same compaction removes
 the older versions in them. It saves the second rewrite of the last level. Distant tombstones still use seeks, which have bloom filters.
 
+After deleting 7.5 of 15 million rows, the files fell to 58% of their size within 180 s, for 504 CPU seconds including the merge of the
+spill. That was one run on 4 cores shared with tests. The targets of 100 CPU seconds and 2 minutes are **missed**.
+
 ## The wait of `VACUUM`
 
 The horizon trails the snapshot reports by 12 s, because a report can be 10 s old. `VACUUM` waited for that, and up to 16 s after a
