@@ -95,3 +95,12 @@ The durations are from `failover_test.cpp`, in virtual time, with three seeds.
 Real processes showed no clear gain. `latency_events` offered 2,000 transactions/s to development builds on three cores, at load averages of 25 to 70.
 In two alternating runs the slowest transaction took 195 and 214 ms before these changes and 256 and 156 ms after them for a kill, and 233 and 247 against 309 and 268 ms for a pause.
 The paused worker's own wait then shifted the median of the peaks. Peaks and waits now have separate medians, which was not measured. Neither was the slower catch-up on busy hosts.
+
+## A handover to a worker that has just started
+
+`Cutover.RollingRestartCausesNoClientError` took 718 ms on seed 1 after the changes above, which had only shifted its schedule. The first guess, the lease of 1 s
+that a restarted voter assumes, was wrong: the old primary's release voids that. A trace showed a wait of 686 ms for a time lease. The successor had just started,
+so it was no member of that lease's term, and it was chosen because it had the fewest primaries.
+
+Ending a term early would need an acknowledgement from every coordinator. Instead, a successor must have reported for 1 s. Seeds 1 to 24 pass.
+A requested move to such a worker can still wait.

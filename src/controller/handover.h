@@ -8,7 +8,7 @@
 namespace tessera {
 
 // Returns the caught-up replica with the fewest `primary_counts`, or 0 if no replica could serve
-// `shard` without the stopping workers.
+// `shard` at once without the stopping workers.
 NodeId choose_successor(const ClusterState& state, const NodeMonitor& monitor,
                         const proto::ClusterShardRecord& shard,
                         const std::map<NodeId, int>& primary_counts);

@@ -239,6 +239,23 @@ TEST(Cutover, RollingRestartCausesNoClientError) {
   }
 }
 
+// A restarted worker is no member of the term of the time leases that preceded its start.
+TEST(Cutover, HandoverWaitsForNoTimeLease) {
+  for (const Duration delay : {250ms, 450ms}) {
+    CutoverCluster cluster;
+    ClientGroup clients(cluster);
+    start_mixed_clients(cluster, clients);
+    stop_worker(cluster, cluster.workers[2]);
+    cluster.simulator.run_for(3s);
+    cluster.workers[2].process.restart_process();
+    cluster.simulator.run_for(delay);
+    EXPECT_LT(stop_worker(cluster, cluster.workers[3]), 2s);
+    clients.stop_clients();
+    EXPECT_THAT(clients.errors, IsEmpty());
+    EXPECT_LT(clients.longest_latency, 200ms);
+  }
+}
+
 TEST(Cutover, StoppingWorkerWaitsForALaggingReplicaButNotForADeadOneOrTheController) {
   CutoverCluster cluster;
   auto& workers = cluster.workers;
