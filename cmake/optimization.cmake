@@ -32,6 +32,8 @@ endif()
 function(optimize_program target)
   if(NOT TESSERA_SANITIZERS)
     target_link_libraries(${target} PRIVATE -l:libjemalloc_pic.a)
+    # The kernel can then map the code in huge pages: see cli/page_retention.h.
+    target_link_options(${target} PRIVATE LINKER:-z,max-page-size=0x200000)
   endif()
   if(TESSERA_OPTIMIZE)
     target_link_options(${target} PRIVATE -flto=thin -ffat-lto-objects

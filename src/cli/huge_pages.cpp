@@ -96,6 +96,8 @@ void set_huge_pages_enabled(bool is_enabled) {
   prctl(PR_SET_THP_DISABLE, is_enabled ? 0 : 1, 0, 0, 0);
 }
 
+bool are_huge_pages_enabled() { return prctl(PR_GET_THP_DISABLE, 0, 0, 0, 0) == 0; }
+
 void start_using_huge_pages(Runtime& runtime, size_t min_resident_size) {
   for (size_t index = 0; index < runtime.get_loop_count(); ++index) {
     EventLoop& loop = runtime.get_loop(index);

@@ -7,6 +7,7 @@
 // glibc does not define MADV_COLLAPSE before version 2.37.
 #include <linux/mman.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <ctime>
 #include <fstream>
@@ -44,8 +45,9 @@ void set_pages_retained(bool is_retained) {
   }
 }
 
-// Returns the aligned ranges of kHugePageSize bytes in the private, anonymous mappings.
-std::vector<void*> list_anonymous_blocks() {
+// Returns the aligned ranges of kHugePageSize bytes in the anonymous mappings, followed by those of
+// the code.
+std::vector<void*> list_mergeable_blocks() {
   std::vector<void*> blocks;
   std::ifstream mappings("/proc/self/maps");
   uintptr_t start = 0;
@@ -53,11 +55,13 @@ std::vector<void*> list_anonymous_blocks() {
   char separator = 0;
   for (std::string attributes;
        std::getline(mappings >> std::hex >> start >> separator >> end, attributes);) {
-    if (!attributes.starts_with(" rw-p 00000000 00:00 0")) continue;
+    if (!attributes.starts_with(" rw-p 00000000 00:00 0") && !attributes.starts_with(" r-xp"))
+      continue;
     for (uintptr_t index = (start + kHugePageSize - 1) / kHugePageSize; index < end / kHugePageSize;
          ++index)
       blocks.push_back(reinterpret_cast<void*>(index * kHugePageSize));  // NOLINT(*-int-to-ptr)
   }
+  std::ranges::reverse(blocks);
   return blocks;
 }
 
@@ -90,14 +94,14 @@ Task<> retain_pages_while_busy(EventLoop& loop, size_t max_resident_size) {
     if (read_clock(CLOCK_PROCESS_CPUTIME_ID) - start_cpu_time >=
         kMinBusyCoreShare * (now - start_time))
       last_busy_time = now;
-    if (now > last_busy_time + kRetentionEndDelay)
+    if (now > last_busy_time + kRetentionEndDelay || !are_huge_pages_enabled())
       earliest_start_time = std::max(earliest_start_time, now + kRetentionStartDelay);
     if (read_resident_size() > max_resident_size) earliest_start_time = now + kRetentionRetryDelay;
     if (is_retaining == (last_busy_time >= earliest_start_time)) continue;
     is_retaining = !is_retaining;
     co_await loop.run_blocking(BlockingPool::kRead, [&] {
       set_pages_retained(is_retaining);
-      unmerged_blocks = is_retaining ? list_anonymous_blocks() : std::vector<void*>();
+      unmerged_blocks = is_retaining ? list_mergeable_blocks() : std::vector<void*>();
     });
   }
 }
