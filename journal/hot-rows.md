@@ -140,3 +140,30 @@ increments, of which 20,000 committed per second. The waiters' run is like the r
 busy machine, the rate was 19,400 alone and 21,700 beside the waiters, with a p99 of 113 and 106 ms.
 
 With 1,000 pending increments, the linear searches of `Lock` and `ClaimSet` are 26% of the workers' samples, or about 7 µs per transaction. I left them.
+
+## Default tables
+
+The skewed mix ran at 0.82 times PostgreSQL on default tables, and at 0.79 as procedures, because both speculation and early release needed the option.
+
+| Question | Options | Choice |
+|---|---|---|
+| Which transactions are non-interactive? | Parse ahead to the `COMMIT`, or assume it until something contradicts it | The latter. It covers routines, whose statements are unknown, and the policy learns the wrong guesses. |
+| What follows a contradiction? | Revalidation, or a rerun | Always a rerun. A notice or savepoint cannot suspend for a revalidation, which can fail anyway. At most 1 of 17 attempts is wasted in a steady state. |
+| What runs again? | The statement, or the protocol cycle | The cycle: one rewind of the input serves `CALL`, queries and pipelines. A routine therefore does not speculate after its `COMMIT`. |
+| A lock probe meets a blocked hidden transaction | The probe aborts it, or it limits its own waits | The limit, of 200 ms, which needs no message. |
+| Does a fault cause a rerun? | | No. It would double the time until a refusal. |
+| Where does a successor wait for receipts? | Before its response, or before it reads the provisional version | Before it reads, so that a refused vote does not abort it. |
+
+A default interactive checkout now holds its lock for 14 hops: the first 12 above, the receipt, and the release. That replaces 16 hops and a sync.
+Receipts sent directly to the row's worker would save one more; I have not built that.
+
+`hot_row_benchmark 128`, in commits/s at round trips of 0.2, 1 and 3 ms. Each column shows one change by itself. The calls are limited by the 128 clients.
+
+| Tables | One listing, interactive | One listing, `CALL` |
+|---|---|---|
+| Default, with both changes disabled | BASE1 | BASE2 |
+| Default | 571, 208, 78 | 19,701, 13,370, 6,337 |
+| With the option | 17,638, 13,099, 6,059 | 19,890, 13,259, 6,420 |
+
+A rerun at first hung every real connection: the abort released the channel's mark before the rewind. The simulated client has its own loop, and
+the first integration test used psycopg's pipeline and passed without a rerun. It now asserts that the counter of reruns has grown.
