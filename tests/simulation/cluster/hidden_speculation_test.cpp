@@ -107,6 +107,7 @@ TEST_F(HiddenSpeculation, OpenBlockHasTheExclusiveLock) {
   create_routines("NULL");
   warm_up("CALL sell(false)");
   EXPECT_EQ(cluster_.run_query(client_, "BEGIN; CALL sell(false)"), "");
+  EXPECT_EQ(client_.get_rerun_count(), 1);
   const Reply reply = start_and_settle(other_, "CALL sell(false)");
   EXPECT_EQ(*reply, std::nullopt);
   EXPECT_EQ(cluster_.run_query(client_, "COMMIT"), "");

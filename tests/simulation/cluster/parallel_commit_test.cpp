@@ -154,6 +154,9 @@ class ReleaseAfterReceipts : public DefaultRowLock {
       for (SimulatedProcess* follower : account->followers)
         cluster.simulator.block_link(*account->primary, *follower);
     }
+    // The participant's clock stays below the commit timestamp.
+    cluster.intercept_request<proto::ReleaseRequest>(
+        [this] { cluster.simulator.block_link(coordinator, *participant.primary); });
     commit = ScenarioCluster::start_query(writer, "COMMIT");
     ASSERT_TRUE(cluster.simulator.run_until([&] { return update->has_value(); }, kSettleDuration));
     ASSERT_EQ(*update, "");
