@@ -161,9 +161,16 @@ Receipts sent directly to the row's worker would save one more; I have not built
 
 | Tables | One listing, interactive | One listing, `CALL` |
 |---|---|---|
-| Default, with both changes disabled | BASE1 | BASE2 |
+| Default, with both changes disabled | 423, 157, 61 | 551, 174, 64 |
 | Default | 571, 208, 78 | 19,701, 13,370, 6,337 |
 | With the option | 17,638, 13,099, 6,059 | 19,890, 13,259, 6,420 |
+
+Development builds on 4 shared cores of a loaded machine, with 64 clients and 20,000 listings, in alternating runs of 3 s. The later build also has unrelated changes.
+
+| Skewed mix | Before, tps | After, tps | Before, p99 in ms | After, p99 in ms |
+|---|---|---|---|---|
+| `marketplace` | 3,543; 3,532; 4,024 | 3,513; 4,224; 4,805 | 565; 590; 506 | 475; 377; 358 |
+| `procedures` | 3,965; 4,037; 4,989 | 4,833; 5,127; 13,474 | 451; 444; 377 | 48; 45; 24 |
 
 A rerun at first hung every real connection: the abort released the channel's mark before the rewind. The simulated client has its own loop, and
 the first integration test used psycopg's pipeline and passed without a rerun. It now asserts that the counter of reruns has grown.
