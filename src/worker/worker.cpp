@@ -5,6 +5,7 @@
 
 #include "changes/change_service.h"
 #include "sql/executor/spill/spill_storage.h"
+#include "storage/key_value_store.h"
 #include "worker/checksum_service.h"
 #include "worker/participant_service.h"
 #include "worker/sample_service.h"

@@ -19,7 +19,7 @@ std::string format_shape(const PlanNode& node) {
       "IndexTask",      "GlobalEntries", "Relocate",      "Gather",      "RoutedInsert",
       "RoutedLock",     "KeyedGather",   "Join",          "LateralJoin", "SetOperation",
       "RecursiveUnion", "WorkTable",     "BroadcastScan", "CteScan",     "Window",
-      "ProjectSet",     "PagedRead",     "ForEachChunk"};
+      "ProjectSet",     "PagedRead",     "ForEachChunk",  "Trigger"};
   static_assert(std::size(kNames) == std::variant_size_v<PlanOperation>);
   const std::string name(kNames[node.operation.index()]);
   return node.inputs.empty() ? name : name + " " + format_shape(*node.inputs[0]);
