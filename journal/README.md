@@ -43,6 +43,10 @@ earlier ones, and [promises](promises.md) what that release promised. [cost-of-f
 | [cold-primaries](cold-primaries.md) | Cache fills made failovers slow under load; handovers still are. |
 | [lost-members](lost-members.md) | A clean stop is recorded in etcd, and an operator can abandon a worker. |
 | [proof-of-current-replicas](proof-of-current-replicas.md) | An abandonment waits out a lease, and witnesses remember each worker's syncs. |
+| [local-outages](local-outages.md) | Shared memory proves a restarted disk current, and unavailable shards fail at once. |
+| [id-ranges](id-ranges.md) | Only reserved ranges of transaction ids get verdicts. |
+| [automatic-balancing](automatic-balancing.md) | The controller cools hot workers, by changes of primary first. |
+| [change-stream](change-stream.md) | Feeds read committed versions up to a resolved timestamp. |
 | [move-cost](move-cost.md) | Small copies and deletions are durable through the log. |
 | [rebalancing](rebalancing.md) | Moves, drains and replacements are one mechanism. |
 | [transport](transport.md) | Two machines share one paced connection. |
@@ -62,6 +66,8 @@ earlier ones, and [promises](promises.md) what that release promised. [cost-of-f
 | [coordinator-failure](coordinator-failure.md) | The generator limits its concurrent logins after a coordinator is killed. |
 | [login-storms](login-storms.md) | Logins yield to established sessions. |
 | [cpu-per-transaction](cpu-per-transaction.md) | The roofline, and what each change saved. |
+| [short-statements](short-statements.md) | Point plans skip the coordinator's operators, and busy nodes keep their huge pages. |
+| [log-path](log-path.md) | Log entries are encoded once and written with direct I/O. |
 | [build-optimization](build-optimization.md) | The binary is built with ThinLTO and a recorded profile. |
 | [storage-engine](storage-engine.md) | Write buffers and a row cache stand in front of RocksDB. |
 | [space-reclamation](space-reclamation.md) | Samples find the garbage in table files, and a full disk refuses writes. |
@@ -70,6 +76,7 @@ earlier ones, and [promises](promises.md) what that release promised. [cost-of-f
 | [memory-budget](memory-budget.md) | One budget is divided among caches, logs and transactions. |
 | [spilling](spilling.md) | Sorts, joins and aggregates move rows to temporary files. |
 | [bulk-operations](bulk-operations.md) | What limited COPY and reports. |
+| [bulk-costs](bulk-costs.md) | Compactions, not the log, dominate loads; why files are not ingested yet. |
 | [side-by-side](side-by-side.md) | The runs behind the ratios to Citus, PostgreSQL and release 0.1. |
 | [release-measurements](release-measurements.md) | The release build on one machine: events, overload, CPU, bulk operations and backups. |
 | [baseline](baseline.md), [release-0.1-measurements](release-0.1-measurements.md) | The figures of earlier builds. |
@@ -88,6 +95,7 @@ earlier ones, and [promises](promises.md) what that release promised. [cost-of-f
 | [nested-statements](nested-statements.md) | Statements nest on a stack, and share one retry loop. |
 | [plpgsql-parser](plpgsql-parser.md) | PL/pgSQL has its own parser over libpg_query's scanner. |
 | [stored-procedures](stored-procedures.md) | Procedures are catalog entries that run on the coordinator. |
+| [user-functions](user-functions.md), [triggers](triggers.md) | Simple SQL functions are inlined; other functions and triggers run on the coordinator. |
 | [user-types](user-types.md) | Domains and composite types. |
 | [joins](joins.md), [reference-tables](reference-tables.md) | Where joins run, and when a table is broadcast. |
 | [indexes](indexes.md), [on-conflict](on-conflict.md) | Index entries are rows, local or global. |
