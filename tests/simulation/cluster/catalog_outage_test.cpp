@@ -47,6 +47,26 @@ TEST_F(CatalogOutage, CallContinues) {
   EXPECT_EQ(run_with_retries("CALL deposit(NULL)"), "3");
 }
 
+class CatalogOutageWithTableFunction : public CatalogOutage,
+                                       public testing::WithParamInterface<const char*> {};
+
+TEST_P(CatalogOutageWithTableFunction, UpdateContinues) {
+  ASSERT_EQ(run_query(owner, GetParam()), "");
+  simulator.run_for(10s);
+  ASSERT_EQ(run_query(caller, make_deposit(healthy)), "");
+  start_outage();
+  EXPECT_EQ(run_query(caller, make_deposit(healthy)), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Definitions, CatalogOutageWithTableFunction,
+    testing::Values(
+        "CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';"
+        "CREATE TRIGGER keeper BEFORE UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION keep_row()",
+        "CREATE FUNCTION is_valid(amount bigint) RETURNS bool IMMUTABLE LANGUAGE plpgsql "
+        "AS 'BEGIN RETURN amount >= 0; END'; ALTER TABLE accounts ADD CHECK (is_valid(balance))"),
+    [](const auto& parameter) { return parameter.index == 0 ? "Trigger" : "CheckConstraint"; });
+
 TEST_F(CatalogOutage, CoordinatorThatMissedAReplacementRefusesTheCall) {
   simulator.partition_processes(coordinators[0].process, coordinators[1].process);
   ASSERT_EQ(define_procedure(100), "");

@@ -75,7 +75,7 @@ Task<Value> run_stored_routine(SessionContext& session, const RelationDescriptor
 
 Task<Value> call_user_function(SessionContext& session, const UserFunction& function,
                                std::span<const Value> arguments) {
-  const DescriptorPtr entry = co_await session.catalog.find_object(function.routine->oid);
+  const DescriptorPtr entry = co_await session.catalog.find_routine(function.routine->oid);
   if (!entry) {
     throw SqlError(SqlState::kUndefinedFunction, "function {} does not exist",
                    format_routine_signature(*function.routine));

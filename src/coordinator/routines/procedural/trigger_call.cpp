@@ -182,7 +182,7 @@ void StoredTrigger::store_record(const procedural::TypedValue& record,
 Task<std::shared_ptr<TriggerFunction>> load_stored_trigger(SessionContext& session,
                                                            const RelationDescriptor& relation,
                                                            const TriggerDescriptor& trigger) {
-  DescriptorPtr function = co_await session.catalog.find_object(trigger.function_oid);
+  DescriptorPtr function = co_await session.catalog.find_routine(trigger.function_oid);
   if (!function)
     throw SqlError(SqlState::kStalePlan, R"(the function of trigger "{}" has been dropped)",
                    trigger.name);

@@ -400,6 +400,12 @@ Task<std::vector<DescriptorPtr>> SessionCatalog::find_routines(const ast::TableN
   co_return routines;
 }
 
+Task<DescriptorPtr> SessionCatalog::find_routine(uint32_t oid) {
+  if (get_loop().event_loop.get_time() >= get_loop().role_cache.refresh_time)
+    co_await access_.load_roles();
+  co_return co_await find_object(oid);
+}
+
 Task<DescriptorPtr> SessionCatalog::lock_routine(
     std::shared_ptr<const ast::RoutineSelector> selector,
     absl::FunctionRef<Task<DescriptorPtr>()> resolve) {

@@ -124,6 +124,8 @@ class SessionCatalog : public CatalogStore {
 
   // Returns the routines called `name`, in the order of their schemas in search_path.
   Task<std::vector<DescriptorPtr>> find_routines(const ast::TableName& name, Source source);
+  // Like find_object, but a cached routine also outlasts an outage of the catalog's shard.
+  Task<DescriptorPtr> find_routine(uint32_t oid);
 
   // Appends the relations that the views among `descriptors` use, transitively.
   Task<> add_view_sources(std::vector<DescriptorPtr>& descriptors, Source source);
