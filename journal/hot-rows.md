@@ -150,7 +150,8 @@ The skewed mix ran at 0.82 times PostgreSQL on default tables, and at 0.79 as pr
 | Which transactions are non-interactive? | Parse ahead to the `COMMIT`, or assume it until something contradicts it | The latter. It covers routines, whose statements are unknown, and the policy learns the wrong guesses. |
 | What follows a contradiction? | Revalidation, or a rerun | Always a rerun. A notice or savepoint cannot suspend for a revalidation, which can fail anyway. At most 1 of 17 attempts is wasted in a steady state. |
 | What runs again? | The statement, or the protocol cycle | The cycle: one rewind of the input serves `CALL`, queries and pipelines. A routine therefore does not speculate after its `COMMIT`. |
-| A lock probe meets a blocked hidden transaction | The probe aborts it, or it limits its own waits | The limit, of 200 ms, which needs no message. |
+| A lock probe meets a slow hidden transaction | The probe aborts it, or it limits its own duration | A limit of 500 ms, which needs no message. The first version limited each lock wait to 200 ms, so a long loop still gave probes 40001. |
+| Who is a deadlock's victim? | The youngest member, or one with hidden increments | The latter. With the youngest, an interactive transaction got 40P01 from a cycle that the exclusive lock prevents. |
 | Does a fault cause a rerun? | | No. It would double the time until a refusal. |
 | Where does a successor wait for receipts? | Before its response, or before it reads the provisional version | Before it reads, so that a refused vote does not abort it. |
 

@@ -24,6 +24,8 @@ struct StatementOptions {
   // The transaction commits sequentially if this is false for any of its statements.
   bool allows_parallel_commit = true;
   bool allows_clock_snapshots = true;
+  // After a deadlock, the transaction runs again and its client gets no error.
+  bool has_hidden_increments = false;
 };
 
 // What a statement sees: the commits up to `timestamp`, and its own transaction's writes before

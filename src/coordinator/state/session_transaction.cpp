@@ -119,16 +119,18 @@ void SessionTransaction::begin_statement_without_waits() {
 void SessionTransaction::begin_statement(bool is_last_statement, IsolationLevel level,
                                          Duration lock_timeout) {
   throw_if_canceled();
+  speculation_.throw_if_window_expired();
   has_started_ = true;
   settings_.mark_query_started();
   transaction_->begin_statement(
       {.isolation_level = level,
        .is_last_statement = is_last_statement,
-       .lock_timeout = speculation_.limit_lock_timeout(lock_timeout),
+       .lock_timeout = lock_timeout,
        .savepoint_id = savepoint_id_,
        .subtransaction_id = subtransaction_id_,
        .allows_parallel_commit = settings_.get_values().allows_parallel_commit,
-       .allows_clock_snapshots = settings_.get_values().allows_clock_snapshots});
+       .allows_clock_snapshots = settings_.get_values().allows_clock_snapshots,
+       .has_hidden_increments = speculation_.has_hidden_increments()});
 }
 
 void SessionTransaction::resume_statement(const StatementRecord& state) {

@@ -130,7 +130,6 @@ bool TransactionBlock::has_precommit_work() const {
 }
 
 Task<CommitActionKeys> TransactionBlock::run_precommit_work() {
-  session_.transaction.get_speculation().require_interactive();
   co_await session_.transaction.get_speculation().require_exclusive_locks();
   co_await session_.deferred_events.run_all_events();
   CommitActionKeys obsolete_actions = co_await run_commit_actions(session_);
@@ -140,6 +139,9 @@ Task<CommitActionKeys> TransactionBlock::run_precommit_work() {
 }
 
 Task<> TransactionBlock::commit_transaction(bool is_chained) {
+  // These errors must not reach the abort below, which would forbid the rerun.
+  session_.transaction.get_speculation().close_window();
+  if (has_precommit_work()) session_.transaction.get_speculation().require_interactive();
   savepoints_.remove_all_savepoints();
   portals_.remove_all_portals();
   CommitActionKeys obsolete_actions;
@@ -214,6 +216,7 @@ Task<> TransactionBlock::restart_transaction(bool is_commit, bool is_chained) {
     }
     has_partial_commit_ |= can_have_written;
   } else {
+    session_.transaction.get_speculation().close_window();
     abort_transaction(is_chained);
   }
   admit_statement(/*syntax=*/nullptr);

@@ -165,8 +165,10 @@ uint64_t RequestStream::get_victim_rank() const {
                       request_.waits_for_writers_of != 0;
   // A revalidation can be in a cycle with each other holder of its row. Aborting it ends them all.
   const bool is_revalidation = request_.operation == ShardOperation::kWithdrawIncrements;
+  // The exclusive lock that a hidden increment has skipped could have prevented the cycle.
+  const bool is_hidden = session_.statement.options.has_hidden_increments;
   return transaction.start_time | (is_ddl ? 0 : kOrdinaryVictimRank) |
-         (is_retryable || is_revalidation ? kRetryableVictimRank : 0);
+         (is_retryable || is_revalidation || is_hidden ? kRetryableVictimRank : 0);
 }
 
 // A drain that waits for a lock of this session also waits for this transaction, however young.

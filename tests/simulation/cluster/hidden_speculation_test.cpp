@@ -17,7 +17,7 @@ class HiddenSpeculation : public testing::Test {
   using Reply = ScenarioCluster::Reply;
 
   static constexpr char kSale[] = "UPDATE stock SET sold = sold + 1 WHERE id = 1;";
-  // Shorter than the lock timeout of a transaction with hidden increments.
+  // Shorter than kHiddenWindowTimeout.
   static constexpr Duration kShortDuration = 60ms;
 
   // The routines run `step` after the sale if their argument is true.

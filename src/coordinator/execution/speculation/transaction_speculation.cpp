@@ -9,9 +9,9 @@
 namespace tessera {
 namespace {
 
-// A transaction with hidden increments runs again if it waits longer for a lock. NOWAIT and SKIP
-// LOCKED, which wait for its rows, therefore do not reach kMaxSpeculativeLockWait.
-constexpr Duration kHiddenLockTimeout = 200ms;
+// A transaction runs again unless its commit starts this soon after its first hidden increment.
+// NOWAIT and SKIP LOCKED, which wait for its rows, therefore do not reach kMaxSpeculativeLockWait.
+constexpr Duration kHiddenWindowTimeout = 500ms;
 
 }  // namespace
 
@@ -38,15 +38,32 @@ bool TransactionSpeculation::allows_rerun(const SqlError& error) const {
           error.sqlstate == SqlState::kLockNotAvailable);
 }
 
-void TransactionSpeculation::forbid_rerun() {
-  is_non_interactive_ = false;
-  if (std::exchange(is_cycle_held_, false)) client_.release_cycle();
+void TransactionSpeculation::expire_window() {
+  window_timer_id_ = 0;
+  is_window_expired_ = true;
+  for (const SpeculativeIncrement& increment : increments_)
+    policy_.record_revalidation(increment.plan->speculation.statement_hash);
+  transaction_.cancel_statement(make_rerun_error());
 }
 
-Duration TransactionSpeculation::limit_lock_timeout(Duration lock_timeout) const {
-  if (!has_hidden_increments()) return lock_timeout;
-  return lock_timeout == Duration::zero() ? kHiddenLockTimeout
-                                          : std::min(lock_timeout, kHiddenLockTimeout);
+void TransactionSpeculation::throw_if_window_expired() const {
+  if (is_window_expired_) throw make_rerun_error();
+}
+
+void TransactionSpeculation::close_window() {
+  throw_if_window_expired();
+  cancel_window_timer();
+}
+
+void TransactionSpeculation::cancel_window_timer() {
+  if (window_timer_id_ != 0) loop_.cancel_timer(std::exchange(window_timer_id_, 0));
+}
+
+void TransactionSpeculation::forbid_rerun() {
+  cancel_window_timer();
+  is_window_expired_ = false;
+  is_non_interactive_ = false;
+  if (std::exchange(is_cycle_held_, false)) client_.release_cycle();
 }
 
 bool TransactionSpeculation::try_speculate(const StatementPlan& plan, bool is_nested,
@@ -77,6 +94,10 @@ void TransactionSpeculation::record_results(const std::shared_ptr<const Statemen
   if (transaction_.get_distributed_transaction().count_speculative_increments() ==
       increments_.size()) {
     return;
+  }
+  if (is_cycle_held_ && window_timer_id_ == 0) {
+    window_timer_id_ =
+        loop_.start_timer(loop_.get_time() + kHiddenWindowTimeout, [this] { expire_window(); });
   }
   // The row arrives in the response that reports the increment.
   increments_.push_back({plan, parameters});

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "coordinator/execution/speculation/speculation_policy.h"
+#include "runtime/event_loop.h"
 #include "sql/executor/statement_execution.h"
 
 namespace tessera {
@@ -24,8 +25,11 @@ class SessionTransaction;
 class TransactionSpeculation {
  public:
   TransactionSpeculation(SessionTransaction& transaction, SpeculationPolicy& policy,
-                         SessionClient& client)
-      : transaction_(transaction), policy_(policy), client_(client) {}
+                         SessionClient& client, EventLoop& loop)
+      : transaction_(transaction), policy_(policy), client_(client), loop_(loop) {}
+  TransactionSpeculation(const TransactionSpeculation&) = delete;
+  TransactionSpeculation& operator=(const TransactionSpeculation&) = delete;
+  ~TransactionSpeculation() { cancel_window_timer(); }
 
   // Precedes a cycle that starts outside a transaction.
   void begin_non_interactive() { is_non_interactive_ = true; }
@@ -33,12 +37,15 @@ class TransactionSpeculation {
   // Precedes output, a savepoint, or an effect that outlasts an abort. Throws make_rerun_error if
   // there are hidden increments.
   void require_interactive();
+  // Throws make_rerun_error if the first hidden increment is older than kHiddenWindowTimeout.
+  void throw_if_window_expired() const;
+  // Precedes a commit, or a routine's ROLLBACK, after which an error cannot cause a rerun.
+  void close_window();
   // Whether the cycle may run again after `error`.
   [[nodiscard]] bool allows_rerun(const SqlError& error) const;
-  // Returns the lock_timeout of the next statement, given the session's.
-  [[nodiscard]] Duration limit_lock_timeout(Duration lock_timeout) const;
 
   [[nodiscard]] bool has_increments() const { return !increments_.empty(); }
+  [[nodiscard]] bool has_hidden_increments() const { return is_cycle_held_ && has_increments(); }
   // Returns whether the next statement may speculate. `is_nested` says that a routine runs it.
   bool try_speculate(const StatementPlan& plan, bool is_nested, bool is_last_statement);
   // A write after a speculative increment must not commit before its row count is known, and rows
@@ -81,10 +88,11 @@ class TransactionSpeculation {
     bool is_insert = false;
   };
 
-  [[nodiscard]] bool has_hidden_increments() const { return is_cycle_held_ && has_increments(); }
   Task<> revalidate_increments();
   // Returns whether the statement has the same result under the exclusive lock.
   Task<bool> repeat_statement(const SpeculativeIncrement& increment);
+  void expire_window();
+  void cancel_window_timer();
   void forbid_rerun();
   void record_commit();
   void record_error();
@@ -92,6 +100,9 @@ class TransactionSpeculation {
   SessionTransaction& transaction_;
   SpeculationPolicy& policy_;
   SessionClient& client_;
+  EventLoop& loop_;
+  TimerId window_timer_id_ = 0;
+  bool is_window_expired_ = false;
   bool is_non_interactive_ = false;
   // SessionClient::try_hold_cycle has succeeded. All increments then count as hidden.
   bool is_cycle_held_ = false;
