@@ -1,5 +1,6 @@
 #include "sql/fragment/evaluation_order.h"
 
+#include <algorithm>
 #include <map>
 
 #include "sql/plan/plan_traversal.h"
@@ -30,15 +31,25 @@ bool can_exchange_state(const SessionAccesses& left, const SessionAccesses& righ
   return left.reads_from(right) || right.reads_from(left);
 }
 
+// Whether a stored function can run between two batches of the input of `node`.
+bool can_call_between_batches(const PlanNode& node) {
+  const auto* trigger = std::get_if<TriggerNode>(&node.operation);
+  if (trigger == nullptr || trigger->stage == TriggerNode::Stage::kRows)
+    return !reads_all_input_first(node);
+  return std::ranges::any_of(trigger->triggers->triggers, [](const BoundTrigger& bound) {
+    return bound.condition && bound.condition->can_suspend();
+  });
+}
+
 // A stored function can run statements, which cannot start while a request is locking rows.
 // `has_reader` is false for the root of the statement.
-void complete_locking_requests(PlanNodePtr& node, bool has_reader) {
+void complete_locking_requests(const StatementPlan& plan, PlanNodePtr& node, bool has_reader) {
   if (!node) return;
   for (PlanNodePtr& input : node->inputs)
-    complete_locking_requests(input, !reads_all_input_first(*node));
+    complete_locking_requests(plan, input, can_call_between_batches(*node));
   const auto* gather = std::get_if<GatherNode>(&node->operation);
   const bool is_insert = std::holds_alternative<RoutedInsertNode>(node->operation);
-  node->is_row_by_row |= is_insert;
+  node->is_row_by_row |= is_insert && plan.has_user_calls;
   if (has_reader && gather != nullptr && gather->fragment.takes_locks)
     node = make_plan_node(SortNode{}, std::move(node));
 }
@@ -161,11 +172,11 @@ class EvaluationOrder {
 
 void enforce_evaluation_order(StatementPlan& plan) {
   if (plan.has_session_calls) EvaluationOrder(plan).mark_plan();
-  if (!plan.has_user_calls) return;
-  complete_locking_requests(plan.root, /*has_reader=*/false);
+  if (!plan.has_user_calls && !plan.has_triggers) return;
+  complete_locking_requests(plan, plan.root, /*has_reader=*/false);
   for (Subquery& subquery : plan.subqueries)
-    complete_locking_requests(subquery.root, /*has_reader=*/true);
-  for (CtePlan& cte : plan.ctes) complete_locking_requests(cte.root, /*has_reader=*/true);
+    complete_locking_requests(plan, subquery.root, /*has_reader=*/true);
+  for (CtePlan& cte : plan.ctes) complete_locking_requests(plan, cte.root, /*has_reader=*/true);
 }
 
 }  // namespace tessera

@@ -145,9 +145,11 @@ class RoutedInsertOperator final : public Operator {
   ~RoutedInsertOperator() override { context_.first_row_error = nullptr; }
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
-    while (next_index_ == returned_order_.size() && (input_ || !streams_.empty())) {
+    while (next_index_ == returned_order_.size() && (input_ || has_pending_chunks())) {
       const size_t max_chunk_count =
-          is_row_by_row() || has_uncharged_chunk_ ? 1 : kMaxChunksInFlight;
+          is_row_by_row() || has_uncharged_chunk_ || context_.plan->has_triggers
+              ? 1
+              : kMaxChunksInFlight;
       if (input_ && streams_.size() + queued_chunks_.size() < max_chunk_count) {
         try {
           const bool has_more = co_await input_->read_batch(batch, kBatchRowCount);
@@ -162,7 +164,7 @@ class RoutedInsertOperator final : public Operator {
         co_await finish_oldest_chunk();
         if (must_write_entries()) co_await write_global_entries(context_);
         // An error without an ordinal follows all rows, and record_error throws it.
-        if (input_error_ && streams_.empty() &&
+        if (input_error_ && !has_pending_chunks() &&
             (!first_error_.has_error() || input_error_->row_ordinal))
           first_error_.record_error(*input_error_);
         first_error_.throw_if_failed();
@@ -173,12 +175,15 @@ class RoutedInsertOperator final : public Operator {
       const std::span<Value> row = returned_rows_.get_row(returned_order_[next_index_++]);
       std::ranges::move(row.first(insert_.returning.size()), batch.append_row().begin());
     }
-    co_return next_index_ < returned_order_.size() || input_ || !streams_.empty();
+    co_return next_index_ < returned_order_.size() || input_ || has_pending_chunks();
   }
 
  private:
   [[nodiscard]] bool is_row_by_row() const {
     return node_.is_row_by_row || context_.writes_row_by_row;
+  }
+  [[nodiscard]] bool has_pending_chunks() const {
+    return !streams_.empty() || !queued_chunks_.empty();
   }
   [[nodiscard]] bool is_copy() const { return context_.first_row_error != nullptr; }
   // A COPY must know all errors of a chunk before it reports one.
@@ -220,7 +225,9 @@ class RoutedInsertOperator final : public Operator {
 
   void send_chunk(bool is_last) {
     // The result of ON CONFLICT depends on the order of rows, and a worker interleaves requests.
-    if ((insert_.on_conflict || is_ordered_) && !streams_.empty()) {
+    // A trigger cannot run while a chunk is in flight.
+    if ((insert_.on_conflict || is_ordered_ || context_.plan->has_triggers) &&
+        has_pending_chunks()) {
       queued_chunks_.push_back(chunk_.take_inputs());
       return;
     }
@@ -230,6 +237,11 @@ class RoutedInsertOperator final : public Operator {
 
   // Reads all results of the oldest chunk, and orders its RETURNING rows by their last column.
   Task<> finish_oldest_chunk() {
+    if (streams_.empty()) {
+      streams_.push_back(send_fragment(node_, insert_.fragment, std::move(queued_chunks_.front()),
+                                       /*is_last_request=*/false, context_));
+      queued_chunks_.erase(queued_chunks_.begin());
+    }
     MemoryReservation memory(context_);
     returned_rows_.reset_rows(insert_.returning.size() + 1);
     while (co_await streams_.front()->read_batch(decoder_.get_buffer())) {
@@ -239,11 +251,6 @@ class RoutedInsertOperator final : public Operator {
       decoder_.decode_rows(returned_rows_, std::numeric_limits<size_t>::max());
     }
     streams_.erase(streams_.begin());
-    if (!queued_chunks_.empty()) {
-      streams_.push_back(send_fragment(node_, insert_.fragment, std::move(queued_chunks_.front()),
-                                       /*is_last_request=*/false, context_));
-      queued_chunks_.erase(queued_chunks_.begin());
-    }
     next_index_ = 0;
     returned_order_.resize(returned_rows_.get_row_count());
     std::iota(returned_order_.begin(), returned_order_.end(), 0);
