@@ -18,7 +18,15 @@ row before the write, and can change the row's shard. A statement can also start
 | 27000 | Compare row counts on the coordinator; compare command ids on the worker | The worker, which also covers statement triggers and volatile functions. |
 
 The first version ran all cascades before any `AFTER` trigger. PostgreSQL's regression test for a self-referencing table then gave other
-transition tables. The queue now alternates: one level of cascades, then the triggers of the statements that caused it. Within a statement,
-cascades remain batched, which is a [known issue](../docs/known-issues.md).
+transition tables. The queue now takes one statement at a time: its cascades, then its triggers.
+
+Batched cascades let an `AFTER` row trigger see the cascades of later rows. If such a trigger has SQL, the actions therefore run row by
+row, from the trigger's captured rows. A refusal would have hit every audited parent table. Other tables keep the batch.
+
+An `INSERT` or `COPY` of more than one chunk (4 MiB or 32,768 rows) failed with XX000, because the `BEFORE` trigger ran while the previous
+chunk was in flight. A plan with triggers now completes each chunk before it reads more input.
+
+The SQL case `triggers` once failed under load, with children left after `DELETE FROM parents`. It then passed 331 runs without faults. With
+nodes paused for up to 1 s, 31 of 246 runs differed, each starting with a 40001. Where that `DELETE` got it, the children remained, as they must.
 
 A restore created triggers before it loaded the rows, and so fired them. It now creates them last.

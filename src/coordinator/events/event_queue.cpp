@@ -1,6 +1,7 @@
 #include "coordinator/events/event_queue.h"
 
 #include "coordinator/events/foreign_keys/enforcement.h"
+#include "coordinator/events/foreign_keys/row_ordered_actions.h"
 #include "coordinator/state/session_context.h"
 #include "sql/executor/spill/spill_storage.h"
 
@@ -11,7 +12,8 @@ class EventQueue {
  public:
   explicit EventQueue(SessionContext& session) : session_(session), foreign_keys_(session) {}
 
-  Task<> add_events(StatementEvents events) {
+  // `plan` has produced the `events`, and can be null.
+  Task<> add_events(StatementEvents events, const StatementPlan* plan) {
     if (DeferrableKeyWrites& keys = events.deferrable_keys; !keys.is_empty()) {
       // One action can consist of any number of statements.
       if (!deferrable_keys_.empty() && !keys.operations.empty()) {
@@ -20,61 +22,92 @@ class EventQueue {
       }
       deferrable_keys_.push_back(std::move(keys));
     }
-    for (TriggerEvents& modification : events.trigger_events)
-      triggers_.add_modification(std::move(modification));
     // In PostgreSQL, foreign keys are triggers too.
     std::erase_if(events.reference_changes, [&](const ReferenceChange& change) {
       return session_.settings.get_values().is_replica_role ||
              std::ranges::count(change.relation->disabled_foreign_key_oids, change.get_key().oid) >
                  0;
     });
-    new_change_count_ += events.reference_changes.size();
+    if (!events.trigger_events.empty()) {
+      RowOrderedActions actions(
+          session_, events,
+          plan != nullptr && std::ranges::any_of(plan->ctes, &CtePlan::is_modifying));
+      const size_t first_index = foreign_keys_.get_total_change_count();
+      statements_.push_back({events.trigger_events.size(), first_index,
+                             first_index + events.reference_changes.size(), std::move(actions)});
+      for (TriggerEvents& modification : events.trigger_events)
+        triggers_.add_modification(std::move(modification));
+    }
     co_await foreign_keys_.queue_changes(std::move(events.reference_changes));
   }
 
   // The events of a cascade follow the triggers of the statement that has caused it.
   Task<> run_events() {
-    do {
-      const size_t modification_count = triggers_.get_modification_count();
-      if (modification_count > 0 && foreign_keys_.has_queued_changes() &&
-          co_await triggers_.run_early_triggers(modification_count))
-        foreign_keys_.record_action();
-      new_change_count_ = 0;
-      // A cascade counts as a trigger.
-      ++session_.statement->trigger_depth;
-      while (true) {
-        for (const DeferrableKeyWrites& keys : std::exchange(deferrable_keys_, {}))
-          co_await enforce_deferrable_keys(keys);
-        if (!foreign_keys_.has_queued_changes()) break;
-        if (triggers_.get_modification_count() > 0 &&
-            foreign_keys_.get_queued_count() <= new_change_count_)
-          break;
-        co_await foreign_keys_.enforce_first_changes();
+    while (!statements_.empty() || has_keys_before(SIZE_MAX)) {
+      if (statements_.empty()) {
+        co_await enforce_next_keys();
+      } else {
+        co_await run_statement_events(statements_.front());
+        statements_.pop_front();
       }
-      foreign_keys_.throw_first_violation();
-      --session_.statement->trigger_depth;
-      if (modification_count > 0) co_await triggers_.finish_modifications(modification_count);
-    } while (triggers_.get_modification_count() > 0 || foreign_keys_.has_queued_changes());
+    }
+    foreign_keys_.throw_first_violation();
   }
 
   [[nodiscard]] const AfterTriggerQueue& get_triggers() const { return triggers_; }
 
  private:
-  Task<> enforce_deferrable_keys(const DeferrableKeyWrites& keys) {
+  // A queued statement on a table with triggers.
+  struct TriggeringStatement {
+    size_t modification_count = 0;
+    // Its range among all changes of `foreign_keys_`.
+    size_t first_change_index = 0;
+    size_t end_change_index = 0;
+    RowOrderedActions actions;
+  };
+
+  Task<> run_statement_events(TriggeringStatement& statement) {
+    if (foreign_keys_.has_queued_changes(statement.first_change_index))
+      co_await enforce_keys_before(statement.first_change_index);
+    if (foreign_keys_.has_queued_changes(statement.end_change_index) &&
+        co_await triggers_.run_early_triggers(statement.modification_count, statement.actions))
+      foreign_keys_.record_action();
+    co_await enforce_keys_before(statement.end_change_index);
+    foreign_keys_.record_action();
+    co_await triggers_.finish_modifications(statement.modification_count, statement.actions);
+    if (statement.actions.has_actions()) co_await statement.actions.check_referencing_writes();
+  }
+
+  [[nodiscard]] bool has_keys_before(size_t change_index) const {
+    return !deferrable_keys_.empty() || foreign_keys_.has_queued_changes(change_index);
+  }
+
+  Task<> enforce_keys_before(size_t change_index) {
+    while (has_keys_before(change_index)) co_await enforce_next_keys();
+    foreign_keys_.throw_first_violation();
+  }
+
+  Task<> enforce_next_keys() {
+    return deferrable_keys_.empty() ? foreign_keys_.enforce_first_changes()
+                                    : enforce_deferrable_keys();
+  }
+
+  Task<> enforce_deferrable_keys() {
     DeferrableKeys& constraints = session_.deferred_events.get_deferrable_keys();
-    for (const SpilledBlock& block : keys.spilled_operations) {
-      const std::string operations = co_await read_block(block);
-      co_await constraints.enforce_keys(keys.tables, operations);
+    for (const DeferrableKeyWrites& keys : std::exchange(deferrable_keys_, {})) {
+      for (const SpilledBlock& block : keys.spilled_operations) {
+        const std::string operations = co_await read_block(block);
+        co_await constraints.enforce_keys(keys.tables, operations);
+      }
+      co_await constraints.enforce_keys(keys.tables, keys.operations);
     }
-    co_await constraints.enforce_keys(keys.tables, keys.operations);
   }
 
   SessionContext& session_;
   std::vector<DeferrableKeyWrites> deferrable_keys_;
   ForeignKeyEnforcer foreign_keys_;
   AfterTriggerQueue triggers_{session_};
-  // The last elements of the queue of `foreign_keys_`, which the running cascades have added.
-  size_t new_change_count_ = 0;
+  std::list<TriggeringStatement> statements_;
 };
 
 bool has_queued_modification(const SessionContext& session, const RelationDescriptor& table,
@@ -84,12 +117,13 @@ bool has_queued_modification(const SessionContext& session, const RelationDescri
 }
 
 Task<> run_or_queue_events(SessionContext& session, StatementEvents events) {
+  const StatementPlan* plan = session.statement->plan;
   if (EventQueue* outer_queue = session.statement->event_queue)
-    co_return co_await outer_queue->add_events(std::move(events));
+    co_return co_await outer_queue->add_events(std::move(events), plan);
   EventQueue queue(session);
   const NestedStatementScope scope(session, StatementCaller::kPlan);
   session.statement->event_queue = &queue;
-  co_await queue.add_events(std::move(events));
+  co_await queue.add_events(std::move(events), plan);
   co_await queue.run_events();
 }
 

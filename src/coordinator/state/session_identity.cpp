@@ -74,7 +74,8 @@ Task<> run_as_owner(SessionContext& session, uint32_t table_oid, Task<> task) {
   if (!table)
     throw SqlError(SqlState::kSerializationFailure, "the table with OID {} has been dropped",
                    table_oid);
-  const RoleIdentity owner = co_await load_owner_identity(session, *table);
+  RoleIdentity owner = session.settings.get_current_role();
+  if (owner.oid != get_owner_oid(*table)) owner = co_await load_owner_identity(session, *table);
   const RoleIdentity* outer_role = session.settings.get_role_override();
   session.settings.set_role_override(&owner);
   const absl::Cleanup end_override = [&] { session.settings.set_role_override(outer_role); };

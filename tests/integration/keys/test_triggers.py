@@ -9,7 +9,7 @@ import pytest
 from harness.concurrency import start_thread, wait_until
 from harness.placements import locate_keys
 from harness.programs import run_program
-from harness.promises import check_equal, known_bug
+from harness.promises import check_equal
 from harness.session import retry_query
 from harness.statements import fetch_value
 
@@ -60,7 +60,6 @@ def test_triggers_fire_once_after_lock_wait(database, timing, statement):
     check_equal((totals, fetch_value(monitor, MISMATCH_QUERY)), ((50, 41), 0))
 
 
-@known_bug
 def test_after_trigger_precedes_cascades_of_later_rows(database):
     output = database.run_script("""
         CREATE TABLE parents (id int PRIMARY KEY);

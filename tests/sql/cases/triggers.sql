@@ -175,6 +175,7 @@ SELECT conname, contype, condeferred FROM pg_constraint WHERE conrelid = 'parent
 CREATE VIEW totals AS SELECT parent_id, count(*) FROM children GROUP BY 1;
 CREATE TRIGGER a INSTEAD OF INSERT OR UPDATE OR DELETE ON totals FOR EACH ROW EXECUTE FUNCTION record_call();
 CREATE TRIGGER b AFTER UPDATE ON totals EXECUTE FUNCTION record_call();
+SELECT is_trigger_updatable, is_trigger_deletable, is_trigger_insertable_into, is_updatable FROM information_schema.views WHERE table_name = 'totals';
 INSERT INTO totals VALUES (5, 6), (7, 8) RETURNING count;
 INSERT INTO totals VALUES (9);
 UPDATE totals SET count = count + n FROM (VALUES (10)) v (n) WHERE parent_id = 1 RETURNING *;

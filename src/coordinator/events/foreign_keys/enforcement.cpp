@@ -144,12 +144,6 @@ IsolationLevel get_check_level(const SessionContext& session) {
                                                   : IsolationLevel::kReadCommitted;
 }
 
-ReferentialAction get_action(const ReferenceChange& change) {
-  if (change.kind == Kind::kReferencingWrite) return ReferentialAction::kNoAction;
-  return change.kind == Kind::kReferencedUpdate ? change.get_key().on_update
-                                                : change.get_key().on_delete;
-}
-
 // Whether both are for the same deleted rows, and for keys of the same referencing table.
 bool are_parallel_deletions(const ReferenceChange& left, const ReferenceChange& right) {
   return left.kind == Kind::kReferencedDelete && right.kind == left.kind &&
@@ -186,6 +180,12 @@ bool is_key_dropped(const SessionCatalog& catalog, const ReferenceChange& change
 
 }  // namespace
 
+ReferentialAction get_referential_action(const ReferenceChange& change) {
+  if (change.kind == Kind::kReferencingWrite) return ReferentialAction::kNoAction;
+  return change.kind == Kind::kReferencedUpdate ? change.get_key().on_update
+                                                : change.get_key().on_delete;
+}
+
 ForeignKeyEnforcer::ForeignKeyEnforcer(SessionContext& session)
     : session_(session), deferred_(session.deferred_events.get_foreign_key_checks()) {}
 
@@ -210,11 +210,17 @@ Task<> ForeignKeyEnforcer::queue_changes(std::vector<ReferenceChange> changes) {
       }
     }
   }
+  total_change_count_ += changes.size();
   std::ranges::move(changes, std::back_inserter(queued_changes_));
 }
 
-bool ForeignKeyEnforcer::has_queued_changes() const {
-  return !queued_changes_.empty() &&
+Task<> ForeignKeyEnforcer::enforce_changes() {
+  while (has_queued_changes()) co_await enforce_first_changes();
+  throw_first_violation();
+}
+
+bool ForeignKeyEnforcer::has_queued_changes(size_t end_index) const {
+  return !queued_changes_.empty() && total_change_count_ - queued_changes_.size() < end_index &&
          (!first_violation_ || queued_changes_.front().kind == Kind::kReferencingWrite);
 }
 
@@ -275,7 +281,7 @@ Task<> ForeignKeyEnforcer::enforce_first_changes() {
   };
   if (!has_change([&](const ReferenceChange& change) { return is_immediate_check(change); }) ||
       !has_change([](const ReferenceChange& change) {
-        return get_action(change) == ReferentialAction::kCascade;
+        return get_referential_action(change) == ReferentialAction::kCascade;
       })) {
     co_return co_await enforce_change(std::move(group.front()));
   }
@@ -321,13 +327,13 @@ Task<> ForeignKeyEnforcer::enforce_in_row_order(std::span<const ReferenceChange>
 }
 
 bool ForeignKeyEnforcer::is_immediate_check(const ReferenceChange& change) const {
-  const ReferentialAction action = get_action(change);
+  const ReferentialAction action = get_referential_action(change);
   return action == ReferentialAction::kRestrict ||
          (action == ReferentialAction::kNoAction && !deferred_.is_deferred(change));
 }
 
 Task<> ForeignKeyEnforcer::enforce_change(ReferenceChange change) {
-  const ReferentialAction action = get_action(change);
+  const ReferentialAction action = get_referential_action(change);
   if (is_immediate_check(change)) {
     for (ValueSetReader reader(change); co_await reader.load_next_set();) {
       if (first_violation_) {
@@ -361,9 +367,11 @@ Task<> ForeignKeyEnforcer::run_action(const ReferenceChange& change, Referential
   co_await authorize_referential_action(session_, get_referencing_table_oid(change),
                                         deletes_rows ? kDeletePrivilege : kUpdatePrivilege);
   Task<> task = statements.run_action(values, is_update, session_.transaction.is_repeatable_read());
-  // Only a default can call a function that depends on the role.
-  if (action != ReferentialAction::kSetDefault) co_return co_await std::move(task);
+  // A cascade counts as a trigger.
+  ++session_.statement->trigger_depth;
   co_await run_as_owner(session_, get_referencing_table_oid(change), std::move(task));
+  --session_.statement->trigger_depth;
+  if (action != ReferentialAction::kSetDefault) co_return;
   // The default can be the value that has gone, and an update to the same value is not checked.
   co_await run_check(change, /*can_be_outdated=*/true);
 }
@@ -392,7 +400,7 @@ Task<> ForeignKeyEnforcer::run_check(const ReferenceChange& change, bool can_be_
   if (is_serializable && session_.transaction.has_savepoint())
     co_await statements.find_referenced_value(values, IsolationLevel::kSerializable);
   const Row* value = co_await statements.find_referenced_value(values);
-  if (value != nullptr && get_action(change) != ReferentialAction::kRestrict) {
+  if (value != nullptr && get_referential_action(change) != ReferentialAction::kRestrict) {
     // Another row can have taken the key.
     values = co_await statements.lock_referenced_rows(values, IsolationLevel::kReadCommitted);
     value = co_await statements.find_referenced_value(values);

@@ -13,6 +13,8 @@ namespace tessera {
 
 struct SessionContext;
 
+ReferentialAction get_referential_action(const ReferenceChange& change);
+
 // The part of an EventQueue that enforces foreign keys (docs/reference/foreign-keys.md).
 class ForeignKeyEnforcer {
  public:
@@ -20,15 +22,18 @@ class ForeignKeyEnforcer {
 
   // Takes the changes of one statement.
   Task<> queue_changes(std::vector<ReferenceChange> changes);
-  // False also if no queued change could replace the violation that has been found.
-  [[nodiscard]] bool has_queued_changes() const;
-  [[nodiscard]] size_t get_queued_count() const { return queued_changes_.size(); }
+  // False also if no queued change could replace the violation that has been found. It ignores the
+  // changes queued since get_total_change_count returned `end_index`.
+  [[nodiscard]] bool has_queued_changes(size_t end_index = SIZE_MAX) const;
+  [[nodiscard]] size_t get_total_change_count() const { return total_change_count_; }
   // Call it after a statement that can have changed the rows of the queued changes again.
   void record_action() { has_run_action_ = true; }
   // Runs the next actions and immediate checks, or defers the next check.
   Task<> enforce_first_changes();
   // Call it once has_queued_changes is false. Throws 23503 if a check has failed.
   void throw_first_violation() const;
+  // Calls the two previous functions for the whole queue.
+  Task<> enforce_changes();
   // Runs a result of DeferredChecks::take_immediate_checks.
   Task<> run_deferred_check(ReferenceChange check);
 
@@ -56,6 +61,8 @@ class ForeignKeyEnforcer {
   DeferredChecks& deferred_;
   // The changes of a statement and of its actions, which are enforced breadth first.
   std::deque<ReferenceChange> queued_changes_;
+  // Includes the dequeued changes.
+  size_t total_change_count_ = 0;
   // Of the values that actions have added to the queue during this statement.
   size_t queued_byte_count_ = 0;
   // The remaining referencing values are checked only if their rows precede this one.

@@ -1,5 +1,6 @@
 #include "coordinator/events/triggers/after_triggers.h"
 
+#include "coordinator/events/foreign_keys/row_ordered_actions.h"
 #include "coordinator/routines/procedural/trigger_call.h"
 #include "coordinator/state/session_context.h"
 #include "sql/executor/dml/pending_keys.h"
@@ -28,24 +29,32 @@ bool attach_transition_rows(const TriggerEvents& events, TriggerType level,
   return has_reader;
 }
 
-bool is_deferred_trigger(SessionContext& session, const TriggerDescriptor& trigger) {
-  return session.deferred_events.get_foreign_key_checks().is_deferred(trigger.oid, trigger.timing);
+bool precedes_foreign_keys(const BoundTrigger& trigger) {
+  return trigger.descriptor->name < "RI_ConstraintTrigger";
 }
 
 // Calls the row triggers that have a function in `events`.
-Task<> run_row_triggers(const TriggerEvents& events) {
+Task<> run_row_triggers(const TriggerEvents& events, RowOrderedActions* actions = nullptr) {
+  const size_t early_count =
+      std::ranges::count_if(events.triggers->triggers, precedes_foreign_keys);
   SpoolReader reader(events.rows);
   for (size_t row_index = 0; row_index < events.rows->get_row_count(); ++row_index) {
     if (!reader.has_row(row_index)) co_await reader.load_row(row_index);
     const std::span<Value> row = reader.get_row(row_index);
-    for (size_t index = 0; index < events.functions.size(); ++index) {
-      if (events.functions[index] && fires_trigger(row, index))
+    for (size_t index = 0; index <= events.functions.size(); ++index) {
+      if (actions != nullptr && index == early_count)
+        co_await actions->enforce_row(*events.triggers->relation, row);
+      if (index < events.functions.size() && events.functions[index] && fires_trigger(row, index))
         co_await events.functions[index]->call_function(get_row_event(row), row);
     }
   }
 }
 
 }  // namespace
+
+bool is_deferred_trigger(SessionContext& session, const TriggerDescriptor& trigger) {
+  return session.deferred_events.get_foreign_key_checks().is_deferred(trigger.oid, trigger.timing);
+}
 
 Task<> run_statement_triggers(SessionContext& session, const TriggerEvents& events,
                               TriggerType timing, TriggerType event) {
@@ -76,13 +85,15 @@ bool AfterTriggerQueue::has_open_group(const RelationDescriptor& table, TriggerT
          entry->second->pending_counts.contains(event);
 }
 
-Task<bool> AfterTriggerQueue::run_early_triggers(size_t modification_count) {
+Task<bool> AfterTriggerQueue::run_early_triggers(size_t modification_count,
+                                                 const RowOrderedActions& actions) {
   bool has_early_trigger = false;
   for (auto entry = modifications_.begin(); modification_count > 0; --modification_count, ++entry) {
+    if (actions.has_actions(*entry->events.triggers->relation)) continue;
     TriggerEvents early{.triggers = entry->events.triggers, .rows = entry->events.rows};
     for (size_t index = 0; index < entry->events.functions.size(); ++index) {
       const TriggerDescriptor& trigger = *early.triggers->triggers[index].descriptor;
-      if (trigger.name >= "RI_ConstraintTrigger" ||
+      if (!precedes_foreign_keys(early.triggers->triggers[index]) ||
           !trigger.matches_type(kRowTrigger, early.triggers->events) ||
           is_deferred_trigger(session_, trigger))
         continue;
@@ -97,7 +108,8 @@ Task<bool> AfterTriggerQueue::run_early_triggers(size_t modification_count) {
   co_return has_early_trigger;
 }
 
-Task<> AfterTriggerQueue::finish_modifications(size_t modification_count) {
+Task<> AfterTriggerQueue::finish_modifications(size_t modification_count,
+                                               RowOrderedActions& actions) {
   for (; modification_count > 0; --modification_count, modifications_.pop_front()) {
     auto& [events, group] = modifications_.front();
     for (size_t index = 0; index < events.functions.size(); ++index) {
@@ -110,7 +122,8 @@ Task<> AfterTriggerQueue::finish_modifications(size_t modification_count) {
     if (events.triggers->has_trigger(kRowTrigger, events.triggers->events) &&
         events.rows->get_row_count() > 0) {
       group->is_closed |= attach_transition_rows(events, kRowTrigger, group->spools);
-      co_await run_row_triggers(events);
+      co_await run_row_triggers(
+          events, actions.has_actions(*events.triggers->relation) ? &actions : nullptr);
     }
     for (const TriggerType event : kAfterEventOrder) {
       if ((events.triggers->events & event) == 0 || --group->pending_counts[event] > 0) continue;

@@ -7,8 +7,10 @@
 
 namespace tessera {
 
+class RowOrderedActions;
 struct SessionContext;
 
+bool is_deferred_trigger(SessionContext& session, const TriggerDescriptor& trigger);
 // `timing` is kBeforeTrigger or 0.
 Task<> run_statement_triggers(SessionContext& session, const TriggerEvents& events,
                               TriggerType timing, TriggerType event);
@@ -24,10 +26,10 @@ class AfterTriggerQueue {
 
   // Both take a count of the first modifications. PostgreSQL's foreign keys are triggers too, and
   // the first function runs the row triggers whose names sort before theirs. It returns whether
-  // there is one.
-  Task<bool> run_early_triggers(size_t modification_count);
-  // Runs or defers the other triggers, and removes the modifications.
-  Task<> finish_modifications(size_t modification_count);
+  // there is one, and skips the tables that have `actions`.
+  Task<bool> run_early_triggers(size_t modification_count, const RowOrderedActions& actions);
+  // Runs or defers the other triggers, runs `actions`, and removes the modifications.
+  Task<> finish_modifications(size_t modification_count, RowOrderedActions& actions);
 
  private:
   // The modifications of one table that share its statement triggers and transition tables. The

@@ -100,6 +100,15 @@ void write_standard_views(const CatalogReader& catalog, SystemRows& rows) {
     const char* flag = format_flag(is_insertable(list_updatable_columns(catalog, view)));
     if (is_owned(catalog, view)) rows.set_fields({{"view_definition", format_view(catalog, view)}});
     rows.set_fields({{"is_updatable", flag}, {"is_insertable_into", flag}});
+    for (const TriggerDescriptor& trigger : view.descriptor->triggers) {
+      constexpr TriggerType kKind = kInsteadTrigger | kRowTrigger;
+      if (trigger.matches_type(kKind, kUpdateEvent))
+        rows.set_fields({{"is_trigger_updatable", "YES"}});
+      if (trigger.matches_type(kKind, kDeleteEvent))
+        rows.set_fields({{"is_trigger_deletable", "YES"}});
+      if (trigger.matches_type(kKind, kInsertEvent))
+        rows.set_fields({{"is_trigger_insertable_into", "YES"}});
+    }
   }
 }
 

@@ -128,7 +128,11 @@ class StatementTriggerOperator final : public Operator {
         continue;
       firing_flags[index] = 1;
     }
-    if (std::ranges::count(firing_flags, 1) == 0 && !triggers_.has_transition_table()) co_return;
+    // RowOrderedActions takes the referenced keys from these rows.
+    const bool can_cascade = event != kInsertEvent && !triggers_.relation->referencing_keys.empty();
+    if (std::ranges::count(firing_flags, 1) == 0 && !can_cascade &&
+        !triggers_.has_transition_table())
+      co_return;
     event_row_.assign(row.begin(), row.end());
     event_row_.back() = Value::from_integer(event);
     event_row_.push_back(Value::from_string(firing_flags));
