@@ -21,7 +21,9 @@ The first version ran all cascades before any `AFTER` trigger. PostgreSQL's regr
 transition tables. The queue now takes one statement at a time: its cascades, then its triggers.
 
 Batched cascades let an `AFTER` row trigger see the cascades of later rows. If such a trigger has SQL, the actions therefore run row by
-row, from the trigger's captured rows. A refusal would have hit every audited parent table. Other tables keep the batch.
+row, from the trigger's captured rows. A refusal would have hit every audited parent table. Other tables keep the batch. The cost is
+high if the children are not co-located: deleting 3,000 audited parents took 8.1 s, 0.1 s without the child table, and 0.08 s in PostgreSQL
+(one run, 32 shards, a development build on a loaded machine). A proof that the trigger cannot read the children would restore the batch.
 
 An `INSERT` or `COPY` of more than one chunk (4 MiB or 32,768 rows) failed with XX000, because the `BEFORE` trigger ran while the previous
 chunk was in flight. A plan with triggers now completes each chunk before it reads more input.

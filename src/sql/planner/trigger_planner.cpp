@@ -1,5 +1,6 @@
 #include "sql/planner/trigger_planner.h"
 
+#include "sql/plan/trigger_conditions.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/keyed_scan.h"
 #include "sql/planner/relocation.h"
@@ -8,6 +9,11 @@ namespace tessera {
 namespace {
 
 constexpr TriggerType kBeforeRow = kBeforeTrigger | kRowTrigger;
+
+// Whether the write must take its rows from a TriggerNode of the stage kRows.
+bool needs_row_stage(const TriggerSet& triggers, TriggerType event) {
+  return triggers.has_trigger(kBeforeRow, event) || has_volatile_condition(triggers);
+}
 
 ExpressionList list_row_columns(const RelationDescriptor& relation, size_t first_index) {
   ExpressionList columns;
@@ -134,8 +140,7 @@ PlanNodePtr plan_keyed_write(Statement& statement, ExpressionList change_row,
   }
   const auto column_count = static_cast<uint32_t>(change_row.size());
   Pipeline rows = plan_modified_rows(statement, std::move(change_row), context);
-  if (statement.triggers->has_trigger(kBeforeRow, statement.triggers->events))
-    rows.add_operator(TriggerNode{TriggerNode::Stage::kRows, statement.triggers, column_count});
+  rows.add_operator(TriggerNode{TriggerNode::Stage::kRows, statement.triggers, column_count});
   rows.project_rows(scan.get_inputs());
   rows.add_keyed_gather({}, make_plan_node(std::move(write), scan.take_scan()));
   return rows.take_root();
@@ -175,7 +180,7 @@ PlanNodePtr plan_with_triggers(BoundInsert& insert, PlanningContext& context) {
   }
   TriggerRootBuilder builder(triggers, insert.returning, change_row);
   PlanNodePtr write = plan_node(std::move(insert), context).root;
-  if (is_view || triggers->has_trigger(kBeforeRow, kInsertEvent)) {
+  if (is_view || needs_row_stage(*triggers, kInsertEvent)) {
     PlanNodePtr& rows = write->inputs[0];
     const bool has_generated_column =
         std::ranges::any_of(relation.columns, &ColumnDescriptor::is_generated);
@@ -208,7 +213,7 @@ PlanNodePtr plan_with_triggers(BoundUpdate& update, PlanningContext& context) {
   TriggerRootBuilder builder(
       triggers, update.returning,
       triggers->captures_rows() ? make_change_row(relation, {}, columns) : ExpressionList());
-  if (!triggers->has_trigger(kBeforeRow, kUpdateEvent))
+  if (!needs_row_stage(*triggers, kUpdateEvent))
     return builder.take_root(plan_node(std::move(update), context).root);
   UpdateNode write{assign_triggered_row(*triggers, first_new_column), update.check_constraints,
                    update.returning};
@@ -232,7 +237,7 @@ PlanNodePtr plan_with_triggers(BoundDelete& deletion, PlanningContext& context) 
     return plan_view_change(deletion, std::move(change_row), /*result_offset=*/0, context);
   TriggerRootBuilder builder(triggers, deletion.returning,
                              triggers->captures_rows() ? change_row : ExpressionList());
-  if (!triggers->has_trigger(kBeforeRow, kDeleteEvent))
+  if (!needs_row_stage(*triggers, kDeleteEvent))
     return builder.take_root(plan_node(std::move(deletion), context).root);
   KeyedScanBuilder scan(deletion.relation, 0, nullptr, context);
   for (ExpressionPtr& output : deletion.returning) output = scan.localize_columns(output);

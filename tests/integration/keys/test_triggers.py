@@ -9,7 +9,7 @@ import pytest
 from harness.concurrency import start_thread, wait_until
 from harness.placements import locate_keys
 from harness.programs import run_program
-from harness.promises import check_equal
+from harness.promises import check_equal, known_bug
 from harness.session import retry_query
 from harness.statements import fetch_value
 
@@ -71,6 +71,36 @@ def test_after_trigger_precedes_cascades_of_later_rows(database):
         CREATE TRIGGER t AFTER DELETE ON parents FOR EACH ROW EXECUTE FUNCTION count_children();
         DELETE FROM parents; SELECT max(child_count) FROM counts""")
     check_equal(output, "1")
+
+
+def test_row_ordered_cascade_moves_no_row_twice(database):
+    database.run_script(SCHEMA + TIMINGS["after"] + """
+        DROP TRIGGER revise ON accounts;
+        CREATE TABLE cards (id int, account_id int REFERENCES accounts ON UPDATE CASCADE);
+        INSERT INTO cards SELECT id, id FROM accounts""")
+    connection = database.open_connection()
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="later row's old key"):
+        connection.execute("UPDATE accounts SET id = id - 1")
+    connection.execute("UPDATE accounts SET id = id + 100")
+    query = "SELECT count(*) FROM cards WHERE account_id = id + 100"
+    check_equal(fetch_value(connection, query), 40)
+
+
+@known_bug
+def test_statement_restarts_after_point_write_of_trigger(database):
+    database.run_script(SCHEMA + """
+        CREATE FUNCTION count_call() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN UPDATE accounts SET revision = revision + 1 WHERE id = 1; RETURN NULL; END';
+        CREATE TRIGGER t BEFORE UPDATE OF balance ON accounts EXECUTE FUNCTION count_call()""")
+    holder, waiter, monitor = (database.open_connection() for _ in range(3))
+    holder.execute("BEGIN; UPDATE accounts SET revision = 10 WHERE id = 20")
+    result = start_thread(
+        waiter.execute,
+        "UPDATE accounts a SET balance = 1 WHERE id > 1 AND (SELECT a.revision + random() >= 0)")
+    wait_until(lambda: fetch_value(monitor, "SELECT count(*) FROM pg_locks WHERE NOT granted"))
+    holder.execute("COMMIT")
+    check_equal(result.exception(), None)
+    check_equal(fetch_value(monitor, "SELECT revision FROM accounts WHERE id = 1"), 1)
 
 
 def test_cached_statements_follow_trigger_ddl(database):

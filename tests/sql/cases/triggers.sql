@@ -108,6 +108,21 @@ CREATE OR REPLACE FUNCTION count_rows() RETURNS trigger LANGUAGE plpgsql AS $$ B
   UPDATE counts SET seen = 0; RETURN NEW; END $$;
 UPDATE counts SET seen = 1;
 
+-- A volatile function in the condition of an AFTER trigger sees no later row.
+DROP TRIGGER a ON counts;
+TRUNCATE counts;
+CREATE FUNCTION record_sum() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+  INSERT INTO calls (line) SELECT sum(seen) FROM counts; RETURN false; END $$;
+CREATE TRIGGER a AFTER INSERT OR UPDATE OR DELETE ON counts FOR EACH ROW WHEN (record_sum()) EXECUTE FUNCTION count_rows();
+INSERT INTO counts SELECT generate_series(1, 3), 1;
+UPDATE counts SET seen = 2;
+UPDATE counts SET seen = 3, id = id + 10;
+INSERT INTO counts SELECT generate_series(12, 15), 1 ON CONFLICT (id) DO UPDATE SET seen = 1;
+DELETE FROM counts WHERE seen = 1;
+:take_calls;
+DROP TRIGGER a ON counts;
+DROP FUNCTION record_sum;
+
 -- Cascades and transition tables.
 CREATE TABLE parents (id int PRIMARY KEY);
 SELECT create_distributed_table('parents', 'id') \g /dev/null

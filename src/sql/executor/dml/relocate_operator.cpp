@@ -22,26 +22,43 @@ class RelocateOperator final : public Operator {
         output_rows_(context) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+    if (context_.writes_row_by_row && !output_) co_return co_await relocate_next_row(batch);
     if (!output_) co_await relocate_rows(batch);
     co_return co_await output_->read_batch(batch, max_row_count);
   }
 
  private:
+  [[nodiscard]] const RelationDescriptor& get_relation() const {
+    return *std::get<RoutedInsertNode>(insert_.operation).relation;
+  }
+  [[nodiscard]] std::span<Value> get_new_row(std::span<Value> row) const {
+    return row.subspan(output_column_count_, get_relation().columns.size());
+  }
+  [[nodiscard]] bool is_moved_row(std::span<Value> row) const {
+    return get_row_shard(get_relation(), get_new_row(row), context_.shard_count) !=
+           row.back().get_integer();
+  }
+
+  Task<bool> relocate_next_row(RowBatch& batch) {
+    RowBatch input_rows;
+    const bool has_more = co_await input_->read_batch(input_rows, kBatchRowCount);
+    batch.reset_rows(output_column_count_);
+    for (size_t index = 0; index < input_rows.get_row_count(); ++index) {
+      const std::span<Value> row = input_rows.get_row(index);
+      if (is_moved_row(row)) co_await insert_rows(create_single_row_operator(get_new_row(row)));
+      if (output_column_count_ > 0)
+        std::ranges::move(row.first(output_column_count_), batch.append_row().begin());
+    }
+    co_return has_more;
+  }
+
   Task<> relocate_rows(RowBatch& batch) {
-    const RelationDescriptor& relation = *std::get<RoutedInsertNode>(insert_.operation).relation;
     BudgetedSpool moved_rows(context_);
     for (bool has_more = true; has_more;) {
       has_more = co_await input_->read_batch(batch, kBatchRowCount);
       for (size_t index = 0; index < batch.get_row_count(); ++index) {
         const std::span<Value> row = batch.get_row(index);
-        const std::span<Value> new_row = row.subspan(output_column_count_, relation.columns.size());
-        if (get_row_shard(relation, new_row, context_.shard_count) != row.back().get_integer()) {
-          if (context_.writes_row_by_row) {
-            co_await insert_rows(create_single_row_operator(new_row));
-          } else {
-            moved_rows.get_spool()->append_row(new_row);
-          }
-        }
+        if (is_moved_row(row)) moved_rows.get_spool()->append_row(get_new_row(row));
         if (output_column_count_ > 0)
           output_rows_.get_spool()->append_row(row.first(output_column_count_));
       }
@@ -58,7 +75,7 @@ class RelocateOperator final : public Operator {
     output_ = create_spool_operator(output_rows_.get_spool(), output_column_count_, context_);
     if (moved_rows.get_spool()->get_row_count() == 0) co_return;
     co_await insert_rows(
-        create_spool_operator(moved_rows.get_spool(), relation.columns.size(), context_));
+        create_spool_operator(moved_rows.get_spool(), get_relation().columns.size(), context_));
   }
 
   Task<> insert_rows(OperatorPtr rows) {

@@ -6,12 +6,20 @@
 #include "sql/executor/dml/pending_keys.h"
 #include "sql/executor/index/global_index_requests.h"
 #include "sql/executor/spill/row_spool.h"
+#include "sql/plan/trigger_conditions.h"
 
 namespace tessera {
 namespace {
 
+// A query of a trigger must find the earlier rows through global indexes too.
+bool has_unwritten_entries(const ExecutionContext& context) {
+  return context.writes_row_by_row && !context.global_entry_changes.empty();
+}
+
 Task<bool> test_trigger_condition(const Expression& condition, std::span<const Value> row,
                                   ExecutionContext& context) {
+  if (condition.can_suspend() && has_unwritten_entries(context))
+    co_await write_global_entries(context);
   co_return (co_await evaluate_session_expression(condition, row, context)).is_true();
 }
 
@@ -69,6 +77,7 @@ class StatementTriggerOperator final : public Operator {
 
  private:
   Task<> start_modification() {
+    context_.writes_row_by_row |= has_volatile_condition(triggers_);
     for (const BoundTrigger& trigger : triggers_.triggers) {
       auto function =
           co_await context_.services->load_trigger(*triggers_.relation, *trigger.descriptor);
@@ -163,9 +172,7 @@ OperatorPtr create_trigger_operator(const TriggerNode& node, OperatorPtr input,
 Task<bool> fire_row_triggers(const TriggerSet& triggers, TriggerType event, std::span<Value> row,
                              ExecutionContext& context) {
   co_await context.yield_if_needed();
-  // A query of the trigger must find the earlier rows through global indexes too.
-  if (context.writes_row_by_row && !context.global_entry_changes.empty())
-    co_await write_global_entries(context);
+  if (has_unwritten_entries(context)) co_await write_global_entries(context);
   const auto& functions = std::ranges::find_if(context.pending_keys->get_trigger_events(),
                                                [&](const TriggerEvents& events) {
                                                  return events.triggers.get() == &triggers;
