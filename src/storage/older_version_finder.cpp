@@ -36,7 +36,6 @@ bool OlderVersionFinder::can_have_older_version(std::string_view version_key) {
 bool OlderVersionFinder::has_older_version(std::string_view version_key) {
   if (remaining_lookup_count_ == 0) {
     if (const std::optional<bool> result = scan_for_older_version(version_key)) return *result;
-    is_scanning_ = false;
     remaining_lookup_count_ = lookup_backoff_ = std::min(4 * lookup_backoff_, kMaxLookupBackoff);
   }
   --remaining_lookup_count_;
@@ -47,11 +46,13 @@ bool OlderVersionFinder::has_older_version(std::string_view version_key) {
 std::optional<bool> OlderVersionFinder::scan_for_older_version(std::string_view version_key) {
   if (!scan_cursor_) scan_cursor_ = open_cursor_({});
   KeyValueCursor& cursor = *scan_cursor_;
-  if (!std::exchange(is_scanning_, true)) cursor.seek_key(version_key);
+  // A move that throws leaves the cursor invalid, as at the store's end, so a seek must follow.
+  if (!std::exchange(is_scanning_, false)) cursor.seek_key(version_key);
   for (size_t step_count = 0; cursor.is_valid() && cursor.get_key() <= version_key; ++step_count) {
     if (step_count == kMaxCursorStepCount) return std::nullopt;
     cursor.move_next();
   }
+  is_scanning_ = true;
   if (lookup_backoff_ > 1) --lookup_backoff_;
   return cursor.is_valid() && cursor.get_key().starts_with(remove_timestamp(version_key));
 }

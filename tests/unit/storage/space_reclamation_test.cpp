@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <stdexcept>
 
 #include "storage/key_format.h"
 #include "storage/older_version_finder.h"
@@ -144,6 +145,28 @@ TEST_F(SpaceReclamation, StopsSamplingAfterTheLastOlderVersion) {
   };
   EXPECT_EQ(count_matches(kTable), kRowCount);
   EXPECT_LT(count_matches(kNextTable), 64);
+}
+
+// Like RocksDB's cursor at an unreadable block, it throws and is then invalid.
+class FailingCursor final : public KeyValueCursor {
+ public:
+  void seek_key(std::string_view /*key*/) override { move_next(); }
+  void seek_backward(std::string_view /*key*/) override { move_next(); }
+  void move_next() override { throw std::runtime_error("injected read error"); }
+  [[nodiscard]] bool is_valid() const override { return false; }
+  [[nodiscard]] bool is_incomplete() const override { return false; }
+  [[nodiscard]] std::string_view get_key() const override { return {}; }
+  [[nodiscard]] std::string_view get_value() const override { return {}; }
+};
+
+// A compaction continues after the error, and removes each tombstone for which the result is false.
+TEST(OlderVersionFinder, DoesNotTreatAReadErrorAsTheEndOfTheStore) {
+  OlderVersionFinder finder([](const CursorOptions&) { return std::make_unique<FailingCursor>(); });
+  std::string key;
+  for (int index = 0; index < 5; ++index) {
+    assign_version_key(key, kTable, std::to_string(index), 20);
+    EXPECT_THROW(finder.can_have_older_version(key), std::runtime_error) << index;
+  }
 }
 
 TEST_F(SpaceReclamation, LeavesYoungFilesAlone) {
