@@ -30,6 +30,11 @@ WORKLOADS = {
         [*MIX, "--duration=4", "--uniform", "--protocol=simple"],
         [*MIX, "--duration=4", "--uniform", "--protocol=extended"],
     ],
+    "default_tables": [
+        [*BENCH, "load", "--buyers=50000"],
+        [*MIX, "--duration=15", "--mix=procedures"],
+        [*MIX, "--duration=10"],
+    ],
     "escrow": [[*BENCH, "load", "--buyers=10000", "--escrow"], [*MIX, "--duration=8"]],
     "pgbench": [
         ["pgbench", "--initialize", "--scale=2", "--quiet"],
