@@ -1,6 +1,7 @@
 #include "sql/binder/binder.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/function_inlining.h"
+#include "sql/binder/routine_definition.h"
 #include "sql/binder/side_effects.h"
 #include "sql/binder/user_aggregates.h"
 #include "sql/parser/extension_list.h"
@@ -65,6 +66,9 @@ ExpressionPtr ExpressionBinder::try_bind_user_function(const ast::Expression& ca
   std::exception_ptr builtin_error;
   if (call.qualifier.empty() &&
       is_builtin_function_name(state_.context.session_functions, call.text)) {
+    if (state_.find_text_owner() == nullptr) {
+      for (const auto& routine : candidates) reject_builtin_override(*routine, state_.context);
+    }
     try {
       ExpressionPtr result = bind_builtin_function(call);
       state_.last_called_function = nullptr;

@@ -1,6 +1,7 @@
 #include "sql/binder/function_inlining.h"
 
 #include "sql/binder/expression_binder.h"
+#include "sql/binder/relation_uses.h"
 #include "sql/binder/routine_body.h"
 #include "sql/binder/type_binder.h"
 #include "sql/parser/parser.h"
@@ -41,7 +42,10 @@ class FunctionInliner {
       const ExpressionPtr& input = inputs[input_indexes.size()];
       input_indexes.push_back(index);
       if (input->free_let_depth > 0) reject_body();
-      if (input->volatility == Volatility::kVolatile || input->can_suspend() ||
+      // PL/pgSQL reports the error of an argument that the body does not read.
+      const bool must_evaluate = !routine_.is_sql && !input->children.empty() &&
+                                 input->contains_kind(ExpressionKind::kColumn);
+      if (must_evaluate || input->volatility == Volatility::kVolatile || input->can_suspend() ||
           input->contains_kind(ExpressionKind::kSetReturningCall) ||
           input->node_count > kMaxRepeatedArgumentNodeCount) {
         store_value(index, input, frame, let_values);
@@ -206,9 +210,10 @@ ExpressionPtr try_inline_function(const BindingContext& context, const BoundRout
   const bool is_immutable = function.volatility == Volatility::kImmutable;
   if (definition.returns_set || definition.is_aggregate() || definition.is_security_definer)
     return nullptr;
-  // The search path does not affect built-in names.
-  const auto is_search_path = [](const std::string& setting) {
-    return setting.starts_with("search_path=");
+  // The search path affects built-in names only if pg_catalog follows another schema.
+  const auto is_search_path = [&](const std::string& setting) {
+    return setting.starts_with("search_path=") &&
+           (is_required || setting.find(", pg_catalog") == std::string::npos);
   };
   if (!std::ranges::all_of(definition.settings, is_search_path)) return nullptr;
   if (!is_required && (function.routine->acl ||
@@ -243,6 +248,20 @@ ExpressionPtr try_inline_function(const BindingContext& context, const BoundRout
       throw;
     return nullptr;
   }
+}
+
+void record_stored_calls(const BindingContext& context, const RelationDescriptor& owner,
+                         std::optional<size_t> column_index) {
+  const auto is_function = [](const auto& reference) { return !reference.encoded_routine.empty(); };
+  if (context.relation_uses == nullptr || std::ranges::none_of(owner.references, is_function))
+    return;
+  // `owner` can be a copy that the use outlives.
+  const auto entry = std::ranges::find_if(
+      context.tables, [&](const auto& table) { return table && table->oid == owner.oid; });
+  if (entry == context.tables.end()) return;
+  const auto columns = std::make_shared<std::deque<bool>>(owner.columns.size());
+  if (column_index) (*columns)[*column_index] = true;
+  context.relation_uses->push_back({entry->get(), nullptr, kExecutePrivilege, columns});
 }
 
 }  // namespace tessera

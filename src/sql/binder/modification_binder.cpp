@@ -6,6 +6,7 @@
 #include "sql/binder/domains.h"
 #include "sql/binder/errors.h"
 #include "sql/binder/from_binder.h"
+#include "sql/binder/function_inlining.h"
 #include "sql/binder/returned_xmax.h"
 #include "sql/binder/select_binder.h"
 #include "sql/binder/select_list.h"
@@ -46,6 +47,7 @@ bool has_domain_default(const ColumnDescriptor& column) {
 std::shared_ptr<const StoredExpressions> load_target_expressions(const BindingContext& context,
                                                                  const ModificationTarget& target) {
   auto stored = StoredExpressionCache::load_expressions(context, target.get_table());
+  record_stored_calls(context, *target.get_table());
   if (!target.is_view()) return stored;
   const auto result = std::make_shared<StoredExpressions>(*stored);
   for (uint32_t index = 0; index < result->defaults.size(); ++index) {
@@ -61,6 +63,7 @@ ExpressionPtr use_default(StatementState& state, const RelationDescriptor& relat
   const ExpressionPtr& value = stored.defaults[column_index];
   if (value == nullptr) return make_constant({}, relation.columns[column_index].type);
   record_session_calls(state, value);
+  record_stored_calls(state.context, relation, column_index);
   return value;
 }
 
@@ -88,8 +91,8 @@ BoundSelect compute_generated_columns(BoundSelect rows, const RelationDescriptor
 
 // Appends an assignment to each generated column whose inputs are assigned. RowUpdater evaluates it
 // for the new row.
-void assign_generated_columns(const RelationDescriptor& relation, const StoredExpressions& stored,
-                              const std::vector<bool>& is_assigned,
+void assign_generated_columns(const BindingContext& context, const RelationDescriptor& relation,
+                              const StoredExpressions& stored, const std::vector<bool>& is_assigned,
                               std::vector<Assignment>& assignments) {
   for (uint32_t index = 0; index < relation.columns.size(); ++index) {
     if (!relation.columns[index].is_generated || is_assigned[index]) continue;
@@ -97,7 +100,9 @@ void assign_generated_columns(const RelationDescriptor& relation, const StoredEx
     visit_expression(*stored.defaults[index], [&](const Expression& node) {
       is_affected |= node.kind == ExpressionKind::kColumn && is_assigned[node.index];
     });
-    if (is_affected) assignments.push_back({index, stored.defaults[index]});
+    if (!is_affected) continue;
+    assignments.push_back({index, stored.defaults[index]});
+    record_stored_calls(context, relation, index);
   }
 }
 
@@ -134,6 +139,7 @@ class RowBuilder {
       if (row[index] != nullptr) continue;
       if (defaults_[index] == nullptr) {
         const ColumnDescriptor& column = relation_.columns[index];
+        if (column.is_generated) record_stored_calls(state_.context, relation_, index);
         defaults_[index] = column.is_generated ? make_constant({}, column.type)
                                                : use_default(state_, relation_, stored_, index);
       }
@@ -350,7 +356,7 @@ std::vector<Assignment> bind_assignments(StatementState& state, const Scope& sco
                                              std::move(value), relation.columns[column_index])});
   // PostgreSQL evaluates the assignments in the order of the columns.
   std::ranges::sort(assignments, {}, &Assignment::column_index);
-  assign_generated_columns(relation, stored, is_assigned, assignments);
+  assign_generated_columns(state.context, relation, stored, is_assigned, assignments);
   return assignments;
 }
 
@@ -495,6 +501,7 @@ BoundCopy bind_copy_from(const ast::CopyStatement& copy, const BindingContext& c
     values.push_back(includes_generated_columns(copy) ? value : state.builder.check_input(value));
   }
   const auto stored = StoredExpressionCache::load_expressions(state.context, relation);
+  record_stored_calls(context, *relation);
   RowBuilder builder(state, *relation, *stored, targets);
   if (includes_generated_columns(copy)) builder.allow_generated_values();
   BoundSelect rows = project_source(CopySourceNode{static_cast<uint32_t>(targets.size())},

@@ -104,9 +104,10 @@ SqlError make_hidden_overload_error(const RelationDescriptor& entry) {
       .with_hint("Use another name.");
 }
 
-// For a function outside the registry: whether it accepts `types` after a cast.
-bool is_inexact_builtin_call(BindingContext context, const std::string& name,
-                             std::span<const TypeId> types) {
+// Returns the call of a built-in function with arguments of `types`, or those arguments if it
+// returns a set. Returns nothing if no built-in function accepts them.
+ExpressionList try_bind_builtin_call(BindingContext context, const std::string& name,
+                                     std::span<const TypeId> types) {
   context.tables = {};
   StatementState state(context, std::vector<DataType>(types.begin(), types.end()));
   ast::Expression call{.kind = ast::ExpressionKind::kFunction, .text = name};
@@ -118,11 +119,9 @@ bool is_inexact_builtin_call(BindingContext context, const std::string& name,
     ExpressionList parts{
         ExpressionBinder(state, scope, {.name = name, .set_returning_calls = &sets})
             .bind_expression(call)};
-    if (!sets.empty()) parts = sets[0].arguments;
-    return std::ranges::any_of(
-        parts, [](const auto& part) { return part->contains_kind(ExpressionKind::kCast); });
+    return sets.empty() ? parts : sets[0].arguments;
   } catch (const SqlError&) {
-    return false;
+    return {};
   }
 }
 
@@ -179,6 +178,19 @@ void bind_routine(const ast::CreateRoutineStatement& statement, const BindingCon
     throw SqlError(kInvalidRoutine, "trigger functions cannot have declared arguments");
 }
 
+void reject_builtin_override(const RelationDescriptor& entry, const BindingContext& context) {
+  const std::span<const std::string> path = context.search_path;
+  if (std::find(std::ranges::find(path, entry.schema), path.end(), "pg_catalog") == path.end() ||
+      try_bind_builtin_call(context, entry.name,
+                            list_parameter_types(entry, /*includes_out=*/false))
+          .empty())
+    return;
+  throw SqlError(SqlState::kFeatureNotSupported,
+                 "overriding built-in function {} through search_path is not supported",
+                 format_routine_signature(entry))
+      .with_hint("Qualify the name of the function with its schema.");
+}
+
 void reject_hidden_overload(const RelationDescriptor& entry, const BindingContext& context) {
   const RoutineDefinition& definition = entry.get_routine();
   if (!definition.is_function() || !is_builtin_function_name(context.session_functions, entry.name))
@@ -198,8 +210,9 @@ void reject_hidden_overload(const RelationDescriptor& entry, const BindingContex
                                          types.begin() + static_cast<ptrdiff_t>(count));
     std::vector<TypeId> call(arguments.begin(), arguments.begin() + static_cast<ptrdiff_t>(count));
     if (get_function_overloads(entry.name).empty() && !is_aggregate_name(entry.name)) {
-      if (is_inexact_builtin_call(context, entry.name, call))
-        throw make_hidden_overload_error(entry);
+      for (const ExpressionPtr& part : try_bind_builtin_call(context, entry.name, call)) {
+        if (part->contains_kind(ExpressionKind::kCast)) throw make_hidden_overload_error(entry);
+      }
       continue;
     }
     reject_hidden_call(entry, parameters, call);

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "catalog/routines.h"
+#include "sql/binder/function_inlining.h"
 #include "sql/binder/side_effects.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/functions/internal_functions.h"
@@ -183,6 +184,7 @@ ExpressionPtr bind_parameter_default(StatementState& state, const RelationDescri
   ExpressionPtr value = bind_default(
       default_state, parameter, parse_stored_expression(routine, parameter.default_expression));
   record_session_calls(state, value);
+  record_stored_calls(state.context, routine, &parameter - routine.columns.data());
   return value;
 }
 

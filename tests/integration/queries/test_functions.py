@@ -7,7 +7,7 @@ import threading
 import pytest
 
 from harness.concurrency import poll_until, start_thread
-from harness.promises import check_equal
+from harness.promises import check_equal, known_bug
 from harness.statements import fetch_value, get_sqlstate, receive_sqlstate, send_statement
 
 ACCOUNT_COUNT = 16
@@ -139,6 +139,36 @@ def test_calls_need_privileges(database):
     owner.execute("DROP OWNED BY reader; DROP ROLE reader")
 
 
+def test_revoke_stops_prepared_insert_with_inlined_check(database):
+    database.create_role("writer")
+    owner, writer = database.open_connection(1), database.open_role_connection("writer")
+    owner.execute("CREATE FUNCTION is_valid(int) RETURNS bool RETURN $1 > 0;"
+                  "CREATE TABLE items (id int CHECK (is_valid(id))); GRANT ALL ON items TO writer")
+    writer.execute("PREPARE add_item AS INSERT INTO items VALUES (1); EXECUTE add_item")
+    owner.execute("REVOKE ALL ON FUNCTION is_valid FROM PUBLIC")
+    check_equal(get_sqlstate(writer, "EXECUTE add_item"), "42501")
+
+
+@known_bug
+def test_domain_check_skips_execute_privilege(database):
+    database.create_role("domain_user")
+    database.open_connection().execute(
+        define_function("is_valid(int) RETURNS bool", "RETURN $1 > 0;")
+        + "CREATE DOMAIN positive AS int CHECK (is_valid(VALUE));"
+        "REVOKE ALL ON FUNCTION is_valid FROM PUBLIC")
+    connection = database.open_role_connection("domain_user")
+    check_equal(get_sqlstate(connection, "SELECT 1::positive"), "42501")
+
+
+@known_bug
+def test_cursor_keeps_role_of_its_opening(database):
+    database.create_role("fetcher")
+    connection = database.open_connection()
+    connection.execute(
+        "BEGIN; DECLARE roles CURSOR FOR SELECT current_user FROM pg_class; SET ROLE fetcher")
+    check_equal(fetch_value(connection, "FETCH roles"), "fetcher")
+
+
 @pytest.mark.parametrize(
     ("result_type", "body", "expected"),
     [
@@ -163,6 +193,8 @@ def test_endless_function_is_stopped(database, result_type, body, expected):
         "CREATE FUNCTION log(text) RETURNS text RETURN $1",
         "CREATE FUNCTION generate_series(date, date, interval) RETURNS date RETURN $1",
         "ALTER TABLE calls RENAME TO other_calls",
+        "CREATE FUNCTION upper(text) RETURNS text RETURN $1; SET search_path = public, pg_catalog;"
+        "SELECT upper('a')",
         "CREATE FUNCTION concat(text, VARIADIC anyarray) RETURNS text LANGUAGE sql AS 'SELECT $1'",
         "CREATE FUNCTION f(int) RETURNS bool RETURN true; ALTER TABLE calls ADD CHECK (f(id));"
         + define_function("f(int) RETURNS bool", "PERFORM 1; RETURN true;"),

@@ -165,6 +165,9 @@ FROM pg_proc WHERE pronamespace = 'app'::regnamespace ORDER BY 1, 3;
 SELECT routine_name, routine_type, r.data_type, type_udt_name, routine_body, external_language, is_deterministic, is_null_call, security_type,
   md5(routine_definition), ordinal_position, parameter_mode, parameter_name, p.data_type, p.udt_name, p.numeric_precision, parameter_default
 FROM information_schema.routines r LEFT JOIN information_schema.parameters p USING (specific_name) WHERE routine_schema = 'app' ORDER BY 1, 3, 11;
+-- An inlined PL/pgSQL function evaluates an argument that it does not read.
+CREATE FUNCTION ignore_argument(int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN 1; END';
+SELECT sum(ignore_argument(1 / n)) FROM generate_series(0, 1) AS n;
 \df list_*
 \sf list_squares
 \sf join_words

@@ -1,5 +1,7 @@
 #include "coordinator/schema/access_control/query_authorization.h"
 
+#include "sql/plan/stored_text.h"
+
 namespace tessera {
 namespace {
 
@@ -19,6 +21,29 @@ Privileges get_required_privileges(const RelationUse& use) {
   if (use.view_column_reads && std::ranges::count(*use.view_column_reads, true) == 0) return 0;
   const bool reads_column = use.column_reads && std::ranges::count(*use.column_reads, true) > 0;
   return use.privileges | (reads_column ? kSelectPrivilege : 0);
+}
+
+// `use` is from record_stored_calls.
+Task<> authorize_stored_calls(SessionContext& session, const RelationUse& use) {
+  const RelationDescriptor& owner = *use.relation;
+  std::vector<std::string_view> texts;
+  if (const auto column = std::ranges::find(*use.column_reads, true);
+      column != use.column_reads->end()) {
+    texts.push_back(owner.columns[column - use.column_reads->begin()].default_expression);
+  } else {
+    for (const CheckConstraint& check : owner.check_constraints) texts.push_back(check.expression);
+    for (const IndexDescriptor& index : owner.indexes) {
+      texts.push_back(index.predicate);
+      for (const IndexKey& key : index.keys) texts.push_back(key.expression);
+    }
+  }
+  for (const std::string_view text : texts) {
+    for (const Placeholder& placeholder : list_placeholders(text)) {
+      if (placeholder.kind != Placeholder::Kind::kFunction) continue;
+      const DescriptorPtr function = co_await session.catalog.find_object(placeholder.id);
+      if (function) co_await session.access.require_privilege(function, kExecutePrivilege);
+    }
+  }
 }
 
 bool has_row_values(const SqlError& error) {
@@ -41,6 +66,10 @@ Task<bool> authorize_relation_uses(SessionContext& session, std::span<const Rela
   for (const RelationUse& use : uses) {
     // A view has its owner's privileges even for a superuser.
     if (caller.is_superuser() && use.view == nullptr) continue;
+    if (use.privileges == kExecutePrivilege) {
+      if (!use.is_unread) co_await authorize_stored_calls(session, use);
+      continue;
+    }
     const DescriptorPtr relation = co_await load_current_entry(session, *use.relation);
     RoleRights rights = caller;
     if (use.view == nullptr) {

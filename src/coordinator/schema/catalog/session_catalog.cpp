@@ -368,6 +368,8 @@ bool SessionCatalog::can_name_stored_function(const ast::TableName& name) const 
   if (!is_builtin_function_name({}, name.name) && !kSessionFunctionNames.contains(name.name))
     return true;
   return std::ranges::any_of(get_search_path(), [&](const std::string& schema) {
+    // See reject_builtin_override.
+    if (schema == "pg_catalog" && schema != settings_.get_values().search_path.front()) return true;
     const auto* cached = get_loop().descriptor_cache.find_entry(
         make_overload_key(database_oid_, {schema, name.name}));
     return cached != nullptr && !cached->overload_oids.empty();
