@@ -23,6 +23,11 @@ Only the chosen options were built. Wrong guesses, found by comparing with Postg
 - Global index entries are written after each batch, so a volatile function missed the caller's rows, and a nested `DELETE` left an
   entry behind. They are now written before such a call.
 - A function could truncate the table that its caller was reading.
+- Inlined calls in defaults, checks and indexes skipped `EXECUTE`, and a table's copy of a function has outdated privileges. The binder
+  now records which stored texts a statement evaluates, and authorization reads their functions from the catalog.
+- An index on a function that is declared `IMMUTABLE` but casts `timestamptz` to `date` kept the entry of a row that was deleted under
+  another `TimeZone`, because the old key is computed again. Such an index gives 0A000.
+- An inlined PL/pgSQL function lost the error of an unread argument, and `search_path = public, pg_catalog` ignored `public.now()`.
 
 ## Measurements
 

@@ -161,6 +161,15 @@ def test_domain_check_skips_execute_privilege(database):
 
 
 @known_bug
+def test_returning_function_sees_later_rows(database):
+    connection = database.open_connection()
+    connection.execute(LEDGER + "CREATE FUNCTION get_total() RETURNS bigint"
+                       " RETURN (SELECT sum(balance) FROM accounts)")
+    rows = connection.execute("UPDATE accounts SET balance = 1 RETURNING get_total()").fetchall()
+    check_equal(sorted(rows), [(total,) for total in range(1, ACCOUNT_COUNT + 1)])
+
+
+@known_bug
 def test_cursor_keeps_role_of_its_opening(database):
     database.create_role("fetcher")
     connection = database.open_connection()
@@ -193,6 +202,10 @@ def test_endless_function_is_stopped(database, result_type, body, expected):
         "CREATE FUNCTION log(text) RETURNS text RETURN $1",
         "CREATE FUNCTION generate_series(date, date, interval) RETURNS date RETURN $1",
         "ALTER TABLE calls RENAME TO other_calls",
+        "CREATE FUNCTION parse_day(text) RETURNS date IMMUTABLE RETURN $1::date;"
+        "CREATE INDEX ON calls (parse_day(argument::text))",
+        "CREATE FUNCTION get_day(timestamptz) RETURNS date IMMUTABLE RETURN $1::date;"
+        "CREATE INDEX ON calls (get_day(to_timestamp(argument)))",
         "CREATE FUNCTION upper(text) RETURNS text RETURN $1; SET search_path = public, pg_catalog;"
         "SELECT upper('a')",
         "CREATE FUNCTION concat(text, VARIADIC anyarray) RETURNS text LANGUAGE sql AS 'SELECT $1'",

@@ -168,6 +168,10 @@ FROM information_schema.routines r LEFT JOIN information_schema.parameters p USI
 -- An inlined PL/pgSQL function evaluates an argument that it does not read.
 CREATE FUNCTION ignore_argument(int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN 1; END';
 SELECT sum(ignore_argument(1 / n)) FROM generate_series(0, 1) AS n;
+CREATE FUNCTION format_day(timestamptz) RETURNS text IMMUTABLE
+  RETURN to_char($1 AT TIME ZONE 'UTC', 'YYYY-MM-DD');
+CREATE TABLE visits (start_time timestamptz);
+CREATE INDEX ON visits (format_day(start_time));
 \df list_*
 \sf list_squares
 \sf join_words
