@@ -27,18 +27,35 @@ size_t find_quote_end(std::string_view text, size_t start, bool has_backslash_es
 }
 
 size_t find_token_end(std::string_view text, size_t start) {
-  if (text.substr(start).starts_with("E'"))
+  if (text.substr(start).starts_with("E'") || text.substr(start).starts_with("e'"))
     return find_quote_end(text, start + 1, /*has_backslash_escapes=*/true);
   if (text[start] == '\'' || text[start] == '"')
     return find_quote_end(text, start, /*has_backslash_escapes=*/false);
-  // A dump has a dollar sign outside other quotes only around the body of a routine.
-  if (text[start] == '$') {
-    const std::string_view delimiter = text.substr(start, text.find('$', start + 1) - start + 1);
-    const size_t end = text.find(delimiter, start + delimiter.size());
-    if (end != std::string_view::npos) return end + delimiter.size();
+  const auto find_word_end = [&](size_t offset) -> size_t {
+    return std::find_if_not(text.begin() + offset, text.end(), is_word_character) - text.begin();
+  };
+  if (text[start] != '$' && !is_word_character(text[start])) return start + 1;
+  size_t end = find_word_end(start + 1);
+  // An unquoted body of a routine also has dollar signs in parameters and identifiers.
+  if (text[start] == '$' && text.substr(end).starts_with('$')) {
+    const std::string_view delimiter = text.substr(start, ++end - start);
+    const size_t closing_offset = text.find(delimiter, end);
+    return closing_offset == std::string_view::npos ? end : closing_offset + delimiter.size();
   }
-  if (!is_word_character(text[start])) return start + 1;
-  return std::find_if_not(text.begin() + start, text.end(), is_word_character) - text.begin();
+  while (text.substr(end).starts_with('$')) end = find_word_end(end + 1);
+  return end;
+}
+
+// Returns the offset after the block comment at `start`, which can contain others.
+size_t find_comment_end(std::string_view text, size_t start) {
+  size_t offset = start + 2;
+  for (int depth = 1; depth > 0 && offset < text.size(); ++offset) {
+    const std::string_view characters = text.substr(offset, 2);
+    if (characters != "/*" && characters != "*/") continue;
+    depth += characters == "/*" ? 1 : -1;
+    ++offset;
+  }
+  return offset;
 }
 
 // Returns the ranges of the comma-separated elements in the parentheses that open at `start`.
@@ -58,6 +75,8 @@ TokenList::TokenList(std::string_view text) {
       ++offset;
     } else if (text[offset] == '\\' || text.substr(offset).starts_with("--")) {
       offset = text.find('\n', offset);
+    } else if (text.substr(offset).starts_with("/*")) {
+      offset = find_comment_end(text, offset);
     } else {
       tokens_.push_back(text.substr(offset, find_token_end(text, offset) - offset));
       offset += tokens_.back().size();

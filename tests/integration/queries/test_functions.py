@@ -225,6 +225,8 @@ def test_backup_keeps_functions(start_cluster, tmp_path):
     source, target = start_cluster(threads=1), start_cluster(threads=1)
     source.run_script(LEDGER + """
         CREATE FUNCTION negate(int) RETURNS int IMMUTABLE STRICT RETURN -$1;
+        CREATE FUNCTION add_twice(int, int, a$b$ text) RETURNS int
+            RETURN $1 + $2 /* it's /* ( */ ; */ + $1 + $2 + length(a$b$ || e'\\'' || a$b$);
         CREATE TABLE items (id int DEFAULT record_call(1) CHECK (negate(id) < 0));
         CREATE FUNCTION echo(anyelement = NULL) RETURNS anyelement LANGUAGE sql AS 'SELECT $1';
         CREATE DOMAIN positive AS int CHECK (negate(VALUE) < 0);

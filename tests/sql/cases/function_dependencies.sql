@@ -65,6 +65,8 @@ SELECT 'ab'::short_code;
 DROP FUNCTION is_code;
 DROP FUNCTION is_code CASCADE;
 INSERT INTO coupons VALUES ('ab');
+-- The backup test omits each DROP, and no restore accepts a row that fails the replaced is_code.
+DELETE FROM coupons WHERE code = 'ab';
 CREATE TYPE mood AS ENUM ('sad');
 CREATE FUNCTION get_mood() RETURNS mood LANGUAGE plpgsql AS 'BEGIN RETURN enum_last(NULL::app.mood); END';
 CREATE TABLE moods (id int, mood mood DEFAULT get_mood());
