@@ -66,3 +66,15 @@ The last version took 297 and 274 µs with the stream, against 245 and 259 µs w
 
 - An abandonment can lose the transaction that created or dropped the change index on some shards. Slot commands would then fail, or the horizon stay. Not tested.
 - Each slot reads the workers by itself, on one coordinator loop, and its batches are not charged to the memory budget.
+
+## Subsets of actions
+
+With `publish = 'insert'`, an update of a primary key arrived as an insertion, and with `'update'` not at all. Version headers link the old
+and new key within a shard, but a row that changes its shard is a plain insertion there, so sending updates would have covered only some cases.
+Net effects also hide a row that one transaction inserts and deletes, and some rewrites are a truncation plus insertions. Every proper
+subset therefore gives 0A000. Supporting one needs a record of each statement's changes.
+
+## Disk space
+
+Slots were invalidated only once a disk was full, when writes already got 53100. They are now invalidated at twice the reserve. A limit on
+retained bytes would be more direct, but the store does not know which garbage only a slot retains.

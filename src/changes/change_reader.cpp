@@ -9,11 +9,15 @@
 namespace tessera {
 namespace {
 
-// The worker loops share the first size, but each gets at least the second.
-constexpr size_t kChangeBatchSize = size_t{4} << 20;
 constexpr size_t kMinLoopBatchSize = size_t{32} << 10;
 constexpr Duration kChangeRequestTimeout = 10s;
 constexpr Duration kChangeRetryInterval = 50ms;
+
+// Includes a copy of the rows in the consumer's output.
+template <typename Response>
+size_t estimate_response_memory(const Response& response) {
+  return 2 * (response.ByteSizeLong() + response.changes_size() * sizeof(proto::RowChange));
+}
 
 // Moves `changes` to the result in the order of their delivery.
 std::vector<proto::RowChange> sort_changes(std::vector<proto::RowChange*> changes) {
@@ -48,7 +52,7 @@ Task<ChangeReader::Batch> ChangeReader::read_batch(Timestamp first, Timestamp la
   for (std::vector<ShardId> missing_ids = list_all_shards(view_); !missing_ids.empty();) {
     auto groups = std::move(group_by_primary(view_, std::exchange(missing_ids, {})).get_groups());
     if (responses.empty())
-      request.set_max_byte_count(std::max(kChangeBatchSize / groups.size(), kMinLoopBatchSize));
+      request.set_max_byte_count(std::max(batch_size_ / groups.size(), kMinLoopBatchSize));
     std::vector<RpcResult<proto::ChangeBatch>> results(groups.size());
     TaskGroup calls(loop_);
     for (size_t index = 0; index < groups.size(); ++index) {
@@ -71,12 +75,22 @@ Task<ChangeReader::Batch> ChangeReader::read_batch(Timestamp first, Timestamp la
     if (error != nullptr) co_await wait_before_retry(*error);
   }
   std::vector<proto::RowChange*> changes;
+  size_t byte_count = 0;
   for (proto::ChangeBatch& response : responses) {
+    byte_count += estimate_response_memory(response);
     for (proto::RowChange& change : *response.mutable_changes()) {
       if (change.commit_timestamp() < end_timestamp) changes.push_back(&change);
     }
   }
-  co_return Batch{sort_changes(std::move(changes)), end_timestamp};
+  auto charge = std::make_unique<PoolCharge>(memory_pool_);
+  try {
+    charge->grow_to(byte_count);
+  } catch (const SqlError&) {
+    batch_size_ = std::max(batch_size_ / 4, kMinLoopBatchSize);
+    co_return Batch{{}, first};
+  }
+  batch_size_ = std::min(batch_size_ + kMinLoopBatchSize, kMaxBatchSize);
+  co_return Batch{sort_changes(std::move(changes)), end_timestamp, std::move(charge)};
 }
 
 Task<> ChangeReader::read_transaction(Timestamp timestamp, const proto::ChangeFilter& filter,
@@ -120,6 +134,8 @@ Task<> ChangeReader::read_pages(proto::ChangePageRequest request, ShardId shard_
       co_await wait_before_retry(*result.error);
       continue;
     }
+    PoolCharge charge(memory_pool_);
+    charge.grow_to(estimate_response_memory(result.response));
     auto& changes = *result.response.mutable_changes();
     const std::vector<proto::RowChange> sorted =
         sort_changes({changes.pointer_begin(), changes.pointer_end()});

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <span>
 #include <vector>
 
 #include "changes/change_messages.pb.h"
+#include "common/pool_charge.h"
 #include "metadata/cluster_view.h"
 
 namespace tessera {
@@ -20,11 +22,14 @@ class ChangeReader {
     std::vector<proto::RowChange> changes;
     // As in proto::ChangeBatch.
     Timestamp end_timestamp = 0;
+    std::unique_ptr<PoolCharge> charge{};
   };
 
   // `handle_wait` is awaited between two requests of one call, and can throw to end that call.
-  ChangeReader(EventLoop& loop, ClusterView& view, std::function<Task<>()> handle_wait)
-      : loop_(loop), view_(view), handle_wait_(std::move(handle_wait)) {}
+  // A call throws 53200 if `memory_pool`, which can be null, has no space for one page of changes.
+  ChangeReader(EventLoop& loop, ClusterView& view, SharedMemoryPool* memory_pool,
+               std::function<Task<>()> handle_wait)
+      : loop_(loop), view_(view), memory_pool_(memory_pool), handle_wait_(std::move(handle_wait)) {}
 
   // Returns the first transactions from `first` through `last`. The batch ends at `first` if the
   // transaction there needs read_transaction.
@@ -37,13 +42,18 @@ class ChangeReader {
                        Consumer consume);
 
  private:
+  static constexpr size_t kMaxBatchSize = size_t{4} << 20;
+
   Task<> read_pages(proto::ChangePageRequest request, ShardId shard_id, Consumer consume);
   // Throws `error` unless it is transient.
   Task<> wait_before_retry(const SqlError& error);
 
   EventLoop& loop_;
   ClusterView& view_;
+  SharedMemoryPool* memory_pool_;
   std::function<Task<>()> handle_wait_;
+  // The worker loops share it. It shrinks when `memory_pool_` refuses a batch.
+  size_t batch_size_ = kMaxBatchSize;
 };
 
 }  // namespace tessera

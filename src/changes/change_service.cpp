@@ -63,7 +63,7 @@ void register_change_service(RpcNode& rpc_node, ClusterView& view, ShardSet& sha
         consumed = std::max(consumed, request.consumed_timestamp());
         proto::ChangeRetentionResponse response;
         response.set_clock(environment.clock.generate_timestamp());
-        response.set_is_disk_full(environment.store.is_disk_full());
+        response.set_is_disk_space_low(environment.store.is_disk_space_low());
         rpc_node.send_response(caller, response);
       });
   rpc_node.get_loop().spawn_task(maintain_retention(rpc_node, view, shards));

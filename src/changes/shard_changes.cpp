@@ -3,7 +3,9 @@
 #include <deque>
 
 #include "changes/shard_resolution.h"
+#include "common/pool_charge.h"
 #include "storage/change_index.h"
+#include "storage/transaction_memory.h"
 #include "storage/version_reader.h"
 #include "transaction/time_slice.h"
 
@@ -25,6 +27,10 @@ RelationFilter decode_filter(const proto::ChangeFilter& filter) {
   RelationFilter relations;
   for (const auto& relation : filter.relations()) relations[relation.id()] = &relation;
   return relations;
+}
+
+PoolCharge create_response_charge(ShardSet& shards) {
+  return PoolCharge(&shards.get_environment().store.get_transaction_memory().get_pool(), "worker");
 }
 
 // One primary's committed versions in an inclusive range of timestamps.
@@ -163,7 +169,7 @@ class ChangeBatchBuilder {
     end_timestamp_ = decode_change_key(range.start).commit_timestamp;
   }
 
-  Task<proto::ChangeBatch> read_batch() {
+  Task<proto::ChangeBatch> read_batch(PoolCharge& charge) {
     proto::ChangeBatch batch;
     RowChanges& changes = *batch.mutable_changes();
     size_t byte_count = 0;
@@ -174,6 +180,13 @@ class ChangeBatchBuilder {
       if (timestamp >= end_timestamp_) break;
       byte_count += co_await reader->read_version({timestamp, relation_id, row_key},
                                                   *filter_.at(relation_id), changes);
+      // Large rows are read in pages, so that a coordinator does not get one from each loop at
+      // once.
+      if (byte_count > request_.max_byte_count() + kChangePageSize) {
+        end_timestamp_ = timestamp;
+        break;
+      }
+      charge.grow_to(byte_count);
       co_await time_slice_.yield_if_expired();
     }
     while (!changes.empty() && changes.rbegin()->commit_timestamp() >= end_timestamp_)
@@ -239,7 +252,8 @@ Task<proto::ChangeBatch> read_changes(ShardSet& shards, const proto::ChangeBatch
     response_time = std::max(response_time, loop.get_time() + reader.get_response_delay());
     co_await builder.add_shard(reader);
   }
-  proto::ChangeBatch batch = co_await builder.read_batch();
+  PoolCharge charge = create_response_charge(shards);
+  proto::ChangeBatch batch = co_await builder.read_batch(charge);
   if (const TimePoint now = loop.get_time(); now < response_time)
     co_await loop.sleep_for(response_time - now);
   co_return batch;
@@ -257,6 +271,8 @@ Task<proto::ChangePage> read_changes(ShardSet& shards, const proto::ChangePageRe
                            : reader.scan_relation(request.scanned_relation_id(),
                                                   {.start = request.start_key()}, changes));
   if (resume_key) page.set_resume_key(*resume_key);
+  PoolCharge charge = create_response_charge(shards);
+  charge.grow_to(page.ByteSizeLong() + changes.size() * kChangeOverhead);
   if (delay > Duration::zero()) co_await loop.sleep_for(delay);
   co_return page;
 }

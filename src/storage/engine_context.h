@@ -39,6 +39,7 @@ struct EngineContext {
   // read that is at or above it after opening its cursor has seen every version that it needs.
   std::atomic<Timestamp> horizon = 0;
   SharedMemoryPool memory_pool;
+  std::atomic<bool> is_disk_space_low = false;
   std::atomic<bool> is_disk_full = false;
   std::atomic<bool> is_spill_space_exhausted = false;
   // The space that the merges of the stored spills will take.

@@ -151,6 +151,7 @@ class BufferedMvccStore final : public MvccStore {
   }
 
   [[nodiscard]] bool is_disk_full() const override { return context_.is_disk_full; }
+  [[nodiscard]] bool is_disk_space_low() const override { return context_.is_disk_space_low; }
   [[nodiscard]] bool is_spill_space_exhausted() const override {
     return context_.is_spill_space_exhausted;
   }

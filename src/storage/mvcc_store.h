@@ -158,6 +158,8 @@ class MvccStore {
   // True while the free disk space is below a reserve. Writes still succeed, but callers must
   // refuse new ones that free no space.
   [[nodiscard]] virtual bool is_disk_full() const = 0;
+  // True while the free disk space is below twice that reserve, or is_disk_full holds.
+  [[nodiscard]] virtual bool is_disk_space_low() const = 0;
   // True while the free disk space would not suffice to merge more spilled rows, so callers must
   // also refuse the deletions of transactions that spill. It implies is_disk_full.
   [[nodiscard]] virtual bool is_spill_space_exhausted() const = 0;

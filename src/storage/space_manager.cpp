@@ -99,6 +99,7 @@ Task<> measure_free_space(EngineContext& context, EventLoop& loop,
     ballast_size = std::min(
         {reserve_size / 4, context.key_value_store.get_compaction_space(), kMaxBallastSize});
     const bool is_full = *free_size < reserve_size || has_recent_disk_space_wait();
+    context.is_disk_space_low = is_full || *free_size < 2 * reserve_size;
     if (is_full != was_full) {
       context.is_disk_full = is_full;
       full_gauge.Set(is_full ? 1 : 0);

@@ -88,49 +88,28 @@ class ChangeSender final : public TableChangeConsumer {
           {SqlState::kWarning, "a publication of this stream was dropped or renamed at {}",
            format_lsn(stream_.get_position())});
     }
-    // A table that has left the publications keeps its actions for the transaction that removes it.
-    for (const auto& [oid, entry] : catalog) {
-      if (const uint32_t actions = compute_actions(*entry)) actions_[oid] = actions;
-    }
-  }
-
-  [[nodiscard]] uint32_t compute_actions(const RelationDescriptor& table) const {
-    uint32_t actions = 0;
-    for (const DescriptorPtr& publication : publications_) {
-      if (is_table_published(*publication, table))
-        actions |= publication->get_definition<PublicationDefinition>().actions;
-    }
-    return actions;
   }
 
   // An update never changes the primary key, because that is a deletion and an insertion.
   [[nodiscard]] std::optional<Interest> get_interest(
       const RelationDescriptor& table) const override {
-    using enum PublicationDefinition::Action;
-    const uint32_t actions = compute_actions(table);
-    if (actions == 0) return std::nullopt;
+    const auto publishes_table = [&](const DescriptorPtr& publication) {
+      return publication->get_definition<PublicationDefinition>().actions != 0 &&
+             is_table_published(*publication, table);
+    };
+    if (std::ranges::none_of(publications_, publishes_table)) return std::nullopt;
     return Interest{.needs_old_rows = table.primary_key.empty() ||
-                                      list_identity_columns(table) != table.primary_key,
-                    .splits_unique_updates = (~actions & (kInsert | kUpdate | kDelete)) == 0};
+                                      list_identity_columns(table) != table.primary_key};
   }
 
   void write_change(const DescriptorPtr& table, const proto::RowChange& change) override {
-    // Indexed by proto::RowChange::Kind.
-    constexpr uint32_t kActions[] = {PublicationDefinition::kDelete, PublicationDefinition::kUpdate,
-                                     PublicationDefinition::kInsert};
     check_slot_is_valid(session_, slot_);
-    if ((actions_.at(table->oid) & kActions[change.kind()]) != 0)
-      writer_.write_change(table, change);
+    writer_.write_change(table, change);
   }
 
   void write_truncation(Timestamp commit_timestamp,
                         std::span<const DescriptorPtr> tables) override {
-    std::vector<DescriptorPtr> published_tables;
-    for (const DescriptorPtr& table : tables) {
-      if ((actions_.at(table->oid) & PublicationDefinition::kTruncate) != 0)
-        published_tables.push_back(table);
-    }
-    if (!published_tables.empty()) writer_.write_truncation(commit_timestamp, published_tables);
+    writer_.write_truncation(commit_timestamp, tables);
   }
 
   void end_transaction() override {
@@ -197,8 +176,6 @@ class ChangeSender final : public TableChangeConsumer {
   PgoutputWriter writer_;
   TableChangeStream stream_;
   std::vector<DescriptorPtr> publications_;
-  // By table OID.
-  absl::flat_hash_map<uint32_t, uint32_t> actions_;
   TimePoint reply_time_ = session_.get_time();
   TimePoint keepalive_time_ = reply_time_;
   TimePoint save_time_ = reply_time_ + kSlotSaveInterval;

@@ -4,6 +4,7 @@
 
 #include "catalog/publications.h"
 #include "types/byte_order.h"
+#include "types/defined_types.h"
 
 namespace tessera {
 namespace {
@@ -59,10 +60,24 @@ void PgoutputWriter::end_transaction() {
   session_.client.send_copy_data(message_);
 }
 
+// As in PostgreSQL, a domain has its own OID and the name of its base type.
+void PgoutputWriter::describe_type(DataType type) {
+  const uint32_t oid = get_type_oid(type.get_declared_type());
+  if (oid < kFirstUserTypeOid) return;
+  start_message('Y', commit_lsn_);
+  append_number(oid, 4);
+  type.domain = TypeId::kNone;
+  if (const TypeId named_type = find_named_type(type); named_type != TypeId::kNone)
+    message_ += get_type_identity(named_type).schema;
+  message_ += '\0' + std::string(get_type_info(type.id).name) + '\0';
+  session_.client.send_copy_data(message_);
+}
+
 const PgoutputWriter::SentRelation& PgoutputWriter::describe_relation(const DescriptorPtr& table) {
   SentRelation& relation = relations_[table->oid];
   if (relation.table == table) return relation;
   relation = {table, list_published_columns(*table), list_identity_columns(*table)};
+  for (const uint32_t index : relation.columns) describe_type(table->columns[index].type);
   start_message('R', commit_lsn_);
   append_number(table->oid, 4);
   message_ += table->schema + '\0' + table->name + '\0';
@@ -74,7 +89,7 @@ const PgoutputWriter::SentRelation& PgoutputWriter::describe_relation(const Desc
     append_number(relation.is_identity_column(index) ? 1 : 0, 1);
     message_ += column.name + '\0';
     append_number(get_type_oid(column.type.get_declared_type()), 4);
-    append_number(column.type.typmod, 4);
+    append_number(column.type.get_declared_typmod(), 4);
   }
   session_.client.send_copy_data(message_);
   return relation;

@@ -22,7 +22,7 @@ class PgoutputWriter {
         format_(format),
         format_context_(session.transaction.get_format_context()) {}
 
-  // These two first send Begin and Relation if those are due.
+  // These two first send Begin, Type and Relation if those are due.
   void write_change(const DescriptorPtr& table, const proto::RowChange& change);
   void write_truncation(Timestamp commit_timestamp, std::span<const DescriptorPtr> tables);
   // Sends Commit if there has been a Begin.
@@ -43,6 +43,7 @@ class PgoutputWriter {
   };
 
   void begin_transaction(Timestamp commit_timestamp);
+  void describe_type(DataType type);
   const SentRelation& describe_relation(const DescriptorPtr& table);
   void start_message(char type, Lsn lsn);
   void append_number(uint64_t number, size_t byte_count);

@@ -20,6 +20,12 @@ uint32_t parse_published_actions(std::string_view text) {
                      R"(unrecognized value for publication option "publish": "{}")", name);
     actions |= 1U << (found - std::begin(kNames));
   }
+  // A stream has net effects: an UPDATE can become a deletion and an insertion, and a rewrite a
+  // truncation and insertions. A subset of those would omit or invent changes.
+  if (actions != PublicationDefinition().actions) {
+    throw SqlError(SqlState::kFeatureNotSupported, "publish = '{}' is not supported", text)
+        .with_hint("Publish all of insert, update, delete and truncate.");
+  }
   return actions;
 }
 

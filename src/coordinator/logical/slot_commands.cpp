@@ -99,6 +99,12 @@ Task<> drop_slot(SessionContext& session, std::string name, bool waits) {
   }
 }
 
+Task<> drop_database_slots(SessionContext& session, uint32_t database_oid) {
+  for (const ReplicationSlot& slot : co_await list_slots(session.loop)) {
+    if (slot.database_oid == database_oid) co_await drop_slot(session, slot.name, /*waits=*/false);
+  }
+}
+
 Task<ReplicationSlot> acquire_slot(SessionContext& session, std::string name) {
   while (true) {
     ReplicationSlot slot = co_await fetch_slot(session.loop, name);

@@ -14,6 +14,7 @@ Task<> require_replication_privilege(SessionContext& session, std::string_view a
 Task<Timestamp> create_slot(SessionContext& session, std::string name);
 // Throws 55006 if another session uses the slot, unless `waits` is set.
 Task<> drop_slot(SessionContext& session, std::string name, bool waits);
+Task<> drop_database_slots(SessionContext& session, uint32_t database_oid);
 // Makes the session the owner of a valid slot of its database.
 Task<ReplicationSlot> acquire_slot(SessionContext& session, std::string name);
 // Throws 55000 with the result of find_invalidation_reason.

@@ -11,12 +11,12 @@ namespace {
 
 constexpr Duration kRetentionRequestTimeout = 1s;
 // Old versions are kept for about half of this time even without a slot.
-constexpr Duration kMaxLagWithFullDisk = 30s;
+constexpr Duration kMaxLagWithLowDiskSpace = 30s;
 
 struct WorkerStatus {
   // The lowest one, so that a single wall clock that is ahead invalidates no slot at once.
   Timestamp clock = kMaxTimestamp;
-  bool has_full_disk = false;
+  bool has_low_disk_space = false;
 };
 
 Task<> send_retention_request(RpcPeer& peer, const proto::ChangeRetentionRequest& request,
@@ -25,7 +25,7 @@ Task<> send_retention_request(RpcPeer& peer, const proto::ChangeRetentionRequest
       co_await peer.call_method<proto::ChangeRetentionResponse>(request, kRetentionRequestTimeout);
   if (result.error) co_return;
   status.clock = std::min(status.clock, result.response.clock());
-  status.has_full_disk |= result.response.is_disk_full();
+  status.has_low_disk_space |= result.response.is_disk_space_low();
 }
 
 Task<WorkerStatus> release_changes(LoopContext& loop, Lsn min_lsn) {
@@ -58,8 +58,8 @@ Task<> enforce_slot_limits(LoopContext& loop, const ReplicationSlot& slot,
   std::string reason = find_invalidation_reason(slot, loop.cluster_view.get_map());
   if (slot.max_lag > Duration::zero() && lag > slot.max_lag)
     reason = "its lag exceeded tessera.max_slot_lag";
-  if (workers.has_full_disk && lag > kMaxLagWithFullDisk)
-    reason = "it retained changes while a worker's disk was full";
+  if (workers.has_low_disk_space && lag > kMaxLagWithLowDiskSpace)
+    reason = "it retained changes while a worker was low on disk space";
   if (reason.empty()) co_return;
   co_await invalidate_slot(loop, slot, reason);
   spdlog::warn(R"(invalidated replication slot "{}": {})", slot.name, reason);

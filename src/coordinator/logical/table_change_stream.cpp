@@ -44,7 +44,7 @@ TableChangeStream::TableChangeStream(SessionContext& session, Timestamp position
                                      TableChangeConsumer& consumer)
     : session_(session),
       consumer_(consumer),
-      reader_(session.loop.event_loop, session.loop.cluster_view,
+      reader_(session.loop.event_loop, session.loop.cluster_view, session.loop.get_memory_pool(),
               [&consumer] { return consumer.flush_changes(); }),
       position_(position) {}
 
@@ -76,10 +76,8 @@ void TableChangeStream::select_tables() {
   selection_.clear();
   for (const auto& [oid, entry] : *catalog_) {
     if (entry->kind != RelationKind::kTable) continue;
-    const auto interest = consumer_.get_interest(*entry);
-    if (!interest) continue;
-    SelectedTable& table = selection_[entry->id] = {entry, interest->needs_old_rows};
-    if (interest->splits_unique_updates) table.unique_columns = list_unique_columns(*entry);
+    if (const auto interest = consumer_.get_interest(*entry))
+      selection_[entry->id] = {entry, interest->needs_old_rows, list_unique_columns(*entry)};
   }
 }
 
@@ -101,7 +99,7 @@ Task<> TableChangeStream::deliver_changes() {
   if (resolved.get_timestamp() < position_) co_await resolved.wait_for_advance();
   if (resolved.get_timestamp() < position_) co_return;
   if (!catalog_) co_await load_catalog();
-  auto [changes, end_timestamp] = co_await reader_.read_batch(
+  auto [changes, end_timestamp, charge] = co_await reader_.read_batch(
       position_, resolved.get_timestamp(), add_catalog_relation(make_filter(selection_)));
   const auto catalog_change =
       std::ranges::find_if(changes, std::bind_front(&TableChangeStream::changes_catalog, this));

@@ -16,9 +16,6 @@ class TableChangeConsumer {
   struct Interest {
     // For updates. A deletion always has its old row.
     bool needs_old_rows = false;
-    // An update of a column of a unique index becomes a deletion and an insertion. No order of the
-    // updates could pass two rows' values to each other without a duplicate.
-    bool splits_unique_updates = false;
   };
 
   virtual ~TableChangeConsumer() = default;
@@ -51,7 +48,8 @@ class TableChangeStream {
   struct SelectedTable {
     DescriptorPtr descriptor;
     bool needs_old_rows = false;
-    // Those whose updates are split.
+    // An update of one of these becomes a deletion and an insertion. No order of the updates could
+    // pass two rows' values to each other without a duplicate.
     std::vector<uint32_t> unique_columns{};
   };
   using Selection = std::map<RelationId, SelectedTable>;

@@ -30,6 +30,7 @@ class Consumer:
         self.cursor = self.connection.cursor()
         self.slot_name = server.database_name
         self.table_names = {}
+        self.type_names = []
         self.end_lsn = 0
 
     def create_slot(self):
@@ -37,9 +38,11 @@ class Consumer:
         self.cursor.create_replication_slot(self.slot_name, output_plugin="pgoutput")
         return self.cursor.fetchone()[2]
 
-    def start_stream(self):
+    def start_stream(self, start_lsn=0):
         options = {"proto_version": "1", "publication_names": "changes"}
-        self.cursor.start_replication(self.slot_name, options=options)
+        self.cursor.start_replication(
+            self.slot_name, start_lsn=start_lsn, options=options, status_interval=1
+        )
 
     def confirm_transactions(self):
         self.cursor.send_feedback(flush_lsn=self.end_lsn, force=True)
@@ -59,6 +62,8 @@ class Consumer:
             message_type, number = stream.read(1).decode(), read_integer(stream, 4)
             if message_type == "R":
                 self.table_names[number] = stream.read().split(b"\0")[1].decode()
+            elif message_type == "Y":
+                self.type_names.append(tuple(stream.read().decode().split("\0")[:2]))
             elif message_type == "T":
                 stream.read(1)
                 changes += [("T", self.table_names[read_integer(stream, 4)]) for _ in range(number)]

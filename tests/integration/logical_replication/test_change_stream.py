@@ -65,13 +65,67 @@ def test_net_effects(session, consumer):
         "UPDATE copies SET amount = NULL": [("U", "copies", ("1", "13"), ("1", None))],
         "DELETE FROM items; TRUNCATE items; INSERT INTO items VALUES (4, 40)":
             [("T", "items"), ("I", "items", ("4", "40"))],
-        "ALTER PUBLICATION changes SET (publish = 'insert'); DELETE FROM items;"
         "INSERT INTO copies VALUES (5, 50); ALTER TABLE copies RENAME TO renamed":
             [("I", "renamed", ("5", "50"))],
     }
     for statement, expected_changes in cases.items():
         session.run_query(statement)
         check_equal(consumer.read_transaction(), expected_changes)
+
+
+@pytest.mark.parametrize("actions", ["insert", "update", "truncate", "insert, update, delete"])
+def test_subset_of_actions_is_refused(session, actions):
+    """Net effects do not show which kind of statement has caused them."""
+    for command in ("CREATE PUBLICATION p WITH", "ALTER PUBLICATION changes SET"):
+        check_equal(session.try_query(f"{command} (publish = '{actions}')").sqlstate, "0A000")
+
+
+def test_publication_without_actions(session, consumer):
+    """An empty `publish` omits the transactions that commit while it is set."""
+    for key, actions in ((3, ""), (4, "insert, update, delete, truncate")):
+        session.run_query(f"ALTER PUBLICATION changes SET (publish = '{actions}')")
+        session.run_query(f"INSERT INTO items VALUES ({key}, 0)")
+    check_equal(consumer.read_transaction(), [("I", "items", ("4", "0"))])
+
+
+def test_defined_types(session, consumer):
+    """A Type message names each user-defined column type, or the base type of a domain."""
+    session.run_query("""
+        CREATE TYPE color AS ENUM ('red'); CREATE DOMAIN code AS varchar(3);
+        CREATE DOMAIN shade AS color; CREATE TYPE pair AS (a int, b color);
+        CREATE TABLE typed (a color, b color[], c code, d shade, e pair, f code[])""")
+    session.run_query("INSERT INTO typed VALUES ('red', '{red}', 'x', 'red', '(1,red)', '{y}')")
+    old_row = ("red", "{red}", "x", "red", "(1,red)", "{y}")
+    check_equal(consumer.read_transaction(), [("I", "typed", old_row)])
+    check_equal(
+        " ".join(map(".".join, consumer.type_names)),
+        "public.color public._color .varchar public.color public.pair public._code",
+    )
+    session.run_query("ALTER TYPE color RENAME VALUE 'red' TO 'tan'")
+    session.run_query("DELETE FROM typed")
+    new_row = tuple(value.replace("red", "tan") for value in old_row)
+    check_equal(consumer.read_transaction(), [("D", "typed", new_row)])
+
+
+def test_drop_database_drops_its_slots(database, session, consumer):
+    """The slots of other databases remain."""
+    session.run_query("CREATE DATABASE dropped")
+    with database.open_connection(dbname="dropped", replication="database") as connection:
+        connection.execute("CREATE_REPLICATION_SLOT dropped LOGICAL pgoutput")
+    session.run_query("DROP DATABASE dropped")
+    check_equal(session.try_query("SELECT pg_drop_replication_slot('dropped')").sqlstate, "42704")
+    session.run_query("INSERT INTO items VALUES (3, 30)")
+    check_equal(consumer.read_transaction(), [("I", "items", ("3", "30"))])
+
+
+def test_rows_larger_than_a_batch(session, consumer):
+    """Large rows arrive in commit order between small ones."""
+    sizes = [1, 6 << 20, 2, 7 << 20, 3]
+    session.run_query("ALTER TABLE items ADD body text")
+    for size in sizes:
+        session.run_query(f"UPDATE items SET body = repeat('x', {size})")
+    for size in sizes:
+        check_equal([len(change[2][2]) for change in consumer.read_transaction()], [size, size])
 
 
 def test_unique_values_pass_between_rows(session, consumer):

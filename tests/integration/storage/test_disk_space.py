@@ -132,6 +132,20 @@ def test_full_disks_refuse_writes_until_rows_are_deleted(request, create_small_c
     assert cluster.get_pids() == pids
 
 
+def test_slot_is_invalidated_before_the_disk_is_full(request, create_small_cluster):
+    if rerun_in_mount_namespace(request):
+        return
+    # Less than twice the reserve is free.
+    cluster = create_small_cluster()
+    with cluster.open_connection(replication="database") as connection:
+        connection.execute("CREATE_REPLICATION_SLOT unread LOGICAL pgoutput")
+    with create_table(cluster) as connection:
+        assert all(try_insert(connection, index) for index in range(8))
+        query = "SELECT invalidation_reason ~ 'disk space' FROM pg_replication_slots"
+        wait_until(lambda: connection.execute(query).fetchone()[0])
+    assert not any("the disk is full" in cluster.read_log(name) for name in WORKERS)
+
+
 def test_one_disk_without_any_space_stops_nothing(request, create_small_cluster):
     if rerun_in_mount_namespace(request):
         return

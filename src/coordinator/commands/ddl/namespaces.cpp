@@ -5,6 +5,7 @@
 #include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/commands/ddl/table_storage.h"
 #include "coordinator/commands/roles/command_authorization.h"
+#include "coordinator/logical/slot_commands.h"
 #include "coordinator/schema/access_control/role_directory.h"
 #include "coordinator/schema/catalog/catalog_setup.h"
 #include "coordinator/schema/catalog/invalidation.h"
@@ -133,6 +134,8 @@ Task<> drop_database(SessionContext& session, const ast::DropStatement& statemen
     }
   }
   co_await session.catalog.delete_entry(*database);
+  // This is the last step, because a rollback does not undo it.
+  co_await drop_database_slots(session, database->oid);
 }
 
 }  // namespace tessera
