@@ -78,3 +78,9 @@ subset therefore gives 0A000. Supporting one needs a record of each statement's 
 
 Slots were invalidated only once a disk was full, when writes already got 53100. They are now invalidated at twice the reserve. A limit on
 retained bytes would be more direct, but the store does not know which garbage only a slot retains.
+
+## Clients that confirm one more
+
+npm's `pg-logical-replication` confirms the LSN of every message plus 1. Rows had their transaction's commit LSN, so the first message confirmed
+the whole transaction, and a disconnection lost the rest. Rows and keepalives now have an LSN one lower. That client can still skip a commit
+exactly 1 ns after a confirmed one; excluding this needs gaps between LSNs.

@@ -56,7 +56,7 @@ class ChangeSender final : public TableChangeConsumer {
       : session_(session),
         slot_(slot),
         options_(std::move(options)),
-        writer_(session, options_.format),
+        writer_(session, options_.format, start_lsn),
         stream_(session, std::max(start_lsn, slot.confirmed_lsn), *this) {}
 
   Task<> send_changes() {

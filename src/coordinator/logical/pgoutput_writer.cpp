@@ -23,17 +23,23 @@ void PgoutputWriter::append_number(uint64_t number, size_t byte_count) {
   append_big_endian(number, byte_count, message_);
 }
 
-void PgoutputWriter::start_message(char type, Lsn lsn) {
+// Some clients confirm the LSN of each message plus 1, which must not pass a commit at `position`.
+void PgoutputWriter::advance_progress(Timestamp position) {
+  progress_lsn_ = std::max(progress_lsn_, position - 1);
+}
+
+void PgoutputWriter::start_message(char type) {
   message_ = 'w';
-  append_number(lsn, 8);
-  append_number(lsn, 8);
+  append_number(progress_lsn_, 8);
+  append_number(progress_lsn_, 8);
   append_number(send_time_, 8);
   message_ += type;
 }
 
-void PgoutputWriter::write_keepalive(Lsn lsn, bool requests_reply) {
+void PgoutputWriter::write_keepalive(Timestamp position, bool requests_reply) {
+  advance_progress(position);
   message_ = 'k';
-  append_number(lsn, 8);
+  append_number(progress_lsn_, 8);
   append_number(convert_to_timestamptz(session_.loop.event_loop.get_wall_time()), 8);
   append_number(requests_reply ? 1 : 0, 1);
   session_.client.send_copy_data(message_);
@@ -42,7 +48,8 @@ void PgoutputWriter::write_keepalive(Lsn lsn, bool requests_reply) {
 void PgoutputWriter::begin_transaction(Timestamp commit_timestamp) {
   if (std::exchange(commit_lsn_, commit_timestamp) != 0) return;
   send_time_ = convert_to_timestamptz(session_.loop.event_loop.get_wall_time());
-  start_message('B', commit_lsn_);
+  advance_progress(commit_timestamp);
+  start_message('B');
   append_number(commit_lsn_, 8);
   append_number(convert_to_timestamptz(commit_lsn_), 8);
   append_number(kFirstNormalXid + commit_lsn_ % (UINT32_MAX - kFirstNormalXid), 4);
@@ -52,7 +59,8 @@ void PgoutputWriter::begin_transaction(Timestamp commit_timestamp) {
 void PgoutputWriter::end_transaction() {
   if (commit_lsn_ == 0) return;
   const Lsn end_lsn = commit_lsn_ + 1;
-  start_message('C', end_lsn);
+  progress_lsn_ = end_lsn;
+  start_message('C');
   append_number(/*number=*/0, 1);
   append_number(commit_lsn_, 8);
   append_number(end_lsn, 8);
@@ -64,12 +72,12 @@ void PgoutputWriter::end_transaction() {
 void PgoutputWriter::describe_type(DataType type) {
   const uint32_t oid = get_type_oid(type.get_declared_type());
   if (oid < kFirstUserTypeOid) return;
-  start_message('Y', commit_lsn_);
+  start_message('Y');
   append_number(oid, 4);
-  type.domain = TypeId::kNone;
+  if (is_domain_type(type.domain)) type.domain = TypeId::kNone;
   if (const TypeId named_type = find_named_type(type); named_type != TypeId::kNone)
     message_ += get_type_identity(named_type).schema;
-  message_ += '\0' + std::string(get_type_info(type.id).name) + '\0';
+  message_ += '\0' + std::string(get_type_info(type.get_declared_type()).name) + '\0';
   session_.client.send_copy_data(message_);
 }
 
@@ -78,7 +86,7 @@ const PgoutputWriter::SentRelation& PgoutputWriter::describe_relation(const Desc
   if (relation.table == table) return relation;
   relation = {table, list_published_columns(*table), list_identity_columns(*table)};
   for (const uint32_t index : relation.columns) describe_type(table->columns[index].type);
-  start_message('R', commit_lsn_);
+  start_message('R');
   append_number(table->oid, 4);
   message_ += table->schema + '\0' + table->name + '\0';
   message_ += static_cast<char>(relation.identity_columns.empty() ? ReplicaIdentity::kFull
@@ -123,7 +131,7 @@ void PgoutputWriter::write_change(const DescriptorPtr& table, const proto::RowCh
   constexpr std::string_view kMessageTypes = "DUI";
   begin_transaction(change.commit_timestamp());
   const SentRelation& relation = describe_relation(table);
-  start_message(kMessageTypes[change.kind()], commit_lsn_);
+  start_message(kMessageTypes[change.kind()]);
   append_number(table->oid, 4);
   if (change.has_old_row()) {
     message_ += relation.identity_columns.empty() ? 'O' : 'K';
@@ -140,7 +148,7 @@ void PgoutputWriter::write_truncation(Timestamp commit_timestamp,
                                       std::span<const DescriptorPtr> tables) {
   begin_transaction(commit_timestamp);
   for (const DescriptorPtr& table : tables) describe_relation(table);
-  start_message('T', commit_lsn_);
+  start_message('T');
   append_number(tables.size(), 4);
   append_number(/*number=*/0, 1);
   for (const DescriptorPtr& table : tables) append_number(table->oid, 4);

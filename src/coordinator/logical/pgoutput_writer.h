@@ -17,17 +17,20 @@ int64_t convert_to_timestamptz(Timestamp timestamp);
 // Sends the messages of PostgreSQL's pgoutput plugin to the client of a session.
 class PgoutputWriter {
  public:
-  PgoutputWriter(SessionContext& session, WireFormat format)
+  // No message has an LSN below `start_lsn`.
+  PgoutputWriter(SessionContext& session, WireFormat format, Lsn start_lsn)
       : session_(session),
         format_(format),
-        format_context_(session.transaction.get_format_context()) {}
+        format_context_(session.transaction.get_format_context()),
+        progress_lsn_(start_lsn) {}
 
   // These two first send Begin, Type and Relation if those are due.
   void write_change(const DescriptorPtr& table, const proto::RowChange& change);
   void write_truncation(Timestamp commit_timestamp, std::span<const DescriptorPtr> tables);
   // Sends Commit if there has been a Begin.
   void end_transaction();
-  void write_keepalive(Lsn lsn, bool requests_reply);
+  // All commits below `position` must have been written.
+  void write_keepalive(Timestamp position, bool requests_reply);
 
  private:
   // The last Relation message of a table.
@@ -42,16 +45,19 @@ class PgoutputWriter {
     }
   };
 
+  void advance_progress(Timestamp position);
   void begin_transaction(Timestamp commit_timestamp);
   void describe_type(DataType type);
   const SentRelation& describe_relation(const DescriptorPtr& table);
-  void start_message(char type, Lsn lsn);
+  void start_message(char type);
   void append_number(uint64_t number, size_t byte_count);
   void append_tuple(const SentRelation& relation, std::string_view stored_row, bool is_identity);
 
   SessionContext& session_;
   const WireFormat format_;
   const FormatContext format_context_;
+  // The LSN in the header of the next message.
+  Lsn progress_lsn_;
   // By OID.
   absl::flat_hash_map<uint32_t, SentRelation> relations_;
   // 0 between transactions.

@@ -213,6 +213,24 @@ def test_resumption(database, session, consumer):
     check_equal(successor.end_lsn, consumer.end_lsn)
 
 
+def test_partly_confirmed_transaction(database, session, consumer):
+    """A transaction is repeated if its client has confirmed the LSN of a row plus 1, as npm's
+    pg-logical-replication does for each message."""
+    session.run_query("UPDATE items SET amount = 0")
+    while (message := consumer.read_message()).payload[:1] != b"U":
+        pass
+    lsn = message.data_start + 1
+    consumer.cursor.send_feedback(flush_lsn=lsn, force=True)
+    expected_text = "%X/%X" % divmod(lsn, 1 << 32)
+    wait_until(lambda: fetch_slot_column(session, "confirmed_flush_lsn") == expected_text)
+    consumer.connection.close()
+    wait_until(lambda: not fetch_slot_column(session, "active"))
+    session.run_query("DELETE FROM items")
+    successor = Consumer(database, 1)
+    successor.start_stream()
+    check_equal([change[0] for change in successor.read_transaction()], ["U", "U"])
+
+
 def test_invalidation(database, session):
     """A slot past its limit gives an error instead of a gap, and can be dropped."""
     consumer = Consumer(database, options="-c tessera.max_slot_lag=1s")

@@ -1,6 +1,5 @@
 """Transactions that mix schema changes, loads, savepoints and spilled writes."""
 
-import os
 import random
 
 import pytest
@@ -50,9 +49,9 @@ def test_mixed_transactions(start_cluster, row_count, transaction_count):
         CREATE TABLE markers (id int);
         CREATE PUBLICATION changes FOR ALL TABLES""")
     mirror = Mirror(cluster, ["items"])
-    generator = random.Random(int(os.environ.get("S", 1)))
+    generator = random.Random(1)
     keys = range(1)
-    for _ in range(transaction_count * int(os.environ.get("M", 1))):
+    for _ in range(transaction_count):
         with connection.transaction():
             for text in generator.choices(STATEMENTS, k=generator.randint(1, 4)):
                 if generator.random() < 0.15:

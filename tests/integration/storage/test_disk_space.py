@@ -9,7 +9,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness.concurrency import wait_until
+from harness.concurrency import poll_until, wait_until
 from harness.promises import check_equal, known_bug
 
 MIB = 1 << 20
@@ -135,14 +135,18 @@ def test_full_disks_refuse_writes_until_rows_are_deleted(request, create_small_c
 def test_slot_is_invalidated_before_the_disk_is_full(request, create_small_cluster):
     if rerun_in_mount_namespace(request):
         return
-    # Less than twice the reserve is free.
     cluster = create_small_cluster()
     with cluster.open_connection(replication="database") as connection:
         connection.execute("CREATE_REPLICATION_SLOT unread LOGICAL pgoutput")
     with create_table(cluster) as connection:
-        assert all(try_insert(connection, index) for index in range(8))
-        query = "SELECT invalidation_reason ~ 'disk space' FROM pg_replication_slots"
-        wait_until(lambda: connection.execute(query).fetchone()[0])
+        def check_slot(condition):
+            return connection.execute(f"SELECT {condition} FROM pg_replication_slots").fetchone()[0]
+
+        wait_until(lambda: check_slot("now() - confirmed_flush_time > '30s'"))
+        batch_index = 0
+        while not poll_until(lambda: check_slot("invalidation_reason ~ 'disk space'"), 0.5):
+            assert try_insert(connection, batch_index)
+            batch_index += 1
     assert not any("the disk is full" in cluster.read_log(name) for name in WORKERS)
 
 
