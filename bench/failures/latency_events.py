@@ -10,7 +10,6 @@ transactions/s and the p99 in ms. This also draws docs/latency.svg:
 
 import argparse
 import io
-import json
 import re
 import signal
 import subprocess
@@ -24,6 +23,7 @@ from common.cluster_setup import (
     add_core_arguments, get_endpoints, move_shards_continuously, run_default_cluster, use_cores,
 )
 from common.heavy_statements import run_heavy_statements
+from common.mix_run import MixRun
 from harness.cluster import Cluster
 from harness.namespace_cluster import NamespaceCluster
 from harness.programs import TESSERA_BINARY
@@ -31,7 +31,6 @@ from harness.slow_nodes import enable_hung_disks, hang_disk, throttle_process
 
 OFFERED_SHARE = 0.6
 REBALANCE_RATE = 40000
-SAMPLE_SECONDS = 0.1
 LEAD_SECONDS = 2
 PAUSE_SECONDS = 4
 WORKER = "worker-2"
@@ -53,23 +52,14 @@ class EventBenchmark:
 
     def run_mix(self, rate: int, seconds: int, cause_event: Callable[[], object]) -> Any:
         """Calls `cause_event` LEAD_SECONDS after the warm-up, and returns the report."""
-        command = [
-            str(TESSERA_BINARY), "bench", "run", "--json", f"--progress={SAMPLE_SECONDS}",
-            "--threads=6", "--warmup=1", f"--duration={seconds}", f"--rate={rate}",
-            f"--clients={self.arguments.clients}",
-            *(f"--connection={endpoint}" for endpoint in self.endpoints),
-        ]
-        progress_path = self.cluster.directory / "progress"
-        with progress_path.open("w") as progress, subprocess.Popen(
-            self.command_prefix + command, stdout=subprocess.PIPE, stderr=progress
-        ) as process:
-            while process.poll() is None and progress_path.stat().st_size == 0:
-                time.sleep(0.01)
-            time.sleep(1 + LEAD_SECONDS)
-            cause_event()
-            output = process.communicate()[0]
-        assert process.returncode == 0, (progress_path.read_text()[-500:], output[:2000])
-        return json.loads(output)
+        flags = ["--threads=6", "--warmup=1", f"--duration={seconds}", f"--rate={rate}",
+                 f"--clients={self.arguments.clients}"]
+        run = MixRun(self.endpoints, flags, self.command_prefix)
+        run.wait_for_start()
+        time.sleep(1 + LEAD_SECONDS)
+        cause_event()
+        assert not run.list_failures(), run.list_failures()
+        return run.wait_for_report()
 
     def start_nodes(self) -> None:
         with use_cores(self.arguments.server_cores):
