@@ -19,6 +19,7 @@
 #include "coordinator/execution/cursor_row_sink.h"
 #include "coordinator/execution/execute_statement.h"
 #include "coordinator/execution/statement_locks.h"
+#include "coordinator/introspection/system_catalogs/session_system_catalog.h"
 #include "coordinator/routines/procedural/do_block.h"
 #include "coordinator/routines/procedural/procedure_call.h"
 #include "coordinator/schema/access_control/query_authorization.h"
@@ -167,6 +168,8 @@ Task<> UtilityRunner::declare_cursor(Portal& portal, const ast::DeclareCursorSta
   }
   session_.cursors.check_name_is_unused(statement.name);
   auto cursor = std::make_shared<Cursor>(statement, create_cursor_spool(session_));
+  cursor->uses_snapshot_types =
+      !statement.is_holdable && session_.system_catalog.is_dump_transaction();
   cursor->source = std::make_shared<Portal>(
       Portal{.statement = std::make_shared<PreparedStatement>(*portal.statement),
              .parameters = portal.parameters,
@@ -228,7 +231,8 @@ Task<std::unique_ptr<StatementExecution>> UtilityRunner::move_cursor(
       portals_.has_named_portal(fetch.name))
     co_return std::make_unique<SkippedRows>(co_await move_portal(fetch));
   Cursor& cursor = session_.cursors.get_cursor(fetch.name);
-  if (!fetch.is_move) co_await check_types_unchanged(session_.catalog, cursor);
+  if (!fetch.is_move && !cursor.uses_snapshot_types)
+    co_await check_types_unchanged(session_.catalog, cursor);
   if (cursor.source && !cursor.source->has_started &&
       !can_suspend_plan(*cursor.source->statement->compiled->plan)) {
     // This FETCH locks all rows, so a rollback that releases the locks must close the cursor.

@@ -40,6 +40,8 @@ class Cursor {
   // The suspended query, or null once it has ended.
   std::shared_ptr<Portal> source;
   bool has_failed = false;
+  // A dump reads the enum labels of its snapshot instead of the current ones.
+  bool uses_snapshot_types = false;
   // A function in its query can name the cursor.
   bool is_running = false;
 
