@@ -78,21 +78,36 @@ Task<uint64_t> compute_index_version(SessionContext& session) {
   co_return std::ranges::any_of(slots, &ReplicationSlot::is_valid) ? 1 : 0;
 }
 
+Task<> run_slot_plan(SessionContext& session, std::shared_ptr<const StatementPlan> plan,
+                     Row parameters, bool& has_row) {
+  has_row = (co_await session.transaction.run_plan(plan, parameters)).has_value();
+}
+
+// Also creates or drops the change index, if the plan changes whether a valid slot exists.
+Task<> run_slot_set_plan(SessionContext& session, std::shared_ptr<const StatementPlan> plan,
+                         Row parameters, bool& has_row) {
+  co_await session.catalog.initialize_catalog();
+  co_await session.transaction.run_plan(session.loop.catalog_plans.lock_setup_record);
+  const uint64_t old_version = co_await compute_index_version(session);
+  co_await run_slot_plan(session, std::move(plan), std::move(parameters), has_row);
+  const uint64_t new_version = co_await compute_index_version(session);
+  if (new_version == old_version) co_return;
+  const std::vector<ShardId> shard_ids = list_all_shards(session.loop.cluster_view);
+  session.transaction.begin_statement();
+  co_await session.transaction.get_distributed_transaction().change_relation(
+      {kChangeIndexId, old_version, new_version}, shard_ids);
+}
+
+Task<> load_slots(SessionContext& session, std::vector<ReplicationSlot>& slots) {
+  slots = co_await select_slots(session);
+}
+
 // Runs a plan that can change the set of valid slots, and returns whether it has returned a row.
 Task<bool> change_slot_set(LoopContext& loop, std::shared_ptr<const StatementPlan> plan,
                            Row parameters) {
   bool has_row = false;
-  co_await run_slot_transaction(loop, [&](SessionContext& session) -> Task<> {
-    co_await session.catalog.initialize_catalog();
-    co_await session.transaction.run_plan(loop.catalog_plans.lock_setup_record);
-    const uint64_t old_version = co_await compute_index_version(session);
-    has_row = (co_await session.transaction.run_plan(plan, parameters)).has_value();
-    const uint64_t new_version = co_await compute_index_version(session);
-    if (new_version == old_version) co_return;
-    const std::vector<ShardId> shard_ids = list_all_shards(loop.cluster_view);
-    session.transaction.begin_statement();
-    co_await session.transaction.get_distributed_transaction().change_relation(
-        {kChangeIndexId, old_version, new_version}, shard_ids);
+  co_await run_slot_transaction(loop, [&](SessionContext& session) {
+    return run_slot_set_plan(session, plan, parameters, has_row);
   });
   co_return has_row;
 }
@@ -102,7 +117,7 @@ Task<bool> change_slot_set(LoopContext& loop, std::shared_ptr<const StatementPla
 Task<std::vector<ReplicationSlot>> list_slots(LoopContext& loop) {
   std::vector<ReplicationSlot> slots;
   co_await run_slot_transaction(
-      loop, [&](SessionContext& session) -> Task<> { slots = co_await select_slots(session); });
+      loop, [&](SessionContext& session) { return load_slots(session, slots); });
   co_return slots;
 }
 
@@ -122,13 +137,13 @@ Task<> insert_slot(LoopContext& loop, ReplicationSlot slot) {
 }
 
 Task<bool> update_slot(LoopContext& loop, ReplicationSlot slot, int32_t new_owner_id) {
-  std::optional<Row> row;
-  co_await run_slot_transaction(loop, [&](SessionContext& session) -> Task<> {
-    row = co_await session.transaction.run_plan(
-        get_slot_plans().update_slot,
-        make_slot_parameters(slot, slot.owner_id, new_owner_id, slot.confirmed_lsn));
+  bool has_row = false;
+  co_await run_slot_transaction(loop, [&](SessionContext& session) {
+    return run_slot_plan(
+        session, get_slot_plans().update_slot,
+        make_slot_parameters(slot, slot.owner_id, new_owner_id, slot.confirmed_lsn), has_row);
   });
-  co_return row.has_value();
+  co_return has_row;
 }
 
 Task<bool> delete_slot(LoopContext& loop, ReplicationSlot slot) {

@@ -146,18 +146,19 @@ void TableChangeStream::write_change(const SelectedTable& table, const proto::Ro
   consumer_.write_change(table.descriptor, part);
 }
 
+Task<> TableChangeStream::update_catalog(std::span<const proto::RowChange> changes) {
+  for (const proto::RowChange& change : changes) {
+    if (const DescriptorPtr entry = decode_entry(change.old_row())) catalog_->erase(entry->oid);
+    if (const DescriptorPtr entry = decode_entry(change.new_row())) (*catalog_)[entry->oid] = entry;
+  }
+  co_return;
+}
+
 Task<> TableChangeStream::apply_catalog_changes() {
   const proto::ChangeFilter filter = add_catalog_relation({});
   co_await reader_.read_transaction(
-      position_, filter, [this](std::span<const proto::RowChange> changes) -> Task<> {
-        for (const proto::RowChange& change : changes) {
-          if (const DescriptorPtr entry = decode_entry(change.old_row()))
-            catalog_->erase(entry->oid);
-          if (const DescriptorPtr entry = decode_entry(change.new_row()))
-            (*catalog_)[entry->oid] = entry;
-        }
-        co_return;
-      });
+      position_, filter,
+      [this](std::span<const proto::RowChange> changes) { return update_catalog(changes); });
   select_tables();
 }
 

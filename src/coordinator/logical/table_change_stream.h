@@ -62,6 +62,7 @@ class TableChangeStream {
   [[nodiscard]] bool changes_catalog(const proto::RowChange& change) const;
   // Delivers the transaction at `position_`, which can be large or change the catalog.
   Task<> deliver_transaction();
+  Task<> update_catalog(std::span<const proto::RowChange> changes);
   Task<> apply_catalog_changes();
   Task<> deliver_indexed_changes(const Selection& selection);
   Task<> write_changes(const Selection& selection, std::span<const proto::RowChange> changes);
