@@ -21,9 +21,13 @@ bool reads_all_input_first(const PlanNode& node) {
          std::holds_alternative<RelocateNode>(node.operation);
 }
 
+bool writes_table(const PlanNode& node) {
+  return is_modification(node) || std::holds_alternative<RelocateNode>(node.operation);
+}
+
 // Whether `node` only completes a modification before its RETURNING list is evaluated.
 bool is_returning_buffer(const PlanNode& node) {
-  return std::holds_alternative<SortNode>(node.operation) && is_modification(*node.inputs[0]);
+  return std::holds_alternative<SortNode>(node.operation) && writes_table(*node.inputs[0]);
 }
 
 // Whether a call of either side can read what the other side changes.
@@ -123,7 +127,9 @@ class EvaluationOrder {
   void mark_tree(PlanNodePtr& node, SessionAccesses readers) {
     const SessionAccesses accesses = collect_tree_accesses(*node);
     changes_settings_ |= accesses.changes_settings();
-    const bool has_dependency = can_exchange_state(readers, accesses);
+    const bool has_dependency =
+        can_exchange_state(readers, accesses) ||
+        (readers.changes_tables() && (writes_table(*node) || is_returning_buffer(*node)));
     if (has_dependency && is_returning_buffer(*node)) node = std::move(node->inputs[0]);
     // A modification needs a request for each row, so it stays batched unless a call can observe
     // the batch.

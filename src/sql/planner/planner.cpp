@@ -58,7 +58,10 @@ bool try_aggregate_matches(KeyedScanBuilder& scan, Pipeline& pipeline) {
 template <typename Statement, typename Modification>
 PlanNodePtr plan_modification(Statement& statement, Modification& modification,
                               std::span<Assignment> assignments, PlanningContext& context) {
-  if (!statement.from && !needs_keyed_scan(statement.where) &&
+  // A volatile function can run between two returned rows. Only a keyed write can pause there.
+  const bool can_call_between_rows =
+      !modification.returning.empty() && context.session_accesses.changes_tables();
+  if (!statement.from && !can_call_between_rows && !needs_keyed_scan(statement.where) &&
       !can_split_disjunction(*statement.relation, statement.where) &&
       absl::c_none_of(assignments,
                       [](const auto& target) { return needs_keyed_scan(target.value); })) {

@@ -1,5 +1,6 @@
 #include "sql/planner/trigger_planner.h"
 
+#include "sql/plan/session_accesses.h"
 #include "sql/plan/trigger_conditions.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/keyed_scan.h"
@@ -50,9 +51,14 @@ class TriggerRootBuilder {
     }
     output_column_count_ = returning.size();
     returning.insert(returning.begin(), change_row.begin(), change_row.end());
+    for (const ExpressionPtr& column : change_row)
+      change_columns_.push_back(make_column(change_columns_.size(), column->type));
   }
 
   PlanNodePtr take_root(PlanNodePtr write) {
+    SessionAccesses accesses;
+    for (const ExpressionPtr& output : outputs_) accesses.add_calls(*output);
+    if (accesses.changes_tables()) write = project_outputs(std::move(write));
     PlanNodePtr root =
         make_plan_node(TriggerNode{TriggerNode::Stage::kStatement, triggers_, output_column_count_},
                        std::move(write));
@@ -61,7 +67,20 @@ class TriggerRootBuilder {
   }
 
  private:
+  // Evaluates RETURNING directly above `write`, so that a volatile function sees no later row.
+  PlanNodePtr project_outputs(PlanNodePtr write) {
+    ExpressionList columns = change_columns_;
+    output_column_count_ = outputs_.size();
+    for (const ExpressionPtr& output : std::exchange(outputs_, {})) {
+      columns.push_back(replace_columns(output, [&](const Expression& column) {
+        return make_column(change_columns_.size() + column.index, column.type);
+      }));
+    }
+    return make_plan_node(ProjectNode{std::move(columns)}, std::move(write));
+  }
+
   std::shared_ptr<const TriggerSet> triggers_;
+  ExpressionList change_columns_;
   ExpressionList outputs_;
   uint32_t output_column_count_ = 0;
 };

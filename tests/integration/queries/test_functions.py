@@ -160,13 +160,49 @@ def test_domain_check_skips_execute_privilege(database):
     check_equal(get_sqlstate(connection, "SELECT 1::positive"), "42501")
 
 
-@known_bug
-def test_returning_function_sees_later_rows(database):
+@pytest.mark.parametrize("trigger_timing", [None, "BEFORE", "AFTER"])
+@pytest.mark.parametrize("statement", ["UPDATE accounts SET balance = 1", "DELETE FROM accounts"])
+def test_returning_function_sees_no_later_rows(database, statement, trigger_timing):
     connection = database.open_connection()
-    connection.execute(LEDGER + "CREATE FUNCTION get_total() RETURNS bigint"
-                       " RETURN (SELECT sum(balance) FROM accounts)")
-    rows = connection.execute("UPDATE accounts SET balance = 1 RETURNING get_total()").fetchall()
-    check_equal(sorted(rows), [(total,) for total in range(1, ACCOUNT_COUNT + 1)])
+    connection.execute(LEDGER + "CREATE FUNCTION count_unchanged() RETURNS bigint"
+                       " RETURN (SELECT count(*) FROM accounts WHERE balance = 0)")
+    if trigger_timing:
+        connection.execute(
+            define_function("keep_row() RETURNS trigger",
+                            "IF TG_OP = 'DELETE' THEN RETURN OLD; END IF; RETURN NEW;")
+            + f"CREATE TRIGGER keep_row {trigger_timing} UPDATE OR DELETE ON accounts"
+            " FOR EACH ROW EXECUTE FUNCTION keep_row()")
+    rows = connection.execute(f"{statement} RETURNING count_unchanged()").fetchall()
+    check_equal(sorted(rows), [(row_count,) for row_count in range(ACCOUNT_COUNT)])
+
+
+def test_update_with_returning_function_moves_each_row_once(database):
+    connection = database.open_connection()
+    connection.execute(LEDGER + define_function("echo(int) RETURNS int", "PERFORM 1; RETURN $1;")
+                       + "INSERT INTO accounts SELECT n, 0"
+                       f" FROM generate_series({ACCOUNT_COUNT + 1}, 1200) AS n")
+    rows = connection.execute("UPDATE accounts SET id = id + 2000 RETURNING echo(id)").fetchall()
+    assert sorted(rows) == [(account_id,) for account_id in range(2001, 3201)]
+
+
+@known_bug
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "INSERT INTO accounts VALUES (-1, 1), (-2, 1) RETURNING get_total(0)",
+        "UPDATE accounts SET balance = 1 WHERE id < 3 RETURNING (SELECT get_total(id))",
+        "WITH changed AS (UPDATE accounts SET balance = 1 WHERE id < 3 RETURNING id)"
+        " SELECT get_total(id) FROM changed",
+    ],
+)
+def test_returning_function_sees_later_rows_with_trigger(database, statement):
+    connection = database.open_connection()
+    connection.execute(
+        LEDGER + define_function("keep_row() RETURNS trigger", "RETURN NEW;")
+        + "CREATE FUNCTION get_total(int) RETURNS bigint RETURN (SELECT sum(balance) FROM accounts)"
+        "; CREATE TRIGGER keep_row AFTER INSERT OR UPDATE ON accounts"
+        " FOR EACH ROW EXECUTE FUNCTION keep_row()")
+    check_equal(sorted(connection.execute(statement).fetchall()), [(1,), (2,)])
 
 
 @known_bug

@@ -19,7 +19,11 @@ class RelocateOperator final : public Operator {
         insert_(*node.inputs[1]),
         input_(std::move(input)),
         context_(context),
-        output_rows_(context) {}
+        output_rows_(context) {
+    // A stored function runs between the returned rows, and a keyed write can pause for it.
+    context.writes_row_by_row |= is_row_by_row_ && context.plan->has_user_calls &&
+                                 std::holds_alternative<KeyedGatherNode>(node.inputs[0]->operation);
+  }
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     if (context_.writes_row_by_row && !output_) co_return co_await relocate_next_row(batch);

@@ -1,0 +1,30 @@
+-- A volatile function in RETURNING runs after the write of its row and before that of the next.
+SET client_min_messages = warning;
+CREATE SCHEMA app;
+SET search_path = app, public;
+CREATE TABLE items (id int PRIMARY KEY, code int UNIQUE, amount int);
+SELECT create_distributed_table('items', 'id') \g /dev/null
+INSERT INTO items SELECT n, n, 0 FROM generate_series(1, 6) AS n;
+CREATE FUNCTION get_total(int) RETURNS bigint LANGUAGE sql AS 'SELECT sum(amount) + $1 FROM items';
+CREATE FUNCTION find_item(int) RETURNS int LANGUAGE sql AS 'SELECT id FROM items WHERE code = $1';
+CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+UPDATE items SET amount = amount + 1, code = code + 10 WHERE code > 0 RETURNING get_total(amount), find_item(code) = id;
+UPDATE items SET amount = amount + 1 RETURNING (SELECT get_total(amount));
+WITH changed AS (UPDATE items SET amount = amount + 1 RETURNING amount) SELECT get_total(amount) FROM changed;
+UPDATE items SET amount = 0 WHERE id = 99 RETURNING get_total(id);
+DELETE FROM items WHERE id = 6 RETURNING *, get_total(id);
+CREATE TRIGGER after_row AFTER INSERT OR UPDATE OR DELETE ON items FOR EACH ROW EXECUTE FUNCTION keep_row();
+UPDATE items SET amount = amount + 1 RETURNING amount, get_total(amount), (SELECT other.amount FROM items AS other WHERE other.id = items.id);
+INSERT INTO items VALUES (7, 7, 4);
+INSERT INTO items VALUES (8, 8, 4) RETURNING *, get_total(id);
+CREATE TRIGGER before_row BEFORE INSERT OR UPDATE ON items FOR EACH ROW EXECUTE FUNCTION keep_row();
+INSERT INTO items VALUES (8, 8, 4), (9, 9, 4) ON CONFLICT (id) DO UPDATE SET code = 80 RETURNING *, get_total(id);
+UPDATE items SET id = 70 WHERE id = 7 RETURNING *, find_item(code);
+UPDATE items SET amount = amount + 1 RETURNING get_total(amount), amount;
+UPDATE items SET id = -id, amount = 5 WHERE id > 1 RETURNING get_total(0), find_item(code) = id;
+CREATE VIEW item_view AS SELECT * FROM items;
+CREATE TRIGGER instead_row INSTEAD OF INSERT OR UPDATE ON item_view FOR EACH ROW EXECUTE FUNCTION keep_row();
+INSERT INTO item_view VALUES (20, 20, 1) RETURNING get_total(id), code;
+UPDATE item_view SET amount = 1 WHERE id = 1 RETURNING get_total(amount), code;
+DELETE FROM items RETURNING get_total(amount), find_item(code);
+DROP SCHEMA app CASCADE;
