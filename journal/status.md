@@ -4,48 +4,88 @@
 
 ## Correctness
 
-Built: [proof of current replicas](proof-of-current-replicas.md), zone repair, [version headers](row-identity.md), the
-[lock wait rule](lock-wait-rule.md), [evaluation order](evaluation-order.md), references by OID, [login storms](login-storms.md),
-the console's fixes and certificate hosts.
-
-- **First:** the five silent differences at the top of the known issues. Each has an expected failure. 0A000 would be a fix for most.
-- Each coordinator restart adds a chance of 1 in 512 that a cluster takes a foreign transaction id for its own. Ids below 2^53
-  leave no room for a cluster number; smaller blocks or blocks that survive a clean restart would lower the chance.
+- **First:** the silent differences at the top of the known issues, and the commit that a feed's client can skip if it confirms
+  an LSN plus 1. The latter follows from the code and has no test. LSNs need gaps.
 - A locking cursor gets 40001 when the operand of its `IN` changes, which 0.3 did not give.
-- Coordinators keep using clock snapshots after they have detected a violation of the rate assumption. They should return to rounds.
-- These late fixes have tests, but no independent review: e9691efc (errors after a routine's `COMMIT`), e221d5e4 (lockers of a row, which
-  also changed the model in `row_identity_test.cpp`) and e3dca664 (no lease during an abandonment).
-- Of 24 histories recorded under faults on the source of 78a1a92b, none had a data violation. Two failed the check because a `VACUUM` exceeded the
-  client's 15 s timeout while it waited for the horizon. With a longer timeout it took up to 15.3 s, and 16.4 s on 0.3. That wait should be shortened.
-- With a development build at a load of about 100, `test_extended_workload` once caused no deadlock, and an etcd unit test timed out.
-  With release builds the former causes 19 to 26 deadlocks, against 14 to 21 on 0.3.
+- `KEY SHARE` may still differ after another transaction's `FOR NO KEY UPDATE` or aborted update on a spilled lock. Nobody has reproduced that.
+- Each `FETCH` of enum or composite values reads the catalog, so it needs shard 0.
+- `test_increment_is_a_mutex` once got 40P01 at a load of 140 ([known bugs](known-bugs.md)). `test_large_delete_fails_on_full_disks` and
+  the SQL case `triggers-distributed-0` each failed once under load, and their output was lost. A 40001 reproduces the latter's symptom.
+- No independent review: e9691efc, e221d5e4, e3dca664, 594e56b7, 18eab412 and 45f49269. Most exclusive tests have not run on the current source.
 - Two mutations are [not detected](known-bugs.md). Five remove two overlapping protections, and eight of those protections fail no test alone.
+  Several repointed mutations were not run.
 - Not attempted: the known issues on failback, full disks, hung disks and memory; libpg_query's node layouts, `max_open_files`,
   roles in certificates and etcd authentication. The DNS timeout, ALPN lists and RocksDB's callbacks have no test.
 
 ## Snapshots
 
-Built: [time leases](time-intervals.md) with one time server. The rounds remain as the fallback, because a time quorum lost availability.
+Built: [time leases](time-intervals.md) with one time server, and the [resolved timestamp](change-stream.md). The rounds remain as the
+fallback, because a time quorum lost availability.
 
 - The mix keeps less than the target of 95% beside a reader. The reader's wait could overlap its first read.
 - One slow worker or unavailable shard returns the whole cluster to rounds, which matters on a large fleet.
 - Not measured: link delays, 300 workers, and the cost of a REPEATABLE READ lookup beside a READ COMMITTED one.
-- Not started: the resolved timestamp, which feeds and archives need, and follower reads.
+- Not started: follower reads, and a tree of workers for the resolved timestamp.
 
 ## Throughput
 
-Only `--mix procedures` exists. Procedures do not speculate. The execution profile dates from 0.3.
+Built: [hot rows on default tables](hot-rows.md), [point plans and huge pages](short-statements.md), and [flat log entries](log-path.md).
+
+- Not built: point plans on workers, flat requests, asynchronous log writes, outcomes within the next entry and dense relation records.
+  The profile gives each a few percent at most. A worker's allocations per transaction rose from 124 to 140, for an unknown reason.
+- Light load is unchanged. Untried: a minimum interval between syncs, and loops that share a thread.
+- Increments in modifying CTEs, in triggers, after a routine's `COMMIT` and after `tessera_next_xact_id` do not speculate.
+  An aborted predecessor gives 40001 instead of a rerun. Forwarded receipts would save one of 14 hops.
+- Not measured: each change by itself on an idle machine, one listing on real processes, long runs, the p99 during a failover, TPC-C and sysbench.
+  Nobody has tested page retention with bursts near the memory budget.
+
+## Size
+
+Built: [cheaper loads and backfills](bulk-costs.md), and [reclamation by scans](space-reclamation.md). Their targets are missed.
+
+- Sorted files are not ingested, which a physical restore needs too. Unique and global indexes are backfilled under row locks.
+- Reclaiming 7.5 million rows took 504 CPU seconds and 180 s on a loaded machine, against the manual's two minutes.
+- Not measured: the mix's p99 beside deferred compactions. Not tested: a full disk with direct log writes.
+- Not started: repair and catch-up, cold data, and row expiry.
+
+## Failures
+
+Built: [restart proofs and local outages](local-outages.md), [id ranges](id-ranges.md), [automatic balancing](automatic-balancing.md) and
+the [detection of slow workers](failure-detection.md).
+
+- A coordinator that restarts while shard 0 is down cannot use tables, and cached views, types and sequences expire. The catalog needs copies on other shards.
+- The pause targets hold only in the simulation. Real runs on a loaded machine showed no gain, and longer pauses before b04866ed.
+  The losses of etcd's leader and of a zone are not improved. The slower catch-up on busy hosts has no test.
+- Balancing counts requests instead of CPU time. Disk balancing has only a unit test.
+- A rolling restart under procedures gave 15 unknown outcomes. The cause is unknown.
+- Not started: rolling upgrades, moves that abort nothing, and the operator's metrics and settings.
 
 ## Routines
 
-Built: [nested statements](nested-statements.md), the [PL/pgSQL parser](plpgsql-parser.md), `DO`, [procedures](stored-procedures.md),
-[domains and composite types](user-types.md).
+Built: [procedures](stored-procedures.md), [functions and aggregates](user-functions.md), [triggers](triggers.md), and [user types](user-types.md).
 
-- Not started: functions, SQL bodies, cursors in PL/pgSQL, polymorphism, `SECURITY DEFINER`, `SET`, triggers, aggregates, operators, casts,
-  and execution on workers.
-- A call from within a running query has only a unit test. `INSERT ... SELECT` must first drain its pipelined requests.
-- A procedure's cached definition expires after 1 s, so `CALL` depends on shard 0. Procedures have no simulation test.
-- Arithmetic loops take about ten times as long as in PostgreSQL, and alternating reads and writes of an array are quadratic.
+- Not started: operators, casts, `WHERE CURRENT OF`, built-in trigger functions, and execution on workers. Functions and triggers have no simulation test.
+- 0A000: a function that is not inlined in a check, an index, `ON CONFLICT DO UPDATE` or `LIMIT`, and overloads such as `round(float8, int)`.
+- With development builds: a PL/pgSQL call takes 8 times PostgreSQL's time, and an audit trigger 5 to 10 times, with a round trip per row.
+  Cascades beside an `AFTER` row trigger take 100 times if the children are not colocated. A filter on a set function reads the whole set.
+- PostgreSQL's `plpgsql.sql` matched in 777 of 926 statements on an early build. The errors of its other regression files are not reviewed.
+
+## Feed
+
+Built: the [change stream](change-stream.md), publications, durable slots and `pgoutput`.
+
+- Not started: subscriptions, slots that divide the shards, temporary slots, row filters, column lists, subsets of `publish`, `pg_lsn`,
+  the slot functions that Debezium needs, and the lag in metrics and the console.
+- A stream cost the mix 6 to 30% more CPU time at 8,000 transactions/s. It is not measured at 100,000.
+- Stalled streams exceed the memory budget, and a lagging slot holds the horizon of all databases.
+- JDBC and npm clients have no automated test. Untested: etcd restored from an old copy, and an abandonment that loses a streamed commit.
+
+## Production
+
+Built: the [production day](production-day.md) on one machine, so far only run at a small size.
+
+- It lacks the archive, the rolling upgrade and a list of hosts. Its load has gaps between segments.
+- Not started: the counts at 300 workers, and separate machines.
 
 ## Queries
 
@@ -67,9 +107,10 @@ feature, the changelog of 0.3 and the page of known issues.
 - The fields of tables are still in `RelationDescriptor`. Query compilation and two DDL paths do not use `resolve_and_lock`.
   The binder keeps two rules for views of 0.2, an old interval cast, and its tolerance of definitions that do not bind.
 - `.ci/run` misses its 20 minutes. The sanitizer build and its simulations take over 20 by themselves, and a few of their shards run for over 10.
+- Unity builds hide missing includes, which broke the release build twice.
 - About 110 tests are `exclusive`, including five large restores. The new schedule of CI has not run on 2 cores.
 - locks.md, queries.md and sql.md are only partly rewritten around rules, and docs/console.png is outdated.
 
 ## Not started
 
-Size, Failures, Recovery, Feed, Applications and Production.
+Recovery and Applications. pgledger and message-db install, and pgmq needs `pg_monitor` and column privileges.
