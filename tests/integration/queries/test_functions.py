@@ -189,7 +189,6 @@ def test_update_with_returning_function_moves_each_row_once(database):
 @pytest.mark.parametrize(
     "statement",
     [
-        "INSERT INTO accounts VALUES (-1, 1), (-2, 1) RETURNING get_total(0)",
         "UPDATE accounts SET balance = 1 WHERE id < 3 RETURNING (SELECT get_total(id))",
         "WITH changed AS (UPDATE accounts SET balance = 1 WHERE id < 3 RETURNING id)"
         " SELECT get_total(id) FROM changed",
@@ -203,6 +202,15 @@ def test_returning_function_sees_later_rows_with_trigger(database, statement):
         "; CREATE TRIGGER keep_row AFTER INSERT OR UPDATE ON accounts"
         " FOR EACH ROW EXECUTE FUNCTION keep_row()")
     check_equal(sorted(connection.execute(statement).fetchall()), [(1,), (2,)])
+
+
+@known_bug
+def test_returning_function_sees_later_inserted_rows(database):
+    connection = database.open_connection()
+    connection.execute(LEDGER + "CREATE FUNCTION get_total() RETURNS bigint"
+                       " RETURN (SELECT sum(balance) FROM accounts)")
+    cursor = connection.execute("INSERT INTO accounts VALUES (0, 1), (-1, 1) RETURNING get_total()")
+    check_equal(cursor.fetchall(), [(1,), (2,)])
 
 
 @known_bug

@@ -1,7 +1,7 @@
 -- A volatile function in RETURNING runs after the write of its row and before that of the next.
 SET client_min_messages = warning;
-CREATE SCHEMA app;
-SET search_path = app, public;
+CREATE SCHEMA returning_calls;
+SET search_path = returning_calls, public;
 CREATE TABLE items (id int PRIMARY KEY, code int UNIQUE, amount int);
 SELECT create_distributed_table('items', 'id') \g /dev/null
 INSERT INTO items SELECT n, n, 0 FROM generate_series(1, 6) AS n;
@@ -27,4 +27,4 @@ CREATE TRIGGER instead_row INSTEAD OF INSERT OR UPDATE ON item_view FOR EACH ROW
 INSERT INTO item_view VALUES (20, 20, 1) RETURNING get_total(id), code;
 UPDATE item_view SET amount = 1 WHERE id = 1 RETURNING get_total(amount), code;
 DELETE FROM items RETURNING get_total(amount), find_item(code);
-DROP SCHEMA app CASCADE;
+DROP SCHEMA returning_calls CASCADE;
