@@ -11,7 +11,7 @@ from harness.placements import locate_keys
 from harness.programs import run_program
 from harness.promises import check_equal, known_bug
 from harness.session import retry_query
-from harness.statements import fetch_value
+from harness.statements import fetch_value, get_sqlstate
 
 SCHEMA = """
     CREATE TABLE accounts (id int PRIMARY KEY, balance int DEFAULT 0, revision int DEFAULT 0);
@@ -71,6 +71,20 @@ def test_after_trigger_precedes_cascades_of_later_rows(database):
         CREATE TRIGGER t AFTER DELETE ON parents FOR EACH ROW EXECUTE FUNCTION count_children();
         DELETE FROM parents; SELECT max(child_count) FROM counts""")
     check_equal(output, "1")
+
+
+@known_bug
+@pytest.mark.parametrize("action", ["NO ACTION", "RESTRICT"])
+def test_key_checks_of_later_rows_precede_after_trigger(database, action):
+    connection = database.open_connection()
+    connection.execute(f"""
+        CREATE TABLE parents (id int PRIMARY KEY);
+        CREATE TABLE children (id int REFERENCES parents ON DELETE {action});
+        INSERT INTO parents VALUES (1), (2); INSERT INTO children VALUES (2);
+        CREATE FUNCTION delete_children() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN DELETE FROM children; RETURN NULL; END';
+        CREATE TRIGGER t AFTER DELETE ON parents FOR EACH ROW EXECUTE FUNCTION delete_children()""")
+    check_equal(get_sqlstate(connection, "DELETE FROM parents"), "00000")
 
 
 def test_row_ordered_cascade_moves_no_row_twice(database):

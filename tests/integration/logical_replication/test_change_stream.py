@@ -6,7 +6,7 @@ import pytest
 from harness.concurrency import wait_until
 from harness.postgres_server import POSTGRES_BINARY_DIRECTORY
 from harness.programs import run_program
-from harness.promises import check_equal
+from harness.promises import check_equal, known_bug
 from harness.session import Session
 from integration.logical_replication.consumer import Consumer
 
@@ -86,6 +86,15 @@ def test_publication_without_actions(session, consumer):
         session.run_query(f"ALTER PUBLICATION changes SET (publish = '{actions}')")
         session.run_query(f"INSERT INTO items VALUES ({key}, 0)")
     check_equal(consumer.read_transaction(), [("I", "items", ("4", "0"))])
+
+
+@known_bug
+def test_publication_change_skips_its_own_transaction(session, consumer):
+    """An empty `publish` also omits the later writes of the transaction that sets it."""
+    session.run_query("ALTER PUBLICATION changes SET (publish = ''); DELETE FROM items")
+    session.run_query("ALTER PUBLICATION changes SET (publish = 'insert,update,delete,truncate')")
+    session.run_query("INSERT INTO items VALUES (3, 30)")
+    check_equal(consumer.read_transaction(), [("I", "items", ("3", "30"))])
 
 
 def test_defined_types(session, consumer):

@@ -176,6 +176,21 @@ def test_returning_function_sees_no_later_rows(database, statement, trigger_timi
     check_equal(sorted(rows), [(row_count,) for row_count in range(ACCOUNT_COUNT)])
 
 
+@known_bug
+def test_write_in_returning_function_prevents_restart(database):
+    """A statement starts again after another transaction has moved its last row."""
+    holder, waiter = database.open_connection(0), database.open_connection(1)
+    holder.execute(LEDGER)
+    statement = "UPDATE accounts SET balance = balance + 1 RETURNING id, record_call(id)"
+    last_id = holder.execute(statement).fetchall()[-1][0]
+    holder.execute(f"BEGIN; UPDATE accounts SET id = id + 100 WHERE id = {last_id}")
+    send_statement(waiter, statement)
+    assert poll_until(lambda: fetch_value(holder, "SELECT bool_or(NOT granted) FROM pg_locks"), 30)
+    holder.execute("COMMIT")
+    check_equal(receive_sqlstate(waiter), "00000")
+    assert fetch_value(holder, "SELECT count(*) FROM calls") == 2 * ACCOUNT_COUNT
+
+
 def test_update_with_returning_function_moves_each_row_once(database):
     connection = database.open_connection()
     connection.execute(LEDGER + define_function("echo(int) RETURNS int", "PERFORM 1; RETURN $1;")

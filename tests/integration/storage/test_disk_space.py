@@ -147,6 +147,7 @@ def test_slot_is_invalidated_before_the_disk_is_full(request, create_small_clust
         while not poll_until(lambda: check_slot("invalidation_reason ~ 'disk space'"), 0.5):
             assert try_insert(connection, batch_index)
             batch_index += 1
+        assert batch_index >= 8, f"the slot was invalidated after only {batch_index} batches"
     assert not any("the disk is full" in cluster.read_log(name) for name in WORKERS)
 
 
