@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "sql/parser/comments.h"
+
 namespace tessera::backup {
 namespace {
 
@@ -75,7 +77,9 @@ TokenList::TokenList(std::string_view text) {
       ++offset;
     } else if (text[offset] == '\\' || text.substr(offset).starts_with("--")) {
       offset = text.find('\n', offset);
-    } else if (text.substr(offset).starts_with("/*")) {
+    } else if (text.substr(offset).starts_with("/*") &&
+               !text.substr(offset).starts_with(kGlobalOptionComment)) {
+      // kGlobalOptionComment is not skipped, because a statement ends at its last token.
       offset = find_comment_end(text, offset);
     } else {
       tokens_.push_back(text.substr(offset, find_token_end(text, offset) - offset));
