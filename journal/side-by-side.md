@@ -49,3 +49,15 @@ On another machine, f42cea2 reached 169,000 transactions/s, and held 100,000 for
 
 The other workloads ran after the mix. Tessera's three rounds were 5,469, 5,347 and 3,985 for TPC-C; 214,052, 221,546 and 208,593 for
 `oltp_point_select`; 22,910, 21,040 and 21,177 for `oltp_write_only`; and 2,373, 2,462 and 2,068 for `oltp_read_write`.
+
+## Default hot rows and the short path together
+
+`main_job --buyers 200000 --seconds 15` ran alternately on an idle machine, in thousands of transactions/s:
+
+| Form | 2076f918 | 74ad569c |
+|---|---|---|
+| Uniform | 111, 124, 134 | 129, 148, 137 |
+| Skewed, with 40 and 48 clients | 30, 37, 39 | 51, 50, 45 |
+
+The uniform median gained 11%, including a new execution profile, and the ranges overlap. Runs on a busy machine had suggested 15 to 20% less
+CPU time. Procedures went from 46 in an earlier run with 48 clients to 169 with 384. No client count was tuned again.
