@@ -14,7 +14,9 @@ SessionContext::SessionContext(LoopContext& loop_context, const SessionStartup& 
       process_id(startup.process_id),
       settings(loop.default_settings, startup.parameters),
       transaction(loop, settings, *this, client),
-      catalog(loop, settings, transaction, access, access_share_locks) {}
+      catalog(loop, settings, transaction, access, access_share_locks),
+      client_address(startup.client_address),
+      server_address(startup.server_address) {}
 
 void SessionContext::send_notice(NoticeSeverity severity, const SqlError& notice) {
   if (severity < settings.get_values().min_notice_severity) return;
@@ -33,7 +35,8 @@ BindingContext SessionContext::create_binding_context(
           .relation_uses = relation_uses,
           .transition_tables = statement->transition_tables != nullptr
                                    ? statement->transition_tables->get_descriptors()
-                                   : std::span<const DescriptorPtr>()};
+                                   : std::span<const DescriptorPtr>(),
+          .default_collation = catalog.get_default_collation()};
 }
 
 Task<Value> SessionContext::call_function(const SessionFunction& function,
@@ -75,6 +78,12 @@ Task<std::shared_ptr<TriggerFunction>> SessionContext::load_trigger(
 
 Task<> SessionContext::run_statement_events(StatementEvents events) {
   return run_or_queue_events(*this, std::move(events));
+}
+
+Task<std::vector<size_t>> SessionContext::find_excluded_rows(DescriptorPtr table, uint32_t position,
+                                                             std::string operations) {
+  return deferred_events.get_deferrable_keys().find_conflicts(std::move(table), position,
+                                                              std::move(operations));
 }
 
 void SessionContext::update_format_context(FormatContext& context) const {
