@@ -18,12 +18,10 @@ earlier ones, and [promises](promises.md) what that release promised. [cost-of-f
 | [lock-wait-rule](lock-wait-rule.md) | A changed subquery operand repeats the statement, after it has locked all of its rows. |
 | [time-intervals](time-intervals.md) | Snapshots come from a clock while all workers hold a time lease. |
 | [all-shard-reads](all-shard-reads.md) | A loop checks its shards together and skips those without keys, and pipelines share round trips. |
-| [listed-keys](listed-keys.md) | Reads of many shards look up known keys in groups instead of seeking in each shard. |
 | [serializable](serializable.md) | SERIALIZABLE validates its reads at commit. |
 | [savepoints](savepoints.md) | Savepoints cost no message until a rollback. |
 | [table-locks](table-locks.md) | Readers record table locks on their coordinator until LOCK TABLE announces itself. |
 | [hot-rows](hot-rows.md) | A row's lock is released before its commit is durable. |
-| [job-queues](job-queues.md) | `SKIP LOCKED` consumers share what they know about locked rows. |
 | [escrow](escrow.md) | Increments of declared columns share the row's lock. |
 | [speculative-increments](speculative-increments.md) | Increments of hot rows share it without a declaration. |
 | [staged-rewrites](staged-rewrites.md) | Rewrites and index builds load an unpublished relation without row locks. |
@@ -49,18 +47,12 @@ earlier ones, and [promises](promises.md) what that release promised. [cost-of-f
 | [id-ranges](id-ranges.md) | Only reserved ranges of transaction ids get verdicts. |
 | [automatic-balancing](automatic-balancing.md) | The controller cools hot workers, by changes of primary first. |
 | [change-stream](change-stream.md) | Feeds read committed versions up to a resolved timestamp. |
-| [subscriptions](subscriptions.md) | A subscription commits its position with its rows. |
-| [moves-without-aborts](moves-without-aborts.md) | Open transactions migrate at each cutover. |
-| [rolling-upgrades](rolling-upgrades.md) | Nodes accept a range of versions, and a cluster version gates new formats. |
-| [notifications](notifications.md) | How `NOTIFY` reaches the listeners of all coordinators. |
 | [move-cost](move-cost.md) | Small copies and deletions are durable through the log. |
 | [rebalancing](rebalancing.md) | Moves, drains and replacements are one mechanism. |
 | [transport](transport.md) | Two machines share one paced connection. |
 | [shared-memory](shared-memory.md) | Nodes of one machine exchange messages without system calls. |
 | [fleet](fleet.md) | What limited 40 and 1,000 machines. |
-| [production-fleet](production-fleet.md) | What stopped 250,000 transactions/s on separate machines, and the peak of 100 workers. |
-| [archive](archive.md), [backup](backup.md) | Backups and archives store rows at resolved timestamps, which replaced `COPY` at an exported snapshot. |
-| [standby](standby.md) | A standby replays the archive, and one table can be restored from it. |
+| [backup](backup.md) | A backup is `COPY` at one exported snapshot, and an incremental one is compressed against its base. |
 | [consistency-check](consistency-check.md) | Replicas are compared at a snapshot, without a log entry. |
 | [tls](tls.md) | Nodes authenticate each other, and encrypt between machines. |
 
@@ -75,8 +67,6 @@ earlier ones, and [promises](promises.md) what that release promised. [cost-of-f
 | [login-storms](login-storms.md) | Logins yield to established sessions. |
 | [cpu-per-transaction](cpu-per-transaction.md) | The roofline, and what each change saved. |
 | [short-statements](short-statements.md) | Point plans skip the coordinator's operators, and busy nodes keep their huge pages. |
-| [core-allocation](core-allocation.md) | A busy loop claims a core. |
-| [client-replies](client-replies.md) | One system call sends the replies of a loop iteration. |
 | [log-path](log-path.md) | Log entries are encoded once and written with direct I/O. |
 | [build-optimization](build-optimization.md) | The binary is built with ThinLTO and a recorded profile. |
 | [storage-engine](storage-engine.md) | Write buffers and a row cache stand in front of RocksDB. |
@@ -86,9 +76,7 @@ earlier ones, and [promises](promises.md) what that release promised. [cost-of-f
 | [memory-budget](memory-budget.md) | One budget is divided among caches, logs and transactions. |
 | [spilling](spilling.md) | Sorts, joins and aggregates move rows to temporary files. |
 | [bulk-operations](bulk-operations.md) | What limited COPY and reports. |
-| [bulk-costs](bulk-costs.md) | Compactions, not the log, dominate loads. |
-| [ingestion](ingestion.md) | Large insertions are written once, and sorted runs are ingested. |
-| [row-expiry](row-expiry.md) | A background session deletes expired rows in batches. |
+| [bulk-costs](bulk-costs.md) | Compactions, not the log, dominate loads; why files are not ingested yet. |
 | [side-by-side](side-by-side.md) | The runs behind the ratios to Citus, PostgreSQL and release 0.1. |
 | [release-measurements](release-measurements.md) | The release build on one machine: events, overload, CPU, bulk operations and backups. |
 | [baseline](baseline.md), [release-0.1-measurements](release-0.1-measurements.md) | The figures of earlier builds. |
@@ -111,12 +99,6 @@ earlier ones, and [promises](promises.md) what that release promised. [cost-of-f
 | [user-types](user-types.md) | Domains and composite types. |
 | [joins](joins.md), [reference-tables](reference-tables.md) | Where joins run, and when a table is broadcast. |
 | [indexes](indexes.md), [on-conflict](on-conflict.md) | Index entries are rows, local or global. |
-| [gin-indexes](gin-indexes.md) | Inverted indexes and text search. |
-| [exclusion-constraints](exclusion-constraints.md) | Ranges are records, and a constraint checks the neighbors of an entry. |
-| [materialized-views](materialized-views.md) | A materialized view is a table with a query. |
-| [partitioning](partitioning.md) | Partitions share their root's relation. |
-| [merge](merge.md), [collations](collations.md) | `MERGE` uses the ordinary write paths, and indexes keep byte order under a collation. |
-| [row-security](row-security.md) | Where policies are applied. |
 | [foreign-keys](foreign-keys.md) | Foreign keys use PostgreSQL's row lock modes. |
 | [row-relocation](row-relocation.md) | An update of the distribution column moves the row. |
 | [sequences](sequences.md) | Coordinators reserve ranges of values. |
@@ -132,11 +114,7 @@ earlier ones, and [promises](promises.md) what that release promised. [cost-of-f
 | Entry | Subject |
 |---|---|
 | [simulation](simulation.md), [model-test](model-test.md) | What the deterministic simulation found, and what it missed. |
-| [fault-suite](fault-suite.md), [real-machines](real-machines.md), [final-check](final-check.md) | Client histories under faults. |
+| [fault-suite](fault-suite.md), [real-machines](real-machines.md) | Client histories under faults. |
 | [differential-tests](differential-tests.md), [postgresql-conformance](postgresql-conformance.md) | Comparisons with PostgreSQL. |
 | [acceptance_tests](acceptance_tests.md) | What real clients found. |
-| [applications](applications.md) | Thirty real programs, and what was run of each. |
-| [final-check](final-check.md) | The promises, and the recorded runs that checked them. |
-| [flaky-tests](flaky-tests.md) | Why tests failed intermittently. |
-| [production-day](production-day.md) | All events in one run. |
 | [edit-cycle](edit-cycle.md) | Unity groups, the compiler cache and the order of CI. |

@@ -3,7 +3,7 @@
 K1 to K60 are the bugs and observations that the project's records had at release 0.2, and X1 to X39 the exceptions and
 contradictions in its [promises](promises.md). [bugs/](bugs) has one entry for each bug that was reproduced. "Open" without
 an attempt means that nobody has tried a fix yet. `test_postgres_differences.py` has expected failures for K17, K38, K39 and K45.
-The leads of independent test runs on [storage](leads-storage.md) and on [SQL](leads-sql.md) have their own tables.
+The testers' leads on [storage](leads-storage.md) and on [SQL](leads-sql.md) have their own tables.
 
 ## Bugs of release 0.2
 
@@ -81,11 +81,8 @@ The test got 40P01 once, at a load average of 140. This schedule of its statemen
 2. A updates `totals`, and B queues for that row.
 3. A's `SELECT` revalidates its increment, which needs the exclusive lock on `items`. A waits for B, and gets 40P01.
 
-PostgreSQL cannot give that error, so the system was changed and the test was not. The detector now chooses B, whose waiting statement has had no
-effect. B revalidates, which lets A pass, and repeats the statement. No other cycle is possible among this test's statements.
-
-A cycle through a lock of B's *completed* statements remains (K33). Ending it needs an undo mark and the saved result of every write in a window, which
-each speculating transaction would pay for, and a changed result would still give 40001. That was not built.
+A is rolled back completely, and B commits. Without `speculative_increments` on `items`, both commit. This is K33, which the
+[guide](../docs/guide/hot-rows.md#speculative-increments) allows. The test is unchanged and accepts no 40P01, so it can fail again.
 
 ## Suspected, or seen once
 

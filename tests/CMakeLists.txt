@@ -31,14 +31,15 @@ add_tessera_test(replication_simulation simulation/replication
 add_tessera_test(controller_simulation simulation/controller
   tessera_controller tessera_simulated_runtime tessera_simulated_metadata)
 add_tessera_test(bench unit/bench tessera_bench)
-add_tessera_test(backup unit/backup PARTS 1 tessera_backup)
-add_tessera_test(simulation simulation/cluster PARTS 64
+add_tessera_test(backup unit/backup PARTS 1 tessera_common)
+target_sources(backup_test PRIVATE ${PROJECT_SOURCE_DIR}/src/cli/backup/script_parser.cpp)
+add_tessera_test(simulation simulation/cluster PARTS 32
   tessera_worker tessera_coordinator tessera_controller ${simulated_node})
 add_tessera_test(session simulation/session
   tessera_worker tessera_coordinator tessera_controller ${simulated_node})
 target_sources(simulation_test PRIVATE simulation/session/recording_client.cpp)
 target_sources(session_test PRIVATE simulation/cluster/simulated_cluster.cpp)
-add_tessera_test(model simulation/model PARTS 11
+add_tessera_test(model simulation/model
   tessera_worker tessera_coordinator tessera_controller ${simulated_node})
 foreach(name fault_injector faulted_workload message_replayer message_tap move_workload
     recovery_check simulated_cluster sql_client traffic_monitor)
@@ -73,7 +74,5 @@ foreach(source IN LISTS benchmark_sources)
     tessera_worker tessera_coordinator tessera_controller ${simulated_node} jemalloc)
   add_dependencies(benchmarks ${name})
 endforeach()
-foreach(name hot_mix_benchmark hot_row_benchmark message_count_benchmark)
-  target_sources(${name} PRIVATE simulation/cluster/message_tap.cpp
-    simulation/cluster/simulated_cluster.cpp simulation/cluster/sql_client.cpp)
-endforeach()
+target_sources(hot_row_benchmark PRIVATE
+  simulation/cluster/simulated_cluster.cpp simulation/cluster/sql_client.cpp)

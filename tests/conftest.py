@@ -19,7 +19,6 @@ LOG_EXCERPT_LINE_COUNT = 15
 
 def remove_cluster(cluster: LocalCluster) -> None:
     """Kills the nodes, prints the end of their logs for failure reports, and deletes the files."""
-    print(cluster.describe_exits())
     cluster.kill_nodes()
     for log_path in sorted(cluster.directory.glob("logs/*.log")):
         if not log_path.stem.startswith("etcd"):

@@ -20,18 +20,6 @@ bool has_global_primary_key(const RelationDescriptor& table);
 // Describes the primary key of `table`, which must have one, as an index.
 IndexDescriptor make_primary_key_index(const RelationDescriptor& table);
 
-// Returns pg_am.amname.
-std::string_view get_access_method_name(const IndexDescriptor& index);
-
-// Returns the end of the name that `index` gets by default.
-inline const char* get_name_suffix(const IndexDescriptor& index) {
-  return index.is_exclusion ? "excl" : index.is_constraint ? "key" : "idx";
-}
-
-// Returns the columns and the suffix in the name of a partition's copy of `index`.
-std::pair<std::string, std::string> get_inherited_name_parts(const RelationDescriptor& table,
-                                                             const IndexDescriptor& index);
-
 // Gives every index of `table` new, empty storage.
 void assign_index_ids(RelationDescriptor& table, absl::FunctionRef<RelationId()> allocate_id);
 RelationVersion get_index_storage(const IndexDescriptor& index);

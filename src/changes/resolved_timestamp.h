@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <vector>
 
 #include "changes/change_messages.pb.h"
@@ -24,20 +23,11 @@ class ResolvedTimestampTracker {
   [[nodiscard]] Timestamp get_max_clock() const { return max_clock_; }
   // Returns when the timestamp has advanced, or after 200 ms.
   Task<> wait_for_advance();
-  // Keeps the rounds going for a second, as a wait does.
-  void continue_polling();
-  // Returns one sample of this process's wall clock for each recent round, with rising timestamps.
-  [[nodiscard]] const std::deque<proto::ClockSample>& get_samples() const { return samples_; }
-  // Returns the last of those timestamps, or 0.
-  [[nodiscard]] Timestamp get_sampled_timestamp() const {
-    return samples_.empty() ? 0 : samples_.back().timestamp();
-  }
 
  private:
   Task<> run_rounds();
   void send_request(RpcPeer& peer, std::vector<ShardId> shard_ids);
   void publish_timestamp();
-  void add_sample(Timestamp timestamp, uint64_t wall_time);
 
   EventLoop& loop_;
   ClusterView& view_;
@@ -46,7 +36,6 @@ class ResolvedTimestampTracker {
   std::vector<Timestamp> shard_timestamps_;
   Timestamp timestamp_ = 0;
   Timestamp max_clock_ = 0;
-  std::deque<proto::ClockSample> samples_;
   size_t pending_call_count_ = 0;
   TimePoint polling_deadline_;
   bool is_polling_ = false;

@@ -15,35 +15,33 @@ namespace {
 constexpr auto kStatusTimeout = 1000ms;
 constexpr auto kPollInterval = 50ms;
 
-}  // namespace
-
-RpcResult<proto::ClusterStatusResponse> call_controller(const ControllerEndpoints& controllers,
-                                                        const std::string& address) {
-  RpcResult<proto::ClusterStatusResponse> result;
-  const auto runtime = create_process_runtime(
-      {.should_handle_signals = false, .tls_context = controllers.tls_context});
-  const auto rpc_server = create_rpc_server(*runtime, "", controllers.cluster_name);
-  runtime->get_loop(0).post_callback([&] {
-    rpc_server->get_node(0)
-        .get_peer(address, 0)
-        .start_call<proto::ClusterStatusResponse>(proto::ClusterStatusRequest(), kStatusTimeout,
-                                                  [&](auto received) {
-                                                    result = std::move(received);
-                                                    runtime->request_stop();
-                                                  });
-  });
-  runtime->run_loops();
-  return result;
+Task<> query_controllers(ProcessRuntime& runtime, RpcNode& rpc_node,
+                         const std::vector<std::string>& addresses,
+                         std::optional<proto::ClusterStatusResponse>& status) {
+  const proto::ClusterStatusRequest request;
+  for (const std::string& address : addresses) {
+    auto result = co_await rpc_node.get_peer(address, 0)
+                      .call_method<proto::ClusterStatusResponse>(request, kStatusTimeout);
+    if (result.status == RpcStatus::kOk && result.response.is_leader()) {
+      status = std::move(result.response);
+      break;
+    }
+  }
+  runtime.request_stop();
 }
+
+}  // namespace
 
 std::optional<proto::ClusterStatusResponse> fetch_controller_status(
     const ControllerEndpoints& controllers) {
-  for (const std::string& address : controllers.addresses) {
-    auto result = call_controller(controllers, address);
-    if (result.status == RpcStatus::kOk && result.response.is_leader())
-      return std::move(result.response);
-  }
-  return std::nullopt;
+  std::optional<proto::ClusterStatusResponse> status;
+  const auto runtime = create_process_runtime(
+      {.should_handle_signals = false, .tls_context = controllers.tls_context});
+  const auto rpc_server = create_rpc_server(*runtime, "", controllers.cluster_name);
+  runtime->get_loop(0).spawn_task(
+      query_controllers(*runtime, rpc_server->get_node(0), controllers.addresses, status));
+  runtime->run_loops();
+  return status;
 }
 
 std::string describe_unavailability(const std::optional<proto::ClusterStatusResponse>& status) {

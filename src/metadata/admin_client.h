@@ -11,6 +11,8 @@
 
 namespace tessera {
 
+inline constexpr uint32_t kAdminProtocolVersion = 1;
+
 struct AdminCallOptions {
   std::vector<std::string> controller_addresses;
   // The call fails once no leading controller has answered for this long.

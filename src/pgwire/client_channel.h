@@ -46,10 +46,6 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   Task<> start_tls(TlsAcceptor& acceptor);
   // Until this call, wait_for_input resumes through the loop's LoginQueue.
   void finish_login() { is_logging_in_ = false; }
-  // As in Stream. Call it before start_tls.
-  [[nodiscard]] SocketAddress get_endpoint(bool is_peer) const {
-    return stream_->get_endpoint(is_peer);
-  }
   [[nodiscard]] bool has_started_tls() const { return has_started_tls_; }
   // Whether the connection is encrypted or does not leave the machine.
   [[nodiscard]] bool is_confidential() const {
@@ -74,7 +70,7 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   [[nodiscard]] AdmissionQueue& get_admission_queue() const;
   ByteQueue& get_output() { return output_; }
   [[nodiscard]] bool is_output_full() const;
-  // Starts writing the output at the end of this loop iteration, or at once if it is urgent.
+  // Starts writing the output at the end of this loop iteration.
   void request_flush();
   // Waits until the stream has accepted all output. Returns false if the channel is broken or
   // `deadline` passes.
@@ -87,7 +83,7 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   // As in SessionClient. It requires that the marked input has the whole cycle.
   bool try_hold_cycle();
   void release_cycle() { cycle_mark_ = {}; }
-  // Returns the input and the output of a held cycle to their marked positions, and marks those.
+  // Returns the input and the output of a held cycle to their marked positions.
   void rewind_cycle(const CycleMark& mark);
 
   // While `error` is not null, the methods above throw it instead of waiting for the client.
@@ -108,7 +104,6 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   std::optional<std::string_view> take_payload(size_t length_offset, size_t max_size);
   void throw_if_interrupted() const;
   [[nodiscard]] TimePoint compute_stall_deadline() const;
-  static void flush_channels(ChannelGroup& group);
   void write_output();
   void end_input();
 
@@ -149,8 +144,6 @@ struct ChannelGroup {
   LoginQueue login_queue;
   std::vector<char> read_buffer;
   boost::intrusive::list<ClientChannel, boost::intrusive::constant_time_size<false>> flush_queue;
-  // For ClientChannel::flush_channels.
-  std::vector<StreamOutput> outputs;
 };
 
 SqlError make_disconnect_error();

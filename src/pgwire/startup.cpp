@@ -129,10 +129,7 @@ Task<> authenticate_client(ClientChannel& channel, std::string_view user, bool i
                    user);
   }
   MessageWriter(output, 'R').write_int32(kAuthenticationSaslFinal).write_bytes(signature);
-}
-
-void write_authentication_ok(ClientChannel& channel) {
-  MessageWriter(channel.get_output(), 'R').write_int32(kAuthenticationOk);
+  MessageWriter(output, 'R').write_int32(kAuthenticationOk);
 }
 
 }  // namespace tessera

@@ -49,9 +49,6 @@ class Replica {
   virtual Duration reserve_write_slot() = 0;
   // The last entry that the state machine has applied, or that its restored state includes.
   [[nodiscard]] virtual LogIndex get_applied_index() const = 0;
-  // On a primary, the epoch of the log's last entry before its own, and otherwise 0. No primary has
-  // served in an epoch between the two.
-  [[nodiscard]] virtual Epoch get_predecessor_epoch() const { return 0; }
 };
 
 // The replicated state of one shard. Its durable form is the result of save_state plus its writes
@@ -98,6 +95,7 @@ class ShardStateMachine {
   virtual void try_migrate_transactions() {}
   // True if stop_primary would fail no transaction.
   virtual bool is_drained() { return true; }
+  virtual void abort_unprepared_transactions() {}
   // Precedes the deletion of the shard's rows. Afterwards nothing reads them from the store.
   virtual Task<> detach_readers() { co_return; }
 };
@@ -128,8 +126,8 @@ struct ReplicationOptions {
   size_t segment_size = size_t{64} << 20;
   // A checkpoint starts after this many bytes have been logged since the previous one.
   size_t checkpoint_interval_bytes = size_t{512} << 20;
-  // Applied entries stay in memory for lagging replicas, up to this many bytes per worker. Further
-  // ones go to a temporary file, until a shard copy would be smaller.
+  // Applied entries stay in memory for lagging replicas, up to this many bytes per worker. A
+  // replica that lags further catches up by a shard copy.
   size_t retained_entry_bytes = size_t{512} << 20;
   // In addition, the worker keeps about this many bytes for the receivers of copies. A move slows
   // the shard's writers to stay within it, and any excess goes to a temporary file.
@@ -137,7 +135,7 @@ struct ReplicationOptions {
   // While its store is overloaded, a loop with this many unapplied bytes asks for no more entries.
   size_t unapplied_entry_bytes = size_t{64} << 20;
   // Limits the sum of the shard copies that this worker sends and receives.
-  uint64_t copy_bytes_per_second = uint64_t{500} << 20;
+  uint64_t copy_bytes_per_second = uint64_t{200} << 20;
 };
 
 struct TimeLeaseUpdate {

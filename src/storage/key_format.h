@@ -104,15 +104,6 @@ inline bool is_version_key(std::string_view key) {
   return key.size() >= kTablePrefixSize + kTimestampSize && key[kKindOffset] == kVersionKind;
 }
 
-// A run is the entries of one relation on one shard. The records of a shard count as one relation.
-inline std::string_view get_run_prefix(std::string_view key) {
-  return key.substr(0, is_version_key(key) ? key_format_internal::kTablePrefixSize
-                                           : key_format_internal::kKindOffset);
-}
-
-// No smaller run gets a table file of its own.
-inline constexpr uint64_t kMinRunSize = uint64_t{1} << 20;
-
 inline RelationId get_relation_id(std::string_view version_key) {
   return read_big_endian(
       version_key.substr(key_format_internal::kKindOffset + 1, sizeof(RelationId)));

@@ -28,6 +28,7 @@ class ExecutionService {
     // The call that the next batch responds to; request_id is 0 if there is none.
     RpcCaller caller;
     WaitQueue fetch_arrived;
+    bool has_started_program = false;
   };
   // A connection and an execution id.
   using StreamId = std::pair<ConnectionId, uint64_t>;

@@ -4,7 +4,6 @@
 #include <functional>
 
 #include "changes/change_service.h"
-#include "changes/notification_relay.h"
 #include "sql/executor/spill/spill_storage.h"
 #include "storage/key_value_store.h"
 #include "worker/checksum_service.h"
@@ -81,7 +80,6 @@ Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOpt
         rpc_node, cluster_view, store, options.decision_retention,
         create_spill_storage(runtime, index, store.get_transaction_memory().get_pool()));
     register_change_service(rpc_node, cluster_view, loop.participant.get_shards());
-    register_notification_relay(rpc_node, cluster_view, loop.participant.get_shards());
     register_checksum_service(rpc_node, loop.participant.get_shards());
     DiskWatchdog& watchdog = parts.disk_watchdogs.emplace_back(
         rpc_node, [&parts, index] { return parts.replication->get_log_stall_duration(index); });

@@ -28,8 +28,7 @@ def connection(shared_cluster: LocalCluster) -> Iterator[psycopg.Connection]:
 
 
 def explain_query(connection: psycopg.Connection, query: str) -> str:
-    lines = connection.execute(f"EXPLAIN {query}")
-    return "\n".join(line for (line,) in lines if not line.startswith("Suggested Index"))
+    return "\n".join(line for (line,) in connection.execute(f"EXPLAIN {query}"))
 
 
 def check_indexes(connection: psycopg.Connection) -> int:

@@ -1,16 +1,7 @@
-"""Reads the state of processes from the kernel."""
+"""Reads the state of processes from /proc."""
 
-import fcntl
-import os
-import struct
-import weakref
 from contextlib import suppress
 from pathlib import Path
-
-# From linux/pidfd.h of Linux 6.15. The structure starts with a mask and ends with the wait status.
-PIDFD_INFO = struct.Struct("=Q52xi")
-PIDFD_GET_INFO = 0xC040FF0B
-PIDFD_INFO_EXIT = 1 << 3
 
 
 def read_stat_fields(task_directory):
@@ -25,30 +16,6 @@ def read_start_time(pid):
     fields = read_stat_fields(f"/proc/{pid}")
     # The main thread is a zombie while the other threads are still exiting.
     return fields[19] if fields and (fields[0] != "Z" or int(fields[17]) > 1) else None
-
-
-class TrackedProcess:
-    """A process that need not be a child of this one, and whose pid can be reused."""
-
-    def __init__(self, pid: int):
-        self.pid = pid
-        self.start_time = read_start_time(pid)
-        self.descriptor = -1
-        with suppress(OSError):
-            self.descriptor = os.pidfd_open(pid)
-            weakref.finalize(self, os.close, self.descriptor)
-
-    def is_running(self) -> bool:
-        return self.start_time is not None and read_start_time(self.pid) == self.start_time
-
-    def read_exit_status(self) -> int | None:
-        """Like Popen.returncode. None until the parent has reaped it, and before Linux 6.15."""
-        with suppress(OSError, ValueError):
-            request = PIDFD_INFO.pack(PIDFD_INFO_EXIT, 0)
-            mask, status = PIDFD_INFO.unpack(fcntl.ioctl(self.descriptor, PIDFD_GET_INFO, request))
-            if mask & PIDFD_INFO_EXIT:
-                return os.waitstatus_to_exitcode(status)
-        return None
 
 
 def is_process_paused(pid):

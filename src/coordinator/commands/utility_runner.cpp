@@ -18,7 +18,6 @@
 #include "coordinator/execution/buffered_rows.h"
 #include "coordinator/execution/cursor_row_sink.h"
 #include "coordinator/execution/execute_statement.h"
-#include "coordinator/execution/portal_plan.h"
 #include "coordinator/execution/statement_locks.h"
 #include "coordinator/introspection/system_catalogs/session_system_catalog.h"
 #include "coordinator/routines/procedural/do_block.h"
@@ -100,7 +99,6 @@ Task<std::string_view> UtilityRunner::run_command(const CompiledStatement& compi
     co_return *tag;
   if (const auto* set = compiled.find_node<ast::SetConstraintsStatement>()) {
     block_.warn_outside_block("SET CONSTRAINTS");
-    block_.get_savepoints().save_constraint_modes();
     co_await session_.deferred_events.set_constraints(*set);
     co_return "SET CONSTRAINTS";
   }
@@ -111,26 +109,17 @@ Task<std::string_view> UtilityRunner::run_command(const CompiledStatement& compi
     co_await authorize_command(session_, *compiled.syntax);
     co_return "LOCK TABLE";
   }
-  if (const auto* command = compiled.find_node<ast::NotificationStatement>()) {
-    constexpr std::string_view kTags[] = {"LISTEN", "UNLISTEN", "NOTIFY"};
-    if (command->action != ast::NotificationStatement::Action::kNotify)
-      block_.reject_if_restricted("execute LISTEN or UNLISTEN");
-    session_.notifications.add_command(*command);
-    co_return kTags[static_cast<size_t>(command->action)];
-  }
+  if (compiled.find_node<ast::UnlistenStatement>() != nullptr) co_return "UNLISTEN";
   if (const auto* close = compiled.find_node<ast::CloseStatement>()) co_return close_cursor(*close);
   if (const auto* prepare = compiled.find_node<ast::PrepareStatement>()) {
-    block_.reject_if_restricted("execute PREPARE");
     if (!block_.has_single_statement()) co_await session_.transaction.fix_snapshot();
     co_await prepare_statement(compiled, *prepare);
     co_return "PREPARE";
   }
   if (const auto* deallocate = compiled.find_node<ast::DeallocateStatement>()) {
-    block_.reject_if_restricted("execute DEALLOCATE");
     co_return deallocate_statement(*deallocate);
   }
   if (const auto* discard = compiled.find_node<ast::DiscardStatement>()) {
-    block_.reject_if_restricted("execute DISCARD");
     const std::string_view tag = discard_state(*discard);
     using enum ast::DiscardStatement::Target;
     if (discard->target == kAll) co_await session_.advisory_locks.release_session_locks();
@@ -170,7 +159,6 @@ Task<> UtilityRunner::prepare_portal(Portal& portal) {
 
 Task<> UtilityRunner::declare_cursor(Portal& portal, const ast::DeclareCursorStatement& statement) {
   if (!statement.is_holdable) block_.reject_outside_block("DECLARE CURSOR");
-  if (statement.is_holdable) block_.reject_if_restricted("create a cursor WITH HOLD");
   const StatementPlan& plan = *portal.statement->compiled->plan;
   if (std::ranges::any_of(plan.ctes, &CtePlan::is_modifying) ||
       (statement.is_holdable && plan.takes_locks)) {
@@ -187,10 +175,7 @@ Task<> UtilityRunner::declare_cursor(Portal& portal, const ast::DeclareCursorSta
              .parameters = portal.parameters,
              .composite_parameters = portal.composite_parameters});
   portals_.attach_to_savepoint(*cursor->source);
-  // The caller of a SECURITY DEFINER function fetches with its own role.
-  const bool awaits_caller_role = session_.settings.has_role_override() && !statement.is_holdable &&
-                                  depends_on_current_role(plan);
-  if (plan.takes_locks || awaits_caller_role) {
+  if (plan.takes_locks) {
     // FETCH locks the rows, and skips those that the transaction has changed by then.
     co_await acquire_portal_snapshot(session_, compiler_, *cursor->source);
     cursor->set_columns(cursor->source->statement->compiled->plan->result_columns);
@@ -207,15 +192,12 @@ Task<> UtilityRunner::fill_cursor(Cursor& cursor, size_t row_count) {
   if (cursor.has_failed) {
     throw SqlError(SqlState::kObjectNotInPrerequisiteState, "cursor cannot be run after its error");
   }
-  check_role_unchanged(session_, cursor.role_oid);
   if (!cursor.source || row_count == 0) co_return;
   cursor.has_failed = cursor.is_running = true;
   const absl::Cleanup end_run = [&] { cursor.is_running = false; };
   const std::shared_ptr<Portal> source = std::move(cursor.source);
   CursorRowSink sink(session_, *source, cursor);
   co_await execute_statement(session_, compiler_, *source, sink, {.max_row_count = row_count});
-  if (cursor.role_oid == 0 && depends_on_current_role(*source->statement->compiled->plan))
-    cursor.role_oid = session_.settings.get_current_role().oid;
   if (source->execution) cursor.source = source;
   cursor.has_failed = false;
 }
@@ -252,7 +234,6 @@ Task<std::unique_ptr<StatementExecution>> UtilityRunner::move_cursor(
   if (!fetch.is_move && !cursor.uses_snapshot_types)
     co_await check_types_unchanged(session_.catalog, cursor);
   if (cursor.source && !cursor.source->has_started &&
-      cursor.source->statement->compiled->plan->takes_locks &&
       !can_suspend_plan(*cursor.source->statement->compiled->plan)) {
     // This FETCH locks all rows, so a rollback that releases the locks must close the cursor.
     portals_.attach_to_savepoint(*cursor.source);
@@ -388,7 +369,6 @@ std::string_view UtilityRunner::discard_state(const ast::DiscardStatement& state
   block_.reject_inside_block("DISCARD ALL");
   portals_.remove_all_portals();
   session_.cursors.remove_all_cursors();
-  session_.notifications.add_command({ast::NotificationStatement::Action::kUnlisten, ""});
   compiler_.remove_named_statements();
   session_.settings.reset_all_settings();
   session_.transaction.get_id_reservation().cancel_reservation();

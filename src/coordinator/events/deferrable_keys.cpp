@@ -47,8 +47,7 @@ Task<> DeferrableKeys::enforce_keys(std::span<const DescriptorPtr> tables,
 Task<> DeferrableKeys::verify_pending_keys(bool includes_deferred) {
   if (pending_keys_.empty()) co_return;
   for (const auto& [index_oid, pending] : pending_keys_) {
-    const DescriptorPtr table =
-        co_await session_.catalog.find_object(pending.table->get_root_oid());
+    const DescriptorPtr table = co_await session_.catalog.find_object(pending.table->oid);
     if (!table) continue;
     const auto index = std::ranges::find(table->indexes, index_oid, &IndexDescriptor::oid);
     if (index != table->indexes.end() && (includes_deferred || !is_deferred(*index))) {
@@ -78,49 +77,25 @@ Task<> DeferrableKeys::verify_keys(DescriptorPtr table, uint32_t position,
 
 Task<> DeferrableKeys::verify_keys(DescriptorPtr table, uint32_t position,
                                    std::string_view operations) {
-  const GlobalEntriesNode node{
-      table, bind_table_index(*table, position, session_.create_binding_context({}))};
-  const SessionTransaction& transaction = session_.transaction;
-  co_await run_check(node, operations, IsolationLevel::kReadCommitted);
+  const BoundIndex index = bind_table_index(*table, position, session_.create_binding_context({}));
+  SessionTransaction& transaction = session_.transaction;
+  const auto start_check = [&](IsolationLevel level) {
+    transaction.begin_statement(/*is_last_statement=*/false, level);
+    return verify_unique_keys({table, index}, operations, transaction.get_format_context(),
+                              transaction.get_distributed_transaction());
+  };
+  co_await start_check(IsolationLevel::kReadCommitted);
   if (transaction.get_isolation_level() != IsolationLevel::kSerializable ||
       !transaction.has_savepoint())
     co_return;
   // ROLLBACK TO releases the locks of the keys, so the check is repeated for the read set.
   try {
-    co_await run_check(node, operations, IsolationLevel::kSerializable);
+    co_await start_check(IsolationLevel::kSerializable);
   } catch (const SqlError& error) {
-    if (error.sqlstate != SqlState::kUniqueViolation &&
-        error.sqlstate != SqlState::kExclusionViolation)
-      throw;
+    if (error.sqlstate != SqlState::kUniqueViolation) throw;
     throw SqlError(SqlState::kSerializationFailure,
                    "could not serialize access due to concurrent delete");
   }
-}
-
-Task<std::vector<size_t>> DeferrableKeys::find_conflicts(DescriptorPtr table, uint32_t position,
-                                                         std::string operations) {
-  const NestedStatementScope scope(session_, StatementCaller::kPlan);
-  const GlobalEntriesNode node{
-      table, bind_table_index(*table, position, session_.create_binding_context({}))};
-  const std::vector<size_t> ordinals =
-      co_await run_check(node, operations, IsolationLevel::kReadCommitted);
-  const IsolationLevel level = session_.transaction.get_isolation_level();
-  if (level == IsolationLevel::kReadCommitted || ordinals.empty()) co_return ordinals;
-  // As for a unique key, the snapshot must have the conflict too.
-  if (!std::ranges::includes(co_await run_check(node, operations, level), ordinals)) {
-    throw SqlError(SqlState::kSerializationFailure,
-                   "could not serialize access due to concurrent update");
-  }
-  co_return ordinals;
-}
-
-Task<std::vector<size_t>> DeferrableKeys::run_check(const GlobalEntriesNode& node,
-                                                    std::string_view operations,
-                                                    IsolationLevel level) {
-  SessionTransaction& transaction = session_.transaction;
-  transaction.begin_statement(/*is_last_statement=*/false, level);
-  return check_locked_keys(node, operations, transaction.get_format_context(),
-                           transaction.get_distributed_transaction());
 }
 
 }  // namespace tessera

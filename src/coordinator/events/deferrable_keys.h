@@ -9,11 +9,9 @@
 #include "coordinator/schema/catalog/descriptor_cache.h"
 #include "runtime/task.h"
 #include "sql/plan/reference_changes.h"
-#include "transaction/statement_driver.h"
 
 namespace tessera {
 
-struct GlobalEntriesNode;
 struct SessionContext;
 
 // Verifies the keys that one session's transaction writes to DEFERRABLE unique constraints.
@@ -30,9 +28,6 @@ class DeferrableKeys {
   Task<> verify_pending_keys(bool includes_deferred);
   // Verifies the pending keys of `table`, even the deferred ones.
   Task<> verify_table_keys(DescriptorPtr table);
-  // Implements SessionServices::find_excluded_rows.
-  Task<std::vector<size_t>> find_conflicts(DescriptorPtr table, uint32_t position,
-                                           std::string operations);
   [[nodiscard]] bool has_pending_keys() const { return !pending_keys_.empty(); }
   void end_transaction() { pending_keys_.clear(); }
 
@@ -43,8 +38,6 @@ class DeferrableKeys {
     std::vector<SpilledBlock> spilled_operations;
   };
 
-  Task<std::vector<size_t>> run_check(const GlobalEntriesNode& node, std::string_view operations,
-                                      IsolationLevel level);
   [[nodiscard]] bool is_deferred(const IndexDescriptor& index) const;
   Task<> verify_keys(DescriptorPtr table, uint32_t position, const PendingKeys& pending);
   Task<> verify_keys(DescriptorPtr table, uint32_t position, std::string_view operations);

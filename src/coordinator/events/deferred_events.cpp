@@ -1,6 +1,5 @@
 #include "coordinator/events/deferred_events.h"
 
-#include "catalog/partition_tables.h"
 #include "catalog/table_indexes.h"
 #include "catalog/triggers.h"
 #include "coordinator/events/foreign_keys/enforcement.h"
@@ -73,8 +72,7 @@ Task<> DeferredEvents::set_constraints(const ast::SetConstraintsStatement& state
   if (statement.constraints.empty()) {
     foreign_key_checks_.get_modes() = {.for_all = statement.is_deferred};
   } else {
-    std::vector<DescriptorPtr> entries = co_await session_.catalog.list_entries();
-    project_listed_partitions(entries);
+    const std::vector<DescriptorPtr> entries = co_await session_.catalog.list_entries();
     for (const ast::TableName& name : statement.constraints) {
       const std::vector<uint32_t> oids =
           co_await resolve_constraint(session_, entries, name, statement.is_deferred);

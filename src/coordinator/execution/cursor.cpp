@@ -1,15 +1,12 @@
 #include "coordinator/execution/cursor.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace tessera {
 namespace {
 
 // Cursors outlive their statements, so their rows are not part of the node's memory budget.
 constexpr size_t kMaxCursorMemorySize = size_t{1} << 20;
-// No role has it, so each FETCH is refused.
-constexpr uint32_t kMixedRoleOid = UINT32_MAX;
 
 // Consecutive rows of a cursor, in either direction.
 class FetchedRows final : public StatementExecution {
@@ -122,14 +119,8 @@ void CursorTable::remove_cursors_since(uint64_t savepoint_number) {
   });
 }
 
-void CursorTable::end_transaction(bool is_committed, uint32_t role_oid) {
-  for (auto& [name, entry] : entries_) {
-    if (entry.is_committed || !is_committed || !entry.is_holdable) continue;
-    entry.is_committed = true;
-    // PostgreSQL computes the remaining rows now.
-    const uint32_t earlier_oid = std::exchange(entry.cursor->role_oid, 0);
-    if (earlier_oid != 0 && earlier_oid != role_oid) entry.cursor->role_oid = kMixedRoleOid;
-  }
+void CursorTable::end_transaction(bool is_committed) {
+  for (auto& [name, entry] : entries_) entry.is_committed |= is_committed && entry.is_holdable;
   remove_cursors_since(0);
 }
 

@@ -44,8 +44,6 @@ class Cursor {
   bool uses_snapshot_types = false;
   // A function in its query can name the cursor.
   bool is_running = false;
-  // As in Portal, until the commit of a WITH HOLD cursor.
-  uint32_t role_oid = 0;
 
  private:
   bool can_scroll_;
@@ -85,7 +83,7 @@ class CursorTable {
   }
   // These two keep the WITH HOLD cursors of committed transactions.
   void remove_cursors_since(uint64_t savepoint_number);
-  void end_transaction(bool is_committed, uint32_t role_oid);
+  void end_transaction(bool is_committed);
 
  private:
   struct Entry {

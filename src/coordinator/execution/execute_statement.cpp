@@ -259,10 +259,7 @@ class PortalRun {
         (needs_function_snapshot() ||
          (plan->takes_locks ? can_suspend_plan(*plan) : is_paged_cursor(*plan))))
       portal_.snapshot = transaction_.get_statement_snapshot();
-    if (!starts_plan_) co_return;
-    if (plan != nullptr && plan->command == CommandKind::kSelect && depends_on_current_role(*plan))
-      portal_.role_oid = session_.settings.get_current_role().oid;
-    co_await resolve_portal_names(session_, portal_);
+    if (starts_plan_) co_await resolve_portal_names(session_, portal_);
   }
 
  private:
@@ -311,14 +308,13 @@ void decode_enum_parameters(const SessionContext& session, Portal& portal) {
 }
 
 std::string_view format_command(CommandKind command) {
-  constexpr std::string_view kNames[] = {"SELECT", "INSERT", "UPDATE", "DELETE", "COPY", "MERGE"};
+  constexpr std::string_view kNames[] = {"SELECT", "INSERT", "UPDATE", "DELETE", "COPY"};
   return kNames[static_cast<size_t>(command)];
 }
 
 Task<QueryProgress> execute_statement(SessionContext& session, StatementCompiler& compiler,
                                       Portal& portal, RowSink& sink, ExecuteOptions options) {
   if (portal.has_started && !portal.execution) co_return QueryProgress{};
-  if (portal.role_oid != 0) check_role_unchanged(session, portal.role_oid);
   DistributedTransaction& transaction = session.transaction.get_distributed_transaction();
   TransactionSpeculation& speculation = session.transaction.get_speculation();
   PortalRun run(session, compiler, portal, options);

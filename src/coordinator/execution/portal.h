@@ -49,8 +49,6 @@ struct Portal {
   std::unique_ptr<BindingSettings> binding_settings{};
   // Set for a plan with session calls once other statements can run before its end.
   std::shared_ptr<PortalNames> names{};
-  // The current role at the start of `execution`, if depends_on_current_role holds. Otherwise 0.
-  uint32_t role_oid = 0;
   // For EXPLAIN ANALYZE.
   PlanStatistics* statistics = nullptr;
   RetainedMemory parameter_memory{};

@@ -2,9 +2,6 @@
 
 #include <algorithm>
 
-#include "sql/plan/plan_traversal.h"
-#include "sql/plan/user_function.h"
-
 namespace tessera {
 namespace {
 
@@ -33,30 +30,7 @@ DescriptorPtr merge_definitions(const RelationDescriptor& declared,
   return merged;
 }
 
-bool reads_current_role(const Expression& call) {
-  if (call.user_function) {
-    return call.user_function->volatility != Volatility::kImmutable &&
-           !call.user_function->routine->get_routine().is_security_definer;
-  }
-  constexpr std::string_view kNames[] = {"current_user", "current_schema", "current_schemas",
-                                         "pg_has_role"};
-  const std::string_view name = call.session_function->name;
-  return std::ranges::count(kNames, name) > 0 || name.ends_with("_privilege");
-}
-
 }  // namespace
-
-bool depends_on_current_role(const StatementPlan& plan) {
-  return std::ranges::any_of(list_session_calls(plan),
-                             [](const Expression* call) { return reads_current_role(*call); });
-}
-
-void check_role_unchanged(const SessionContext& session, uint32_t role_oid) {
-  if (role_oid == 0 || role_oid == session.settings.get_current_role().oid) return;
-  throw SqlError(SqlState::kFeatureNotSupported,
-                 "changing the role while a cursor evaluates current_user, a privilege function or "
-                 "a stored function is not supported");
-}
 
 void reject_changed_relations(const SessionCatalog& catalog, const CompiledStatement& declared) {
   for (const DescriptorPtr& relation : declared.relations) {

@@ -15,10 +15,4 @@ void reject_changed_relations(const SessionCatalog& catalog, const CompiledState
 Task<bool> try_refresh_portal_plan(SessionContext& session, StatementCompiler& compiler,
                                    Portal& portal, bool locks_on_demand);
 
-// Whether the rows of `plan` can depend on the current role, apart from those of system catalogs.
-bool depends_on_current_role(const StatementPlan& plan);
-
-// Throws 0A000 if rows have been computed ahead as `role_oid`, and that is neither 0 nor current.
-void check_role_unchanged(const SessionContext& session, uint32_t role_oid);
-
 }  // namespace tessera

@@ -30,7 +30,6 @@ void StatementAttempts::begin_attempt() {
       session_.statement->is_within_plan ? driver.get_savepoint_id() : driver.begin_attempt();
   if (!keeps_locks_) savepoint_id_ = savepoint_id;
   irreversible_call_count_ = session_.get_irreversible_call_count();
-  notification_command_count_ = session_.notifications.get_command_count();
   if (initial_sequence_values_) {
     session_.sequence_values = *initial_sequence_values_;
   } else if (portal_.statement->compiled->plan->has_session_calls) {
@@ -65,15 +64,11 @@ Task<> StatementAttempts::undo_attempt(const SqlError& error, bool has_returned_
       session_.get_irreversible_call_count() != irreversible_call_count_;
   const UndoReason reason = get_undo_reason(error);
   StatementDriver& driver = session_.transaction.get_distributed_transaction();
-  TransactionSpeculation& speculation = session_.transaction.get_speculation();
   if (has_visible_effect || !try_count_failure(error) ||
       !co_await driver.try_undo_statement(savepoint_id_, reason)) {
-    if (error.sqlstate == SqlState::kDeadlockDetected) speculation.record_deadlock();
+    if (reason == UndoReason::kDeadlock) session_.transaction.get_speculation().record_deadlock();
     throw SqlError(error);
   }
-  if (error.cause == ErrorCause::kBlockedRevalidation)
-    co_await speculation.require_exclusive_locks();
-  session_.notifications.undo_commands(notification_command_count_);
   keeps_locks_ = reason == UndoReason::kChangedRow;
   if (is_stale_plan)
     session_.access_share_locks.release_fast_path_locks(locks_.get_earlier_lock_count());

@@ -37,7 +37,6 @@ class StatementAttempts {
   bool keeps_locks_ = false;
   // At the start of the current attempt.
   uint64_t irreversible_call_count_ = 0;
-  size_t notification_command_count_ = 0;
   // Each attempt starts with the same results of currval and lastval.
   std::optional<SessionSequenceValues> initial_sequence_values_;
   int stale_plan_count_ = 0;

@@ -6,7 +6,6 @@
 #include "coordinator/commands/ddl/enums.h"
 #include "coordinator/commands/explain_runner.h"
 #include "coordinator/execution/compiled_call.h"
-#include "coordinator/schema/access_control/query_authorization.h"
 #include "coordinator/schema/catalog/parameter_types.h"
 #include "coordinator/schema/statistics/planning_statistics.h"
 #include "coordinator/session/portal_names.h"
@@ -197,7 +196,7 @@ Task<PreparedStatementPtr> StatementCompiler::compile_statement(
             : plan_query(*query, declared_types, policy, *compiled);
     PlannedStatement planned = co_await planning;
     compiled->has_unchecked_names =
-        compiled->row_security || unchecked_count != session_.catalog.get_unchecked_lookup_count();
+        unchecked_count != session_.catalog.get_unchecked_lookup_count();
     reject_copied_view(*compiled);
     compiled->is_cacheable &= planned.is_cacheable;
     compiled->max_row_count = planned.max_row_count;
@@ -255,8 +254,6 @@ Task<std::shared_ptr<const CompiledStatement>> StatementCompiler::compile_with_r
       session_.create_binding_context(compiled->relations, &compiled->relation_uses);
   context.search_path = settings.search_path;
   context.format_context = settings.format_context;
-  compiled->row_security = original.row_security;
-  context.row_security = compiled->row_security.get();
   context.stored_expression_cache = nullptr;
   PlanningStatistics statistics(session_.loop);
   context.statistics = &statistics;
@@ -339,12 +336,8 @@ Task<PlannedStatement> StatementCompiler::plan_query_with_named_types(
 Task<PlannedStatement> StatementCompiler::plan_resolved_query(
     const ast::Statement& query, std::span<const DataType> declared_types, ParameterPolicy policy,
     CompiledStatement& compiled) {
-  compiled.row_security = nullptr;
-  if (needs_row_security_rules(compiled.relations))
-    compiled.row_security = co_await load_row_security_rules(session_, compiled.relations);
   BindingContext context =
       session_.create_binding_context(compiled.relations, &compiled.relation_uses);
-  context.row_security = compiled.row_security.get();
   if (compiled.literal_context) context.format_context = *compiled.literal_context;
   // The cache belongs to the loop's thread.
   if (query.source_length > kMaxInlineTextSize) context.stored_expression_cache = nullptr;
@@ -403,11 +396,6 @@ Task<> StatementCompiler::verify_parsed_types(const PreparedStatement& statement
       .with_hint("Prepare the statement again, and retry the transaction.");
 }
 
-bool StatementCompiler::needs_row_security_rules(std::span<const DescriptorPtr> tables) const {
-  return !bypasses_row_security_ &&
-         std::ranges::any_of(tables, &RelationDescriptor::has_row_security);
-}
-
 void StatementCompiler::describe_result(CompiledStatement& compiled) const {
   if (compiled.syntax != nullptr && compiled.syntax->is_plannable()) {
     compiled.returns_rows = compiled.plan->returns_rows();
@@ -453,12 +441,7 @@ Task<> StatementCompiler::refresh_statement(PreparedStatement& statement) {
   }
   const bool has_changed_table = !std::ranges::equal(tables, old->relations, is_same_version);
   if (has_changed_table) co_await verify_parsed_types(statement, tables);
-  std::shared_ptr<const RowSecurityRules> rules;
-  if (needs_row_security_rules(tables)) rules = co_await load_row_security_rules(session_, tables);
-  const bool has_changed_rules =
-      rules && old->row_security ? *rules != *old->row_security : rules != old->row_security;
-  if (has_changed_table || has_changed_rules || statement.is_evicted ||
-      has_outdated_statistics(*old) ||
+  if (has_changed_table || statement.is_evicted || has_outdated_statistics(*old) ||
       !std::ranges::equal(parameter_types, old->parameter_types, {}, &DataType::get_declared_type,
                           &DataType::get_declared_type)) {
     const auto literal_context = has_changed_table ? nullptr : old->literal_context;

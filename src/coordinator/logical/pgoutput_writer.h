@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <functional>
 #include <span>
 #include <string>
 
@@ -18,17 +17,12 @@ int64_t convert_to_timestamptz(Timestamp timestamp);
 // Sends the messages of PostgreSQL's pgoutput plugin to the client of a session.
 class PgoutputWriter {
  public:
-  // Returns the columns of a table that are sent.
-  using ColumnSelector = std::function<const std::vector<uint32_t>&(const RelationDescriptor&)>;
-
-  // No message has an LSN below that of `start_position`.
-  PgoutputWriter(SessionContext& session, WireFormat format, Timestamp start_position,
-                 ColumnSelector select_columns)
+  // No message has an LSN below `start_lsn`.
+  PgoutputWriter(SessionContext& session, WireFormat format, Lsn start_lsn)
       : session_(session),
-        select_columns_(std::move(select_columns)),
         format_(format),
         format_context_(session.transaction.get_format_context()),
-        progress_lsn_(convert_position_to_lsn(start_position)) {}
+        progress_lsn_(start_lsn) {}
 
   // These two first send Begin, Type and Relation if those are due.
   void write_change(const DescriptorPtr& table, const proto::RowChange& change);
@@ -60,7 +54,6 @@ class PgoutputWriter {
   void append_tuple(const SentRelation& relation, std::string_view stored_row, bool is_identity);
 
   SessionContext& session_;
-  const ColumnSelector select_columns_;
   const WireFormat format_;
   const FormatContext format_context_;
   // The LSN in the header of the next message.
@@ -68,7 +61,7 @@ class PgoutputWriter {
   // By OID.
   absl::flat_hash_map<uint32_t, SentRelation> relations_;
   // 0 between transactions.
-  Timestamp commit_timestamp_ = 0;
+  Lsn commit_lsn_ = 0;
   int64_t send_time_ = 0;
   std::string message_;
 };

@@ -6,9 +6,15 @@
 #include <string_view>
 #include <vector>
 
-#include "coordinator/logical/lsn.h"
+#include "common/ids.h"
 
 namespace tessera {
+
+// A position in the stream of changes. It follows the commits with lower timestamps, so a
+// transaction's commit LSN is its timestamp, and its end LSN is one more.
+using Lsn = Timestamp;
+
+std::string format_lsn(Lsn lsn);
 
 struct ReplicationCommand {
   enum class Kind : uint8_t { kIdentifySystem, kCreateSlot, kDropSlot, kStartReplication };

@@ -1,6 +1,5 @@
 #include "coordinator/logical/replication_session.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <xxhash.h>
 
 #include "coordinator/execution/client_error.h"
@@ -33,11 +32,8 @@ Task<bool> ReplicationSession::try_run_command(std::string_view text) {
   session_.activity.record_statement(text);
   if (command->kind == ReplicationCommand::Kind::kStartReplication) {
     block_.reject_inside_block("START_REPLICATION");
-    for (const char* name : {"statement_timeout", "tessera.max_statement_timeout"})
-      session_.settings.change_setting(name, "0", /*is_local=*/true);
+    session_.settings.change_setting("statement_timeout", "0", /*is_local=*/true);
   }
-  is_streaming_ = command->kind == ReplicationCommand::Kind::kStartReplication;
-  const absl::Cleanup end_stream = [this] { is_streaming_ = false; };
   const SessionTransaction::StatementScope scope(session_.transaction);
   try {
     const std::string_view tag = co_await run_command(*command);
@@ -80,7 +76,7 @@ void ReplicationSession::send_result(std::initializer_list<ResultColumn> columns
 Task<> ReplicationSession::identify_system() {
   using enum TypeId;
   const std::string& cluster_name = session_.loop.options.node.cluster_name;
-  const Lsn lsn = co_await fetch_current_lsn(session_);
+  const Lsn lsn = co_await fetch_current_timestamp(session_) + 1;
   send_result({{"systemid", kText}, {"timeline", kInt4}, {"xlogpos", kText}, {"dbname", kText}},
               {std::to_string(XXH3_64bits(cluster_name.data(), cluster_name.size()) >> 1), "1",
                format_lsn(lsn), session_.catalog.get_database_name()});
@@ -104,19 +100,22 @@ void ReplicationSession::validate_snapshot_action(std::string_view action) {
 }
 
 Task<> ReplicationSession::run_slot_creation(const ReplicationCommand& command) {
-  validate_output_plugin(command.plugin_name);
+  if (command.plugin_name != "pgoutput") {
+    throw SqlError(SqlState::kFeatureNotSupported, R"(output plugin "{}" is not supported)",
+                   command.plugin_name)
+        .with_hint("Use pgoutput.");
+  }
   std::string action = "export";
   for (const auto& [name, value] : command.options) {
     if (name == "snapshot") {
       action = value;
-    } else if (name != "temporary" && (name != "two_phase" || parse_boolean_option(name, value))) {
+    } else if (name != "two_phase" || parse_boolean_option(name, value)) {
       throw SqlError(SqlState::kFeatureNotSupported,
                      R"(replication slot option "{}" is not supported)", name);
     }
   }
   validate_snapshot_action(action);
-  const Timestamp snapshot =
-      co_await create_slot(session_, command.slot_name, command.options.contains("temporary"));
+  const Timestamp snapshot = co_await create_slot(session_, command.slot_name);
   if (action != "nothing") adopt_shared_snapshot(session_, snapshot);
   has_exported_snapshot_ = action == "export";
   const std::string snapshot_id = format_snapshot_id(session_, snapshot);
@@ -126,7 +125,7 @@ Task<> ReplicationSession::run_slot_creation(const ReplicationCommand& command) 
        {"consistent_point", kText},
        {"snapshot_name", kText},
        {"output_plugin", kText}},
-      {command.slot_name, format_lsn(convert_position_to_lsn(snapshot + 1)),
+      {command.slot_name, format_lsn(snapshot + 1),
        has_exported_snapshot_ ? WireValue(snapshot_id) : std::nullopt, command.plugin_name});
 }
 

@@ -9,25 +9,6 @@ namespace {
 constexpr size_t kMaxSlotNameSize = 63;
 constexpr Duration kSlotPollInterval = 100ms;
 
-SqlError make_active_slot_error(const ReplicationSlot& slot) {
-  return {SqlState::kObjectInUse, R"(replication slot "{}" is active for PID {})", slot.name,
-          slot.owner_id};
-}
-
-Task<bool> is_used_by_other_session(SessionContext& session, const ReplicationSlot& slot) {
-  co_return slot.owner_id != session.process_id&& co_await is_slot_active(session.loop, slot);
-}
-
-// A standby loads a rewritten table with its final rows, so a stream would miss the changes that
-// it replays together with the rewrite.
-void reject_decoding_on_standby(const SessionContext& session) {
-  if (session.loop.cluster_view.get_map().is_standby)
-    throw SqlError(SqlState::kFeatureNotSupported,
-                   "logical decoding cannot be used while in recovery");
-}
-
-}  // namespace
-
 void validate_slot_name(std::string_view name) {
   if (!name.empty() && name.size() <= kMaxSlotNameSize &&
       name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_") == std::string_view::npos)
@@ -37,7 +18,16 @@ void validate_slot_name(std::string_view name) {
           fmt::format("Use 1 to {} lower case letters, digits and underscores.", kMaxSlotNameSize));
 }
 
-// After the first wait,
+SqlError make_active_slot_error(const ReplicationSlot& slot) {
+  return {SqlState::kObjectInUse, R"(replication slot "{}" is active for PID {})", slot.name,
+          slot.owner_id};
+}
+
+Task<bool> is_used_by_other_session(SessionContext& session, const ReplicationSlot& slot) {
+  co_return slot.owner_id != session.process_id&& co_await is_slot_active(session.loop, slot);
+}
+
+// Returns a resolved timestamp above which every replica indexes all commits. After the first wait,
 // each primary has its change index. After the second, it has applied the entries that precede the
 // index in its log, which its followers do not index. The third passes their commit timestamps.
 Task<Timestamp> find_consistent_point(SessionContext& session) {
@@ -53,6 +43,8 @@ Task<Timestamp> find_consistent_point(SessionContext& session) {
   co_return point;
 }
 
+}  // namespace
+
 Task<Timestamp> fetch_current_timestamp(SessionContext& session) {
   while (true) {
     const auto transaction = session.loop.transaction_driver->create_transaction();
@@ -63,16 +55,6 @@ Task<Timestamp> fetch_current_timestamp(SessionContext& session) {
   }
 }
 
-Task<Lsn> fetch_current_lsn(SessionContext& session) {
-  co_return convert_position_to_lsn(co_await fetch_current_timestamp(session) + 1);
-}
-
-void validate_output_plugin(std::string_view name) {
-  if (name == "pgoutput") return;
-  throw SqlError(SqlState::kFeatureNotSupported, R"(output plugin "{}" is not supported)", name)
-      .with_hint("Use pgoutput.");
-}
-
 Task<> require_replication_privilege(SessionContext& session, std::string_view action) {
   const RoleRights rights = co_await session.access.load_rights();
   const auto roles = co_await session.access.load_roles();
@@ -81,23 +63,21 @@ Task<> require_replication_privilege(SessionContext& session, std::string_view a
                    action);
 }
 
-Task<Timestamp> create_slot(SessionContext& session, std::string name, bool is_temporary) {
-  reject_decoding_on_standby(session);
+Task<Timestamp> create_slot(SessionContext& session, std::string name) {
   validate_slot_name(name);
-  co_await prune_slots(session.loop);
   ReplicationSlot slot{
       .name = std::move(name),
       .id = session.loop.id_allocator.allocate_unique_id(),
       .database_oid = session.catalog.get_database_oid(),
       .owner_id = session.process_id,
       .abandonment_version = session.loop.cluster_view.get_map().abandonment_version,
-      .max_lag = session.settings.get_values().max_slot_lag,
-      .is_temporary = is_temporary};
+      .max_lag = session.settings.get_values().max_slot_lag};
   co_await insert_slot(session.loop, slot);
   std::exception_ptr failure;
   try {
-    slot.confirmed_lsn = convert_position_to_lsn(co_await find_consistent_point(session) + 1);
-    if (co_await release_slot(session, slot)) co_return slot.get_position() - 1;
+    slot.confirmed_lsn = co_await find_consistent_point(session) + 1;
+    if (co_await update_slot(session.loop, slot, /*new_owner_id=*/0))
+      co_return slot.confirmed_lsn - 1;
     throw SqlError(SqlState::kSerializationFailure,
                    R"(replication slot "{}" was dropped during its creation)", slot.name);
   } catch (const SqlError&) {
@@ -110,11 +90,6 @@ Task<Timestamp> create_slot(SessionContext& session, std::string name, bool is_t
 Task<> drop_slot(SessionContext& session, std::string name, bool waits) {
   while (true) {
     const ReplicationSlot slot = co_await fetch_slot(session.loop, name);
-    // The slots of archives and backups belong to no database.
-    if (slot.database_oid == 0) {
-      (co_await session.access.load_rights())
-          .require_superuser("drop the replication slot of an archive or a backup");
-    }
     if (!co_await is_used_by_other_session(session, slot)) {
       if (co_await delete_slot(session.loop, slot)) co_return;
     } else if (!waits) {
@@ -125,13 +100,12 @@ Task<> drop_slot(SessionContext& session, std::string name, bool waits) {
 }
 
 Task<> drop_database_slots(SessionContext& session, uint32_t database_oid) {
-  for (const ReplicationSlot& slot : co_await prune_slots(session.loop)) {
+  for (const ReplicationSlot& slot : co_await list_slots(session.loop)) {
     if (slot.database_oid == database_oid) co_await drop_slot(session, slot.name, /*waits=*/false);
   }
 }
 
 Task<ReplicationSlot> acquire_slot(SessionContext& session, std::string name) {
-  reject_decoding_on_standby(session);
   while (true) {
     ReplicationSlot slot = co_await fetch_slot(session.loop, name);
     if (co_await is_used_by_other_session(session, slot)) throw make_active_slot_error(slot);
@@ -148,10 +122,6 @@ Task<ReplicationSlot> acquire_slot(SessionContext& session, std::string name) {
     }
     co_await session.transaction.sleep_for(kSlotPollInterval);
   }
-}
-
-Task<bool> release_slot(SessionContext& session, const ReplicationSlot& slot) {
-  return update_slot(session.loop, slot, slot.is_temporary ? slot.owner_id : 0);
 }
 
 void check_slot_is_valid(const SessionContext& session, const ReplicationSlot& slot) {

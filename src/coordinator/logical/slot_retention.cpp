@@ -3,8 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "changes/change_messages.pb.h"
-#include "common/metrics.h"
-#include "coordinator/backup/archive_state.h"
 #include "coordinator/logical/slot_store.h"
 #include "runtime/task_group.h"
 
@@ -12,7 +10,6 @@ namespace tessera {
 namespace {
 
 constexpr Duration kRetentionRequestTimeout = 1s;
-constexpr Duration kMetricsLifetime = 1min;
 // Old versions are kept for about half of this time even without a slot.
 constexpr Duration kMaxLagWithLowDiskSpace = 30s;
 
@@ -31,9 +28,9 @@ Task<> send_retention_request(RpcPeer& peer, const proto::ChangeRetentionRequest
   status.has_low_disk_space |= result.response.is_disk_space_low();
 }
 
-Task<WorkerStatus> release_changes(LoopContext& loop, Timestamp min_position) {
+Task<WorkerStatus> release_changes(LoopContext& loop, Lsn min_lsn) {
   proto::ChangeRetentionRequest request;
-  request.set_consumed_timestamp(std::max<Timestamp>(min_position, 1) - 1);
+  request.set_consumed_timestamp(std::max<Lsn>(min_lsn, 1) - 1);
   WorkerStatus status;
   TaskGroup calls(loop.event_loop);
   for (const auto& [id, node] : loop.cluster_view.get_map().nodes) {
@@ -46,9 +43,9 @@ Task<WorkerStatus> release_changes(LoopContext& loop, Timestamp min_position) {
   co_return status;
 }
 
-Duration compute_lag(Timestamp position, const WorkerStatus& workers) {
-  if (position == 0 || workers.clock == kMaxTimestamp) return {};
-  return Duration(workers.clock - std::min(workers.clock, position));
+Duration compute_lag(Lsn lsn, const WorkerStatus& workers) {
+  if (lsn == 0 || workers.clock == kMaxTimestamp) return {};
+  return Duration(workers.clock - std::min(workers.clock, lsn));
 }
 
 Task<> enforce_slot_limits(LoopContext& loop, const ReplicationSlot& slot,
@@ -57,7 +54,7 @@ Task<> enforce_slot_limits(LoopContext& loop, const ReplicationSlot& slot,
     if (!co_await is_slot_active(loop, slot)) co_await delete_slot(loop, slot);
     co_return;
   }
-  const Duration lag = compute_lag(slot.get_position(), workers);
+  const Duration lag = compute_lag(slot.confirmed_lsn, workers);
   std::string reason = find_invalidation_reason(slot, loop.cluster_view.get_map());
   if (slot.max_lag > Duration::zero() && lag > slot.max_lag)
     reason = "its lag exceeded tessera.max_slot_lag";
@@ -68,27 +65,12 @@ Task<> enforce_slot_limits(LoopContext& loop, const ReplicationSlot& slot,
   spdlog::warn(R"(invalidated replication slot "{}": {})", slot.name, reason);
 }
 
-void update_slot_metrics(size_t invalid_count, Duration max_lag) {
-  get_gauge("invalid_slots", "Replication slots that have lost changes.")
-      .Set(static_cast<double>(invalid_count));
-  get_gauge("slot_lag_seconds", "The lag of the slowest valid replication slot.")
-      .Set(std::chrono::duration<double>(max_lag).count());
-}
-
 Task<> maintain_slots(LoopContext& loop) {
-  co_await update_archive_slots(loop);
-  std::vector<ReplicationSlot> slots = co_await prune_slots(loop);
-  const size_t invalid_count = std::erase_if(slots, std::not_fn(&ReplicationSlot::is_valid));
-  if (slots.empty()) co_return update_slot_metrics(invalid_count, {});
-  const Timestamp min_position =
-      std::ranges::min(slots, {}, &ReplicationSlot::confirmed_lsn).get_position();
-  const WorkerStatus workers = co_await release_changes(loop, min_position);
-  Duration max_lag{};
-  for (const ReplicationSlot& slot : slots) {
-    if (slot.confirmed_lsn != 0)
-      max_lag = std::max(max_lag, compute_lag(slot.get_position(), workers));
-  }
-  update_slot_metrics(invalid_count, max_lag);
+  std::vector<ReplicationSlot> slots = co_await list_slots(loop);
+  std::erase_if(slots, std::not_fn(&ReplicationSlot::is_valid));
+  if (slots.empty()) co_return;
+  const Lsn min_lsn = std::ranges::min(slots, {}, &ReplicationSlot::confirmed_lsn).confirmed_lsn;
+  const WorkerStatus workers = co_await release_changes(loop, min_lsn);
   for (const ReplicationSlot& slot : slots) co_await enforce_slot_limits(loop, slot, workers);
 }
 
@@ -105,12 +87,8 @@ Task<> try_maintain_slots(LoopContext& loop, std::shared_ptr<bool> is_running) {
 
 void register_retention_handler(LoopContext& loop) {
   loop.rpc_node.register_handler<proto::ChangeRetentionNotice>(
-      [&loop, is_running = std::make_shared<bool>(), timer_id = TimerId()](
-          const proto::ChangeRetentionNotice& /*notice*/, RpcCaller /*caller*/) mutable {
-        // The notices end with the last publication.
-        loop.event_loop.cancel_timer(timer_id);
-        timer_id = loop.event_loop.start_timer(loop.event_loop.get_time() + kMetricsLifetime,
-                                               [] { update_slot_metrics(0, {}); });
+      [&loop, is_running = std::make_shared<bool>()](const proto::ChangeRetentionNotice& /*notice*/,
+                                                     RpcCaller /*caller*/) {
         if (loop.cluster_view.has_map() && !std::exchange(*is_running, true))
           loop.event_loop.spawn_task(try_maintain_slots(loop, is_running));
       });

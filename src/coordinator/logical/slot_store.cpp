@@ -12,25 +12,20 @@ constexpr size_t kMaxSlotCount = 256;
 struct SlotPlans {
   static std::shared_ptr<const StatementPlan> plan_text(std::string_view text) {
     using enum TypeId;
-    RelationDescriptor table = make_catalog_table(kSlotRelationId, "slots", 1,
-                                                  {{"name", kText},
-                                                   {"id", kInt8},
-                                                   {"owner_id", kInt8},
-                                                   {"database_oid", kInt8},
-                                                   {"confirmed_lsn", kInt8},
-                                                   {"abandonment_version", kInt8},
-                                                   {"max_lag", kInt8},
-                                                   {"invalidation_reason", kText},
-                                                   {"is_temporary", kBool}});
-    // The rows of release 0.3 lack the last column.
-    table.columns.back().is_not_null = false;
-    return plan_internal_statement(text, {table});
+    return plan_internal_statement(text, {make_catalog_table(kSlotRelationId, "slots", 1,
+                                                             {{"name", kText},
+                                                              {"id", kInt8},
+                                                              {"owner_id", kInt8},
+                                                              {"database_oid", kInt8},
+                                                              {"confirmed_lsn", kInt8},
+                                                              {"abandonment_version", kInt8},
+                                                              {"max_lag", kInt8},
+                                                              {"invalidation_reason", kText}})});
   }
 
   std::shared_ptr<const StatementPlan> select_slots = plan_text("SELECT * FROM slots");
   std::shared_ptr<const StatementPlan> insert_slot = plan_text(
-      "INSERT INTO slots VALUES ($1, $2, $3, $4, $5, $6, $7, '', $8) ON CONFLICT DO NOTHING "
-      "RETURNING "
+      "INSERT INTO slots VALUES ($1, $2, $3, $4, 0, $5, $6, '') ON CONFLICT DO NOTHING RETURNING "
       "id");
   std::shared_ptr<const StatementPlan> update_slot = plan_text(
       "UPDATE slots SET owner_id = $4, confirmed_lsn = greatest(confirmed_lsn, $5) "
@@ -38,8 +33,7 @@ struct SlotPlans {
   std::shared_ptr<const StatementPlan> delete_slot =
       plan_text("DELETE FROM slots WHERE name = $1 AND id = $2 AND owner_id = $3 RETURNING id");
   std::shared_ptr<const StatementPlan> invalidate_slot = plan_text(
-      "UPDATE slots SET invalidation_reason = $3, owner_id = CASE WHEN is_temporary THEN owner_id "
-      "ELSE 0 END WHERE name = $1 AND id = $2");
+      "UPDATE slots SET invalidation_reason = $3, owner_id = 0 WHERE name = $1 AND id = $2");
 };
 
 const SlotPlans& get_slot_plans() {
@@ -60,14 +54,18 @@ Task<std::vector<ReplicationSlot>> select_slots(SessionContext& session) {
     slots.push_back({.name = std::string(row[0].get_string()),
                      .id = static_cast<uint64_t>(row[1].get_integer()),
                      .database_oid = static_cast<uint32_t>(row[3].get_integer()),
-                     .confirmed_lsn = upgrade_lsn(static_cast<Lsn>(row[4].get_integer())),
+                     .confirmed_lsn = static_cast<Lsn>(row[4].get_integer()),
                      .owner_id = static_cast<int32_t>(row[2].get_integer()),
                      .abandonment_version = static_cast<uint64_t>(row[5].get_integer()),
                      .max_lag = Duration(row[6].get_integer()),
-                     .invalidation_reason = std::string(row[7].get_string()),
-                     .is_temporary = row[8].is_true()});
+                     .invalidation_reason = std::string(row[7].get_string())});
   }
   co_return slots;
+}
+
+Task<> run_slot_transaction(LoopContext& loop, std::function<Task<>(SessionContext&)> work) {
+  if (const auto error = co_await try_in_new_session(loop, /*database_oid=*/0, std::move(work)))
+    throw SqlError(*error);
 }
 
 // Returns the version that the change index must have.
@@ -108,7 +106,7 @@ Task<> load_slots(SessionContext& session, std::vector<ReplicationSlot>& slots) 
 Task<bool> change_slot_set(LoopContext& loop, std::shared_ptr<const StatementPlan> plan,
                            Row parameters) {
   bool has_row = false;
-  co_await run_in_new_session(loop, [&](SessionContext& session) {
+  co_await run_slot_transaction(loop, [&](SessionContext& session) {
     return run_slot_set_plan(session, plan, parameters, has_row);
   });
   co_return has_row;
@@ -118,22 +116,21 @@ Task<bool> change_slot_set(LoopContext& loop, std::shared_ptr<const StatementPla
 
 Task<std::vector<ReplicationSlot>> list_slots(LoopContext& loop) {
   std::vector<ReplicationSlot> slots;
-  co_await run_in_new_session(loop,
-                              [&](SessionContext& session) { return load_slots(session, slots); });
+  co_await run_slot_transaction(
+      loop, [&](SessionContext& session) { return load_slots(session, slots); });
   co_return slots;
 }
 
 Task<ReplicationSlot> fetch_slot(LoopContext& loop, std::string name) {
-  for (ReplicationSlot& slot : co_await prune_slots(loop)) {
+  for (ReplicationSlot& slot : co_await list_slots(loop)) {
     if (slot.name == name) co_return std::move(slot);
   }
   throw SqlError(SqlState::kUndefinedObject, R"(replication slot "{}" does not exist)", name);
 }
 
 Task<> insert_slot(LoopContext& loop, ReplicationSlot slot) {
-  Row parameters = make_slot_parameters(slot, slot.owner_id, slot.database_oid, slot.confirmed_lsn,
+  Row parameters = make_slot_parameters(slot, slot.owner_id, slot.database_oid,
                                         slot.abandonment_version, slot.max_lag.count());
-  parameters.push_back(Value::from_bool(slot.is_temporary));
   if (!co_await change_slot_set(loop, get_slot_plans().insert_slot, std::move(parameters)))
     throw SqlError(SqlState::kDuplicateObject, R"(replication slot "{}" already exists)",
                    slot.name);
@@ -141,7 +138,7 @@ Task<> insert_slot(LoopContext& loop, ReplicationSlot slot) {
 
 Task<bool> update_slot(LoopContext& loop, ReplicationSlot slot, int32_t new_owner_id) {
   bool has_row = false;
-  co_await run_in_new_session(loop, [&](SessionContext& session) {
+  co_await run_slot_transaction(loop, [&](SessionContext& session) {
     return run_slot_plan(
         session, get_slot_plans().update_slot,
         make_slot_parameters(slot, slot.owner_id, new_owner_id, slot.confirmed_lsn), has_row);
@@ -162,18 +159,6 @@ Task<> invalidate_slot(LoopContext& loop, ReplicationSlot slot, std::string reas
 
 Task<bool> is_slot_active(LoopContext& loop, const ReplicationSlot& slot) {
   co_return slot.owner_id != 0 && co_await has_session(loop, slot.owner_id);
-}
-
-Task<std::vector<ReplicationSlot>> prune_slots(LoopContext& loop) {
-  std::vector<ReplicationSlot> slots;
-  for (ReplicationSlot& slot : co_await list_slots(loop)) {
-    if (slot.is_temporary && co_await has_session_ended(loop, slot.owner_id)) {
-      co_await delete_slot(loop, slot);
-    } else {
-      slots.push_back(std::move(slot));
-    }
-  }
-  co_return slots;
 }
 
 std::string find_invalidation_reason(const ReplicationSlot& slot, const ClusterMap& map) {

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/logical/lsn.h"
+#include "coordinator/logical/replication_command.h"
 #include "coordinator/state/session_context.h"
 
 // Replication slots are the rows of a built-in table on shard 0. The shards have their change
@@ -12,7 +12,6 @@ namespace tessera {
 
 struct ReplicationSlot {
   [[nodiscard]] bool is_valid() const { return invalidation_reason.empty(); }
-  [[nodiscard]] Timestamp get_position() const { return convert_lsn_to_position(confirmed_lsn); }
 
   std::string name;
   // Differs between successive slots of one name.
@@ -27,8 +26,6 @@ struct ReplicationSlot {
   // 0 means no limit.
   Duration max_lag{};
   std::string invalidation_reason{};
-  // It keeps its owner, and ends with that session.
-  bool is_temporary = false;
 };
 
 Task<std::vector<ReplicationSlot>> list_slots(LoopContext& loop);
@@ -44,8 +41,6 @@ Task<> invalidate_slot(LoopContext& loop, ReplicationSlot slot, std::string reas
 
 // Whether a coordinator that answers has the session `slot.owner_id`.
 Task<bool> is_slot_active(LoopContext& loop, const ReplicationSlot& slot);
-// Deletes the temporary slots whose session has ended, and returns the other slots.
-Task<std::vector<ReplicationSlot>> prune_slots(LoopContext& loop);
 // Returns why the stream of `slot` cannot continue, or an empty string.
 std::string find_invalidation_reason(const ReplicationSlot& slot, const ClusterMap& map);
 

@@ -1,8 +1,6 @@
 #include "coordinator/logical/table_change_stream.h"
 
-#include "catalog/partition_tables.h"
 #include "changes/resolved_timestamp.h"
-#include "runtime/task_group.h"
 #include "sql/plan/stored_text.h"
 #include "types/row_codec.h"
 
@@ -40,15 +38,6 @@ std::vector<uint32_t> list_unique_columns(const RelationDescriptor& table) {
   return columns;
 }
 
-void add_truncated_partitions(const RelationDescriptor& old_table, const DescriptorPtr& table,
-                              std::vector<DescriptorPtr>& truncated_tables) {
-  for (const Partition& partition : table->partitioning.get_tree().partitions) {
-    const Partition* old_partition = old_table.partitioning.find_partition(partition.oid);
-    if (old_partition != nullptr && old_partition->storage_number != partition.storage_number)
-      truncated_tables.push_back(project_partition(table, partition.oid));
-  }
-}
-
 }  // namespace
 
 TableChangeStream::TableChangeStream(SessionContext& session, Timestamp position,
@@ -65,7 +54,6 @@ proto::ChangeFilter TableChangeStream::make_filter(const Selection& selection) {
     auto& relation = *filter.add_relations();
     relation.set_id(id);
     relation.set_needs_old_rows(table.needs_old_rows);
-    relation.set_needs_row_keys(static_cast<bool>(table.descriptor->partitioning));
     relation.set_splits_updates(!table.unique_columns.empty());
   }
   return filter;
@@ -108,26 +96,18 @@ bool TableChangeStream::changes_catalog(const proto::RowChange& change) const {
 
 Task<> TableChangeStream::deliver_changes() {
   ResolvedTimestampTracker& resolved = *session_.loop.resolved_timestamp;
-  // A stream that is behind would otherwise stop at each resolved timestamp that it has waited for.
-  resolved.continue_polling();
   if (resolved.get_timestamp() < position_) co_await resolved.wait_for_advance();
   if (resolved.get_timestamp() < position_) co_return;
   if (!catalog_) co_await load_catalog();
-  const proto::ChangeFilter filter = add_catalog_relation(make_filter(selection_));
-  const Timestamp last = resolved.get_timestamp();
-  if (!next_batch_) next_batch_ = co_await reader_.read_batch(position_, last, filter);
-  auto [changes, end_timestamp, charge] = *std::exchange(next_batch_, std::nullopt);
+  auto [changes, end_timestamp, charge] = co_await reader_.read_batch(
+      position_, resolved.get_timestamp(), add_catalog_relation(make_filter(selection_)));
   const auto catalog_change =
       std::ranges::find_if(changes, std::bind_front(&TableChangeStream::changes_catalog, this));
   const bool needs_separate_read = catalog_change != changes.end() || end_timestamp == position_;
   if (catalog_change != changes.end()) end_timestamp = catalog_change->commit_timestamp();
   const auto end =
       std::ranges::lower_bound(changes, end_timestamp, {}, &proto::RowChange::commit_timestamp);
-  TaskGroup tasks(session_.loop.event_loop);
-  if (!needs_separate_read && end_timestamp <= last)
-    tasks.start_task(reader_.try_read_batch(end_timestamp, last, filter), next_batch_);
-  tasks.start_task(write_changes(selection_, {changes.begin(), end}));
-  co_await tasks.wait_for_tasks();
+  co_await write_changes(selection_, {changes.begin(), end});
   consumer_.end_transaction();
   position_ = end_timestamp;
   if (needs_separate_read) co_await deliver_transaction();
@@ -206,7 +186,6 @@ Task<> TableChangeStream::deliver_transaction() {
     if (!is_successor) removed_tables.erase(old_id);
     if (old_id == id || (is_successor && table->origin.is_rewrite)) {
       continued_tables.emplace(id, selected);
-      add_truncated_partitions(*old_entry->second, table, truncated_tables);
       continue;
     }
     if (old_id != 0 && !is_successor) truncated_tables.push_back(table);

@@ -75,8 +75,6 @@ class TableChangeStream {
   // These two are as of `position_` - 1.
   std::optional<StreamCatalog> catalog_;
   Selection selection_;
-  // Starts at `position_`. It has been read during the delivery of the previous one.
-  std::optional<ChangeReader::Batch> next_batch_;
 };
 
 }  // namespace tessera

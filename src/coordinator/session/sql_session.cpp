@@ -22,7 +22,6 @@
 #include "coordinator/state/session_identity.h"
 #include "sql/executor/dml/row_errors.h"
 #include "sql/parser/ast_schema_change.h"
-#include "types/collator.h"
 #include "types/utf8.h"
 
 namespace tessera {
@@ -109,7 +108,7 @@ bool can_use_relations(const CompiledStatement& compiled) {
   if (compiled.syntax->is_plannable()) return !compiled.relations.empty();
   return !is_any_statement_of<ast::TransactionStatement, ast::SetTransactionStatement,
                               ast::SetStatement, ast::ShowStatement, ast::DiscardStatement,
-                              ast::CloseStatement, ast::FetchStatement, ast::NotificationStatement,
+                              ast::CloseStatement, ast::FetchStatement, ast::UnlistenStatement,
                               ast::DeallocateStatement>(compiled);
 }
 
@@ -150,32 +149,20 @@ class SqlSession final : public Session {
     context_.portals = &portals_;
     context_.commands = &utilities_;
     context_.block = &block_;
-    context_.activity.terminate_session = [this] { terminate_session(make_termination_error()); };
-    context_.notifications.terminate_session =
-        std::bind_front(&SqlSession::terminate_session, this);
+    context_.activity.terminate_session = [this] { terminate_session(); };
   }
   ~SqlSession() override {
     cancel_idle_timer();
     if (termination_error_) context_.client.set_interruption(nullptr);
   }
 
-  SessionContext& get_context() { return context_; }
   Task<> select_database(std::string name) override {
     // The allocation of an id cannot wait.
     co_await id_blocks_.wait_for_first_block(context_.loop.event_loop, context_.loop.cluster_view);
     co_await context_.catalog.select_database(std::move(name));
     // A wait for the database's lock has started a transaction.
     if (context_.transaction.has_started()) co_await block_.commit_transaction();
-    const bool is_background = startup_.is_background;
     co_await log_in_session(context_, std::move(startup_));
-    if (const Collation collation = context_.catalog.get_default_collation();
-        has_bits(collation, Collation::kLibc))
-      context_.settings.set_database_locale(format_locale(collation));
-    if (is_background) {
-      // A stored setting must not disable foreign keys and triggers.
-      context_.settings.change_setting("session_replication_role", "origin", /*is_local=*/false);
-      context_.settings.end_transaction(/*is_committed=*/true);
-    }
     replication_ = co_await ReplicationSession::open_session(context_, block_);
   }
   Task<> execute_query(std::string_view text) override;
@@ -258,10 +245,7 @@ class SqlSession final : public Session {
   }
   void send_command_tag(const CommandTag& tag);
   void send_description(const CompiledStatement& compiled, std::span<const WireFormat> formats);
-  void terminate_session(SqlError error);
-  void prepare_shutdown() override {
-    if (replication_ && replication_->is_streaming()) terminate_session(make_termination_error());
-  }
+  void terminate_session();
   // Makes the protocol layer end the connection instead of waiting for the next message of a
   // pipeline. The end of a canceled StatementScope resets that interruption.
   void interrupt_if_terminating() {
@@ -290,9 +274,7 @@ class SqlSession final : public Session {
   // A connection can also become half-open within a pipeline, a COPY or a result.
   void update_stall_timeout() { context_.client.set_stall_timeout(get_idle_timeout()); }
   void cancel_idle_timer() {
-    if (std::exchange(is_idle_, false) && block_.get_status() == BlockStatus::kIdle)
-      context_.settings.apply_reload();
-    context_.notifications.set_idle(false);
+    is_idle_ = false;
     if (idle_timer_id_ != 0)
       context_.loop.event_loop.cancel_timer(std::exchange(idle_timer_id_, 0));
   }
@@ -745,8 +727,7 @@ Task<> SqlSession::run_portal(Portal& portal, size_t max_row_count,
     } catch (const SqlError& error) {
       // PostgreSQL runs the deferred checks at Sync, after the statement has completed.
       if (commits_for_sync && (error.sqlstate == SqlState::kForeignKeyViolation ||
-                               error.sqlstate == SqlState::kUniqueViolation ||
-                               error.sqlstate == SqlState::kExclusionViolation))
+                               error.sqlstate == SqlState::kUniqueViolation))
         send_command_tag(tag);
       throw;
     }
@@ -816,20 +797,13 @@ Task<> SqlSession::commit_pipeline() {
 }
 
 bool SqlSession::try_undo_cycle(const SqlError& error) {
-  if (termination_error_) return false;
-  const auto& settings = context_.settings.get_values();
-  Duration shortest_timeout = Duration::max();
-  for (const Duration timeout : {settings.lock_timeout, settings.statement_timeout}) {
-    if (timeout != Duration::zero()) shortest_timeout = std::min(shortest_timeout, timeout);
-  }
-  TransactionSpeculation& speculation = context_.transaction.get_speculation();
-  const RerunKind rerun_kind = speculation.choose_rerun(error, shortest_timeout);
-  if (rerun_kind == RerunKind::kNone) return false;
-  get_counter("speculation_reruns_total", "Speculating transactions that ran again.").Increment();
+  if (termination_error_ || !context_.transaction.get_speculation().allows_rerun(error))
+    return false;
+  get_counter("speculation_reruns_total", "Transactions that ran again without speculation.")
+      .Increment();
   group_executions_.clear();
   ungrouped_count_ = 0;
   block_.abort_transaction(/*keeps_modes=*/false);
-  if (rerun_kind == RerunKind::kSpeculative) speculation.begin_speculative_rerun();
   context_.sequence_values.current_values = initial_sequence_values_;
   context_.sequence_values.last_oid = initial_sequence_oid_;
   return true;
@@ -841,12 +815,10 @@ BlockStatus SqlSession::enter_idle_state() {
     initial_sequence_values_ = context_.sequence_values.current_values;
     initial_sequence_oid_ = context_.sequence_values.last_oid;
   }
-  context_.settings.set_standby(context_.loop.cluster_view.get_map().is_standby);
   context_.settings.report_changes(context_.client);
   cancel_idle_timer();
   compiler_.evict_statements();
   is_idle_ = true;
-  context_.notifications.set_idle(block_.get_status() == BlockStatus::kIdle);
   block_.clear_partial_commit();
   ungrouped_count_ = 0;
   context_.activity.record_idle_state(block_.get_status());
@@ -868,8 +840,9 @@ BlockStatus SqlSession::enter_idle_state() {
   return block_.get_status();
 }
 
-void SqlSession::terminate_session(SqlError error) {
-  if (!termination_error_) termination_error_ = std::make_unique<SqlError>(std::move(error));
+void SqlSession::terminate_session() {
+  if (!termination_error_)
+    termination_error_ = std::make_unique<SqlError>(make_termination_error());
   if (is_idle_) {
     enter_idle_state();
   } else {
@@ -892,10 +865,6 @@ void SqlSession::schedule_termination(Duration delay, SqlError error) {
 std::unique_ptr<Session> create_sql_session(LoopContext& loop, const IdBlockClient& id_blocks,
                                             const SessionStartup& startup, SessionClient& client) {
   return std::make_unique<SqlSession>(loop, id_blocks, startup, client);
-}
-
-SessionContext& get_session_context(Session& session) {
-  return dynamic_cast<SqlSession&>(session).get_context();
 }
 
 }  // namespace tessera

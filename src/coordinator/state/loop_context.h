@@ -28,7 +28,6 @@ namespace procedural {
 struct CompiledRoutine;
 }
 class CatalogSnapshot;
-class NotificationClient;
 class ResolvedTimestampTracker;
 class SessionActivity;
 class StatisticsCache;
@@ -39,11 +38,6 @@ struct CatalogState {
   // The OIDs that the loop has reserved.
   uint32_t next_oid = 0;
   uint32_t end_oid = 0;
-  // As in SequenceRange.
-  Timestamp oid_reservation_timestamp = 0;
-  // ClusterMap::skipped_id_block before the reservation. A restore raises it, and brings its own
-  // OIDs.
-  uint64_t oid_skipped_id_block = 0;
   // The entries of recent listings, by their encoding.
   absl::flat_hash_map<std::string, DescriptorPtr> listed_entries;
   NameScopeRegistry name_scopes;
@@ -102,7 +96,6 @@ struct LoopContext {
   // Limits the part of get_memory_pool that the prepared statements of idle sessions hold.
   SharedMemoryPool* idle_statement_pool = nullptr;
   ResolvedTimestampTracker* resolved_timestamp = nullptr;
-  NotificationClient* notification_client = nullptr;
 
   // Null if the node has no memory budget.
   [[nodiscard]] SharedMemoryPool* get_memory_pool() const {

@@ -1,7 +1,5 @@
 #include "coordinator/state/savepoint_stack.h"
 
-#include <utility>
-
 namespace tessera {
 
 void SavepointStack::create_savepoint(std::string name) {
@@ -30,7 +28,6 @@ void SavepointStack::create_savepoint(std::string name) {
        .catalog_changes = std::move(changes),
        .deferred_checks = session_.deferred_events.get_foreign_key_checks().create_mark(),
        .deferred_triggers = session_.deferred_events.get_triggers().create_mark(),
-       .notification_command_count = session_.notifications.get_command_count(),
        .access_share_lock_count = session_.access_share_locks.get_lock_count(),
        .total_byte_count = byte_count});
   truncate_stack(savepoints_.size());
@@ -42,15 +39,8 @@ void SavepointStack::release_savepoint(std::string_view name) {
   truncate_stack(index);
 }
 
-void SavepointStack::abandon_savepoint(std::string_view name) {
-  restore_constraint_modes(find_savepoint(name));
-  release_savepoint(name);
-}
-
 Task<> SavepointStack::roll_back_to_savepoint(std::string_view name) {
-  const size_t index = find_savepoint(name);
-  restore_constraint_modes(index);
-  truncate_stack(index + 1);
+  truncate_stack(find_savepoint(name) + 1);
   DistributedTransaction& transaction = session_.transaction.get_distributed_transaction();
   try {
     // An error has started a rollback already, possibly to a later savepoint.
@@ -70,26 +60,11 @@ void SavepointStack::start_rollback() {
   session_.cursors.remove_cursors_since(savepoint.portal_number);
   session_.settings.restore_snapshot(savepoint.settings);
   session_.catalog.restore_changes(*savepoint.catalog_changes);
-  restore_constraint_modes(savepoints_.size() - 1);
   session_.deferred_events.get_foreign_key_checks().restore_mark(savepoint.deferred_checks);
   session_.deferred_events.get_triggers().restore_mark(savepoint.deferred_triggers);
-  session_.notifications.undo_commands(savepoint.notification_command_count);
   session_.transaction.get_distributed_transaction().start_rollback(savepoint.id);
   session_.access_share_locks.release_locks(savepoint.access_share_lock_count);
   session_.advisory_locks.release_portal_locks(savepoint.portal_number);
-}
-
-void SavepointStack::save_constraint_modes() {
-  if (is_empty() || savepoints_.back().constraint_modes) return;
-  savepoints_.back().constraint_modes =
-      session_.deferred_events.get_foreign_key_checks().get_modes();
-}
-
-void SavepointStack::restore_constraint_modes(size_t first_index) {
-  for (size_t count = savepoints_.size(); count > first_index; --count) {
-    if (auto modes = std::exchange(savepoints_[count - 1].constraint_modes, std::nullopt))
-      session_.deferred_events.get_foreign_key_checks().get_modes() = std::move(*modes);
-  }
 }
 
 void SavepointStack::restore_outermost_modes() {

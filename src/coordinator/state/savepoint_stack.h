@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -19,17 +18,12 @@ class SavepointStack {
 
   [[nodiscard]] bool is_empty() const { return savepoints_.empty(); }
   void create_savepoint(std::string name);
-  // These three throw 3B001 for an unknown `name`. The newest savepoint of a name hides the others.
+  // These two throw 3B001 for an unknown `name`. The newest savepoint of a name hides the others.
   void release_savepoint(std::string_view name);
-  // Removes the savepoint for an error that an outer rollback or the abort will undo.
-  void abandon_savepoint(std::string_view name);
   // After any other error the stack is empty, and the transaction must abort.
   Task<> roll_back_to_savepoint(std::string_view name);
   // After an error: undoes the changes since the innermost savepoint, without waiting for shards.
   void start_rollback();
-  // Call it before SET CONSTRAINTS. As in PostgreSQL, only the innermost savepoint saves the modes,
-  // so its release makes the change permanent, unless an outer one has saved them too.
-  void save_constraint_modes();
   // Restores the transaction modes of the time before the outermost savepoint.
   void restore_outermost_modes();
   // For the end of the transaction.
@@ -43,17 +37,13 @@ class SavepointStack {
     SessionSettings::Snapshot settings;
     std::shared_ptr<const SessionCatalog::Changes> catalog_changes;
     DeferredChecks::Mark deferred_checks;
-    std::optional<DeferredChecks::Modes> constraint_modes;
     DeferredTriggers::Mark deferred_triggers;
-    size_t notification_command_count = 0;
     size_t access_share_lock_count = 0;
     // The memory of this savepoint and all outer ones.
     size_t total_byte_count = 0;
   };
 
   [[nodiscard]] size_t find_savepoint(std::string_view name) const;
-  // Undoes SET CONSTRAINTS for the savepoints from `first_index` on.
-  void restore_constraint_modes(size_t first_index);
   void truncate_stack(size_t savepoint_count);
 
   SessionContext& session_;

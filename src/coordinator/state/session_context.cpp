@@ -14,9 +14,7 @@ SessionContext::SessionContext(LoopContext& loop_context, const SessionStartup& 
       process_id(startup.process_id),
       settings(loop.default_settings, startup.parameters),
       transaction(loop, settings, *this, client),
-      catalog(loop, settings, transaction, access, access_share_locks),
-      client_address(startup.client_address),
-      server_address(startup.server_address) {}
+      catalog(loop, settings, transaction, access, access_share_locks) {}
 
 void SessionContext::send_notice(NoticeSeverity severity, const SqlError& notice) {
   if (severity < settings.get_values().min_notice_severity) return;
@@ -35,8 +33,7 @@ BindingContext SessionContext::create_binding_context(
           .relation_uses = relation_uses,
           .transition_tables = statement->transition_tables != nullptr
                                    ? statement->transition_tables->get_descriptors()
-                                   : std::span<const DescriptorPtr>(),
-          .default_collation = catalog.get_default_collation()};
+                                   : std::span<const DescriptorPtr>()};
 }
 
 Task<Value> SessionContext::call_function(const SessionFunction& function,
@@ -78,12 +75,6 @@ Task<std::shared_ptr<TriggerFunction>> SessionContext::load_trigger(
 
 Task<> SessionContext::run_statement_events(StatementEvents events) {
   return run_or_queue_events(*this, std::move(events));
-}
-
-Task<std::vector<size_t>> SessionContext::find_excluded_rows(DescriptorPtr table, uint32_t position,
-                                                             std::string operations) {
-  return deferred_events.get_deferrable_keys().find_conflicts(std::move(table), position,
-                                                              std::move(operations));
 }
 
 void SessionContext::update_format_context(FormatContext& context) const {

@@ -8,8 +8,6 @@
 #include "coordinator/execution/statement_context.h"
 #include "coordinator/introspection/session_activity.h"
 #include "coordinator/introspection/system_catalogs/session_system_catalog.h"
-#include "coordinator/logical/published_writes.h"
-#include "coordinator/notifications/session_notifications.h"
 #include "coordinator/routines/advisory_locks.h"
 #include "coordinator/schema/access_control/session_access.h"
 #include "coordinator/schema/catalog/session_catalog.h"
@@ -67,8 +65,6 @@ struct SessionContext final : SessionServices {
   TimeSlice routine_time_slice{loop.event_loop};
   uint64_t unnamed_cursor_count = 0;
   DeferredEvents deferred_events{*this};
-  PublishedWrites published_writes;
-  SessionNotifications notifications{*this};
   AdvisoryLocks advisory_locks{transaction, settings};
   AccessShareLocks access_share_locks{loop, transaction, settings};
   // The innermost level of the stack of running statements. Never null.
@@ -81,8 +77,6 @@ struct SessionContext final : SessionServices {
   // Set by COPY FROM for its plan.
   std::unique_ptr<RowSource> copy_source;
   CopyOrdinals* copy_ordinals = nullptr;
-  const SocketAddress client_address;
-  const SocketAddress server_address;
 
  private:
   // Only the executor calls these, through SessionServices.
@@ -98,8 +92,6 @@ struct SessionContext final : SessionServices {
   std::unique_ptr<RowSource> open_copy_source() override { return std::move(copy_source); }
   int64_t take_copy_ordinal() override { return copy_ordinals->take_ordinal(); }
   Task<> run_statement_events(StatementEvents events) override;
-  Task<std::vector<size_t>> find_excluded_rows(DescriptorPtr table, uint32_t position,
-                                               std::string operations) override;
 
   StatementContext client_statement_;
   uint64_t irreversible_call_count_ = 0;

@@ -10,7 +10,8 @@ namespace tessera {
 void ShardPrimary::update_transfer_target() {
   const ShardPlacement& placement = replica_.get_placement();
   const NodeId target = placement.epoch == replica_.get_epoch() ? placement.transfer_target : 0;
-  if (std::exchange(transfer_target_, target) == target || !cutover_) return;
+  const bool is_same_target = std::exchange(transfer_target_, target) == target;
+  if (!cutover_ || (is_same_target && cutover_->is_failback() == placement.is_failback)) return;
   cutover_.reset();
   replica_.get_state_machine().set_draining(false);
 }
@@ -77,7 +78,10 @@ void ShardPrimary::start_cutover_if_ready(TimePoint now) {
       !replica_.get_catch_up_tracker().is_lag_small(target->node_id, target->match_index)) {
     return;
   }
-  if (!cutover_) cutover_.emplace(context_.event_loop, replica_, context_.request_report);
+  if (!cutover_) {
+    cutover_.emplace(context_.event_loop, replica_, replica_.get_placement().is_failback,
+                     context_.request_report);
+  }
   cutover_->try_start(now);
 }
 

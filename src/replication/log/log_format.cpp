@@ -18,10 +18,9 @@ namespace {
 static_assert(std::endian::native == std::endian::little, "headers are stored little-endian");
 
 constexpr uint32_t kFrameMagic = 0x474F4C54;  // "TLOG"
-// Releases 0.1 and 0.2 have version 1, and 0.3 has version 2, with the same layout. They must not
-// replay upgraded entries, which can precede the first flush of a store with the new format.
+// Releases 0.1 and 0.2 have version 1, with the same layout. They must not write upgraded data.
 constexpr uint32_t kMinLogFormatVersion = 1;
-constexpr uint32_t kLogFormatVersion = 3;
+constexpr uint32_t kLogFormatVersion = 2;
 
 struct FrameHeader {
   uint32_t magic = kFrameMagic;

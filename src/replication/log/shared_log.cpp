@@ -6,7 +6,6 @@
 
 #include "common/corruption_error.h"
 #include "common/metrics.h"
-#include "runtime/core_binding.h"
 
 namespace tessera {
 namespace {
@@ -88,7 +87,6 @@ void SharedLog::write_batches() {
       });
     }
     body_parts.clear();
-    prefer_unclaimed_cores();
 
     lock.lock();
     start_maintenance(result);

@@ -21,9 +21,10 @@ constexpr int kHandoverDrainTimeoutDivisor = 2;
 constexpr Duration kRetryDelay = 5 * kMinDrainTimeout;
 // Failed drains with a longer timeout take at most 1 / (1 + kRetryDelayFactor) of the time.
 constexpr int kRetryDelayFactor = 2;
-// After kBackoffStart, the delay between the long attempts grows to kMaxLongRetryDelay.
-constexpr Duration kBackoffStart = 30s;
-constexpr Duration kMaxLongRetryDelay = 60s;
+constexpr Duration kAbortTimeout = 30s;
+constexpr Duration kAbortingDrainTimeout = 400ms;
+// After that time, the delay between the long attempts of a failback grows to this.
+constexpr Duration kMaxFailbackRetryDelay = 60s;
 // A migration interrupts lock waits, so the frequent attempts with a shorter timeout start none.
 constexpr Duration kMinMigratingDrainTimeout = 400ms;
 // The longest attempt. An appointment after it still succeeds, but fails the open transactions.
@@ -41,9 +42,10 @@ void ShardCutover::try_start(TimePoint now) {
   if (phase_ != Phase::kOpen || (!first_try_time_ && now < next_attempt_time_)) return;
   if (!first_try_time_) first_try_time_ = now;
   const Duration elapsed = now - *first_try_time_;
+  must_abort_ = elapsed >= kAbortTimeout && !is_failback_;
   drain_timeout_ = choose_drain_timeout(now, elapsed);
   const bool is_promising = check_open_transactions(now);
-  if (now < next_attempt_time_ || !is_promising) return;
+  if (now < next_attempt_time_ || (!is_promising && !must_abort_)) return;
   phase_ = Phase::kDraining;
   attempt_start_time_ = now;
   replica_.get_state_machine().set_draining(true);
@@ -53,12 +55,15 @@ void ShardCutover::try_start(TimePoint now) {
 Duration ShardCutover::choose_drain_timeout(TimePoint now, Duration elapsed) const {
   if (replica_.get_placement().is_handover)
     return std::clamp(elapsed / kHandoverDrainTimeoutDivisor, kMinDrainTimeout, kMaxDrainTimeout);
+  if (must_abort_) return kAbortingDrainTimeout;
   // Short attempts use the moments without an old transaction that occur between the long ones.
   if (now < next_long_attempt_time_) return kMinDrainTimeout;
   return std::clamp(elapsed / kDrainTimeoutDivisor, kMinDrainTimeout, kMaxDrainTimeout);
 }
 
-bool ShardCutover::allows_migration() const { return drain_timeout_ >= kMinMigratingDrainTimeout; }
+bool ShardCutover::allows_migration() const {
+  return is_failback_ && drain_timeout_ >= kMinMigratingDrainTimeout;
+}
 
 // A transaction that has been open for longer than the timeout is unlikely to end within it, unless
 // it has waited for an older one that has just ended.
@@ -86,8 +91,12 @@ void ShardCutover::poll_attempt() {
       first_try_time_.reset();
       request_report_();
     } else if (pause >= drain_timeout_) {
-      spdlog::debug("could not drain shard {} in {} us", replica_.get_shard_id(), pause / 1us);
-      return handle_drain_timeout(now);
+      if (!must_abort_ || pause >= drain_timeout_ + drain_timeout_ / 2) {
+        spdlog::debug("could not drain shard {} in {} us", replica_.get_shard_id(), pause / 1us);
+        return handle_drain_timeout(now);
+      }
+      state_machine.refuse_older_transactions();
+      state_machine.abort_unprepared_transactions();
     }
   } else if (pause >= max_pause) {
     spdlog::warn("shard {} resumes writes: no new primary was appointed within {} ms",
@@ -104,10 +113,11 @@ void ShardCutover::poll_attempt() {
 
 void ShardCutover::handle_drain_timeout(TimePoint now) {
   if (replica_.get_placement().is_handover) return end_attempt(drain_timeout_);
+  if (must_abort_) return end_attempt(kRetryDelayFactor * drain_timeout_);
   if (drain_timeout_ > kMinDrainTimeout) {
-    const Duration overdue_duration = now - first_try_time_.value_or(now) - kBackoffStart;
-    next_long_attempt_time_ =
-        now + std::clamp(overdue_duration, kRetryDelayFactor * drain_timeout_, kMaxLongRetryDelay);
+    const Duration overdue_duration = now - first_try_time_.value_or(now) - kAbortTimeout;
+    next_long_attempt_time_ = now + std::clamp(overdue_duration, kRetryDelayFactor * drain_timeout_,
+                                               kMaxFailbackRetryDelay);
   }
   end_attempt(kRetryDelay);
 }

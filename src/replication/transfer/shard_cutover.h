@@ -14,19 +14,23 @@ class ShardReplica;
 // Safety never depends on it: the target's takeover is that of a failover.
 //
 // Writers pause during an attempt, so it has a timeout. That is short at first and grows, for
-// applications with longer transactions. Later attempts migrate the open transactions, and become
-// rare if that is impossible. No attempt aborts a transaction.
+// applications with longer transactions. In the end, the unprepared transactions are aborted,
+// except in a failback, which migrates them or makes its attempts rare.
 class ShardCutover {
  public:
   // The shard must be serving as long as this object exists.
-  ShardCutover(EventLoop& loop, ShardReplica& replica, Callback request_report)
-      : loop_(loop), replica_(replica), request_report_(std::move(request_report)) {}
+  ShardCutover(EventLoop& loop, ShardReplica& replica, bool is_failback, Callback request_report)
+      : loop_(loop),
+        replica_(replica),
+        is_failback_(is_failback),
+        request_report_(std::move(request_report)) {}
   ShardCutover(const ShardCutover&) = delete;
   ShardCutover& operator=(const ShardCutover&) = delete;
   ~ShardCutover();
 
   // Starts an attempt if one is due. Call it periodically while the target's lag is small.
   void try_start(TimePoint now);
+  [[nodiscard]] bool is_failback() const { return is_failback_; }
   [[nodiscard]] bool is_drained() const { return phase_ == Phase::kDrained; }
   // True while no attempt starts, because a transaction is older than the timeout.
   [[nodiscard]] bool is_blocked() const {
@@ -46,6 +50,7 @@ class ShardCutover {
 
   EventLoop& loop_;
   ShardReplica& replica_;
+  const bool is_failback_;
   Callback request_report_;
   Phase phase_ = Phase::kOpen;
   // When the shard could first have been drained, if no drain has succeeded since.
@@ -57,6 +62,7 @@ class ShardCutover {
   TimePoint next_long_attempt_time_ = TimePoint::min();
   TimePoint attempt_start_time_;
   Duration drain_timeout_{};
+  bool must_abort_ = false;
   Duration appointment_retry_delay_{};
   TimerId timer_id_ = 0;
 };

@@ -35,7 +35,7 @@ ExpressionPtr compare_fields_once(ExpressionBuilder& builder, const Expression& 
       builder.expand_record(make_expression(ExpressionKind::kLetValue, pair->type));
   const ExpressionPtr result =
       make_expression(ExpressionKind::kCase, TypeId::kBool,
-                      {builder.build_operator("=", {fields[0], fields[1]}), std::move(tie_result),
+                      {builder.build_operator("=", fields), std::move(tie_result),
                        make_call(*comparison.function, fields, TypeId::kBool)});
   return make_expression(ExpressionKind::kLet, TypeId::kBool, {pair, result});
 }

@@ -25,13 +25,8 @@ struct SessionFunctionDefinition : SessionFunction {
 // types/oid_alias.h. The binder applies it to each such value that does not come from a catalog.
 inline constexpr std::string_view kAliasResolverName = "tessera_resolve_oid_alias";
 
-// A session function whose name has this prefix computes the array of results for the built-in
-// set-returning function with the remaining name.
-inline constexpr std::string_view kCatalogSetPrefix = "rows of ";
-
 class StoredExpressionCache;
 struct RelationUse;
-struct RowSecurityRules;
 class StatisticsSource;
 
 inline std::span<const std::string> get_default_search_path() {
@@ -65,10 +60,6 @@ struct BindingContext {
   bool is_restore = false;
   // Those of the running trigger. They hide tables, and are read like `virtual_tables`.
   std::span<const std::shared_ptr<const RelationDescriptor>> transition_tables{};
-  // Null if no policy applies; see row_security.h.
-  const RowSecurityRules* row_security = nullptr;
-  // That of the database. kDefault sorts by bytes.
-  Collation default_collation = Collation::kDefault;
 };
 
 }  // namespace tessera

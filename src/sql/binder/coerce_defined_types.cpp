@@ -1,6 +1,5 @@
 // Conversions to domains and composite types.
 
-#include "sql/binder/collation.h"
 #include "sql/binder/domains.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/functions/internal_functions.h"
@@ -80,14 +79,8 @@ ExpressionPtr ExpressionBuilder::coerce_to_defined_type(ExpressionPtr operand, D
                            std::exchange(context, CastContext::kAssignment));
       if (operand == nullptr) return nullptr;
     }
-    ExpressionPtr value = try_coerce(std::move(operand), target.get_base_type(), context);
-    if (value == nullptr) return nullptr;
-    value = check_domain(value, target.domain);
-    // The collation of a domain replaces an implicit one.
-    if (const Collation collation = resolve_domain(target.domain).collation;
-        collation != Collation::kDefault && !has_bits(value->type.collation, Collation::kExplicit))
-      value = set_collation(value, collation);
-    return set_domain(std::move(value), target.domain);
+    const ExpressionPtr value = try_coerce(std::move(operand), target.get_base_type(), context);
+    return value ? set_domain(check_domain(value, target.domain), target.domain) : nullptr;
   }
   if (is_composite_type(target.id) && is_record_type(operand->type.id) &&
       !is_composite_type(operand->type.id)) {
@@ -181,10 +174,8 @@ ExpressionPtr ExpressionBuilder::check_domain(ExpressionPtr value, TypeId domain
     const ExpressionPtr body = check_domain(element, get_element_type(domain));
     return body == element ? value : build_let(ExpressionKind::kMapArray, type, value, body);
   }
-  if (!domain_tests_.contains(domain)) {
+  if (!domain_tests_.contains(domain))
     domain_tests_.emplace(domain, bind_domain_tests(get_domain_definition(domain)));
-    record_domain_checks(context_, domain);
-  }
   const ExpressionPtr tests = domain_tests_[domain];
   return tests ? build_let(ExpressionKind::kLet, type, value, tests) : value;
 }

@@ -2,8 +2,6 @@
 
 #include "sql/binder/collation.h"
 #include "sql/binder/errors.h"
-#include "sql/binder/linguistic_order.h"
-#include "sql/binder/row_address.h"
 #include "sql/functions/internal_functions.h"
 #include "sql/functions/registry.h"
 
@@ -47,7 +45,7 @@ ExpressionBuilder::ExpressionBuilder(const BindingContext& context,
       allows_undeclared_parameters_(allows_undeclared_parameters) {
   // Parameters have no type modifier.
   for (const DataType type : parameter_types)
-    parameter_types_.push_back(inherit_collation(resolve_domain(type.get_declared_type()), type));
+    parameter_types_.push_back(resolve_domain(type.get_declared_type()));
 }
 
 void ExpressionBuilder::count_repeated_operand(const Expression& operand) {
@@ -222,15 +220,7 @@ void ExpressionBuilder::coerce_comparison_operands(ExpressionList& operands,
 
 ExpressionPtr ExpressionBuilder::build_call(const ResolvedFunction& function,
                                             ExpressionList arguments) {
-  TypeId result_type = function.result_type;
-  // There is no array of arrays, and only the executor sees the list of a set's results.
-  if (function.scalar->returns_set)
-    result_type = is_array_type(result_type) ? TypeId::kBytea : get_array_type(result_type);
-  DataType type = result_type;
   for (size_t index = 0; index < arguments.size(); ++index) {
-    // The cast to kAny drops the collation.
-    if (function.argument_types[index] == TypeId::kAny)
-      type = inherit_collation(type, arguments[index]->type);
     // The cast to text adds the prefix length, which the output function can omit.
     if (arguments[index]->type.id == TypeId::kInet &&
         function.argument_types[index] == TypeId::kAny && casts_arguments_to_text(*function.scalar))
@@ -241,9 +231,11 @@ ExpressionPtr ExpressionBuilder::build_call(const ResolvedFunction& function,
   } else {
     coerce_arguments(arguments, function.argument_types);
   }
-  if (ExpressionPtr call = try_build_linguistic_call(*this, *function.scalar, arguments))
-    return call;
   const ScalarFunction& scalar = select_collated_function(*this, *function.scalar, arguments);
+  TypeId type = function.result_type;
+  // There is no array of arrays, and only the executor sees the list of a set's results.
+  if (function.scalar->returns_set)
+    type = is_array_type(type) ? TypeId::kBytea : get_array_type(type);
   return fold_constants(make_call(scalar, std::move(arguments), type));
 }
 
@@ -275,8 +267,7 @@ ExpressionPtr ExpressionBuilder::build_field(const ExpressionPtr& record, size_t
   has_field_selection_ = true;
   if (record->kind == ExpressionKind::kCall && record->function->name == kMakeRecord &&
       !record->contains_kind(ExpressionKind::kSetReturningCall)) {
-    return set_collation(record->children[index],
-                         get_record_fields(record->type.id)[index].type.collation);
+    return record->children[index];
   }
   return build_internal_call(
       kGetArrayElement, get_record_fields(record->type.id)[index].type,
@@ -298,17 +289,7 @@ ExpressionList ExpressionBuilder::expand_record(const ExpressionPtr& record) {
 
 ExpressionPtr ExpressionBuilder::build_operator(std::string_view symbol, ExpressionList operands) {
   const ResolvedFunction function = resolve_operator(symbol, list_types(operands));
-  ExpressionPtr call = build_call(function, std::move(operands));
-  if (symbol != "=" || call->kind != ExpressionKind::kCall ||
-      call->children[0]->type.id != TypeId::kTid)
-    return call;
-  ExpressionList conjuncts;
-  for (const size_t side : {0, 1}) {
-    ExpressionList keys = derive_key_operands(call->children[side], call->children[1 - side]);
-    if (!keys.empty()) conjuncts.push_back(build_operator(symbol, std::move(keys)));
-  }
-  conjuncts.push_back(std::move(call));
-  return make_conjunction(std::move(conjuncts));
+  return build_call(function, std::move(operands));
 }
 
 ExpressionPtr ExpressionBuilder::fold_constants(ExpressionPtr expression) {

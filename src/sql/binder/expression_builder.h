@@ -97,8 +97,6 @@ class ExpressionBuilder {
   // Whether build_field has been called.
   [[nodiscard]] bool has_field_selection() const { return has_field_selection_; }
 
-  [[nodiscard]] const BindingContext& get_context() const { return context_; }
-
  private:
   ExpressionPtr assign_leaf_type(const ExpressionPtr& leaf, DataType target);
   ExpressionPtr apply_conversion(ExpressionPtr operand, DataType target, CastContext context);

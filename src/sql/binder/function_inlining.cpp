@@ -1,14 +1,10 @@
 #include "sql/binder/function_inlining.h"
 
-#include "sql/binder/collation.h"
-#include "sql/binder/domains.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/relation_uses.h"
 #include "sql/binder/routine_body.h"
-#include "sql/binder/set_aggregation.h"
 #include "sql/binder/type_binder.h"
 #include "sql/parser/parser.h"
-#include "sql/plan/stored_text.h"
 #include "sql/procedural/parser.h"
 
 namespace tessera {
@@ -22,11 +18,8 @@ constexpr uint32_t kMaxRepeatedArgumentNodeCount = 8;
 // Its methods throw SqlError for a body that is no expression.
 class FunctionInliner {
  public:
-  FunctionInliner(const BindingContext& context, const UserFunction& function, bool allows_queries)
-      : context_(context),
-        function_(function),
-        allows_queries_(allows_queries),
-        routine_(parse_routine_body(*function.routine)) {
+  FunctionInliner(const BindingContext& context, const UserFunction& function)
+      : context_(context), function_(function), routine_(parse_routine_body(*function.routine)) {
     types_ = function.parameter_types;
     for (const procedural::Variable& variable :
          std::span(routine_.variables).subspan(types_.size())) {
@@ -34,10 +27,8 @@ class FunctionInliner {
       if (is_declared && (variable.type.kind != procedural::TypeReference::Kind::kName ||
                           variable.is_not_null || variable.cursor || !variable.collation.empty()))
         reject_body();
-      types_.push_back(is_declared
-                           ? apply_call_collation(bind_type(parse_type_name(variable.type.text)),
-                                                  function.parameter_types)
-                           : TypeId::kBool);
+      types_.push_back(is_declared ? bind_type(parse_type_name(variable.type.text))
+                                   : TypeId::kBool);
     }
   }
 
@@ -146,17 +137,14 @@ class FunctionInliner {
           return VariableMatch{static_cast<int>(resolved->variable + 1), resolved->name_count};
         });
     const auto* select = std::get_if<ast::SelectStatement>(&statement.node);
-    if (select == nullptr || select->items.size() != 1) reject_body();
+    if (select == nullptr || select->items.size() != 1 ||
+        format_subquery(*select) != format_subquery({.items = select->items}))
+      reject_body();
     StatementState state(context_, types_);
     const Scope scope;
-    ExpressionPtr value;
-    if (format_subquery(*select) == format_subquery({.items = select->items})) {
-      value = ExpressionBinder(state, scope, {.name = "function body", .allows_subqueries = false})
-                  .bind_expression(select->items[0].expression);
-    } else if (allows_queries_) {
-      value = try_convert_set_aggregation(state, *select);
-    }
-    if (!value) reject_body();
+    ExpressionPtr value =
+        ExpressionBinder(state, scope, {.name = "function body", .allows_subqueries = false})
+            .bind_expression(select->items[0].expression);
     value = state.builder.coerce(std::move(value), type, CastContext::kAssignment);
     for (const auto& [position, types] : state.builder.get_literal_types())
       has_session_dependent_literal_ |= std::ranges::any_of(types, has_session_dependent_input);
@@ -206,7 +194,6 @@ class FunctionInliner {
 
   const BindingContext& context_;
   const UserFunction& function_;
-  const bool allows_queries_;
   const procedural::Routine routine_;
   // Parallel to Routine::variables.
   std::vector<DataType> types_;
@@ -234,10 +221,8 @@ ExpressionPtr try_inline_function(const BindingContext& context, const BoundRout
     return nullptr;
   try {
     const BindingContext body_context{.session_functions = context.session_functions,
-                                      .format_context = context.format_context,
-                                      .relation_uses = context.relation_uses,
-                                      .default_collation = context.default_collation};
-    FunctionInliner inliner(body_context, function, /*allows_queries=*/is_required);
+                                      .format_context = context.format_context};
+    FunctionInliner inliner(body_context, function);
     ExpressionList columns;
     for (const ExpressionPtr& input : call.inputs) columns.push_back(make_column(0, input->type));
     const ExpressionPtr body = inliner.inline_call(columns);
@@ -265,28 +250,8 @@ ExpressionPtr try_inline_function(const BindingContext& context, const BoundRout
   }
 }
 
-std::vector<std::string_view> list_evaluated_texts(const RelationDescriptor& owner,
-                                                   std::optional<size_t> column_index) {
-  if (column_index) return {owner.columns[*column_index].default_expression};
-  std::vector<std::string_view> texts;
-  for (const CheckConstraint& check : owner.check_constraints) texts.push_back(check.expression);
-  for (const IndexDescriptor& index : owner.indexes) {
-    texts.push_back(index.predicate);
-    for (const IndexKey& key : index.keys) texts.push_back(key.expression);
-  }
-  return texts;
-}
-
 void record_stored_calls(const BindingContext& context, const RelationDescriptor& owner,
                          std::optional<size_t> column_index) {
-  if (column_index) record_domain_default(context, owner.columns[*column_index]);
-  for (const ObjectReference& reference : owner.references) {
-    if (is_domain_type(reference.named_type) &&
-        std::ranges::any_of(list_evaluated_texts(owner, column_index), [&](std::string_view text) {
-          return mentions_object(text, reference.oid);
-        }))
-      record_domain_checks(context, reference.named_type);
-  }
   const auto is_function = [](const auto& reference) { return !reference.encoded_routine.empty(); };
   if (context.relation_uses == nullptr || std::ranges::none_of(owner.references, is_function))
     return;

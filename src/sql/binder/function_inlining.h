@@ -11,10 +11,6 @@ namespace tessera {
 ExpressionPtr try_inline_function(const BindingContext& context, const BoundRoutineCall& call,
                                   bool is_required);
 
-// Returns the stored texts that record_stored_calls stands for.
-std::vector<std::string_view> list_evaluated_texts(const RelationDescriptor& owner,
-                                                   std::optional<size_t> column_index);
-
 // An inlined call cannot test EXECUTE, so this adds a RelationUse of `owner` with that privilege.
 // It stands for the functions in the expression of the column or parameter at `column_index`, which
 // `column_reads` marks. Without an index, it stands for those in the checks and indexes.

@@ -9,13 +9,10 @@
 #include "sql/binder/deparser.h"
 #include "sql/binder/errors.h"
 #include "sql/binder/expression_binder.h"
-#include "sql/binder/inverted_key_types.h"
-#include "sql/binder/linguistic_order.h"
 #include "sql/binder/select_list.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/binder/stored_text_writer.h"
 #include "sql/plan/stored_text.h"
-#include "types/range.h"
 #include "types/record_type_scope.h"
 
 namespace tessera {
@@ -36,19 +33,15 @@ uint32_t resolve_index_column(const ast::IndexDefinition& definition,
 }
 
 void require_immutable(const Expression& expression, std::string_view clause) {
-  reject_linguistic_order(expression, "an index");
   if (expression.volatility != Volatility::kImmutable) {
     throw SqlError(SqlState::kInvalidObjectDefinition,
                    "functions in index {} must be marked IMMUTABLE", clause);
   }
 }
 
-void validate_key_type(DataType type, const ast::IndexDefinition& definition, IndexKey& key) {
-  validate_overlap_type(type.id, key);
+void validate_key_type(DataType type, const IndexKey& key) {
   const std::string& operator_class = key.operator_class;
   if (!key.collation.empty()) bind_collation(key.collation, type);
-  if (definition.is_inverted)
-    return resolve_inverted_class(type.id, definition.is_gist, key.operator_class);
   if (!is_comparable_type(type.id)) {
     throw SqlError(SqlState::kUndefinedObject, "data type {} has no default operator class",
                    format_type_name(type.id));
@@ -104,18 +97,16 @@ IndexKey bind_element(StatementState& state, const ast::IndexElement& element,
   IndexKey key{.is_descending = element.is_descending,
                .has_nulls_first = element.has_nulls_first,
                .operator_class = element.operator_class,
-               .collation = element.collation,
-               .tests_overlap = element.tests_overlap};
+               .collation = element.collation};
   if (!element.expression) {
     key.column = resolve_index_column(definition, table, element.column_name);
-    validate_key_type(table.columns[*key.column].type, definition, key);
+    validate_key_type(table.columns[*key.column].type, key);
     return key;
   }
   const ExpressionPtr value = bind_index_key(state, table, *element.expression);
   require_immutable(*value, "expression");
-  validate_key_type(value->type, definition, key);
-  // An inlined function that returns its argument binds to that column too.
-  if (value->kind == ExpressionKind::kColumn && state.called_functions.empty()) {
+  validate_key_type(value->type, key);
+  if (value->kind == ExpressionKind::kColumn) {
     key.column = value->index;
   } else {
     // Workers print it in unique violations.
@@ -125,29 +116,20 @@ IndexKey bind_element(StatementState& state, const ast::IndexElement& element,
   return key;
 }
 
-// For hash, gin and gist.
-void validate_unordered_index(const IndexDescriptor& index) {
-  const bool has_order = absl::c_any_of(
-      index.keys, [](const IndexKey& key) { return key.is_descending || key.has_nulls_first; });
-  const char* feature = index.is_unique                                ? "unique indexes"
-                        : index.is_hash && index.keys.size() > 1       ? "multicolumn indexes"
-                        : !index.included_columns.empty()              ? "included columns"
-                        : has_order                                    ? "ordering options"
-                        : index.is_inverted && index.has_global_option ? "global indexes"
-                                                                       : nullptr;
+void validate_hash_index(const IndexDescriptor& index) {
+  const IndexKey& key = index.keys[0];
+  const char* feature = index.is_unique                            ? "unique indexes"
+                        : index.keys.size() > 1                    ? "multicolumn indexes"
+                        : !index.included_columns.empty()          ? "included columns"
+                        : key.is_descending || key.has_nulls_first ? "ordering options"
+                                                                   : nullptr;
   if (feature != nullptr) {
-    throw SqlError(SqlState::kFeatureNotSupported, R"(access method "{}" does not support {})",
-                   get_access_method_name(index), feature);
+    throw SqlError(SqlState::kFeatureNotSupported, R"(access method "hash" does not support {})",
+                   feature);
   }
 }
 
 }  // namespace
-
-void validate_overlap_type(TypeId type, const IndexKey& key) {
-  if (!key.tests_overlap || is_range_type(type)) return;
-  throw SqlError(SqlState::kFeatureNotSupported, "EXCLUDE with && is not supported for type {}",
-                 format_type_name(type));
-}
 
 NewIndex bind_index_definition(const ast::IndexDefinition& definition,
                                const RelationDescriptor& table, const BindingContext& context) {
@@ -160,13 +142,10 @@ NewIndex bind_index_definition(const ast::IndexDefinition& definition,
                         .is_constraint = definition.is_constraint,
                         .has_equal_nulls = definition.has_equal_nulls,
                         .is_hash = definition.is_hash,
-                        .is_inverted = definition.is_inverted,
-                        .is_gist = definition.is_gist,
                         .has_global_option = definition.has_global_option,
                         .timing = definition.is_initially_deferred ? ConstraintTiming::kDeferred
                                   : definition.is_deferrable       ? ConstraintTiming::kImmediate
-                                                             : ConstraintTiming::kNotDeferrable,
-                        .is_exclusion = definition.is_exclusion};
+                                                             : ConstraintTiming::kNotDeferrable};
   StatementState state(context);
   // Collects the references.
   RelationDescriptor user;
@@ -176,7 +155,7 @@ NewIndex bind_index_definition(const ast::IndexDefinition& definition,
   }
   for (const ast::IndexElement& element : definition.elements) {
     IndexKey key = bind_element(state, element, definition, table, user);
-    if (index.is_constraint && !index.is_exclusion && absl::c_linear_search(index.keys, key)) {
+    if (index.is_constraint && absl::c_linear_search(index.keys, key)) {
       throw_at_position(definition.position, SqlState::kDuplicateColumn,
                         "column \"{}\" appears twice in unique constraint", element.column_name);
     }
@@ -185,7 +164,7 @@ NewIndex bind_index_definition(const ast::IndexDefinition& definition,
   for (const std::string& name : definition.included_columns) {
     index.included_columns.push_back(resolve_index_column(definition, table, name));
   }
-  if (index.is_hash || index.is_inverted) validate_unordered_index(index);
+  if (index.is_hash) validate_hash_index(index);
   state.builder.finish_statement();
   return {std::move(index), std::move(user.references)};
 }

@@ -4,7 +4,6 @@
 
 #include "sql/binder/errors.h"
 #include "sql/binder/relation_uses.h"
-#include "sql/binder/row_security.h"
 #include "sql/binder/select_binder.h"
 #include "sql/binder/view_binder.h"
 #include "sql/functions/internal_functions.h"
@@ -42,9 +41,8 @@ bool has_single_table(const BindingContext& context, const RelationDescriptor& v
         R"(modifying view "{}" through the INSTEAD OF trigger of view "{}" is not supported)",
         view.name, source.relation->name);
   }
-  return !source.is_virtual && !source.relation->is_materialized_view() &&
-         (source.relation->kind == RelationKind::kTable ||
-          has_single_table(context, *source.relation, privileges));
+  return !source.is_virtual && (source.relation->kind == RelationKind::kTable ||
+                                has_single_table(context, *source.relation, privileges));
 }
 
 // Replaces column i in `expression`, which can be null, by values[i].
@@ -58,8 +56,7 @@ ExpressionPtr substitute_columns(const ExpressionPtr& expression, const Expressi
 }  // namespace
 
 ModificationTarget::ModificationTarget(StatementState& state, const ast::TableName& name,
-                                       Privileges privileges)
-    : privileges_(privileges) {
+                                       Privileges privileges) {
   const ResolvedTable resolved = resolve_table(state.context, name);
   named_relation_ = table_ = resolved.relation;
   if (resolved.is_virtual) {
@@ -70,15 +67,16 @@ ModificationTarget::ModificationTarget(StatementState& state, const ast::TableNa
     throw SqlError(SqlState::kWrongObjectType, R"(cannot change sequence "{}")", name.name);
   }
   if (has_instead_trigger(*table_, privileges)) {
-    column_uses_ = record_relation_write(state, *table_, privileges, std::nullopt);
+    if (state.context.relation_uses == nullptr) return;
+    const auto column_reads = std::make_shared<std::deque<bool>>(table_->columns.size());
+    state.context.relation_uses->push_back({table_.get(), nullptr, privileges, column_reads});
+    column_reads_ = column_reads.get();
     return;
   }
   const std::vector<RelationUse>* uses = state.context.relation_uses;
   const size_t first_use_index = uses != nullptr ? uses->size() : 0;
   if (table_->kind == RelationKind::kView) {
-    state.target_view = &reading_view_;
     const BoundSelect select = expand_view(state, *named_relation_);
-    state.target_view = nullptr;
     if (!has_single_table(state.context, *named_relation_, privileges))
       throw make_read_only_error(*named_relation_);
     flatten_view(select);
@@ -88,13 +86,7 @@ ModificationTarget::ModificationTarget(StatementState& state, const ast::TableNa
       });
     }
   }
-  if (table_->is_materialized_view()) {
-    throw SqlError(SqlState::kWrongObjectType, R"(cannot change materialized view "{}")",
-                   table_->name);
-  }
-  if (name.is_only && named_relation_->is_partitioned())
-    view_condition_ = make_constant(Value::from_bool(false), TypeId::kBool);
-  column_uses_ = record_relation_write(state, *named_relation_, privileges, first_use_index);
+  column_reads_ = record_relation_write(state, *named_relation_, privileges, first_use_index);
 }
 
 std::unique_ptr<BoundSelect> ModificationTarget::bind_view_rows(StatementState& state) const {
@@ -106,11 +98,6 @@ std::unique_ptr<BoundSelect> ModificationTarget::bind_view_rows(StatementState& 
   outputs.push_back(make_constant({}, TypeId::kInt4));
   outputs.push_back(make_constant({}, TypeId::kBytea));
   return std::make_unique<BoundSelect>(project_select(std::move(rows), std::move(outputs)));
-}
-
-BoundPolicies ModificationTarget::bind_policies(StatementState& state) const {
-  return bind_write_policies(state, reading_view_, *table_,
-                             privileges_ | (reads_rows() ? kSelectPrivilege : 0));
 }
 
 void ModificationTarget::flatten_view(const BoundSelect& select) {
@@ -134,8 +121,7 @@ void ModificationTarget::flatten_view(const BoundSelect& select) {
 }
 
 void ModificationTarget::add_to_scope(Scope& scope, std::string_view alias) const {
-  const Scope::ColumnAccess access{
-      UINT32_MAX, column_uses_ != nullptr ? &column_uses_->reads : nullptr, nullptr, false};
+  const Scope::ColumnAccess access{UINT32_MAX, column_reads_, nullptr, false};
   if (!is_view()) return scope.add_table(*table_, alias, {}, access);
   ExpressionList table_columns;
   for (const ColumnDescriptor& column : table_->columns) {
@@ -166,15 +152,13 @@ ExpressionPtr ModificationTarget::guard_condition(ExpressionBuilder& builder,
   return where ? make_conjunction({std::move(check), std::move(where)}) : check;
 }
 
-uint32_t ModificationTarget::resolve_column(const ast::ColumnName& column, bool is_inserted) const {
+uint32_t ModificationTarget::resolve_column(const ast::ColumnName& column) const {
   const std::optional<uint32_t> index = named_relation_->find_column(column.name);
   if (!index) {
     throw_at_position(column.position, SqlState::kUndefinedColumn,
                       R"(column "{}" of relation "{}" does not exist)", column.name,
                       named_relation_->name);
   }
-  if (column_uses_ != nullptr)
-    (is_inserted ? column_uses_->insertions : column_uses_->updates)[*index] = true;
   if (!is_view()) return *index;
   if (view_values_[*index]->kind == ExpressionKind::kColumn) return view_values_[*index]->index;
   throw SqlError(SqlState::kFeatureNotSupported, R"(cannot modify column "{}" of view "{}")",
@@ -188,15 +172,12 @@ std::vector<uint32_t> ModificationTarget::resolve_columns(std::span<const ast::C
   indexes.reserve(table_->columns.size());
   if (columns.empty() && !is_view()) {
     for (uint32_t index = 0; index < table_->columns.size(); ++index) {
-      if (table_->columns[index].is_dropped) continue;
-      if (column_uses_ != nullptr && indexes.size() < max_count)
-        column_uses_->insertions[index] = true;
-      indexes.push_back(index);
+      if (!table_->columns[index].is_dropped) indexes.push_back(index);
     }
     return indexes;
   }
   const auto add_column = [&](const ast::ColumnName& column) {
-    const uint32_t index = resolve_column(column, /*is_inserted=*/true);
+    const uint32_t index = resolve_column(column);
     const size_t first_use = absl::c_find(indexes, index) - indexes.begin();
     if (first_use < indexes.size() && !(column.part && columns[first_use].part)) {
       throw_at_position(column.position, SqlState::kDuplicateColumn,

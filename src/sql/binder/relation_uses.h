@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <memory>
-#include <optional>
 
 #include "catalog/relation_descriptor.h"
 #include "sql/parser/ast.h"
@@ -11,17 +10,6 @@
 namespace tessera {
 
 struct StatementState;
-
-// The columns whose privileges can replace those on their relation.
-struct ColumnUses {
-  explicit ColumnUses(size_t column_count)
-      : reads(column_count + 1), insertions(column_count), updates(column_count) {}
-
-  // The last element stands for a read that no column privilege covers, such as that of ctid.
-  std::deque<bool> reads;
-  std::deque<bool> insertions;
-  std::deque<bool> updates;
-};
 
 // One use of a relation. The descriptors are those of the BindingContext.
 struct RelationUse {
@@ -37,19 +25,14 @@ struct RelationUse {
   std::shared_ptr<const std::deque<bool>> view_column_reads = nullptr;
   // The use is in a WITH query without references, which is not planned and needs no privilege.
   bool is_unread = false;
-  // Owns `relation` if that is the result of make_domain_table.
-  std::shared_ptr<const RelationDescriptor> domain_table = nullptr;
-  // Null if only privileges on the whole relation suffice.
-  std::shared_ptr<ColumnUses> columns = nullptr;
 };
 
-// Returns the flags that the relation's scope must set, or null if nothing is recorded.
-std::deque<bool>* record_relation_read(StatementState& state, const ast::TableName& name,
-                                       const RelationDescriptor& relation);
-// The same for a target. The uses in the query of a view `relation` start at `first_use_index`.
-// Without that index, the relations below the view are not modified.
-ColumnUses* record_relation_write(StatementState& state, const RelationDescriptor& relation,
-                                  Privileges privileges, std::optional<size_t> first_use_index);
+void record_relation_read(StatementState& state, const ast::TableName& name,
+                          const RelationDescriptor& relation);
+// Returns the flags that the target's scope must set, or null if nothing is recorded. The uses
+// in the query of a view `relation` start at `first_use_index`.
+std::deque<bool>* record_relation_write(StatementState& state, const RelationDescriptor& relation,
+                                        Privileges privileges, size_t first_use_index);
 // `select` has a locking clause, and its FROM has been bound.
 void record_row_locks(StatementState& state, const ast::SelectStatement& select,
                       const ast::LockingClause& locking);

@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include "catalog/routines.h"
-#include "sql/binder/collation.h"
 #include "sql/binder/function_inlining.h"
 #include "sql/binder/side_effects.h"
 #include "sql/binder/stored_expressions.h"
@@ -167,9 +166,11 @@ std::shared_ptr<const UserFunction> resolve_routine_types(const RoutineArguments
                              ? outputs[0].type
                              : intern_record_type(std::move(outputs));
   // A parameter has the collation of the call.
-  const Collation collation = make_implicit(derive_collation(TypeId::kText, call.values).collation);
   for (DataType& type : types) {
-    if (collation != Collation::kDefault && is_collatable_type(type.id)) type.collation = collation;
+    for (const ExpressionPtr& value : call.values) {
+      if (has_ascii_letters(value->type.collation) && is_collatable_type(type.id))
+        type.collation = Collation::kC;
+    }
   }
   return function;
 }

@@ -5,7 +5,6 @@
 #include "sql/binder/domains.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/index_definition.h"
-#include "sql/binder/linguistic_order.h"
 #include "sql/binder/type_binder.h"
 #include "sql/parser/parser.h"
 #include "types/record_type_scope.h"
@@ -88,7 +87,6 @@ ExpressionPtr bind_generation(StatementState& state, const RelationDescriptor& r
                    R"(cannot use generated column "{}" in column generation expression)",
                    relation.columns[node.index].name);
   });
-  reject_linguistic_order(*value, "a generated column");
   if (value->volatility != Volatility::kImmutable) {
     throw SqlError(SqlState::kInvalidObjectDefinition, "generation expression is not immutable");
   }

@@ -201,8 +201,7 @@ ResolvedTable resolve_source(const BindingContext& context, const RelationDescri
   throw SqlError(SqlState::kStalePlan, R"(the sources of view "{}" have changed)", view->name);
 }
 
-void bind_stored_query(StatementState& state, const RelationDescriptor& view,
-                       absl::FunctionRef<void(const ast::SelectStatement&)> bind_query) {
+BoundSelect expand_view(StatementState& state, const RelationDescriptor& view) {
   if (std::ranges::count(state.expanding_views, &view) > 0) {
     throw SqlError(SqlState::kInvalidObjectDefinition,
                    R"(infinite recursion detected in rules for relation "{}")", view.name);
@@ -229,8 +228,9 @@ void bind_stored_query(StatementState& state, const RelationDescriptor& view,
       [&state, outer = std::exchange(state.view_expansion, &expansion)] {
         state.view_expansion = outer;
       };
+  BoundSelect select;
   try {
-    bind_query(query);
+    select = bind_select(state, query, nullptr);
   } catch (SqlError& error) {
     error.position = 0;
     throw;
@@ -240,13 +240,6 @@ void bind_stored_query(StatementState& state, const RelationDescriptor& view,
   state.subquery_indexes = std::move(outer_subqueries);
   state.builder.get_literal_types() = std::move(outer_literals);
   state.builder.get_catalog_literals() = std::move(outer_catalog_literals);
-}
-
-BoundSelect expand_view(StatementState& state, const RelationDescriptor& view) {
-  BoundSelect select;
-  bind_stored_query(state, view, [&](const ast::SelectStatement& query) {
-    select = bind_select(state, query, nullptr);
-  });
   if (select.columns.size() != view.columns.size()) {
     throw SqlError(SqlState::kStalePlan, R"(the columns of view "{}" have changed)", view.name);
   }

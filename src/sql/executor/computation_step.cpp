@@ -164,7 +164,6 @@ Task<Value> evaluate_session_expression(const Expression& expression, std::span<
         expression.volatility == Volatility::kVolatile)
       co_await write_global_entries(context);
     co_await evaluation.run_pending_call();
-    context.can_have_waited = true;
   }
 }
 

@@ -43,7 +43,7 @@ struct ShardRequest {
   // Must outlive the stream. Workers cache its decoded form by content.
   std::string_view program;
   std::string arguments;
-  // Distinct shards. A program without locks can have none, and then runs on all shards.
+  // Distinct shards; at least one.
   std::vector<ShardInput> shards;
   // The relation that the program uses. A shard with another version throws kStalePlan.
   RelationVersion relation;
@@ -98,8 +98,6 @@ class ShardStream {
   [[nodiscard]] virtual size_t count_open_calls() const { return 0; }
 };
 
-class LockAttempts;
-
 // A coordinator's access to the shards for one statement of one transaction.
 class ShardDispatcher {
  public:
@@ -119,8 +117,6 @@ class ShardDispatcher {
   // True after a deadlock: the statement should lock rows in their input order or in key order, one
   // shard at a time.
   [[nodiscard]] virtual bool requires_lock_order() const { return false; }
-  // Null unless the statement runs under READ COMMITTED, and has taken its own snapshot.
-  [[nodiscard]] virtual LockAttempts* find_lock_attempts() { return nullptr; }
   // Whether the statement's writes to the table and its indexes can use ShardRequest::is_load.
   [[nodiscard]] virtual bool is_loading(RelationId /*table_id*/) const { return false; }
   // Lets other sessions run if this one has used its time slice. Throws if the statement has been

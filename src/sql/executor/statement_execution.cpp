@@ -63,11 +63,10 @@ class PlanExecution final : public StatementExecution {
         co_await subqueries_->run_uncorrelated_subqueries();
       }
       root_ = create_operator(*plan_->root, context_);
-      // Foreign keys, global indexes and triggers run before the client sees a row, and another
+      // Foreign keys and global indexes are enforced before the client sees a row, and another
       // deadlock must still find the statement repeatable.
       if (has_pending_modifications_ ||
           ((plan_->changes_references || writes_global_entries() ||
-            (plan_->has_triggers && plan_->has_session_calls) ||
             context_.dispatcher->requires_lock_order()) &&
            plan_->returns_rows()) ||
           (max_row_count != kNoRowLimit && !can_suspend_plan(*plan_) && plan_->returns_rows())) {
@@ -98,7 +97,6 @@ class PlanExecution final : public StatementExecution {
     if (unique_key_changes_.has_changes()) co_await unique_key_changes_.verify_row_order();
     if (pending_keys_.has_keys()) co_await pending_keys_.enforce_keys();
     returned_row_count_ += batch.get_row_count();
-    context_.can_have_waited = true;
     // Cancels the requests that a LIMIT has left unread.
     if (is_complete_) {
       root_.reset();
@@ -143,23 +141,23 @@ class PlanExecution final : public StatementExecution {
 
   // Covers every shard that a scan can select, whatever the subqueries return.
   Task<> acquire_snapshot() {
-    ShardList shards;
+    std::vector<bool> is_selected(context_.shard_count);
     for (const ScanNode* scan : plan_->scans) {
-      ShardList scanned_shards;
       try {
         co_await ComputationStep(context_, [&] {
-          scanned_shards = select_shards(*scan, context_, /*has_subquery_results=*/false);
+          for (const ShardId shard_id :
+               select_shards(*scan, context_, /*has_subquery_results=*/false)) {
+            is_selected[shard_id] = true;
+          }
         });
       } catch (const SqlError&) {
         // The scan's Gather raises the same error if it runs, and then reads no shard.
-        scanned_shards = {get_first_shard(*scan->relation)};
+        is_selected[get_first_shard(*scan->relation)] = true;
       }
-      if (scanned_shards.size() == context_.shard_count) {
-        shards = std::move(scanned_shards);
-        break;
-      }
-      const ShardList earlier_shards = std::exchange(shards, {});
-      std::ranges::set_union(earlier_shards, scanned_shards, std::back_inserter(shards));
+    }
+    ShardList shards;
+    for (ShardId shard_id = 0; shard_id < is_selected.size(); ++shard_id) {
+      if (is_selected[shard_id]) shards.push_back(shard_id);
     }
     co_await acquire_statement_snapshot(shards, context_);
   }

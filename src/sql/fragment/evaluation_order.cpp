@@ -12,7 +12,6 @@ namespace {
 bool is_modification(const PlanNode& node) {
   const auto* gather = std::get_if<KeyedGatherNode>(&node.operation);
   return std::holds_alternative<RoutedInsertNode>(node.operation) ||
-         std::holds_alternative<MergeNode>(node.operation) ||
          (gather != nullptr && gather->fragment.writes_rows);
 }
 
@@ -31,15 +30,6 @@ bool is_returning_buffer(const PlanNode& node) {
   return std::holds_alternative<SortNode>(node.operation) && writes_table(*node.inputs[0]);
 }
 
-// Whether each row of `node` is the result of a write.
-bool returns_written_rows(const PlanNode& node) {
-  if (std::holds_alternative<ProjectNode>(node.operation) && !node.inputs.empty())
-    return returns_written_rows(*node.inputs[0]);
-  const auto* trigger = std::get_if<TriggerNode>(&node.operation);
-  return writes_table(node) || is_returning_buffer(node) ||
-         (trigger != nullptr && trigger->stage == TriggerNode::Stage::kStatement);
-}
-
 // Whether a call of either side can read what the other side changes.
 bool can_exchange_state(const SessionAccesses& left, const SessionAccesses& right) {
   return left.reads_from(right) || right.reads_from(left);
@@ -50,10 +40,9 @@ bool can_call_between_batches(const PlanNode& node) {
   const auto* trigger = std::get_if<TriggerNode>(&node.operation);
   if (trigger == nullptr || trigger->stage == TriggerNode::Stage::kRows)
     return !reads_all_input_first(node);
-  return node.is_row_by_row ||
-         std::ranges::any_of(trigger->triggers->triggers, [](const BoundTrigger& bound) {
-           return bound.condition && bound.condition->can_suspend();
-         });
+  return std::ranges::any_of(trigger->triggers->triggers, [](const BoundTrigger& bound) {
+    return bound.condition && bound.condition->can_suspend();
+  });
 }
 
 // A stored function can run statements, which cannot start while a request is locking rows.
@@ -138,8 +127,9 @@ class EvaluationOrder {
   void mark_tree(PlanNodePtr& node, SessionAccesses readers) {
     const SessionAccesses accesses = collect_tree_accesses(*node);
     changes_settings_ |= accesses.changes_settings();
-    const bool has_dependency = can_exchange_state(readers, accesses) ||
-                                (readers.changes_tables() && returns_written_rows(*node));
+    const bool has_dependency =
+        can_exchange_state(readers, accesses) ||
+        (readers.changes_tables() && (writes_table(*node) || is_returning_buffer(*node)));
     if (has_dependency && is_returning_buffer(*node)) node = std::move(node->inputs[0]);
     // A modification needs a request for each row, so it stays batched unless a call can observe
     // the batch.
@@ -169,9 +159,6 @@ class EvaluationOrder {
       if (std::holds_alternative<LateralJoinNode>(node->operation))
         readers.add_accesses(collect_tree_accesses(*node->inputs[index]));
     }
-    // An INSERT writes each batch of its input at once.
-    if (std::holds_alternative<RoutedInsertNode>(node->operation) && !node->inputs.empty())
-      node->inputs[0]->is_row_by_row |= has_dependency && readers.changes_tables();
     // WITH TIES cannot request an exact row count.
     if (const auto* limit = std::get_if<LimitNode>(&node->operation))
       node->inputs[0]->is_row_by_row |= !limit->tie_keys.empty() && accesses.has_side_effects();

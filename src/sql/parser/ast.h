@@ -9,13 +9,8 @@
 // The syntax tree of session and utility statements, and of a whole statement.
 namespace tessera::ast {
 
-struct NotificationStatement {
-  enum class Action : uint8_t { kListen, kUnlisten, kNotify };
-  Action action = Action::kListen;
-  // Empty for UNLISTEN *.
-  std::string channel;
-  std::string payload{};
-};
+// UNLISTEN, which has no effect because no session can listen.
+struct UnlistenStatement {};
 
 struct DoStatement {
   std::string body;
@@ -162,9 +157,9 @@ struct RejectedStatement {
 };
 
 struct Statement {
-  std::variant<SelectStatement, InsertStatement, UpdateStatement, DeleteStatement, MergeStatement,
+  std::variant<SelectStatement, InsertStatement, UpdateStatement, DeleteStatement,
                CreateTableStatement, CreateSequenceStatement, SchemaChangeStatement,
-               TruncateStatement, NotificationStatement, CreateIndexStatement, DropIndexStatement,
+               TruncateStatement, UnlistenStatement, CreateIndexStatement, DropIndexStatement,
                ReindexStatement, DeclareCursorStatement, FetchStatement, CloseStatement,
                CopyStatement, TransactionStatement, SetTransactionStatement, SetStatement,
                ShowStatement, DiscardStatement, PrepareStatement, ExecuteStatement,
@@ -179,13 +174,12 @@ struct Statement {
   // and nested statements included, in order of appearance. A name can repeat.
   std::vector<TableName> referenced_tables;
 
-  // Returns whether this is SELECT, INSERT, UPDATE, DELETE or MERGE.
+  // Returns whether this is SELECT, INSERT, UPDATE or DELETE.
   [[nodiscard]] bool is_plannable() const {
     return std::holds_alternative<SelectStatement>(node) ||
            std::holds_alternative<InsertStatement>(node) ||
            std::holds_alternative<UpdateStatement>(node) ||
-           std::holds_alternative<DeleteStatement>(node) ||
-           std::holds_alternative<MergeStatement>(node);
+           std::holds_alternative<DeleteStatement>(node);
   }
 };
 

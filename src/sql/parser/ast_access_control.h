@@ -18,14 +18,8 @@ struct GrantStatement {
   // With `is_for_schemas`, the schemas of ALL TABLES or ALL SEQUENCES.
   std::vector<ObjectName> objects;
   bool is_for_schemas = false;
-  // Those on whole objects. Empty for ALL, unless there are `column_privileges`.
+  // Empty for ALL.
   std::vector<std::string> privileges;
-  struct ColumnPrivilege {
-    // Empty for ALL.
-    std::string name;
-    std::vector<std::string> columns;
-  };
-  std::vector<ColumnPrivilege> column_privileges;
   std::vector<std::string> grantees;
   std::string grantor;
   // WITH GRANT OPTION, or GRANT OPTION FOR.
@@ -56,19 +50,10 @@ struct RenameRoleStatement {
   std::string new_name;
 };
 
-// ALTER ROLE, ALTER DATABASE or ALTER SYSTEM with SET or RESET.
-struct StoredSettingStatement {
-  std::string_view command_tag;
+// ALTER ROLE with SET or RESET.
+struct RoleSettingStatement {
+  std::string role;
   SetStatement setting;
-  // Unset for all roles, and for all databases.
-  std::optional<std::string> role{};
-  std::optional<std::string> database{};
-  bool is_system = false;
-};
-
-struct AlterDatabaseStatement {
-  std::string name;
-  std::vector<Option> options;
 };
 
 struct DropRoleStatement {
@@ -88,8 +73,7 @@ struct DropOwnedStatement {
 
 struct AccessChange {
   std::variant<GrantStatement, GrantRoleStatement, DefineRoleStatement, RenameRoleStatement,
-               StoredSettingStatement, AlterDatabaseStatement, DropRoleStatement,
-               ReassignOwnedStatement, DropOwnedStatement>
+               RoleSettingStatement, DropRoleStatement, ReassignOwnedStatement, DropOwnedStatement>
       node;
 };
 

@@ -7,7 +7,6 @@
 #include "common/sql_error.h"
 #include "sql/plan/evaluator.h"
 #include "sql/plan/user_function.h"
-#include "types/defined_types.h"
 
 namespace tessera {
 
@@ -120,9 +119,7 @@ ExpressionPtr make_call(const ScalarFunction& function, ExpressionList arguments
 
 ExpressionPtr make_session_call(const SessionFunction& function, ExpressionList arguments) {
   return make_expression({.kind = ExpressionKind::kSessionCall,
-                          .type = function.result_fields.empty()
-                                      ? function.result_type
-                                      : intern_record_type(function.result_fields),
+                          .type = function.result_type,
                           .children = std::move(arguments),
                           .session_function = &function});
 }

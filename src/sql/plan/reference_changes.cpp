@@ -26,17 +26,6 @@ bool are_columns_equal(std::span<const uint32_t> columns, std::span<const Value>
          absl::c_all_of(columns, [&](uint32_t index) { return old_row[index] == new_row[index]; });
 }
 
-// The partitions of a table share its relation id, but each has its own list of keys.
-RelationId get_change_id(const RelationDescriptor& relation) {
-  return relation.is_partition() ? relation.oid : relation.id;
-}
-
-bool is_key_applicable(const RelationDescriptor& relation, const ForeignKey& key,
-                       std::span<const Value> row) {
-  return key.partition_oid == 0 || relation.partitioning.is_within(
-                                       relation.partitioning.route_row(row).oid, key.partition_oid);
-}
-
 void encode_change(RelationId relation_id, ChangeKind kind, uint32_t key_index,
                    const KeyValues& values, uint64_t position, std::string& output) {
   encode_value(Value::from_integer(static_cast<int64_t>(relation_id)), output);
@@ -49,13 +38,11 @@ void encode_change(RelationId relation_id, ChangeKind kind, uint32_t key_index,
 void encode_referencing_write(const RelationDescriptor& relation, uint32_t key_index,
                               std::span<const Value> row, uint64_t position, std::string& output) {
   const ForeignKey& key = relation.foreign_keys[key_index];
-  if (!is_key_applicable(relation, key, row)) return;
   KeyValues values;
   append_columns(key.columns, row, values);
   const size_t null_count = std::ranges::count_if(values, &Value::is_null);
   if (null_count >= (key.is_match_full ? values.size() : 1)) return;
-  encode_change(get_change_id(relation), ChangeKind::kReferencingWrite, key_index, values, position,
-                output);
+  encode_change(relation.id, ChangeKind::kReferencingWrite, key_index, values, position, output);
 }
 
 bool assigns_reference_column(const RelationDescriptor& relation,
@@ -69,13 +56,12 @@ ReferenceChange& find_or_add_change(RelationId relation_id, ChangeKind kind, uin
                                     const StatementPlan& plan,
                                     std::vector<ReferenceChange>& changes) {
   for (ReferenceChange& change : changes) {
-    if (get_change_id(*change.relation) == relation_id && change.kind == kind &&
+    if (change.relation->id == relation_id && change.kind == kind &&
         change.key_index == key_index) {
       return change;
     }
   }
-  const auto relation = std::ranges::find(plan.relations, relation_id,
-                                          [](const auto& table) { return get_change_id(*table); });
+  const auto relation = std::ranges::find(plan.relations, relation_id, &RelationDescriptor::id);
   if (relation == plan.relations.end()) {
     throw SqlError(SqlState::kProtocolViolation, "fragment changed unknown relation {}",
                    relation_id);
@@ -87,12 +73,10 @@ ReferenceChange& find_or_add_change(RelationId relation_id, ChangeKind kind, uin
 }  // namespace
 
 bool is_reference_column(const RelationDescriptor& relation, uint32_t column_index) {
-  return absl::c_any_of(
-             relation.foreign_keys,
-             [&](const ForeignKey& key) {
-               return absl::c_linear_search(key.columns, column_index) ||
-                      (key.partition_oid != 0 && relation.partitioning.is_key_column(column_index));
-             }) ||
+  return absl::c_any_of(relation.foreign_keys,
+                        [&](const ForeignKey& key) {
+                          return absl::c_linear_search(key.columns, column_index);
+                        }) ||
          absl::c_any_of(relation.referencing_keys, [&](const ReferencingKey& referencing) {
            return absl::c_linear_search(referencing.key.referenced_columns, column_index);
          });
@@ -105,7 +89,7 @@ bool is_locked_key_column(const RelationDescriptor& relation, uint32_t column_in
 bool is_unique_key_column(const RelationDescriptor& relation, uint32_t column_index) {
   return absl::c_linear_search(relation.primary_key, column_index) ||
          absl::c_any_of(relation.indexes, [&](const IndexDescriptor& index) {
-           return index.is_unique && !index.is_exclusion && index.predicate.empty() &&
+           return index.is_unique && index.predicate.empty() &&
                   absl::c_all_of(index.keys,
                                  [](const auto& key) { return key.column.has_value(); }) &&
                   std::ranges::count(index.keys, column_index, &IndexKey::column) > 0;
@@ -142,14 +126,12 @@ void encode_reference_changes(const RelationDescriptor& relation, std::span<cons
     append_columns(columns, old_row, values);
     if (std::ranges::any_of(values, &Value::is_null)) continue;
     if (!new_row.empty()) append_columns(columns, new_row, values);
-    encode_change(get_change_id(relation),
+    encode_change(relation.id,
                   new_row.empty() ? ChangeKind::kReferencedDelete : ChangeKind::kReferencedUpdate,
                   index, values, /*position=*/0, output);
   }
   for (uint32_t index = 0; !new_row.empty() && index < relation.foreign_keys.size(); ++index) {
-    const ForeignKey& key = relation.foreign_keys[index];
-    if (!are_columns_equal(key.columns, old_row, new_row) ||
-        !is_key_applicable(relation, key, old_row))
+    if (!are_columns_equal(relation.foreign_keys[index].columns, old_row, new_row))
       encode_referencing_write(relation, index, new_row, /*position=*/0, output);
   }
 }
@@ -159,8 +141,7 @@ void encode_reference_changes(const RelationDescriptor& relation, std::span<cons
 void encode_inserted_references(const RelationDescriptor& relation, std::span<const Value> row,
                                 bool is_relocated, uint64_t position, std::string& output) {
   for (uint32_t index = 0; index < relation.foreign_keys.size(); ++index) {
-    const ForeignKey& key = relation.foreign_keys[index];
-    if (!is_relocated || key.is_validated || key.partition_oid != 0)
+    if (!is_relocated || relation.foreign_keys[index].is_validated)
       encode_referencing_write(relation, index, row, position, output);
   }
 }

@@ -3,7 +3,6 @@
 #include <absl/algorithm/container.h>
 
 #include "common/sql_error.h"
-#include "sql/binder/row_address.h"
 #include "sql/planner/aggregate_rewrites.h"
 #include "sql/planner/correlated_lookups.h"
 #include "sql/planner/disjunctions.h"
@@ -25,7 +24,7 @@ namespace {
 
 using Location = Pipeline::Location;
 
-// The first page of a locking query has room for the rows that stop matching.
+// The first page of a locking query has room for the rows that other consumers of a queue hold.
 constexpr uint32_t kMinLockedPageRowCount = 64;
 constexpr uint32_t kMinCursorPageRowCount = 128;
 
@@ -33,19 +32,16 @@ constexpr uint32_t kMinCursorPageRowCount = 128;
   throw SqlError(SqlState::kFeatureNotSupported, "FOR UPDATE with {} is not supported", construct);
 }
 
-// Removes the conjuncts that a scan cannot evaluate from `condition`, which can become null, and
+// Removes the conjuncts that need the coordinator from `condition`, which can become null, and
 // returns their conjunction or null.
 ExpressionPtr split_coordinator_conjuncts(ExpressionPtr& condition) {
-  const auto is_excluded = [](const ExpressionPtr& expression) {
-    return needs_coordinator(*expression) || uses_stored_key(expression);
-  };
-  if (condition == nullptr || !is_excluded(condition)) return nullptr;
+  if (condition == nullptr || !needs_coordinator(*condition)) return nullptr;
   ExpressionList conjuncts;
   append_conjuncts(condition, conjuncts);
   ExpressionList worker_conjuncts;
   ExpressionList coordinator_conjuncts;
   for (const ExpressionPtr& conjunct : conjuncts) {
-    (is_excluded(conjunct) ? coordinator_conjuncts : worker_conjuncts).push_back(conjunct);
+    (needs_coordinator(*conjunct) ? coordinator_conjuncts : worker_conjuncts).push_back(conjunct);
   }
   condition = make_conjunction(std::move(worker_conjuncts));
   return make_conjunction(std::move(coordinator_conjuncts));
@@ -146,7 +142,7 @@ class SelectPlanner {
     const RowDemand source_demand = derive_source_demand(select, demand);
     const bool is_join = std::holds_alternative<std::unique_ptr<BoundJoin>>(select.source);
     const bool has_subplan = select.where && select.where->contains_kind(ExpressionKind::kSubplan);
-    if (select.lock_policy && (is_join || has_subplan || uses_stored_key(select.where))) {
+    if (select.lock_policy && (is_join || has_subplan)) {
       for (const BoundSortKey& key : select.order_by) {
         if (!is_movable(*select.outputs[key.output_index])) {
           throw_unsupported_locking("a join and ORDER BY a volatile function or a subquery");
@@ -478,14 +474,7 @@ class SelectPlanner {
         derive_limit_demand(select_, demand_) == RowDemand::kFewRows &&
         (!scan.filter || is_movable(*scan.filter)) &&
         absl::c_all_of(keys, [](const SortKey& key) { return is_movable(*key.expression); });
-    std::optional<uint32_t> probe_column;
-    if (is_paged && policy.wait_policy == LockWaitPolicy::kSkipLocked &&
-        (policy.mode == kUpdateLock || policy.mode == kNoKeyUpdateLock)) {
-      ExpressionPtr probe = pipeline_.add_row_probe(policy.mode);
-      probe_column = uses.size();
-      uses.push_back(&probe);
-      read_in_pages(pipeline_, std::move(keys), uses, /*min_row_count=*/0, context_, probe_column);
-    } else if (is_paged) {
+    if (is_paged) {
       read_in_pages(pipeline_, std::move(keys), uses, kMinLockedPageRowCount, context_);
     } else {
       for (SortKey& key : keys) uses.push_back(&key.expression);
@@ -497,7 +486,6 @@ class SelectPlanner {
                                           .filter = scan.filter,
                                           .shard_column = shard_column->index,
                                           .key_column = key_column->index,
-                                          .probe_column = probe_column,
                                           .policy = policy});
   }
 
@@ -509,27 +497,8 @@ class SelectPlanner {
   Pipeline pipeline_;
 };
 
-// PostgreSQL evaluates the select list before the lock attempt, and so also for the skipped rows.
-void reject_effects_before_skipping(const BoundSelect& select, const PlanningContext& context) {
-  if (!select.lock_policy || select.lock_policy->wait_policy != LockWaitPolicy::kSkipLocked) return;
-  bool has_effect = false;
-  for (const ExpressionPtr& output : std::span(select.outputs).first(select.columns.size())) {
-    has_effect |= has_effectful_call(output);
-    visit_expression(*output, [&](const Expression& node) {
-      if (node.kind != ExpressionKind::kSubplan) return;
-      const BoundSubquery& subquery = context.subqueries[node.index];
-      has_effect |= subquery.is_correlated && has_side_effects(subquery.select, context);
-    });
-  }
-  if (!has_effect) return;
-  throw SqlError(SqlState::kFeatureNotSupported,
-                 "SKIP LOCKED with side effects or row locks in the select list is not supported")
-      .with_hint("Lock the rows in a subquery, and call the function in the outer query.");
-}
-
 void rewrite_select(BoundSelect& select, PlanningContext& context, RowDemand demand) {
   merge_simple_subqueries(select, context);
-  reject_effects_before_skipping(select, context);
   pull_up_outputs(select, context);
   if (select.lock_policy && !list_early_outputs(select, context, demand).empty())
     throw_unsupported_locking("ORDER BY and a subquery with side effects in the select list");

@@ -1,19 +1,15 @@
 #include "sql/planner/trigger_planner.h"
 
+#include "sql/plan/session_accesses.h"
 #include "sql/plan/trigger_conditions.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/keyed_scan.h"
-#include "sql/planner/merge_planner.h"
 #include "sql/planner/relocation.h"
 
 namespace tessera {
 namespace {
 
 constexpr TriggerType kBeforeRow = kBeforeTrigger | kRowTrigger;
-
-template <typename Statement>
-constexpr TriggerType kStatementEvent =
-    std::is_same_v<Statement, BoundDelete> ? kDeleteEvent : kUpdateEvent;
 
 // Whether the write must take its rows from a TriggerNode of the stage kRows.
 bool needs_row_stage(const TriggerSet& triggers, TriggerType event) {
@@ -55,9 +51,14 @@ class TriggerRootBuilder {
     }
     output_column_count_ = returning.size();
     returning.insert(returning.begin(), change_row.begin(), change_row.end());
+    for (const ExpressionPtr& column : change_row)
+      change_columns_.push_back(make_column(change_columns_.size(), column->type));
   }
 
   PlanNodePtr take_root(PlanNodePtr write) {
+    SessionAccesses accesses;
+    for (const ExpressionPtr& output : outputs_) accesses.add_calls(*output);
+    if (accesses.changes_tables()) write = project_outputs(std::move(write));
     PlanNodePtr root =
         make_plan_node(TriggerNode{TriggerNode::Stage::kStatement, triggers_, output_column_count_},
                        std::move(write));
@@ -66,7 +67,20 @@ class TriggerRootBuilder {
   }
 
  private:
+  // Evaluates RETURNING directly above `write`, so that a volatile function sees no later row.
+  PlanNodePtr project_outputs(PlanNodePtr write) {
+    ExpressionList columns = change_columns_;
+    output_column_count_ = outputs_.size();
+    for (const ExpressionPtr& output : std::exchange(outputs_, {})) {
+      columns.push_back(replace_columns(output, [&](const Expression& column) {
+        return make_column(change_columns_.size() + column.index, column.type);
+      }));
+    }
+    return make_plan_node(ProjectNode{std::move(columns)}, std::move(write));
+  }
+
   std::shared_ptr<const TriggerSet> triggers_;
+  ExpressionList change_columns_;
   ExpressionList outputs_;
   uint32_t output_column_count_ = 0;
 };
@@ -76,8 +90,6 @@ class TriggerRootBuilder {
 template <typename Statement>
 Pipeline plan_modified_rows(Statement& statement, ExpressionList outputs,
                             PlanningContext& context) {
-  if (statement.locked_rows)
-    return read_locked_rows(*statement.locked_rows, statement.where, std::move(outputs));
   BoundFromItem source{.source = BoundTable{statement.relation}};
   source.column_count = count_source_columns(source.source);
   const bool is_view = statement.view_rows != nullptr;
@@ -125,8 +137,7 @@ PlanNodePtr plan_view_change(Statement& statement, ExpressionList change_row, si
   }
   const auto column_count = static_cast<uint32_t>(change_row.size());
   Pipeline rows = plan_modified_rows(statement, std::move(change_row), context);
-  rows.add_operator(TriggerNode{TriggerNode::Stage::kRows, statement.triggers, column_count,
-                                kStatementEvent<Statement>});
+  rows.add_operator(TriggerNode{TriggerNode::Stage::kRows, statement.triggers, column_count});
   rows.project_rows(std::move(statement.returning));
   return builder.take_root(rows.take_root());
 }
@@ -148,13 +159,7 @@ PlanNodePtr plan_keyed_write(Statement& statement, ExpressionList change_row,
   }
   const auto column_count = static_cast<uint32_t>(change_row.size());
   Pipeline rows = plan_modified_rows(statement, std::move(change_row), context);
-  rows.add_operator(TriggerNode{TriggerNode::Stage::kRows, statement.triggers, column_count,
-                                kStatementEvent<Statement>});
-  if (const ExpressionPtr& check = statement.policies.update_check) {
-    const ExpressionPtr stored_row_check = statement.triggers->substitute_stored_values(check);
-    rows.add_operator(
-        FilterNode{shift_columns(stored_row_check, std::ssize(statement.relation->columns))});
-  }
+  rows.add_operator(TriggerNode{TriggerNode::Stage::kRows, statement.triggers, column_count});
   rows.project_rows(scan.get_inputs());
   rows.add_keyed_gather({}, make_plan_node(std::move(write), scan.take_scan()));
   return rows.take_root();
@@ -179,8 +184,7 @@ PlanNodePtr plan_with_triggers(BoundInsert& insert, PlanningContext& context) {
   const RelationDescriptor& relation = *triggers->relation;
   const size_t column_count = relation.columns.size();
   const bool is_view = relation.kind == RelationKind::kView;
-  const bool defers_updates = triggers->has_trigger(kBeforeRow, kUpdateEvent) ||
-                              (insert.on_conflict && insert.on_conflict->deferred);
+  const bool defers_updates = triggers->has_trigger(kBeforeRow, kUpdateEvent);
   ExpressionList change_row;
   if (triggers->captures_rows() || defers_updates) {
     if (insert.on_conflict) insert.on_conflict->returns_old_row = true;
@@ -201,10 +205,9 @@ PlanNodePtr plan_with_triggers(BoundInsert& insert, PlanningContext& context) {
         std::ranges::any_of(relation.columns, &ColumnDescriptor::is_generated);
     rows = make_plan_node(ProjectNode{make_change_row(relation, {}, list_row_columns(relation, 0))},
                           std::move(rows));
-    rows = make_plan_node(
-        TriggerNode{TriggerNode::Stage::kRows, triggers,
-                    static_cast<uint32_t>(triggers->count_change_columns()), kInsertEvent},
-        std::move(rows));
+    rows = make_plan_node(TriggerNode{TriggerNode::Stage::kRows, triggers,
+                                      static_cast<uint32_t>(triggers->count_change_columns())},
+                          std::move(rows));
     rows = make_plan_node(ProjectNode{list_row_columns(relation, column_count)}, std::move(rows));
     if (has_generated_column)
       rows = make_plan_node(ProjectNode{triggers->stored_values}, std::move(rows));
@@ -229,7 +232,7 @@ PlanNodePtr plan_with_triggers(BoundUpdate& update, PlanningContext& context) {
   TriggerRootBuilder builder(
       triggers, update.returning,
       triggers->captures_rows() ? make_change_row(relation, {}, columns) : ExpressionList());
-  if (!needs_row_stage(*triggers, kUpdateEvent) && !update.policies.update_check)
+  if (!needs_row_stage(*triggers, kUpdateEvent))
     return builder.take_root(plan_node(std::move(update), context).root);
   UpdateNode write{assign_triggered_row(*triggers, first_new_column), update.check_constraints,
                    update.returning};

@@ -53,13 +53,13 @@ class ShardSet::StateMachine final : public ShardStateMachine {
   }
 
   std::optional<TimePoint> find_oldest_transaction_start(bool allows_migration) override {
-    if (allows_migration) primary_->get_migration().record_demand();
     return primary_->find_oldest_transaction_start(allows_migration);
   }
   void set_draining(bool is_draining) override { primary_->set_draining(is_draining); }
   void refuse_older_transactions() override { primary_->refuse_older_transactions(); }
   void try_migrate_transactions() override { primary_->get_migration().try_log_transactions(); }
   bool is_drained() override { return primary_->is_drained(); }
+  void abort_unprepared_transactions() override { primary_->abort_unprepared_transactions(); }
 
   Task<> detach_readers() override {
     ShardEnvironment& environment = shards_.environment_;

@@ -27,8 +27,6 @@ struct TransactionRequests {
 
   uint32_t accepted_count = 0;
   uint32_t running_count = 0;
-  // Of the programs that have started.
-  uint32_t max_command_id = 0;
   // The row locks that they have acquired or upgraded in a speculation window
   // (speculation/README.md). The pointers are only compared, and can outlive their locks.
   absl::InlinedVector<const Lock*, 8> speculative_locks;

@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.backups import wait_for_restore_step
+from harness.concurrency import poll_until
 from harness.promises import check_equal
 
 QUERY = (
@@ -37,13 +37,16 @@ def test_restore_refuses_large_row(start_cluster, tmp_path):
     check_equal((restore.returncode, target.run_script(QUERY, check=False)), (0, expected_rows))
 
 
+ACTIVITY_QUERY = (
+    "SELECT 1 FROM pg_stat_activity WHERE query LIKE '%FOREIGN KEY%' AND pid <> pg_backend_pid()"
+)
 RESULT_QUERY = (
     "SELECT (SELECT count(*) FROM orders), (SELECT count(*) FROM pg_constraint WHERE contype = 'f')"
 )
 
 
 def test_restore_fails_when_worker_dies(start_cluster, tmp_path):
-    """BAK-3: a restore survives the death of a worker while it loads rows."""
+    """BAK-3: a restore survives the death of a worker during its validation of a foreign key."""
     source = start_cluster(workers=3, threads=1)
     source.run_script(
         """
@@ -58,8 +61,14 @@ def test_restore_fails_when_worker_dies(start_cluster, tmp_path):
     source.stop_nodes()
 
     target = start_cluster(threads=1, workers=4)
-    with target.start_tool("restore", tmp_path / "backup") as restore:
-        wait_for_restore_step(target, restore)
+    with target.open_connection() as monitor, target.start_tool(
+        "restore", tmp_path / "backup"
+    ) as restore:
+        assert poll_until(
+            lambda: restore.poll() is not None or monitor.execute(ACTIVITY_QUERY).fetchall(),
+            timeout_seconds=100,
+            interval_seconds=0.002,
+        )
         target.kill_nodes("worker-2")
         restore.wait(timeout=100)
     target.start_nodes()

@@ -6,13 +6,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.concurrency import start_thread, wait_until
+from harness.concurrency import start_thread
 from harness.wire_client import SYNC, SqlError, encode_query, encode_statement, extract_rows
 
 CLIENT_COUNT = 8
 RERUN_TIMEOUT_SECONDS = 60
-# After a rerun, an event loop speculates again once it has seen this many plain increments.
-WARM_UP_COUNT = 16
 INCREMENT = "UPDATE counters SET total = total + 1 WHERE id = 1"
 
 pytestmark = pytest.mark.cluster_options(shards=16, memory_mib=1024, cache_mib=None)
@@ -44,44 +42,18 @@ def start_increments(cluster):
         future.result()
 
 
-def repeat_until_reruns(cluster, clients, run_scenario, rerun_count):
+def repeat_until_reruns(cluster, run_scenario, rerun_count):
     """Repeats `run_scenario`, because timing decides whether a transaction speculates."""
     deadline = time.monotonic() + RERUN_TIMEOUT_SECONDS
     expected_count = cluster.read_metric("coordinator-1", "speculation_reruns_total") + rerun_count
     while cluster.read_metric("coordinator-1", "speculation_reruns_total") < expected_count:
         assert time.monotonic() < deadline, f"fewer than rerun_count={rerun_count} reruns"
-        for client in clients * WARM_UP_COUNT:
-            client.run_query("CALL increment_counter()")
+        time.sleep(0.05)
         run_scenario()
 
 
 def update_job(job_id):
     return f"UPDATE jobs SET state = 'done' WHERE id = {job_id}"
-
-
-def test_rerun_after_a_lock_wait_speculates_again(cluster, connection):
-    """A run with exclusive locks is never repeated, so a second rerun follows a speculative one."""
-    blocker = cluster.open_wire_connection()
-    statements = ["CALL increment_counter()", update_job(1)]
-
-    def count_reruns():
-        return cluster.read_metric("coordinator-1", "speculation_reruns_total")
-
-    def has_two_reruns(request):
-        blocker.run_query(f"BEGIN; {update_job(1)}")
-        initial_count = count_reruns()
-        future = start_thread(connection.exchange_messages, request)
-        deadline = time.monotonic() + 5
-        while count_reruns() < initial_count + 2 and time.monotonic() < deadline:
-            time.sleep(0.05)
-        blocker.run_query("ROLLBACK")
-        extract_rows(future.result())
-        return count_reruns() >= initial_count + 2
-
-    for request in [encode_query("; ".join(statements)),
-                    b"".join(map(encode_statement, statements)) + SYNC]:
-        # Timing decides whether the row is hot when the first run starts.
-        wait_until(lambda request=request: has_two_reruns(request), RERUN_TIMEOUT_SECONDS)
 
 
 def test_deferred_constraint_causes_no_error(cluster, connection):
@@ -99,7 +71,7 @@ def test_deferred_constraint_causes_no_error(cluster, connection):
             extract_rows(connection.exchange_messages(request))
             assert connection.run_query("DELETE FROM steps RETURNING job_id") == [("1",)]
 
-        repeat_until_reruns(cluster, [connection], insert_step, rerun_count=2)
+        repeat_until_reruns(cluster, insert_step, rerun_count=2)
 
 
 def test_indirect_reads_have_the_mutex(cluster, connection):
@@ -118,8 +90,7 @@ def test_indirect_reads_have_the_mutex(cluster, connection):
         EXECUTE FUNCTION check_mutex_in_trigger()""")
     for table_name in ["with_default", "with_trigger"]:
         text = f"CALL increment_counter(); INSERT INTO {table_name} DEFAULT VALUES"
-        repeat_until_reruns(
-            cluster, [connection], lambda text=text: connection.run_query(text), rerun_count=2)
+        repeat_until_reruns(cluster, lambda text=text: connection.run_query(text), rerun_count=2)
 
 
 @pytest.mark.parametrize("loop_body", ["NULL", update_job(2)], ids=["computation", "writes"])
@@ -139,7 +110,7 @@ def test_skip_locked_skips_the_row_of_a_long_transaction(cluster, connection, lo
         with pytest.raises(SqlError, match="57014"):
             future.result()
 
-    repeat_until_reruns(cluster, [connection], skip_locked_job, rerun_count=1)
+    repeat_until_reruns(cluster, skip_locked_job, rerun_count=1)
 
 
 def test_mutex_prevents_the_deadlock_of_another_transaction(cluster, connection):
@@ -171,4 +142,4 @@ def test_mutex_prevents_the_deadlock_of_another_transaction(cluster, connection)
         for future in futures:
             future.result()
 
-    repeat_until_reruns(cluster, [connection, second], run_transactions, rerun_count=5)
+    repeat_until_reruns(cluster, run_transactions, rerun_count=5)

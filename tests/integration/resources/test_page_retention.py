@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from harness.concurrency import wait_until
 from harness.monitors import read_resident_mib
 
@@ -20,8 +18,6 @@ def run_small_queries(connection, seconds):
         connection.execute("SELECT count(*) FROM generate_series(1, 200000)")
 
 
-# The node is busy only if it gets 15% of a core. PageRetentionPolicyTest covers the decisions.
-@pytest.mark.exclusive
 def test_freed_pages_stay_resident_only_while_busy(start_cluster):
     cluster = start_cluster(workers=3, coordinators=1, memory_mib=2048)
     pid = cluster.get_pids()["coordinator-1"]

@@ -3,11 +3,7 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
-#include <algorithm>
-#include <set>
-
 #include "changes/change_messages.pb.h"
-#include "coordinator/logical/lsn.h"
 #include "metadata/heartbeat.pb.h"
 #include "simulation/cluster/scenario_cluster.h"
 #include "simulation/cluster/subscriber.h"
@@ -54,65 +50,10 @@ TEST_F(ChangeStream, CommitArrivesWithinTwoRoundsDespiteAWallClockThatIsAhead) {
   expect_equal_copy();
 }
 
-TEST_F(ChangeStream, ConfirmingTheNextLsnSkipsNoCommitOfTheNextNanosecond) {
-  // Without time leases, a hybrid clock that is ahead of its wall clock advances in steps of 1.
-  subscriber_.is_paused = true;
-  simulator_.run_for(10s);
-  first_.primary->shift_wall_clock(1h);
-  run_statement(make_deposit(first_));
-  first_.primary->shift_wall_clock(-1h);
-  std::vector<SqlClient*> clients;
-  for (const ScenarioCluster::Account& account : cluster_.accounts) {
-    if (account.shard_id != first_.shard_id) continue;
-    SqlClient& client = *clients.emplace_back(&open_client(cluster_));
-    simulator_.run_task(client.get_loop(),
-                        client.execute_with_retries("BEGIN; " + make_deposit(account)));
-  }
-  for (SqlClient* client : clients) ScenarioCluster::start_query(*client, "COMMIT");
-  simulator_.run_for(100ms);
-  subscriber_.confirms_next_lsn = true;
-  expect_equal_copy();
-  const std::vector<Timestamp>& timestamps = subscriber_.commit_timestamps;
-  EXPECT_EQ(timestamps.size(), 1 + clients.size());
-  const auto is_successor = [](Timestamp first, Timestamp second) { return second == first + 1; };
-  EXPECT_NE(std::ranges::adjacent_find(timestamps, is_successor), timestamps.end())
-      << testing::PrintToString(timestamps);
-}
-
-TEST(Lsn, KeepsThePositionOfAnEarlierRelease) {
-  constexpr Timestamp kPosition = 1'800'000'000'000'000'001;
-  EXPECT_EQ(convert_lsn_to_position(kPosition), kPosition);
-  EXPECT_EQ(upgrade_lsn(kPosition), convert_position_to_lsn(kPosition));
-  EXPECT_EQ(convert_lsn_to_position(upgrade_lsn(kPosition)), kPosition);
-}
-
 TEST_F(ChangeStream, LargeTransactionArrivesWholeAfterItsMerge) {
   subscriber_.check_rows = [this] { EXPECT_EQ(subscriber_.rows.size(), 3000); };
   run_statement("INSERT INTO accounts SELECT generate_series(64, 2999), 0");
   expect_equal_copy();
-}
-
-TEST_F(ChangeStream, BacklogOfSeveralBatchesIsReadInSpansThatNoLoopExceeds) {
-  const std::string note(1500, 'x');
-  subscriber_.is_paused = true;
-  for (int count = 0; count < 3000; ++count) {
-    run_statement(fmt::format("UPDATE accounts SET balance = {}, note = '{}' WHERE id = {}", count,
-                              note, count % 2 == 0 ? first_.id : count % 64));
-  }
-  std::set<std::pair<Timestamp, Timestamp>> ranges;
-  cluster_.tap.add_listener([&](const TappedFrame& frame) {
-    if (const auto request = frame.parse_request<proto::ChangeBatchRequest>())
-      ranges.emplace(request->first_timestamp(), request->last_timestamp());
-  });
-  expect_equal_copy();
-  EXPECT_EQ(subscriber_.transaction_count, 3000);
-  ASSERT_GE(ranges.size(), 4);
-  // Only the first two batches, which precede the estimate of a span, can end early.
-  const auto overlaps_next = [](const auto& left, const auto& right) {
-    return left.second >= right.first;
-  };
-  EXPECT_EQ(std::adjacent_find(std::next(ranges.begin(), 2), ranges.end(), overlaps_next),
-            ranges.end());
 }
 
 TEST_F(ChangeStream, PausedConsumerGetsTheChangesOfADroppedRelationAfterARestart) {

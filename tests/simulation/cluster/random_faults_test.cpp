@@ -12,7 +12,6 @@
 #include "simulation/cluster/move_workload.h"
 #include "simulation/cluster/recovery_check.h"
 #include "simulation/environment.h"
-#include "transaction/messages.pb.h"
 
 namespace tessera {
 namespace {
@@ -20,17 +19,11 @@ namespace {
 // Short enough that decisions expire while participants are down.
 constexpr Duration kShortRetention = 200ms;
 constexpr uint64_t kDefaultSeedCount = 100;
-constexpr uint64_t kDefaultTableSeedCount = 16;
-constexpr char kResetOptions[] =
-    "ALTER TABLE lists RESET (speculative_increments);"
-    "ALTER TABLE counters RESET (speculative_increments);"
-    "ALTER TABLE tokens RESET (speculative_increments)";
 
 struct RunResult {
   std::vector<std::string> violations;
   uint64_t trace_hash = 0;
   PathCounts path_counts;
-  size_t receipt_count = 0;
   // From the end of the last fault to the end of the check of all verdicts.
   Duration recovery_time{};
 };
@@ -96,7 +89,7 @@ std::vector<std::string> check_recovery(SimulatedCluster& cluster, AppendWorkloa
                             get_remaining_time());
 }
 
-RunResult run_seed(uint64_t seed, bool has_moves = false, bool has_default_tables = false) {
+RunResult run_seed(uint64_t seed, bool has_moves = false) {
   spdlog::set_level(spdlog::level::off);
   spdlog::cfg::load_env_levels();
   RunResult result;
@@ -119,12 +112,6 @@ RunResult run_seed(uint64_t seed, bool has_moves = false, bool has_default_table
   try {
     SqlClient& setup_client = open_client(cluster);
     simulator.run_task(setup_client.get_loop(), workload.create_tables(setup_client));
-    if (has_default_tables) {
-      simulator.run_task(setup_client.get_loop(), setup_client.execute_with_retries(kResetOptions));
-      tap.add_listener([&](const TappedFrame& frame) {
-        if (frame.is_request<proto::Receipt>()) ++result.receipt_count;
-      });
-    }
     workload.start_clients(static_cast<int>(2 + random() % 3));
     if (has_moves) moves.start_clients();
     // Garbage collection starts after 12 s.
@@ -184,18 +171,6 @@ TEST(RandomFaults, KeepEveryPromiseWhileShardsMove) {
   run_seeds(/*has_moves=*/true,
             {"move for request: done", "move for request: canceled", "move for rebalance: done",
              "move for drain: done", "move for replacement: done", "tessera_remove_node 00000"});
-}
-
-TEST(RandomFaults, KeepEveryPromiseWithReceipts) {
-  size_t receipt_count = 0;
-  for (const uint64_t seed : list_seeds(kDefaultTableSeedCount)) {
-    const RunResult result =
-        run_seed(seed, /*has_moves=*/seed % 2 == 0, /*has_default_tables=*/true);
-    EXPECT_THAT(result.violations, testing::IsEmpty())
-        << "replay with TESSERA_FIRST_SEED=" << seed << " TESSERA_SEED_COUNT=1";
-    receipt_count += result.receipt_count;
-  }
-  EXPECT_GT(receipt_count, 0);
 }
 
 TEST(RandomFaults, RepeatExactlyFromTheSeed) {

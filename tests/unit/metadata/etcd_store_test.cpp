@@ -180,20 +180,6 @@ TEST_F(EtcdStoreTest, TimesOutAndUsesTheNextMember) {
   run_scenario(check_member_rotation(*store));
 }
 
-Task<> check_repeated_write(MetadataStore& store, EventLoop& loop, std::string address) {
-  const std::vector<std::string> addresses = {SilentListener().get_address(), std::move(address)};
-  MetadataTransaction transaction{"guard", "", {{"guard", "first"}}};
-  EXPECT_TRUE(co_await store.write_records(transaction));
-  // The first member refuses the connection, so the second one gets a repetition.
-  EXPECT_TRUE(co_await create_etcd_store(loop, addresses)->write_records(transaction));
-  transaction.values["guard"] = "second";
-  EXPECT_FALSE(co_await create_etcd_store(loop, addresses)->write_records(transaction));
-}
-
-TEST_F(EtcdStoreTest, RepeatedWriteRecognizesOnlyItsOwnValue) {
-  run_scenario(check_repeated_write(*store_, loop_, address_));
-}
-
 Task<> write_revisions(MetadataStore& store, int revision_count) {
   for (int index = 0; index < revision_count; ++index) {
     EXPECT_TRUE(co_await store.write_records({"absent", "", {{"a", "x"}}}));

@@ -7,7 +7,6 @@
 #include "coordinator/schema/catalog/stored_sql.h"
 #include "coordinator/state/session_computation.h"
 #include "sql/binder/binder.h"
-#include "sql/binder/collation.h"
 #include "sql/binder/domains.h"
 #include "sql/binder/table_definition.h"
 #include "sql/parser/parser.h"
@@ -110,11 +109,6 @@ Task<> validate_columns(SessionContext& session, DescriptorPtr table,
   const std::string violation =
       condition.empty() ? "value IS NOT DISTINCT FROM NULL"
                         : fmt::format("({}) IS FALSE", expand_stored_text(domain_table, condition));
-  std::string collate_clause;
-  if (const DataType type = domain_table.columns[0].type; is_collatable_type(type.id)) {
-    const std::string name = get_collation_name(type.collation);
-    collate_clause = fmt::format(R"( COLLATE "{}")", name.empty() ? "default" : name);
-  }
   for (const ColumnDescriptor& column : table->columns) {
     if (!contains_type(column.type.get_declared_type(), domain.oid)) continue;
     TypeId ancestor = column.type.domain;
@@ -127,10 +121,9 @@ Task<> validate_columns(SessionContext& session, DescriptorPtr table,
                      table->name, column.name);
     }
     co_await lock_table_rows(session, *table, "validating the rows of");
-    const std::string query =
-        fmt::format("SELECT FROM (SELECT {}{} AS value FROM {}.{}) AS source WHERE {} LIMIT 1",
-                    format_name(column.name), collate_clause, format_name(table->schema),
-                    format_name(table->name), violation);
+    const std::string query = fmt::format(
+        "SELECT FROM (SELECT {} AS value FROM {}.{}) AS source WHERE {} LIMIT 1",
+        format_name(column.name), format_name(table->schema), format_name(table->name), violation);
     std::vector<DescriptorPtr> entries = list_type_entries(domain_table);
     entries.push_back(table);
     const auto plan = co_await plan_definition_query(session, query, std::move(entries));

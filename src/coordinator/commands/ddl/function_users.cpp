@@ -73,7 +73,7 @@ Task<> update_function_users(SessionContext& session, DescriptorPtr function) {
     // The update of a domain changes its tables.
     if (session.catalog.has_changed_entry(*user))
       user = co_await session.catalog.find_object(user->oid);
-    if (!user->get_view().query.empty()) reject_changed_fields(*user, *function);
+    if (user->kind == RelationKind::kView) reject_changed_fields(*user, *function);
     RelationDescriptor changed = make_text_owner(*user);
     add_function_reference(*function, changed);
     if (user->kind != RelationKind::kTable && user->kind != RelationKind::kType) {

@@ -29,9 +29,7 @@ void check_replacement(const RelationDescriptor& old_view, const RelationDescrip
                      R"(cannot change name of view column "{}" to "{}")", old_column.name,
                      column.name);
     }
-    if ((has_ascii_letters(column.type.collation)
-             ? !has_ascii_letters(old_column.type.collation)
-             : make_implicit(column.type.collation) != make_implicit(old_column.type.collation)) &&
+    if (has_ascii_letters(column.type.collation) != has_ascii_letters(old_column.type.collation) &&
         column.type == old_column.type) {
       throw SqlError(SqlState::kInvalidTableDefinition,
                      R"(cannot change collation of view column "{}")", column.name);
@@ -61,30 +59,27 @@ Task<> replace_view(SessionContext& session, DescriptorPtr entry, RelationDescri
 
 }  // namespace
 
-Task<QuerySources> lock_query_sources(SessionContext& session,
-                                      std::span<const ast::TableName> names) {
-  QuerySources sources;
-  for (const ast::TableName& name : names) {
+Task<> create_view(SessionContext& session, const ast::CreateViewStatement& statement) {
+  // The locks keep the columns that the query uses until the view is recorded as a dependent.
+  bool is_temporary = statement.is_temporary;
+  for (const ast::TableName& name : statement.query->referenced_tables) {
     if (name.is_type || name.is_function) continue;
     if (!co_await session.catalog.find_relation(name, SessionCatalog::Source::kCatalog)) continue;
     const DescriptorPtr source =
         co_await session.catalog.lock_relation(name, EntryLock::kReference);
     if (!source) continue;
-    sources.has_temporary_relation |= source->persistence == RelationPersistence::kTemporary;
+    is_temporary |= source->persistence == RelationPersistence::kTemporary;
     // ALTER TYPE could otherwise replace the types of its columns before the view is stored.
     for (const TypeId type : list_used_types(*source)) {
       co_await session.catalog.lock_entry(session.catalog.make_oid_key(get_type_entry_oid(type)),
                                           EntryLock::kReference);
     }
   }
-  co_await session.catalog.lock_definition_types(names);
-  sources.entries = co_await session.catalog.find_tables(names, SessionCatalog::Source::kCatalog);
-  co_return sources;
-}
-
-Task<> bind_view_query(SessionContext& session, const ast::Statement& query,
-                       std::span<const std::string> column_names, const QuerySources& sources,
-                       RelationDescriptor& view) {
+  co_await session.catalog.lock_definition_types(statement.query->referenced_tables);
+  const std::vector<DescriptorPtr> tables = co_await session.catalog.find_tables(
+      statement.query->referenced_tables, SessionCatalog::Source::kCatalog);
+  RelationDescriptor view = co_await prepare_relation(session, statement.view, RelationKind::kView,
+                                                      is_temporary ? 't' : 'p');
   const bool is_restore = is_restore_session(session.settings);
   co_await run_binding(
       session,
@@ -93,19 +88,10 @@ Task<> bind_view_query(SessionContext& session, const ast::Statement& query,
         // The view stores its query as text, and none of its columns is a record.
         RecordTypeReferences record_types;
         const RecordTypeScope type_scope(&record_types);
-        bind_view_definition(query, column_names, context, view);
+        bind_view_definition(*statement.query, statement.column_names, context, view);
       },
-      sources.entries);
+      tables);
   co_await resolve_relation_placeholders(session, view);
-}
-
-Task<> create_view(SessionContext& session, const ast::CreateViewStatement& statement) {
-  const QuerySources sources =
-      co_await lock_query_sources(session, statement.query->referenced_tables);
-  const bool is_temporary = statement.is_temporary || sources.has_temporary_relation;
-  RelationDescriptor view = co_await prepare_relation(session, statement.view, RelationKind::kView,
-                                                      is_temporary ? 't' : 'p');
-  co_await bind_view_query(session, *statement.query, statement.column_names, sources, view);
   apply_relation_options(statement.options, /*is_reset=*/false, view);
   if (is_temporary && !statement.is_temporary) {
     session.send_notice(

@@ -6,8 +6,6 @@
 
 #include "coordinator/commands/ddl/table_loader.h"
 #include "coordinator/commands/indexes/online_changes.h"
-#include "coordinator/commands/partitions/partition_ddl.h"
-#include "coordinator/commands/partitions/retired_rows.h"
 #include "coordinator/state/session_computation.h"
 #include "sql/binder/index_definition.h"
 #include "sql/executor/index/index_entries.h"
@@ -137,40 +135,10 @@ class Backfill {
   std::map<ShardId, Progress> pending_shards_;
 };
 
-// Returns the number of entries.
-Task<int64_t> run_check_task(SessionContext& session, DescriptorPtr table, IndexList indexes) {
-  const std::vector<Row> rows = co_await read_task_results(
-      session, plan_whole_table_task({TaskKind::kCheck, indexes}, table));
-  int64_t total_count = 0;
-  for (size_t number = 0; number < indexes.size(); ++number) {
-    int64_t expected_count = 0;
-    int64_t stored_count = 0;
-    int64_t checksum = 0;
-    for (const Row& row : rows) {
-      if (row[0].get_integer() != static_cast<int64_t>(number)) continue;
-      expected_count += row[1].get_integer();
-      stored_count += row[2].get_integer();
-      checksum ^= row[3].get_integer();
-    }
-    if (expected_count != stored_count || checksum != 0) {
-      throw SqlError(SqlState::kIndexCorrupted, R"(index "{}" does not match table "{}")",
-                     indexes[number].descriptor.name, table->name)
-          .with_detail(fmt::format("It has {} entries; the rows imply {}{} entries.", stored_count,
-                                   expected_count, expected_count == stored_count ? " other" : ""))
-          .with_hint("Rebuild it with REINDEX.");
-    }
-    total_count += stored_count;
-  }
-  co_return total_count;
-}
-
 }  // namespace
 
 void check_index_count(const RelationDescriptor& table) {
-  const auto is_covered = [&](const IndexDescriptor& index) {
-    return table.is_covered(index.partition_oid);
-  };
-  if (std::cmp_less(std::ranges::count_if(table.indexes, is_covered), kMaxIndexCount)) return;
+  if (table.indexes.size() < kMaxIndexCount) return;
   throw SqlError(SqlState::kProgramLimitExceeded, "tables can have at most {} indexes",
                  kMaxIndexCount);
 }
@@ -206,9 +174,6 @@ Task<> backfill_index(SessionContext& session, DescriptorPtr table, uint32_t pos
 }
 
 Task<int64_t> check_indexes(SessionContext& session, DescriptorPtr table) {
-  // An index has entries for all partitions, and can have some for the rows of former ones.
-  if (table->is_partition() || !table->partitioning.get_tree().retired_rows.empty())
-    table = co_await delete_retired_rows(session, co_await lock_root_table(session, *table));
   for (const IndexDescriptor& index : table->indexes) require_current_entries(index);
   IndexList indexes;
   co_await run_binding(session, [&](const BindingContext& context) {
@@ -218,12 +183,28 @@ Task<int64_t> check_indexes(SessionContext& session, DescriptorPtr table) {
     return index.descriptor.state != IndexState::kValid ||
            (index.is_primary_key() && !index.is_global);
   });
-  const auto inverted_indexes = std::ranges::partition(
-      indexes, [](const BoundIndex& index) { return !index.descriptor.is_inverted; });
-  int64_t total_count =
-      co_await run_check_task(session, table, {indexes.begin(), inverted_indexes.begin()});
-  for (const BoundIndex& index : inverted_indexes)
-    total_count += co_await run_check_task(session, table, {index});
+  const std::vector<Row> rows = co_await read_task_results(
+      session, plan_whole_table_task({TaskKind::kCheck, indexes}, table));
+  int64_t total_count = 0;
+  for (size_t number = 0; number < indexes.size(); ++number) {
+    int64_t expected_count = 0;
+    int64_t stored_count = 0;
+    int64_t checksum = 0;
+    for (const Row& row : rows) {
+      if (row[0].get_integer() != static_cast<int64_t>(number)) continue;
+      expected_count += row[1].get_integer();
+      stored_count += row[2].get_integer();
+      checksum ^= row[3].get_integer();
+    }
+    if (expected_count != stored_count || checksum != 0) {
+      throw SqlError(SqlState::kIndexCorrupted, R"(index "{}" does not match table "{}")",
+                     indexes[number].descriptor.name, table->name)
+          .with_detail(fmt::format("It has {} entries; the rows imply {}{} entries.", stored_count,
+                                   expected_count, expected_count == stored_count ? " other" : ""))
+          .with_hint("Rebuild it with REINDEX.");
+    }
+    total_count += stored_count;
+  }
   co_return total_count;
 }
 

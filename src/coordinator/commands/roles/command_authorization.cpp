@@ -101,9 +101,6 @@ class CommandAuthorizer {
   Task<> operator()(const ast::DropTriggerStatement& statement) {
     co_await check_ownership(statement.table);
   }
-  Task<> operator()(const ast::PolicyStatement& statement) {
-    co_await check_ownership(statement.table);
-  }
   Task<> operator()(const ast::AlterEnumStatement& statement) {
     co_await check_ownership(statement.object);
   }
@@ -117,17 +114,12 @@ class CommandAuthorizer {
     return check_creation(ast::ObjectKind::kSchema);
   }
   Task<> operator()(const ast::PublicationStatement& statement) {
-    for (const ast::PublishedTable& table : statement.tables)
-      co_await check_schema_usage(table.name);
+    for (const ast::TableName& name : statement.tables) co_await check_schema_usage(name);
     if (statement.action == ast::PublicationStatement::Action::kCreate) {
       co_await check_creation(ast::ObjectKind::kSchema);
     } else {
       co_await check_ownership(statement.get_object());
     }
-  }
-  Task<> operator()(const ast::SubscriptionStatement& /*statement*/) {
-    rights_.require_superuser("manage subscriptions");
-    co_return;
   }
   // As for PostgreSQL's trusted extensions, creation needs CREATE on the database.
   // change_extension checks the ownership for the other actions.
@@ -138,8 +130,6 @@ class CommandAuthorizer {
   Task<> operator()(const ast::CreateDatabaseStatement& /*statement*/) {
     return check_creation(ast::ObjectKind::kDatabase);
   }
-  // change_search_configuration checks the privileges.
-  Task<> operator()(const ast::SearchConfigurationStatement& /*statement*/) { co_return; }
   Task<> operator()(const ast::CreateEnumStatement& /*statement*/) { co_return; }
   Task<> operator()(const ast::CreateDomainStatement& /*statement*/) { co_return; }
   Task<> operator()(const ast::CreateCompositeStatement& /*statement*/) { co_return; }
@@ -149,10 +139,6 @@ class CommandAuthorizer {
   }
   Task<> operator()(const ast::CreateViewStatement& /*statement*/) { co_return; }
   Task<> operator()(const ast::CreateTableAsStatement& /*statement*/) { co_return; }
-  Task<> operator()(const ast::CreateMaterializedViewStatement& /*statement*/) { co_return; }
-  Task<> operator()(const ast::RefreshStatement& statement) {
-    co_await check_ownership({.name = statement.name});
-  }
   Task<> operator()(const ast::AccessChangeStatement& /*statement*/) { co_return; }
 
  private:
@@ -219,13 +205,8 @@ class CommandAuthorizer {
   Task<> check_references(const ast::TableConstraints& constraints) {
     for (const ast::ForeignKeyConstraint& key : constraints.foreign_keys) {
       const ast::ObjectName object{.name = key.referenced_table};
-      const DescriptorPtr table = co_await lock_owned_entry(object);
-      if (!table) continue;
-      std::vector<uint32_t> columns;
-      for (const std::string& name : key.referenced_columns)
-        columns.push_back(table->find_column(name).value_or(UINT32_MAX));
-      if (columns.empty()) columns.assign(table->primary_key.begin(), table->primary_key.end());
-      rights_.require_column_privilege(*table, kReferencesPrivilege, columns);
+      if (const DescriptorPtr table = co_await lock_owned_entry(object))
+        rights_.require_privilege(*table, kReferencesPrivilege);
     }
   }
 
@@ -257,7 +238,7 @@ Task<> authorize_command(SessionContext& session, const ast::Statement& statemen
   if (std::holds_alternative<ast::CloseStatement>(statement.node) ||
       std::holds_alternative<ast::DeallocateStatement>(statement.node) ||
       std::holds_alternative<ast::DiscardStatement>(statement.node) ||
-      std::holds_alternative<ast::NotificationStatement>(statement.node)) {
+      std::holds_alternative<ast::UnlistenStatement>(statement.node)) {
     co_return;
   }
   const RoleRights rights = co_await session.access.load_rights();

@@ -25,30 +25,6 @@ void reject_reserved_role_name(std::string_view name) {
     throw SqlError(SqlState::kReservedName, R"(role name "{}" is reserved)", name);
 }
 
-void require_alterable_role(const proto::Role& role) {
-  reject_reserved_role_name(role.name());
-  if (role.oid() != kBootstrapRoleOid) return;
-  throw SqlError(SqlState::kFeatureNotSupported,
-                 R"(altering the bootstrap role "{}" is not supported)", role.name())
-      .with_hint(
-          "To change its password, edit each coordinator's password file and restart the "
-          "coordinator.");
-}
-
-proto::Role& get_altered_role(RoleEditor& editor, std::string_view name, bool is_self_service) {
-  proto::Role& role = editor.get_role(name);
-  if (!is_self_service || role.oid() != editor.get_actor().oid())
-    editor.require_authority(role, "alter");
-  return role;
-}
-
-void check_stored_size(const RoleEditor& editor, std::string_view description, size_t size) {
-  constexpr size_t kMaxSize = 8192;
-  if (size <= kMaxSize || editor.get_actor().is_superuser()) return;
-  throw SqlError(SqlState::kProgramLimitExceeded, "the {} would take {} bytes, but the limit is {}",
-                 description, size, kMaxSize);
-}
-
 RoleEditor::RoleEditor(SessionContext& session, std::shared_ptr<const RoleDirectory> roles)
     : session_(session),
       original_(std::move(roles)),
@@ -93,33 +69,7 @@ void RoleEditor::set_name(proto::Role& role, const std::string& name) const {
   role.set_name(name);
 }
 
-proto::SettingScope& RoleEditor::open_scope(uint32_t database_oid, uint32_t role_oid) {
-  for (proto::SettingScope& scope : *list_.mutable_scopes()) {
-    if (scope.database_oid() == database_oid && scope.role_oid() == role_oid) return scope;
-  }
-  proto::SettingScope& scope = *list_.add_scopes();
-  scope.set_database_oid(database_oid);
-  scope.set_role_oid(role_oid);
-  return scope;
-}
-
-void RoleEditor::remove_scopes(absl::FunctionRef<bool(const proto::SettingScope&)> is_removed) {
-  auto& scopes = *list_.mutable_scopes();
-  scopes.erase(std::remove_if(scopes.begin(), scopes.end(), is_removed), scopes.end());
-}
-
-void RoleEditor::remove_database_scopes(uint32_t database_oid) {
-  remove_scopes([&](const auto& scope) { return scope.database_oid() == database_oid; });
-}
-
-Task<> RoleEditor::store_changes() {
-  remove_scopes(
-      [](const auto& scope) { return scope.settings().empty() && !scope.has_connection_limit(); });
-  return session_.access.store_roles(std::move(list_));
-}
-
 void RoleEditor::remove_role(uint32_t oid) {
-  remove_scopes([&](const auto& scope) { return scope.role_oid() == oid; });
   list_.mutable_roles()->erase(find_role(list_, oid));
   for (proto::Role& member : *list_.mutable_roles()) {
     const auto membership = find_membership(member, oid);

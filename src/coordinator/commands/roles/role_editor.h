@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include "coordinator/schema/access_control/role_directory.h"
 #include "coordinator/state/session_context.h"
 
@@ -28,15 +26,10 @@ class RoleEditor {
   void set_grantor(const proto::Role& grantor);
   void add_member(const proto::Role& role, proto::Role& member, bool has_admin_option);
   void remove_member(const proto::Role& role, proto::Role& member, bool is_only_admin_option);
-  // Adds the scope if there is none.
-  proto::SettingScope& open_scope(uint32_t database_oid, uint32_t role_oid);
-  void remove_database_scopes(uint32_t database_oid);
-  auto& get_system_settings() { return *list_.mutable_system_settings(); }
-  Task<> store_changes();
+  Task<> store_changes() { return session_.access.store_roles(std::move(list_)); }
 
  private:
   void require_admin_option(const proto::Role& role) const;
-  void remove_scopes(absl::FunctionRef<bool(const proto::SettingScope&)> is_removed);
 
   SessionContext& session_;
   const std::shared_ptr<const RoleDirectory> original_;
@@ -47,11 +40,5 @@ class RoleEditor {
 
 // Throws 42939 for a name with the prefix of the predefined roles.
 void reject_reserved_role_name(std::string_view name);
-// The bootstrap role logs in without the catalog, so the catalog cannot define it.
-void require_alterable_role(const proto::Role& role);
-// Every role can change its own password and settings.
-proto::Role& get_altered_role(RoleEditor& editor, std::string_view name, bool is_self_service);
-// All roles share one catalog entry, which self-service changes must not fill.
-void check_stored_size(const RoleEditor& editor, std::string_view description, size_t size);
 
 }  // namespace tessera

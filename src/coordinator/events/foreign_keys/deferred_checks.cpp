@@ -9,8 +9,7 @@ namespace tessera {
 
 uint32_t get_referencing_table_oid(const ReferenceChange& change) {
   const RelationDescriptor& relation = *change.relation;
-  if (change.kind == ReferenceChange::Kind::kReferencingWrite)
-    return relation.get_declaring_oid(change.get_key().partition_oid);
+  if (change.kind == ReferenceChange::Kind::kReferencingWrite) return relation.oid;
   return relation.referencing_keys[change.key_index].table_oid;
 }
 
@@ -26,7 +25,7 @@ bool DeferredChecks::is_deferred(uint32_t oid, ConstraintTiming timing) const {
 
 bool DeferredChecks::has_checks(const RelationDescriptor& table) const {
   return std::ranges::any_of(checks_, [&](const Check& check) {
-    return !check.is_taken && check.change.relation->get_root_oid() == table.get_root_oid();
+    return !check.is_taken && check.change.relation->oid == table.oid;
   });
 }
 
@@ -49,8 +48,7 @@ std::vector<ReferenceChange> DeferredChecks::take_immediate_checks() {
     checks_[index].is_taken = true;
     taken_indexes_.push_back(index);
     const auto same = std::ranges::find_if(merged, [&](const ReferenceChange& other) {
-      return other.relation->id == change.relation->id &&
-             other.relation->oid == change.relation->oid && other.kind == change.kind &&
+      return other.relation->id == change.relation->id && other.kind == change.kind &&
              other.relation->version == change.relation->version &&
              other.key_index == change.key_index;
     });
@@ -69,6 +67,7 @@ void DeferredChecks::restore_mark(const Mark& mark) {
     checks_[taken_indexes_.back()].is_taken = false;
   }
   checks_.resize(mark.check_count);
+  modes_ = mark.modes;
 }
 
 }  // namespace tessera

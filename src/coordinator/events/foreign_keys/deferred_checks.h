@@ -24,6 +24,7 @@ class DeferredChecks {
   struct Mark {
     size_t check_count = 0;
     size_t taken_count = 0;
+    Modes modes;
   };
 
   [[nodiscard]] bool is_deferred(const ReferenceChange& change) const;
@@ -40,7 +41,7 @@ class DeferredChecks {
   // Returns the checks that are no longer deferred, merged by key and kind.
   std::vector<ReferenceChange> take_immediate_checks();
 
-  [[nodiscard]] Mark create_mark() const { return {checks_.size(), taken_indexes_.size()}; }
+  [[nodiscard]] Mark create_mark() const { return {checks_.size(), taken_indexes_.size(), modes_}; }
   void restore_mark(const Mark& mark);
 
  private:

@@ -172,7 +172,7 @@ bool is_key_dropped(const SessionCatalog& catalog, const ReferenceChange& change
   };
   return std::ranges::any_of(catalog.get_changes(), [&](const auto& entry) {
     const DescriptorPtr& table = entry.second;
-    return table && table->oid == change.relation->get_root_oid() &&
+    return table && table->oid == change.relation->oid &&
            std::ranges::none_of(table->foreign_keys, is_same_key) &&
            std::ranges::none_of(table->referencing_keys, is_same_key, &ReferencingKey::key);
   });

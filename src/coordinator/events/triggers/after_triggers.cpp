@@ -1,10 +1,8 @@
 #include "coordinator/events/triggers/after_triggers.h"
 
-#include "catalog/triggers.h"
 #include "coordinator/events/foreign_keys/row_ordered_actions.h"
 #include "coordinator/routines/procedural/trigger_call.h"
 #include "coordinator/state/session_context.h"
-#include "coordinator/state/transaction_block.h"
 #include "sql/executor/dml/pending_keys.h"
 #include "sql/executor/spill/row_spool.h"
 
@@ -46,10 +44,7 @@ Task<> run_row_triggers(const TriggerEvents& events, RowOrderedActions* actions 
     for (size_t index = 0; index <= events.functions.size(); ++index) {
       if (actions != nullptr && index == early_count)
         co_await actions->enforce_row(*events.triggers->relation, row);
-      if (index < events.functions.size() && events.functions[index] && fires_trigger(row, index) &&
-          is_trigger_applicable(*events.triggers->relation,
-                                *events.triggers->triggers[index].descriptor, get_row_event(row),
-                                row))
+      if (index < events.functions.size() && events.functions[index] && fires_trigger(row, index))
         co_await events.functions[index]->call_function(get_row_event(row), row);
     }
   }
@@ -140,13 +135,12 @@ Task<> AfterTriggerQueue::finish_modifications(size_t modification_count,
 
 bool DeferredTriggers::has_events(const RelationDescriptor& table) const {
   return std::ranges::any_of(entries_, [&](const Entry& entry) {
-    return !entry.has_fired && entry.triggers->relation->get_root_oid() == table.get_root_oid();
+    return !entry.has_fired && entry.triggers->relation->oid == table.oid;
   });
 }
 
 Task<> DeferredTriggers::add_events(const TriggerEvents& events, size_t trigger_index) {
   if (events.rows->get_row_count() == 0) co_return;
-  session_.block->reject_if_restricted("fire deferred trigger");
   // The repetition of an enclosing statement would add the events again.
   session_.record_irreversible_call();
   size_t byte_count = entries_.empty() ? 0 : entries_.back().total_byte_count;

@@ -9,9 +9,6 @@ namespace tessera {
 // Learns which increments may speculate from what their transactions do afterwards, whether or not
 // those did speculate. A statement is identified by SpeculationTraits::statement_hash. No result
 // depends on it. There is one for each coordinator event loop.
-//
-// An unknown statement may speculate. Otherwise, each new loop would queue exclusive requests on
-// the hottest rows, which pass only about one such request per three round trips.
 class SpeculationPolicy {
  public:
   [[nodiscard]] bool allows_speculation(uint64_t statement_hash) const;
@@ -28,7 +25,7 @@ class SpeculationPolicy {
  private:
   uint64_t& open_required_count(uint64_t statement_hash);
 
-  // The calls of record_commit that a statement needs before it may speculate again. Never 0.
+  // The calls of record_commit that each statement needs before it may speculate.
   absl::flat_hash_map<uint64_t, uint64_t> required_commit_counts_;
 };
 

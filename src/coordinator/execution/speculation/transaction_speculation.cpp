@@ -12,11 +12,6 @@ namespace {
 // A transaction runs again unless its commit starts this soon after its first hidden increment.
 // NOWAIT and SKIP LOCKED, which wait for its rows, therefore do not reach kMaxSpeculativeLockWait.
 constexpr Duration kHiddenWindowTimeout = 500ms;
-// A window with at most this many writes has expired because it waited, not because it is long.
-constexpr size_t kMaxShortWindowWriteCount = 16;
-constexpr int kMaxSpeculativeRerunCount = 8;
-// Speculative reruns delay a timeout by at most its length divided by this.
-constexpr int kTimeoutDivisor = 4;
 
 }  // namespace
 
@@ -43,26 +38,11 @@ bool TransactionSpeculation::allows_rerun(const SqlError& error) const {
           error.sqlstate == SqlState::kLockNotAvailable);
 }
 
-// One slow lock holder ends the windows of hundreds of waiters. If those took exclusive locks on
-// their hot rows, they would end further windows, and the queues would never drain.
-RerunKind TransactionSpeculation::choose_rerun(const SqlError& error, Duration timeout) {
-  if (!allows_rerun(error)) return RerunKind::kNone;
-  const bool has_waited = error.sqlstate == SqlState::kDeadlockDetected ||
-                          (is_window_expired_ && writes_.size() <= kMaxShortWindowWriteCount);
-  if (has_waited && speculative_rerun_count_ < kMaxSpeculativeRerunCount &&
-      (speculative_rerun_count_ + 1) * kHiddenWindowTimeout <= timeout / kTimeoutDivisor) {
-    return RerunKind::kSpeculative;
-  }
-  if (is_window_expired_) {
-    for (const SpeculativeIncrement& increment : increments_)
-      policy_.record_revalidation(increment.plan->speculation.statement_hash);
-  }
-  return RerunKind::kExclusive;
-}
-
 void TransactionSpeculation::expire_window() {
   window_timer_id_ = 0;
   is_window_expired_ = true;
+  for (const SpeculativeIncrement& increment : increments_)
+    policy_.record_revalidation(increment.plan->speculation.statement_hash);
   transaction_.cancel_statement(make_rerun_error());
 }
 

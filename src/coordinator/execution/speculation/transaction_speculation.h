@@ -13,8 +13,6 @@ namespace tessera {
 class SessionClient;
 class SessionTransaction;
 
-enum class RerunKind : uint8_t { kNone, kSpeculative, kExclusive };
-
 // The speculative increments of a session's current transaction
 // (transaction/participant/speculation/README.md).
 //
@@ -23,7 +21,7 @@ enum class RerunKind : uint8_t { kNone, kSpeculative, kExclusive };
 //
 // A non-interactive transaction has run within one protocol cycle, and has had no effect that an
 // abort leaves behind. Its increments need no table option, and can be in a routine. Such hidden
-// increments are never revalidated: the cycle runs again instead.
+// increments are never revalidated: the cycle runs again without speculation instead.
 class TransactionSpeculation {
  public:
   TransactionSpeculation(SessionTransaction& transaction, SpeculationPolicy& policy,
@@ -34,15 +32,7 @@ class TransactionSpeculation {
   ~TransactionSpeculation() { cancel_window_timer(); }
 
   // Precedes a cycle that starts outside a transaction.
-  void begin_non_interactive() {
-    is_non_interactive_ = true;
-    speculative_rerun_count_ = 0;
-  }
-  // Follows the abort that precedes a rerun of kind kSpeculative.
-  void begin_speculative_rerun() {
-    is_non_interactive_ = true;
-    ++speculative_rerun_count_;
-  }
+  void begin_non_interactive() { is_non_interactive_ = true; }
   [[nodiscard]] bool is_non_interactive() const { return is_non_interactive_; }
   // Precedes output, a savepoint, or an effect that outlasts an abort. Throws make_rerun_error if
   // there are hidden increments.
@@ -51,9 +41,8 @@ class TransactionSpeculation {
   void throw_if_window_expired() const;
   // Precedes a commit, or a routine's ROLLBACK, after which an error cannot cause a rerun.
   void close_window();
-  // Decides how the cycle runs again after `error`. `timeout` is the shortest one of the session
-  // that a rerun starts again, or Duration::max().
-  RerunKind choose_rerun(const SqlError& error, Duration timeout);
+  // Whether the cycle may run again after `error`.
+  [[nodiscard]] bool allows_rerun(const SqlError& error) const;
 
   [[nodiscard]] bool has_increments() const { return !increments_.empty(); }
   [[nodiscard]] bool has_hidden_increments() const { return is_cycle_held_ && has_increments(); }
@@ -102,7 +91,6 @@ class TransactionSpeculation {
   Task<> revalidate_increments();
   // Returns whether the statement has the same result under the exclusive lock.
   Task<bool> repeat_statement(const SpeculativeIncrement& increment);
-  [[nodiscard]] bool allows_rerun(const SqlError& error) const;
   void expire_window();
   void cancel_window_timer();
   void forbid_rerun();
@@ -114,7 +102,6 @@ class TransactionSpeculation {
   SessionClient& client_;
   EventLoop& loop_;
   TimerId window_timer_id_ = 0;
-  int speculative_rerun_count_ = 0;
   bool is_window_expired_ = false;
   bool is_non_interactive_ = false;
   // SessionClient::try_hold_cycle has succeeded. All increments then count as hidden.

@@ -5,8 +5,6 @@
 
 #include <algorithm>
 #include "catalog/object_dependencies.h"
-#include "catalog/policies.h"
-#include "coordinator/introspection/system_catalogs/partition_descriptions.h"
 #include "coordinator/schema/catalog/session_catalog.h"
 
 namespace tessera {
@@ -32,9 +30,7 @@ IndexDescriptor describe_primary_key(const RelationDescriptor& table) {
 }  // namespace
 
 CatalogSnapshot::CatalogSnapshot(std::vector<DescriptorPtr> entries)
-    : stored_entries_(std::move(entries)),
-      entries_(stored_entries_),
-      parent_oids_(describe_partitions(entries_)) {
+    : entries_(std::move(entries)) {
   add_schema({kSystemSchemaOid, kSystemSchemaName});
   add_schema({kInformationSchemaOid, kInformationSchemaName});
   for (const SystemTable& table : get_system_tables().tables) {
@@ -52,7 +48,7 @@ CatalogSnapshot::CatalogSnapshot(std::vector<DescriptorPtr> entries)
   absl::flat_hash_set<uint32_t> source_oids;
   for (const DescriptorPtr& entry : entries_) {
     add_entry(entry);
-    for (const ViewSource* source : list_query_sources(*entry)) source_oids.insert(source->oid);
+    for (const ViewSource& source : entry->get_view().sources) source_oids.insert(source.oid);
   }
   for (const DescriptorPtr& entry : entries_)
     queryable_entries_.push_back(source_oids.contains(entry->oid) ? make_queryable(entry) : entry);
@@ -149,9 +145,7 @@ void CatalogSnapshot::add_index(const RelationObject& table, const IndexDescript
                     table.descriptor, &index});
   if (!index.is_constraint) return;
   constraints[index.oid + 1] = {index.oid + 1, index.name,
-                                relation.is_primary_key() ? Kind::kPrimaryKey
-                                : index.is_exclusion      ? Kind::kExclusion
-                                                          : Kind::kUnique,
+                                relation.is_primary_key() ? Kind::kPrimaryKey : Kind::kUnique,
                                 &table, &relation};
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "coordinator/execution/statement_compiler.h"
-#include "coordinator/routines/procedural/scalar_evaluator.h"
 #include "coordinator/routines/procedural/simple_expression.h"
 #include "sql/procedural/parser.h"
 
@@ -13,18 +12,18 @@ struct CachedStatement {
   // The variable or field of each parameter.
   std::vector<Target> parameters;
   // Null until it has been compiled.
-  std::shared_ptr<const CompiledStatement> compiled;
-  // Those of `compiled`.
+  PreparedStatementPtr statement;
+  // Those that `statement` was compiled for.
   std::vector<DataType> parameter_types;
-  // Set if `compiled` only evaluates this expression.
+  // Set if `statement` only evaluates this expression.
   std::shared_ptr<const SimpleExpression> simple_expression;
 };
 
 // A parsed body. The calls of a routine on one event loop share it.
 struct CompiledRoutine {
-  // A statement that any call can use, under the rules of PlanCache.
+  // A statement that any call can copy, under the rules of PlanCache.
   struct SharedStatement {
-    std::shared_ptr<const CachedStatement> statement;
+    CachedStatement statement;
     // DescriptorCache::get_generation and SessionCatalog::get_scope_id at its compilation.
     uint64_t cache_generation = 0;
     uint64_t scope_id = 0;
@@ -37,7 +36,6 @@ struct CompiledRoutine {
   absl::flat_hash_map<const EmbeddedSql*, SharedStatement> statements;
   // Parallel to Routine::variables: the declared types that are known to be built in, or kNone.
   std::vector<DataType> builtin_types;
-  std::vector<ScalarEvaluator::Conversion> builtin_conversions;
   // The result of TriggerFunction::is_row_local, once it is known.
   std::optional<bool> is_row_local;
 };

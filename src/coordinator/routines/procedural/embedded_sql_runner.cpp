@@ -17,9 +17,6 @@
 namespace tessera::procedural {
 namespace {
 
-// A call of a long routine may run only a few of its statements.
-constexpr size_t kMaxReservedStatementCount = 14;
-
 class FirstRowSink final : public RowSink {
  public:
   explicit FirstRowSink(Row& row) : row_(row) {}
@@ -95,18 +92,19 @@ void append_error_context(SqlError& error, std::string_view line) {
 }
 
 Task<TypedValue> EmbeddedSqlRunner::evaluate_expression(const EmbeddedSql& sql) {
-  StatementUse& use = get_statement(sql);
-  if (try_bind_elements(*use.cached)) {
-    const Expression& root = *use.cached->simple_expression->element_root;
+  CachedStatement& cached = get_statement(sql);
+  if (try_bind_elements(cached)) {
+    const Expression& root = *cached.simple_expression->element_root;
     co_return TypedValue{co_await evaluator_.evaluate_expression(root), root.type};
   }
-  while (!try_bind_parameters(*use.cached, evaluator_.get_parameters()))
-    co_await compile_statement(sql, use);
-  if (const SimpleExpression* simple = use.cached->simple_expression.get())
+  while (!try_bind_parameters(cached, evaluator_.get_parameters()))
+    co_await compile_statement(sql, cached);
+  if (const SimpleExpression* simple = cached.simple_expression.get())
     co_return TypedValue{co_await evaluator_.evaluate_expression(*simple->root),
                          simple->root->type};
-  SqlResult result = co_await read_first_row(use.create_portal(evaluator_.get_parameters()),
-                                             /*max_row_count=*/2);
+  SqlResult result = co_await read_first_row(
+      make_portal(cached.statement, evaluator_.get_parameters(), cached.parameter_types),
+      /*max_row_count=*/2);
   const std::vector<ResultColumn>& columns = result.compiled->result_columns;
   if (columns.size() != 1)
     throw SqlError(SqlState::kSyntaxError, "query returned {} columns", columns.size());
@@ -117,7 +115,7 @@ Task<TypedValue> EmbeddedSqlRunner::evaluate_expression(const EmbeddedSql& sql) 
 }
 
 std::optional<TypedValue> EmbeddedSqlRunner::try_evaluate_arithmetic(const EmbeddedSql& sql) {
-  const CachedStatement& cached = *get_statement(sql).cached;
+  const CachedStatement& cached = get_statement(sql);
   const SimpleExpression* simple = cached.simple_expression.get();
   if (simple == nullptr || !simple->is_arithmetic ||
       !try_bind_parameters(cached, evaluator_.get_parameters()))
@@ -155,7 +153,7 @@ Task<Value> EmbeddedSqlRunner::evaluate_as_type(const EmbeddedSql& sql, DataType
 
 Task<> EmbeddedSqlRunner::assign_expression(const Target& target, const EmbeddedSql& sql) {
   // A loop of `a := a || x` would otherwise take quadratic time.
-  const CachedStatement& cached = *get_statement(sql).cached;
+  const CachedStatement& cached = get_statement(sql);
   const SimpleExpression* simple = cached.simple_expression.get();
   if (simple != nullptr && simple->appended_array_index &&
       cached.parameters[*simple->appended_array_index] == target &&
@@ -216,7 +214,7 @@ Task<> EmbeddedSqlRunner::assign_element(const Target& target,
       !subscripts[0].is_slice && variables_.try_set_element(target, parameters[1], parameters[2]))
     co_return;
   parameters[0] = variables_.get_value(target).value;
-  ElementAssignment& cached = element_assignments_[subscripts.data()];
+  CachedStatement& cached = element_assignments_[subscripts.data()];
   if (cached.parameter_types != types) {
     ast::Expression assignment = make_parameter_syntax(types.size());
     for (; !steps.empty(); steps.pop_back()) {
@@ -239,52 +237,37 @@ Task<> EmbeddedSqlRunner::assign_element(const Target& target,
   co_await variables_.assign_value(target, container);
 }
 
-Portal EmbeddedSqlRunner::StatementUse::create_portal(Row parameters) {
-  if (!prepared) {
-    prepared = std::make_shared<PreparedStatement>(cached->compiled, catalog_generation,
-                                                   /*has_fixed_result=*/false);
-  }
-  return make_portal(prepared, std::move(parameters), cached->parameter_types);
-}
-
-EmbeddedSqlRunner::StatementUse& EmbeddedSqlRunner::get_statement(const EmbeddedSql& sql) {
-  if (statements_.empty())
-    statements_.reserve(std::min(routine_.statements.size(), kMaxReservedStatementCount));
-  StatementUse& use = statements_[&sql];
-  if (use.cached) return use;
+CachedStatement& EmbeddedSqlRunner::get_statement(const EmbeddedSql& sql) {
+  CachedStatement& cached = statements_[&sql];
+  if (cached.source) return cached;
   const auto entry = routine_.statements.find(&sql);
-  if (entry == routine_.statements.end()) {
-    use.cached = std::make_shared<CachedStatement>();
-    return use;
-  }
+  if (entry == routine_.statements.end()) return cached;
   const CompiledRoutine::SharedStatement& shared = entry->second;
-  const CachedStatement& cached = *shared.statement;
-  use.catalog_generation = session_.catalog.get_generation();
+  const auto& compiled = shared.statement.statement->compiled;
+  const uint64_t generation = session_.catalog.get_generation();
   const bool is_current =
-      use.catalog_generation != 0 &&
+      generation != 0 &&
       shared.cache_generation == session_.loop.descriptor_cache.get_generation() &&
       shared.scope_id == session_.catalog.get_scope_id() &&
-      std::ranges::none_of(cached.compiled->statistics_uses, &StatisticsUse::is_outdated);
-  use.cached = is_current ? shared.statement
-                          : std::make_shared<CachedStatement>(cached.source, cached.parameters);
-  return use;
+      std::ranges::none_of(compiled->statistics_uses, &StatisticsUse::is_outdated);
+  cached = shared.statement;
+  cached.statement = is_current ? std::make_shared<PreparedStatement>(compiled, generation,
+                                                                      /*has_fixed_result=*/false)
+                                : nullptr;
+  return cached;
 }
 
 bool EmbeddedSqlRunner::try_bind_parameters(
     const CachedStatement& cached, Row& parameters,
     std::span<const SimpleExpression::ElementRead> unread_arrays) const {
-  if (!cached.compiled) return false;
+  if (!cached.statement) return false;
   parameters.clear();
-  parameters.reserve(cached.parameters.size());
   for (const Target& parameter : cached.parameters) {
     TypedValue current = std::ranges::count(unread_arrays, parameters.size(),
                                             &SimpleExpression::ElementRead::parameter_index) > 0
                              ? TypedValue{{}, variables_.get_type(parameter)}
                              : variables_.get_value(parameter);
-    const DataType planned_type = cached.parameter_types[parameters.size()];
-    if (!is_same_type(current.type, planned_type) ||
-        current.type.collation != planned_type.collation)
-      return false;
+    if (!is_same_type(current.type, cached.parameter_types[parameters.size()])) return false;
     parameters.push_back(std::move(current.value));
   }
   return true;
@@ -316,26 +299,28 @@ Task<> EmbeddedSqlRunner::parse_statement(const EmbeddedSql& sql, CachedStatemen
   cached.source = source;
 }
 
-Task<> EmbeddedSqlRunner::compile_statement(const EmbeddedSql& sql, StatementUse& use) {
+Task<> EmbeddedSqlRunner::compile_statement(const EmbeddedSql& sql, CachedStatement& cached) {
   try {
-    const auto cached =
-        std::make_shared<CachedStatement>(use.cached->source, use.cached->parameters);
-    if (!cached->source) co_await parse_statement(sql, *cached);
-    std::vector<DataType>& types = cached->parameter_types;
-    types.reserve(cached->parameters.size());
-    for (const Target& parameter : cached->parameters)
+    if (!cached.source) co_await parse_statement(sql, cached);
+    std::vector<DataType> types;
+    types.reserve(cached.parameters.size());
+    for (const Target& parameter : cached.parameters)
       types.push_back(variables_.get_value(parameter).type);
-    const PreparedStatementPtr statement = co_await compiler_.compile_statement(
-        cached->source, cached->source->statements.data(), types, ParameterPolicy::kDeclaredOnly);
-    statement->has_fixed_result = false;
-    cached->compiled = statement->compiled;
-    cached->simple_expression = analyze_simple_expression(*cached->compiled, types);
-    use = {cached, statement->catalog_generation, statement};
-    if (cached->compiled->is_cacheable && !cached->compiled->plan_memory.charge &&
-        use.catalog_generation != 0 &&
-        use.catalog_generation == session_.catalog.get_generation()) {
-      routine_.statements[&sql] = {cached, session_.loop.descriptor_cache.get_generation(),
-                                   session_.catalog.get_scope_id()};
+    cached.statement = co_await compiler_.compile_statement(
+        cached.source, cached.source->statements.data(), types, ParameterPolicy::kDeclaredOnly);
+    cached.statement->has_fixed_result = false;
+    cached.parameter_types = std::move(types);
+    cached.simple_expression =
+        analyze_simple_expression(*cached.statement->compiled, cached.parameter_types);
+    const PreparedStatement& statement = *cached.statement;
+    if (statement.compiled->is_cacheable && !statement.compiled->plan_memory.charge &&
+        statement.catalog_generation != 0 &&
+        statement.catalog_generation == session_.catalog.get_generation()) {
+      auto& shared = routine_.statements[&sql];
+      shared = {cached, session_.loop.descriptor_cache.get_generation(),
+                session_.catalog.get_scope_id()};
+      // This call can plan its own statement again, with uncommitted DDL or another search_path.
+      shared.statement.statement = std::make_shared<PreparedStatement>(statement);
     }
   } catch (SqlError& error) {
     append_sql_context(error, sql.text);
@@ -344,10 +329,10 @@ Task<> EmbeddedSqlRunner::compile_statement(const EmbeddedSql& sql, StatementUse
 }
 
 Task<Portal> EmbeddedSqlRunner::create_portal(const EmbeddedSql& sql) {
-  StatementUse& use = get_statement(sql);
+  CachedStatement& cached = get_statement(sql);
   Row parameters;
-  while (!try_bind_parameters(*use.cached, parameters)) co_await compile_statement(sql, use);
-  co_return use.create_portal(std::move(parameters));
+  while (!try_bind_parameters(cached, parameters)) co_await compile_statement(sql, cached);
+  co_return make_portal(cached.statement, std::move(parameters), cached.parameter_types);
 }
 
 Task<Portal> EmbeddedSqlRunner::create_portal(const DynamicSql& sql) {
@@ -388,7 +373,7 @@ Task<TargetList> EmbeddedSqlRunner::resolve_call_targets(const EmbeddedSql& sql,
   // The targets would not fit a procedure that replaces this one before the call starts.
   portal.statement->has_fixed_result = true;
   const CompiledCall& call = *portal.statement->compiled->call;
-  const TargetList& parameters = get_statement(sql).cached->parameters;
+  const TargetList& parameters = get_statement(sql).parameters;
   TargetList targets;
   for (size_t index = 0; index < call.argument_syntax.size(); ++index) {
     if (!call.procedure->routine->get_routine().is_output(index)) continue;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include <memory>
 #include <vector>
@@ -60,27 +60,8 @@ class EmbeddedSqlRunner {
   void end_statement();
 
  private:
-  // A static statement or an expression, as this call of the routine uses it.
-  struct StatementUse {
-    // Never null. Other calls can share it.
-    std::shared_ptr<const CachedStatement> cached;
-    // SessionCatalog::get_generation when `cached` was known to be current.
-    uint64_t catalog_generation = 0;
-    // Null until a portal needs it. It is private, because a portal can plan it again with
-    // uncommitted DDL or another search_path.
-    PreparedStatementPtr prepared;
-
-    // `parameters` have the types of `cached`.
-    Portal create_portal(Row parameters);
-  };
-  struct ElementAssignment {
-    PreparedStatementPtr statement;
-    std::vector<DataType> parameter_types;
-  };
-
-  // Returns the entry of `statements_`, which starts with the routine's shared statement. The
-  // reference is valid until a call for another `sql`.
-  StatementUse& get_statement(const EmbeddedSql& sql);
+  // Returns the entry of `statements_`, which starts as a copy of a current shared one.
+  CachedStatement& get_statement(const EmbeddedSql& sql);
   // Stores the current values in `parameters`. Returns false if `cached` needs compile_statement.
   // `unread_arrays` get NULL.
   bool try_bind_parameters(const CachedStatement& cached, Row& parameters,
@@ -88,7 +69,7 @@ class EmbeddedSqlRunner {
   // Sets the parameters of SimpleExpression::element_root, if that avoids the copy of an array.
   bool try_bind_elements(const CachedStatement& cached);
   Task<> parse_statement(const EmbeddedSql& sql, CachedStatement& cached);
-  Task<> compile_statement(const EmbeddedSql& sql, StatementUse& use);
+  Task<> compile_statement(const EmbeddedSql& sql, CachedStatement& cached);
   Task<uint64_t> dispatch_portal(Portal& portal, RowSink& sink, size_t max_row_count);
 
   SessionContext& session_;
@@ -97,9 +78,9 @@ class EmbeddedSqlRunner {
   VariableStore& variables_;
   ScalarEvaluator& evaluator_;
   StatementCompiler& compiler_;
-  absl::flat_hash_map<const EmbeddedSql*, StatementUse> statements_;
+  absl::node_hash_map<const EmbeddedSql*, CachedStatement> statements_;
   // For assign_element, by the first subscript.
-  absl::flat_hash_map<const Indirection*, ElementAssignment> element_assignments_;
+  absl::node_hash_map<const Indirection*, CachedStatement> element_assignments_;
 };
 
 // Returns the argument of run_portal for a caller that needs only `max_row_count` rows.

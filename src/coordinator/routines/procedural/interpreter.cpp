@@ -35,7 +35,7 @@ Interpreter::Interpreter(SessionContext& session, CompiledRoutine& routine, cons
       can_end_transaction_(!call.is_atomic &&
                            (block_.has_single_statement() || nonatomic_caller_ != nullptr)),
       scope_(session, call.caller),
-      evaluator_(session, &routine.builtin_conversions),
+      evaluator_(session),
       variables_(session, routine_, evaluator_),
       sql_(session, *session.commands, routine, variables_, evaluator_) {
   session.statement->inherited_snapshot = call.snapshot;
@@ -104,9 +104,6 @@ Task<Interpreter::Jump> Interpreter::run_statement(const Block& block) {
     initialized_variable_ = &variable;
     variables_.reset_value(index);
     // A domain can forbid the initial NULL.
-    if (!variable.cursor && !variable.default_value &&
-        variables_.get_type({.variable = index}).domain == TypeId::kNone)
-      continue;
     TypedValue value{{}, TypeId::kText};
     if (variable.cursor) value = {Value::from_string(variable.name), TypeId::kRefcursor};
     if (variable.default_value) value = co_await sql_.evaluate_expression(*variable.default_value);
@@ -137,7 +134,8 @@ Task<Interpreter::Jump> Interpreter::run_with_handlers(const Block& block) {
     if (!session_.transaction.is_canceled())
       handler = find_handler(block, error.sqlstate, is_error_raised_);
     if (handler == nullptr) {
-      savepoints.abandon_savepoint(savepoint_name);
+      // An outer rollback or the abort undoes the block.
+      savepoints.release_savepoint(savepoint_name);
       throw;
     }
     failure = std::make_unique<SqlError>(std::move(error));

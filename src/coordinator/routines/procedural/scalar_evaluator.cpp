@@ -1,8 +1,6 @@
 #include "coordinator/routines/procedural/scalar_evaluator.h"
 
 #include "coordinator/routines/procedural/simple_expression.h"
-#include "coordinator/schema/access_control/query_authorization.h"
-#include "sql/binder/domains.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/executor/computation_step.h"
 #include "sql/functions/casts.h"
@@ -12,13 +10,6 @@
 namespace tessera::procedural {
 namespace {
 
-// EXECUTE can return any number of type modifiers.
-constexpr size_t kMaxConversionCount = 64;
-
-bool is_builtin_type(DataType type) {
-  return !is_defined_type(type.id) && type.domain == TypeId::kNone;
-}
-
 // The cast between versions of a composite type matches attributes, whose positions can differ.
 bool has_version_cast(TypeId source, TypeId target) {
   return is_composite_type(target) && get_type_oid(source) == get_type_oid(target) &&
@@ -27,9 +18,7 @@ bool has_version_cast(TypeId source, TypeId target) {
 
 }  // namespace
 
-ScalarEvaluator::ScalarEvaluator(SessionContext& session,
-                                 std::vector<Conversion>* builtin_conversions)
-    : session_(session), builtin_conversions_(builtin_conversions) {
+ScalarEvaluator::ScalarEvaluator(SessionContext& session) : session_(session) {
   context_.functions = session.transaction.create_function_context();
   context_.memory_limit = kDefaultStatementMemoryLimit;
   context_.dispatcher = &session.transaction.get_distributed_transaction();
@@ -89,21 +78,12 @@ Task<Value> ScalarEvaluator::convert_value(TypedValue source, DataType target) {
     if (!source.value.is_null()) source.value = Value::from_string(co_await format_text(source));
     conversion = find_or_bind_conversion(TypeId::kText, target);
   }
-  if (target.domain != TypeId::kNone) {
-    std::vector<RelationUse> uses;
-    record_domain_checks(session_.create_binding_context({}, &uses), target.domain);
-    if (!uses.empty()) co_await authorize_relation_uses(session_, uses);
-  }
   context_.parameters.assign(1, source.value);
   co_return co_await evaluate_expression(*conversion);
 }
 
 ExpressionPtr ScalarEvaluator::find_or_bind_conversion(DataType source, DataType target) {
-  std::vector<Conversion>& conversions =
-      builtin_conversions_ != nullptr && is_builtin_type(source) && is_builtin_type(target)
-          ? *builtin_conversions_
-          : conversions_;
-  for (const Conversion& conversion : conversions) {
+  for (const Conversion& conversion : conversions_) {
     if (is_same_type(conversion.source, source) && is_same_type(conversion.target, target))
       return conversion.expression;
   }
@@ -117,8 +97,7 @@ ExpressionPtr ScalarEvaluator::find_or_bind_conversion(DataType source, DataType
     expression = builder.coerce(builder.coerce(operand, target.id, CastContext::kExplicit), target,
                                 CastContext::kAssignment);
   }
-  if (conversions.size() == kMaxConversionCount) conversions.clear();
-  conversions.push_back({source, target, expression});
+  conversions_.push_back({source, target, expression});
   return expression;
 }
 

@@ -4,7 +4,6 @@
 
 #include "coordinator/execution/statement_compiler.h"
 #include "coordinator/schema/catalog/parameter_types.h"
-#include "sql/binder/collation.h"
 #include "sql/binder/type_binder.h"
 #include "sql/parser/parser.h"
 #include "types/array.h"
@@ -64,7 +63,6 @@ Task<> VariableStore::resolve_types(std::span<const DataType> parameter_types, D
           index < parameter_types.size() ? parameter_types[index] : builtin_types[index];
       if (variable.origin == Variable::Origin::kResult) type = result_type;
       if (type.id == TypeId::kNone) type = co_await resolve_type(variable, builtin_types[index]);
-      type = apply_call_collation(type, parameter_types);
       declared_types_.push_back(type);
       has_named_types_ |= find_named_type(type) != TypeId::kNone;
     } catch (SqlError& error) {

@@ -1,6 +1,5 @@
 #include "coordinator/schema/access_control/query_authorization.h"
 
-#include "sql/binder/function_inlining.h"
 #include "sql/plan/stored_text.h"
 
 namespace tessera {
@@ -24,27 +23,21 @@ Privileges get_required_privileges(const RelationUse& use) {
   return use.privileges | (reads_column ? kSelectPrivilege : 0);
 }
 
-// Returns nothing if `use` needs `privilege` on the whole relation.
-std::optional<std::vector<uint32_t>> list_used_columns(const RelationUse& use,
-                                                       Privileges privilege) {
-  if (!use.columns || privilege == kDeletePrivilege) return std::nullopt;
-  const std::deque<bool>& flags = privilege == kSelectPrivilege   ? use.columns->reads
-                                  : privilege == kInsertPrivilege ? use.columns->insertions
-                                                                  : use.columns->updates;
-  std::vector<uint32_t> indexes;
-  for (uint32_t index = 0; index < flags.size(); ++index) {
-    if (flags[index]) indexes.push_back(index);
-  }
-  return indexes;
-}
-
 // `use` is from record_stored_calls.
 Task<> authorize_stored_calls(SessionContext& session, const RelationUse& use) {
-  std::optional<size_t> column_index;
+  const RelationDescriptor& owner = *use.relation;
+  std::vector<std::string_view> texts;
   if (const auto column = std::ranges::find(*use.column_reads, true);
-      column != use.column_reads->end())
-    column_index = column - use.column_reads->begin();
-  for (const std::string_view text : list_evaluated_texts(*use.relation, column_index)) {
+      column != use.column_reads->end()) {
+    texts.push_back(owner.columns[column - use.column_reads->begin()].default_expression);
+  } else {
+    for (const CheckConstraint& check : owner.check_constraints) texts.push_back(check.expression);
+    for (const IndexDescriptor& index : owner.indexes) {
+      texts.push_back(index.predicate);
+      for (const IndexKey& key : index.keys) texts.push_back(key.expression);
+    }
+  }
+  for (const std::string_view text : texts) {
     for (const Placeholder& placeholder : list_placeholders(text)) {
       if (placeholder.kind != Placeholder::Kind::kFunction) continue;
       const DescriptorPtr function = co_await session.catalog.find_object(placeholder.id);
@@ -55,8 +48,7 @@ Task<> authorize_stored_calls(SessionContext& session, const RelationUse& use) {
 
 bool has_row_values(const SqlError& error) {
   constexpr SqlState kStates[] = {SqlState::kNotNullViolation, SqlState::kCheckViolation,
-                                  SqlState::kUniqueViolation, SqlState::kForeignKeyViolation,
-                                  SqlState::kExclusionViolation};
+                                  SqlState::kUniqueViolation, SqlState::kForeignKeyViolation};
   return std::ranges::count(kStates, error.sqlstate) > 0;
 }
 
@@ -91,12 +83,7 @@ Task<bool> authorize_relation_uses(SessionContext& session, std::span<const Rela
     const Privileges required = get_required_privileges(use);
     for (const Privileges privilege :
          {kSelectPrivilege, kInsertPrivilege, kUpdatePrivilege, kDeletePrivilege}) {
-      if ((required & privilege) == 0) continue;
-      if (const auto columns = list_used_columns(use, privilege)) {
-        rights.require_column_privilege(*relation, privilege, *columns);
-      } else {
-        rights.require_privilege(*relation, privilege);
-      }
+      if ((required & privilege) != 0) rights.require_privilege(*relation, privilege);
     }
     // The planner can evaluate the caller's conditions on rows that a view excludes.
     if (has_view_option(*relation, "security_barrier") &&
@@ -106,47 +93,10 @@ Task<bool> authorize_relation_uses(SessionContext& session, std::span<const Rela
           R"(security_barrier of view "{}" is not supported for other roles than its owner)",
           relation->name);
     }
-    if (required != kSelectPrivilege && !caller.can_read_all_rows(*relation))
+    if (required != kSelectPrivilege && (caller.get_privileges(*relation) & kSelectPrivilege) == 0)
       can_read_targets = false;
   }
   co_return can_read_targets;
-}
-
-Task<std::shared_ptr<const RowSecurityRules>> load_row_security_rules(
-    SessionContext& session, std::span<const DescriptorPtr> relations) {
-  if (std::ranges::none_of(
-          relations, [](const DescriptorPtr& entry) { return entry && entry->has_row_security; }))
-    co_return nullptr;
-  const RoleRights caller = co_await session.access.load_rights();
-  // By the OID of a view, or 0.
-  std::map<uint32_t, RoleRights> readers{{0, caller}};
-  for (const DescriptorPtr& view : relations) {
-    if (view->kind != RelationKind::kView || view->version == 0) continue;
-    RoleRights& rights = readers[view->oid] = caller;
-    if (has_view_option(*view, "security_invoker")) continue;
-    const DescriptorPtr current = co_await session.catalog.find_object(view->oid);
-    rights = co_await session.access.load_rights(get_owner_oid(current ? *current : *view));
-  }
-  if (readers.size() == 1 && caller.get_role_oid() == kBootstrapRoleOid) co_return nullptr;
-  const auto rules = std::make_shared<RowSecurityRules>();
-  rules->rejects_restrictions = !session.settings.get_values().applies_row_security;
-  for (const DescriptorPtr& table : relations) {
-    if (!table->has_row_security) continue;
-    // Loading the roles can have revealed a new owner.
-    const DescriptorPtr current = co_await session.catalog.find_object(table->oid);
-    for (const auto& [view_oid, rights] : readers) {
-      if (!rights.is_restricted_by(current && current->has_row_security ? *current : *table))
-        continue;
-      std::vector<uint32_t>& policy_oids = rules->policy_oids[{view_oid, table->oid}];
-      for (const PolicyDescriptor& policy : table->policies) {
-        for (const uint32_t role_oid : policy.role_oids) {
-          if (role_oid == kPublicRoleOid || rights.has_rights_of(role_oid))
-            policy_oids.push_back(policy.oid);
-        }
-      }
-    }
-  }
-  co_return rules;
 }
 
 Task<> authorize_qualified_names(SessionContext& session, const ast::Statement& statement) {
@@ -210,7 +160,8 @@ Task<> run_hiding_row_values(SessionContext& session, Task<> task) {
   if (!rights.is_superuser()) {
     const QualifiedName name{violation->schema_name, violation->table_name};
     const DescriptorPtr table = co_await find_cached_entry(session, name);
-    if (!table || !rights.can_read_all_rows(*table)) violation->detail.clear();
+    if (!table || (rights.get_privileges(*table) & kSelectPrivilege) == 0)
+      violation->detail.clear();
   }
   throw SqlError(std::move(*violation));
 }

@@ -15,14 +15,6 @@ CatalogKey make_roles_key() { return {kRoleListDatabaseOid, "pg_catalog", "roles
 
 }  // namespace
 
-RelationDescriptor make_role_list_entry() {
-  const CatalogKey key = make_roles_key();
-  return {.name = key.name,
-          .schema = key.schema,
-          .kind = RelationKind::kRoleList,
-          .database_oid = key.database_oid};
-}
-
 std::shared_ptr<const RoleDirectory> SessionAccess::decode_roles(const DescriptorPtr& entry) {
   RoleCache& cache = session_.loop.role_cache;
   if (!cache.roles || cache.entry != entry) {
@@ -168,8 +160,13 @@ Task<std::shared_ptr<const RoleDirectory>> SessionAccess::lock_roles() {
 }
 
 Task<> SessionAccess::store_roles(proto::RoleList list) {
-  const DescriptorPtr old_entry = co_await session_.catalog.lock_entry(make_roles_key());
-  RelationDescriptor entry = old_entry ? *old_entry : make_role_list_entry();
+  const CatalogKey key = make_roles_key();
+  const DescriptorPtr old_entry = co_await session_.catalog.lock_entry(key);
+  RelationDescriptor entry{.name = key.name,
+                           .schema = key.schema,
+                           .kind = RelationKind::kRoleList,
+                           .database_oid = key.database_oid};
+  if (old_entry) entry = *old_entry;
   AccessShareLocks& locks = session_.access_share_locks;
   if (co_await locks.announce_lock(kRoleListOid) == AnnouncementResult::kIncomplete) {
     entry.lock_revocation_count =

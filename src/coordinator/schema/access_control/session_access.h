@@ -12,9 +12,6 @@ namespace proto {
 class RoleList;
 }
 
-// Returns the catalog entry of the roles, without ids and without a definition.
-RelationDescriptor make_role_list_entry();
-
 // One session's view of the roles.
 class SessionAccess {
  public:

@@ -28,25 +28,6 @@ RelationDescriptor make_catalog_table(
   return table;
 }
 
-RelationDescriptor make_sequence_state_table() {
-  RelationDescriptor sequences{.id = kSequenceStateRelationId,
-                               .name = "tessera_sequences",
-                               .primary_key = {0},
-                               .primary_key_name = "tessera_sequences_pkey",
-                               .placement = {.kind = RelationPlacement::Kind::kHashDistributed}};
-  for (const char* name : {"id", "reset_count", "base", "reserved_count"}) {
-    sequences.columns.push_back({.name = name, .type = TypeId::kInt8, .is_not_null = true});
-  }
-  return sequences;
-}
-
-RelationDescriptor make_record_table() {
-  using enum TypeId;
-  return make_catalog_table(
-      kRecordRelationId, "tessera_catalog", 3,
-      {{"database_oid", kInt8}, {"schema", kText}, {"name", kText}, {"descriptor", kBytea}});
-}
-
 CatalogPlans::CatalogPlans() {
   using enum TypeId;
   const std::initializer_list<RelationDescriptor> tables = {
@@ -60,7 +41,9 @@ CatalogPlans::CatalogPlans() {
                           {"oid", kInt8}}),
       make_catalog_table(kDependencyRelationId, "tessera_dependencies", 3,
                          {{"database_oid", kInt8}, {"referenced_oid", kInt8}, {"oid", kInt8}}),
-      make_record_table()};
+      make_catalog_table(
+          kRecordRelationId, "tessera_catalog", 3,
+          {{"database_oid", kInt8}, {"schema", kText}, {"name", kText}, {"descriptor", kBytea}})};
   const auto plan_text = [&](std::string_view text) {
     return plan_internal_statement(text, tables);
   };
@@ -78,9 +61,6 @@ CatalogPlans::CatalogPlans() {
   update_object = plan_text("UPDATE tessera_objects SET descriptor = $3" + object_key);
   delete_object = plan_text("DELETE FROM tessera_objects" + object_key);
   select_objects = plan_text("SELECT descriptor FROM tessera_objects WHERE database_oid = $1");
-  select_objects_containing = plan_text(
-      "SELECT descriptor FROM tessera_objects WHERE position($1::bytea IN descriptor) > 0 "
-      "OR position($2::bytea IN descriptor) > 0 OR position($3::bytea IN descriptor) > 0");
   select_digest = plan_text(
       "SELECT sum(tessera_hash(descriptor)) FROM tessera_objects WHERE database_oid = $1");
   select_large_entry_size = plan_text(
@@ -135,7 +115,14 @@ CatalogPlans::CatalogPlans() {
   select_lost_invalidation =
       plan_text(query + " WHERE database_oid = -5 AND schema = '' AND name = ''");
 
-  const RelationDescriptor sequences = make_sequence_state_table();
+  RelationDescriptor sequences{.id = kSequenceStateRelationId,
+                               .name = "tessera_sequences",
+                               .primary_key = {0},
+                               .primary_key_name = "tessera_sequences_pkey",
+                               .placement = {.kind = RelationPlacement::Kind::kHashDistributed}};
+  for (const char* name : {"id", "reset_count", "base", "reserved_count"}) {
+    sequences.columns.push_back({.name = name, .type = TypeId::kInt8, .is_not_null = true});
+  }
   reserve_sequence_values = plan_internal_statement(
       "INSERT INTO tessera_sequences AS stored VALUES ($1, 0, $2, $3) ON CONFLICT (id) DO UPDATE "
       "SET reserved_count = stored.reserved_count + $3 RETURNING reset_count, base, reserved_count",

@@ -72,11 +72,7 @@ void register_catalog_handlers(LoopContext& loop) {
       [&](const proto::CountSessionsRequest& request, RpcCaller caller) {
         proto::CountSessionsResponse response;
         for (SessionActivity* activity : loop.sessions) {
-          const SessionContext& session = activity->get_session();
-          const bool is_match = request.role_oid() != 0
-                                    ? session.settings.get_login_role().oid == request.role_oid()
-                                    : session.catalog.get_database_oid() == request.database_oid();
-          if (!is_match || (request.omits_background_sessions() && !activity->terminate_session))
+          if (activity->get_session().catalog.get_database_oid() != request.database_oid())
             continue;
           response.set_session_count(response.session_count() + 1);
           if (request.terminates() && activity->terminate_session) activity->terminate_session();
@@ -130,11 +126,6 @@ Task<uint64_t> count_database_sessions(RpcNode& rpc_node, const ClusterView& clu
   proto::CountSessionsRequest request;
   request.set_terminates(terminates);
   request.set_database_oid(database_oid);
-  return count_sessions(rpc_node, cluster_view, std::move(request));
-}
-
-Task<uint64_t> count_sessions(RpcNode& rpc_node, const ClusterView& cluster_view,
-                              proto::CountSessionsRequest request) {
   uint64_t total_count = 0;
   co_await call_coordinators(rpc_node, cluster_view, [&](RpcPeer& peer) {
     return add_session_count(peer, request, total_count);

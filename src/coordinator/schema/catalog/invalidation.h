@@ -11,9 +11,8 @@
 namespace tessera {
 
 namespace proto {
-class CountSessionsRequest;
 class InvalidateTablesRequest;
-}  // namespace proto
+}
 
 // How long a loop trusts a cached entry that no shard checks, such as a view or the absence of a
 // name. DDL on such entries is acknowledged this much later if a coordinator does not answer.
@@ -46,7 +45,5 @@ Task<bool> broadcast_invalidation(RpcNode& rpc_node, const ClusterView& cluster_
 // also start to close.
 Task<uint64_t> count_database_sessions(RpcNode& rpc_node, const ClusterView& cluster_view,
                                        uint32_t database_oid, bool terminates);
-Task<uint64_t> count_sessions(RpcNode& rpc_node, const ClusterView& cluster_view,
-                              proto::CountSessionsRequest request);
 
 }  // namespace tessera

@@ -57,13 +57,12 @@ Task<bool> AccessShareLocks::request_lock(const RelationDescriptor& table,
   // Only a started transaction can be canceled. nextval calls this within a running statement.
   if (!transaction_.has_started()) transaction_.begin_statement();
   transaction_.throw_if_canceled();
-  const bool can_wait = is_announced_by_other(table.get_root_oid());
-  Holder holder =
-      co_await acquire_shared_lock(table.get_root_oid(), settings_.get_values().lock_timeout,
-                                   wait_policy == LockWaitPolicy::kWait);
+  const bool can_wait = is_announced_by_other(table.oid);
+  Holder holder = co_await acquire_shared_lock(table.oid, settings_.get_values().lock_timeout,
+                                               wait_policy == LockWaitPolicy::kWait);
   if (!holder) co_return false;
   add_lock(table, std::make_shared<Holder>(std::move(holder)));
-  if (can_wait || is_announced_by_other(table.get_root_oid())) record_wait();
+  if (can_wait || is_announced_by_other(table.oid)) record_wait();
   co_return true;
 }
 
@@ -161,17 +160,17 @@ void AccessShareLocks::end_transaction(bool is_outcome_known,
 
 Task<bool> AccessShareLocks::exclude_other_sessions(const RelationDescriptor& table,
                                                     LockWaitPolicy wait_policy) {
-  const AdvisoryLocks::LockId id = make_lock_id(table.get_root_oid(), /*is_shared=*/false);
+  const AdvisoryLocks::LockId id = make_lock_id(table.oid, /*is_shared=*/false);
   transaction_.begin_statement();
   if (!co_await request_advisory_lock(transaction_.get_distributed_transaction(), id,
                                       wait_policy == LockWaitPolicy::kWait)) {
     throw make_table_lock_error(table);
   }
-  if (is_announced_by_other(table.get_root_oid())) record_wait();
-  AnnouncementResult& result = announcement_results_.at(table.get_root_oid());
+  if (is_announced_by_other(table.oid)) record_wait();
+  AnnouncementResult& result = announcement_results_.at(table.oid);
   if (result == AnnouncementResult::kHasCommittingReader) {
     // A reader that is still committing now has lost its lock.
-    LockAnnouncement announcement{{table.get_root_oid()}, announcing_id_};
+    LockAnnouncement announcement{{table.oid}, announcing_id_};
     if (co_await confirm_announcement(loop_, std::move(announcement)))
       result = AnnouncementResult::kComplete;
   }
@@ -201,9 +200,9 @@ Task<> AccessShareLocks::transfer_lock(uint32_t table_oid, Duration lock_timeout
 }
 
 bool AccessShareLocks::try_lock_table(const RelationDescriptor& table) {
-  TableLock* lock = find_lock(table.get_root_oid());
+  TableLock* lock = find_lock(table.oid);
   if (lock == nullptr) {
-    if (can_be_announced(loop_, table.get_root_oid())) return false;
+    if (can_be_announced(loop_, table.oid)) return false;
     add_lock(table, nullptr);
     return true;
   }
@@ -233,10 +232,10 @@ AccessShareLocks::TableLock* AccessShareLocks::find_lock(uint32_t table_oid) {
 
 void AccessShareLocks::add_lock(const RelationDescriptor& table, std::shared_ptr<Holder> holder) {
   const bool has_token = !holder;
-  locks_.push_back({table.get_root_oid(), table.lock_revocation_count,
-                    transaction_.get_statement_number(), std::move(holder), has_token});
+  locks_.push_back({table.oid, table.lock_revocation_count, transaction_.get_statement_number(),
+                    std::move(holder), has_token});
   if (!has_token) return;
-  tokens_.push_back(make_lock_token(table.get_root_oid(), table.lock_revocation_count));
+  tokens_.push_back(make_lock_token(table.oid, table.lock_revocation_count));
   transaction_.get_distributed_transaction().set_lock_tokens(tokens_);
 }
 

@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "catalog/triggers.h"
 #include "sql/executor/computation_step.h"
 #include "sql/executor/dml/pending_keys.h"
 #include "sql/executor/index/global_index_requests.h"
@@ -24,20 +23,15 @@ Task<bool> test_trigger_condition(const Expression& condition, std::span<const V
   co_return (co_await evaluate_session_expression(condition, row, context)).is_true();
 }
 
-TriggerType get_change_event(const TriggerSet& triggers, std::span<const Value> change_row) {
-  const auto outcome = static_cast<ConflictOutcome>(change_row.back().get_integer());
-  if (outcome == ConflictOutcome::kDeleted) return kDeleteEvent;
-  if (outcome != ConflictOutcome::kNoConflict) return kUpdateEvent;
+// Returns the event of a row that has no conflict.
+TriggerType get_main_event(const TriggerSet& triggers) {
   return (triggers.events & kInsertEvent) != 0 ? kInsertEvent : triggers.events;
 }
 
 class RowTriggerOperator final : public Operator {
  public:
-  RowTriggerOperator(const TriggerNode& node, OperatorPtr input, ExecutionContext& context)
-      : triggers_(*node.triggers),
-        event_(node.event),
-        input_(std::move(input)),
-        context_(context) {}
+  RowTriggerOperator(const TriggerSet& triggers, OperatorPtr input, ExecutionContext& context)
+      : triggers_(triggers), input_(std::move(input)), context_(context) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     // A COPY must take the ordinal of a skipped row between those of the inserted rows.
@@ -47,8 +41,8 @@ class RowTriggerOperator final : public Operator {
         batch, context_.writes_row_by_row || is_copy || is_view ? 1 : max_row_count);
     size_t kept_count = 0;
     for (size_t index = 0; index < batch.get_row_count(); ++index) {
-      const bool is_kept =
-          co_await fire_row_triggers(triggers_, event_, batch.get_row(index), context_);
+      const bool is_kept = co_await fire_row_triggers(triggers_, get_main_event(triggers_),
+                                                      batch.get_row(index), context_);
       if (is_kept) batch.move_row(index, kept_count++);
       if (is_copy && (!is_kept || is_view)) context_.services->take_copy_ordinal();
     }
@@ -59,27 +53,25 @@ class RowTriggerOperator final : public Operator {
 
  private:
   const TriggerSet& triggers_;
-  TriggerType event_;
   OperatorPtr input_;
   ExecutionContext& context_;
 };
 
 class StatementTriggerOperator final : public Operator {
  public:
-  StatementTriggerOperator(const PlanNode& node, OperatorPtr input, ExecutionContext& context)
-      : node_(std::get<TriggerNode>(node.operation)),
-        triggers_(*node_.triggers),
-        is_row_by_row_(node.is_row_by_row),
+  StatementTriggerOperator(const TriggerNode& node, OperatorPtr input, ExecutionContext& context)
+      : node_(node),
+        triggers_(*node.triggers),
         input_(std::move(input)),
         context_(context),
         changed_rows_(context),
         output_rows_(context) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
-    if (!std::exchange(is_started_, true)) co_await start_modification();
-    // The reader can call a function that must not see the later rows.
-    if (is_row_by_row_) co_return co_await modify_rows(batch, max_row_count);
-    if (!output_) co_await buffer_output(batch);
+    if (!output_) {
+      co_await start_modification();
+      co_await read_input(batch);
+    }
     co_return co_await output_->read_batch(batch, max_row_count);
   }
 
@@ -103,51 +95,40 @@ class StatementTriggerOperator final : public Operator {
     }
     started.push_back({node_.triggers, functions_,
                        triggers_.captures_rows() ? changed_rows_.get_spool() : nullptr});
-    for (const TriggerType event : {kInsertEvent, kUpdateEvent, kDeleteEvent}) {
+    for (TriggerType event = kInsertEvent; event <= kUpdateEvent; event *= 2) {
       for (size_t index = 0; index < functions_.size(); ++index) {
         const BoundTrigger& trigger = triggers_.triggers[index];
         if (!functions_[index] || !trigger.matches_type(kBeforeTrigger, event & new_events))
           continue;
         if (trigger.condition && !co_await test_trigger_condition(*trigger.condition, {}, context_))
           continue;
-        context_.can_have_waited = true;
         co_await functions_[index]->call_function(event, {});
       }
     }
   }
 
-  // Replaces `batch` with the output columns of the next modified rows.
-  Task<bool> modify_rows(RowBatch& batch, size_t max_row_count) {
-    const bool has_more = co_await input_->read_batch(input_rows_, max_row_count);
+  Task<> read_input(RowBatch& batch) {
     const bool captures_rows = triggers_.captures_rows();
-    batch.reset_rows(node_.output_column_count);
-    for (size_t index = 0; index < input_rows_.get_row_count(); ++index) {
-      const std::span<Value> row = input_rows_.get_row(index);
-      if (node_.output_column_count > 0)
-        std::ranges::copy(row.last(node_.output_column_count), batch.append_row().begin());
-      if (captures_rows) co_await capture_row(row.first(triggers_.count_change_columns()));
-    }
-    co_await changed_rows_.enforce_budget();
-    if (!has_more) {
-      input_.reset();
-      changed_rows_.get_spool()->close_block();
-    }
-    co_return has_more;
-  }
-
-  Task<> buffer_output(RowBatch& batch) {
     for (bool has_more = true; has_more;) {
-      has_more = co_await modify_rows(batch, kBatchRowCount);
-      for (size_t index = 0; index < batch.get_row_count(); ++index)
-        output_rows_.get_spool()->append_row(batch.get_row(index));
+      has_more = co_await input_->read_batch(batch, kBatchRowCount);
+      for (size_t index = 0; index < batch.get_row_count(); ++index) {
+        const std::span<Value> row = batch.get_row(index);
+        if (node_.output_column_count > 0)
+          output_rows_.get_spool()->append_row(row.last(node_.output_column_count));
+        if (captures_rows) co_await capture_row(row.first(triggers_.count_change_columns()));
+      }
+      co_await changed_rows_.enforce_budget();
       co_await output_rows_.enforce_budget();
     }
+    input_.reset();
+    changed_rows_.get_spool()->close_block();
     output_ = create_spool_operator(output_rows_.get_spool(), node_.output_column_count, context_);
   }
 
   // Appends the change row `row` to TriggerEvents::rows, unless no trigger needs it.
   Task<> capture_row(std::span<Value> row) {
-    const TriggerType event = get_change_event(triggers_, row);
+    const TriggerType event =
+        row.back().get_integer() != 0 ? kUpdateEvent : get_main_event(triggers_);
     std::string firing_flags(functions_.size(), 0);
     for (size_t index = 0; index < functions_.size(); ++index) {
       const BoundTrigger& trigger = triggers_.triggers[index];
@@ -169,10 +150,7 @@ class StatementTriggerOperator final : public Operator {
 
   const TriggerNode& node_;
   const TriggerSet& triggers_;
-  bool is_row_by_row_;
-  bool is_started_ = false;
   OperatorPtr input_;
-  RowBatch input_rows_;
   OperatorPtr output_;
   ExecutionContext& context_;
   // As in TriggerEvents.
@@ -184,11 +162,10 @@ class StatementTriggerOperator final : public Operator {
 
 }  // namespace
 
-OperatorPtr create_trigger_operator(const PlanNode& node, OperatorPtr input,
+OperatorPtr create_trigger_operator(const TriggerNode& node, OperatorPtr input,
                                     ExecutionContext& context) {
-  const auto& trigger = std::get<TriggerNode>(node.operation);
-  if (trigger.stage == TriggerNode::Stage::kRows)
-    return std::make_unique<RowTriggerOperator>(trigger, std::move(input), context);
+  if (node.stage == TriggerNode::Stage::kRows)
+    return std::make_unique<RowTriggerOperator>(*node.triggers, std::move(input), context);
   return std::make_unique<StatementTriggerOperator>(node, std::move(input), context);
 }
 
@@ -209,12 +186,9 @@ Task<bool> fire_row_triggers(const TriggerSet& triggers, TriggerType event, std:
       kRowTrigger | (relation.kind == RelationKind::kView ? kInsteadTrigger : kBeforeTrigger);
   for (size_t index = 0; index < functions.size(); ++index) {
     const BoundTrigger& trigger = triggers.triggers[index];
-    if (!functions[index] || !trigger.matches_type(kind, event) ||
-        !is_trigger_applicable(relation, *trigger.descriptor, event, row))
-      continue;
+    if (!functions[index] || !trigger.matches_type(kind, event)) continue;
     if (trigger.condition && !co_await test_trigger_condition(*trigger.condition, row, context))
       continue;
-    context.can_have_waited = true;
     if (!co_await functions[index]->call_function(event, row)) co_return false;
   }
   co_return true;

@@ -4,7 +4,7 @@
 
 namespace tessera {
 
-OperatorPtr create_trigger_operator(const PlanNode& node, OperatorPtr input,
+OperatorPtr create_trigger_operator(const TriggerNode& node, OperatorPtr input,
                                     ExecutionContext& context);
 
 // Runs the BEFORE ROW or INSTEAD OF triggers for `event` on the change row `row`. Returns false if

@@ -18,9 +18,6 @@ namespace tessera {
 
 namespace {
 
-// A transaction can spill only between batches.
-constexpr size_t kMaxInsertedBatchSize = size_t{256} << 10;
-
 class InsertOperator final : public Operator {
  public:
   InsertOperator(const InsertNode& node, ExecutionContext& context)
@@ -38,9 +35,7 @@ class InsertOperator final : public Operator {
     const size_t column_count = relation_.columns.size();
     const bool returns_old_row = node_.on_conflict && node_.on_conflict->returns_old_row;
     batch.reset_rows(column_count + 2 + (returns_old_row ? column_count : 0));
-    for (size_t row_count = 0, byte_count = 0;
-         row_count < max_row_count && byte_count < kMaxInsertedBatchSize && has_input_row();
-         ++row_count) {
+    for (size_t row_count = 0; row_count < max_row_count && has_input_row(); ++row_count) {
       // The ordinal is complemented for a row that must have a conflict, and NULL for the second
       // half of an update that moves a row, which has been counted and returned. A row's given key
       // replaces it.
@@ -59,26 +54,21 @@ class InsertOperator final : public Operator {
       decode_next_row(input_, row_);
       // The coordinator's encoding of the row is also the stored one.
       std::string stored_row(row_start.substr(0, row_start.size() - input_.size()));
-      byte_count += stored_row.size();
       if (returns_old_row) {
         old_row_.assign(column_count, Value());
         split_triggered_row(stored_row);
       }
       try {
         const auto step = [&] {
-          // The row security checks of an upsert are for the updated row.
-          std::span checks(node_.check_constraints);
-          if (node_.on_conflict) checks = checks.first(relation_.check_constraints.size());
-          check_row_constraints(relation_, checks, row_, context_);
+          check_row_constraints(relation_, node_.check_constraints, row_, context_);
         };
         co_await ComputationStep(context_, step);
         if (has_given_key) {
           key_ = sent_ordinal.get_string();
-        } else if (relation_.primary_key.empty() && !relation_.partitioning) {
+        } else if (relation_.primary_key.empty()) {
           key_ = access.generate_row_key(shard_id_);
         } else {
           encode_primary_key(relation_, row_, key_);
-          if (relation_.primary_key.empty()) key_ += access.generate_row_key(shard_id_);
         }
         check_row_size(key_.size() + stored_row.size(), node_.is_restore);
         if (node_.on_conflict && !is_relocated) {
@@ -90,8 +80,7 @@ class InsertOperator final : public Operator {
           encode_inserted_references(relation_, row_, is_relocated, get_row_position(ordinal_),
                                      context_.encoded_reference_changes);
           if (index_writer_.has_indexes())
-            co_await index_writer_.insert_entries(shard_id_, key_, row_, ordinal_,
-                                                  /*is_new_row=*/true);
+            co_await index_writer_.insert_entries(shard_id_, key_, row_, ordinal_);
         }
       } catch (SqlError& error) {
         error.row_ordinal = ordinal_;
@@ -153,7 +142,7 @@ class InsertOperator final : public Operator {
       encode_inserted_references(relation_, row_, /*is_relocated=*/false,
                                  get_row_position(ordinal_), context_.encoded_reference_changes);
       if (index_writer_.has_indexes())
-        co_await index_writer_.insert_entries(shard_id_, key_, row_, ordinal_, /*is_new_row=*/true);
+        co_await index_writer_.insert_entries(shard_id_, key_, row_, ordinal_);
       if (reports_key_changes_)
         co_await index_writer_.report_key_changes(shard_id_, row_, /*is_update=*/false, ordinal_);
       co_return true;
@@ -186,12 +175,6 @@ class InsertOperator final : public Operator {
       updater.compute_row(row);
     };
     co_await ComputationStep(context_, update_step);
-    if (relation_.partitioning && relation_.partitioning.route_row(row).storage_number !=
-                                      decode_storage_number(conflict->key)) {
-      throw SqlError(SqlState::kFeatureNotSupported, "invalid ON UPDATE specification")
-          .with_detail(
-              "The result tuple would appear in a different partition than the original tuple.");
-    }
     if (!updater.update_row(shard_id_, conflict->key, row))
       co_await updater.change_key(shard_id_, conflict->key, row);
     if (index_writer_.has_indexes()) co_await index_writer_.update_entries(shard_id_, row);

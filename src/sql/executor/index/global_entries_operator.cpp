@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "sql/executor/dml/row_errors.h"
-#include "sql/executor/index/exclusion_entries.h"
 #include "sql/executor/index/index_entries.h"
 #include "sql/executor/operator.h"
 #include "types/key_codec.h"
@@ -55,16 +54,6 @@ class GlobalEntriesOperator final : public Operator {
   }
 
   Task<> look_up_key(const GlobalEntryOperation& operation, RowBatch& batch) {
-    if (node_.index.descriptor.is_exclusion && operation.kind == Kind::kLookUp) {
-      if (co_await has_conflicting_entry(access_, node_.index.descriptor, operation))
-        append_result(operation.ordinal, operation.entry_shard, batch);
-      co_return;
-    }
-    if (node_.index.descriptor.find_overlap_key()) {
-      if (co_await has_overlapping_entries(access_, node_.index.descriptor, operation))
-        throw make_violation_error(operation);
-      co_return;
-    }
     const bool is_unique = node_.index.descriptor.has_unique_entries();
     const auto cursor = access_.open_cursor(
         operation.entry_shard, index_id_,

@@ -241,9 +241,8 @@ Task<std::vector<GlobalEntryMatch>> run_global_operations(
 }
 
 // Of two transactions with equal values, the second to lock them counts the entries of the first.
-Task<std::vector<size_t>> check_locked_keys(GlobalEntriesNode node, std::string_view operations,
-                                            FormatContext format_context,
-                                            ShardDispatcher& dispatcher) {
+Task<> verify_unique_keys(GlobalEntriesNode node, std::string_view operations,
+                          FormatContext format_context, ShardDispatcher& dispatcher) {
   const RelationId index_id = node.index.descriptor.id;
   StatementPlan plan;
   plan.root = make_plan_node(ValuesNode{});
@@ -257,7 +256,6 @@ Task<std::vector<size_t>> check_locked_keys(GlobalEntriesNode node, std::string_
   context.shard_count = dispatcher.get_shard_count();
   context.plan = &plan;
   context.dispatcher = &dispatcher;
-  std::vector<size_t> ordinals;
   while (!operations.empty()) {
     std::vector<GlobalEntryOperation> chunk;
     absl::btree_set<ShardId> shard_ids;
@@ -266,19 +264,16 @@ Task<std::vector<size_t>> check_locked_keys(GlobalEntriesNode node, std::string_
       GlobalEntryOperation operation = GlobalEntryOperation::decode_operation(operations);
       // The table can have been rewritten since, and can then be on other shards.
       if (operation.index_id != index_id) continue;
+      operation.kind = Kind::kLockValues;
       shard_ids.insert(operation.entry_shard);
       chunk.push_back(std::move(operation));
     }
-    std::vector<GlobalEntryOperation> locks = chunk;
-    for (GlobalEntryOperation& lock : locks) lock.kind = Kind::kLockValues;
-    co_await run_global_operations(std::move(locks), context);
+    co_await run_global_operations(chunk, context);
     const std::vector<ShardId> sorted_shard_ids(shard_ids.begin(), shard_ids.end());
     co_await dispatcher.acquire_snapshot({&node.relation->id, 1}, sorted_shard_ids);
-    for (const GlobalEntryMatch& match : co_await run_global_operations(std::move(chunk), context))
-      ordinals.push_back(match.ordinal);
+    for (GlobalEntryOperation& operation : chunk) operation.kind = Kind::kVerify;
+    co_await run_global_operations(std::move(chunk), context);
   }
-  std::ranges::sort(ordinals);
-  co_return ordinals;
 }
 
 std::optional<std::vector<GlobalEntryOperation>> list_shard_lookups(const ScanNode& scan,

@@ -29,11 +29,10 @@ std::unique_ptr<ShardStream> collect_global_entry_changes(std::unique_ptr<ShardS
 // Writes ExecutionContext::global_entry_changes. Throws 23505.
 Task<> write_global_entries(ExecutionContext& context);
 
-// Locks the values of the encoded `operations` of the index of `node`, and runs them as a statement
-// of its own. kVerify throws 23505. Returns the sorted ordinals of each kLookUp that has a match.
-Task<std::vector<size_t>> check_locked_keys(GlobalEntriesNode node, std::string_view operations,
-                                            FormatContext format_context,
-                                            ShardDispatcher& dispatcher);
+// Runs the encoded kVerify `operations` of the deferrable index of `node`, as a READ COMMITTED
+// statement of its own. Their values stay locked. Throws 23505.
+Task<> verify_unique_keys(GlobalEntriesNode node, std::string_view operations,
+                          FormatContext format_context, ShardDispatcher& dispatcher);
 
 // A result of a lookup or a probe.
 struct GlobalEntryMatch {

@@ -8,7 +8,6 @@
 #include "common/check.h"
 #include "common/speculative_lock_error.h"
 #include "transaction/participant/early_release/provisional_versions.h"
-#include "transaction/participant/early_release/receipts.h"
 #include "transaction/participant/spill/spill_loader.h"
 
 namespace tessera {
@@ -126,8 +125,7 @@ Task<> wait_for_finishing_holders(RequestContext& context, const RequestTarget& 
   }
 }
 
-// In these two functions, a default `row_id` stands for the lock of the request's relation, and one
-// with a transaction id and an empty key for the end of that transaction.
+// In these two functions, a default `row_id` stands for the lock of the request's relation.
 std::string encode_interrupted_wait(ShardId shard_id, const RowId& row_id, Duration duration) {
   proto::InterruptedLockWait wait;
   wait.set_shard_id(shard_id);
@@ -214,13 +212,9 @@ Task<bool> Locker::acquire_lock(const RequestTarget& target, Lock& lock, const R
       (context_.request.locking().holds_other_locks() || transaction.has_row_locks()) &&
       transaction.locks.find_relation_lock(context_.request.relation_id()) != nullptr;
   lock.enqueue_waiter(waiter);
-  co_await wait_for_resumable_lock(target, waiter, row_id != nullptr ? *row_id : RowId());
-  co_return true;
-}
-
-Task<> Locker::wait_for_resumable_lock(const RequestTarget& target, LockWaiter& waiter,
-                                       RowId awaited_row_id) {
   const ShardId shard_id = target.primary->get_shard_id();
+  // The row's entry can be gone after a failed wait.
+  const RowId awaited_row_id = row_id != nullptr ? *row_id : RowId();
   const Duration prior_duration =
       get_prior_wait_duration(context_.request, shard_id, awaited_row_id);
   try {
@@ -234,16 +228,13 @@ Task<> Locker::wait_for_resumable_lock(const RequestTarget& target, LockWaiter& 
     }
     throw;
   }
+  co_return true;
 }
 
 Task<> Locker::wait_for_lock(const RequestTarget& target, LockWaiter& waiter,
                              Duration prior_wait_duration) {
   ShardTransaction& transaction = *target.transaction;
   waiter.victim_rank = context_.request.locking().victim_rank();
-  waiter.is_revalidation = context_.request.has_withdraw_increments();
-  waiter.can_revalidate =
-      context_.request.locking().has_speculative_increments() &&
-      (context_.request.locking().savepoint_id() != 0 || !context_.has_written());
   transaction.requests.waiters.push_back(&waiter);
   deadlock_detector_.add_waiter(waiter);
   const absl::Cleanup unregister_waiter = [&] {
@@ -280,11 +271,9 @@ Task<> Locker::wait_for_lock(const RequestTarget& target, LockWaiter& waiter,
       co_return;
     }
     if (waiter.is_deadlock_victim) {
-      SqlError error(SqlState::kDeadlockDetected, "deadlock detected");
-      error.detail = fmt::format("Transaction {} waited for a lock on shard {} in a cycle.",
-                                 target.transaction->id, target.primary->get_shard_id());
-      if (waiter.blocks_revalidation) error.cause = ErrorCause::kBlockedRevalidation;
-      throw SqlError(error);
+      throw SqlError(SqlState::kDeadlockDetected, "deadlock detected")
+          .with_detail(fmt::format("Transaction {} waited for a lock on shard {} in a cycle.",
+                                   target.transaction->id, target.primary->get_shard_id()));
     }
     const TimePoint now = loop.get_time();
     if (now >= timeout_time) {
@@ -331,7 +320,7 @@ Task<> Locker::wait_for_transaction_lock(const RequestTarget& target, ShardTrans
     LockWaiter waiter(*target.transaction, *lock, LockMode::kAccessShare, ignore_grant);
     waiter.wait_id = wait_id;
     lock->enqueue_waiter(waiter);
-    co_await wait_for_resumable_lock(target, waiter, {other->id, ""});
+    co_await wait_for_lock(target, waiter);
     wait_id = waiter.wait_id;
     co_return;
   }
@@ -421,11 +410,6 @@ Task<RowEntry*> Locker::acquire_row_lock(const RequestTarget& target, RelationId
                                                target.primary->get_shard_id(), relation_id, key);
   }
   if (accepts_provisional_version) release_row_early(row->second);
-  if (accepts_provisional_version && provisional_.requires_receipts() &&
-      !row->second.lock.has_waiters() && !row->second.lock.is_held_by(*target.transaction)) {
-    request_receipts_of_holder(deadlock_detector_.get_rpc_node(), target.primary->get_shard_id(),
-                               row->second);
-  }
   // In PostgreSQL's order of events, a window has not taken its locks yet. Reporting the row as
   // locked would reveal the speculation, and waiting only delays the result.
   const absl::Cleanup clear_deadline = [this] { speculative_lock_deadline_ = TimePoint::max(); };
@@ -446,7 +430,6 @@ Task<RowEntry*> Locker::acquire_row_lock(const RequestTarget& target, RelationId
   }
   const bool is_locked = co_await acquire_lock(target, row->second.lock, &row->first, policy,
                                                record_lock, ignores_queue);
-  has_hot_lock_ |= is_locked && policy.mode != kKeyShareLock && row->second.lock.is_hot();
   const auto& versions = row->second.provisional_versions;
   if (is_locked && !versions.empty() && policy.mode != kKeyShareLock &&
       (!accepts_provisional_version || versions.back().writer->commit.is_restored())) {

@@ -40,13 +40,8 @@ class Locker {
                                     AnyLockPolicy policy);
   // Tells the shard's HotRowSet that the request is about to lock `row`.
   void record_contention(const RequestTarget& target, RowTable::iterator row);
-  // See ExecuteResponse.holds_hot_lock.
-  [[nodiscard]] bool has_hot_lock() const { return has_hot_lock_; }
 
  private:
-  // Like wait_for_lock. If a drain interrupts the wait, its repetition continues the lock timeout.
-  Task<> wait_for_resumable_lock(const RequestTarget& target, LockWaiter& waiter,
-                                 RowId awaited_row_id);
   // Returns when `other` has ended, or has released spilled locks. Calls that continue one wait
   // share `wait_id`, which is initially 0: RetryPolicy must recognize a wait that outlasts an undo.
   Task<> wait_for_transaction_lock(const RequestTarget& target, ShardTransactionPointer other,
@@ -57,7 +52,6 @@ class Locker {
   ProvisionalReader& provisional_;
   // Set while NOWAIT or SKIP LOCKED waits for a speculation window.
   TimePoint speculative_lock_deadline_ = TimePoint::max();
-  bool has_hot_lock_ = false;
 };
 
 }  // namespace tessera

@@ -4,7 +4,6 @@
 
 #include "common/check.h"
 #include "common/speculative_lock_error.h"
-#include "transaction/participant/primary_table.h"
 
 namespace tessera {
 namespace {
@@ -19,11 +18,10 @@ constexpr size_t kMaxShardWriteSize = size_t{1536} << 20;
 }  // namespace
 
 RequestContext::RequestContext(ShardEnvironment& shard_environment,
-                               const proto::ExecuteRequest& execute_request, AdmittedShards shards)
+                               const proto::ExecuteRequest& execute_request, RequestTargets targets)
     : environment(shard_environment),
       request(execute_request),
-      targets_(std::move(shards.targets)),
-      primary_table_(std::move(shards.table)),
+      targets_(std::move(targets)),
       shard_generation_(environment.shard_generation),
       snapshot_(request.snapshot()),
       commit_wait_timeout_(request.has_locking() ? request.locking().lock_timeout_nanoseconds()
@@ -48,28 +46,10 @@ RequestContext::~RequestContext() {
 
 RequestTarget& RequestContext::get_target(ShardId shard_id) {
   const std::span<const ShardId> shard_ids = get_shard_ids();
-  const auto shard_index =
-      static_cast<uint32_t>(find_shard_index(shard_ids, shard_id).value_or(shard_ids.size()));
-  TESSERA_CHECK(shard_index < shard_ids.size(), "shard {} is not in the request", shard_id);
-  if (!has_deferred_targets()) return targets_[shard_index];
-  if (target_numbers_.empty()) {
-    target_numbers_.resize(shard_ids.size());
-    for (uint32_t index = 0; index < targets_.size(); ++index)
-      target_numbers_[targets_[index].shard_index] = index + 1;
-  }
-  uint32_t& number = target_numbers_[shard_index];
-  if (number == 0) {
-    // The pointer owns nothing, because `primary_table_` outlives it. An atomic reference count
-    // would keep the cache misses of consecutive calls from overlapping.
-    targets_.push_back(
-        {.primary = {std::shared_ptr<void>(), primary_table_->find_entry(shard_id)->primary.get()},
-         .shard_index = shard_index,
-         .is_stable = true,
-         .has_only_stored_rows = true,
-         .is_load_counted = false});
-    number = targets_.size();
-  }
-  return targets_[number - 1];
+  const auto found = std::ranges::lower_bound(shard_ids, shard_id);
+  TESSERA_CHECK(found != shard_ids.end() && *found == shard_id, "shard {} is not in the request",
+                shard_id);
+  return targets_[found - shard_ids.begin()];
 }
 
 void RequestContext::cancel_execution() {
@@ -78,40 +58,15 @@ void RequestContext::cancel_execution() {
 }
 
 bool RequestContext::can_refuse() const {
-  if (!allows_interruption_ || !request.has_locking() || request.has_roll_back() || has_sent_batch_)
-    return false;
+  if (!allows_interruption_ || !request.has_locking() || request.has_roll_back()) return false;
   for (int index = 0; index < std::ssize(targets_); ++index) {
     const TransactionRequests& requests = targets_[index].transaction->requests;
     if (requests.running_count != 1 ||
-        requests.accepted_count != get_prior_request_count(request, index) + 1 ||
-        (has_started_program_ && !can_undo_program(targets_[index]))) {
+        requests.accepted_count != get_prior_request_count(request, index) + 1) {
       return false;
     }
   }
   return true;
-}
-
-bool RequestContext::can_undo_program(const RequestTarget& target) const {
-  const ShardTransaction& transaction = *target.transaction;
-  if (!transaction.dependencies.is_empty() || transaction.requests.has_speculative_locks)
-    return false;
-  // The refusal of the first request removes the transaction from the shard.
-  if (transaction.requests.accepted_count == 1) return true;
-  // No undo returns a tentative lock that the program has given up.
-  if (transaction.locks.has_tentative_rows) return false;
-  return target.has_own_mark ||
-         (!has_written_ && transaction.locks.rows.size() == target.prior_row_count);
-}
-
-void RequestContext::start_program() {
-  has_started_program_ = true;
-  if (!request.has_locking()) return;
-  for (RequestTarget& target : targets_) {
-    ShardTransaction& transaction = *target.transaction;
-    target.prior_row_count = transaction.locks.rows.size();
-    transaction.requests.max_command_id =
-        std::max(transaction.requests.max_command_id, request.command_id());
-  }
 }
 
 void RequestContext::interrupt_wait() {

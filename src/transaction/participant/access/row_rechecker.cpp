@@ -12,10 +12,6 @@ namespace {
                  is_deleted ? "delete" : "update");
 }
 
-LockedRow skip_written_row() {
-  return {.state = LockedRow::State::kSkipped, .is_written_by_statement = true};
-}
-
 LockModes get_held_modes(const RequestTarget& target, RowIdView row_id) {
   const RowTable& rows = target.primary->get_locks().get_rows();
   const auto row = rows.find(row_id);
@@ -127,14 +123,16 @@ Task<LockedRow> RowRechecker::lock_row(ShardId shard_id, RelationId relation_id,
     co_return LockedRow{.state = LockedRow::State::kSkipped,
                         .is_written_by_nested_statement = true};
   }
-  if (row->escrow && row->escrow->is_incremented_since(id, context_.request.command_id()))
-    co_return skip_written_row();
+  if (row->escrow && row->escrow->is_incremented_since(id, context_.request.command_id())) {
+    co_return LockedRow{.state = LockedRow::State::kSkipped};
+  }
   // The key also identifies a row that another transaction has deleted.
   if (row->prior_deletion == RowEntry::Deletion::kAfterSnapshot && context_.is_repeatable_read())
     throw_concurrent_change(/*is_deleted=*/true);
   const bool is_written = !row->writes.empty() && row->is_writer(*target.transaction) &&
                           row->writes.back().command_id >= context_.request.command_id();
-  if (is_written && row->writes.back().snapshot_value) co_return skip_written_row();
+  if (is_written && row->writes.back().snapshot_value)
+    co_return LockedRow{.state = LockedRow::State::kSkipped};
   if (policy.mode != kKeyShareLock) context_.check_write_is_visible(*row);
   const auto unchanged_state =
       is_written ? LockedRow::State::kSkipped : LockedRow::State::kUnchanged;
@@ -143,7 +141,7 @@ Task<LockedRow> RowRechecker::lock_row(ShardId shard_id, RelationId relation_id,
       reader_.scans_outdated_versions() || is_provisional ? 0 : context_.get_snapshot();
   if (row->find_write_before(*target.transaction, context_.request.command_id()) != nullptr ||
       target.primary->get_state().get_max_timestamp() <= seen_timestamp) {
-    co_return LockedRow{.state = unchanged_state, .is_written_by_statement = is_written};
+    co_return LockedRow{.state = unchanged_state};
   }
 
   RowVersion newest = co_await (
@@ -151,7 +149,7 @@ Task<LockedRow> RowRechecker::lock_row(ShardId shard_id, RelationId relation_id,
                      : context_.read_newest_version(target, relation_id, key));
   // Garbage collection can have removed a deletion, with its timestamp.
   if (newest.value && newest.commit_timestamp <= seen_timestamp)
-    co_return LockedRow{.state = unchanged_state, .is_written_by_statement = is_written};
+    co_return LockedRow{.state = unchanged_state};
   // REPEATABLE READ fails after any change, unless it only needs the key.
   const bool needs_history =
       !context_.is_repeatable_read() || (policy.mode == kKeyShareLock && newest.value);
@@ -211,8 +209,8 @@ Task<LockedRow> RowRechecker::lock_moved_row(const RequestTarget& target, Relati
 
 LockedRow RowRechecker::build_updated_row(const RequestTarget& target, const RowEntry& row,
                                           RowVersion newest, Timestamp release_timestamp) const {
-  if (!row.writes.empty() && row.is_writer(*target.transaction)) return skip_written_row();
-  if (!newest.value) return {.state = LockedRow::State::kSkipped};
+  if (!newest.value || (!row.writes.empty() && row.is_writer(*target.transaction)))
+    return {.state = LockedRow::State::kSkipped};
   if (newest.commit_timestamp > release_timestamp)
     throw make_recheck_error("The row has changed since its new values were computed.");
   const Increment* total = row.escrow ? row.escrow->find_total_before(target.transaction->id,

@@ -35,7 +35,6 @@ Task<> undo_changes(RequestContext& context, ReadValidator& validator, const Req
                     const UndoLog::Mark& mark, bool keeps_locks) {
   ShardTransaction& transaction = *target.transaction;
   UndoLog& log = *transaction.undo_log;
-  const bool can_yield = context.request.has_roll_back();
   LockTable& locks = target.primary->get_locks();
   const uint32_t command_id = context.request.locking().savepoint_id();
   if (transaction.spill) undo_spilled_changes(validator, target, mark);
@@ -57,7 +56,7 @@ Task<> undo_changes(RequestContext& context, ReadValidator& validator, const Req
       row.successors.pop_back();
     if (row.escrow) row.escrow->undo_increments(transaction.id, command_id);
     if (row.escrow && reports_reads) weakened_locks.insert(&row.lock);
-    if (!can_yield || log.changed_rows.size() % kRowCountPerYield != 0) continue;
+    if (log.changed_rows.size() % kRowCountPerYield != 0) continue;
     co_await context.yield_if_needed();
     context.check_target(target);
   }
@@ -74,7 +73,7 @@ Task<> undo_changes(RequestContext& context, ReadValidator& validator, const Req
     if (transaction.spill)
       transaction.spill->resident_rows.erase(&transaction.locks.rows.back()->second);
     locks.release_row_lock(transaction, transaction.locks.rows.back());
-    if (!can_yield || transaction.locks.rows.size() % kRowCountPerYield != 0) continue;
+    if (transaction.locks.rows.size() % kRowCountPerYield != 0) continue;
     co_await context.yield_if_needed();
     context.check_target(target);
   }
@@ -88,7 +87,7 @@ Task<> undo_changes(RequestContext& context, ReadValidator& validator, const Req
   transaction.writes.restore_totals(mark.writes);
   if (const auto& spill = transaction.spill)
     spill->kept_memory_size = std::min(spill->kept_memory_size, transaction.get_memory_size());
-  if (releases_many_rows && can_yield)
+  if (releases_many_rows)
     transaction.charge_memory(context.environment.store.get_transaction_memory());
 }
 
@@ -96,16 +95,13 @@ Task<> undo_changes(RequestContext& context, ReadValidator& validator, const Req
 
 // A mark with a higher id belongs to a released savepoint, and also serves the enclosing ones.
 void mark_savepoint(RequestContext& context) {
-  for (RequestTarget& target : context.get_targets()) {
+  for (const RequestTarget& target : context.get_targets()) {
     ShardTransaction& transaction = *target.transaction;
     if (!transaction.undo_log) transaction.undo_log = std::make_unique<UndoLog>();
     UndoLog& log = *transaction.undo_log;
     if (!log.marks.empty() &&
         log.marks.back().savepoint_id >= context.request.locking().savepoint_id())
       continue;
-    target.has_own_mark =
-        transaction.requests.running_count == 1 &&
-        transaction.requests.max_command_id < context.request.locking().savepoint_id();
     log.marks.push_back({.savepoint_id = context.request.locking().savepoint_id(),
                          .level = ++log.level_count,
                          .row_count = transaction.locks.rows.size(),
@@ -113,20 +109,6 @@ void mark_savepoint(RequestContext& context) {
                          .upgrade_count = log.upgrades.size(),
                          .writes = transaction.writes.get_totals(),
                          .relations = transaction.locks.relations});
-  }
-}
-
-Task<> undo_interrupted_program(RequestContext& context, ReadValidator& validator) {
-  for (const RequestTarget& target : context.get_targets()) {
-    ShardTransaction& transaction = *target.transaction;
-    if (!target.has_own_mark || transaction.requests.accepted_count == 1 ||
-        !transaction.commit.is_active())
-      continue;
-    std::vector<UndoLog::Mark>& marks = transaction.undo_log->marks;
-    const UndoLog::Mark mark = std::move(marks.back());
-    marks.pop_back();
-    transaction.requests.max_command_id = mark.savepoint_id - 1;
-    co_await undo_changes(context, validator, target, mark, /*keeps_locks=*/false);
   }
 }
 

@@ -21,13 +21,11 @@ std::optional<TimePoint> ShardParticipant::find_oldest_transaction_start(
     bool allows_migration) const {
   std::optional<TimePoint> start_time;
   for (const auto& [id, transaction] : locks_.get_transactions()) {
-    if (transaction->commit.is_prepared() ||
-        transaction->commit.get_phase() == CommitPhase::kApplying || transaction->can_restart()) {
-      continue;
+    if (!transaction->commit.is_prepared() &&
+        transaction->commit.get_phase() != CommitPhase::kApplying && !transaction->can_restart() &&
+        !(allows_migration && migration_.can_migrate(*transaction))) {
+      start_time = std::min(start_time.value_or(TimePoint::max()), transaction->start_time);
     }
-    const std::optional<TimePoint> obstacle_time =
-        allows_migration ? migration_.find_obstacle_start(*transaction) : transaction->start_time;
-    if (obstacle_time) start_time = std::min(start_time.value_or(TimePoint::max()), *obstacle_time);
   }
   return start_time;
 }
@@ -59,6 +57,14 @@ bool ShardParticipant::is_drained() const {
   return migration_.is_awaiting_successor() ||
          std::ranges::all_of(locks_.get_transactions(),
                              [&](const auto& entry) { return is_in_doubt(*entry.second); });
+}
+
+void ShardParticipant::abort_unprepared_transactions() {
+  std::vector<ShardTransactionPointer> transactions;
+  for (const auto& [id, transaction] : locks_.get_transactions()) {
+    if (transaction->commit.can_abort_locally()) transactions.push_back(transaction);
+  }
+  for (const auto& transaction : transactions) abort_transaction(*transaction);
 }
 
 void ShardParticipant::detach_from_replica(std::shared_ptr<ShardSnapshot> rows) {

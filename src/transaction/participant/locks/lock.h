@@ -39,12 +39,6 @@ struct LockWaiter : boost::intrusive::list_base_hook<WaitQueue::AutoUnlink> {
   absl::FunctionRef<void()> on_grant;
   bool is_granted = false;
   bool is_deadlock_victim = false;
-  // The request withdraws speculative increments.
-  bool is_revalidation = false;
-  // The transaction has speculative increments, and can run the waiting statement again.
-  bool can_revalidate = false;
-  // The victim was chosen because a revalidation waits for its increments.
-  bool blocks_revalidation = false;
   // The transaction can block others while it waits.
   bool holds_other_locks = false;
   // The transaction was a holder when it queued this request.
@@ -114,8 +108,6 @@ class Lock {
   void record_other_locker(const ShardTransaction& locker);
   // A lock without holders has no waiters either.
   [[nodiscard]] bool is_free() const { return holders_.empty(); }
-  // Whether many requests have queued since the lock was last free.
-  [[nodiscard]] bool is_hot() const;
   [[nodiscard]] bool has_waiters() const { return !waiters_.empty(); }
   // Whether at least `count` transactions wait for a row lock or hold it in escrow mode.
   [[nodiscard]] bool has_contenders(size_t count) const;
@@ -124,8 +116,7 @@ class Lock {
   [[nodiscard]] ShardTransaction* find_holder(LockModes modes) const;
   // Returns transactions that `waiter` cannot proceed without. If there is a deadlock, following
   // these edges finds it; the rest of the queue is left out, so that long queues cost nothing.
-  [[nodiscard]] TransactionList find_blockers(const LockWaiter& waiter,
-                                              size_t max_count = SIZE_MAX) const;
+  [[nodiscard]] TransactionList find_blockers(const LockWaiter& waiter) const;
 
  private:
   [[nodiscard]] bool is_same_owner(const ShardTransaction& left,

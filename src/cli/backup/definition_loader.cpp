@@ -1,0 +1,164 @@
+#include "cli/backup/definition_loader.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+#include "sql/functions/quoting.h"
+
+namespace tessera::backup {
+namespace {
+
+// The grantor can have lost USAGE on the schema since its grant, or have become a superuser, whose
+// grants count as the owner's. The open transaction undoes both for this statement.
+void run_as_grantor(SqlConnection& connection, const ScriptStatement& statement) {
+  const std::string& role = statement.grantor;
+  const std::string role_oid = quote_literal(role) + "::regrole::oid";
+  std::string cleanup_sql = "RESET SESSION AUTHORIZATION";
+  if (connection.fetch_value("SELECT rolsuper FROM pg_roles WHERE oid = " + role_oid) == "t") {
+    connection.run_query(fmt::format("ALTER ROLE {} NOSUPERUSER", role));
+    cleanup_sql += fmt::format("; ALTER ROLE {} SUPERUSER", role);
+  }
+  const std::string schema = find_granted_schema(statement);
+  if (!schema.empty() && connection.fetch_value(fmt::format(
+                             "SELECT has_schema_privilege({}, {}::regnamespace::oid, 'USAGE')",
+                             role_oid, quote_literal(schema))) == "f") {
+    connection.run_query(fmt::format("GRANT USAGE ON SCHEMA {} TO {}", schema, role));
+    cleanup_sql += fmt::format("; REVOKE USAGE ON SCHEMA {} FROM {}", schema, role);
+  }
+  connection.run_query("SET SESSION AUTHORIZATION " + role);
+  connection.run_single_statement(statement.text);
+  connection.run_query(cleanup_sql);
+}
+
+// A trigger must not fire for the restored rows.
+bool must_follow_rows(const ScriptStatement& statement) {
+  return adds_row_constraint(statement) || statement.text.starts_with("CREATE TRIGGER ") ||
+         statement.text.starts_with("CREATE CONSTRAINT TRIGGER ");
+}
+
+// As in pg_dump's own script, (alias).* then has the meaning that it had in the dumped view.
+void enable_dump_syntax(SqlConnection& connection) {
+  connection.run_query("SET LOCAL check_function_bodies = off");
+}
+
+// The query can name its own view in a regclass constant.
+void create_view_in_two_steps(SqlConnection& connection, const ScriptStatement& statement) {
+  enable_dump_syntax(connection);
+  const TokenList tokens(statement.text);
+  connection.run_single_statement(
+      tokens.get_text(0, tokens.find_token(0, tokens.get_count(), {"AS"})) + " AS SELECT");
+  connection.run_single_statement("CREATE OR REPLACE " + tokens.get_text(1, tokens.get_count()));
+}
+
+}  // namespace
+
+std::optional<QueryError> DefinitionLoader::try_statement(const ScriptStatement& statement) {
+  // A view of a subquery would not be updatable.
+  if (const auto view = unwrap_view_definition(statement); view && !try_statement(*view))
+    return std::nullopt;
+  std::optional<QueryError> error = session_.try_transaction([&](SqlConnection& connection) {
+    if (!statement.grantor.empty()) return run_as_grantor(connection, statement);
+    if (is_view_definition(statement) || statement.text.starts_with("CREATE PROCEDURE ") ||
+        statement.text.starts_with("CREATE FUNCTION "))
+      enable_dump_syntax(connection);
+    connection.run_single_statement(statement.text);
+  });
+  if (!error) return error;
+  // The limits of an identity's sequence can exceed the type of its column. The end of the script
+  // sets the type of such a sequence.
+  if (const auto parts = split_identity_definition(statement); !parts.empty()) {
+    return session_.try_transaction([&](SqlConnection& connection) {
+      for (const ScriptStatement& part : parts) connection.run_single_statement(part.text);
+    });
+  }
+  if (!statement.text.starts_with("CREATE VIEW ")) return error;
+  return session_.try_transaction(
+      [&](SqlConnection& connection) { create_view_in_two_steps(connection, statement); });
+}
+
+void DefinitionLoader::run_statement(ScriptStatement statement) {
+  if (!must_follow_rows(statement)) {
+    const std::optional<QueryError> error = try_statement(statement);
+    if (!error || create_table_in_parts(statement, *error)) return;
+  }
+  postpone_statement(std::move(statement));
+}
+
+void DefinitionLoader::retry_statements() {
+  const auto try_definition = [&](const PendingStatement& pending) {
+    return !must_follow_rows(pending.statement) && !try_statement(pending.statement);
+  };
+  while (std::erase_if(pending_, try_definition) > 0) {
+  }
+}
+
+bool DefinitionLoader::create_table_in_parts(const ScriptStatement& statement,
+                                             const QueryError& error) {
+  for (const bool keeps_generation : {true, false}) {
+    std::vector<ScriptStatement> parts = split_table_definition(statement, keeps_generation);
+    if (parts.empty() || try_statement(parts.front())) continue;
+    if (!keeps_generation)
+      log_failure(statement,
+                  fmt::format("{}; its generated columns are ordinary columns", error.what()));
+    for (ScriptStatement& part : std::span(parts).subspan(1)) postpone_statement(std::move(part));
+    return true;
+  }
+  return false;
+}
+
+void DefinitionLoader::postpone_constraints(const std::string& table) {
+  // Each row has the statements that drop, create and comment on one object.
+  const SqlConnection::Rows rows = session_.fetch_rows(fmt::format(
+      "SELECT format('ALTER TABLE %s DROP CONSTRAINT %I', {0}, conname), "
+      "format('ALTER TABLE %s ADD CONSTRAINT %I %s', {0}, conname, pg_get_constraintdef(oid)), "
+      "format('COMMENT ON CONSTRAINT %I ON %s IS %L', conname, {0}, "
+      "obj_description(oid, 'pg_constraint')) "
+      "FROM pg_constraint WHERE conrelid = {0}::regclass AND contype IN ('c', 'u') UNION ALL "
+      "SELECT 'DROP INDEX ' || indexrelid::regclass::text, pg_get_indexdef(indexrelid), "
+      "format('COMMENT ON INDEX %s IS %L', indexrelid::regclass, "
+      "obj_description(indexrelid, 'pg_class')) FROM pg_index WHERE indrelid = {0}::regclass "
+      "AND indexrelid NOT IN (SELECT conindid FROM pg_constraint)",
+      quote_literal(table)));
+  for (const auto& row : rows) {
+    if (try_statement({row[0]})) continue;
+    postpone_statement({row[1]});
+    if (!row[2].ends_with(" IS NULL")) postpone_statement({row[2]});
+  }
+}
+
+void DefinitionLoader::finish_statements() {
+  for (size_t old_count = 0; std::exchange(old_count, pending_.size()) != pending_.size();) {
+    for (PendingStatement& pending : std::exchange(pending_, {})) {
+      const ScriptStatement& statement = pending.statement;
+      const std::optional<QueryError> error = try_statement(statement);
+      if (!error) continue;
+      if (adds_row_constraint(statement) && !try_statement({statement.text + " NOT VALID"})) {
+        log_failure(statement, fmt::format("{}; the constraint is NOT VALID", error->what()));
+      } else {
+        pending_.push_back({std::move(pending.statement), error->what()});
+      }
+    }
+  }
+  for (const PendingStatement& pending : std::exchange(pending_, {})) {
+    log_failure(pending.statement, pending.error_message);
+    if (pending.statement.text.starts_with("CREATE OR REPLACE VIEW "))
+      drop_placeholder_view(pending.statement);
+  }
+}
+
+void DefinitionLoader::drop_placeholder_view(const ScriptStatement& statement) {
+  const TokenList tokens(statement.text);
+  const size_t name_end = tokens.find_token(4, tokens.get_count(), {"WITH", "AS"});
+  const ScriptStatement removal{fmt::format("DROP VIEW {} CASCADE", tokens.get_text(4, name_end))};
+  if (!try_statement(removal)) log_failure(removal, "the views that use it are omitted too");
+}
+
+void DefinitionLoader::log_failure(const ScriptStatement& statement, std::string_view cause) {
+  // The rest of a role's definition is its password verifier.
+  const TokenList tokens(statement.text);
+  const size_t end = tokens.find_token(0, tokens.get_count(), {"PASSWORD"});
+  failures_.add_failure(fmt::format("{}: {}", database_name_, tokens.get_text(0, end)), cause);
+}
+
+}  // namespace tessera::backup
