@@ -5,6 +5,7 @@ released_data/create_archive makes them.
 
 import re
 import subprocess
+from contextlib import closing
 from pathlib import Path
 
 import pytest
@@ -12,6 +13,7 @@ import pytest
 from harness.concurrency import wait_until
 from harness.programs import run_tessera
 from harness.psql_script import run_script
+from integration.logical_replication.consumer import Consumer
 
 DIRECTORY = Path(__file__).parent / "released_data"
 ARCHIVED_PORT = 9700
@@ -19,6 +21,7 @@ TESSERA_ONLY_LINE = re.compile(r"^.*\\g /dev/null$", re.MULTILINE)
 CHECKS = (DIRECTORY / "checks.sql").read_text()
 ROLE_CHECKS = (DIRECTORY / "role_checks.sql").read_text()
 DEFINITION_CHECKS = (DIRECTORY / "definition_checks.sql").read_text()
+ROUTINE_CHECKS = (DIRECTORY / "routine_checks.sql").read_text()
 
 pytestmark = pytest.mark.xdist_group("archived_ports")
 
@@ -28,11 +31,11 @@ def expected_outputs(postgres):
     """PostgreSQL's output by script."""
     run_script("CREATE DATABASE released", postgres.get_environment())
     environment = {**postgres.get_environment(), "PGDATABASE": "released"}
-    for name in ("schema.sql", "roles.sql", "definitions.sql", "last_writes.sql"):
+    for name in ("schema.sql", "roles.sql", "definitions.sql", "routines.sql", "last_writes.sql"):
         output = run_script(TESSERA_ONLY_LINE.sub("", (DIRECTORY / name).read_text()), environment)
         assert not [line for line in output if "ERROR" in line]
     outputs = {script: run_script(script, environment)
-               for script in (ROLE_CHECKS, CHECKS, DEFINITION_CHECKS)}
+               for script in (ROLE_CHECKS, CHECKS, DEFINITION_CHECKS, ROUTINE_CHECKS)}
     run_script("DROP DATABASE released; DROP ROLE released_lead, released_clerk",
                postgres.get_environment())
     return outputs
@@ -61,6 +64,8 @@ def assert_contents(cluster, expected_outputs, archive_path):
     assert run_script(CHECKS, environment) == expected_outputs[CHECKS]
     if version >= (0, 3):
         assert run_script(DEFINITION_CHECKS, environment) == expected_outputs[DEFINITION_CHECKS]
+    if version >= (0, 4):
+        assert run_script(ROUTINE_CHECKS, environment) == expected_outputs[ROUTINE_CHECKS]
 
 
 @pytest.mark.parametrize("path", sorted(DIRECTORY.glob("*.tar.xz")), ids=lambda path: path.name)
@@ -80,6 +85,23 @@ def test_released_backup_restores(cluster, expected_outputs, path, tmp_path):
     run_tessera("restore", tmp_path / "incremental", env=environment)
     run_script((DIRECTORY / "last_writes.sql").read_text(), environment)
     assert_contents(cluster, expected_outputs, path)
+
+
+def test_released_slot_resumes(create_cluster):
+    """The slot sends the transactions of streamed_writes.sql, and then a new one."""
+    cluster = start_archived_cluster(create_cluster, DIRECTORY / "0.4.tar.xz")
+    with cluster.open_connection() as connection:
+        connection.execute("DELETE FROM billing.refunds WHERE id = 2")
+    consumer = Consumer(cluster)
+    with closing(consumer.connection):
+        consumer.start_stream()
+        assert [consumer.read_transaction() for _ in range(5)] == [
+            [("I", "refunds", ("3", "30"))],
+            [("D", "refunds", ("1", None)), ("U", "refunds", ("2", "21"))],
+            [("U", "refunds", ("3", "30", "late"))],
+            [("I", "refunds", ("4", "5000000000", "none"))],
+            [("D", "refunds", ("2", None, None))],
+        ]
 
 
 def test_outdated_objects_are_usable_and_restorable(create_cluster, tmp_path):
