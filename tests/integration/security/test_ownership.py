@@ -95,3 +95,8 @@ def test_drop_extension_without_ownership(check_sql_case):
 
 def test_extension_owner_follows_role_commands(check_sql_case):
     check_sql_case()
+
+
+def test_drop_owned_drops_only_owned_objects(check_sql_case):
+    """SEC-4: DROP OWNED keeps another role's table that has the name of a dropped object."""
+    check_sql_case()

@@ -47,18 +47,59 @@ Task<DescriptorPtr> lock_named_entry(SessionCatalog& catalog, const ast::ObjectN
 }
 
 std::string_view get_kind_name(RelationKind kind) {
-  if (kind == RelationKind::kPublication) return "publication";
-  constexpr std::string_view kNames[] = {"table", "sequence", "view",     "index",
-                                         "type",  "schema",   "database", "function"};
-  return kNames[static_cast<size_t>(kind)];
+  using enum RelationKind;
+  switch (kind) {
+    case kTable:
+      return "table";
+    case kSequence:
+      return "sequence";
+    case kView:
+      return "view";
+    case kIndex:
+      return "index";
+    case kType:
+      return "type";
+    case kSchema:
+      return "schema";
+    case kDatabase:
+      return "database";
+    case kRoutine:
+      return "function";
+    case kRoleList:
+      return "role list";
+    case kPublication:
+      return "publication";
+  }
+  throw SqlError(SqlState::kInternalError, "unknown relation kind {}", static_cast<int>(kind));
 }
 
 RelationKind convert_object_kind(ast::ObjectKind kind) {
-  using enum RelationKind;
-  constexpr RelationKind kKinds[] = {kTable,   kSequence, kView,        kIndex, kType,
-                                     kSchema,  kDatabase, kPublication, kType,  kRoutine,
-                                     kRoutine, kRoutine,  kRoutine};
-  return kKinds[static_cast<size_t>(kind)];
+  using enum ast::ObjectKind;
+  switch (kind) {
+    case kTable:
+      return RelationKind::kTable;
+    case kSequence:
+      return RelationKind::kSequence;
+    case kView:
+      return RelationKind::kView;
+    case kIndex:
+      return RelationKind::kIndex;
+    case kType:
+    case kDomain:
+      return RelationKind::kType;
+    case kSchema:
+      return RelationKind::kSchema;
+    case kDatabase:
+      return RelationKind::kDatabase;
+    case kPublication:
+      return RelationKind::kPublication;
+    case kRoutine:
+    case kProcedure:
+    case kFunction:
+    case kAggregate:
+      return RelationKind::kRoutine;
+  }
+  throw SqlError(SqlState::kInternalError, "unknown object kind {}", static_cast<int>(kind));
 }
 
 std::string describe_entry(const RelationDescriptor& entry) {

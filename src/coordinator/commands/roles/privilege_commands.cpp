@@ -186,14 +186,6 @@ Task<> reassign_extensions(SessionContext& session, CatalogKey schema_key, uint3
     co_await session.access.replace_privileges(*schema, std::move(changed));
 }
 
-ast::ObjectKind get_object_kind(const RelationDescriptor& entry) {
-  using enum ast::ObjectKind;
-  for (const ast::ObjectKind kind : {kSequence, kView, kType, kSchema, kRoutine}) {
-    if (convert_object_kind(kind) == entry.kind) return kind;
-  }
-  return kTable;
-}
-
 }  // namespace
 
 Task<> change_privileges(SessionContext& session, const ast::GrantStatement& statement) {
@@ -284,18 +276,17 @@ Task<> drop_owned_objects(SessionContext& session, const ast::DropOwnedStatement
   const std::set<uint32_t> oids = co_await resolve_old_owners(session, statement.roles);
   const std::vector<DescriptorPtr> entries = co_await lock_dependent_entries(session, oids);
   const RoleRights rights = co_await session.access.load_rights();
-  ast::DropStatement drop{.is_cascading = statement.is_cascading};
+  std::vector<DescriptorPtr> objects;
+  std::vector<DescriptorPtr> schemas;
   ast::ExtensionStatement extension_drop{.action = ast::ExtensionStatement::Action::kDrop,
                                          .is_cascading = statement.is_cascading};
-  ast::DropStatement schema_drop{.is_cascading = statement.is_cascading};
   for (const DescriptorPtr& entry : entries) {
     for (const uint32_t oid : oids)
       std::ranges::copy(list_owned_extensions(*entry, oid),
                         std::back_inserter(extension_drop.names));
     if (oids.contains(entry->owner_oid)) {
       if (entry->kind == RelationKind::kDatabase || is_owned_sequence(*entry)) continue;
-      (entry->kind == RelationKind::kSchema ? schema_drop : drop)
-          .objects.push_back(make_object_name(get_object_kind(*entry), *entry));
+      (entry->kind == RelationKind::kSchema ? schemas : objects).push_back(entry);
       continue;
     }
     RelationDescriptor changed = *entry;
@@ -312,9 +303,11 @@ Task<> drop_owned_objects(SessionContext& session, const ast::DropOwnedStatement
     }
     co_await session.access.replace_privileges(*entry, std::move(changed));
   }
-  if (!drop.objects.empty()) co_await drop_objects(session, drop);
+  DropCascade cascade(statement.is_cascading);
+  co_await drop_entries(session, std::move(objects), cascade);
   if (!extension_drop.names.empty()) co_await change_extension(session, extension_drop);
-  if (!schema_drop.objects.empty()) co_await drop_objects(session, schema_drop);
+  co_await drop_entries(session, std::move(schemas), cascade);
+  cascade.send_notice(session);
 }
 
 }  // namespace tessera
