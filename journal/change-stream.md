@@ -82,5 +82,9 @@ retained bytes would be more direct, but the store does not know which garbage o
 ## Clients that confirm one more
 
 npm's `pg-logical-replication` confirms the LSN of every message plus 1. Rows had their transaction's commit LSN, so the first message confirmed
-the whole transaction, and a disconnection lost the rest. Rows and keepalives now have an LSN one lower. That client can still skip a commit
-exactly 1 ns after a confirmed one; excluding this needs gaps between LSNs.
+the whole transaction, and a disconnection lost the rest. Giving rows and keepalives an LSN one lower still skipped a commit
+exactly 1 ns after a confirmed one, which is common while a hybrid clock is ahead of its wall clock.
+
+Each position now has two LSNs, 2^61 + 2 × timestamp + 1 and the next. The offset tells them from the LSNs that slots and clients have stored
+with release 0.4, which keep their meaning. LSNs fit a signed 64-bit integer until 2079. Sending the commits of 2 ns as one transaction would have kept the
+scale, but a stored odd LSN would have been ambiguous.

@@ -62,7 +62,7 @@ void register_change_service(RpcNode& rpc_node, ClusterView& view, ShardSet& sha
         Timestamp& consumed = environment.change_retention.consumed_timestamp;
         consumed = std::max(consumed, request.consumed_timestamp());
         proto::ChangeRetentionResponse response;
-        response.set_clock(environment.clock.generate_timestamp());
+        response.set_wall_time(environment.loop.get_wall_time());
         response.set_is_disk_space_low(environment.store.is_disk_space_low());
         rpc_node.send_response(caller, response);
       });

@@ -21,6 +21,14 @@ bool has_only_failed_reads(const ClusterState& state, const NodeMonitor& monitor
          std::ranges::count(state.shards, node.id(), &proto::ClusterShardRecord::primary) == 0;
 }
 
+// Only a current replica is sure to know of the replication slots, and to report a `horizon_limit`.
+bool has_serving_primary(const ClusterState& state, const NodeMonitor& monitor) {
+  return std::ranges::any_of(state.shards, [&](const proto::ClusterShardRecord& shard) {
+    const auto primary = state.nodes.find(shard.primary());
+    return primary != state.nodes.end() && monitor.is_serving(primary->second, shard);
+  });
+}
+
 }  // namespace
 
 void HorizonTracker::record_reports(const ClusterState& state, const NodeMonitor& monitor,
@@ -54,7 +62,7 @@ void HorizonTracker::record_reports(const ClusterState& state, const NodeMonitor
   for (const Sample& earlier : samples_) {
     if (earlier.time <= now - kClockPropagationDelay) min_clock_timestamp_ = earlier.highest_clock;
   }
-  if (is_report_missing) return;
+  if (is_report_missing || !has_serving_primary(state, monitor)) return;
   horizon_ = find_oldest_snapshot(now - kHorizonDelay);
   // The monitor's time slows in proportion to `heartbeat_interval`.
   const Duration report_delay = max_report_age * (heartbeat_interval / kHeartbeatInterval);

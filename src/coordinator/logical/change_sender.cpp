@@ -51,13 +51,13 @@ PgoutputOptions parse_pgoutput_options(const ReplicationCommand& command) {
 class ChangeSender final : public TableChangeConsumer {
  public:
   // The session has acquired `slot`.
-  ChangeSender(SessionContext& session, ReplicationSlot& slot, Lsn start_lsn,
+  ChangeSender(SessionContext& session, ReplicationSlot& slot, Timestamp start_position,
                PgoutputOptions options)
       : session_(session),
         slot_(slot),
         options_(std::move(options)),
-        writer_(session, options_.format, start_lsn),
-        stream_(session, std::max(start_lsn, slot.confirmed_lsn), *this) {}
+        writer_(session, options_.format, start_position),
+        stream_(session, std::max(start_position, slot.get_position()), *this) {}
 
   Task<> send_changes() {
     session_.client.set_stall_timeout(kReplyTimeout);
@@ -86,7 +86,7 @@ class ChangeSender final : public TableChangeConsumer {
       session_.send_notice(
           NoticeSeverity::kWarning,
           {SqlState::kWarning, "a publication of this stream was dropped or renamed at {}",
-           format_lsn(stream_.get_position())});
+           format_lsn(convert_position_to_lsn(stream_.get_position()))});
     }
   }
 
@@ -146,11 +146,11 @@ class ChangeSender final : public TableChangeConsumer {
                      type);
     // The position that the client has received.
     reader.read_integer<Lsn>();
-    // `start_lsn` can be in the future, where later slots would find no changes retained.
-    const Lsn max_lsn =
-        std::min(stream_.get_position(), session_.loop.resolved_timestamp->get_timestamp() + 1);
-    slot_.confirmed_lsn =
-        std::max(slot_.confirmed_lsn, std::min(reader.read_integer<Lsn>(), max_lsn));
+    // `start_position` can be in the future, where later slots would find no changes retained.
+    const Lsn max_lsn = get_commit_lsn(
+        std::min(stream_.get_position(), session_.loop.resolved_timestamp->get_timestamp() + 1));
+    const Lsn flushed_lsn = std::min(upgrade_lsn(reader.read_integer<Lsn>()), max_lsn);
+    if (flushed_lsn > upgrade_lsn(slot_.confirmed_lsn)) slot_.confirmed_lsn = flushed_lsn;
     // The position that it has applied, and its clock.
     reader.read_bytes(2 * sizeof(uint64_t));
     if (reader.read_integer<uint8_t>() != 0) keepalive_time_ = reply_time_;
@@ -193,7 +193,8 @@ Task<> send_slot_changes(SessionContext& session, const ReplicationCommand& comm
   ReplicationSlot slot = co_await acquire_slot(session, command.slot_name);
   std::exception_ptr failure;
   try {
-    ChangeSender sender(session, slot, command.start_lsn, std::move(options));
+    ChangeSender sender(session, slot, convert_lsn_to_position(command.start_lsn),
+                        std::move(options));
     co_await sender.send_changes();
   } catch (const SqlError&) {
     failure = std::current_exception();

@@ -23,9 +23,8 @@ void PgoutputWriter::append_number(uint64_t number, size_t byte_count) {
   append_big_endian(number, byte_count, message_);
 }
 
-// Some clients confirm the LSN of each message plus 1, which must not pass a commit at `position`.
 void PgoutputWriter::advance_progress(Timestamp position) {
-  progress_lsn_ = std::max(progress_lsn_, position - 1);
+  progress_lsn_ = std::max(progress_lsn_, convert_position_to_lsn(position));
 }
 
 void PgoutputWriter::start_message(char type) {
@@ -46,25 +45,25 @@ void PgoutputWriter::write_keepalive(Timestamp position, bool requests_reply) {
 }
 
 void PgoutputWriter::begin_transaction(Timestamp commit_timestamp) {
-  if (std::exchange(commit_lsn_, commit_timestamp) != 0) return;
+  if (std::exchange(commit_timestamp_, commit_timestamp) != 0) return;
   send_time_ = convert_to_timestamptz(session_.loop.event_loop.get_wall_time());
   advance_progress(commit_timestamp);
   start_message('B');
-  append_number(commit_lsn_, 8);
-  append_number(convert_to_timestamptz(commit_lsn_), 8);
-  append_number(kFirstNormalXid + commit_lsn_ % (UINT32_MAX - kFirstNormalXid), 4);
+  append_number(get_commit_lsn(commit_timestamp_), 8);
+  append_number(convert_to_timestamptz(commit_timestamp_), 8);
+  append_number(kFirstNormalXid + commit_timestamp_ % (UINT32_MAX - kFirstNormalXid), 4);
   session_.client.send_copy_data(message_);
 }
 
 void PgoutputWriter::end_transaction() {
-  if (commit_lsn_ == 0) return;
-  const Lsn end_lsn = commit_lsn_ + 1;
+  if (commit_timestamp_ == 0) return;
+  const Lsn end_lsn = convert_position_to_lsn(commit_timestamp_ + 1);
   progress_lsn_ = end_lsn;
   start_message('C');
   append_number(/*number=*/0, 1);
-  append_number(commit_lsn_, 8);
+  append_number(get_commit_lsn(commit_timestamp_), 8);
   append_number(end_lsn, 8);
-  append_number(convert_to_timestamptz(std::exchange(commit_lsn_, 0)), 8);
+  append_number(convert_to_timestamptz(std::exchange(commit_timestamp_, 0)), 8);
   session_.client.send_copy_data(message_);
 }
 

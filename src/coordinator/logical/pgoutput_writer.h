@@ -17,12 +17,12 @@ int64_t convert_to_timestamptz(Timestamp timestamp);
 // Sends the messages of PostgreSQL's pgoutput plugin to the client of a session.
 class PgoutputWriter {
  public:
-  // No message has an LSN below `start_lsn`.
-  PgoutputWriter(SessionContext& session, WireFormat format, Lsn start_lsn)
+  // No message has an LSN below those of `start_position`.
+  PgoutputWriter(SessionContext& session, WireFormat format, Timestamp start_position)
       : session_(session),
         format_(format),
         format_context_(session.transaction.get_format_context()),
-        progress_lsn_(start_lsn) {}
+        progress_lsn_(convert_position_to_lsn(start_position)) {}
 
   // These two first send Begin, Type and Relation if those are due.
   void write_change(const DescriptorPtr& table, const proto::RowChange& change);
@@ -61,7 +61,7 @@ class PgoutputWriter {
   // By OID.
   absl::flat_hash_map<uint32_t, SentRelation> relations_;
   // 0 between transactions.
-  Lsn commit_lsn_ = 0;
+  Timestamp commit_timestamp_ = 0;
   int64_t send_time_ = 0;
   std::string message_;
 };

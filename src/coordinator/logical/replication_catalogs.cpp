@@ -74,7 +74,7 @@ Task<> write_slots(SessionContext& session, SystemRows& rows) {
     if (is_active) rows.set_fields({{"active_pid", slot.owner_id}});
     if (slot.confirmed_lsn == 0) continue;
     rows.set_fields({{"confirmed_flush_lsn", format_lsn(slot.confirmed_lsn)},
-                     {"confirmed_flush_time", convert_to_timestamptz(slot.confirmed_lsn)}});
+                     {"confirmed_flush_time", convert_to_timestamptz(slot.get_position())}});
     if (reason.empty()) rows.set_fields({{"restart_lsn", format_lsn(slot.confirmed_lsn)}});
   }
 }

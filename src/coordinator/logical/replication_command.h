@@ -6,13 +6,9 @@
 #include <string_view>
 #include <vector>
 
-#include "common/ids.h"
+#include "coordinator/logical/lsn.h"
 
 namespace tessera {
-
-// A position in the stream of changes. It follows the commits with lower timestamps, so a
-// transaction's commit LSN is its timestamp, and its end LSN is one more.
-using Lsn = Timestamp;
 
 std::string format_lsn(Lsn lsn);
 

@@ -76,7 +76,7 @@ void ReplicationSession::send_result(std::initializer_list<ResultColumn> columns
 Task<> ReplicationSession::identify_system() {
   using enum TypeId;
   const std::string& cluster_name = session_.loop.options.node.cluster_name;
-  const Lsn lsn = co_await fetch_current_timestamp(session_) + 1;
+  const Lsn lsn = convert_position_to_lsn(co_await fetch_current_timestamp(session_) + 1);
   send_result({{"systemid", kText}, {"timeline", kInt4}, {"xlogpos", kText}, {"dbname", kText}},
               {std::to_string(XXH3_64bits(cluster_name.data(), cluster_name.size()) >> 1), "1",
                format_lsn(lsn), session_.catalog.get_database_name()});
@@ -125,7 +125,7 @@ Task<> ReplicationSession::run_slot_creation(const ReplicationCommand& command) 
        {"consistent_point", kText},
        {"snapshot_name", kText},
        {"output_plugin", kText}},
-      {command.slot_name, format_lsn(snapshot + 1),
+      {command.slot_name, format_lsn(convert_position_to_lsn(snapshot + 1)),
        has_exported_snapshot_ ? WireValue(snapshot_id) : std::nullopt, command.plugin_name});
 }
 

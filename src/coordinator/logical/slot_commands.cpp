@@ -75,9 +75,9 @@ Task<Timestamp> create_slot(SessionContext& session, std::string name) {
   co_await insert_slot(session.loop, slot);
   std::exception_ptr failure;
   try {
-    slot.confirmed_lsn = co_await find_consistent_point(session) + 1;
+    slot.confirmed_lsn = convert_position_to_lsn(co_await find_consistent_point(session) + 1);
     if (co_await update_slot(session.loop, slot, /*new_owner_id=*/0))
-      co_return slot.confirmed_lsn - 1;
+      co_return slot.get_position() - 1;
     throw SqlError(SqlState::kSerializationFailure,
                    R"(replication slot "{}" was dropped during its creation)", slot.name);
   } catch (const SqlError&) {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <map>
+
 #include "changes/change_messages.pb.h"
 #include "coordinator/logical/slot_store.h"
 #include "runtime/task_group.h"
@@ -14,38 +16,47 @@ constexpr Duration kRetentionRequestTimeout = 1s;
 constexpr Duration kMaxLagWithLowDiskSpace = 30s;
 
 struct WorkerStatus {
-  // The lowest one, so that a single wall clock that is ahead invalidates no slot at once.
-  Timestamp clock = kMaxTimestamp;
+  // Of the workers that have answered.
+  std::map<NodeId, Timestamp> wall_times;
+  size_t worker_count = 0;
   bool has_low_disk_space = false;
 };
 
-Task<> send_retention_request(RpcPeer& peer, const proto::ChangeRetentionRequest& request,
-                              WorkerStatus& status) {
+Task<> send_retention_request(RpcPeer& peer, NodeId worker_id,
+                              const proto::ChangeRetentionRequest& request, WorkerStatus& status) {
   const auto result =
       co_await peer.call_method<proto::ChangeRetentionResponse>(request, kRetentionRequestTimeout);
   if (result.error) co_return;
-  status.clock = std::min(status.clock, result.response.clock());
+  status.wall_times[worker_id] = result.response.wall_time();
   status.has_low_disk_space |= result.response.is_disk_space_low();
 }
 
-Task<WorkerStatus> release_changes(LoopContext& loop, Lsn min_lsn) {
+Task<WorkerStatus> release_changes(LoopContext& loop, Timestamp min_position) {
   proto::ChangeRetentionRequest request;
-  request.set_consumed_timestamp(std::max<Lsn>(min_lsn, 1) - 1);
+  request.set_consumed_timestamp(std::max<Timestamp>(min_position, 1) - 1);
   WorkerStatus status;
   TaskGroup calls(loop.event_loop);
   for (const auto& [id, node] : loop.cluster_view.get_map().nodes) {
-    if (node.role != NodeRole::kWorker || !node.is_alive) continue;
+    if (node.role != NodeRole::kWorker) continue;
+    ++status.worker_count;
+    if (!node.is_alive) continue;
     for (uint32_t index = 0; index < node.loop_count; ++index)
-      calls.start_task(
-          send_retention_request(loop.rpc_node.get_peer(node.rpc_address, index), request, status));
+      calls.start_task(send_retention_request(loop.rpc_node.get_peer(node.rpc_address, index), id,
+                                              request, status));
   }
   co_await calls.wait_for_tasks();
   co_return status;
 }
 
-Duration compute_lag(Lsn lsn, const WorkerStatus& workers) {
-  if (lsn == 0 || workers.clock == kMaxTimestamp) return {};
-  return Duration(workers.clock - std::min(workers.clock, lsn));
+// Uses the lower median of at least two wall clocks, so that one wrong clock invalidates no slot.
+// Hybrid clocks would all follow the highest one.
+Duration compute_lag(Timestamp position, const WorkerStatus& workers) {
+  std::vector<Timestamp> times;
+  for (const auto& [id, time] : workers.wall_times) times.push_back(time);
+  if (times.size() < (workers.worker_count == 1 ? 1 : 2)) return {};
+  std::ranges::sort(times);
+  const Timestamp now = times[(times.size() - 1) / 2];
+  return Duration(now - std::min(now, position));
 }
 
 Task<> enforce_slot_limits(LoopContext& loop, const ReplicationSlot& slot,
@@ -54,7 +65,7 @@ Task<> enforce_slot_limits(LoopContext& loop, const ReplicationSlot& slot,
     if (!co_await is_slot_active(loop, slot)) co_await delete_slot(loop, slot);
     co_return;
   }
-  const Duration lag = compute_lag(slot.confirmed_lsn, workers);
+  const Duration lag = compute_lag(slot.get_position(), workers);
   std::string reason = find_invalidation_reason(slot, loop.cluster_view.get_map());
   if (slot.max_lag > Duration::zero() && lag > slot.max_lag)
     reason = "its lag exceeded tessera.max_slot_lag";
@@ -69,8 +80,9 @@ Task<> maintain_slots(LoopContext& loop) {
   std::vector<ReplicationSlot> slots = co_await list_slots(loop);
   std::erase_if(slots, std::not_fn(&ReplicationSlot::is_valid));
   if (slots.empty()) co_return;
-  const Lsn min_lsn = std::ranges::min(slots, {}, &ReplicationSlot::confirmed_lsn).confirmed_lsn;
-  const WorkerStatus workers = co_await release_changes(loop, min_lsn);
+  const Timestamp min_position =
+      std::ranges::min(slots, {}, &ReplicationSlot::get_position).get_position();
+  const WorkerStatus workers = co_await release_changes(loop, min_position);
   for (const ReplicationSlot& slot : slots) co_await enforce_slot_limits(loop, slot, workers);
 }
 

@@ -12,12 +12,14 @@ namespace tessera {
 
 struct ReplicationSlot {
   [[nodiscard]] bool is_valid() const { return invalidation_reason.empty(); }
+  [[nodiscard]] Timestamp get_position() const { return convert_lsn_to_position(confirmed_lsn); }
 
   std::string name;
   // Differs between successive slots of one name.
   uint64_t id = 0;
   uint32_t database_oid = 0;
-  // 0 until its creation has finished.
+  // 0 until its creation has finished. A value of release 0.4 stays until the position advances,
+  // because clients compare it with the LSN that they have stored.
   Lsn confirmed_lsn = 0;
   // The process id of the session that has acquired it, or 0. That session can have died.
   int32_t owner_id = 0;

@@ -41,7 +41,7 @@ struct SettingValues {
   // A timeout of 0 is disabled.
   Duration statement_timeout{};
   Duration lock_timeout{};
-  Duration max_slot_lag{};
+  Duration max_slot_lag = 24h;
   Duration idle_in_transaction_timeout{};
   // log_min_duration_statement. Duration::max() if it is disabled.
   Duration slow_statement_duration = Duration::max();

@@ -8,6 +8,10 @@ import psycopg2
 from psycopg2.extras import LogicalReplicationConnection
 
 
+def format_lsn(lsn):
+    return "%X/%X" % divmod(lsn, 1 << 32)
+
+
 def read_integer(stream, size):
     return int.from_bytes(stream.read(size), "big")
 

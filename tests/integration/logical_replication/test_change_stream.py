@@ -8,7 +8,7 @@ from harness.postgres_server import POSTGRES_BINARY_DIRECTORY
 from harness.programs import run_program
 from harness.promises import check_equal, known_bug
 from harness.session import Session
-from integration.logical_replication.consumer import Consumer
+from integration.logical_replication.consumer import Consumer, format_lsn
 
 SCHEMA = """
     CREATE TABLE items (id int PRIMARY KEY, amount int);
@@ -230,8 +230,7 @@ def test_partly_confirmed_transaction(database, session, consumer):
         pass
     lsn = message.data_start + 1
     consumer.cursor.send_feedback(flush_lsn=lsn, force=True)
-    expected_text = "%X/%X" % divmod(lsn, 1 << 32)
-    wait_until(lambda: fetch_slot_column(session, "confirmed_flush_lsn") == expected_text)
+    wait_until(lambda: fetch_slot_column(session, "confirmed_flush_lsn") == format_lsn(lsn))
     consumer.connection.close()
     wait_until(lambda: not fetch_slot_column(session, "active"))
     session.run_query("DELETE FROM items")

@@ -3,7 +3,10 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "changes/change_messages.pb.h"
+#include "coordinator/logical/lsn.h"
 #include "metadata/heartbeat.pb.h"
 #include "simulation/cluster/scenario_cluster.h"
 #include "simulation/cluster/subscriber.h"
@@ -70,6 +73,61 @@ TEST_F(ChangeStream, PausedConsumerGetsTheChangesOfADroppedRelationAfterARestart
   ASSERT_EQ(subscriber_.transaction_count, 0);
   expect_equal_copy();
   EXPECT_EQ(subscriber_.transaction_count, 3);
+}
+
+TEST_F(ChangeStream, WorkerWithoutReplicasKeepsTheHorizonDuringAnOutage) {
+  subscriber_.is_paused = true;
+  simulator_.run_for(1s);
+  run_statement(make_deposit(first_));
+  for (auto& worker : cluster_.workers) worker.process.crash_process();
+  cluster_.add_worker();
+  simulator_.run_for(40s);
+  cluster_.heal_cluster();
+  simulator_.run_for(5s);
+  expect_equal_copy();
+}
+
+TEST_F(ChangeStream, DefaultLagLimitFollowsTheMajorityOfTheWallClocks) {
+  const std::string query = "SELECT wal_status FROM pg_replication_slots";
+  subscriber_.is_paused = true;
+  simulator_.run_for(1s);
+  first_.primary->shift_wall_clock(48h);
+  simulator_.run_for(10s);
+  EXPECT_EQ(cluster_.run_with_retries(query), "reserved");
+  for (auto& worker : cluster_.workers) worker.process.shift_wall_clock(48h);
+  simulator_.run_for(5s);
+  EXPECT_EQ(cluster_.run_with_retries(query), "lost");
+}
+
+TEST_F(ChangeStream, ConfirmingTheNextLsnSkipsNoCommitOfTheNextNanosecond) {
+  // Without time leases, a hybrid clock that is ahead of its wall clock advances in steps of 1.
+  subscriber_.is_paused = true;
+  simulator_.run_for(10s);
+  first_.primary->shift_wall_clock(1h);
+  run_statement(make_deposit(first_));
+  first_.primary->shift_wall_clock(-1h);
+  std::vector<SqlClient*> clients;
+  for (const ScenarioCluster::Account& account : cluster_.accounts) {
+    if (account.shard_id != first_.shard_id) continue;
+    SqlClient& client = *clients.emplace_back(&open_client(cluster_));
+    simulator_.run_task(client.get_loop(),
+                        client.execute_with_retries("BEGIN; " + make_deposit(account)));
+  }
+  for (SqlClient* client : clients) ScenarioCluster::start_query(*client, "COMMIT");
+  simulator_.run_for(100ms);
+  subscriber_.confirms_next_lsn = true;
+  expect_equal_copy();
+  const std::vector<Timestamp>& timestamps = subscriber_.commit_timestamps;
+  EXPECT_EQ(timestamps.size(), 1 + clients.size());
+  const auto is_successor = [](Timestamp first, Timestamp second) { return second == first + 1; };
+  EXPECT_NE(std::ranges::adjacent_find(timestamps, is_successor), timestamps.end())
+      << testing::PrintToString(timestamps);
+}
+
+TEST(Lsn, KeepsThePositionOfAnEarlierRelease) {
+  constexpr Timestamp kPosition = 1'800'000'000'000'000'001;
+  EXPECT_EQ(convert_lsn_to_position(kPosition), kPosition);
+  EXPECT_EQ(convert_lsn_to_position(upgrade_lsn(kPosition)), kPosition);
 }
 
 TEST_F(ChangeStream, RewritesIndexBuildsAndMovesEmitNothing) {

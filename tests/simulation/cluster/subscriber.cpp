@@ -45,10 +45,11 @@ class Subscriber::Connection final : private NullClient {
   }
 
   void send_copy_data(std::string_view data) override {
+    if (is_closing_) return;
     MessageReader reader(data);
     const bool is_keepalive = reader.read_integer<char>() == 'k';
     const auto lsn = reader.read_integer<Lsn>();
-    if (lsn < subscriber_.confirmed_lsn_)
+    if (lsn + (subscriber_.confirms_next_lsn ? 1 : 0) < subscriber_.confirmed_lsn_)
       subscriber_.violations.push_back(
           fmt::format("LSN {} follows {}", lsn, subscriber_.confirmed_lsn_));
     if (is_keepalive) return confirm_lsn(lsn);
@@ -59,7 +60,9 @@ class Subscriber::Connection final : private NullClient {
     if (type != 'C') return;
     subscriber_.rows = rows_;
     ++subscriber_.transaction_count;
+    subscriber_.commit_timestamps.push_back(convert_lsn_to_position(lsn) - 1);
     subscriber_.check_rows();
+    is_closing_ = subscriber_.confirms_next_lsn;
     confirm_lsn(lsn);
   }
 
@@ -77,12 +80,12 @@ class Subscriber::Connection final : private NullClient {
   }
 
   void confirm_lsn(Lsn lsn) {
-    subscriber_.confirmed_lsn_ = lsn;
+    subscriber_.confirmed_lsn_ = lsn + (subscriber_.confirms_next_lsn ? 1 : 0);
     has_reply_ = true;
   }
-  [[nodiscard]] bool has_input() const override { return has_reply_; }
+  [[nodiscard]] bool has_input() const override { return has_reply_ || is_closing_; }
   Task<std::optional<std::string_view>> read_copy_data() override {
-    has_reply_ = false;
+    if (!std::exchange(has_reply_, false)) co_return std::nullopt;
     reply_ = "r";
     for (int count = 0; count < 3; ++count)
       append_big_endian(subscriber_.confirmed_lsn_, 8, reply_);
@@ -99,6 +102,7 @@ class Subscriber::Connection final : private NullClient {
   std::string reply_;
   bool has_reply_ = false;
   bool has_slot_row_ = false;
+  bool is_closing_ = false;
 };
 
 Task<> Subscriber::start_subscription(SqlClient& client) {

@@ -29,6 +29,9 @@ class Subscriber {
   std::function<void()> check_rows = [] {};
   // While it is set, the subscriber accepts no data.
   bool is_paused = false;
+  // While it is set, the subscriber confirms each LSN plus 1, and reconnects after each commit.
+  bool confirms_next_lsn = false;
+  std::vector<Timestamp> commit_timestamps;
 
  private:
   class Connection;
