@@ -43,7 +43,9 @@ PYTHON_FILES = $(shell find tests bench -name '*.py' -not -path '*/node_modules/
 TYPED_PYTHON_FILES = $(filter bench/% tests/harness/%,$(PYTHON_FILES)) \
   tests/simulation/mutations/mutation_check.py
 PROFILE_DIRECTORY := build/instrumented/profiles
-CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error
+REPORT_DIRECTORY := $(CURDIR)/build/reports
+CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error \
+  --test-output-truncation head --output-junit $(REPORT_DIRECTORY)/$@-ctest.xml
 ASAN_CTEST = TESSERA_SEED_COUNT=$(SANITIZER_SEED_COUNT) $(CTEST) --test-dir build/asan
 
 .PHONY: build build-dev build-tests build-asan build-tsan deb demo packages test test-asan test-tsan fuzz \
@@ -103,7 +105,8 @@ $(NODE_MODULES): tests/clients/node/package-lock.json
 test: build-tests $(NODE_MODULES)
 	@scripts/install-packages $(TEST_PACKAGES)
 	$(CTEST) --test-dir build/release
-	/usr/bin/python3 -m pytest --numprocesses=$(CLUSTER_JOBS) --dist=loadgroup -m 'not exclusive'
+	/usr/bin/python3 -m pytest --numprocesses=$(CLUSTER_JOBS) --dist=loadgroup -m 'not exclusive' \
+	  --junitxml=$(REPORT_DIRECTORY)/$@-pytest.xml
 
 # The tests that need much memory, much time or exact timing, one at a time.
 test-exclusive: build

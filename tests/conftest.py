@@ -8,17 +8,19 @@ from contextlib import ExitStack, contextmanager
 import pytest
 
 from harness.client_database import ClientDatabase
+from harness.failure_logs import active_clusters
 from harness.local_cluster import ClusterFactory, LocalCluster
 from harness.ports import SQL_PORT_RANGE, lock_port, release_port
 from harness.postgres_server import PostgresServer, run_postgres_server
 
-pytest_plugins = ["harness.scheduling"]
+pytest_plugins = ["harness.failure_logs", "harness.scheduling"]
 
 LOG_EXCERPT_LINE_COUNT = 15
 
 
 def remove_cluster(cluster: LocalCluster) -> None:
     """Kills the nodes, prints the end of their logs for failure reports, and deletes the files."""
+    print(cluster.describe_exits())
     cluster.kill_nodes()
     for log_path in sorted(cluster.directory.glob("logs/*.log")):
         if not log_path.stem.startswith("etcd"):
@@ -40,6 +42,8 @@ def manage_clusters(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluste
         if not port:
             cleanup.callback(release_port, cluster.port)
         cleanup.callback(remove_cluster, cluster)
+        active_clusters.append(cluster)
+        cleanup.callback(active_clusters.remove, cluster)
         if start:
             cluster.start_nodes()
         return cluster

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <jemalloc/jemalloc.h>
+#include <spdlog/spdlog.h>
 #include <sys/mman.h>
 
 // glibc does not define MADV_COLLAPSE before version 2.37.
@@ -103,6 +104,7 @@ Task<> retain_pages_while_busy(EventLoop& loop, size_t max_resident_size) {
       set_pages_retained(is_retaining);
       unmerged_blocks = is_retaining ? list_mergeable_blocks() : std::vector<void*>();
     });
+    spdlog::debug("page retention is {}", is_retaining ? "on" : "off");
   }
 }
 

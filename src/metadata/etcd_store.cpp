@@ -17,14 +17,13 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr auto kRequestTimeout = 1500ms;
 constexpr auto kProbeTimeout = 1s;
 constexpr const char* kCompactionPath = "/v3/kv/compaction";
 constexpr int kPageRecordCount = 32;
 // etcd keeps every revision until it is compacted, and refuses writes once it reaches its quota.
 constexpr int64_t kRetainedRevisionCount = 1000;
 constexpr size_t kRetainedByteCount = size_t{64} << 20;
-constexpr auto kMaintenanceTimeout = 10s;
+constexpr std::chrono::milliseconds kMinMaintenanceTimeout = 10s;
 
 // etcd has raised its NOSPACE alarm, and refuses writes until that is deactivated.
 struct QuotaError : std::runtime_error {
@@ -80,10 +79,14 @@ Json encode_transaction(const MetadataTransaction& transaction) {
 class EtcdStore final : public MetadataStore {
  public:
   EtcdStore(EventLoop& loop, const std::vector<std::string>& addresses,
-            const std::shared_ptr<const TlsContext>& tls_context)
-      : loop_(loop), tls_context_(tls_context) {
+            const std::shared_ptr<const TlsContext>& tls_context,
+            std::chrono::milliseconds request_timeout)
+      : loop_(loop),
+        tls_context_(tls_context),
+        maintenance_timeout_(std::max(request_timeout, kMinMaintenanceTimeout)) {
     TESSERA_CHECK(!addresses.empty(), "no etcd address");
-    for (const std::string& address : addresses) members_.emplace_back(address, tls_context);
+    for (const std::string& address : addresses)
+      members_.emplace_back(address, tls_context, request_timeout);
   }
 
   Task<std::optional<MetadataRecords>> read_records(std::string prefix) override {
@@ -122,9 +125,10 @@ class EtcdStore final : public MetadataStore {
 
  private:
   struct Member {
-    Member(const std::string& address, const std::shared_ptr<const TlsContext>& tls_context)
+    Member(const std::string& address, const std::shared_ptr<const TlsContext>& tls_context,
+           std::chrono::milliseconds request_timeout)
         : address(address),
-          client(address, kRequestTimeout, tls_context),
+          client(address, request_timeout, tls_context),
           probe_client(address, kProbeTimeout, tls_context) {}
     std::string address;
     HttpClient client;
@@ -207,7 +211,7 @@ class EtcdStore final : public MetadataStore {
     const int64_t revision = get_revision(call_gateway("/v3/maintenance/status", Json::object()));
     for (const Member& member : members_) {
       try {
-        HttpClient client(member.address, kMaintenanceTimeout, tls_context_);
+        HttpClient client(member.address, maintenance_timeout_, tls_context_);
         post_request(client, kCompactionPath,
                      {{"revision", std::to_string(revision)}, {"physical", true}});
         post_request(client, "/v3/maintenance/defragment", Json::object());
@@ -225,6 +229,7 @@ class EtcdStore final : public MetadataStore {
 
   EventLoop& loop_;
   const std::shared_ptr<const TlsContext> tls_context_;
+  std::chrono::milliseconds maintenance_timeout_;
   std::deque<Member> members_;
   // By client address.
   std::map<std::string, std::string> member_names_;
@@ -238,8 +243,9 @@ class EtcdStore final : public MetadataStore {
 
 std::unique_ptr<MetadataStore> create_etcd_store(
     EventLoop& loop, const std::vector<std::string>& addresses,
-    const std::shared_ptr<const TlsContext>& tls_context) {
-  return std::make_unique<EtcdStore>(loop, addresses, tls_context);
+    const std::shared_ptr<const TlsContext>& tls_context,
+    std::chrono::milliseconds request_timeout) {
+  return std::make_unique<EtcdStore>(loop, addresses, tls_context, request_timeout);
 }
 
 }  // namespace tessera

@@ -41,14 +41,14 @@ def test_mix_has_no_deadlock_and_an_exact_audit(
     shared_cluster: LocalCluster, protocol: str, mix: str
 ) -> None:
     with subprocess.Popen(
-        [WORKLOAD_DIRECTORY / "run", f"--client={CLIENT_COUNT}", "--time=2", "-M", protocol],
+        [WORKLOAD_DIRECTORY / "run", f"--client={CLIENT_COUNT}", "-t", "400", "-M", protocol],
         env={**load_workload(shared_cluster), "MIX": mix}, stdout=subprocess.PIPE, text=True,
     ) as process:
         while process.poll() is None:
             assert run_audit(shared_cluster) == (0, 0)
         report = process.communicate()[0]
     assert process.returncode == 0, report
-    assert "actually processed: 0" not in report
+    assert f"actually processed: {CLIENT_COUNT * 400}/" in report
     assert "total number of retries: 0\n" in report
     assert run_audit(shared_cluster) == (0, 0)
 

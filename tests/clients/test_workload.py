@@ -55,7 +55,7 @@ def test_audit_is_exact_during_the_mix(
         # pgbench's counts for each script are exact only with one thread.
         processes = [
             subprocess.Popen(
-                [WORKLOAD_DIRECTORY / "run", "--client=4", "--time=3", f"--protocol={protocol}"],
+                [WORKLOAD_DIRECTORY / "run", "--client=4", "--transactions=500", "-M", protocol],
                 env={**environment, "MIX": mix}, stdout=subprocess.PIPE, text=True,
             )
             for environment in environments

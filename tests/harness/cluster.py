@@ -42,6 +42,10 @@ class Cluster(SqlServer):
         """Returns the nodes in the format of `cluster status --json`."""
 
     @abstractmethod
+    def get_exit_status(self, name: str) -> int | None:
+        """Returns Popen.returncode of the node's last process, or None if it is unknown."""
+
+    @abstractmethod
     def get_environment(self, coordinator_index: int = 0) -> dict[str, str]:
         """Returns os.environ with the PG* variables for one coordinator."""
 
@@ -62,6 +66,10 @@ class Cluster(SqlServer):
     def list_exited_nodes(self) -> list[str]:
         return [node["name"] for node in self.get_nodes() if not node["running"]]
 
+    def describe_exits(self) -> str:
+        statuses = {name: self.get_exit_status(name) for name in self.list_exited_nodes()}
+        return f"exit statuses of the stopped nodes (-N for signal N): {statuses}"
+
     def is_node_running(self, name: str) -> bool:
         return name in self.get_pids()
 
@@ -73,6 +81,7 @@ class Cluster(SqlServer):
         """Signals the named nodes, or all running nodes if `names` is empty."""
         pids = self.get_pids()
         for name in names or pids:
+            assert name in pids, f"{name} is not running; {self.describe_exits()}"
             with suppress(ProcessLookupError):
                 os.kill(pids[name], signal_number)
 

@@ -13,7 +13,7 @@ from typing import Any
 
 from harness.cluster import Cluster, Node
 from harness.ports import reserve_ports
-from harness.processes import read_start_time
+from harness.processes import TrackedProcess
 from harness.programs import TESSERA_BINARY, run_program, run_psql, run_tessera
 from harness.wire_client import WireConnection
 
@@ -31,7 +31,7 @@ class LocalCluster(Cluster):
         # The last result of read_status, by name.
         self.nodes: dict[str, Node] = {}
         self.commands: dict[str, list[str]] = {}
-        self.process_identities: dict[str, tuple[int, str | None]] = {}
+        self.processes: dict[str, TrackedProcess] = {}
         self.child_processes: list[subprocess.Popen[bytes]] = []
         self.pid_file_times: dict[Path, int] | None = None
         self.status_lock = threading.Lock()
@@ -72,18 +72,18 @@ class LocalCluster(Cluster):
         self.nodes = {node["name"]: node for node in self.read_status()}
         for node in self.nodes.values():
             if node["running"]:
-                self.track_process(node["name"], node["pid"])
+                self.processes[node["name"]] = TrackedProcess(node["pid"])
                 with suppress(FileNotFoundError, ProcessLookupError):
                     if command_line := Path(f"/proc/{node['pid']}/cmdline").read_text():
                         self.commands[node["name"]] = command_line.split("\0")[:-1]
         self.pid_file_times = pid_file_times
 
-    def track_process(self, name: str, pid: int) -> None:
-        self.process_identities[name] = (pid, read_start_time(pid))
-
     def find_pid(self, name: str) -> int | None:
-        pid, start_time = self.process_identities.get(name, (None, None))
-        return pid if start_time is not None and read_start_time(pid) == start_time else None
+        process = self.processes.get(name)
+        return process.pid if process and process.is_running() else None
+
+    def get_exit_status(self, name: str) -> int | None:
+        return self.processes[name].read_exit_status() if name in self.processes else None
 
     def get_nodes(self, role: str | None = None) -> list[Node]:
         for process in self.child_processes:
@@ -97,7 +97,7 @@ class LocalCluster(Cluster):
     def get_pids(self) -> dict[str, int]:
         """Includes the running processes of removed nodes."""
         self.get_nodes()
-        return {name: pid for name in list(self.process_identities) if (pid := self.find_pid(name))}
+        return {name: pid for name in list(self.processes) if (pid := self.find_pid(name))}
 
     def start_node(self, name, environment=None, **flags):
         """Starts a node with its original command line, in which `flags` replace equal flags."""
@@ -114,7 +114,7 @@ class LocalCluster(Cluster):
                 command, stdout=log_file, stderr=log_file, env=os.environ | (environment or {})
             )
         self.child_processes.append(process)
-        self.track_process(name, process.pid)
+        self.processes[name] = TrackedProcess(process.pid)
 
     def run_admin(self, *arguments, check=True):
         return run_tessera("admin", *arguments, "--data-dir", self.directory, check=check)

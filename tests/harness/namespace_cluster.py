@@ -261,6 +261,9 @@ class NamespaceCluster(Cluster):
             if role in (None, node_role)
         ]
 
+    def get_exit_status(self, name: str) -> int | None:
+        return self.processes[name].poll() if name in self.processes else None
+
     def get_environment(self, coordinator_index: int = 0) -> dict[str, str]:
         return {
             **os.environ,

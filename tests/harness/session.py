@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 import psycopg
 
-from harness.concurrency import start_thread
+from harness.concurrency import start_thread, wait_until
 
 CONNECTION_FAILURE = "08006"
 # Time for a statement that was started in the background to reach its lock wait.
@@ -57,6 +57,13 @@ class Session:
         """Starts `sql`, sleeps for `delay_seconds`, and returns the future of a QueryResult."""
         future = start_thread(self.try_query, sql)
         time.sleep(delay_seconds)
+        return future
+
+    def start_waiting_query(self, sql, observer):
+        """Starts `sql`, and returns its future once it waits for a lock or has ended."""
+        query = f"SELECT pg_blocking_pids({self.connection.info.backend_pid})"
+        future = start_thread(self.try_query, sql)
+        wait_until(lambda: future.done() or observer.fetch_value(query))
         return future
 
     def close_connection(self):

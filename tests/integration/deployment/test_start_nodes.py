@@ -48,7 +48,9 @@ def test_hosts_file_yields_a_cluster_across_zones(tmp_path: Path) -> None:
                     for (text,) in placements] == [True] * 8
     finally:
         for path in tmp_path.glob("*.pid"):
-            os.kill(int(path.read_text()), signal.SIGKILL)
+            # A node locks the file while it runs. Afterwards its pid can be another process's.
+            if subprocess.run(["flock", "--nonblock", path, "true"]).returncode != 0:
+                os.kill(int(path.read_text()), signal.SIGKILL)
 
 
 def test_hosts_file_accepts_ipv6_addresses_and_cr_line_ends(tmp_path: Path) -> None:

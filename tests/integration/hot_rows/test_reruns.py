@@ -11,6 +11,8 @@ from harness.wire_client import SYNC, SqlError, encode_query, encode_statement, 
 
 CLIENT_COUNT = 8
 RERUN_TIMEOUT_SECONDS = 60
+# After a rerun, an event loop speculates again once it has seen this many plain increments.
+WARM_UP_COUNT = 16
 INCREMENT = "UPDATE counters SET total = total + 1 WHERE id = 1"
 
 pytestmark = pytest.mark.cluster_options(shards=16, memory_mib=1024, cache_mib=None)
@@ -42,13 +44,14 @@ def start_increments(cluster):
         future.result()
 
 
-def repeat_until_reruns(cluster, run_scenario, rerun_count):
+def repeat_until_reruns(cluster, clients, run_scenario, rerun_count):
     """Repeats `run_scenario`, because timing decides whether a transaction speculates."""
     deadline = time.monotonic() + RERUN_TIMEOUT_SECONDS
     expected_count = cluster.read_metric("coordinator-1", "speculation_reruns_total") + rerun_count
     while cluster.read_metric("coordinator-1", "speculation_reruns_total") < expected_count:
         assert time.monotonic() < deadline, f"fewer than rerun_count={rerun_count} reruns"
-        time.sleep(0.05)
+        for client in clients * WARM_UP_COUNT:
+            client.run_query("CALL increment_counter()")
         run_scenario()
 
 
@@ -71,7 +74,7 @@ def test_deferred_constraint_causes_no_error(cluster, connection):
             extract_rows(connection.exchange_messages(request))
             assert connection.run_query("DELETE FROM steps RETURNING job_id") == [("1",)]
 
-        repeat_until_reruns(cluster, insert_step, rerun_count=2)
+        repeat_until_reruns(cluster, [connection], insert_step, rerun_count=2)
 
 
 def test_indirect_reads_have_the_mutex(cluster, connection):
@@ -90,7 +93,8 @@ def test_indirect_reads_have_the_mutex(cluster, connection):
         EXECUTE FUNCTION check_mutex_in_trigger()""")
     for table_name in ["with_default", "with_trigger"]:
         text = f"CALL increment_counter(); INSERT INTO {table_name} DEFAULT VALUES"
-        repeat_until_reruns(cluster, lambda text=text: connection.run_query(text), rerun_count=2)
+        repeat_until_reruns(
+            cluster, [connection], lambda text=text: connection.run_query(text), rerun_count=2)
 
 
 @pytest.mark.parametrize("loop_body", ["NULL", update_job(2)], ids=["computation", "writes"])
@@ -110,7 +114,7 @@ def test_skip_locked_skips_the_row_of_a_long_transaction(cluster, connection, lo
         with pytest.raises(SqlError, match="57014"):
             future.result()
 
-    repeat_until_reruns(cluster, skip_locked_job, rerun_count=1)
+    repeat_until_reruns(cluster, [connection], skip_locked_job, rerun_count=1)
 
 
 def test_mutex_prevents_the_deadlock_of_another_transaction(cluster, connection):
@@ -142,4 +146,4 @@ def test_mutex_prevents_the_deadlock_of_another_transaction(cluster, connection)
         for future in futures:
             future.result()
 
-    repeat_until_reruns(cluster, run_transactions, rerun_count=5)
+    repeat_until_reruns(cluster, [connection, second], run_transactions, rerun_count=5)

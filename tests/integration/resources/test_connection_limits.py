@@ -4,6 +4,7 @@ import asyncio
 import os
 import re
 import resource
+import select
 import signal
 import socket
 import ssl
@@ -22,6 +23,7 @@ import pytest
 from harness.async_client import SSL_REQUEST, TLS_CONTEXT, AsyncConnection, open_async_connection
 from harness.concurrency import wait_until
 from harness.preload import build_preload_library
+from harness.statements import receive_sqlstate, send_statement
 
 DESCRIPTOR_LIMIT = 400
 SESSION_LIMIT = 150
@@ -90,7 +92,7 @@ def has_input(client):
 
 @contextmanager
 def queue_handshakes(cluster):
-    """Yields sockets whose ClientHello messages the coordinator receives in one poll."""
+    """Yields sockets whose ClientHello messages the paused coordinator receives in one poll."""
     client_hello = create_client_hello()
     with ExitStack() as stack:
         clients = [stack.enter_context(socket.create_connection(("127.0.0.1", cluster.port)))
@@ -98,32 +100,36 @@ def queue_handshakes(cluster):
         for client in clients:
             client.sendall(SSL_REQUEST)
         assert {client.recv(1) for client in clients} == {b"S"}
-        pid = cluster.get_pids()["coordinator-1"]
-        os.kill(pid, signal.SIGSTOP)
+        cluster.pause_nodes("coordinator-1")
         for client in clients:
             client.sendall(client_hello)
-        os.kill(pid, signal.SIGCONT)
         yield clients
 
 
 def test_coordinator_stops_cleanly_during_handshakes(cluster):
     with queue_handshakes(cluster):
+        cluster.signal_nodes(signal.SIGCONT, "coordinator-1")
         cluster.signal_nodes(signal.SIGINT, "coordinator-1")
         wait_until(lambda: "coordinator-1" not in cluster.get_pids())
     assert cluster.read_log("coordinator-1").endswith('"message":"stopped"}\n')
 
 
 def test_statement_overtakes_queued_handshakes(cluster, session):
-    with queue_handshakes(cluster) as clients:
-        session.execute("SELECT 1")
-        assert not has_input(clients[len(clients) // 2])
+    with queue_handshakes(cluster) as clients, select.epoll() as poller:
+        # epoll reports descriptors in the order in which they have become readable.
+        for connection in (clients[len(clients) // 2], session):
+            poller.register(connection, select.EPOLLIN)
+        send_statement(session, "SELECT 1")
+        cluster.signal_nodes(signal.SIGCONT, "coordinator-1")
         wait_until(lambda: all(map(has_input, clients)))
+        assert poller.poll()[0][0] == session.fileno()
+        assert receive_sqlstate(session) == "00000"
 
 
 @pytest.mark.exclusive
 def test_login_overtakes_yielding_statements(cluster, tmp_path):
     """300 statements that each need a few time slices fill the loop's background queue."""
-    (tmp_path / "load.sql").write_text("SELECT sum(x) FROM generate_series(1, 1500) x")
+    (tmp_path / "load.sql").write_text("SELECT sum(x) FROM generate_series(1, 15000) x")
     command = ["pgbench", "--no-vacuum", "--client=300", "--time=120", "--progress=2",
                "--file", tmp_path / "load.sql"]
     with ExitStack() as stack:
@@ -135,8 +141,8 @@ def test_login_overtakes_yielding_statements(cluster, tmp_path):
         statement_seconds = float(re.search(r"lat (\S+) ms", load.stderr.readline())[1]) / 1000
         login_seconds = timeit.repeat(
             lambda: cluster.open_wire_connection().close_connection(), number=1)
-    # A login that waits in that queue at each of its steps takes as long as several statements.
-    assert min(login_seconds) < 2 * statement_seconds
+    # A statement passes that queue several times, and so would a login that waited in it.
+    assert min(login_seconds) < statement_seconds / 5
 
 
 def test_surplus_clients_leave_descriptors_for_nodes(cluster, session):

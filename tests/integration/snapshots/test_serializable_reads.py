@@ -46,6 +46,23 @@ def test_serializable_validates_foreign_key_read_after_rollback_to(server):
     assert {first.try_query("COMMIT").sqlstate, second_result.sqlstate} == {None, "40001"}
 
 
+def test_serializable_rejects_key_seen_as_both_present_and_absent(cluster):
+    """`first` gets 23505 from a row that exists neither at its snapshot nor at its commit."""
+    first, second = cluster.open_sessions(2)
+    second.run_query("""
+        CREATE TABLE users (id int PRIMARY KEY, name text);
+        CREATE TABLE logins (user_id int);
+        SELECT create_distributed_table('users', 'id');
+        CREATE UNIQUE INDEX ON users (name)""")
+    first.run_query("BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO logins VALUES (1)")
+    second.run_query("INSERT INTO users VALUES (1, 'a')")
+    first.run_query("SAVEPOINT nested")
+    assert first.try_query("INSERT INTO users VALUES (1, 'a')").sqlstate == "23505"
+    assert first.run_query("ROLLBACK TO nested; SELECT * FROM users WHERE name = 'a'") == []
+    second.run_query("DELETE FROM users")
+    assert first.try_query("COMMIT").sqlstate == "40001"
+
+
 def test_serializable_validates_upsert_read_after_rollback_to(server):
     """`first` reads a price with ON CONFLICT ... RETURNING, rolls back to a savepoint and inserts a
     quote. `second` sees no quote and changes the price.

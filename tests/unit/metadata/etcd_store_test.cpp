@@ -20,19 +20,32 @@
 namespace tessera {
 namespace {
 
-// A loopback socket that listens and never answers.
-class SilentListener {
+// Only TimesOutAndUsesTheNextMember tests a timeout. The others must not depend on the machine's
+// load.
+constexpr auto kTestRequestTimeout = 60s;
+
+// A bound loopback socket. The kernel assigns its port to no other socket, but with SO_REUSEADDR a
+// server can listen on it.
+class ReservedPort {
  public:
-  SilentListener() : descriptor_(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
+  ReservedPort() : descriptor_(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
     sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
     auto* generic_address = reinterpret_cast<sockaddr*>(&address);
     socklen_t size = sizeof(address);
-    TESSERA_CHECK(bind(descriptor_, generic_address, size) == 0 && listen(descriptor_, 4) == 0 &&
-                      getsockname(descriptor_, generic_address, &size) == 0,
-                  "could not listen: errno {}", errno);
+    const int is_enabled = 1;
+    TESSERA_CHECK(
+        setsockopt(descriptor_, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled)) == 0 &&
+            bind(descriptor_, generic_address, size) == 0 &&
+            getsockname(descriptor_, generic_address, &size) == 0,
+        "could not bind: errno {}", errno);
     address_ = fmt::format("127.0.0.1:{}", ntohs(address.sin_port));
   }
-  ~SilentListener() { close(descriptor_); }
+  ~ReservedPort() { close(descriptor_); }
+
+  // Connections then succeed, and get no response.
+  void start_listening() const {
+    TESSERA_CHECK(listen(descriptor_, 4) == 0, "could not listen: errno {}", errno);
+  }
 
   [[nodiscard]] const std::string& get_address() const { return address_; }
 
@@ -48,12 +61,7 @@ class EtcdStoreTest : public testing::Test {
 
   void SetUp() override {
     ASSERT_NE(mkdtemp(directory_.data()), nullptr);
-    std::string peer_url;
-    {
-      const SilentListener client_listener;
-      address_ = client_listener.get_address();
-      peer_url = "http://" + SilentListener().get_address();
-    }
+    const std::string peer_url = "http://" + peer_port_.get_address();
     std::vector<std::string> command = {"etcd",
                                         "--data-dir=" + directory_,
                                         "--listen-client-urls=http://" + address_,
@@ -70,7 +78,7 @@ class EtcdStoreTest : public testing::Test {
     for (std::string& argument : command) arguments.push_back(argument.data());
     arguments.push_back(nullptr);
     ASSERT_EQ(posix_spawnp(&pid_, "etcd", nullptr, nullptr, arguments.data(), environ), 0);
-    store_ = create_etcd_store(loop_, {address_});
+    store_ = create_etcd_store(loop_, {address_}, nullptr, kTestRequestTimeout);
   }
 
   void TearDown() override {
@@ -89,7 +97,8 @@ class EtcdStoreTest : public testing::Test {
   Task<> run_after_startup(Task<> scenario) {
     co_await loop_.yield_thread();
     const TimePoint deadline = loop_.get_time() + 60s;
-    while (!(co_await store_->read_records("a")).has_value() && loop_.get_time() < deadline) {
+    while (!(co_await store_->read_records("a")).has_value()) {
+      TESSERA_CHECK(loop_.get_time() < deadline, "etcd has not started on {}", address_);
       co_await loop_.sleep_for(50ms);
     }
     co_await scenario;
@@ -97,7 +106,9 @@ class EtcdStoreTest : public testing::Test {
   }
 
   std::string directory_ = testing::TempDir() + "etcd_store_test.XXXXXX";
-  std::string address_;
+  ReservedPort client_port_;
+  ReservedPort peer_port_;
+  std::string address_ = client_port_.get_address();
   pid_t pid_ = 0;
   std::unique_ptr<ProcessRuntime> runtime_ =
       create_process_runtime({.should_handle_signals = false});
@@ -175,7 +186,8 @@ Task<> check_member_rotation(MetadataStore& store) {
 }
 
 TEST_F(EtcdStoreTest, TimesOutAndUsesTheNextMember) {
-  const SilentListener listener;
+  const ReservedPort listener;
+  listener.start_listening();
   const auto store = create_etcd_store(loop_, {listener.get_address(), address_});
   run_scenario(check_member_rotation(*store));
 }
@@ -188,7 +200,7 @@ Task<> write_revisions(MetadataStore& store, int revision_count) {
 
 TEST_F(EtcdStoreTest, CompactsOldRevisions) {
   run_scenario(write_revisions(*store_, 2000));
-  HttpClient client(address_, 10s);
+  HttpClient client(address_, kTestRequestTimeout);
   EXPECT_THAT(client.send_post("/v3/kv/range", R"({"key": "YQ==", "revision": "999"})").body,
               testing::HasSubstr("has been compacted"));
   EXPECT_EQ(client.send_post("/v3/kv/range", R"({"key": "YQ==", "revision": "1000"})").status_code,
@@ -197,7 +209,7 @@ TEST_F(EtcdStoreTest, CompactsOldRevisions) {
 
 HttpResponse put_large_value(const std::string& address) {
   const std::string value = absl::Base64Escape(std::string(size_t{1} << 20, 'x'));
-  return HttpClient(address, 10s)
+  return HttpClient(address, kTestRequestTimeout)
       .send_post("/v3/kv/put", fmt::format(R"({{"key": "YQ==", "value": "{}"}})", value));
 }
 

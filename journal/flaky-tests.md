@@ -1,0 +1,22 @@
+# Tests that failed now and then
+
+Each of these failed in some run of `.ci/run` without a bug in the change that it checked.
+
+| Test | Cause | Change |
+|---|---|---|
+| `EtcdStoreTest.*` | The fixture closed two ephemeral ports before etcd bound them. Each request also had to finish in 1.5 s, and a defragmentation with real syncs in 10 s | The ports stay bound with `SO_REUSEADDR`, so the kernel gives them to nobody else. Only the test of timeouts has the short one. The assertions are the same |
+| `test_freed_pages_stay_resident_only_while_busy` | Retention needs 15% of a core for 3 s, which an overloaded machine does not give | A preloaded library simulates the CPU clock, and the test waits until retention is on. The thresholds are the same |
+| `test_increment_is_a_mutex` | [A needless deadlock](bugs/revalidation-deadlocks-with-waiter.md) | Fixed in the product |
+| `test_reruns.py` | It needed 16 commits of other clients within a sleep of 50 ms | The test's sessions make those commits |
+| `test_escrow.py`, `test_workload.py` | pgbench's logins could take its whole `--time` | Fixed numbers of transactions |
+| `start_speculative_transactions`, `test_statement_overtakes_queued_handshakes` | Sleeps ordered the waiters, and a response raced 400 handshakes | Lock waits, and the order of epoll events |
+| `test_survivor_readmits_abandoned_majority` | Unknown: a paused worker was gone, without a log line | See below |
+
+The other fixtures take their ports from `harness/ports.py`, which locks them, or keep the listening socket. `tessera cluster start` uses
+only ports outside the ephemeral range.
+
+## The paused worker that was gone
+
+Only SIGKILL ends a stopped process, and the kernel's log had no entry of the OOM killer. With `pid_max` at 32,768, pids wrap about once
+a minute under load, so a signal to a recycled pid fits. `test_start_nodes.py` could send one, and now checks the pid file's lock first.
+That is an inference. The harness now keeps the exit status of each node, so a recurrence shows whether it was a signal or a crash.
