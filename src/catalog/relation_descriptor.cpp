@@ -353,6 +353,8 @@ void encode_entry_fields(const RelationDescriptor& descriptor, proto::StoredRela
     stored_reference.set_relation_oid(reference.relation_oid);
     stored_reference.set_enum_definition(encode_type_definition(reference.named_type));
     stored_reference.set_encoded_routine(reference.encoded_routine);
+    if (reference.original_field_count)
+      stored_reference.set_original_field_limit(*reference.original_field_count + 1);
   }
   stored.set_kind(static_cast<uint32_t>(descriptor.kind));
   for (const TriggerDescriptor& trigger : descriptor.triggers)
@@ -393,6 +395,8 @@ void decode_entry_fields(const proto::StoredRelation& stored, RelationDescriptor
              ? TypeId::kNone
              : decode_type_definition(reference.oid(), reference.enum_definition()),
          reference.encoded_routine()});
+    if (reference.original_field_limit() != 0)
+      descriptor.references.back().original_field_count = reference.original_field_limit() - 1;
   }
   descriptor.kind = static_cast<RelationKind>(stored.kind());
   for (const auto& trigger : stored.triggers())

@@ -234,6 +234,8 @@ struct ObjectReference {
   TypeId named_type = TypeId::kNone;
   // A copy of the function's descriptor, so that binding the text needs no catalog.
   std::string encoded_routine{};
+  // In a view, once the function's result has gained fields: the number of those that it sees.
+  std::optional<uint32_t> original_field_count{};
 
   bool operator==(const ObjectReference&) const = default;
 };

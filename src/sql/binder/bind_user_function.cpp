@@ -1,6 +1,7 @@
 #include "sql/binder/binder.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/function_inlining.h"
+#include "sql/binder/record_uses.h"
 #include "sql/binder/routine_definition.h"
 #include "sql/binder/side_effects.h"
 #include "sql/binder/user_aggregates.h"
@@ -126,7 +127,7 @@ ExpressionPtr ExpressionBinder::try_bind_user_function(const ast::Expression& ca
     throw;
   }
   const UserFunction& function = *bound.function;
-  const DataType type = function.value_type;
+  const DataType type = get_visible_result_type(state_, function);
   if (function.routine->get_routine().is_aggregate() && !function.aggregation) {
     throw SqlError(SqlState::kFeatureNotSupported,
                    "calling aggregate {} is not supported, because a function has the same name",
@@ -140,7 +141,9 @@ ExpressionPtr ExpressionBinder::try_bind_user_function(const ast::Expression& ca
   if (state_.expanding_views.empty()) state_.called_functions[call.position] = function.routine;
   const bool returns_set = function.routine->get_routine().returns_set;
   ExpressionPtr result =
-      try_inline_function(state_.context, bound, /*is_required=*/state_.row_table != nullptr);
+      type != function.value_type
+          ? nullptr
+          : try_inline_function(state_.context, bound, /*is_required=*/state_.row_table != nullptr);
   if (!result && state_.row_table != nullptr && rules_.name != "transform expression" &&
       (rules_.name == "check constraint" || function.volatility == Volatility::kImmutable)) {
     throw SqlError(SqlState::kFeatureNotSupported, "function {} is not supported in this {}",

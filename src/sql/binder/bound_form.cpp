@@ -34,7 +34,7 @@ std::vector<ExpressionSite> list_expression_sites(const RelationDescriptor& tabl
   return sites;
 }
 
-// Hashes everything in `table` that binding `site` depends on.
+// Identifies `site` and the types that it names. The hash is stored.
 uint64_t compute_site_key(const RelationDescriptor& table, const ExpressionSite& site) {
   std::string inputs = fmt::format("{} {}", static_cast<int>(site.kind), site.text);
   std::set<TypeId> added_types;
@@ -62,12 +62,15 @@ uint64_t compute_site_key(const RelationDescriptor& table, const ExpressionSite&
   for (const ObjectReference& reference : table.references) {
     if (oids.contains(reference.oid)) inputs += reference.encoded_routine;
   }
-  if (mentions_whole_row(site.text)) add_type(intern_row_type(table));
+  // NEW follows all columns of OLD. The keys of release 0.4, whose forms can be stale, lack this.
+  if (site.kind == Kind::kTriggerCondition || mentions_whole_row(site.text))
+    add_type(intern_row_type(table));
   return XXH3_64bits(inputs.data(), inputs.size());
 }
 
-ExpressionPtr bind_site(const BindingContext& context, const RelationDescriptor& table,
+ExpressionPtr bind_site(const BindingContext& context, const RelationDescriptor& owner,
                         const ExpressionSite& site) {
+  const RelationDescriptor table = copy_binding_inputs(owner, site.text);
   // Separate from the statement's: there are no parameters or subqueries, and date and time
   // literals do not depend on the session.
   StatementState state(context);
@@ -133,6 +136,8 @@ std::string encode_bound_form(const RelationDescriptor& table, const Expression&
   return stored.SerializeAsString();
 }
 
+// Returns null if the form needs the definition of a type that `table` no longer has, which release
+// 0.4 could store.
 ExpressionPtr decode_bound_form(const BindingContext& context, const RelationDescriptor& table,
                                 const std::string& bytes) {
   const auto check_encoding = [&](bool is_valid, std::string_view part) {
@@ -147,6 +152,9 @@ ExpressionPtr decode_bound_form(const BindingContext& context, const RelationDes
   });
   ExpressionList nodes;
   for (const proto::ExpressionNode& message : stored.nodes()) {
+    for (const proto::ValueType* type : {&message.type(), &message.cast_source()}) {
+      if (type->oid() >= kFirstUserTypeOid && type->definition().empty()) return nullptr;
+    }
     Expression node = decode_expression_node(message);
     for (const uint32_t id : message.children()) {
       check_encoding(id > 0 && id <= nodes.size(), "child");
@@ -163,32 +171,51 @@ ExpressionPtr decode_bound_form(const BindingContext& context, const RelationDes
   return nodes.back();
 }
 
+// Returns an empty string if `site` has no bound form.
+std::string try_encode_site(const BindingContext& context, const RelationDescriptor& table,
+                            const ExpressionSite& site) {
+  try {
+    const ExpressionPtr bound = bind_site(context, table, site);
+    // The encoding has no form for the call of a stored function.
+    return find_user_call(*bound) == nullptr ? encode_bound_form(table, *bound) : "";
+  } catch (const SqlError& error) {
+    if (error.sqlstate == SqlState::kQueryCanceled || error.sqlstate == SqlState::kOutOfMemory)
+      throw;
+    return "";
+  }
+}
+
+bool has_same_binding(const BindingContext& context, const RelationDescriptor& previous,
+                      const RelationDescriptor& table, const ExpressionSite& site) {
+  return copy_binding_inputs(previous, site.text) == copy_binding_inputs(table, site.text) ||
+         try_encode_site(context, previous, site) == try_encode_site(context, table, site);
+}
+
 }  // namespace
 
 ExpressionPtr load_table_expression(const BindingContext& context, const RelationDescriptor& table,
                                     const ExpressionSite& site) {
   const auto stored = table.bound_expressions.find(compute_site_key(table, site));
-  return stored != table.bound_expressions.end() ? decode_bound_form(context, table, stored->second)
-                                                 : bind_site(context, table, site);
+  const ExpressionPtr decoded = stored != table.bound_expressions.end()
+                                    ? decode_bound_form(context, table, stored->second)
+                                    : nullptr;
+  return decoded ? decoded : bind_site(context, table, site);
 }
 
-void update_bound_expressions(const BindingContext& context, RelationDescriptor& table) {
+void update_bound_expressions(const BindingContext& context, RelationDescriptor& table,
+                              const RelationDescriptor* previous) {
   // The encodings do not need the interned types.
   RecordTypeReferences record_types;
   const RecordTypeScope type_scope(&record_types);
   auto old_expressions = std::exchange(table.bound_expressions, {});
   for (const ExpressionSite& site : list_expression_sites(table)) {
     const uint64_t key = compute_site_key(table, site);
-    table.bound_expressions.insert(old_expressions.extract(key));
     if (table.bound_expressions.contains(key)) continue;
-    try {
-      // The encoding has no form for the call of a stored function.
-      if (const ExpressionPtr bound = bind_site(context, table, site);
-          find_user_call(*bound) == nullptr)
-        table.bound_expressions.emplace(key, encode_bound_form(table, *bound));
-    } catch (const SqlError& error) {
-      if (error.sqlstate == SqlState::kQueryCanceled || error.sqlstate == SqlState::kOutOfMemory)
-        throw;
+    if (auto old_form = old_expressions.extract(key);
+        old_form && (previous == nullptr || has_same_binding(context, *previous, table, site))) {
+      table.bound_expressions.insert(std::move(old_form));
+    } else if (std::string encoding = try_encode_site(context, table, site); !encoding.empty()) {
+      table.bound_expressions.emplace(key, std::move(encoding));
     }
   }
 }

@@ -5,7 +5,8 @@
 // A table stores each of its expressions twice: as text, which is displayed, and in bound form,
 // which is evaluated. The bound form keeps its operators, casts and literal types when a release or
 // a new overload would resolve the text differently. It is stored under a hash of the text and of
-// the types that it uses, so DDL that changes either has the text bound again.
+// the types that it uses. DDL replaces it if the text binds differently before and after the
+// change.
 namespace tessera {
 
 // One default, generation expression, check, index key, index predicate or WHEN clause of a table.
@@ -31,7 +32,9 @@ ExpressionPtr load_table_expression(const BindingContext& context, const Relatio
                                     const ExpressionSite& site);
 
 // Adds the missing bound forms to `table`, and removes the unused ones. A text that does not bind
-// gets none, and keeps failing the statements that need it.
-void update_bound_expressions(const BindingContext& context, RelationDescriptor& table);
+// gets none, and keeps failing the statements that need it. `previous` is the version whose forms
+// `table` has. It can be null if the columns and references are unchanged.
+void update_bound_expressions(const BindingContext& context, RelationDescriptor& table,
+                              const RelationDescriptor* previous = nullptr);
 
 }  // namespace tessera

@@ -16,6 +16,16 @@ RelationDescriptor make_domain_table(const DomainDefinition& domain) {
   for (const TypeId type : domain.expression_types) add_named_type_reference(type, table);
   for (const auto& [oid, encoded_routine] : domain.functions)
     table.references.push_back({.oid = oid, .encoded_routine = encoded_routine});
+  // An inherited default calls the functions of a base domain. Release 0.4 stored no copies of
+  // them.
+  for (TypeId base = domain.base_type.domain; is_domain_type(base);
+       base = get_domain_definition(base).base_type.domain) {
+    for (const auto& [oid, encoded_routine] : get_domain_definition(base).functions) {
+      if (mentions_object(domain.default_expression, oid) &&
+          std::ranges::count(table.references, oid, &ObjectReference::oid) == 0)
+        table.references.push_back({.oid = oid, .encoded_routine = encoded_routine});
+    }
+  }
   return table;
 }
 

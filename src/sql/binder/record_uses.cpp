@@ -46,9 +46,24 @@ const RecordUse* RecordUses::find_use(const ast::Expression& node) const {
 }
 
 bool has_changed_sources(const BindingContext& context, const RelationDescriptor& view) {
-  return std::ranges::any_of(view.get_view().sources, [&](const ViewSource& source) {
-    return has_changed_columns(context, source);
-  });
+  const auto has_added_fields = [](const ObjectReference& reference) {
+    return reference.original_field_count.has_value();
+  };
+  return std::ranges::any_of(view.references, has_added_fields) ||
+         std::ranges::any_of(view.get_view().sources, [&](const ViewSource& source) {
+           return has_changed_columns(context, source);
+         });
+}
+
+DataType get_visible_result_type(const StatementState& state, const UserFunction& function) {
+  if (!state.uses_original_rows || state.expanding_views.empty()) return function.value_type;
+  for (const ObjectReference& reference : state.expanding_views.back()->references) {
+    if (reference.oid != function.routine->oid || !reference.original_field_count) continue;
+    const std::span<const RecordField> fields = get_record_fields(function.value_type.id);
+    const size_t count = std::min<size_t>(*reference.original_field_count, fields.size());
+    return intern_record_type({fields.begin(), fields.begin() + static_cast<ptrdiff_t>(count)});
+  }
+  return function.value_type;
 }
 
 RecordUse* find_recorded_use(StatementState& state, const ast::Expression& node) {

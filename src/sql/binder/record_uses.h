@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "sql/binder/statement_state.h"
+#include "sql/plan/user_function.h"
 
 // A whole row in a view has the current columns of its table, but the view's text selects and
 // expands the fields that it had at the definition. Those are still the first fields, because such
@@ -42,8 +43,13 @@ struct ViewExpansion {
   std::optional<RecordUses> original_uses{};
 };
 
-// Whether a column of a source of `view` has been renamed or added since its definition.
+// Whether a column of a source or function of `view` has been renamed or added since its
+// definition.
 bool has_changed_sources(const BindingContext& context, const RelationDescriptor& view);
+
+// Returns the type that the result of `function` has for the query being bound: that of the view's
+// definition if the query uses original rows.
+DataType get_visible_result_type(const StatementState& state, const UserFunction& function);
 
 // Returns the entry for `node` in StatementState::record_uses, or null if it is not recorded.
 RecordUse* find_recorded_use(StatementState& state, const ast::Expression& node);

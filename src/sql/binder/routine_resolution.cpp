@@ -215,6 +215,8 @@ BoundRoutineCall bind_routine_call(StatementState& state, const RoutineArguments
       values = {state.builder.build_internal_call(kMakeArray, type.id, std::move(values))};
     }
     if (values.empty()) values = {bind_parameter_default(state, routine, routine.columns[index])};
+    // An original row can lack fields of `type`. That binding only collects names.
+    if (state.uses_original_rows && is_record_type(type.id)) values = {make_constant({}, type)};
     bound.inputs.push_back(state.builder.coerce(values[0], type));
   }
   return bound;

@@ -63,6 +63,13 @@ std::optional<uint32_t> find_selected_column(const ast::Expression& node,
   return is_selection ? table.find_column(node.text) : std::nullopt;
 }
 
+// Returns "old" or "new" if `node` of a WHEN clause is that row, and otherwise null. Each column
+// there has a qualifier.
+const std::string* find_trigger_row(const ast::Expression& node) {
+  if (node.kind == Syntax::kStar) return &node.qualifier;
+  return node.kind == Syntax::kColumn && node.qualifier.empty() ? &node.text : nullptr;
+}
+
 }  // namespace
 
 std::optional<ast::Expression> expand_table_rows(const ast::Expression& row,
@@ -121,10 +128,40 @@ std::string StoredTextWriter::write_expression(const ast::Expression& expression
 
 std::string StoredTextWriter::write_trigger_condition(const ast::Expression& condition,
                                                       const RelationDescriptor& table) {
-  const auto replace_node = [&](const ast::Expression& node) {
-    if (node.kind != Syntax::kColumn) return replace_literal(node);
+  const auto write_column = [](const std::string& row_name, uint32_t index) {
+    return row_name + '.' + format_placeholder({Kind::kColumn, index});
+  };
+  const auto replace_node = [&](const ast::Expression& node) -> std::string {
+    // A later column can be called "old" or "new".
+    if (const std::string* row_name = find_trigger_row(node)) return format_name(*row_name) + ".*";
+    if (node.kind == Syntax::kRow) {
+      std::vector<std::string> fields;
+      for (const ast::Expression& field : node.arguments) {
+        const bool is_expansion = field.kind == Syntax::kStar || is_field_expansion(field);
+        const std::string* row_name =
+            find_trigger_row(is_field_expansion(field) ? field.arguments[0] : field);
+        if (row_name == nullptr || !is_expansion) {
+          const std::string text = write_trigger_condition(field, table);
+          fields.push_back(row_name == nullptr ? text : fmt::format("COALESCE({})", text));
+          continue;
+        }
+        for (uint32_t index = 0; index < table.columns.size(); ++index) {
+          if (!table.columns[index].is_dropped) fields.push_back(write_column(*row_name, index));
+        }
+      }
+      return fmt::format("ROW({})", fmt::join(fields, ", "));
+    }
     const std::optional<uint32_t> index = table.find_column(node.text);
-    return index ? node.qualifier + '.' + format_placeholder({Kind::kColumn, *index}) : "";
+    if (index && node.kind == Syntax::kColumn) return write_column(node.qualifier, *index);
+    if (!index || !find_selected_column(node, table)) return replace_literal(node);
+    if (const std::string* row_name = find_trigger_row(node.arguments[0]))
+      return write_column(*row_name, *index);
+    const std::string record = write_trigger_condition(node.arguments[0], table);
+    const bool has_row = record.find(R"("old".*)") != std::string::npos ||
+                         record.find(R"("new".*)") != std::string::npos;
+    return fmt::format(
+        "({}).{}", record,
+        has_row ? format_placeholder({Kind::kColumn, *index}) : format_name(node.text));
   };
   return format_expression(
       condition,

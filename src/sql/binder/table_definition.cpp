@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 
 #include "sql/binder/binder.h"
+#include "sql/binder/bound_form.h"
 #include "sql/binder/collation.h"
 #include "sql/binder/errors.h"
 #include "sql/binder/scope.h"
@@ -205,6 +206,11 @@ void validate_stored_expressions(const BindingContext& context,
   try {
     StoredExpressionCache::load_expressions(context,
                                             std::make_shared<RelationDescriptor>(relation));
+    for (const TriggerDescriptor& trigger : relation.triggers) {
+      if (trigger.condition.empty()) continue;
+      load_table_expression(context, relation,
+                            {ExpressionSite::Kind::kTriggerCondition, trigger.condition});
+    }
   } catch (SqlError& error) {
     // It refers to the stored text.
     error.position = 0;

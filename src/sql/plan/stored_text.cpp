@@ -194,6 +194,26 @@ bool mentions_object(std::string_view text, uint32_t oid) {
   });
 }
 
+RelationDescriptor copy_binding_inputs(const RelationDescriptor& owner, std::string_view text) {
+  RelationDescriptor copy{.version = std::min<uint64_t>(owner.version, 1),
+                          .name = owner.name,
+                          .schema = owner.schema,
+                          .oid = owner.oid,
+                          .kind = owner.kind};
+  copy.columns.reserve(owner.columns.size());
+  for (const ColumnDescriptor& column : owner.columns) {
+    copy.columns.push_back({.name = column.name,
+                            .type = column.type,
+                            .is_dropped = column.is_dropped,
+                            .is_generated = column.is_generated});
+  }
+  for (const ObjectReference& reference : owner.references) {
+    if (reference.encoded_routine.empty() || mentions_object(text, reference.oid))
+      copy.references.push_back(reference);
+  }
+  return copy;
+}
+
 void add_named_type_reference(DataType used_type, RelationDescriptor& owner) {
   const TypeId type = find_named_type(used_type);
   if (type == TypeId::kNone) return;
@@ -204,10 +224,9 @@ void add_named_type_reference(DataType used_type, RelationDescriptor& owner) {
 }
 
 void add_function_reference(const RelationDescriptor& function, RelationDescriptor& owner) {
-  std::erase_if(owner.references,
-                [&](const auto& reference) { return reference.oid == function.oid; });
-  owner.references.push_back(
-      {.oid = function.oid, .encoded_routine = encode_relation_descriptor(function)});
+  const auto reference = std::ranges::find(owner.references, function.oid, &ObjectReference::oid);
+  (reference != owner.references.end() ? *reference : owner.references.emplace_back(function.oid))
+      .encoded_routine = encode_relation_descriptor(function);
 }
 
 ObjectReference make_relation_reference(const RelationDescriptor& relation) {

@@ -66,6 +66,10 @@ bool mentions_column(std::string_view text, uint32_t column_index);
 bool mentions_whole_row(std::string_view text);
 bool mentions_object(std::string_view text, uint32_t oid);
 
+// Returns all of `owner` that binding its stored expression `text` can read. It lacks the functions
+// of other expressions, which can be better matches for a call.
+RelationDescriptor copy_binding_inputs(const RelationDescriptor& owner, std::string_view text);
+
 // Keeps the named type of `type`, if it has one, available to the stored text of `owner`.
 void add_named_type_reference(DataType used_type, RelationDescriptor& owner);
 // Adds or replaces the copy of `function` in `owner`.

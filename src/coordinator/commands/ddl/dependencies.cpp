@@ -2,6 +2,7 @@
 
 #include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/commands/ddl/table_storage.h"
+#include "coordinator/commands/ddl/trigger_ddl.h"
 #include "coordinator/introspection/system_catalogs/oid_aliases.h"
 #include "coordinator/introspection/system_catalogs/system_table.h"
 #include "sql/plan/stored_text.h"
@@ -163,12 +164,23 @@ Task<> drop_dependent_defaults(SessionContext& session, const RelationDescriptor
   const std::vector<DescriptorPtr> tables = co_await lock_dependents(session, relation, is_table);
   for (const DescriptorPtr& table : tables) {
     RelationDescriptor changed = *table;
-    for (ColumnDescriptor& column : changed.columns) {
-      const auto is_dropped = [&](const ObjectReference& reference) {
+    const auto mentions_dropped_object = [&](const std::string& text) {
+      return std::ranges::any_of(table->references, [&](const ObjectReference& reference) {
         return (index_oid ? reference.oid == *index_oid : reference.relation_oid == relation.oid) &&
-               mentions_object(column.default_expression, reference.oid);
-      };
-      if (std::ranges::none_of(table->references, is_dropped)) continue;
+               mentions_object(text, reference.oid);
+      });
+    };
+    drop_dependent_triggers(
+        changed, [&](const auto& trigger) { return mentions_dropped_object(trigger.condition); },
+        object, cascade);
+    std::erase_if(changed.check_constraints, [&](const CheckConstraint& check) {
+      if (!mentions_dropped_object(check.expression)) return false;
+      cascade.add_dependent(fmt::format("constraint {} on {}", check.name, describe_entry(*table)),
+                            object);
+      return true;
+    });
+    for (ColumnDescriptor& column : changed.columns) {
+      if (!mentions_dropped_object(column.default_expression)) continue;
       const std::string description =
           fmt::format("column {} of {}", column.name, describe_entry(*table));
       if (column.identity != ColumnIdentity::kNone) {

@@ -1,6 +1,7 @@
 #include "catalog/entry_types.h"
 #include "coordinator/commands/ddl/alter_table.h"
 #include "coordinator/commands/ddl/composite_types.h"
+#include "coordinator/commands/ddl/distribution.h"
 #include "coordinator/commands/ddl/domains.h"
 #include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/commands/ddl/table_storage.h"
@@ -10,6 +11,7 @@
 #include "coordinator/schema/locks/definition_locks.h"
 #include "sql/functions/quoting.h"
 #include "sql/plan/stored_text.h"
+#include "types/type_dependencies.h"
 
 namespace tessera {
 namespace {
@@ -39,6 +41,20 @@ std::vector<ast::AlterAction> list_column_drops(const RelationDescriptor& table,
         {.kind = ast::AlterAction::Kind::kDropColumn, .name = column.name, .is_cascading = true});
   }
   return actions;
+}
+
+// Whether `actions` drop the distribution column of `table` because of a temporary object.
+bool drops_temporary_distribution(const RelationDescriptor& table, const RelationDescriptor& entry,
+                                  std::span<const ast::AlterAction> actions) {
+  if (!table.is_hash_distributed()) return false;
+  const ColumnDescriptor& column = table.columns[table.placement.distribution_column];
+  const auto is_temporary_type = [](TypeId type) {
+    const TypeId named_type = find_named_type(resolve_domain(type));
+    return named_type != TypeId::kNone && is_temporary_schema(get_type_identity(named_type).schema);
+  };
+  return std::ranges::count(actions, column.name, &ast::AlterAction::name) > 0 &&
+         (entry.persistence == RelationPersistence::kTemporary ||
+          contains_type(column.type.get_declared_type(), is_temporary_type));
 }
 
 // Drops the defaults, checks and indexes of the locked `table` that name the type of `entry`.
@@ -121,6 +137,12 @@ Task<> drop_type_uses(SessionContext& session, const RelationDescriptor& entry,
       co_await alter_composite_type(session, user, actions);
     } else {
       if (cascade.is_cascading()) user = co_await exclude_table_readers(session, user);
+      // The end of a session cannot be refused.
+      if (drops_temporary_distribution(*user, entry, actions)) {
+        const ast::TableName name{.schema = user->schema, .name = user->name};
+        co_await undistribute_table(session, name);
+        user = co_await session.catalog.lock_entry(get_oid_key(*listed));
+      }
       if (user->kind == RelationKind::kTable) co_await alter_table(session, user, actions);
       user = co_await session.catalog.lock_entry(get_oid_key(*listed));
       co_await drop_table_expressions(session, user, entry, cascade);

@@ -5,12 +5,14 @@
 #include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/commands/ddl/table_storage.h"
 #include "coordinator/commands/ddl/type_users.h"
+#include "coordinator/execution/statement_compiler.h"
 #include "coordinator/routines/procedural/interpreter.h"
 #include "coordinator/routines/session_functions.h"
 #include "coordinator/state/session_computation.h"
 #include "sql/binder/binder.h"
 #include "sql/binder/domains.h"
 #include "sql/binder/table_definition.h"
+#include "sql/binder/view_binder.h"
 #include "sql/functions/polymorphism.h"
 #include "sql/plan/stored_text.h"
 
@@ -38,22 +40,56 @@ Task<> record_body_names(SessionCatalog& catalog, const ast::Statement& query, s
   }
 }
 
-// A view can select the fields of a function's result by name or by position.
-void reject_changed_fields(const RelationDescriptor& view, const RelationDescriptor& function) {
-  const TypeId type = get_result_type(function).id;
-  if (!is_record_type(type)) return;
-  const RelationDescriptor old_function = decode_relation_descriptor(
-      std::ranges::find(view.references, function.oid, &ObjectReference::oid)->encoded_routine);
-  const auto old_fields = get_record_fields(get_result_type(old_function).id);
+// Whether the records within two versions of a type have the same fields. With `allows_additions`,
+// `type` itself can have further ones.
+bool has_same_fields(TypeId old_type, TypeId type, bool allows_additions) {
+  if (is_array_type(old_type) && is_array_type(type))
+    return has_same_fields(get_element_type(old_type), get_element_type(type), false);
+  if (!is_record_type(old_type) || !is_record_type(type)) return true;
+  const auto old_fields = get_record_fields(old_type);
+  const auto fields = get_record_fields(type);
   const auto is_same_field = [](const RecordField& left, const RecordField& right) {
-    return left.name == right.name && get_type_oid(left.type.id) == get_type_oid(right.type.id);
+    return left.name == right.name && get_type_oid(left.type.id) == get_type_oid(right.type.id) &&
+           has_same_fields(left.type.id, right.type.id, false);
   };
-  if (std::ranges::mismatch(old_fields, get_record_fields(type), is_same_field).in1 ==
-      old_fields.end())
-    return;
-  throw SqlError(SqlState::kFeatureNotSupported,
-                 "cannot change the columns of type {} because {} uses them",
-                 format_type_name(type), describe_entry(view));
+  return std::ranges::mismatch(old_fields, fields, is_same_field).in1 == old_fields.end() &&
+         (allows_additions || fields.size() == old_fields.size());
+}
+
+// A view can select the fields of a function's result by name or by position. It sees no later
+// ones.
+void hide_added_fields(RelationDescriptor& view, const RelationDescriptor& function) {
+  ObjectReference& reference =
+      *std::ranges::find(view.references, function.oid, &ObjectReference::oid);
+  const RelationDescriptor old_function = decode_relation_descriptor(reference.encoded_routine);
+  const TypeId old_type = get_result_type(old_function).id;
+  const TypeId type = get_result_type(function).id;
+  const auto is_same_output = [](const RecordField& left, const RecordField& right) {
+    return has_same_fields(left.type.id, right.type.id, /*allows_additions=*/false);
+  };
+  if (!has_same_fields(old_type, type, /*allows_additions=*/true) ||
+      (type == TypeId::kRecord &&
+       !std::ranges::equal(list_output_fields(old_function), list_output_fields(function),
+                           is_same_output))) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "cannot change the columns of type {} because {} uses them",
+                   format_type_name(type), describe_entry(view));
+  }
+  if (!reference.original_field_count &&
+      !has_same_fields(old_type, type, /*allows_additions=*/false))
+    reference.original_field_count = get_record_fields(old_type).size();
+}
+
+// An argument can be a row constructor, and a result can be compared with one.
+Task<> validate_view(SessionContext& session, DescriptorPtr view) {
+  std::vector<DescriptorPtr> tables{view};
+  co_await session.catalog.add_view_sources(tables, SessionCatalog::Source::kCatalog);
+  const auto bind_view = [&](const BindingContext& context) {
+    StatementState state(context);
+    state.adds_presence_markers = true;
+    expand_view(state, *view);
+  };
+  co_await run_binding(session, bind_view, tables);
 }
 
 }  // namespace
@@ -73,8 +109,8 @@ Task<> update_function_users(SessionContext& session, DescriptorPtr function) {
     // The update of a domain changes its tables.
     if (session.catalog.has_changed_entry(*user))
       user = co_await session.catalog.find_object(user->oid);
-    if (user->kind == RelationKind::kView) reject_changed_fields(*user, *function);
     RelationDescriptor changed = make_text_owner(*user);
+    if (user->kind == RelationKind::kView) hide_added_fields(changed, *function);
     add_function_reference(*function, changed);
     if (user->kind != RelationKind::kTable && user->kind != RelationKind::kType) {
       co_await session.catalog.replace_entry(*user, std::move(changed));
@@ -93,6 +129,20 @@ Task<> update_function_users(SessionContext& session, DescriptorPtr function) {
       if (oid == function->oid) encoded_routine = encode_relation_descriptor(*function);
     }
     co_await replace_type(session, user, *user, intern_domain_type(std::move(domain)));
+  }
+}
+
+Task<> validate_function_users(SessionContext& session, DescriptorPtr function) {
+  for (const DescriptorPtr& user : co_await session.catalog.list_dependents(*function)) {
+    try {
+      if (user->kind == RelationKind::kView) co_await validate_view(session, user);
+    } catch (const SqlError& error) {
+      if (!is_compilation_error(error) && error.sqlstate != SqlState::kStalePlan) throw;
+      throw SqlError(SqlState::kFeatureNotSupported,
+                     "cannot change the columns of a type of {} because {} uses them",
+                     describe_entry(*function), describe_entry(*user))
+          .with_detail(fmt::format("It would be invalid: {}.", error.message));
+    }
   }
 }
 

@@ -1,6 +1,7 @@
 #include "coordinator/commands/ddl/table_like.h"
 
 #include <absl/strings/str_join.h>
+#include "catalog/entry_types.h"
 #include "coordinator/commands/ddl/sequence_ddl.h"
 #include "coordinator/schema/catalog/stored_sql.h"
 #include "sql/binder/collation.h"
@@ -131,6 +132,24 @@ Task<DescriptorPtr> open_like_source(SessionContext& session, const ast::TableNa
   throw make_undefined_table_error(name);
 }
 
+// The same, with the names that its types and functions have once they can no longer be renamed.
+Task<DescriptorPtr> open_with_current_names(SessionContext& session, const ast::TableName& name) {
+  DescriptorPtr source = co_await open_like_source(session, name);
+  while (true) {
+    std::vector<uint32_t> oids;
+    for (const DescriptorPtr& entry : list_type_entries(*source))
+      oids.push_back(get_type_entry_oid(entry->get_defined_type()));
+    for (const ObjectReference& reference : source->references) {
+      if (!reference.encoded_routine.empty()) oids.push_back(reference.oid);
+    }
+    if (oids.empty()) co_return source;
+    for (const uint32_t oid : oids)
+      co_await session.catalog.lock_entry(session.catalog.make_oid_key(oid), EntryLock::kReference);
+    const DescriptorPtr current = co_await open_like_source(session, name);
+    if (is_same_version(std::exchange(source, current), current)) co_return current;
+  }
+}
+
 }  // namespace
 
 Task<std::vector<LikeSource>> expand_like_clauses(SessionContext& session,
@@ -138,7 +157,7 @@ Task<std::vector<LikeSource>> expand_like_clauses(SessionContext& session,
   std::vector<LikeSource> sources;
   size_t added_count = 0;
   for (const ast::LikeClause& clause : statement.like_clauses) {
-    const LikeSource source{clause, co_await open_like_source(session, clause.table)};
+    const LikeSource source{clause, co_await open_with_current_names(session, clause.table)};
     co_await lock_used_types(session, *source.table);
     for (const ColumnDescriptor& column : source.table->columns) {
       if (column.is_dropped) continue;

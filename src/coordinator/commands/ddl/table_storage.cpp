@@ -233,16 +233,18 @@ Task<> lock_table_rows(SessionContext& session, const RelationDescriptor& table,
   return change_version(session, table, table.version, table.version, mode);
 }
 
-Task<> bind_table_expressions(SessionContext& session, RelationDescriptor& table) {
+Task<> bind_table_expressions(SessionContext& session, RelationDescriptor& table,
+                              const RelationDescriptor* previous) {
   if (list_stored_texts(table).empty() && table.bound_expressions.empty()) co_return;
-  co_await run_binding(
-      session, [&](const BindingContext& context) { update_bound_expressions(context, table); });
+  co_await run_binding(session, [&](const BindingContext& context) {
+    update_bound_expressions(context, table, previous);
+  });
 }
 
 Task<DescriptorPtr> store_table_version(SessionContext& session, DescriptorPtr table,
                                         RelationDescriptor changed) {
   const LockMode mode = choose_lock_mode(*table, changed);
-  co_await bind_table_expressions(session, changed);
+  co_await bind_table_expressions(session, changed, table.get());
   if (mode == kOnlineChangeLock) {
     co_await session.access_share_locks.lock_table(*table);
     co_await lock_on_shards(session, *table, {mode});
@@ -279,7 +281,7 @@ Task<DescriptorPtr> rewrite_table(SessionContext& session, DescriptorPtr table,
   assign_relation_id(session, changed);
   record_rewrite_origin(*table, changed);
   changed.missing_values.clear();
-  co_await bind_table_expressions(session, changed);
+  co_await bind_table_expressions(session, changed, table.get());
   const auto plan = co_await plan_row_copy(session, *table, changed, new_values);
   co_await load_new_table(session, changed, plan);
   co_await drop_from_shards(session, *table);

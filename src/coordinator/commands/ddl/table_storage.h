@@ -41,7 +41,8 @@ ShardRequest make_lock_request(const SessionContext& session, const RelationDesc
 Task<> run_lock_request(SessionContext& session, ShardRequest request);
 
 // Call it before storing a `table` whose expressions or column types can have changed.
-Task<> bind_table_expressions(SessionContext& session, RelationDescriptor& table);
+Task<> bind_table_expressions(SessionContext& session, RelationDescriptor& table,
+                              const RelationDescriptor* previous = nullptr);
 
 // Makes `changed` the next version of `table`, on its shards and in the catalog, and returns it.
 // The stored rows stay as they are. A change of only options, index names and the validity of

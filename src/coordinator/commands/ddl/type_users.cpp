@@ -5,6 +5,7 @@
 #include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/commands/ddl/table_storage.h"
 #include "coordinator/execution/statement_compiler.h"
+#include "coordinator/schema/locks/definition_locks.h"
 #include "coordinator/state/session_computation.h"
 #include "sql/binder/domains.h"
 #include "sql/binder/table_definition.h"
@@ -83,7 +84,12 @@ class TypeUserUpdate {
         compare_attributes(*std::ranges::find(old_types, get_type_oid(type), get_type_oid), type);
   }
 
+  [[nodiscard]] bool changes_attributes() const { return change_ != AttributeChange::kNone; }
+
   Task<DescriptorPtr> update_user(DescriptorPtr user) {
+    // As in PostgreSQL, a change of an enum does not wait for readers. It rewrites no row.
+    if (user->kind == RelationKind::kTable && !is_enum_type(type_))
+      user = co_await exclude_table_readers(session_, user);
     RelationDescriptor changed = *user;
     for (ColumnDescriptor& column : changed.columns)
       column.type = replace_type_version(column.type, type_);
@@ -157,6 +163,10 @@ Task<std::vector<DescriptorPtr>> update_type_users(SessionContext& session, Desc
     DescriptorPtr updated = co_await update.update_user(user);
     if (user->kind == RelationKind::kRoutine) co_await update_function_users(session, updated);
     if (user->kind == RelationKind::kTable) tables.push_back(std::move(updated));
+  }
+  for (const DescriptorPtr& user : users) {
+    if (user->kind == RelationKind::kRoutine && update.changes_attributes())
+      co_await validate_function_users(session, user);
   }
   co_return tables;
 }

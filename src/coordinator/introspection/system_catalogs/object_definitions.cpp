@@ -46,7 +46,8 @@ DeparsedExpression deparse_text(const CatalogReader& catalog, const RelationDesc
           std::ranges::count(table.triggers, text, &TriggerDescriptor::condition) > 0};
   const std::string expanded_text = expand_definition(catalog, table, text);
   try {
-    return deparse_expression(catalog.create_binding_context(), table, expanded_text, options);
+    return deparse_expression(catalog.create_binding_context(), copy_binding_inputs(table, text),
+                              expanded_text, options);
   } catch (const SqlError&) {
     // An expression that an earlier release stored need not bind, and must not fail a dump.
     RelationDescriptor owner = table;

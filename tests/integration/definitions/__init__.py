@@ -1,0 +1,1 @@
+"""Backups, restores, dumps and `tessera check`."""

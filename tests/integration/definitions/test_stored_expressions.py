@@ -1,0 +1,64 @@
+"""Stored expressions and views keep their meaning when DDL changes what they use."""
+
+from harness.promises import check_equal
+
+
+def test_trigger_condition_reads_wrong_column(check_sql_case):
+    """TRG-1, DDL-6: WHEN reads the same columns after ADD COLUMN."""
+    check_sql_case()
+
+
+def test_whole_row_condition_keeps_old_columns(check_sql_case):
+    """TRG-1, DDL-6: a whole row in WHEN has the current columns."""
+    check_sql_case()
+
+
+def test_trigger_condition_follows_columns(check_sql_case):
+    """TRG-1, DDL-6: WHEN keeps its fields, overloads and sequences."""
+    check_sql_case()
+
+
+def test_dropped_enum_column_breaks_expressions(check_sql_case):
+    """TYPE-1, DDL-6: a bound form does not need the type of a dropped column."""
+    check_sql_case()
+
+
+def test_function_view_changes_after_add_column(check_sql_case):
+    """DDL-6, TYPE-2: a view sees the fields that a function's result had at its creation."""
+    check_sql_case()
+
+
+def test_subdomain_loses_default_function(check_sql_case):
+    """TYPE-1, BAK-1: a domain inherits a default with its functions."""
+    check_sql_case()
+
+
+def test_temporary_distribution_type_is_removed(check_sql_case):
+    """BAK-3: a distribution column does not keep a temporary schema from being removed."""
+    check_sql_case()
+
+
+def test_type_change_ignores_readers(database):
+    """TYPE-2, DDL-3: a change of a composite type waits for the readers of its tables."""
+    reader, migration = database.open_session(0), database.open_session(1)
+    reader.run_query(
+        """
+        CREATE TYPE address AS (city text);
+        CREATE TABLE orders AS SELECT id, '(Hue)'::address FROM generate_series(1, 10) id"""
+    )
+    reader.run_query("BEGIN; DECLARE ids CURSOR FOR SELECT id FROM orders ORDER BY id")
+    reader.run_query("FETCH 9 FROM ids")
+    future = migration.start_blocked_query("ALTER TYPE address ADD ATTRIBUTE country text")
+    check_equal(reader.try_query("FETCH ALL FROM ids"), [(10,)])
+    reader.run_query("COMMIT")
+    check_equal(future.result(), "ALTER TYPE")
+
+
+def test_like_uses_old_type_name(database):
+    """DDL-3: CREATE TABLE ... LIKE succeeds after it has waited for the rename of a type."""
+    migration, copier = database.open_session(0), database.open_session(1)
+    migration.run_query("CREATE TYPE status AS ENUM ('new'); CREATE TABLE orders (status status)")
+    migration.run_query("BEGIN; ALTER TYPE status RENAME TO order_status")
+    future = copier.start_blocked_query("CREATE TABLE staged_orders (LIKE orders)")
+    migration.run_query("COMMIT")
+    check_equal(future.result(), "CREATE TABLE")
