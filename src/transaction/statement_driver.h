@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "common/sql_error.h"
 #include "sql/executor/shard_dispatcher.h"
@@ -92,6 +93,13 @@ class StatementDriver : public ShardDispatcher {
   [[nodiscard]] virtual StatementSnapshot get_statement_snapshot() const = 0;
   // Gives the current statement, which may lock rows but not write them, an earlier one's snapshot.
   virtual void adopt_statement_snapshot(StatementSnapshot snapshot) = 0;
+  // The same for a statement that can write, and that sees all earlier writes of its transaction.
+  virtual void adopt_snapshot_timestamp(StatementSnapshot snapshot) = 0;
+  // Returns the result of the last of those calls for the current statement, if there was one.
+  [[nodiscard]] virtual std::optional<StatementSnapshot> find_adopted_snapshot() const = 0;
+  // Whether this transaction has created the relation in the command `command_id` or a later one.
+  [[nodiscard]] virtual bool is_created_since(RelationId relation_id,
+                                              uint32_t command_id) const = 0;
 };
 
 }  // namespace tessera

@@ -18,6 +18,7 @@
 #include "coordinator/execution/buffered_rows.h"
 #include "coordinator/execution/cursor_row_sink.h"
 #include "coordinator/execution/execute_statement.h"
+#include "coordinator/execution/function_snapshots.h"
 #include "coordinator/execution/statement_locks.h"
 #include "coordinator/introspection/system_catalogs/session_system_catalog.h"
 #include "coordinator/routines/procedural/do_block.h"
@@ -202,6 +203,17 @@ Task<> UtilityRunner::fill_cursor(Cursor& cursor, size_t row_count) {
   cursor.has_failed = false;
 }
 
+Task<> UtilityRunner::fill_stable_cursors() {
+  for (const std::shared_ptr<Cursor>& cursor : session_.cursors.list_cursors()) {
+    if (!cursor->source) continue;
+    const StatementPlan& plan = *cursor->source->statement->compiled->plan;
+    if (!plan.has_stable_user_calls || plan.has_volatile_session_calls || plan.takes_locks)
+      continue;
+    const NestedStatementScope scope(session_, StatementCaller::kCommand);
+    co_await fill_cursor(*cursor, kNoRowLimit);
+  }
+}
+
 Task<uint64_t> UtilityRunner::move_portal(const ast::FetchStatement& fetch) {
   const std::shared_ptr<Portal> portal = portals_.get_portal(fetch.name);
   const CompiledStatement& compiled = *portal->statement->compiled;
@@ -274,7 +286,8 @@ Task<> UtilityRunner::bind_execute_statement(Portal& portal,
     plan = plan_execute_arguments(statement, types, context);
   };
   co_await run_binding(session_, make_plan, entries);
-  std::optional<Row> arguments = co_await session_.transaction.run_plan(plan);
+  std::optional<Row> arguments =
+      co_await run_partial_plan(session_, plan, portal.argument_snapshot);
   portal.parameters = std::move(arguments).value_or(Row());
   portal.composite_parameters.clear();
   for (size_t index = 0; index < portal.parameters.size(); ++index) {

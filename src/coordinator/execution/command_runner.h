@@ -24,6 +24,9 @@ class CommandRunner {
   // Runs FETCH or MOVE, and returns the rows that it passes.
   virtual Task<std::unique_ptr<StatementExecution>> move_cursor(
       const ast::FetchStatement& fetch) = 0;
+  // Reads the remaining rows of the cursors whose stored functions are all stable. Call it before
+  // a table's rewrite, whose rows the cursors' snapshots lack.
+  virtual Task<> fill_stable_cursors() = 0;
 };
 
 }  // namespace tessera

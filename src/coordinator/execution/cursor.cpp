@@ -93,6 +93,13 @@ Cursor* CursorTable::find_cursor(std::string_view name) const {
   return entry == entries_.end() ? nullptr : entry->second.cursor.get();
 }
 
+std::vector<std::shared_ptr<Cursor>> CursorTable::list_cursors() const {
+  std::vector<std::shared_ptr<Cursor>> cursors;
+  cursors.reserve(entries_.size());
+  for (const auto& [name, entry] : entries_) cursors.push_back(entry.cursor);
+  return cursors;
+}
+
 Cursor& CursorTable::get_cursor(std::string_view name) const {
   if (Cursor* cursor = find_cursor(name)) return *cursor;
   throw SqlError(SqlState::kInvalidCursorName, R"(cursor "{}" does not exist)", name);

@@ -69,6 +69,7 @@ class CursorTable {
   }
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   [[nodiscard]] Cursor* find_cursor(std::string_view name) const;
+  [[nodiscard]] std::vector<std::shared_ptr<Cursor>> list_cursors() const;
   // Throws 34000.
   [[nodiscard]] Cursor& get_cursor(std::string_view name) const;
   // Moves the rows of `cursor` to its file if it and the others hold more than `work_memory` or

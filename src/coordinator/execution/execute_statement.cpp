@@ -3,6 +3,7 @@
 #include "common/prefetch.h"
 #include "coordinator/commands/copy/copy_options.h"
 #include "coordinator/commands/copy/single_shard_dispatcher.h"
+#include "coordinator/execution/function_snapshots.h"
 #include "coordinator/execution/portal_plan.h"
 #include "coordinator/execution/statement_attempts.h"
 #include "coordinator/execution/statement_locks.h"
@@ -63,9 +64,10 @@ void start_execution(SessionContext& session, Portal& portal, bool is_last_state
   } else {
     portal.execution = session.transaction.start_plan(plan, portal.parameters, is_last_statement);
   }
-  if (portal.snapshot) {
-    session.transaction.get_distributed_transaction().adopt_statement_snapshot(*portal.snapshot);
-  }
+  StatementDriver& driver = session.transaction.get_distributed_transaction();
+  if (const auto snapshot = std::exchange(portal.argument_snapshot, std::nullopt))
+    driver.adopt_snapshot_timestamp(*snapshot);
+  if (portal.snapshot) driver.adopt_statement_snapshot(*portal.snapshot);
   if (portal.statistics != nullptr) portal.execution->collect_statistics(*portal.statistics);
 }
 
@@ -168,13 +170,30 @@ class PortalRun {
            session_.transaction.is_repeatable_read() && transaction_.get_shareable_snapshot() == 0;
   }
 
+  // The executor acquires it in the other cases: see prepare_function_snapshot.
   [[nodiscard]] bool needs_function_snapshot() const {
     if (!starts_plan_ || !is_user_statement() || portal_.snapshot) return false;
-    const bool has_stable_calls = get_compiled().plan->has_stable_user_calls;
-    // The first call that reads a table can take it, unless other statements can run before that.
-    if (!session_.statement->uses_tables)
-      return has_stable_calls && options_.max_row_count != kNoRowLimit;
-    return has_stable_calls || session_.statement->inherited_snapshot != nullptr;
+    const StatementPlan& plan = *get_compiled().plan;
+    // Other statements can run before the first call that reads a table.
+    if (plan.has_stable_user_calls && options_.max_row_count != kNoRowLimit) return true;
+    return session_.statement->inherited_snapshot != nullptr &&
+           (session_.statement->uses_tables || plan.has_volatile_session_calls);
+  }
+
+  // A function plans its statements with indexes that can be newer than its caller's snapshot.
+  [[nodiscard]] bool can_have_newer_indexes() const {
+    return starts_plan_ && session_.statement->inherited_snapshot != nullptr &&
+           (!outdated_index_ids_.empty() || session_.catalog.has_changes());
+  }
+  Task<> exclude_newer_indexes() {
+    return exclude_indexes_after_snapshot(session_, compiler_, portal_, outdated_index_ids_);
+  }
+  // Returns whether `error` names such an index, which the next attempt then does not use.
+  bool try_record_newer_index(const SqlError& error) {
+    if (!starts_plan_ || session_.statement->inherited_snapshot == nullptr) return false;
+    const std::optional<RelationId> index_id = find_outdated_index(get_compiled(), error);
+    if (index_id) outdated_index_ids_.push_back(*index_id);
+    return index_id.has_value();
   }
 
   void begin_statement() {
@@ -280,6 +299,7 @@ class PortalRun {
   // The names in `declared_` are not resolved again: see try_refresh_portal_plan.
   bool keeps_names_;
   const bool can_precede_savepoint_;
+  std::vector<RelationId> outdated_index_ids_;
   // The rest describes the current attempt.
   bool is_locked_write_ = false;
   bool allows_speculation_ = false;
@@ -324,6 +344,7 @@ Task<QueryProgress> execute_statement(SessionContext& session, StatementCompiler
   RowBatch batch;
   while (true) {
     if (!run.try_lock_plan(locks)) co_await run.lock_plan(locks);
+    if (run.can_have_newer_indexes()) co_await run.exclude_newer_indexes();
     const CompiledStatement& compiled = *portal.statement->compiled;
     if (run.starts_plan() && compiled.sequence_name_count > 0)
       co_await resolve_portal_names(session, portal);
@@ -370,7 +391,7 @@ Task<QueryProgress> execute_statement(SessionContext& session, StatementCompiler
       co_return progress;
     } catch (SqlError& error) {
       if (options.system_statement == nullptr) hide_row_values(session, compiled, error);
-      if (!attempts.is_retryable(error)) throw;
+      if (!attempts.is_retryable(error) && !run.try_record_newer_index(error)) throw;
       failure = std::make_unique<SqlError>(std::move(error));
     }
     co_await attempts.undo_attempt(*failure, row_count > 0 && !sink.try_discard_rows());

@@ -45,6 +45,8 @@ struct Portal {
   std::unique_ptr<StatementExecution> execution;
   // For a query that locks rows after other statements have run: what it saw at its start.
   std::optional<StatementSnapshot> snapshot = std::nullopt;
+  // For EXECUTE: what its arguments have seen, which the first attempt sees too.
+  std::optional<StatementSnapshot> argument_snapshot = std::nullopt;
   // Set if `snapshot` was acquired before the start: the session's settings at that time.
   std::unique_ptr<BindingSettings> binding_settings{};
   // Set for a plan with session calls once other statements can run before its end.

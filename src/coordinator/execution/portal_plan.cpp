@@ -65,4 +65,51 @@ Task<bool> try_refresh_portal_plan(SessionContext& session, StatementCompiler& c
   co_return true;
 }
 
+std::optional<RelationId> find_outdated_index(const CompiledStatement& compiled,
+                                              const SqlError& error) {
+  if (error.cause != ErrorCause::kOutdatedSnapshot) return std::nullopt;
+  for (const DescriptorPtr& relation : compiled.relations) {
+    for (const IndexDescriptor& index : relation->indexes) {
+      if (std::to_string(index.id) == error.cause_data) return index.id;
+    }
+  }
+  return std::nullopt;
+}
+
+Task<> exclude_indexes_after_snapshot(SessionContext& session, StatementCompiler& compiler,
+                                      Portal& portal,
+                                      std::span<const RelationId> outdated_index_ids) {
+  const uint32_t command_id = session.statement->inherited_snapshot->command_id;
+  const auto is_created_later = [&](RelationId id) {
+    return command_id != 0 &&
+           session.transaction.get_distributed_transaction().is_created_since(id, command_id);
+  };
+  const auto is_excluded = [&](const IndexDescriptor& index) {
+    return is_created_later(index.id) || std::ranges::count(outdated_index_ids, index.id) > 0;
+  };
+  const std::shared_ptr<const CompiledStatement> compiled = portal.statement->compiled;
+  // acquire_function_snapshot refuses such a plan.
+  if (compiled->plan->takes_locks) co_return;
+  std::vector<DescriptorPtr> relations = compiled->relations;
+  for (DescriptorPtr& relation : relations) {
+    if (relation->origin.is_rewrite && is_created_later(relation->id)) {
+      throw SqlError(SqlState::kObjectInUse,
+                     R"(table "{}" was rewritten after the snapshot of the calling statement)",
+                     relation->name);
+    }
+    if (std::ranges::none_of(relation->indexes, is_excluded)) continue;
+    const auto reduced = std::make_shared<RelationDescriptor>(*relation);
+    std::erase_if(reduced->indexes, is_excluded);
+    relation = reduced;
+  }
+  if (relations == compiled->relations) co_return;
+  const std::span<const std::string> search_path = session.catalog.get_search_path();
+  const BindingSettings settings{std::vector(search_path.begin(), search_path.end()),
+                                 session.transaction.get_format_context()};
+  // The routine keeps the original for its later calls.
+  portal.statement = std::make_shared<PreparedStatement>(*portal.statement);
+  portal.statement->compiled = co_await compiler.compile_with_relations(
+      *compiled, std::move(relations), settings, compiled->locks_on_demand);
+}
+
 }  // namespace tessera

@@ -30,11 +30,13 @@ void StatementAttempts::begin_attempt() {
       session_.statement->is_within_plan ? driver.get_savepoint_id() : driver.begin_attempt();
   if (!keeps_locks_) savepoint_id_ = savepoint_id;
   irreversible_call_count_ = session_.get_irreversible_call_count();
-  if (initial_sequence_values_) {
-    session_.sequence_values = *initial_sequence_values_;
-  } else if (portal_.statement->compiled->plan->has_session_calls) {
-    initial_sequence_values_ = session_.sequence_values;
+  const StatementPlan& plan = *portal_.statement->compiled->plan;
+  if (checkpoint_) {
+    checkpoint_->restore_session();
+  } else if (plan.has_session_calls || plan.changes_references) {
+    checkpoint_.emplace(session_);
   }
+  if (plan.has_triggers && !undo_scope_) undo_scope_.emplace(session_.transaction);
 }
 
 bool StatementAttempts::is_retryable(const SqlError& error) const {

@@ -3,6 +3,8 @@
 #include <optional>
 
 #include "coordinator/execution/portal.h"
+#include "coordinator/execution/session_checkpoint.h"
+#include "coordinator/state/undo_scope.h"
 
 namespace tessera {
 
@@ -37,8 +39,10 @@ class StatementAttempts {
   bool keeps_locks_ = false;
   // At the start of the current attempt.
   uint64_t irreversible_call_count_ = 0;
-  // Each attempt starts with the same results of currval and lastval.
-  std::optional<SessionSequenceValues> initial_sequence_values_;
+  // Empty for a plan that cannot change the session.
+  std::optional<SessionCheckpoint> checkpoint_;
+  // Covers the statements of the plan's triggers.
+  std::optional<UndoScope> undo_scope_;
   int stale_plan_count_ = 0;
   int changed_row_count_ = 0;
   TimePoint changed_row_deadline_;

@@ -49,34 +49,6 @@ Task<> lock_query_tables(SessionContext& session, StatementCompiler& compiler,
   co_await lock_statement(session, compiler, query, target_locks);
 }
 
-Task<> acquire_function_snapshot(SessionContext& session, const StatementPlan& plan) {
-  StatementDriver& driver = session.transaction.get_distributed_transaction();
-  StatementSnapshot* inherited = session.statement->inherited_snapshot;
-  if (inherited == nullptr) {
-    co_await driver.acquire_snapshot({}, kAllAvailableShards);
-    co_return driver.adopt_statement_snapshot(driver.get_statement_snapshot());
-  }
-  if (plan.takes_locks) {
-    throw SqlError(
-        SqlState::kFeatureNotSupported, "{} is not allowed in a non-volatile function",
-        plan.command == CommandKind::kSelect ? "SELECT FOR UPDATE" : format_command(plan.command));
-  }
-  if (inherited->command_id == 0) {
-    if (!plan.has_user_calls) co_return;
-    inherited->command_id = driver.get_statement_snapshot().command_id;
-  }
-  if (inherited->timestamp == 0) {
-    // The driver records the shards that a snapshot misses under its command id.
-    const StatementRecord statement = driver.suspend_statement();
-    session.transaction.resume_statement(
-        {.options = statement.options, .command_id = inherited->command_id});
-    co_await driver.acquire_snapshot({}, kAllAvailableShards);
-    *inherited = driver.get_statement_snapshot();
-    session.transaction.resume_statement(statement);
-  }
-  driver.adopt_statement_snapshot(*inherited);
-}
-
 Task<> acquire_portal_snapshot(SessionContext& session, StatementCompiler& compiler,
                                Portal& portal) {
   if (!check_membership_lease(session.loop)) co_await acquire_membership_lease(session);

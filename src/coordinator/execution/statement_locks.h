@@ -24,8 +24,4 @@ Task<> lock_query_tables(SessionContext& session, StatementCompiler& compiler,
 Task<> acquire_portal_snapshot(SessionContext& session, StatementCompiler& compiler,
                                Portal& portal);
 
-// Gives the statement that has begun a snapshot of all shards, which it shares with the functions
-// that are not volatile. In such a function, that is the caller's, and `plan` must not lock rows.
-Task<> acquire_function_snapshot(SessionContext& session, const StatementPlan& plan);
-
 }  // namespace tessera

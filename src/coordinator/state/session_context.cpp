@@ -1,6 +1,7 @@
 #include "coordinator/state/session_context.h"
 
 #include "coordinator/events/event_queue.h"
+#include "coordinator/execution/function_snapshots.h"
 #include "coordinator/routines/procedural/function_call.h"
 #include "coordinator/routines/procedural/trigger_call.h"
 #include "coordinator/routines/session_functions.h"
@@ -75,6 +76,10 @@ Task<std::shared_ptr<TriggerFunction>> SessionContext::load_trigger(
 
 Task<> SessionContext::run_statement_events(StatementEvents events) {
   return run_or_queue_events(*this, std::move(events));
+}
+
+Task<> SessionContext::prepare_function_snapshot(const StatementPlan& plan) {
+  return tessera::prepare_function_snapshot(*this, plan);
 }
 
 void SessionContext::update_format_context(FormatContext& context) const {

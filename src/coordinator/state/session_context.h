@@ -82,6 +82,7 @@ struct SessionContext final : SessionServices {
   // Only the executor calls these, through SessionServices.
   Task<Value> call_function(const SessionFunction& function,
                             std::span<const Value> arguments) override;
+  Task<> prepare_function_snapshot(const StatementPlan& plan) override;
   void update_format_context(FormatContext& context) const override;
   std::optional<Value> try_call_function(const SessionFunction& function,
                                          std::span<const Value> arguments) override;

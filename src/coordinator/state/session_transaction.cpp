@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
+
 #include "types/time_zone.h"
 
 namespace tessera {
@@ -126,7 +128,7 @@ void SessionTransaction::begin_statement(bool is_last_statement, IsolationLevel 
       {.isolation_level = level,
        .is_last_statement = is_last_statement,
        .lock_timeout = lock_timeout,
-       .savepoint_id = savepoint_id_,
+       .savepoint_id = std::max(savepoint_id_, undo_savepoint_id_),
        .subtransaction_id = subtransaction_id_,
        .allows_parallel_commit = settings_.get_values().allows_parallel_commit,
        .allows_clock_snapshots = settings_.get_values().allows_clock_snapshots,
@@ -242,7 +244,8 @@ void SessionTransaction::abort_transaction() {
 }
 
 void SessionTransaction::cancel_statement(SqlError error) {
-  if (!is_in_statement_ || cancellation_) return;
+  // The client does not get the error that makes its transaction run again.
+  if (!is_in_statement_ || (cancellation_ && cancellation_->cause != ErrorCause::kRerun)) return;
   cancellation_ = std::make_unique<SqlError>(std::move(error));
   if (has_started_) transaction_->cancel_statement(*cancellation_);
   if (separate_transaction_) separate_transaction_->cancel_statement(*cancellation_);

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "coordinator/execution/speculation/transaction_speculation.h"
 #include "coordinator/state/loop_context.h"
@@ -70,7 +71,12 @@ class SessionTransaction {
     savepoint_id_ = savepoint_id;
     subtransaction_id_ = subtransaction_id;
   }
-  [[nodiscard]] bool has_savepoint() const { return savepoint_id_ != 0; }
+  // The same for the innermost UndoScope, which outlives the savepoints within it. Returns the
+  // previous id.
+  uint32_t exchange_undo_savepoint(uint32_t savepoint_id) {
+    return std::exchange(undo_savepoint_id_, savepoint_id);
+  }
+  [[nodiscard]] bool has_savepoint() const { return savepoint_id_ != 0 || undo_savepoint_id_ != 0; }
   // Calls StatementDriver::begin_statement, or throws if the client statement is canceled.
   // `level` replaces the transaction's isolation level.
   void begin_statement(bool is_last_statement = false,
@@ -150,6 +156,7 @@ class SessionTransaction {
   bool has_started_ = false;
   uint32_t savepoint_id_ = 0;
   uint32_t subtransaction_id_ = 0;
+  uint32_t undo_savepoint_id_ = 0;
   std::optional<int64_t> transaction_timestamp_;
   int64_t statement_timestamp_ = 0;
   bool is_in_statement_ = false;

@@ -218,6 +218,7 @@ Task<> TransactionBlock::restart_transaction(bool is_commit, bool is_chained) {
   } else {
     session_.transaction.get_speculation().close_window();
     abort_transaction(is_chained);
+    co_await session_.transaction.get_distributed_transaction().wait_for_releases();
   }
   admit_statement(/*syntax=*/nullptr);
   mark_several_statements();

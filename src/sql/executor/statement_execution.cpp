@@ -56,6 +56,8 @@ class PlanExecution final : public StatementExecution {
     bool withholds_rows = false;
     if (!root_) {
       context_.has_row_limit = max_row_count != kNoRowLimit && can_suspend_plan(*plan_);
+      if (plan_->has_stable_user_calls || plan_->has_triggers)
+        co_await context_.services->prepare_function_snapshot(*plan_);
       if (plan_->has_several_cursors) co_await acquire_snapshot();
       if (!plan_->subqueries.empty()) {
         subqueries_ = std::make_unique<SubqueryRunner>(context_);

@@ -112,10 +112,12 @@ class PlanFinalizer {
       if (!expression->can_suspend()) return;
       plan_.has_session_calls |= expression->contains_kind(ExpressionKind::kSessionCall);
       visit_expression(*expression, [this](const Expression& part) {
-        if (!part.user_function) return;
-        plan_.has_user_calls = true;
-        plan_.has_stable_user_calls |= part.user_function->volatility == Volatility::kStable;
+        plan_.has_volatile_session_calls |=
+            part.kind == ExpressionKind::kSessionCall &&
+            part.session_function->volatility == Volatility::kVolatile;
+        if (part.user_function) plan_.has_user_calls = true;
       });
+      record_stable_calls(*expression);
       has_call_before_scans_ |=
           plan_.scans.empty() && expression->volatility == Volatility::kVolatile;
       if (is_in_fragment || !can_await(operation, expression))
@@ -125,8 +127,12 @@ class PlanFinalizer {
     if (auto* update = std::get_if<UpdateNode>(&operation)) {
       update->strategy = choose_update_strategy(node);
     }
-    if (std::holds_alternative<TriggerNode>(operation))
+    if (const auto* trigger_node = std::get_if<TriggerNode>(&operation)) {
       plan_.has_triggers = plan_.has_session_calls = has_call_before_scans_ = true;
+      for (const BoundTrigger& trigger : trigger_node->triggers->triggers) {
+        if (trigger.condition) record_stable_calls(*trigger.condition);
+      }
+    }
     plan_.changes_references |= can_change_references(node);
     if (const auto* scan = std::get_if<CteScanNode>(&operation)) finalize_cte(scan->cte_index);
     if (gather != nullptr) {
@@ -162,6 +168,15 @@ class PlanFinalizer {
           create_fragment(*make_plan_node(LockNode{lock->policy}, std::move(scan)), lock->relation);
       plan_.has_several_cursors = true;
     }
+  }
+
+  // An IMMUTABLE function can read tables too, and so can the functions of an aggregate.
+  void record_stable_calls(const Expression& expression) {
+    visit_expression(expression, [this](const Expression& part) {
+      plan_.has_stable_user_calls |=
+          part.user_function && (part.user_function->volatility != Volatility::kVolatile ||
+                                 part.user_function->aggregation);
+    });
   }
 
   // Called at the first reader, which the subqueries that it adds must precede.

@@ -552,8 +552,12 @@ struct StatementPlan : StatementDefinition {
   bool has_several_cursors = false;
   bool has_nowait_lock = false;
   bool has_session_calls = false;
-  // One of them is that of a stored function, or of a STABLE one.
+  // One of them is volatile.
+  bool has_volatile_session_calls = false;
+  // One of them is that of a stored function.
   bool has_user_calls = false;
+  // It calls a stored function that reads at the statement's snapshot, possibly in a trigger's
+  // WHEN.
   bool has_stable_user_calls = false;
   // It has a TriggerNode, which implies `has_session_calls`.
   bool has_triggers = false;

@@ -13,6 +13,8 @@
 
 namespace tessera {
 
+struct StatementPlan;
+
 // Rows that the coordinator supplies to a plan.
 class RowSource {
  public:
@@ -40,6 +42,8 @@ class SessionServices {
                                                  std::span<const Value> /*arguments*/) {
     return std::nullopt;
   }
+  // Precedes the first evaluation of a `plan` with stable user calls or triggers.
+  virtual Task<> prepare_function_snapshot(const StatementPlan& /*plan*/) { co_return; }
   // Copies the session's current settings to `context`.
   virtual void update_format_context(FormatContext& /*context*/) const {}
   // Returns the rows of a VirtualTableNode, with all of the relation's columns. It can omit those

@@ -42,6 +42,9 @@ struct ParticipantShard {
   // The shard has completed a locking request, and has no later one whose failure would abort the
   // transaction there.
   bool is_confirmed = false;
+  // That failure can mean that the shard has lost the transaction, which the next rollback
+  // verifies.
+  bool has_failed_read = false;
 };
 
 // The locking calls of one transaction whose streams were destroyed before their responses.
@@ -80,7 +83,7 @@ struct TransactionRecord {
   bool is_serializable = false;
   absl::btree_map<ShardId, ReadSet> read_sets;
   // The relations that it has created, even if a rollback to a savepoint has undone that.
-  absl::btree_set<RelationId> created_relation_ids;
+  absl::btree_map<RelationId, uint32_t> creation_command_ids;
   // Transactions that were committing when this one took a row lock over from them, and theirs.
   std::vector<TransactionId> predecessor_ids;
   // The shard of each speculative increment, in statement order.
@@ -94,7 +97,7 @@ struct TransactionRecord {
   // No other transaction can change a created relation. Neither is it a copy of rows that others
   // can change, because SERIALIZABLE can rewrite and index only the tables that it has created.
   void record_read(const proto::ReadRange& range) {
-    if (!created_relation_ids.contains(range.relation_id()))
+    if (!creation_command_ids.contains(range.relation_id()))
       read_sets[range.shard_id()].add_range(range);
   }
 

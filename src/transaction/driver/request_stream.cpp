@@ -440,7 +440,9 @@ void RequestStream::record_result(Call& call, RpcResult<proto::ExecuteResponse> 
   if (is_rollback_ && result.status == RpcStatus::kOk &&
       transaction_number_ == session_.transaction_number) {
     for (const CallShard& shard : call.shards) {
-      session_.transaction.participants.at(shard.id).last_command_id = savepoint_id_ - 1;
+      ParticipantShard& participant = session_.transaction.participants.at(shard.id);
+      participant.last_command_id = savepoint_id_ - 1;
+      participant.has_failed_read = false;
     }
   }
   if (request_.operation == ShardOperation::kWatchTransaction)
@@ -610,6 +612,14 @@ Task<> RequestStream::handle_failure(Call& call, RpcStatus status, const SqlErro
     // Even if the transaction committed, the statement's results are lost.
     co_await resolve_commit(session_);
     throw make_unknown_outcome_error(session_.transaction.id);
+  }
+  if (!request_.takes_locks && (status != RpcStatus::kRemoteError || is_refusal(error) ||
+                                error.sqlstate == SqlState::kSerializationFailure)) {
+    auto& participants = session_.transaction.participants;
+    for (const CallShard& shard : call.shards) {
+      if (const auto entry = participants.find(shard.id); entry != participants.end())
+        entry->second.has_failed_read = true;
+    }
   }
   session_.throw_if_canceled();
   if (status == RpcStatus::kRemoteError && !is_refusal(error)) {

@@ -161,6 +161,26 @@ class DriverTransaction final : public DistributedTransaction {
     session_.statement.snapshot_command_id = snapshot.command_id;
   }
 
+  void adopt_snapshot_timestamp(StatementSnapshot snapshot) override {
+    const uint32_t command_id = session_.statement.command_id;
+    auto& missed_shard_ids = session_.transaction.statement_missed_shard_ids;
+    if (const auto entry = missed_shard_ids.find(snapshot.command_id);
+        entry != missed_shard_ids.end())
+      missed_shard_ids.insert_or_assign(command_id, std::vector(entry->second));
+    adopt_statement_snapshot({snapshot.timestamp, command_id});
+  }
+
+  [[nodiscard]] std::optional<StatementSnapshot> find_adopted_snapshot() const override {
+    if (session_.statement.snapshot_command_id == 0) return std::nullopt;
+    return get_statement_snapshot();
+  }
+
+  [[nodiscard]] bool is_created_since(RelationId relation_id, uint32_t command_id) const override {
+    const auto& creations = session_.transaction.creation_command_ids;
+    const auto creation = creations.find(relation_id);
+    return creation != creations.end() && creation->second >= command_id;
+  }
+
   std::unique_ptr<ShardStream> start_request(ShardRequest request) override {
     if (request.takes_locks) join_shards(request);
     session_.transaction.has_locking_program |= request.takes_locks && !request.program.empty();
@@ -178,7 +198,7 @@ class DriverTransaction final : public DistributedTransaction {
     session_.transaction.has_changed_relation = true;
     if (!shard_ids.empty()) co_await lock_shards(change, shard_ids);
     if (change.old_version == 0 && change.new_version != 0)
-      session_.transaction.created_relation_ids.insert(change.relation_id);
+      session_.transaction.creation_command_ids[change.relation_id] = session_.statement.command_id;
   }
 
   [[nodiscard]] uint32_t get_savepoint_id() const override { return session_.last_command_id + 1; }
@@ -191,8 +211,10 @@ class DriverTransaction final : public DistributedTransaction {
   void send_rollback(uint32_t savepoint_id, bool keeps_locks) {
     enter_rollback();
     ShardRequest request{.takes_locks = true, .keeps_locks = keeps_locks};
+    const ClusterView& view = session_.context.cluster_view;
     for (const auto& [shard_id, participant] : session_.transaction.participants) {
-      if (participant.last_command_id >= savepoint_id)
+      if (participant.last_command_id >= savepoint_id || participant.has_failed_read ||
+          participant.epoch != view.get_map().shards[shard_id].epoch)
         request.shards.push_back({.shard_id = shard_id});
     }
     if (request.shards.empty()) return;

@@ -100,7 +100,6 @@ def test_row_ordered_cascade_moves_no_row_twice(database):
     check_equal(fetch_value(connection, query), 40)
 
 
-@known_bug
 def test_statement_restarts_after_point_write_of_trigger(database):
     database.run_script(SCHEMA + """
         CREATE FUNCTION count_call() RETURNS trigger LANGUAGE plpgsql AS

@@ -5,6 +5,7 @@ import time
 import pytest
 
 from harness.promises import check_equal
+from harness.statements import get_sqlstate
 
 INSERTS = [
     "INSERT INTO tickets (id, listing_id) SELECT n, n FROM generate_series(1, 50) n",
@@ -92,3 +93,17 @@ def test_dropped_enum_removes_column_of_reader(database, statement):
     reader.run_query("COMMIT")
     assert future.result().startswith("DROP")
     check_equal(reader.run_query("TABLE orders"), [(1, 5)])
+
+
+@pytest.mark.parametrize("mode", ["SHARE", "SHARE ROW EXCLUSIVE", "EXCLUSIVE"])
+def test_trigger_locks_its_own_table(database, mode):
+    """LOCK-1, LOCK-2: LOCK TABLE does not wait for its own statement. The timeout bounds a hang."""
+    owner, other = database.open_connection(), database.open_connection(1)
+    owner.execute(f"""
+        CREATE TABLE seats (id int);
+        CREATE FUNCTION lock_seats() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN LOCK seats IN {mode} MODE; RETURN NEW; END';
+        CREATE TRIGGER t BEFORE INSERT ON seats FOR EACH ROW EXECUTE FUNCTION lock_seats()""")
+    owner.execute("BEGIN; SET statement_timeout = '30s'")
+    check_equal(get_sqlstate(owner, "INSERT INTO seats VALUES (1)"), "00000")
+    check_equal(get_sqlstate(other, "BEGIN; LOCK seats IN ROW EXCLUSIVE MODE NOWAIT"), "55P03")

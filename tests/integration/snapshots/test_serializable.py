@@ -131,3 +131,16 @@ def test_serializable_reader_fails_after_xact_id(database):
         check_promise(
             result == "COMMIT", f"expected COMMIT for the read-only transaction, got {result}"
         )
+
+
+def test_escrow_increment_fails_only_for_its_snapshot(database):
+    """ISO-3: the error of an increment reveals no value after the snapshot."""
+    reader, writer = database.open_connection(), database.open_connection()
+    writer.execute("""
+        CREATE TABLE stock (id int PRIMARY KEY, available int CHECK (available >= 0));
+        ALTER TABLE stock ALTER available SET (escrow = true);
+        INSERT INTO stock VALUES (1, 10)""")
+    reader.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT sum(available) FROM stock")
+    writer.execute("UPDATE stock SET available = available - 10")
+    sqlstate = get_sqlstate(reader, "UPDATE stock SET available = available - 5")
+    check_promise(sqlstate == "40001", f"expected SQLSTATE 40001 for the UPDATE; got {sqlstate}")

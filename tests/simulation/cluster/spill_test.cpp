@@ -137,6 +137,46 @@ TEST_F(Spills, RollbackToASavepointReleasesOnlyItsLocks) {
   EXPECT_EQ(run_other(kSumQuery), "1");
 }
 
+TEST_F(Spills, RollbackUndoesWritesThatFollowATriggersWrites) {
+  ASSERT_EQ(
+      run_owner(R"(CREATE TABLE audit (id int); SELECT create_distributed_table('audit', 'id');
+      CREATE INDEX ON accounts (balance) WITH (global = true);
+      CREATE FUNCTION write_audit() RETURNS trigger LANGUAGE plpgsql AS
+          'BEGIN INSERT INTO audit SELECT generate_series(0, 63); RETURN NULL; END';
+      CREATE TRIGGER write_audit BEFORE UPDATE ON accounts EXECUTE FUNCTION write_audit())"),
+      "");
+  ASSERT_EQ(run_owner(fmt::format("BEGIN; SAVEPOINT s; {}; ROLLBACK TO s", kUpdateAll)), "");
+  ASSERT_EQ(run_other("UPDATE accounts SET balance = 500 WHERE id = 1"), "");
+  ASSERT_EQ(run_owner("COMMIT"), "");
+  EXPECT_EQ(run_other(kSumQuery), "500");
+  EXPECT_EQ(run_other("SELECT count(*) FROM accounts WHERE balance = 0"), "63");
+  EXPECT_EQ(run_other("SELECT count(*) FROM audit"), "64");
+}
+
+// As in PostgreSQL, the holder's update conflicts with KEY SHARE only if it was the row's only
+// locker.
+TEST_F(Spills, SpilledLockRecordsOtherLockers) {
+  SqlClient& reader = open_client(cluster_, 0);
+  const std::pair<std::string, std::string> cases[] = {
+      {"SELECT id FROM accounts WHERE id = 1 FOR NO KEY UPDATE", "1"},
+      {"BEGIN; UPDATE accounts SET note = 'aborted' WHERE id = 1; ROLLBACK", "1"},
+      {"UPDATE accounts SET note = 'committed' WHERE id = 1", "error 40001"}};
+  for (const auto& [other_text, expected] : cases) {
+    cluster_.run_query(reader, "ROLLBACK");
+    cluster_.run_query(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    ASSERT_EQ(run_other("UPDATE accounts SET balance = 1 WHERE id = 1"), "");
+    ASSERT_EQ(run_owner("BEGIN; SELECT id FROM accounts WHERE id = 1 FOR KEY SHARE"), "1");
+    ASSERT_EQ(run_owner("UPDATE accounts SET balance = 2 WHERE id <> 1"), "");
+    run_other(other_text);
+    ASSERT_EQ(run_owner("SELECT id FROM accounts WHERE id = 1 FOR UPDATE"), "1");
+    ASSERT_EQ(run_owner("UPDATE accounts SET balance = 2 WHERE id = 1; COMMIT"), "");
+    EXPECT_EQ(cluster_.run_query(reader, "SELECT id FROM accounts WHERE id = 1 FOR KEY SHARE"),
+              expected)
+        << other_text;
+  }
+  cluster_.run_query(reader, "ROLLBACK");
+}
+
 // The victim's undo wakes the other transaction, whose wait must still count as the same one.
 TEST_F(Spills, DeadlockThatOutlastsAnUndoIsReported) {
   ASSERT_EQ(run_owner("BEGIN;" + make_deposit(home_)), "");

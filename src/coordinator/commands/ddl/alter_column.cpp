@@ -7,6 +7,7 @@
 #include "coordinator/commands/ddl/sequence_ddl.h"
 #include "coordinator/commands/ddl/table_alteration.h"
 #include "coordinator/commands/ddl/trigger_ddl.h"
+#include "coordinator/execution/function_snapshots.h"
 #include "coordinator/schema/catalog/stored_sql.h"
 #include "coordinator/state/session_computation.h"
 #include "sql/binder/binder.h"
@@ -136,7 +137,7 @@ Task<> TableAlteration::add_column(const ast::AlterAction& action) {
     std::shared_ptr<const StatementPlan> plan;
     co_await run_session_computation(
         session_, [&] { plan = plan_execute_arguments(evaluation, {&type, 1}, context); });
-    const std::optional<Row> row = co_await session_.transaction.run_plan(plan);
+    const std::optional<Row> row = co_await run_partial_plan(session_, plan, default_snapshot_);
     if (row) missing_value = row->front();
   } else if (is_domain_type(type.domain) &&
              (has_domain_constraints(type.domain) ||

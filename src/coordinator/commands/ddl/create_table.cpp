@@ -8,6 +8,7 @@
 #include "coordinator/commands/ddl/table_loader.h"
 #include "coordinator/commands/ddl/table_options.h"
 #include "coordinator/commands/ddl/table_storage.h"
+#include "coordinator/execution/session_checkpoint.h"
 #include "coordinator/schema/access_control/query_authorization.h"
 #include "coordinator/schema/locks/target_locks.h"
 #include "coordinator/state/session_computation.h"
@@ -187,7 +188,7 @@ Task<std::optional<uint64_t>> create_table_as(SessionContext& session,
                                               const Row& parameters) {
   const uint64_t irreversible_call_count = session.get_irreversible_call_count();
   const CatalogStore::Changes changes = session.catalog.get_changes();
-  const SessionSequenceValues sequence_values = session.sequence_values;
+  const SessionCheckpoint checkpoint(session);
   for (int attempt_count = 1;; ++attempt_count) {
     UndoScope scope(session.transaction);
     try {
@@ -202,7 +203,7 @@ Task<std::optional<uint64_t>> create_table_as(SessionContext& session,
     }
     co_await scope.undo_requests();
     session.catalog.restore_changes(changes);
-    session.sequence_values = sequence_values;
+    checkpoint.restore_session();
   }
 }
 

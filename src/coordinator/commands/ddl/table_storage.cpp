@@ -5,6 +5,7 @@
 #include "catalog/table_indexes.h"
 #include "coordinator/commands/copy/restore_mode.h"
 #include "coordinator/commands/ddl/table_loader.h"
+#include "coordinator/execution/command_runner.h"
 #include "coordinator/schema/catalog/stored_sql.h"
 #include "coordinator/state/session_computation.h"
 #include "sql/binder/bound_form.h"
@@ -275,6 +276,7 @@ Task<> invalidate_table_plans(SessionContext& session, DescriptorPtr table) {
 Task<DescriptorPtr> rewrite_table(SessionContext& session, DescriptorPtr table,
                                   RelationDescriptor changed, std::string_view action,
                                   ColumnValues new_values) {
+  if (session.commands != nullptr) co_await session.commands->fill_stable_cursors();
   const SessionProgress::Scope progress(session.progress, "ALTER TABLE", table.get());
   session.progress.start_phase("waiting for writers");
   co_await lock_table_rows(session, *table, action);

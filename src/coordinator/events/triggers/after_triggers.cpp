@@ -141,8 +141,6 @@ bool DeferredTriggers::has_events(const RelationDescriptor& table) const {
 
 Task<> DeferredTriggers::add_events(const TriggerEvents& events, size_t trigger_index) {
   if (events.rows->get_row_count() == 0) co_return;
-  // The repetition of an enclosing statement would add the events again.
-  session_.record_irreversible_call();
   size_t byte_count = entries_.empty() ? 0 : entries_.back().total_byte_count;
   if (const size_t size = events.rows->get_memory_size();
       size > kMinSpilledEventSize && byte_count + size > kMaxPendingKeySize)

@@ -49,7 +49,6 @@ Task<Interpreter::Jump> Interpreter::run_statement(const Open& open) {
   const ast::DeclareCursorStatement declaration{
       .name = get_cursor_name(open.cursor),
       .can_scroll = option != ScrollOption::kNoScroll && !query.plan->takes_locks};
-  ++session_.routine_effect_count;
   session_.transaction.get_speculation().require_interactive();
   co_await session_.commands->declare_cursor(portal, declaration);
   sql_.end_statement();
@@ -73,7 +72,6 @@ Task<Interpreter::Jump> Interpreter::run_statement(const Fetch& fetch) {
   }
   if (fetch.direction == kForward || fetch.direction == kBackward) statement.kind = Kind::kScan;
   if (fetch.direction == kBackward || fetch.direction == kLast) statement.count = -statement.count;
-  ++session_.routine_effect_count;
   session_.transaction.get_speculation().require_interactive();
   const auto rows = co_await session_.commands->move_cursor(statement);
   sql_.end_statement();
@@ -88,7 +86,6 @@ Task<Interpreter::Jump> Interpreter::run_statement(const Fetch& fetch) {
 }
 
 Task<Interpreter::Jump> Interpreter::run_statement(const Close& close) {
-  ++session_.routine_effect_count;
   session_.transaction.get_speculation().require_interactive();
   session_.cursors.close_cursor(get_cursor_name(close.cursor));
   co_return Jump{};

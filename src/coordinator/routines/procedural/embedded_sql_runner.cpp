@@ -78,6 +78,13 @@ void reject_unsupported_statement(const CompiledStatement& compiled) {
     throw SqlError(SqlState::kFeatureNotSupported, "cursors are not supported in PL/pgSQL");
 }
 
+// Whether the undo of an enclosing statement removes the effects of `compiled`. The statements that
+// CALL and DO run are classified one by one.
+bool is_undoable_statement(const CompiledStatement& compiled) {
+  return compiled.syntax->is_plannable() || compiled.call ||
+         compiled.find_node<ast::DoStatement>() != nullptr;
+}
+
 void append_sql_context(SqlError& error, std::string_view text) {
   // The client would apply it to its own statement.
   error.position = 0;
@@ -438,6 +445,7 @@ Task<uint64_t> EmbeddedSqlRunner::dispatch_portal(Portal& portal, RowSink& sink,
   if (compiled->syntax == nullptr) co_return 0;
   if (!compiled->syntax->is_plannable() || compiled->plan->takes_locks)
     ++session_.routine_effect_count;
+  if (!is_undoable_statement(*compiled)) session_.record_irreversible_call();
   if (!compiled->syntax->is_plannable() && !portal.has_started) {
     reject_unsupported_statement(*compiled);
     if (session_.statement->inherited_snapshot != nullptr) {

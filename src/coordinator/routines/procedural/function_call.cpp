@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "catalog/routines.h"
+#include "coordinator/execution/function_snapshots.h"
 #include "coordinator/routines/procedural/interpreter.h"
 #include "coordinator/routines/routine_environment.h"
 #include "sql/plan/plan_traversal.h"
@@ -93,26 +94,21 @@ Task<Value> call_user_function(SessionContext& session, const UserFunction& func
   };
   if (entry->get_routine().volatility == 'v')
     co_return co_await run_stored_routine(session, *entry, function, arguments);
+  StatementSnapshot snapshot = get_caller_snapshot(session);
+  const bool is_postponed = snapshot.timestamp == 0;
   if (StatementSnapshot* inherited = session.statement->inherited_snapshot;
-      inherited != nullptr && inherited->command_id != 0)
+      is_postponed && inherited != nullptr && inherited->command_id != 0)
     co_return co_await run_stored_routine(session, *entry, function, arguments, inherited);
-  // Only an adopted snapshot covers every shard: see acquire_function_snapshot.
-  StatementDriver& driver = session.transaction.get_distributed_transaction();
-  const StatementRecord caller = driver.suspend_statement();
-  StatementSnapshot snapshot = caller.snapshot_command_id != 0
-                                   ? StatementSnapshot{caller.snapshot, caller.snapshot_command_id}
-                                   : StatementSnapshot{0, caller.command_id};
-  if (const StatementPlan* plan = session.statement->plan;
-      snapshot.timestamp == 0 &&
-      entry->get_routine().language == RoutineDefinition::Language::kSql && plan != nullptr &&
-      has_only_one_call(*plan)) {
+  const StatementPlan* plan = session.statement->plan;
+  if (is_postponed && entry->get_routine().language == RoutineDefinition::Language::kSql &&
+      plan != nullptr && has_only_one_call(*plan)) {
     const auto routine = co_await procedural::load_routine(session, *entry);
     if (std::get<procedural::Block>(routine->syntax.body.node).body.size() == 1)
       snapshot.command_id = 0;
   }
   Value result = co_await run_stored_routine(session, *entry, function, arguments, &snapshot);
-  if (snapshot.timestamp != 0 && !session.statement->uses_tables)
-    driver.adopt_statement_snapshot(snapshot);
+  if (is_postponed && snapshot.timestamp != 0 && (plan == nullptr || plan->relations.empty()))
+    session.transaction.get_distributed_transaction().adopt_statement_snapshot(snapshot);
   co_return result;
 }
 

@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <type_traits>
+
 #include "coordinator/execution/client_error.h"
 #include "coordinator/routines/procedural/raise.h"
 #include "sql/procedural/conditions.h"
@@ -11,6 +13,16 @@ namespace {
 
 // Reading the clock costs about as much as a short statement.
 constexpr uint32_t kStepCountPerClockRead = 16;
+
+template <typename Node, typename... Nodes>
+constexpr bool kIsOneOf = (std::is_same_v<Node, Nodes> || ...);
+
+// Whether the statement changes the session only through SQL, which EmbeddedSqlRunner classifies.
+// Any other kind keeps the enclosing statements from starting again.
+template <typename Node>
+constexpr bool kIsUndoable =
+    kIsOneOf<Node, Block, Assignment, If, Case, Loop, Exit, Return, ReturnQuery, Raise, Assert,
+             SqlCommand, Execute, GetDiagnostics>;
 
 // Unless RAISE has thrown it, 0A000 can stand for SQL that PostgreSQL runs. OTHERS must not hide
 // that.
@@ -72,7 +84,10 @@ Task<TypedValue> Interpreter::run_body() {
 }
 
 Task<Interpreter::Jump> Interpreter::run_statements(std::span<const Statement> statements) {
-  const auto start_statement = [this](const auto& node) { return this->run_statement(node); };
+  const auto start_statement = [this]<typename Node>(const Node& node) {
+    if (!kIsUndoable<Node>) session_.record_irreversible_call();
+    return this->run_statement(node);
+  };
   const Statement* const outer_statement = statement_;
   Jump jump;
   // The end of the list is a step too, so that a loop with an empty body yields.
@@ -218,6 +233,8 @@ Task<Interpreter::Jump> Interpreter::run_statement(const Raise& raise) {
   SqlError report = co_await evaluate_raise(raise, sql_, evaluator_);
   if (raise.level == Raise::Level::kException) {
     is_error_raised_ = true;
+    // No undo resolves this deadlock, so each attempt would raise it again.
+    if (report.sqlstate == SqlState::kDeadlockDetected) session_.record_irreversible_call();
     throw SqlError(std::move(report));
   }
   report.context = format_context();

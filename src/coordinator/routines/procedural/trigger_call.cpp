@@ -3,6 +3,7 @@
 #include "catalog/entry_types.h"
 #include "catalog/triggers.h"
 #include "coordinator/events/event_queue.h"
+#include "coordinator/execution/function_snapshots.h"
 #include "coordinator/routines/procedural/interpreter.h"
 #include "coordinator/routines/routine_environment.h"
 #include "coordinator/routines/session_functions.h"
@@ -102,11 +103,14 @@ Task<procedural::TypedValue> StoredTrigger::run_function(TriggerType event,
   const RoutineDefinition& definition = function_->get_routine();
   RoutineEnvironment environment(session_, *function_);
   if (RoutineEnvironment::is_required(definition)) co_await environment.enter_routine();
-  // A BEFORE trigger that is not volatile does not see the statement's earlier rows.
-  StatementSnapshot snapshot{
-      0, session_.transaction.get_distributed_transaction().suspend_statement().command_id};
-  const bool inherits_snapshot =
-      definition.volatility != 'v' && (trigger_.type & kBeforeTrigger) != 0;
+  // A BEFORE trigger that is not volatile does not see the statement's earlier rows. Any other one
+  // has the snapshot of the next command.
+  StatementSnapshot snapshot =
+      (trigger_.type & kBeforeTrigger) != 0
+          ? get_caller_snapshot(session_)
+          : StatementSnapshot{
+                0, session_.transaction.get_distributed_transaction().get_savepoint_id()};
+  const bool inherits_snapshot = definition.volatility != 'v';
   procedural::Interpreter interpreter(session_, *routine_,
                                       {.caller = StatementCaller::kPlan,
                                        .is_atomic = true,

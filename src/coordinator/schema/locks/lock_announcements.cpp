@@ -113,13 +113,21 @@ bool has_committing_reader(const LoopContext& loop, std::span<const uint32_t> so
   return false;
 }
 
+bool is_announcer(SessionContext& session, const LockAnnouncement& announcement) {
+  return std::ranges::count(
+             session.transaction.get_distributed_transaction().list_transaction_ids(),
+             announcement.transaction_id) > 0;
+}
+
 Task<> transfer_locks(LoopContext& loop, LockAnnouncement announcement, RpcCaller caller) {
   std::vector<uint32_t>& table_oids = announcement.table_oids;
   std::ranges::sort(table_oids);
   proto::AnnounceLockResponse response;
   TaskGroup transfers(loop.event_loop);
   for (SessionActivity* activity : loop.sessions) {
-    if (TargetLocks* target_locks = activity->get_session().target_locks) {
+    // The announcing session would wait for the statement whose trigger or function it is running.
+    if (TargetLocks* target_locks = activity->get_session().target_locks;
+        target_locks != nullptr && !is_announcer(activity->get_session(), announcement)) {
       response.set_target_modes(
           response.target_modes() |
           target_locks->start_transfers(announcement, kAnnouncementTimeout, transfers));

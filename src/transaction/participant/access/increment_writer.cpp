@@ -155,7 +155,14 @@ IncrementAction IncrementWriter::try_increment(const RequestTarget& target, RowT
   EscrowOutcomes outcomes{.is_snapshot_retained = context_.is_repeatable_read()};
   outcomes.current = escrow->compute_outcomes(transaction.id, outcomes.lowest, outcomes.highest);
   Increment increment;
-  const IncrementAction action = decide_increment(outcomes, increment);
+  IncrementAction action = IncrementAction::kLockExclusively;
+  try {
+    action = decide_increment(outcomes, increment);
+  } catch (const SqlError&) {
+    // The error reveals a value that can be newer than the snapshot, and that no validation covers.
+    // Under the exclusive lock, SERIALIZABLE gets either the snapshot's error or 40001.
+    if (!context_.request.reports_reads()) throw;
+  }
   if (action != IncrementAction::kApply) return action;
   return buffer_increment(target, row, outcomes, increment) ? action
                                                             : IncrementAction::kLockExclusively;

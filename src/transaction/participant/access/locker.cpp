@@ -341,8 +341,11 @@ Task<bool> Locker::wait_for_spilled_locks(const RequestTarget& target, RowIdView
     });
     if (conflict == locks.end()) {
       for (const SpilledLock& lock : locks) {
-        if (lock.is_explicit_lock && (get_mode_bit(policy.mode) & RowEntry::kWriteModes) == 0)
-          lock.owner->spill->shared_row_hashes.insert(absl::HashOf(row_id));
+        if (!lock.is_explicit_lock) continue;
+        Timestamp& timestamp = lock.owner->spill->shared_row_hashes[absl::HashOf(row_id)];
+        timestamp = (get_mode_bit(policy.mode) & RowEntry::kWriteModes) == 0
+                        ? kMaxTimestamp
+                        : std::max(timestamp, context_.environment.clock.generate_timestamp());
       }
       co_return true;
     }

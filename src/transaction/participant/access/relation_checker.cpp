@@ -52,6 +52,7 @@ std::optional<SqlError> RelationChecker::find_version_error(const RequestTarget&
                        "could not serialize access: a table or index was created or rewritten "
                        "after the snapshot")
                   .with_cause(ErrorCause::kOutdatedSnapshot);
+      error->cause_data = std::to_string(relation_id);
     }
   };
   check_version(context_.request.relation_id(), context_.request.relation_version());

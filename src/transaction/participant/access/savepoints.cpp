@@ -93,16 +93,20 @@ Task<> undo_changes(RequestContext& context, ReadValidator& validator, const Req
 
 }  // namespace
 
-// A mark with a higher id belongs to a released savepoint, and also serves the enclosing ones.
+// A mark with a higher id belongs to a released savepoint or to a nested statement that has ended.
+// The first such mark takes the request's id, because a spill finds a write's level by that id.
 void mark_savepoint(RequestContext& context) {
   for (const RequestTarget& target : context.get_targets()) {
     ShardTransaction& transaction = *target.transaction;
     if (!transaction.undo_log) transaction.undo_log = std::make_unique<UndoLog>();
     UndoLog& log = *transaction.undo_log;
-    if (!log.marks.empty() &&
-        log.marks.back().savepoint_id >= context.request.locking().savepoint_id())
+    const uint32_t savepoint_id = context.request.locking().savepoint_id();
+    if (!log.marks.empty() && log.marks.back().savepoint_id >= savepoint_id) {
+      std::ranges::lower_bound(log.marks, savepoint_id, {}, &UndoLog::Mark::savepoint_id)
+          ->savepoint_id = savepoint_id;
       continue;
-    log.marks.push_back({.savepoint_id = context.request.locking().savepoint_id(),
+    }
+    log.marks.push_back({.savepoint_id = savepoint_id,
                          .level = ++log.level_count,
                          .row_count = transaction.locks.rows.size(),
                          .changed_row_count = log.changed_rows.size(),

@@ -18,10 +18,7 @@ void restore_row(LockTable& locks, ShardTransaction& transaction, RowIdView row_
   TESSERA_CHECK(entry.lock.restore_holder(transaction, get_lock_modes(spilled_row)),
                 "a spilled row lock of transaction {} has a conflict", transaction.id);
   transaction.locks.rows.push_back(row);
-  RowLockerState& locker_state = entry.lock.get_locker_state(transaction);
-  locker_state = decode_locker_state(spilled_row.locker_state());
-  if (transaction.spill->shared_row_hashes.erase(absl::HashOf(row_id)) != 0)
-    locker_state.has_other_locker = true;
+  entry.lock.get_locker_state(transaction) = decode_locker_state(spilled_row.locker_state());
   if (spilled_row.is_speculative_lock()) transaction.requests.add_speculative_lock(entry.lock);
   transaction.spill->resident_rows[&entry].Swap(spilled_row.mutable_grants());
   if (!entry.is_writer(transaction)) return;
@@ -43,6 +40,24 @@ void restore_row(LockTable& locks, ShardTransaction& transaction, RowIdView row_
   }
 }
 
+// Records whether another transaction has locked a restored row during its spilled lock, without
+// updating it. The committed spills must have been merged for that row.
+Task<> restore_other_locker(RequestContext& context, const RequestTarget& target,
+                            RowIdView row_id) {
+  ShardTransaction& transaction = *target.transaction;
+  const auto shared = transaction.spill->shared_row_hashes.extract(absl::HashOf(row_id));
+  if (shared.empty()) co_return;
+  const auto& [relation_id, key] = row_id;
+  const RowVersion newest = co_await context.read_newest_version(target, relation_id, key);
+  LockTable& locks = target.primary->get_locks();
+  if (newest.commit_timestamp > shared.mapped() || !locks.is_row_held_by(transaction, row_id))
+    co_return;
+  Lock& lock = locks.open_row(relation_id, key)->second.lock;
+  // A writer that still has its lock is recorded when it releases it.
+  if (shared.mapped() == kMaxTimestamp || lock.find_holder(RowEntry::kWriteModes) == nullptr)
+    lock.get_locker_state(transaction).has_other_locker = true;
+}
+
 }  // namespace
 
 Task<std::vector<SpilledLock>> load_spilled_row(RequestContext& context,
@@ -57,6 +72,7 @@ Task<std::vector<SpilledLock>> load_spilled_row(RequestContext& context,
   const auto pin = primary.pinned_rows.insert(primary.pinned_rows.end(), row_id);
   const absl::Cleanup unpin_row = [&] { primary.pinned_rows.erase(pin); };
   const std::string spill_key = make_spill_key(relation_id, key);
+  bool is_restored = false;
   for (const SpillId id : ids) {
     const bool is_own = transaction.spill && transaction.spill->id == id;
     // A pipelined request can also load the row during the read.
@@ -74,6 +90,7 @@ Task<std::vector<SpilledLock>> load_spilled_row(RequestContext& context,
     if (row.grants().empty()) continue;
     if (is_own) {
       restore_row(primary.get_locks(), transaction, row_id, std::move(row));
+      is_restored = true;
     } else if (owner) {
       spilled_locks.push_back({owner, get_lock_modes(row), !row.writes().empty(),
                                owner->spill->rollback_count, row.is_speculative_lock(),
@@ -84,6 +101,8 @@ Task<std::vector<SpilledLock>> load_spilled_row(RequestContext& context,
       context.check_target(target);
     }
   }
+  if (is_restored && !transaction.spill->shared_row_hashes.empty())
+    co_await restore_other_locker(context, target, row_id);
   co_return spilled_locks;
 }
 

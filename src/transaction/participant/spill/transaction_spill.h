@@ -22,7 +22,8 @@ struct TransactionSpill {
   // The rows that are also in the lock table, each with the grants that it was loaded with.
   absl::flat_hash_map<const RowEntry*, Grants> resident_rows;
   // The hashes of the RowIds whose spilled RowLockerState lacks `has_other_locker`.
-  absl::flat_hash_set<size_t> shared_row_hashes;
+  // A version after the timestamp shows that the other transaction was a writer instead.
+  absl::flat_hash_map<size_t, Timestamp> shared_row_hashes;
   // The part of the transaction's memory that is no reason to spill again: what could not be
   // spilled, and the values that have been loaded.
   size_t kept_memory_size = 0;

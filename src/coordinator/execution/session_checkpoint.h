@@ -1,0 +1,30 @@
+#pragma once
+
+#include "coordinator/state/session_context.h"
+
+namespace tessera {
+
+// The session's state before an attempt of a statement. An attempt that changes any other part of
+// the session records an irreversible call, and is not repeated.
+class SessionCheckpoint {
+ public:
+  explicit SessionCheckpoint(SessionContext& session) : session_(session) {}
+
+  // Complements the undo of the attempt on the shards.
+  void restore_session() const {
+    session_.sequence_values = sequence_values_;
+    session_.deferred_events.get_foreign_key_checks().restore_mark(deferred_checks_);
+    session_.deferred_events.get_triggers().restore_mark(deferred_triggers_);
+  }
+
+ private:
+  SessionContext& session_;
+  // Each attempt starts with the same results of currval and lastval.
+  const SessionSequenceValues sequence_values_ = session_.sequence_values;
+  const DeferredChecks::Mark deferred_checks_ =
+      session_.deferred_events.get_foreign_key_checks().create_mark();
+  const DeferredTriggers::Mark deferred_triggers_ =
+      session_.deferred_events.get_triggers().create_mark();
+};
+
+}  // namespace tessera
