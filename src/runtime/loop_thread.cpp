@@ -15,6 +15,7 @@
 #include <utility>
 
 #include "common/check.h"
+#include "common/stack_depth.h"
 #include "runtime/background_throttle.h"
 #include "runtime/blocking_thread_pool.h"
 #include "runtime/thread_priority.h"
@@ -57,6 +58,7 @@ void LoopThread::run_body(std::string thread_name, absl::FunctionRef<void()> bod
                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK, -1, 0);
   TESSERA_CHECK(stack != MAP_FAILED && mprotect(stack, kGuardSize, PROT_NONE) == 0,
                 "could not map a stack of {} bytes", kStackSize);
+  stack_ = stack;
   ucontext_t context{};
   TESSERA_CHECK(getcontext(&context) == 0, "getcontext failed");
   context.uc_stack = {.ss_sp = stack, .ss_size = kStackSize};
@@ -97,6 +99,7 @@ bool LoopThread::is_runnable() const {
 }
 
 void LoopThread::carry_loop() {
+  set_alternate_stack(stack_, kStackSize);
   carrier_id_ = gettid();
   pthread_getcpuclockid(pthread_self(), &carrier_clock_);
   start_standby();

@@ -52,6 +52,7 @@ class LoopThread {
 
   EventLoop& loop_;
   std::string thread_name_;
+  void* stack_ = nullptr;
   // The members from here to `running_id_` are written only by the carrier.
   std::jmp_buf loop_registers_{};
   std::jmp_buf carrier_registers_{};

@@ -4,6 +4,7 @@
 #include <charconv>
 #include <utility>
 
+#include "common/stack_depth.h"
 #include "sql/binder/binder.h"
 #include "sql/binder/collation.h"
 #include "sql/binder/errors.h"
@@ -53,6 +54,7 @@ ExpressionPtr ExpressionBinder::bind_condition(const ast::Expression& expression
 }
 
 ExpressionPtr ExpressionBinder::bind_node(const ast::Expression& expression) {
+  check_stack_depth();
   switch (expression.kind) {
     case Syntax::kNull:
       return make_constant({}, TypeId::kUnknown);

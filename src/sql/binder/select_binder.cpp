@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include <map>
+#include "common/stack_depth.h"
 #include "sql/binder/errors.h"
 #include "sql/binder/from_binder.h"
 #include "sql/binder/grouping.h"
@@ -332,6 +333,7 @@ class SelectBinder {
 
 BoundSelect bind_untyped_select(StatementState& state, const ast::SelectStatement& select,
                                 const Scope* outer_scope) {
+  check_stack_depth();
   const WithScope with(state, select.with, outer_scope);
   return SelectBinder(state, select, &with.get_scope()).bind_clauses();
 }

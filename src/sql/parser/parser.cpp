@@ -6,6 +6,7 @@
 #include <cstdlib>
 
 #include "common/allocation_tracking.h"
+#include "common/stack_depth.h"
 #include "sql/parser/comments.h"
 #include "sql/parser/grammar_limits.h"
 #include "sql/parser/identity_options.h"
@@ -80,7 +81,7 @@ void parse_raw_tree(std::string_view text, PgQuery__Token mode,
     result = pg_query_raw_parse(terminated_text.c_str());
   };
   const size_t stack_size = text.size() * kGrammarStackBytesPerTextByte;
-  if (stack_size <= kMaxGrammarStackSize) {
+  if (stack_size <= kMaxGrammarStackSize && has_free_stack(stack_size)) {
     run_grammar();
   } else {
     run_on_new_stack(kMaxGrammarStackSize + stack_size, run_grammar);

@@ -3,6 +3,7 @@
 #include "sql/parser/raw_tree.h"
 
 #include "common/allocation_tracking.h"
+#include "common/stack_depth.h"
 #include "sql/parser/extension_list.h"
 
 namespace tessera::raw_tree {
@@ -69,6 +70,7 @@ Converter::DepthGuard::DepthGuard(Converter& converter, int level_count)
         .with_detail(fmt::format("Expressions and subqueries can be nested {} levels deep.",
                                  kMaxExpressionDepth));
   }
+  check_stack_depth();
   check_allocations();
   depth_ += level_count;
 }

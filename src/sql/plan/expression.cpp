@@ -5,6 +5,7 @@
 
 #include "common/allocation_tracking.h"
 #include "common/sql_error.h"
+#include "common/stack_depth.h"
 #include "sql/plan/evaluator.h"
 #include "sql/plan/user_function.h"
 
@@ -58,6 +59,7 @@ Row sort_list_constants(const Expression& node) {
 }  // namespace
 
 ExpressionPtr make_expression(Expression node) {
+  check_stack_depth();
   check_allocations();
   node.kind_mask = 1U << static_cast<int>(node.kind);
   node.height = 1;

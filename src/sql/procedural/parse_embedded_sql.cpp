@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/parser/ast.h"
+#include "sql/parser/parser.h"
 #include "sql/procedural/routine_parser.h"
 
 namespace tessera::procedural {
@@ -97,6 +98,12 @@ Assignment RoutineParser::parse_assignment() {
     } else {
       append_fields(tokens_.expect_name().names);
     }
+  }
+  // Each element becomes one level of an expression.
+  if (assignment.path.size() > kMaxExpressionDepth) {
+    throw_at(name, SqlError(SqlState::kStatementTooComplex, "stack depth limit exceeded")
+                       .with_detail(fmt::format("A target can have {} fields and subscripts.",
+                                                kMaxExpressionDepth)));
   }
   assignment.value = read_expression({";"});
   return assignment;
