@@ -69,6 +69,16 @@ ExpressionPtr ExpressionBuilder::coerce_to_defined_type(ExpressionPtr operand, D
   if (target.domain != TypeId::kNone) {
     // As in PostgreSQL, a value of the domain is not tested again.
     if (operand->type.domain == target.domain) return operand;
+    // As in PostgreSQL, an untyped parameter gets the domain, whose input function applies the
+    // modifier. A cast would truncate a string instead, and could not select an interval's unit.
+    if (operand->kind == ExpressionKind::kParameter && operand->type.id == TypeId::kUnknown &&
+        parameter_types_[operand->index].id == TypeId::kUnknown && target.typmod != kNoTypmod &&
+        (context == CastContext::kExplicit || target.id == TypeId::kInterval ||
+         target.id == get_array_type(TypeId::kInterval))) {
+      untyped_leaves_.erase(operand);
+      parameter_types_[operand->index] = resolve_domain(target.domain);
+      return build_parameter(static_cast<int>(operand->index) + 1, /*position=*/0);
+    }
     // The input function of an array gives each element the domain's modifier: it truncates no
     // string, and selects the unit of an interval.
     if (find_element_domain(target) != TypeId::kNone && operand->type.id == TypeId::kUnknown) {

@@ -60,12 +60,17 @@ bool needs_constants(const DescriptorPtr& relation) {
   });
 }
 
-// The modifier of an interval selects the unit of a literal, but not that of a parameter.
+// The modifier of an interval selects the unit of a literal, but not that of a parameter. That of a
+// domain truncates a literal in a cast, and rejects a parameter.
+bool differs_from_literal(DataType parameter_type) {
+  return parameter_type.id == TypeId::kInterval || parameter_type.typmod != kNoTypmod;
+}
+
 bool is_equivalent(const CompiledStatement& generic, const CompiledStatement& specific) {
   return generic.is_cacheable && !generic.has_parameter_dependent_plan &&
          generic.result_columns == specific.result_columns &&
          generic.plan->scans.size() == specific.plan->scans.size() &&
-         !absl::c_linear_search(generic.parameter_types, DataType(TypeId::kInterval)) &&
+         absl::c_none_of(generic.parameter_types, differs_from_literal) &&
          (generic.plan->scans.empty() || absl::c_none_of(generic.plan->relations, needs_constants));
 }
 
