@@ -231,12 +231,13 @@ ExpressionPtr ExpressionBinder::bind_in_list(const ast::Expression& expression) 
     ExpressionList tests;
     if (ExpressionPtr list_test = try_build_in_list(value.fields[0], constant_elements)) {
       tests.push_back(std::move(list_test));
-      constant_elements.clear();
+      for (const size_t index : other_indexes)
+        tests.push_back(compare_operands("=", value, elements[index]));
+    } else {
+      // The first match ends the evaluation, so the order of the text matters.
+      for (const Operand& element : elements)
+        tests.push_back(compare_operands("=", value, element));
     }
-    for (const size_t index : other_indexes)
-      tests.push_back(compare_operands("=", value, elements[index]));
-    for (const ExpressionPtr& element : constant_elements)
-      tests.push_back(compare_operands("=", value, {{element}}));
     if (state_.view_recorder != nullptr && state_.expanding_views.empty()) {
       for (const size_t index : other_indexes) {
         state_.view_recorder->separate_list_elements.emplace(arguments[index].position,

@@ -3,6 +3,8 @@
 #include <absl/algorithm/container.h>
 
 #include "common/sql_error.h"
+#include "sql/planner/row_demand.h"
+
 namespace tessera {
 namespace {
 
@@ -107,7 +109,7 @@ bool has_row_per_source_row(const BoundSelect& select) {
 void guard_filtered_arguments(ExpressionList& arguments, const ExpressionPtr& filter) {
   if (filter == nullptr) return;
   for (ExpressionPtr& argument : arguments) {
-    if (argument->children.empty()) continue;
+    if (argument->children.empty() && !has_effectful_call(argument)) continue;
     if (filter->volatility == Volatility::kVolatile) {
       throw SqlError(SqlState::kFeatureNotSupported,
                      "a volatile FILTER is not supported together with grouping sets, a correlated "

@@ -7,6 +7,7 @@
 #include "sql/planner/broadcasts.h"
 #include "sql/planner/correlated_lookups.h"
 #include "sql/planner/join_order.h"
+#include "sql/planner/one_time_filter.h"
 #include "sql/planner/paging.h"
 #include "sql/planner/restrictions.h"
 #include "sql/planner/rewrite_safety.h"
@@ -472,8 +473,12 @@ class JoinPlanner {
 Pipeline plan_joins(BoundSource source, const ExpressionPtr& condition, const ExpressionUses& uses,
                     PlanningContext& context) {
   JoinGoal goal;
-  return JoinPlanner(context, RowDemand::kAllRows)
-      .plan_source(std::move(source), condition, uses, goal);
+  ExpressionPtr where = condition;
+  ExpressionPtr one_time_filter = take_one_time_filter(source, where, context);
+  Pipeline pipeline =
+      JoinPlanner(context, RowDemand::kAllRows).plan_source(std::move(source), where, uses, goal);
+  add_one_time_filter(std::move(one_time_filter), uses, pipeline);
+  return pipeline;
 }
 
 Pipeline plan_query_joins(BoundSelect& select, const ExpressionUses& uses, PlanningContext& context,

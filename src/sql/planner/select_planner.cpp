@@ -9,6 +9,7 @@
 #include "sql/planner/join_locking.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/limit_pushdown.h"
+#include "sql/planner/one_time_filter.h"
 #include "sql/planner/order_pushdown.h"
 #include "sql/planner/output_pullup.h"
 #include "sql/planner/paging.h"
@@ -101,11 +102,16 @@ class SelectPlanner {
         context_(context),
         demand_(demand),
         has_side_effects_(has_side_effects(select, context)),
+        one_time_filter_(select.lock_policy
+                             ? nullptr
+                             : take_one_time_filter(select.source, select.where, context)),
         pipeline_(plan_source(select, context, demand)) {}
 
   // The result can still be on the workers, unless the query has an order that they cannot keep.
   Pipeline plan_clauses(bool is_root) {
     if (select_.where) pipeline_.filter_rows(select_.where, list_source_uses(select_));
+    if (one_time_filter_)
+      add_one_time_filter(one_time_filter_, list_source_uses(select_), pipeline_);
     if (select_.grouping) plan_grouping(*select_.grouping);
     if (select_.having) pipeline_.filter_rows(select_.having, list_output_uses(select_));
     if (!select_.windows.empty()) plan_windows();
@@ -493,6 +499,7 @@ class SelectPlanner {
   PlanningContext& context_;
   RowDemand demand_;
   bool has_side_effects_;
+  ExpressionPtr one_time_filter_;
   bool is_sorted_ = false;
   Pipeline pipeline_;
 };

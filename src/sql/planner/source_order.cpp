@@ -73,7 +73,9 @@ SourceOrder derive_source_order(const BoundSelect& select, const PlanningContext
 
 bool depends_on_source_order(const BoundSelect& select) {
   if (select.grouping) return !absl::c_all_of(select.grouping->aggregates, ignores_input_order);
-  return !select.needs_sort() || !select.windows.empty() || !select.distinct_on.empty();
+  // An incremental sort relies on the order of its presorted keys.
+  return !select.needs_sort() || select.presorted_key_count > 0 || !select.windows.empty() ||
+         !select.distinct_on.empty();
 }
 
 bool is_sorted_by(const BoundSelect& select, std::span<const SortKey> keys) {

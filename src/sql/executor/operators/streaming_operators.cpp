@@ -123,7 +123,14 @@ class LimitOperator final : public Operator {
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     if (!std::exchange(has_row_counts_, true)) {
-      co_await ComputationStep(context_, [&] { evaluate_row_counts(); });
+      // Only the count of a one-time filter can have session calls.
+      const ExpressionPtr& count = std::get<LimitNode>(node_.operation).count;
+      if (count && count->can_suspend()) {
+        const Value value = co_await evaluate_session_expression(*count, {}, context_);
+        evaluate_row_counts(make_constant(value, count->type));
+      } else {
+        co_await ComputationStep(context_, [&] { evaluate_row_counts(count); });
+      }
     }
     if (!last_key_.empty() || remaining_group_count_ > 0) {
       // Most groups of ties are small. On the coordinator, reading ahead could call nextval.
@@ -160,13 +167,13 @@ class LimitOperator final : public Operator {
   }
 
  private:
-  void evaluate_row_counts() {
+  void evaluate_row_counts(const ExpressionPtr& count_expression) {
     const auto& limit = std::get<LimitNode>(node_.operation);
     skip_count_ =
         evaluate_row_count(limit.offset, SqlState::kInvalidRowCountInResultOffsetClause, "OFFSET")
             .value_or(0);
-    if (const std::optional<uint64_t> count =
-            evaluate_row_count(limit.count, SqlState::kInvalidRowCountInLimitClause, "LIMIT")) {
+    if (const std::optional<uint64_t> count = evaluate_row_count(
+            count_expression, SqlState::kInvalidRowCountInLimitClause, "LIMIT")) {
       // Both terms are below 2^63.
       remaining_count_ = *count == 0 ? 0 : *count + skip_count_;
       if (tie_keys_.empty()) input_->set_row_limit(remaining_count_);
