@@ -130,3 +130,8 @@ After SIGKILL of a worker under the mix without a reader, its shards were writte
 - A forward step of a wall clock starts a new term, which takes about 1 s of rounds.
 - The server gets ten requests per second from each node. That has not been measured on hundreds of workers.
 - A hypervisor that stops both monotonic clocks can make a coordinator use an old window. Such pauses were already unsupported.
+
+## Off by default
+
+Those limits are wrong answers that release 0.3 did not give, so `tessera.clock_snapshots` is now off by default.
+[bugs/clock-fault-gives-stale-snapshot.md](bugs/clock-fault-gives-stale-snapshot.md) has the options that were rejected.

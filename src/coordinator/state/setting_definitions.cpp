@@ -464,7 +464,10 @@ constexpr SettingDefinition kDefinitions[] = {
      "No effect: a commit always waits for durability."},
     {"temp_file_limit", "-1", parse_temp_file_limit,
      "The size of the temporary files of one statement.", SettingDefinition::kRoleLimit},
-    {"tessera.clock_snapshots", "on", parse_value_flag<&SettingValues::allows_clock_snapshots>,
+    // "on" raises the throughput beside frequent snapshots of several shards by about half. It is
+    // off because a paused machine or a change of a clock's rate then gives stale snapshots. Turn
+    // it on only where neither can happen (journal/time-intervals.md).
+    {"tessera.clock_snapshots", "off", parse_value_flag<&SettingValues::allows_clock_snapshots>,
      "Whether snapshots can come from cluster time instead of rounds to the workers."},
     {"tessera.max_slot_lag", "1d", parse_timeout<&SettingValues::max_slot_lag>,
      "The lag at which a replication slot that the session creates is invalidated."},

@@ -57,7 +57,7 @@ struct SettingValues {
   // session_replication_role is "replica".
   bool is_replica_role = false;
   bool allows_parallel_commit = true;
-  bool allows_clock_snapshots = true;
+  bool allows_clock_snapshots = false;
   std::vector<std::string> search_path;
   TransactionModes default_modes;
   RoleIdentity session_role;

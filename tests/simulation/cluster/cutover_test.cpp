@@ -243,6 +243,7 @@ TEST(Cutover, RollingRestartCausesNoClientError) {
 TEST(Cutover, HandoverWaitsForNoTimeLease) {
   for (const Duration delay : {250ms, 450ms}) {
     CutoverCluster cluster;
+    cluster.enable_clock_snapshots();
     ClientGroup clients(cluster);
     start_mixed_clients(cluster, clients);
     stop_worker(cluster, cluster.workers[2]);

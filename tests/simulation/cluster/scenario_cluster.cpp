@@ -28,8 +28,6 @@ ScenarioCluster::ScenarioCluster(const ClusterShape& cluster_shape, uint64_t see
   const auto execute_query = [&](const char* text) {
     return simulator.run_task(client.get_loop(), client.execute_with_retries(text));
   };
-  // A scenario starts without time leases, under which workers ignore their wall clocks.
-  execute_query("SET tessera.clock_snapshots = off");
   execute_query(
       "CREATE TABLE accounts (id int PRIMARY KEY, balance int, note text) WITH "
       "(speculative_increments);"

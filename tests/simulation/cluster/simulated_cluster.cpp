@@ -92,6 +92,7 @@ void SimulatedCluster::add_worker(const std::optional<std::string>& node_name) {
   WorkerNode& node = workers.emplace_back(add_process(name, shape.loop_count),
                                           SimulatedKeyValueStore(simulator.generate_random()));
   if (shape.row_cache_budget) node.key_value_store.set_row_cache_budget(*shape.row_cache_budget);
+  restart_records[&node] = options.restart_record;
   node.process.add_crash_handler([record = options.restart_record](const CrashOptions& crash) {
     if (crash.is_power_loss) std::construct_at(record.get());
   });
@@ -119,6 +120,11 @@ std::vector<SimulatedProcess*> SimulatedCluster::list_processes() {
   for (WorkerNode& node : workers) processes.push_back(&node.process);
   for (CoordinatorNode& node : coordinators) processes.push_back(&node.process);
   return processes;
+}
+
+void SimulatedCluster::enable_clock_snapshots() {
+  for (CoordinatorNode& node : coordinators)
+    node.session_startup.parameters.emplace_back("tessera.clock_snapshots", "on");
 }
 
 void SimulatedCluster::heal_cluster() {

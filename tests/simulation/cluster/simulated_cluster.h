@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -16,6 +17,7 @@
 namespace tessera {
 
 class Worker;
+struct RestartRecord;
 
 struct ClusterShape {
   uint32_t worker_count = 3;
@@ -49,6 +51,8 @@ class SimulatedCluster {
     SimulatedProcess& process;
     // Valid while the process is running.
     Coordinator* role = nullptr;
+    // Of each session that a SqlClient opens.
+    SessionStartup session_startup{};
   };
 
   SimulatedCluster(uint64_t seed, const ClusterShape& cluster_shape);
@@ -57,6 +61,8 @@ class SimulatedCluster {
   ~SimulatedCluster() { simulator.crash_all_processes(); }
 
   [[nodiscard]] std::vector<SimulatedProcess*> list_processes();
+  // Sets tessera.clock_snapshots in the sessions that start from now on.
+  void enable_clock_snapshots();
   // Ends all faults and starts the processes that are down.
   void heal_cluster();
   // A `node_name` replaces the name of the process, which still determines the address.
@@ -69,6 +75,7 @@ class SimulatedCluster {
   Simulator simulator;
   std::vector<SimulatedProcess*> controllers;
   std::deque<WorkerNode> workers;
+  std::map<const WorkerNode*, std::shared_ptr<RestartRecord>> restart_records;
   std::deque<CoordinatorNode> coordinators;
   // Called whenever a coordinator starts again.
   std::function<void(CoordinatorNode&)> on_coordinator_restart;

@@ -10,7 +10,7 @@ Task<> SqlClient::begin_request() {
   while (!session_) {
     co_await get_loop().sleep_for(10ms);
     try {
-      session_ = node_.role->create_session(loop_index_, {}, *this);
+      session_ = node_.role->create_session(loop_index_, node_.session_startup, *this);
     } catch (const SqlError& error) {
       if (error.sqlstate != SqlState::kCannotConnectNow) throw;
     }

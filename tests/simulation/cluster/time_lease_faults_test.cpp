@@ -16,6 +16,7 @@ namespace {
 class RealTimeOrderWorkload final : public FaultedWorkload {
  public:
   explicit RealTimeOrderWorkload(SimulatedCluster& cluster) : FaultedWorkload(cluster, {}) {
+    cluster.enable_clock_snapshots();
     for (SimulatedProcess* process : cluster.list_processes()) {
       clocks_.push_back({process, 1 + draw_below(90) / 1000.0});
       process->set_raw_clock_rate(clocks_.back().base_rate);

@@ -19,6 +19,7 @@ class TimeLeaseFixture : public testing::Test {
   using Reply = ScenarioCluster::Reply;
 
   explicit TimeLeaseFixture(const ClusterShape& shape) : cluster_(shape) {
+    cluster_.enable_clock_snapshots();
     cluster_.tap.add_listener([this](const TappedFrame& frame) {
       if (&frame.source == &coordinator_ && frame.is_request<proto::SnapshotRequest>())
         ++round_request_count_;
@@ -91,6 +92,24 @@ class TimeLeaseFixture : public testing::Test {
 };
 
 // Shards have one replica, because a follower's clock observes the timestamps of its primary.
+TEST(ClockFaults, DefaultSnapshotsDoNotDependOnAClockRate) {
+  ScenarioCluster cluster;
+  SqlClient& reader = open_client(cluster, 0);
+  SqlClient& writer = open_client(cluster, 1);
+  int balance = 0;
+  for (SimulatedProcess* process : {&cluster.coordinators[0].process, &cluster.workers[0].process,
+                                    &cluster.workers[1].process}) {
+    for (int count = 0; count < 600; ++count) {
+      // The first reads would start the time leases.
+      process->set_raw_clock_rate(count < 500 ? 1 : 0.91);
+      ASSERT_EQ(cluster.run_query(writer, make_deposit(cluster.accounts[count % 64])), "");
+      ASSERT_EQ(cluster.run_query(reader, "SELECT sum(balance) FROM accounts"),
+                std::to_string(++balance));
+      if (count < 500) cluster.simulator.run_for(20ms);
+    }
+  }
+}
+
 class TimeLeases : public TimeLeaseFixture {
  protected:
   TimeLeases() : TimeLeaseFixture({.replica_count = 1}) {}
