@@ -2,6 +2,7 @@
 
 #include "changes/resolved_timestamp.h"
 #include "common/shared_memory_pool.h"
+#include "coordinator/commands/ddl/table_repair.h"
 #include "coordinator/commands/ddl/temporary_tables.h"
 #include "coordinator/introspection/monitoring/statistics_views.h"
 #include "coordinator/introspection/progress/progress_views.h"
@@ -96,6 +97,7 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
     serve_lock_announcements(loop);
     loop.event_loop.spawn_task(confirm_departures(loop));
     if (index == 0) watch_for_abandoned_schemas(loop);
+    if (index == 0) repair_tables_after_abandonments(loop);
     if (index == 0) loop.event_loop.spawn_task(prefetch_descriptors(loop));
     if (index == 0) loop.event_loop.spawn_task(poll_lost_invalidations(loop));
     register_analyze_handler(loop);

@@ -1,6 +1,7 @@
 #include "coordinator/logical/slot_store.h"
 
 #include "coordinator/commands/ddl/background_transaction.h"
+#include "coordinator/commands/ddl/relation_versions.h"
 #include "storage/change_index.h"
 #include "transaction/peer_groups.h"
 
@@ -89,10 +90,16 @@ Task<> run_slot_set_plan(SessionContext& session, std::shared_ptr<const Statemen
   co_await session.catalog.initialize_catalog();
   co_await session.transaction.run_plan(session.loop.catalog_plans.lock_setup_record);
   const uint64_t old_version = co_await compute_index_version(session);
-  co_await run_slot_plan(session, std::move(plan), std::move(parameters), has_row);
+  co_await run_slot_plan(session, plan, std::move(parameters), has_row);
   const uint64_t new_version = co_await compute_index_version(session);
-  if (new_version == old_version) co_return;
   const std::vector<ShardId> shard_ids = list_all_shards(session.loop.cluster_view);
+  // An abandonment can have lost an earlier change on some shards. Only a new slot needs the index.
+  if (session.loop.cluster_view.get_map().abandonment_version != 0 &&
+      (new_version != old_version || plan == get_slot_plans().insert_slot)) {
+    co_await force_relation_version(session, {kChangeIndexId, new_version}, shard_ids);
+    co_return;
+  }
+  if (new_version == old_version) co_return;
   session.transaction.begin_statement();
   co_await session.transaction.get_distributed_transaction().change_relation(
       {kChangeIndexId, old_version, new_version}, shard_ids);

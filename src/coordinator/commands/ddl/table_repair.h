@@ -1,0 +1,12 @@
+#pragma once
+
+#include "coordinator/state/loop_context.h"
+
+namespace tessera {
+
+// Makes the shards of each table agree with the catalog, after each abandonment and at the start of
+// a coordinator in a cluster that has had one. A shard that has lost a schema change, or has one
+// that the catalog has lost, would otherwise reject all statements on the table.
+void repair_tables_after_abandonments(LoopContext& loop);
+
+}  // namespace tessera
