@@ -15,19 +15,22 @@ namespace {
 constexpr auto kStatusTimeout = 1000ms;
 constexpr auto kPollInterval = 50ms;
 
-Task<> query_controllers(ProcessRuntime& runtime, RpcNode& rpc_node,
-                         const std::vector<std::string>& addresses,
-                         std::optional<proto::ClusterStatusResponse>& status) {
-  const proto::ClusterStatusRequest request;
+// The calls are concurrent, so that an unresponsive controller does not delay the leader's answer.
+void query_controllers(ProcessRuntime& runtime, RpcNode& rpc_node,
+                       const std::vector<std::string>& addresses,
+                       std::optional<proto::ClusterStatusResponse>& status) {
+  const auto pending_count = std::make_shared<size_t>(addresses.size());
   for (const std::string& address : addresses) {
-    auto result = co_await rpc_node.get_peer(address, 0)
-                      .call_method<proto::ClusterStatusResponse>(request, kStatusTimeout);
-    if (result.status == RpcStatus::kOk && result.response.is_leader()) {
-      status = std::move(result.response);
-      break;
-    }
+    rpc_node.get_peer(address, 0)
+        .start_call<proto::ClusterStatusResponse>(
+            proto::ClusterStatusRequest(), kStatusTimeout,
+            [&runtime, &status, pending_count](RpcResult<proto::ClusterStatusResponse> result) {
+              if (!status && result.status == RpcStatus::kOk && result.response.is_leader())
+                status = std::move(result.response);
+              if (--*pending_count == 0 || status) runtime.request_stop();
+            });
   }
-  runtime.request_stop();
+  if (addresses.empty()) runtime.request_stop();
 }
 
 }  // namespace
@@ -38,8 +41,8 @@ std::optional<proto::ClusterStatusResponse> fetch_controller_status(
   const auto runtime = create_process_runtime(
       {.should_handle_signals = false, .tls_context = controllers.tls_context});
   const auto rpc_server = create_rpc_server(*runtime, "", controllers.cluster_name);
-  runtime->get_loop(0).spawn_task(
-      query_controllers(*runtime, rpc_server->get_node(0), controllers.addresses, status));
+  runtime->get_loop(0).post_callback(
+      [&] { query_controllers(*runtime, rpc_server->get_node(0), controllers.addresses, status); });
   runtime->run_loops();
   return status;
 }

@@ -236,9 +236,10 @@ void run_coordinator(const NodeArguments& arguments) {
 }
 
 void serve_shards(const NodeArguments& arguments) {
-  discard_corrupt_data(
-      arguments.data_directory, arguments.node.name,
-      {arguments.node.controller_addresses, arguments.node.cluster_name, arguments.tls_context});
+  const ControllerEndpoints controllers{arguments.node.controller_addresses,
+                                        arguments.node.cluster_name, arguments.tls_context};
+  discard_corrupt_data(arguments.data_directory, arguments.node.name, controllers);
+  exit_if_abandoned(arguments.data_directory, arguments.node.name, controllers);
   const auto runtime = create_process_runtime(
       {.loop_count = arguments.thread_count,
        .thread_name = "worker",

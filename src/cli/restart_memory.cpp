@@ -67,9 +67,13 @@ std::shared_ptr<RestartRecord> map_record_file(const fs::path& data_directory) {
                       lock->get_descriptor(), 0);
   if (memory == MAP_FAILED)
     throw std::system_error(errno, std::generic_category(), "could not map " + path.string());
-  return {static_cast<RestartRecord*>(memory),
-          [path, link_path, file = std::make_shared<OpenFile>(std::move(*lock))](void* record) {
-            munmap(record, sizeof(RestartRecord));
+  auto* const record = static_cast<RestartRecord*>(memory);
+  return {record, [path, link_path, file = std::make_shared<OpenFile>(std::move(*lock)),
+                   previous_id = record->first_segment_id.load()](RestartRecord* mapped_record) {
+            const bool is_needed =
+                previous_id != 0 && mapped_record->first_segment_id == previous_id;
+            munmap(mapped_record, sizeof(RestartRecord));
+            if (is_needed) return;
             unlink(path.c_str());
             unlink(link_path.c_str());
           }};

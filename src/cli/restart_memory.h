@@ -8,7 +8,8 @@
 namespace tessera {
 
 // Maps the record of the worker in `data_directory` from a file in /dev/shm, which the result's
-// destruction removes. If that fails, logs a warning and returns a record in private memory.
+// destruction removes unless it still has the record of an earlier process. If the mapping fails,
+// logs a warning and returns a record in private memory.
 std::shared_ptr<RestartRecord> map_restart_record(const std::filesystem::path& data_directory);
 
 }  // namespace tessera

@@ -12,7 +12,9 @@
 #include "cli/local_files.h"
 #include "metadata/heartbeat.h"
 #include "metadata/map_file.h"
+#include "replication/log/segment_files.h"
 #include "runtime/posix_file_system.h"
+#include "runtime/process_runtime.h"
 
 namespace tessera {
 namespace {
@@ -28,8 +30,9 @@ void reject_abandoned_data(const proto::ClusterStatusResponse& status,
                            const std::string& worker_name, uint64_t saved_map_version) {
   for (const proto::ClusterNodeRecord& worker : status.abandoned_workers()) {
     if (worker.name() == worker_name && saved_map_version < worker.abandonment().map_version()) {
-      throw std::runtime_error(
-          fmt::format("cannot repair {}: {}", worker_name, kAbandonmentReason));
+      create_process_runtime({.should_handle_signals = false})
+          ->terminate_without_restart(
+              fmt::format("cannot start {}: {}", worker_name, kAbandonmentReason));
     }
   }
 }
@@ -62,6 +65,15 @@ void mark_data_corrupt(const std::filesystem::path& data_directory, std::string_
   }
 }
 
+void exit_if_abandoned(const std::filesystem::path& data_directory, const std::string& worker_name,
+                       const ControllerEndpoints& controllers) {
+  const uint64_t saved_map_version =
+      MapFile(*create_posix_file_system(data_directory)).load_map().map().version();
+  if (saved_map_version == 0) return;
+  if (const auto status = fetch_controller_status(controllers))
+    reject_abandoned_data(*status, worker_name, saved_map_version);
+}
+
 void discard_corrupt_data(const std::filesystem::path& data_directory,
                           const std::string& worker_name, const ControllerEndpoints& controllers) {
   const std::filesystem::path marker_path = data_directory / kMarkerName;
@@ -72,6 +84,7 @@ void discard_corrupt_data(const std::filesystem::path& data_directory,
   map_file.remove_unreadable_files();
   wait_until_served_elsewhere(worker_name, map_file.load_map().map().version(), controllers);
   for (const char* name : {"log", "rocksdb"}) std::filesystem::remove_all(data_directory / name);
+  remove_segment_marker(*file_system);
   // The marker must outlast every remainder of the data.
   if (syncfs(OpenFile(data_directory, O_RDONLY).get_descriptor()) != 0) {
     throw std::system_error(errno, std::generic_category(), "could not sync the data directory");

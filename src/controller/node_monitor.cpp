@@ -310,8 +310,9 @@ bool NodeMonitor::lacks_eligible_majority(const ClusterState& state,
     if (node.is_abandoned()) continue;
     ++member_count;
     has_dead_member |= !node.is_alive();
-    if (node.is_alive() && (node.has_verified_log() || !has_reported_on_replica(node, shard) ||
-                            has_current_replica(node, shard))) {
+    if (node.is_alive() &&
+        ((node.has_verified_log() && !has_missing_log(shard, id)) ||
+         !has_reported_on_replica(node, shard) || has_current_replica(node, shard))) {
       ++eligible_count;
     }
   }

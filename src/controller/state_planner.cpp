@@ -74,6 +74,9 @@ class StatePlanner {
       // If the metadata is restored, a leader that has witnessed the stop and still has its lease
       // would not notice that this process has run.
       if (node.final_log_id() != 0 && !change_.has_exclusive_lease) continue;
+      const bool has_verified_log = has_complete_log(monitor_, node, *heartbeat);
+      const bool has_restart_proof = has_verified_log && node.final_log_id() == 0;
+      if (has_restart_proof && !has_current_witnesses(change_, *heartbeat)) continue;
       // A process that has bound the same socket proves the exit of its predecessor.
       const bool can_predecessor_run =
           node.rpc_address() != process.rpc_address() ||
@@ -90,8 +93,12 @@ class StatePlanner {
       node.set_is_draining(previous.is_draining());
       node.set_is_abandoned(previous.is_abandoned());
       if (previous.has_abandonment()) *node.mutable_abandonment() = previous.abandonment();
-      node.set_has_verified_log(has_complete_log(monitor_, previous, *heartbeat));
-      node.set_has_restart_proof(node.has_verified_log() && previous.final_log_id() == 0);
+      node.set_has_verified_log(has_verified_log);
+      node.set_has_restart_proof(has_restart_proof);
+      if (has_restart_proof) {
+        node.set_proof_segment_id(
+            heartbeat->recovered_directory().final_position().first_segment_id());
+      }
       // A process that already has an incarnation is missing from outdated metadata.
       if (node.incarnation() == 0) {
         node.set_incarnation(next_.version);

@@ -20,6 +20,14 @@ bool has_log(const proto::RecoveredDirectory& directory, uint64_t incarnation,
          std::ranges::count(directory.segment_ids(), position.first_segment_id()) > 0;
 }
 
+// Returns the last frame that anything in the cluster knows `worker` to have synced.
+proto::LogPosition get_known_position(const NodeMonitor& monitor,
+                                      const proto::ClusterNodeRecord& worker) {
+  proto::LogPosition position = worker.log_position();
+  position.set_frame_count(monitor.get_frame_count(worker));
+  return position;
+}
+
 // Returns true if it has erased an element.
 template <typename Field, typename Predicate>
 bool erase_elements(Field& field, Predicate predicate) {
@@ -115,11 +123,31 @@ bool has_complete_log(const NodeMonitor& monitor, const proto::ClusterNodeRecord
   }
   const proto::RecoveredDirectory& directory = heartbeat.recovered_directory();
   const proto::LogPosition& position = directory.final_position();
-  return monitor.has_witnessed_process(predecessor) && !directory.is_unclosed_copy() &&
-         position.first_segment_id() != 0 &&
-         position.first_segment_id() == predecessor.log_position().first_segment_id() &&
-         directory.incarnation() == predecessor.incarnation() &&
-         has_log(directory, predecessor.incarnation(), position);
+  // The record and the disk can both come from a snapshot of the machine.
+  if (directory.is_unclosed_copy() || position.first_segment_id() == 0 ||
+      directory.frame_count() < position.frame_count() ||
+      !has_log(directory, predecessor.incarnation(), get_known_position(monitor, predecessor))) {
+    return false;
+  }
+  const bool has_no_other_successor =
+      monitor.has_witnessed_process(predecessor) ||
+      predecessor.incarnation_term_token() == monitor.get_term_reports().get_term_token();
+  if (!has_no_other_successor) return false;
+  // A process that has not adopted the record with which it was verified has written no frame.
+  if (position.first_segment_id() == predecessor.proof_segment_id())
+    return directory.incarnation() != 0;
+  return position.first_segment_id() == predecessor.log_position().first_segment_id() &&
+         directory.incarnation() == predecessor.incarnation();
+}
+
+bool has_current_witnesses(const StateChange& change,
+                           const proto::NodeHeartbeatRequest& heartbeat) {
+  const Duration directory_age(heartbeat.recovered_directory().age_nanoseconds());
+  return std::ranges::all_of(change.next.nodes, [&](const auto& entry) {
+    const auto& [id, node] = entry;
+    return id == heartbeat.node().id() || !change.monitor.is_alive(node) ||
+           change.monitor.get_heartbeat_age(node) + kMonitorTickInterval <= directory_age;
+  });
 }
 
 void record_missing_logs(StateChange& change, const proto::ClusterNodeRecord& predecessor,
@@ -134,8 +162,7 @@ void record_missing_logs(StateChange& change, const proto::ClusterNodeRecord& pr
   proto::MissingLog log;
   log.set_node_id(predecessor.id());
   log.set_incarnation(predecessor.incarnation());
-  log.mutable_position()->set_first_segment_id(predecessor.log_position().first_segment_id());
-  log.mutable_position()->set_frame_count(change.monitor.get_frame_count(predecessor));
+  *log.mutable_position() = get_known_position(change.monitor, predecessor);
   log.set_has_copy(has_log(directory, log.incarnation(), log.position()));
   if (!log.has_copy()) {
     spdlog::warn("{} has started with an empty or outdated data directory", predecessor.name());

@@ -18,6 +18,10 @@ void record_succession(StateChange& change, const proto::ClusterNodeRecord& pred
 bool has_complete_log(const NodeMonitor& monitor, const proto::ClusterNodeRecord& predecessor,
                       const proto::NodeHeartbeatRequest& heartbeat);
 
+// True if every other live node has reported since the sender of `heartbeat` started, so that the
+// leader has the last frame count that a witness of its predecessor knows.
+bool has_current_witnesses(const StateChange& change, const proto::NodeHeartbeatRequest& heartbeat);
+
 // Marks the replicas of the sender of `heartbeat` as outdated if it lacks the log of `predecessor`.
 void record_missing_logs(StateChange& change, const proto::ClusterNodeRecord& predecessor,
                          const proto::NodeHeartbeatRequest& heartbeat);

@@ -304,6 +304,7 @@ class HeartbeatClient final : public ClusterClient {
                                          report.recovered_segment_ids.end());
     directory.set_frame_count(report.recovered_frame_count);
     directory.set_is_unclosed_copy(is_unclosed_copy_);
+    directory.set_age_nanoseconds((loop_.get_time() - start_time_).count());
     directory.mutable_final_position()->set_first_segment_id(report.previous_first_segment_id);
     directory.mutable_final_position()->set_frame_count(report.previous_frame_count);
   }
@@ -425,8 +426,9 @@ class HeartbeatClient final : public ClusterClient {
 
   void exit_as_rejected(const std::string& reason) {
     const std::string message = "the controller rejected this node: " + reason;
-    // The refusal of a registration can be temporary.
-    if (node_.incarnation() == 0) return runtime_.terminate_process(message);
+    // Other refusals of a registration can be temporary.
+    if (node_.incarnation() == 0 && reason != kAbandonmentReason)
+      return runtime_.terminate_process(message);
     runtime_.terminate_without_restart(message);
   }
 
@@ -558,6 +560,7 @@ class HeartbeatClient final : public ClusterClient {
 
   Runtime& runtime_;
   EventLoop& loop_;
+  const TimePoint start_time_ = loop_.get_time();
   RpcServer& rpc_server_;
   RpcNode& rpc_node_;
   std::vector<std::string> controller_addresses_;

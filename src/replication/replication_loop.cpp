@@ -109,6 +109,13 @@ void ReplicationLoop::handle_map_change() {
   if (initial_epochs_.empty()) {
     for (const ShardPlacement& placement : map.shards) initial_epochs_.push_back(placement.epoch);
     replicas_by_shard_.resize(map.shards.size());
+    if (RestartProof* proof = replica_context_.restart_proof) {
+      LoopReport log;
+      shared_log_.fill_report(log);
+      const auto node = map.nodes.find(view_.get_local_node_id());
+      proof->adopt_record(log.first_segment_id, log.recovered_frame_count,
+                          node != map.nodes.end() && node->second.has_restart_proof);
+    }
     recovery_task_count_ = kRecoveryTaskCount;
     for (size_t index = 0; index < kRecoveryTaskCount; ++index) {
       event_loop_.spawn_task(recover_replicas());
@@ -139,9 +146,15 @@ Task<> ReplicationLoop::recover_replicas() {
     if (!owns_shard(shard_id)) continue;
     std::optional<std::string> checkpoint = co_await read_checkpoint(context_.store, shard_id);
     std::string records = shared_log_.take_recovered_records(shard_id);
-    if (!checkpoint && records.empty()) continue;
+    const uint64_t last_sequence = shared_log_.get_recovered_sequence(shard_id);
+    if (!checkpoint && last_sequence == 0) {
+      if (RestartProof* proof = replica_context_.restart_proof)
+        proof->set_record_sequence(shard_id, 0);
+      continue;
+    }
     try {
-      co_await create_replica(shard_id).recover_state(std::move(checkpoint), std::move(records));
+      co_await create_replica(shard_id).recover_state(std::move(checkpoint), std::move(records),
+                                                      last_sequence);
     } catch (const CorruptionError& error) {
       runtime_.terminate_on_corruption(
           fmt::format("shard {} is corrupt: {}", shard_id, error.what()));

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <atomic>
+#include <mutex>
 #include <vector>
 
 #include "common/ids.h"
@@ -9,7 +10,8 @@
 namespace tessera {
 
 // What a worker's process has acknowledged, in memory that outlives the process but not a reboot.
-// Unlike a disk, that memory cannot return to an earlier state. It starts as zeros.
+// It starts as zeros. A virtual machine's snapshot can return it to an earlier state together with
+// the disk, so the controller also compares it with the frame counts of the witnesses.
 struct RestartRecord {
   // The LogPosition of the last synced frame, stored before that frame is acknowledged.
   std::atomic<uint64_t> first_segment_id;
@@ -24,10 +26,19 @@ class RestartProof {
  public:
   explicit RestartProof(RestartRecord& record)
       : record_(record),
-        previous_first_segment_id_(record.first_segment_id.exchange(0)),
-        previous_frame_count_(record.frame_count) {
-    for (auto& sequence : record.record_sequences)
-      previous_sequences_.push_back(sequence.exchange(0));
+        previous_first_segment_id_(record.first_segment_id),
+        previous_frame_count_(record.frame_count),
+        previous_sequences_(record.record_sequences.begin(), record.record_sequences.end()) {}
+
+  // Makes the record that of this process, which has been registered and has written no frame.
+  // Until then, a failed start leaves the record to the next one. Later calls have no effect.
+  void adopt_record(uint64_t first_segment_id, uint64_t frame_count, bool is_verified) {
+    std::call_once(adoption_flag_, [&] {
+      if (!is_verified) {
+        for (auto& sequence : record_.record_sequences) sequence = 0;
+      }
+      record_synced_frame(first_segment_id, frame_count);
+    });
   }
 
   [[nodiscard]] uint64_t get_previous_first_segment_id() const {
@@ -53,7 +64,8 @@ class RestartProof {
   RestartRecord& record_;
   const uint64_t previous_first_segment_id_;
   const uint64_t previous_frame_count_;
-  std::vector<uint64_t> previous_sequences_;
+  const std::vector<uint64_t> previous_sequences_;
+  std::once_flag adoption_flag_;
 };
 
 }  // namespace tessera

@@ -84,7 +84,14 @@ void ManifestDigestWriter::save_digest() {
 
 void recover_manifest(const fs::path& directory) {
   const std::optional<std::string> current = read_existing_file(directory / "CURRENT");
-  if (!current) return;
+  if (!current) {
+    // RocksDB would create an empty store, and delete the table files.
+    for (const fs::path& path : fs::directory_iterator(directory)) {
+      if (path.extension() == ".sst")
+        throw CorruptionError(fmt::format(R"("{}/CURRENT" is missing)", directory.native()));
+    }
+    return;
+  }
   const fs::path path = directory / current->substr(0, current->find('\n'));
   const std::optional<std::string> manifest =
       is_manifest_path(path) ? read_existing_file(path) : std::nullopt;

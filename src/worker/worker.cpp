@@ -108,9 +108,6 @@ Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOpt
   };
   parts.replication =
       create_replication_service(runtime, std::move(loop_contexts), replication_options);
-  LoopReport report;
-  parts.replication->fill_report(0, report);
-  parts.restart_proof->record_synced_frame(report.first_segment_id, report.frame_count);
   parts.time_leases =
       std::make_unique<TimeLeaseService>(runtime, parts.rpc_server->get_monitor_node(),
                                          parts.cluster_client->get_view(0), *parts.replication);

@@ -45,8 +45,9 @@ class ShardReplica final : public Replica {
   // ---- Durable state (shard_replica_storage.cpp) ----
 
   // Restores the state from the checkpoint and the later log records. Throws std::runtime_error if
-  // they are corrupt.
-  Task<> recover_state(std::optional<std::string> encoded_checkpoint, std::string records);
+  // they are corrupt, or end before the record `last_sequence`.
+  Task<> recover_state(std::optional<std::string> encoded_checkpoint, std::string records,
+                       uint64_t last_sequence);
   // Writes a checkpoint to the store unless nothing has changed since the last one.
   void write_checkpoint();
   // Writes the last record of this process, which tells the next one whether the log is current.

@@ -132,7 +132,7 @@ Task<> ShardReplica::write_replacement(proto::ReplicaReplacement replacement) {
 }
 
 Task<> ShardReplica::recover_state(std::optional<std::string> encoded_checkpoint,
-                                   std::string records) {
+                                   std::string records, uint64_t last_sequence) {
   proto::ReplicaCheckpoint checkpoint;
   if (encoded_checkpoint) checkpoint = parse_checkpoint(*encoded_checkpoint);
   std::optional<proto::ReplicaReplacement> replacement;
@@ -150,6 +150,10 @@ Task<> ShardReplica::recover_state(std::optional<std::string> encoded_checkpoint
     co_await restore_checkpoint(std::move(checkpoint));
   }
   for (proto::LogRecord& record : later_records) replay_record(std::move(record));
+  if (record_sequence_ < last_sequence) {
+    throw CorruptionError(fmt::format("records {} to {} are in neither the log nor the store",
+                                      record_sequence_ + 1, last_sequence));
+  }
   // After a crash, the last record can be the stop record of an earlier process.
   if (has_local_flag(context_.view, &NodeInfo::has_restart_proof)) {
     log_status_ = context_.restart_proof->was_replica_current(shard_id_, record_sequence_)

@@ -114,7 +114,8 @@ std::optional<ShardTakeover::Result> ShardTakeover::count_votes(
     if (contains_node(placement.unannounced_replicas, node_id)) return false;
     const proto::ShardVote* vote = find_vote(node_id);
     return vote != nullptr && (vote->is_current() || (vote->is_current_at_stop() &&
-                                                      find_node(node_id)->has_verified_log));
+                                                      find_node(node_id)->has_verified_log &&
+                                                      placement.counts_toward_majority(node_id)));
   });
   Result result{.members = std::move(members)};
   if (current_count > result.members.size() / 2) return result;

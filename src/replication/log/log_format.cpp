@@ -1,6 +1,7 @@
 #include "replication/log/log_format.h"
 
 #include <fmt/core.h>
+#include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/wire_format_lite.h>
 #include <xxhash.h>
 
@@ -179,6 +180,19 @@ proto::LogRecord parse_record(std::string_view encoded_record) {
     throw CorruptionError("malformed log record");
   }
   return record;
+}
+
+// Both encoders write the fields in the order of their numbers, and the sequence is the first.
+uint64_t parse_record_sequence(std::string_view encoded_record) {
+  encoded_record.remove_prefix(sizeof(RecordHeader));
+  google::protobuf::io::CodedInputStream input(
+      reinterpret_cast<const uint8_t*>(encoded_record.data()),
+      static_cast<int>(encoded_record.size()));
+  uint64_t sequence = 0;
+  const bool has_sequence =
+      input.ExpectTag(make_number_tag(proto::LogRecord::kSequenceFieldNumber)) &&
+      input.ReadVarint64(&sequence);
+  return has_sequence ? sequence : 0;
 }
 
 }  // namespace tessera

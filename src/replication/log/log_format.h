@@ -62,5 +62,7 @@ void split_records(std::string_view records,
 
 // `encoded_record` comes from split_records.
 proto::LogRecord parse_record(std::string_view encoded_record);
+// Returns parse_record(encoded_record).sequence(), without parsing the other fields.
+uint64_t parse_record_sequence(std::string_view encoded_record);
 
 }  // namespace tessera

@@ -22,8 +22,21 @@ constexpr size_t kInitialSegmentSize = size_t{1} << 20;
 constexpr size_t kPrewriteBlockSize = kFrameAlignment;
 constexpr size_t kPrewriteSyncInterval = size_t{4} << 20;
 constexpr size_t kMaxRetainedBufferSize = size_t{16} << 20;
+// The number of the newest segment follows.
+constexpr std::string_view kSegmentMarkerPrefix = "newest_segment.";
+
+std::vector<std::string> list_segment_markers(FileSystem& file_system) {
+  std::vector<std::string> names = file_system.list_directory(".");
+  std::erase_if(names,
+                [](const std::string& name) { return !name.starts_with(kSegmentMarkerPrefix); });
+  return names;
+}
 
 }  // namespace
+
+void remove_segment_marker(FileSystem& file_system) {
+  for (const std::string& name : list_segment_markers(file_system)) file_system.remove_file(name);
+}
 
 std::string SegmentFiles::Segment::get_path() const {
   return fmt::format("{}/{:020}.{}.segment", kLogDirectory, number, salt);
@@ -42,6 +55,9 @@ SegmentFiles::SegmentFiles(FileSystem& file_system, const ReplicationOptions& op
   file_system_.create_directory(kLogDirectory);
   file_system_.sync_directory(".");
   recover_segments(recovered);
+  verify_segment_range();
+  recovered.last_sequences = last_sequences_;
+  recovered.last_sequences.resize(kMaxShardCount);
   // A new segment keeps new frames apart from the remains of a torn one.
   create_spare_file();
   start_segment_if_spare_exists();
@@ -88,7 +104,13 @@ void SegmentFiles::recover_segment(const Segment& segment, RecoveredLog& recover
     recovered.frame_id = segment.compute_frame_id(frame.sequence);
     recovered.timestamp_ceiling = std::max(recovered.timestamp_ceiling, frame.timestamp_ceiling);
     split_records(frame.body, [&](ShardId shard_id, std::string_view record) {
-      recovered.shard_records[shard_id] += record;
+      if (const uint64_t sequence = parse_record_sequence(record); sequence != 0) {
+        recovered.shard_records[shard_id] += record;
+        return record_sequence(shard_id, sequence);
+      }
+      const proto::LogRecord summary = parse_record(record);
+      last_sequences_.assign(summary.preceding_sequences().begin(),
+                             summary.preceding_sequences().end());
     });
   }
   // The last frame can exist in the page cache only, even marked clean if its sync failed.
@@ -98,11 +120,49 @@ void SegmentFiles::recover_segment(const Segment& segment, RecoveredLog& recover
   file->sync_data();
 }
 
+// Whether the store has the records of the segments before the first is checked for each shard.
+void SegmentFiles::verify_segment_range() {
+  uint64_t expected_number = segments_.empty() ? 0 : segments_.front().number;
+  // A release keeps a segment that has a frame.
+  if (last_frame_sequence_ == 0) expected_number = 1;
+  const auto throw_missing_segment = [](uint64_t number) {
+    throw CorruptionError(fmt::format("log segment {} is missing", number));
+  };
+  for (const Segment& segment : segments_) {
+    if (segment.number != expected_number) throw_missing_segment(expected_number);
+    ++expected_number;
+  }
+  for (const std::string& name : list_segment_markers(file_system_)) {
+    uint64_t number = 0;
+    if (!absl::SimpleAtoi(name.substr(kSegmentMarkerPrefix.size()), &number)) continue;
+    if (number >= expected_number) throw_missing_segment(number);
+    if (!marker_name_.empty()) file_system_.remove_file(marker_name_);
+    marker_name_ = name;
+  }
+}
+
+void SegmentFiles::record_sequence(ShardId shard_id, uint64_t sequence) {
+  if (shard_id >= last_sequences_.size()) last_sequences_.resize(shard_id + 1);
+  last_sequences_[shard_id] = sequence;
+}
+
 SegmentFiles::WriteResult SegmentFiles::write_frame(std::span<const std::string> body_parts,
                                                     Timestamp timestamp_ceiling) {
   if (write_offset_ >= current_capacity_) start_segment_if_spare_exists();
-  encode_frame(current_segment_.salt, ++last_frame_sequence_, timestamp_ceiling, body_parts,
-               frame_buffer_);
+  std::vector<std::string> first_body_parts;
+  if (write_offset_ == 0 && !last_sequences_.empty()) {
+    proto::LogRecord summary;
+    summary.mutable_preceding_sequences()->Assign(last_sequences_.begin(), last_sequences_.end());
+    append_record(/*shard_id=*/0, summary, first_body_parts.emplace_back());
+    first_body_parts.insert(first_body_parts.end(), body_parts.begin(), body_parts.end());
+  }
+  encode_frame(current_segment_.salt, ++last_frame_sequence_, timestamp_ceiling,
+               first_body_parts.empty() ? body_parts : first_body_parts, frame_buffer_);
+  for (const std::string& part : body_parts) {
+    split_records(part, [this](ShardId shard_id, std::string_view record) {
+      record_sequence(shard_id, parse_record_sequence(record));
+    });
+  }
   current_file_->write_at(write_offset_, frame_buffer_);
   current_file_->sync_data();
   const WriteResult result{current_segment_.number, frame_buffer_.size(),
@@ -125,6 +185,14 @@ void SegmentFiles::start_segment_if_spare_exists() {
   }
   file_system_.rename_file(spare_path, current_segment_.get_path());
   file_system_.sync_directory(kLogDirectory);
+  // The marker is a lower bound, so no commit has to wait for its sync.
+  std::string marker_name = fmt::format("{}{}", kSegmentMarkerPrefix, current_segment_.number);
+  if (marker_name_.empty()) {
+    file_system_.open_file(marker_name);
+  } else {
+    file_system_.rename_file(marker_name_, marker_name);
+  }
+  marker_name_ = std::move(marker_name);
   current_file_ = file_system_.open_file(current_segment_.get_path());
   current_file_->enable_direct_io();
   current_capacity_ = std::min<uint64_t>(current_file_->get_size(), options_.segment_size);

@@ -18,6 +18,9 @@ namespace tessera {
 struct RecoveredLog {
   // Indexed by ShardId: the shard's encoded records, oldest first.
   std::vector<std::string> shard_records;
+  // Indexed by ShardId: the sequence of the last record that was logged, even if its segment is
+  // gone. The shard's checkpoint and `shard_records` together must reach it.
+  std::vector<uint64_t> last_sequences;
   Timestamp timestamp_ceiling = 0;
   size_t file_byte_count = 0;
   // Of the last frame, or 0.
@@ -28,10 +31,16 @@ struct RecoveredLog {
   std::vector<uint64_t> segment_ids;
 };
 
+// Removes the marker of the newest segment. Call it after the removal of the whole log.
+void remove_segment_marker(FileSystem& file_system);
+
 // The files of the shared log. Frames overwrite prewritten or recycled files, so that a sync does
 // not have to write file metadata. Segment sizes start small and double up to
 // ReplicationOptions::segment_size. Every method blocks and throws std::runtime_error on failure.
 // Different methods can run concurrently, but each on one thread at a time.
+//
+// No segment can disappear unnoticed. The numbers have no gaps, each segment starts with the record
+// sequences of its predecessors, and a marker file beside the log directory names the newest one.
 class SegmentFiles {
  public:
   // Reads the existing segments into `recovered` and starts a new one.
@@ -62,6 +71,8 @@ class SegmentFiles {
 
   void recover_segments(RecoveredLog& recovered);
   void recover_segment(const Segment& segment, RecoveredLog& recovered);
+  void verify_segment_range();
+  void record_sequence(ShardId shard_id, uint64_t sequence);
   void start_segment_if_spare_exists();
   std::string allocate_spare_path();
 
@@ -76,6 +87,10 @@ class SegmentFiles {
   uint64_t write_offset_ = 0;
   uint64_t last_frame_sequence_ = 0;
   FrameBuffer frame_buffer_;
+  // See RecoveredLog::last_sequences. It ends at the last shard that has a record.
+  std::vector<uint64_t> last_sequences_;
+  // Empty if the file does not exist.
+  std::string marker_name_;
 
   // Used by create_spare_file only.
   size_t next_spare_size_;

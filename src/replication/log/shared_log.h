@@ -36,6 +36,10 @@ class SharedLog {
 
   // Returns the encoded records of `shard_id` that were on disk at startup. Once per shard.
   std::string take_recovered_records(ShardId shard_id);
+  // See RecoveredLog::last_sequences.
+  [[nodiscard]] uint64_t get_recovered_sequence(ShardId shard_id) const {
+    return recovered_.last_sequences[shard_id];
+  }
   [[nodiscard]] Timestamp get_recovered_ceiling() const { return recovered_.timestamp_ceiling; }
   // These return the id of the last durable frame, at startup and now, or 0 without one.
   [[nodiscard]] uint64_t get_recovered_log_id() const { return recovered_.frame_id; }

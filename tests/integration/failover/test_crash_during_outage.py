@@ -1,5 +1,6 @@
 """A node crashes and restarts while workers are down."""
 
+import socket
 from contextlib import suppress
 
 import psycopg
@@ -21,7 +22,10 @@ def commit_update(session):
 
 
 def test_restarted_worker_counts_only_with_its_disk(start_cluster):
-    """Two of three replicas serve if one has restarted with its disk, and refuse without it."""
+    """Two of three replicas serve if one has restarted with its disk, and refuse without it.
+
+    REP-21: a start that fails because its port is in use does not change that.
+    """
     cluster = start_cluster(workers=3, shards=8)
     session = cluster.open_session()
     session.run_query(SCHEMA)
@@ -30,6 +34,9 @@ def test_restarted_worker_counts_only_with_its_disk(start_cluster):
     assert commit_update(session)
     for name in ("worker-1", "worker-2"):
         cluster.kill_nodes(name)
+        with socket.create_server(("127.0.0.1", 0)) as server:
+            cluster.start_node(name, http_listen=f"127.0.0.1:{server.getsockname()[1]}")
+            assert cluster.child_processes[-1].wait(60) == 1
         cluster.start_node(name)
         check_promise(commit_update(session), f"expected a commit after the restart of {name}")
     check_equal(session.fetch_value("SELECT sum(balance) FROM accounts"), 300)

@@ -11,20 +11,32 @@ from harness.promises import check_equal, check_promise
 from harness.statements import fetch_value, load_random_rows
 
 SETTINGS = {"workers": 3, "coordinators": 1, "shards": 1, "threads": 1, "memory_mib": 256}
+NO_RESTART_EXIT_STATUS = 3
+
+
+def read_data_files(directory):
+    paths = (path for path in directory.rglob("*") if path.is_file() and path.suffix != ".lock")
+    return {path: path.read_bytes() for path in paths}
 
 
 def test_repair_deletes_abandoned_directory(start_cluster):
-    """REP-13: a worker keeps its abandoned data, although that is marked as corrupt."""
+    """REP-13: a worker leaves its abandoned data unchanged, even if that is marked as corrupt."""
     cluster = start_cluster(**SETTINGS)
     assert cluster.wait_for_catch_up()
     cluster.kill_nodes("worker-3")
     arguments = ["abandon", "worker-3", "--accept-data-loss"]
     assert poll_until(lambda: cluster.run_admin(*arguments, check=False).returncode == 0, 30)
     directory = cluster.directory / "worker-3"
+    expected_contents = read_data_files(directory)
+    cluster.start_node("worker-3")
+    check_equal(cluster.child_processes[-1].wait(60), NO_RESTART_EXIT_STATUS)
+    check_promise(read_data_files(directory) == expected_contents, "the start has changed files")
+
     (directory / "corruption").write_text("injected")
     expected_paths = sorted(directory.glob("*/*"))
     cluster.start_node("worker-3")
-    assert poll_until(lambda: "its data has been abandoned" in cluster.read_log("worker-3"), 60)
+    check_equal(cluster.child_processes[-1].wait(60), NO_RESTART_EXIT_STATUS)
+    assert cluster.read_log("worker-3").count("its data has been abandoned") == 2
     check_equal(sorted(directory.glob("*/*")), expected_paths)
 
 

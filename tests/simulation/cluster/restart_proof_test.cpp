@@ -2,10 +2,18 @@
 
 #include <gtest/gtest.h>
 
+#include "replication/restart_proof.h"
 #include "simulation/cluster/lost_member_fixture.h"
 
 namespace tessera {
 namespace {
+
+void copy_restart_record(const RestartRecord& source, RestartRecord& target) {
+  target.first_segment_id = source.first_segment_id.load();
+  target.frame_count = source.frame_count.load();
+  for (ShardId shard_id = 0; shard_id < kMaxShardCount; ++shard_id)
+    target.record_sequences[shard_id] = source.record_sequences[shard_id].load();
+}
 
 class CrashDuringOutage : public LostMember {
  protected:
@@ -75,6 +83,26 @@ TEST_F(CrashDuringOutage, SecondCrashDoesNotMakeAnOldDiskCurrent) {
   first.process.restart_process();
   EXPECT_EQ(read_balance_once(), "error 40001");
   second.process.restart_process();
+  EXPECT_EQ(read_balance_once(), "1");
+}
+
+TEST_F(CrashDuringOutage, SnapshotWithMemoryIsRefused) {
+  const DiskImage image = save_disk(first);
+  const auto record_image = std::make_unique<RestartRecord>();
+  copy_restart_record(*restart_records.at(&first), *record_image);
+  commit_deposit_without_survivor();
+  copy_restart_record(*record_image, *restart_records.at(&first));
+  restart_with_disk(first, image);
+  expect_immediate_refusal_until_second_returns();
+}
+
+TEST_F(CrashDuringOutage, CrashesDuringTheStartKeepTheProof) {
+  commit_deposit_without_survivor();
+  for (Duration uptime = 0ms; uptime < 800ms; uptime += 20ms) {
+    first.process.restart_process();
+    simulator.run_for(uptime);
+  }
+  first.process.restart_process();
   EXPECT_EQ(read_balance_once(), "1");
 }
 

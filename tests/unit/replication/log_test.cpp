@@ -115,6 +115,36 @@ TEST_F(SegmentFilesTest, DetectsMissingSegment) {
               ThrowsMessage<std::runtime_error>(HasSubstr("found frame 9; expected frame 5")));
 }
 
+TEST_F(SegmentFilesTest, DetectsMissingNewestSegments) {
+  reopen_log();
+  for (uint64_t sequence = 1; sequence <= 9; ++sequence) write_record(sequence);
+  for (const size_t segment_index : {2, 1, 0}) {
+    disk_.remove_file(get_segment_path(segment_index));
+    EXPECT_THAT([&] { reopen_log(); },
+                ThrowsMessage<CorruptionError>(HasSubstr("log segment 3 is missing")));
+  }
+}
+
+TEST_F(SegmentFilesTest, DetectsMissingSegmentBeforeAnEmptyOne) {
+  reopen_log();
+  for (uint64_t sequence = 1; sequence <= 5; ++sequence) write_record(sequence);
+  reopen_log();
+  for (const size_t segment_index : {1, 0}) {
+    disk_.remove_file(get_segment_path(segment_index));
+    EXPECT_THROW(reopen_log(), CorruptionError);
+  }
+}
+
+TEST_F(SegmentFilesTest, RecoversTheLastSequenceOfReleasedRecords) {
+  reopen_log();
+  for (uint64_t sequence = 1; sequence <= 4; ++sequence) write_record(sequence);
+  for (int count = 0; count < 2; ++count) {
+    files_->release_segments(files_->write_frame({}, /*timestamp_ceiling=*/0).segment_number);
+    EXPECT_THAT(reopen_log(), ElementsAre());
+    EXPECT_EQ(recovered_.last_sequences[kShardId], 4);
+  }
+}
+
 TEST_F(SegmentFilesTest, IgnoresEarlierContentsOfRecycledSegment) {
   reopen_log();
   for (uint64_t sequence = 1; sequence <= 4; ++sequence) write_record(sequence);
