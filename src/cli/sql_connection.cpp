@@ -1,6 +1,7 @@
 #include "cli/sql_connection.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 
 namespace tessera {
@@ -53,7 +54,8 @@ void SqlConnection::read_rows(const std::string& command,
   while (true) {
     char* row = nullptr;
     const int size = PQgetCopyData(connection_.get(), &row, /*async=*/0);
-    if (size < 0) return finish_copy();
+    if (size == -1) return finish_copy();
+    if (size < 0) throw_copy_error();
     const std::unique_ptr<char, decltype(&PQfreemem)> owner(row, PQfreemem);
     consume_row({row, static_cast<size_t>(size)});
   }
@@ -61,13 +63,13 @@ void SqlConnection::read_rows(const std::string& command,
 
 void SqlConnection::write_table(const std::string& table, std::string_view rows) {
   run_query("COPY " + table + " FROM STDIN (INCLUDE_GENERATED)");
-  // The result reports a failure of these calls.
   constexpr size_t kMaxMessageSize = size_t{4} << 20;
   for (size_t offset = 0; offset < rows.size(); offset += kMaxMessageSize) {
     const std::string_view data = rows.substr(offset, kMaxMessageSize);
-    PQputCopyData(connection_.get(), data.data(), static_cast<int>(data.size()));
+    if (PQputCopyData(connection_.get(), data.data(), static_cast<int>(data.size())) != 1)
+      throw_copy_error();
   }
-  PQputCopyEnd(connection_.get(), nullptr);
+  if (PQputCopyEnd(connection_.get(), nullptr) != 1) throw_copy_error();
   finish_copy();
 }
 
@@ -81,7 +83,18 @@ bench::ResultHandle SqlConnection::check_result(PGresult* result) {
   return handle;
 }
 
-void SqlConnection::finish_copy() { check_result(PQgetResult(connection_.get())); }
+void SqlConnection::finish_copy() {
+  const bench::ResultHandle result = check_result(PQgetResult(connection_.get()));
+  if (PQresultStatus(result.get()) != PGRES_COMMAND_OK)
+    throw std::runtime_error("COPY has not completed");
+}
+
+void SqlConnection::throw_copy_error() {
+  const std::string message(absl::StripAsciiWhitespace(PQerrorMessage(connection_.get())));
+  // If the server or the connection has failed, the result has the SQLSTATE.
+  check_result(PQgetResult(connection_.get()));
+  throw std::runtime_error("COPY has failed in the client: " + message);
+}
 
 std::vector<std::string> list_databases() {
   std::vector<std::string> names;

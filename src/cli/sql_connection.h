@@ -55,6 +55,7 @@ class SqlConnection {
   // Takes ownership of `result`.
   bench::ResultHandle check_result(PGresult* result);
   void finish_copy();
+  [[noreturn]] void throw_copy_error();
 
   bench::ConnectionHandle connection_;
 };

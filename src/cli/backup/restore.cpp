@@ -36,13 +36,16 @@ std::string check_empty_cluster() {
   const SqlConnection::Rows databases =
       RestoreSession("").fetch_rows("SELECT datname FROM pg_database ORDER BY 1");
   for (const auto& database : databases) {
-    const SqlConnection::Rows objects =
-        RestoreSession(database[0])
-            .fetch_rows(
-                "SELECT 'relation ' || oid::regclass::text FROM pg_class WHERE oid >= 16384 UNION "
-                "ALL "
-                "SELECT 'type ' || oid::regtype::text FROM pg_type WHERE typtype = 'e' UNION ALL "
-                "SELECT 'role ' || rolname FROM pg_roles WHERE oid >= 16384");
+    const SqlConnection::Rows objects = RestoreSession(database[0])
+                                            .fetch_rows(
+                                                R"(
+      SELECT 'relation ' || oid::regclass::text FROM pg_class WHERE oid >= 16384
+      UNION ALL SELECT 'type ' || oid::regtype::text FROM pg_type WHERE typtype IN ('e', 'd')
+        AND oid >= 16384
+      UNION ALL SELECT 'routine ' || proname FROM pg_proc WHERE oid >= 16384
+        AND oid NOT IN (SELECT objid FROM pg_depend WHERE deptype = 'e')
+      UNION ALL SELECT 'publication ' || pubname FROM pg_publication
+      UNION ALL SELECT 'role ' || rolname FROM pg_roles WHERE oid >= 16384)");
     if (!objects.empty()) {
       throw std::runtime_error(
           fmt::format(R"(a restore needs a new cluster, but database "{}" has {})", database[0],

@@ -70,9 +70,13 @@ CachedRows& CatalogReader::get_cached_rows(const SystemTable& table) const {
   constexpr size_t kMaxCachedTableCount = 256;
   auto& cache = snapshot_->cached_rows;
   if (cache.size() > kMaxCachedTableCount) cache.clear();
-  // Only views show qualified names, and the name of the database.
+  // Views and columns of OID alias types show names, which depend on the search path.
+  const bool shows_names =
+      table.is_view || std::ranges::any_of(table.descriptor->columns, [](const auto& column) {
+        return is_oid_alias_type(column.type.id);
+      });
   CachedRows& cached =
-      cache[{table.descriptor->id, table.is_view ? session_.catalog.get_scope_id() : 0,
+      cache[{table.descriptor->id, shows_names ? session_.catalog.get_scope_id() : 0,
              roles_->get_list().revision()}];
   const uint64_t sample_count =
       table.shows_statistics ? session_.loop.statistics_cache.get_sample_count() : 0;

@@ -1,0 +1,47 @@
+"""A backup or restore that exits with 0 has lost and changed nothing."""
+
+from pathlib import Path
+
+import pytest
+
+from harness.preload import build_preload_library
+from harness.programs import run_tessera
+from harness.statements import fetch_value
+
+
+def test_backup_fails_if_the_client_cannot_read_a_row(cluster, tmp_path):
+    cluster.run_script("CREATE TABLE notes AS SELECT repeat('x', 200000) AS body")
+    library_path = build_preload_library(Path(__file__).with_name("failing_copy.c"), tmp_path)
+    environment = cluster.get_environment() | {"LD_PRELOAD": library_path}
+    result = run_tessera("backup", tmp_path / "backup", env=environment, check=False)
+    assert result.returncode != 0 and "COPY has failed in the client" in result.stderr
+
+
+@pytest.mark.cluster_options(threads=1, coordinators=1)
+def test_backup_keeps_aggregate_that_another_session_has_read(cluster, create_cluster, tmp_path):
+    connection = cluster.open_connection()
+    connection.execute("""
+        CREATE FUNCTION add_cents(int, int) RETURNS int LANGUAGE sql AS 'SELECT $1 + $2';
+        CREATE AGGREGATE sum_cents(int) (SFUNC = add_cents, STYPE = int, INITCOND = 0);
+        CREATE VIEW total AS SELECT sum_cents(n) FROM generate_series(1, 3) AS n""")
+    query = "SELECT aggtransfn::text FROM pg_aggregate WHERE aggfnoid::oid >= 16384"
+    assert fetch_value(connection, query) == "add_cents"
+    cluster.run_tool("backup", tmp_path)
+    target = create_cluster()
+    target.run_tool("restore", tmp_path)
+    assert target.run_script("TABLE total") == "6"
+
+
+def test_restore_refuses_each_kind_of_existing_object(cluster, tmp_path):
+    """BAK-4: rows must not be loaded through another definition with the same name."""
+    cluster.run_script("CREATE EXTENSION citext; CREATE EXTENSION pgcrypto")
+    cluster.run_tool("backup", tmp_path)
+    for kind, definition in [
+        ("DOMAIN", "AS numeric(10, 0)"), ("TYPE", "AS (cents int)"), ("PUBLICATION", ""),
+        ("FUNCTION", "() RETURNS int RETURN 1"),
+    ]:
+        cluster.run_script(f"CREATE {kind} price {definition}")
+        result = cluster.run_tool("restore", tmp_path, check=False)
+        assert result.returncode != 0 and "needs a new cluster" in result.stdout, kind
+        cluster.run_script(f"DROP {kind} price")
+    cluster.run_tool("restore", tmp_path)
