@@ -12,7 +12,13 @@ namespace {
 
 // Increase it in each release that changes the result of an immutable function, operator or cast.
 // See IndexDescriptor::has_outdated_entries.
-constexpr uint32_t kFunctionRevision = 1;
+constexpr uint32_t kFunctionRevision = 2;
+// This revision differs from the current one only in the collations of stored functions.
+constexpr uint32_t kStoredFunctionRevision = 1;
+
+bool calls_stored_function(std::string_view text) {
+  return text.find("{function ") != std::string_view::npos;
+}
 
 // False if the stored `text` only compares columns and constants.
 bool can_call_function(std::string_view text) {
@@ -107,10 +113,15 @@ IndexDescriptor decode_index(const proto::StoredRelation::Index& stored,
                         .has_global_option = stored.has_global_option(),
                         .state = static_cast<IndexState>(stored.state()),
                         .timing = static_cast<ConstraintTiming>(stored.timing())};
-  index.has_outdated_entries =
-      stored.function_revision() != kFunctionRevision &&
-      (can_call_function(index.predicate) ||
-       std::ranges::any_of(stored.keys(), &proto::StoredRelation::IndexKey::has_expression));
+  if (stored.function_revision() == kStoredFunctionRevision) {
+    index.has_outdated_entries = calls_stored_function(index.predicate) ||
+                                 std::ranges::any_of(stored.keys(), calls_stored_function,
+                                                     &proto::StoredRelation::IndexKey::expression);
+  } else if (stored.function_revision() != kFunctionRevision) {
+    index.has_outdated_entries =
+        can_call_function(index.predicate) ||
+        std::ranges::any_of(stored.keys(), &proto::StoredRelation::IndexKey::has_expression);
+  }
   for (const uint32_t column : stored.included_columns()) {
     index.included_columns.push_back(check_column_index(column, table));
   }

@@ -1,4 +1,5 @@
 #include "sql/binder/binder.h"
+#include "sql/binder/collation.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/function_inlining.h"
 #include "sql/binder/record_uses.h"
@@ -161,7 +162,10 @@ ExpressionPtr ExpressionBinder::try_bind_user_function(const ast::Expression& ca
                    function.name)
         .with_hint("Convert dates and times with AT TIME ZONE, to_char and to_date.");
   }
-  if (!result) {
+  const ExpressionList arguments = bound.inputs;
+  if (result) {
+    result = set_call_collation(result, type, arguments);
+  } else {
     result = make_expression({.kind = ExpressionKind::kSessionCall,
                               .type = returns_set ? TypeId::kRecordArray : type,
                               .children = std::move(bound.inputs),
@@ -174,7 +178,8 @@ ExpressionPtr ExpressionBinder::try_bind_user_function(const ast::Expression& ca
     ++state_.volatile_call_count;
     state_.side_effects.push_back(result);
   }
-  return set_domain(add_set_returning_call({call.text, {std::move(result)}}, type.id), type.domain);
+  const ExpressionPtr column = add_set_returning_call({call.text, {std::move(result)}}, type.id);
+  return set_domain(set_call_collation(column, type, arguments), type.domain);
 }
 
 }  // namespace tessera

@@ -25,6 +25,15 @@ Collation bind_collation(std::string_view name, DataType type) {
                            : Collation::kC;
 }
 
+ExpressionPtr set_call_collation(const ExpressionPtr& result, DataType declared_type,
+                                 std::span<const ExpressionPtr> arguments) {
+  const Collation collation = derive_collation(declared_type, arguments).collation;
+  if (result->type.collation == collation) return result;
+  auto copy = std::make_shared<Expression>(*result);
+  copy->type.collation = collation;
+  return copy;
+}
+
 DataType apply_type_collation(DataType type) {
   if (type.id == TypeId::kName || type.id == get_array_type(TypeId::kName))
     type.collation = Collation::kC;

@@ -16,6 +16,9 @@ Collation make_implicit(Collation collation);
 ExpressionPtr apply_collation(const ExpressionPtr& operand, std::string_view name);
 // Returns `type` with the collation of a result that is computed from `operands`.
 DataType derive_collation(DataType type, std::span<const ExpressionPtr> operands);
+// Returns `result` with the collation that a call with `arguments` has, whatever its body is.
+ExpressionPtr set_call_collation(const ExpressionPtr& result, DataType declared_type,
+                                 std::span<const ExpressionPtr> arguments);
 // Returns `type` with the collation of its new columns and its constants, which is "C" for `name`.
 DataType apply_type_collation(DataType type);
 // Returns the variant of `function` for the collation of `arguments`, which it can change.

@@ -67,7 +67,8 @@ ExpressionPtr ExpressionBinder::bind_node(const ast::Expression& expression) {
     case Syntax::kString:
       return builder_.build_string_literal(expression.text, expression.position);
     case Syntax::kParameter:
-      return builder_.build_parameter(expression.integer, expression.position);
+      return builder_.build_parameter(expression.integer, expression.position,
+                                      /*is_variable=*/!expression.text.empty());
     case Syntax::kColumn:
     case Syntax::kStar:
       return bind_column(expression);

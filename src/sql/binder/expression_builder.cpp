@@ -44,8 +44,10 @@ ExpressionBuilder::ExpressionBuilder(const BindingContext& context,
       function_context_{context.format_context},
       allows_undeclared_parameters_(allows_undeclared_parameters) {
   // Parameters have no type modifier.
-  for (const DataType type : parameter_types)
+  for (const DataType type : parameter_types) {
     parameter_types_.push_back(resolve_domain(type.get_declared_type()));
+    if (has_ascii_letters(type.collation)) parameter_types_.back().collation = Collation::kC;
+  }
 }
 
 void ExpressionBuilder::count_repeated_operand(const Expression& operand) {
@@ -64,7 +66,7 @@ ExpressionPtr ExpressionBuilder::build_string_literal(std::string_view text, int
   return literal;
 }
 
-ExpressionPtr ExpressionBuilder::build_parameter(int number, int position) {
+ExpressionPtr ExpressionBuilder::build_parameter(int number, int position, bool is_variable) {
   const uint32_t index = number - 1;
   if (index >= parameter_types_.size()) {
     if (!allows_undeclared_parameters_) {
@@ -75,7 +77,8 @@ ExpressionPtr ExpressionBuilder::build_parameter(int number, int position) {
   ExpressionPtr parameter = make_parameter(index, parameter_types_[index]);
   if (parameter->type.id == TypeId::kUnknown) untyped_leaves_.emplace(parameter, position);
   if (parameter->type.id == TypeId::kText) ++text_parameter_counts_[index];
-  return check_input(resolve_oid_alias(std::move(parameter)));
+  parameter = resolve_oid_alias(std::move(parameter));
+  return is_variable ? parameter : check_input(std::move(parameter));
 }
 
 ExpressionPtr ExpressionBuilder::assign_leaf_type(const ExpressionPtr& leaf, DataType target) {

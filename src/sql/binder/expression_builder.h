@@ -50,7 +50,8 @@ class ExpressionBuilder {
 
   // Return a leaf, of type kUnknown unless the parameter has a type by now.
   ExpressionPtr build_string_literal(std::string_view text, int position);
-  ExpressionPtr build_parameter(int number, int position);
+  // A routine checks the domains of a variable when it assigns it, and not for an unset field.
+  ExpressionPtr build_parameter(int number, int position, bool is_variable = false);
   [[nodiscard]] bool is_void_parameter(size_t number) const {
     return number - 1 < parameter_types_.size() && parameter_types_[number - 1].id == TypeId::kVoid;
   }

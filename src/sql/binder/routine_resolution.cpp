@@ -121,6 +121,36 @@ RoutineMatch select_routine(const RoutineArguments& call, RoutineList candidates
   return std::move(matches[index]);
 }
 
+// As in PostgreSQL, a family of polymorphic types stands for a domain if all of its typed arguments
+// have that domain.
+class PolymorphicDomains {
+ public:
+  void add_argument(DataType argument, TypeId parameter) {
+    if (argument.id == TypeId::kUnknown) return;
+    const TypeId domain = is_array(parameter) ? find_element_domain(argument) : argument.domain;
+    std::optional<TypeId>& common = domains_[is_compatible(parameter)];
+    common = is_domain_type(domain) && common.value_or(domain) == domain ? domain : TypeId::kNone;
+  }
+
+  // `resolved` is the actual type of `parameter` without a domain.
+  [[nodiscard]] DataType apply_domain(TypeId resolved, TypeId parameter) const {
+    const TypeId domain = domains_[is_compatible(parameter)].value_or(TypeId::kNone);
+    if (domain == TypeId::kNone) return resolved;
+    return resolve_domain(is_array(parameter) ? get_array_type(domain) : domain);
+  }
+
+ private:
+  static bool is_array(TypeId parameter) {
+    return parameter == TypeId::kAnyArray || parameter == TypeId::kAnyCompatibleArray;
+  }
+  static bool is_compatible(TypeId parameter) {
+    return parameter == TypeId::kAnyCompatible || parameter == TypeId::kAnyCompatibleArray;
+  }
+
+  // For the families of anyelement and anycompatible.
+  std::array<std::optional<TypeId>, 2> domains_;
+};
+
 std::shared_ptr<const UserFunction> resolve_routine_types(const RoutineArguments& call,
                                                           const RoutineMatch& match,
                                                           TypeId record_type) {
@@ -138,12 +168,14 @@ std::shared_ptr<const UserFunction> resolve_routine_types(const RoutineArguments
   std::vector<DataType>& types = function->parameter_types;
   for (const ColumnDescriptor& parameter : get_parameters(routine)) types.push_back(parameter.type);
   PolymorphicTypes polymorphic_types;
+  PolymorphicDomains polymorphic_domains;
   for (size_t index = 0; index < call.values.size(); ++index) {
     const TypeId argument_type = call.values[index]->type.id;
     if (match.base_types[index] == TypeId::kRecord) {
       if (is_record_type(argument_type)) types[match.parameter_indexes[index]] = argument_type;
     } else if (is_polymorphic_type(match.base_types[index])) {
       polymorphic_types.add_argument(argument_type, match.base_types[index]);
+      polymorphic_domains.add_argument(call.values[index]->type, match.base_types[index]);
     }
   }
   const auto resolve_type = [&](DataType type) {
@@ -152,7 +184,8 @@ std::shared_ptr<const UserFunction> resolve_routine_types(const RoutineArguments
                      "a record of unknown type as a parameter of {} is not supported",
                      routine.name);
     }
-    return is_polymorphic_type(type.id) ? polymorphic_types.resolve_type(type.id) : type;
+    if (!is_polymorphic_type(type.id)) return type;
+    return polymorphic_domains.apply_domain(polymorphic_types.resolve_type(type.id), type.id);
   };
   std::vector<RecordField> outputs = list_output_fields(routine);
   for (size_t index = 0, output_index = 0; index < types.size(); ++index) {

@@ -48,8 +48,11 @@ void attach_variable(ast::Expression& column, std::span<const ListCell> fields,
   const std::optional<VariableMatch> match = resolver(names);
   if (!match) return;
   if (column.kind == Kind::kStar) names.back().clear();
-  ast::Expression value{
-      .kind = Kind::kParameter, .position = column.position, .integer = match->parameter_number};
+  // The name tells the binder that the parameter is a variable.
+  ast::Expression value{.kind = Kind::kParameter,
+                        .position = column.position,
+                        .integer = match->parameter_number,
+                        .text = names.front()};
   for (const std::string& name : std::span(names).subspan(match->name_count))
     value = {.kind = Kind::kField, .position = column.position, .text = name, .arguments = {value}};
   if (column.kind == Kind::kColumn) {

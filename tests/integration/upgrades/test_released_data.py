@@ -104,6 +104,17 @@ def test_released_slot_resumes(create_cluster):
         ]
 
 
+def test_released_index_of_stored_function_is_rebuilt(create_cluster):
+    cluster = start_archived_cluster(create_cluster, DIRECTORY / "0.4.tar.xz")
+    with cluster.open_connection() as connection:
+        query = "SELECT id FROM billing.payments WHERE billing.add_tax(amount) = 360"
+        plan_query = f"EXPLAIN {query}"
+        wait_until(lambda: "taxed_amounts" in str(connection.execute(plan_query).fetchall()))
+        assert connection.execute(query).fetchall() == [(3,)]
+    log = cluster.read_log("coordinator-1")
+    assert "taxed_amounts" in log and "upper_emails" not in log
+
+
 def test_outdated_objects_are_usable_and_restorable(create_cluster, tmp_path):
     """Those of outdated_objects.sql."""
     source = start_archived_cluster(create_cluster, DIRECTORY / "0.2.tar.xz")

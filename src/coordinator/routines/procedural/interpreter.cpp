@@ -76,6 +76,8 @@ Task<TypedValue> Interpreter::run_body() {
   statement_ = &routine_.body;
   try {
     co_await run_statements({&routine_.body, 1});
+    // As in PostgreSQL, no handler of the routine catches an error of this conversion.
+    if (needs_result_conversion(result_)) result_ = co_await convert_result(std::move(*result_));
   } catch (SqlError& error) {
     complete_error(error);
     throw;

@@ -99,6 +99,8 @@ class Interpreter {
   Task<Jump> run_statement(const ReturnQuery& statement);
   // Returns nothing without output parameters.
   std::optional<TypedValue> collect_outputs();
+  [[nodiscard]] bool needs_result_conversion(const std::optional<TypedValue>& value) const;
+  Task<TypedValue> convert_result(TypedValue value);
   TypedValue take_result();
 
   // cursors.cpp

@@ -5,6 +5,27 @@
 
 namespace tessera::procedural {
 
+bool Interpreter::needs_result_conversion(const std::optional<TypedValue>& value) const {
+  return value && call_.result_type.id != TypeId::kTrigger &&
+         ScalarEvaluator::needs_conversion(*value, call_.result_type);
+}
+
+Task<TypedValue> Interpreter::convert_result(TypedValue value) {
+  const DataType type = call_.result_type;
+  if (is_record_type(type.id) && !value.value.is_null()) {
+    if (!is_record_type(value.type.id)) {
+      throw SqlError(SqlState::kDatatypeMismatch,
+                     "cannot return non-composite value from function returning composite type");
+    }
+    if (!is_composite_type(value.type.id) || get_type_oid(value.type.id) != get_type_oid(type.id)) {
+      if (get_record_fields(value.type.id).size() != get_record_fields(type.id).size())
+        throw SqlError(SqlState::kDatatypeMismatch,
+                       "returned record type does not match expected record type");
+    }
+  }
+  co_return TypedValue{co_await evaluator_.convert_value(std::move(value), type), type};
+}
+
 Task<Interpreter::Jump> Interpreter::run_statement(const Return& statement) {
   std::optional<TypedValue> value;
   if (statement.variable) {
@@ -14,23 +35,8 @@ Task<Interpreter::Jump> Interpreter::run_statement(const Return& statement) {
   } else if (statement.is_next) {
     value = collect_outputs();
   }
-  if (const DataType type = call_.result_type;
-      value && type.id != TypeId::kTrigger && ScalarEvaluator::needs_conversion(*value, type)) {
-    if (is_record_type(type.id) && !value->value.is_null()) {
-      if (!is_record_type(value->type.id)) {
-        throw SqlError(SqlState::kDatatypeMismatch,
-                       "cannot return non-composite value from function returning composite type");
-      }
-      if (!is_composite_type(value->type.id) ||
-          get_type_oid(value->type.id) != get_type_oid(type.id)) {
-        if (get_record_fields(value->type.id).size() != get_record_fields(type.id).size())
-          throw SqlError(SqlState::kDatatypeMismatch,
-                         "returned record type does not match expected record type");
-      }
-    }
-    value = {co_await evaluator_.convert_value(std::move(*value), type), type};
-  }
   if (statement.is_next) {
+    if (needs_result_conversion(value)) value = co_await convert_result(std::move(*value));
     if (value && value->value.is_null() && is_record_type(call_.result_type.id))
       value->value = make_array(Row(get_record_fields(call_.result_type.id).size()));
     result_set_.append_value(value ? std::move(value->value) : Value());

@@ -14,7 +14,7 @@ struct TypedValue {
 };
 
 inline bool is_same_type(DataType left, DataType right) {
-  return left == right && left.domain == right.domain;
+  return left == right && left.domain == right.domain && left.collation == right.collation;
 }
 
 // Evaluates the expressions of a routine that need no plan, and converts its values.

@@ -56,6 +56,8 @@ Task<> VariableStore::resolve_types(std::span<const DataType> parameter_types, D
                                     std::span<DataType> builtin_types) {
   declared_types_.reserve(builtin_types.size());
   values_.reserve(builtin_types.size());
+  const bool has_c_collation = std::ranges::any_of(
+      parameter_types, [](DataType type) { return has_ascii_letters(type.collation); });
   for (const Variable& variable : routine_.variables) {
     try {
       const size_t index = declared_types_.size();
@@ -63,6 +65,8 @@ Task<> VariableStore::resolve_types(std::span<const DataType> parameter_types, D
           index < parameter_types.size() ? parameter_types[index] : builtin_types[index];
       if (variable.origin == Variable::Origin::kResult) type = result_type;
       if (type.id == TypeId::kNone) type = co_await resolve_type(variable, builtin_types[index]);
+      // As in PostgreSQL, the variables have the collation of the call.
+      if (has_c_collation && is_collatable_type(type.id)) type.collation = Collation::kC;
       declared_types_.push_back(type);
       has_named_types_ |= find_named_type(type) != TypeId::kNone;
     } catch (SqlError& error) {
@@ -81,7 +85,8 @@ Task<> VariableStore::refresh_types() {
   const std::vector<DataType> types =
       co_await refresh_named_types(session_.catalog, /*relations=*/{}, declared_types_);
   for (VariableIndex index = 0; index < types.size(); ++index) {
-    const DataType type = types[index];
+    DataType type = types[index];
+    type.collation = declared_types_[index].collation;
     if (type.id == TypeId::kRecord) {
       // The versions of an enum represent a value alike, so only the record's type changes.
       DataType& row_type = values_[index].type;
@@ -97,6 +102,8 @@ Task<> VariableStore::refresh_types() {
     set_value(index, {co_await evaluator_.convert_value(old, type.get_base_type()), type});
     declared_types_[index] = type;
   }
+  for (auto& [variable, domains] : field_domains_)
+    domains = co_await refresh_named_types(session_.catalog, /*relations=*/{}, domains);
   catalog_stamp_ = stamp;
 }
 
@@ -135,14 +142,21 @@ TypedValue VariableStore::get_value(const Target& target) {
     return whole.type.id == TypeId::kRecord ? TypedValue{{}, intern_row_type({})} : whole;
   const size_t index = find_field_index(target);
   return {whole.value.is_null() ? Value() : ArrayView(whole.value).get_element(index),
-          get_record_fields(whole.type.id)[index].type};
+          get_field_type(target.variable, index)};
 }
 
 DataType VariableStore::get_type(const Target& target) const {
   const DataType type = values_[target.variable].type;
   if (target.field.empty()) return type;
-  const size_t index = find_field_index(target);
-  return get_record_fields(type.id)[index].type;
+  return get_field_type(target.variable, find_field_index(target));
+}
+
+DataType VariableStore::get_field_type(VariableIndex variable, size_t field_index) const {
+  const DataType type = get_record_fields(values_[variable].type.id)[field_index].type;
+  const auto domains = field_domains_.find(variable);
+  if (domains == field_domains_.end()) return type;
+  const DataType domain = domains->second[field_index];
+  return domain.domain != TypeId::kNone && domain.id == type.id ? domain : type;
 }
 
 size_t VariableStore::find_field_index(const Target& target) const {
@@ -170,6 +184,7 @@ void VariableStore::set_value(VariableIndex variable, TypedValue value) {
   add_byte_count(value.value.get_memory_size(), old_byte_count);
   if (expanded != expanded_arrays_.end()) expanded_arrays_.erase(expanded);
   if (value.type.id != stored.type.id) {
+    field_domains_.erase(variable);
     add_type_reference(value.type.id, record_types_);
     has_named_types_ |= contains_type(value.type.id, is_enum_type);
   }
@@ -231,7 +246,8 @@ Task<> VariableStore::assign_value(const Target& target, TypedValue value) {
     const TypedValue& row = values_[target.variable];
     const std::span<const RecordField> fields = get_record_fields(row.type.id);
     Row values = row.value.is_null() ? Row(fields.size()) : ArrayView(row.value).list_elements();
-    values[index] = co_await evaluator_.convert_value(value, fields[index].type);
+    values[index] =
+        co_await evaluator_.convert_value(value, get_field_type(target.variable, index));
     value = {make_array(values), row.type.get_base_type()};
   }
   if (declared_type.id != TypeId::kRecord) {
@@ -250,6 +266,7 @@ Task<> VariableStore::assign_value(const Target& target, TypedValue value) {
                    variable.name);
   }
   set_value(target.variable, std::move(value));
+  if (target.field.empty()) field_domains_.erase(target.variable);
 }
 
 Task<> VariableStore::assign_row(const TargetList& targets, std::span<const Value> row,
@@ -259,9 +276,24 @@ Task<> VariableStore::assign_row(const TargetList& targets, std::span<const Valu
   const TypeId first_type = declared_types_[targets[0].variable].id;
   if (targets.size() == 1 && targets[0].field.empty() &&
       (first_type == TypeId::kRecord || is_record_type(first_type))) {
+    // As in PostgreSQL, the fields that get no value are not checked against their domains.
+    if (const DataType type = declared_types_[targets[0].variable];
+        row.empty() && first_type != TypeId::kRecord && type.domain == TypeId::kNone) {
+      co_return set_value(targets[0].variable,
+                          {make_array(Row(get_record_fields(first_type).size())), type});
+    }
     const TypedValue record{row.empty() ? make_array(Row(columns.size())) : make_array(row),
                             intern_row_type(columns)};
-    co_return co_await assign_value(targets[0], record);
+    co_await assign_value(targets[0], record);
+    const auto has_domain = [](const ResultColumn& column) {
+      return column.type.domain != TypeId::kNone;
+    };
+    if (first_type == TypeId::kRecord && std::ranges::any_of(columns, has_domain)) {
+      std::vector<DataType>& domains = field_domains_[targets[0].variable];
+      for (const ResultColumn& column : columns) domains.push_back(column.type);
+      has_named_types_ = true;
+    }
+    co_return;
   }
   for (size_t index = 0; index < targets.size(); ++index) {
     const TypedValue value = index < row.size() ? TypedValue{row[index], columns[index].type}

@@ -62,6 +62,7 @@ class VariableStore {
   Task<DataType> resolve_type(const Variable& variable, DataType& builtin_type);
   // Throws 42703 if the row has no such field, and 55000 for a `record` without a value.
   [[nodiscard]] size_t find_field_index(const Target& target) const;
+  [[nodiscard]] DataType get_field_type(VariableIndex variable, size_t field_index) const;
 
   SessionContext& session_;
   const Routine& routine_;
@@ -72,6 +73,8 @@ class VariableStore {
   // The elements of the arrays that try_set_element has changed since they were last read, from
   // subscript 1. They replace `values_`.
   absl::flat_hash_map<VariableIndex, Row> expanded_arrays_;
+  // The domains of the fields of `record` variables, which an anonymous record type lacks.
+  absl::flat_hash_map<VariableIndex, std::vector<DataType>> field_domains_;
   RecordTypeReferences record_types_;
   bool has_named_types_ = false;
   // Taken before the last lookup of `declared_types_`.

@@ -1,0 +1,13 @@
+# Record fields and polymorphic values lost their domain
+
+**Found by:** an independent model run that tested routines.
+
+**Symptom:** An assignment to a field of a `record` variable skipped the domain's check, and calls chose the base type's overload. An `anyelement` result was not checked.
+
+**Cause:** Anonymous record types and the resolution of polymorphic types know only base types.
+
+**Fix:** A `record` variable keeps the domains of its query's columns beside its value. A polymorphic family stands for a domain if all of its typed arguments have it.
+
+**Still open:** A record that is copied as a whole, to another `record` variable or into an expression, has the base types.
+
+**Test:** `test_routine_values_keep_domain`.

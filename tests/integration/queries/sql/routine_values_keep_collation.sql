@@ -1,0 +1,25 @@
+CREATE FUNCTION fold_case(value text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT lower(value)';
+CREATE FUNCTION fold_case_in_plpgsql(value text) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN lower(value); END';
+CREATE TABLE users (login text COLLATE "C", folded_login text);
+CREATE FUNCTION fold_login() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.folded_login := lower(NEW.login); RETURN NEW; END';
+CREATE TRIGGER fold_login BEFORE INSERT ON users FOR EACH ROW EXECUTE FUNCTION fold_login();
+INSERT INTO users VALUES ('ÉVA');
+SELECT 'control', lower(login) FROM users;
+SELECT 'functions', fold_case(login), fold_case_in_plpgsql(login) FROM users;
+SELECT 'stored by the trigger', folded_login FROM users;
+CREATE TABLE tags (tag text COLLATE "C" CHECK (fold_case(tag) = tag));
+INSERT INTO tags VALUES ('Éa') RETURNING 'inserted', tag;
+CREATE FUNCTION trim_code(code text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT btrim(code COLLATE "C")';
+SELECT 'inlined', lower(trim_code(' É '));
+ALTER FUNCTION trim_code SECURITY DEFINER;
+SELECT 'control', lower(trim_code(' É '));
+CREATE TABLE codes (code text COLLATE "C");
+INSERT INTO codes VALUES ('É');
+CREATE FUNCTION list_values(value text) RETURNS SETOF text LANGUAGE sql AS 'SELECT value';
+SELECT 'control', lower(value) FROM codes, unnest(ARRAY[code]) value;
+SELECT 'in FROM', lower(value) FROM codes, list_values(code) value;
+SELECT 'in the select list', lower(list_values(code)) FROM codes;
+CREATE FUNCTION fold_copy(value text) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE copy text := 'É'; folded text;
+BEGIN SELECT lower(copy) INTO folded FROM codes; RETURN folded || lower(copy); END $$;
+SELECT fold_copy(code), fold_copy('É'), fold_copy(code), fold_case_in_plpgsql('É'), fold_case('É') FROM codes;
