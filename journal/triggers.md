@@ -18,7 +18,7 @@ row before the write, and can change the row's shard. A statement can also start
 | 27000 | Compare row counts on the coordinator; compare command ids on the worker | The worker, which also covers statement triggers and volatile functions. |
 
 The first version ran all cascades before any `AFTER` trigger. PostgreSQL's regression test for a self-referencing table then gave other
-transition tables. The queue now takes one statement at a time: its cascades, then its triggers.
+transition tables. The queue now takes one statement at a time: see [event-order.md](event-order.md).
 
 Batched cascades let an `AFTER` row trigger see the cascades of later rows. If such a trigger has SQL, the actions therefore run row by
 row, from the trigger's captured rows. A refusal would have hit every audited parent table. Other tables keep the batch. The cost is

@@ -1,101 +1,72 @@
 #include "coordinator/events/deferrable_keys.h"
 
-#include <algorithm>
-
 #include "coordinator/schema/access_control/query_authorization.h"
 #include "coordinator/state/session_context.h"
 #include "sql/binder/index_definition.h"
-#include "sql/executor/dml/pending_keys.h"
 #include "sql/executor/index/global_index_requests.h"
+#include "sql/executor/spill/spill_storage.h"
 
 namespace tessera {
 
-bool DeferrableKeys::is_deferred(const IndexDescriptor& index) const {
-  return session_.deferred_events.get_foreign_key_checks().is_deferred(index.oid, index.timing);
+Task<> UniqueKeyVerifier::keep_duplicate_keys(DeferrableKeyWrites& keys) {
+  std::vector<GlobalEntryOperation> duplicates;
+  co_await run_operations(keys, &duplicates);
+  keys.operations.clear();
+  keys.spilled_operations.clear();
+  for (const GlobalEntryOperation& operation : duplicates) {
+    ++remaining_counts_[{operation.index_id, operation.key}];
+    operation.encode_operation(keys.operations);
+  }
 }
 
-Task<> DeferrableKeys::enforce_keys(std::span<const DescriptorPtr> tables,
-                                    std::string_view operations) {
-  std::map<RelationId, std::string> operations_by_index;
-  while (!operations.empty()) {
-    const auto operation = GlobalEntryOperation::decode_operation(operations);
-    operation.encode_operation(operations_by_index[operation.index_id]);
-  }
-  for (const DescriptorPtr& table : tables) {
-    for (uint32_t position = 0; position < table->indexes.size(); ++position) {
-      const IndexDescriptor& index = table->indexes[position];
-      const auto written = operations_by_index.find(index.id);
-      if (written == operations_by_index.end()) continue;
-      if (!is_deferred(index)) {
-        co_await verify_keys(table, position, written->second);
-        continue;
-      }
-      PendingKeys& pending = pending_keys_[index.oid];
-      pending.table = table;
-      pending.operations += written->second;
-      if (pending.operations.size() > kMaxPendingKeySize) {
-        // If the write fails, the earlier statements' keys must remain.
-        pending.spilled_operations.push_back(
-            co_await write_block(session_.deferred_events.open_key_file(), pending.operations));
-        pending.operations.clear();
-      }
+Task<> UniqueKeyVerifier::verify_keys(const DeferrableKeyWrites& keys) {
+  DeferrableKeyWrites last_writes{keys.table, keys.position, {}, keys.spilled_operations};
+  if (remaining_counts_.empty()) last_writes.operations = keys.operations;
+  for (std::string_view input = keys.operations; !input.empty() && !remaining_counts_.empty();) {
+    const auto operation = GlobalEntryOperation::decode_operation(input);
+    const auto entry = remaining_counts_.find({operation.index_id, operation.key});
+    if (entry != remaining_counts_.end() && entry->second > 1) {
+      --entry->second;
+    } else {
+      operation.encode_operation(last_writes.operations);
     }
   }
+  co_await run_hiding_row_values(session_, run_operations(last_writes, /*duplicates=*/nullptr));
 }
 
-// If the transaction has rewritten a table, the copy has written all of its keys again.
-Task<> DeferrableKeys::verify_pending_keys(bool includes_deferred) {
-  if (pending_keys_.empty()) co_return;
-  for (const auto& [index_oid, pending] : pending_keys_) {
-    const DescriptorPtr table = co_await session_.catalog.find_object(pending.table->oid);
-    if (!table) continue;
-    const auto index = std::ranges::find(table->indexes, index_oid, &IndexDescriptor::oid);
-    if (index != table->indexes.end() && (includes_deferred || !is_deferred(*index))) {
-      Task<> verification = verify_keys(table, index - table->indexes.begin(), pending);
-      co_await run_hiding_row_values(session_, std::move(verification));
-    }
-  }
-}
-
-Task<> DeferrableKeys::verify_table_keys(DescriptorPtr table) {
-  for (uint32_t position = 0; position < table->indexes.size(); ++position) {
-    const auto pending = pending_keys_.find(table->indexes[position].oid);
-    if (pending == pending_keys_.end()) continue;
-    Task<> verification = verify_keys(table, position, pending->second);
-    co_await run_hiding_row_values(session_, std::move(verification));
-  }
-}
-
-Task<> DeferrableKeys::verify_keys(DescriptorPtr table, uint32_t position,
-                                   const PendingKeys& pending) {
-  for (const SpilledBlock& block : pending.spilled_operations) {
+Task<> UniqueKeyVerifier::run_operations(const DeferrableKeyWrites& keys,
+                                         std::vector<GlobalEntryOperation>* duplicates) {
+  for (const SpilledBlock& block : keys.spilled_operations) {
     const std::string operations = co_await read_block(block);
-    co_await verify_keys(table, position, operations);
+    co_await run_block(keys, operations, duplicates);
   }
-  co_await verify_keys(table, position, pending.operations);
+  if (!keys.operations.empty()) co_await run_block(keys, keys.operations, duplicates);
 }
 
-Task<> DeferrableKeys::verify_keys(DescriptorPtr table, uint32_t position,
-                                   std::string_view operations) {
-  const BoundIndex index = bind_table_index(*table, position, session_.create_binding_context({}));
+Task<> UniqueKeyVerifier::run_block(const DeferrableKeyWrites& keys, std::string_view operations,
+                                    std::vector<GlobalEntryOperation>* duplicates) {
+  const BoundIndex index =
+      bind_table_index(*keys.table, keys.position, session_.create_binding_context({}));
   SessionTransaction& transaction = session_.transaction;
-  const auto start_check = [&](IsolationLevel level) {
+  const auto start_check = [&](IsolationLevel level, std::vector<GlobalEntryOperation>* results) {
     transaction.begin_statement(/*is_last_statement=*/false, level);
-    return verify_unique_keys({table, index}, operations, transaction.get_format_context(),
-                              transaction.get_distributed_transaction());
+    return verify_unique_keys({keys.table, index}, operations, transaction.get_format_context(),
+                              transaction.get_distributed_transaction(), results);
   };
-  co_await start_check(IsolationLevel::kReadCommitted);
-  if (transaction.get_isolation_level() != IsolationLevel::kSerializable ||
-      !transaction.has_savepoint())
-    co_return;
-  // ROLLBACK TO releases the locks of the keys, so the check is repeated for the read set.
-  try {
-    co_await start_check(IsolationLevel::kSerializable);
-  } catch (const SqlError& error) {
-    if (error.sqlstate != SqlState::kUniqueViolation) throw;
-    throw SqlError(SqlState::kSerializationFailure,
-                   "could not serialize access due to concurrent delete");
+  std::vector<GlobalEntryOperation> newest_duplicates;
+  co_await start_check(IsolationLevel::kReadCommitted,
+                       duplicates != nullptr ? &newest_duplicates : nullptr);
+  if (transaction.get_isolation_level() == IsolationLevel::kSerializable &&
+      transaction.has_savepoint()) {
+    // ROLLBACK TO releases the locks of the keys, so the check is repeated for the read set.
+    std::vector<GlobalEntryOperation> snapshot_duplicates;
+    co_await start_check(IsolationLevel::kSerializable, &snapshot_duplicates);
+    if (snapshot_duplicates.size() > newest_duplicates.size()) {
+      throw SqlError(SqlState::kSerializationFailure,
+                     "could not serialize access due to concurrent delete");
+    }
   }
+  if (duplicates != nullptr) std::ranges::move(newest_duplicates, std::back_inserter(*duplicates));
 }
 
 }  // namespace tessera

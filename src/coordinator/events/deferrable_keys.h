@@ -3,48 +3,41 @@
 #include <map>
 #include <span>
 #include <string>
-#include <string_view>
+#include <utility>
 #include <vector>
 
-#include "coordinator/schema/catalog/descriptor_cache.h"
 #include "runtime/task.h"
-#include "sql/plan/reference_changes.h"
+#include "sql/executor/index/index_entries.h"
+#include "sql/plan/statement_events.h"
 
 namespace tessera {
 
 struct SessionContext;
 
-// Verifies the keys that one session's transaction writes to DEFERRABLE unique constraints.
+// Verifies the keys that statements have written to DEFERRABLE unique constraints.
 //
-// A deferred key stays pending until the transaction ends, even if its row is rolled back or it has
-// been verified. Verifying it again is harmless, so savepoints need no state.
-class DeferrableKeys {
+// PostgreSQL checks only the rows that found their key in use, so a trigger that runs before the
+// key's last write can still remove a duplicate.
+class UniqueKeyVerifier {
  public:
-  explicit DeferrableKeys(SessionContext& session) : session_(session) {}
+  explicit UniqueKeyVerifier(SessionContext& session) : session_(session) {}
 
-  // Verifies or defers the encoded kVerify operations of a statement that wrote `tables`.
-  Task<> enforce_keys(std::span<const DescriptorPtr> tables, std::string_view operations);
-  // Verifies the pending keys of all constraints, or of those that are no longer deferred.
-  Task<> verify_pending_keys(bool includes_deferred);
-  // Verifies the pending keys of `table`, even the deferred ones.
-  Task<> verify_table_keys(DescriptorPtr table);
-  [[nodiscard]] bool has_pending_keys() const { return !pending_keys_.empty(); }
-  void end_transaction() { pending_keys_.clear(); }
+  // Removes the operations of `keys` whose keys are unique now. Those keys stay locked.
+  Task<> keep_duplicate_keys(DeferrableKeyWrites& keys);
+  // Throws 23505 for a duplicate, unless keep_duplicate_keys has kept a further operation for the
+  // same key. Each operation that it has kept must be passed once.
+  Task<> verify_keys(const DeferrableKeyWrites& keys);
 
  private:
-  struct PendingKeys {
-    DescriptorPtr table;
-    std::string operations;
-    std::vector<SpilledBlock> spilled_operations;
-  };
-
-  [[nodiscard]] bool is_deferred(const IndexDescriptor& index) const;
-  Task<> verify_keys(DescriptorPtr table, uint32_t position, const PendingKeys& pending);
-  Task<> verify_keys(DescriptorPtr table, uint32_t position, std::string_view operations);
+  // Throws 23505 if `duplicates` is null.
+  Task<> run_operations(const DeferrableKeyWrites& keys,
+                        std::vector<GlobalEntryOperation>* duplicates);
+  Task<> run_block(const DeferrableKeyWrites& keys, std::string_view operations,
+                   std::vector<GlobalEntryOperation>* duplicates);
 
   SessionContext& session_;
-  // By the OID of the index.
-  std::map<uint32_t, PendingKeys> pending_keys_;
+  // By index id and key, the kept operations that verify_keys has not seen.
+  std::map<std::pair<RelationId, std::string>, size_t> remaining_counts_;
 };
 
 }  // namespace tessera

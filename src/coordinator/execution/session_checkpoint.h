@@ -13,18 +13,14 @@ class SessionCheckpoint {
   // Complements the undo of the attempt on the shards.
   void restore_session() const {
     session_.sequence_values = sequence_values_;
-    session_.deferred_events.get_foreign_key_checks().restore_mark(deferred_checks_);
-    session_.deferred_events.get_triggers().restore_mark(deferred_triggers_);
+    session_.deferred_events.restore_mark(deferred_events_);
   }
 
  private:
   SessionContext& session_;
   // Each attempt starts with the same results of currval and lastval.
   const SessionSequenceValues sequence_values_ = session_.sequence_values;
-  const DeferredChecks::Mark deferred_checks_ =
-      session_.deferred_events.get_foreign_key_checks().create_mark();
-  const DeferredTriggers::Mark deferred_triggers_ =
-      session_.deferred_events.get_triggers().create_mark();
+  const DeferredEvents::Mark deferred_events_ = session_.deferred_events.create_mark();
 };
 
 }  // namespace tessera

@@ -26,8 +26,7 @@ void SavepointStack::create_savepoint(std::string name) {
        .portal_number = portals_.allocate_savepoint_number(),
        .settings = std::move(settings),
        .catalog_changes = std::move(changes),
-       .deferred_checks = session_.deferred_events.get_foreign_key_checks().create_mark(),
-       .deferred_triggers = session_.deferred_events.get_triggers().create_mark(),
+       .deferred_events = session_.deferred_events.create_mark(),
        .access_share_lock_count = session_.access_share_locks.get_lock_count(),
        .total_byte_count = byte_count});
   truncate_stack(savepoints_.size());
@@ -36,6 +35,7 @@ void SavepointStack::create_savepoint(std::string name) {
 void SavepointStack::release_savepoint(std::string_view name) {
   const size_t index = find_savepoint(name);
   session_.settings.restore_modes(savepoints_[index].settings);
+  session_.deferred_events.release_mark(savepoints_[index].deferred_events);
   truncate_stack(index);
 }
 
@@ -60,8 +60,7 @@ void SavepointStack::start_rollback() {
   session_.cursors.remove_cursors_since(savepoint.portal_number);
   session_.settings.restore_snapshot(savepoint.settings);
   session_.catalog.restore_changes(*savepoint.catalog_changes);
-  session_.deferred_events.get_foreign_key_checks().restore_mark(savepoint.deferred_checks);
-  session_.deferred_events.get_triggers().restore_mark(savepoint.deferred_triggers);
+  session_.deferred_events.restore_mark(savepoint.deferred_events);
   session_.transaction.get_distributed_transaction().start_rollback(savepoint.id);
   session_.access_share_locks.release_locks(savepoint.access_share_lock_count);
   session_.advisory_locks.release_portal_locks(savepoint.portal_number);

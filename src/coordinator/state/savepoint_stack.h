@@ -36,8 +36,7 @@ class SavepointStack {
     uint64_t portal_number = 0;
     SessionSettings::Snapshot settings;
     std::shared_ptr<const SessionCatalog::Changes> catalog_changes;
-    DeferredChecks::Mark deferred_checks;
-    DeferredTriggers::Mark deferred_triggers;
+    DeferredEvents::Mark deferred_events;
     size_t access_share_lock_count = 0;
     // The memory of this savepoint and all outer ones.
     size_t total_byte_count = 0;

@@ -140,7 +140,9 @@ bool is_single_row(const BoundSelect& select) {
 
 void resolve_returned_sequence_values(StatementState& state, BoundInsert& insert) {
   if (!contains_call(insert.returning, is_sequence_read)) return;
-  if (is_single_row(insert.rows)) return;
+  // A trigger can call nextval too, so the rows are returned one at a time instead.
+  if (is_single_row(insert.rows) || (insert.triggers && insert.triggers->has_early_row_trigger()))
+    return;
   ColumnValues columns;
   for (uint32_t index = 0; index < insert.rows.columns.size(); ++index)
     columns[index] = trace_output(insert.rows, index);
@@ -153,6 +155,7 @@ void resolve_returned_sequence_values(StatementState& state, BoundInsert& insert
 
 void resolve_returned_sequence_values(StatementState& state, BoundUpdate& update) {
   if (!contains_call(update.returning, is_sequence_read)) return;
+  if (update.triggers && update.triggers->has_early_row_trigger()) return;
   ColumnValues columns;
   for (const Assignment& assignment : update.assignments)
     columns[assignment.column_index] = {assignment.value};

@@ -46,10 +46,16 @@ std::string define_trigger_condition(const BindingContext& context,
 std::shared_ptr<const TriggerSet> bind_triggers(
     const BindingContext& context, const std::shared_ptr<const RelationDescriptor>& relation,
     TriggerType events, std::span<const Assignment> assignments) {
+  // A BEFORE trigger can change the inputs of any generated column.
+  const bool updates_generated_columns =
+      std::ranges::any_of(relation->triggers, [](const TriggerDescriptor& trigger) {
+        return trigger.matches_type(kBeforeTrigger | kRowTrigger, kUpdateEvent);
+      });
   std::vector<BoundTrigger> triggers;
   for (const TriggerDescriptor& trigger : relation->triggers) {
     const auto is_assigned = [&](uint32_t index) {
-      return std::ranges::count(assignments, index, &Assignment::column_index) > 0;
+      return std::ranges::count(assignments, index, &Assignment::column_index) > 0 ||
+             (updates_generated_columns && relation->columns[index].is_generated);
     };
     TriggerType firing_events = events & trigger.type;
     if (!trigger.columns.empty() && std::ranges::none_of(trigger.columns, is_assigned))

@@ -159,9 +159,9 @@ Task<Value> evaluate_session_expression(const Expression& expression, std::span<
   while (true) {
     co_await ComputationStep(context, [&] { result = evaluation.try_evaluate(expression, row); });
     if (result) co_return std::move(*result);
-    // The statements of a volatile function use the global indexes of the rows written so far.
-    if (!context.global_entry_changes.empty() && context.plan->has_user_calls &&
-        expression.volatility == Volatility::kVolatile)
+    // Any stored function can call a volatile one, whose statements use the global indexes of the
+    // rows written so far.
+    if (!context.global_entry_changes.empty() && context.plan->has_user_calls)
       co_await write_global_entries(context);
     co_await evaluation.run_pending_call();
   }

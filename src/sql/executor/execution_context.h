@@ -70,7 +70,8 @@ struct ExecutionContext : EvaluationContext {
   std::vector<const RowBatch*> work_tables;
   // Encoded GlobalEntryOperations of the kinds kRetryRow and kRelocateRow.
   std::string upsert_operations;
-  // A BEFORE ROW trigger can read tables, so each row is written before the next one is computed.
+  // A trigger or a function can read tables, so each row is written before the next one is
+  // computed. See RowByRowScope.
   bool writes_row_by_row = false;
   // The client can stop reading before the last row.
   bool has_row_limit = false;

@@ -438,7 +438,11 @@ class NodeDescriber {
   std::string describe_write(std::string_view command, const RelationDescriptor& relation,
                              const ExpressionList& returning) {
     Texts names = list_scan_columns(relation);
-    if (command.ends_with("Insert")) names.back() = "xmax";
+    if (command.find("Insert") != std::string_view::npos) {
+      // See ConflictAction::returns_old_row.
+      names.back() = "xmax";
+      for (const std::string& name : list_column_names(relation)) names.push_back("old." + name);
+    }
     columns_ = format_expressions(returning, names);
     add_property("Returning", columns_);
     return fmt::format("{} on {}", command, relation.name);

@@ -130,8 +130,8 @@ class OperatorFactory {
     }
     return result;
   }
-  OperatorPtr operator()(const TriggerNode& trigger) {
-    return create_trigger_operator(trigger, create_input(), context_);
+  OperatorPtr operator()(const TriggerNode& /*trigger*/) {
+    return create_trigger_operator(node_, create_input(), context_);
   }
   OperatorPtr operator()(const RelocateNode& /*relocate*/) {
     return create_relocate_operator(node_, create_input(), context_);

@@ -65,10 +65,10 @@ class PlanExecution final : public StatementExecution {
         co_await subqueries_->run_uncorrelated_subqueries();
       }
       root_ = create_operator(*plan_->root, context_);
-      // Foreign keys and global indexes are enforced before the client sees a row, and another
+      // Events run and global indexes are written before the client sees a row, and another
       // deadlock must still find the statement repeatable.
       if (has_pending_modifications_ ||
-          ((plan_->changes_references || writes_global_entries() ||
+          ((plan_->changes_references || plan_->has_triggers || writes_global_entries() ||
             context_.dispatcher->requires_lock_order()) &&
            plan_->returns_rows()) ||
           (max_row_count != kNoRowLimit && !can_suspend_plan(*plan_) && plan_->returns_rows())) {

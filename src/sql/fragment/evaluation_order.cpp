@@ -30,6 +30,15 @@ bool is_returning_buffer(const PlanNode& node) {
   return std::holds_alternative<SortNode>(node.operation) && writes_table(*node.inputs[0]);
 }
 
+// Whether each row of `node` is the result of a write.
+bool returns_written_rows(const PlanNode& node) {
+  if (std::holds_alternative<ProjectNode>(node.operation) && !node.inputs.empty())
+    return returns_written_rows(*node.inputs[0]);
+  const auto* trigger = std::get_if<TriggerNode>(&node.operation);
+  return writes_table(node) || is_returning_buffer(node) ||
+         (trigger != nullptr && trigger->stage == TriggerNode::Stage::kStatement);
+}
+
 // Whether a call of either side can read what the other side changes.
 bool can_exchange_state(const SessionAccesses& left, const SessionAccesses& right) {
   return left.reads_from(right) || right.reads_from(left);
@@ -40,9 +49,10 @@ bool can_call_between_batches(const PlanNode& node) {
   const auto* trigger = std::get_if<TriggerNode>(&node.operation);
   if (trigger == nullptr || trigger->stage == TriggerNode::Stage::kRows)
     return !reads_all_input_first(node);
-  return std::ranges::any_of(trigger->triggers->triggers, [](const BoundTrigger& bound) {
-    return bound.condition && bound.condition->can_suspend();
-  });
+  return node.is_row_by_row ||
+         std::ranges::any_of(trigger->triggers->triggers, [](const BoundTrigger& bound) {
+           return bound.condition && bound.condition->can_suspend();
+         });
 }
 
 // A stored function can run statements, which cannot start while a request is locking rows.
@@ -108,6 +118,23 @@ class EvaluationOrder {
     return accesses;
   }
 
+  // Whether the rows of `node` come from a modification whose row triggers can change a sequence or
+  // a setting. The executor decides whether that modification itself needs single rows.
+  bool has_triggered_rows(const PlanNode& node) {
+    if (!plan_.has_triggers) return false;
+    if (const auto entry = triggered_nodes_.find(&node); entry != triggered_nodes_.end())
+      return entry->second;
+    bool result = false;
+    if (const auto* trigger = std::get_if<TriggerNode>(&node.operation);
+        trigger != nullptr && trigger->stage == TriggerNode::Stage::kStatement)
+      result = trigger->triggers->has_early_row_trigger();
+    if (const auto* scan = std::get_if<CteScanNode>(&node.operation);
+        scan != nullptr && plan_.ctes[scan->cte_index].root)
+      result = has_triggered_rows(*plan_.ctes[scan->cte_index].root);
+    for (const PlanNodePtr& input : node.inputs) result = result || has_triggered_rows(*input);
+    return triggered_nodes_[&node] = result;
+  }
+
   // Whether the ON CONFLICT clause of `node` reads a setting that its input changes.
   bool has_dependent_conflict_action(PlanNode& node) {
     const auto* insert = std::get_if<RoutedInsertNode>(&node.operation);
@@ -127,9 +154,9 @@ class EvaluationOrder {
   void mark_tree(PlanNodePtr& node, SessionAccesses readers) {
     const SessionAccesses accesses = collect_tree_accesses(*node);
     changes_settings_ |= accesses.changes_settings();
-    const bool has_dependency =
-        can_exchange_state(readers, accesses) ||
-        (readers.changes_tables() && (writes_table(*node) || is_returning_buffer(*node)));
+    const bool has_dependency = can_exchange_state(readers, accesses) ||
+                                (readers.changes_tables() && returns_written_rows(*node)) ||
+                                (readers.reads_session_state() && has_triggered_rows(*node));
     if (has_dependency && is_returning_buffer(*node)) node = std::move(node->inputs[0]);
     // A modification needs a request for each row, so it stays batched unless a call can observe
     // the batch.
@@ -137,7 +164,7 @@ class EvaluationOrder {
       node->is_row_by_row =
           has_dependency || accesses.changes_tables() || has_dependent_conflict_action(*node);
     } else if (std::holds_alternative<RelocateNode>(node->operation)) {
-      node->is_row_by_row = has_dependency;
+      node->is_row_by_row = has_dependency || accesses.changes_tables();
     } else {
       node->is_row_by_row = has_dependency || accesses.has_unbatchable_effects() ||
                             (accesses.has_side_effects() && readers.has_side_effects());
@@ -159,6 +186,9 @@ class EvaluationOrder {
       if (std::holds_alternative<LateralJoinNode>(node->operation))
         readers.add_accesses(collect_tree_accesses(*node->inputs[index]));
     }
+    // An INSERT writes each batch of its input at once.
+    if (std::holds_alternative<RoutedInsertNode>(node->operation) && !node->inputs.empty())
+      node->inputs[0]->is_row_by_row |= readers.changes_tables();
     // WITH TIES cannot request an exact row count.
     if (const auto* limit = std::get_if<LimitNode>(&node->operation))
       node->inputs[0]->is_row_by_row |= !limit->tie_keys.empty() && accesses.has_side_effects();
@@ -171,6 +201,7 @@ class EvaluationOrder {
   StatementPlan& plan_;
   std::vector<SessionAccesses> cte_readers_;
   std::map<const PlanNode*, SessionAccesses> tree_accesses_;
+  std::map<const PlanNode*, bool> triggered_nodes_;
   bool changes_settings_ = false;
 };
 

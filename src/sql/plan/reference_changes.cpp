@@ -26,8 +26,30 @@ bool are_columns_equal(std::span<const uint32_t> columns, std::span<const Value>
          absl::c_all_of(columns, [&](uint32_t index) { return old_row[index] == new_row[index]; });
 }
 
+// Returns the values of a change of `kind`, which are empty if the row has none. `old_row` is empty
+// for an insertion, and `new_row` for a deletion.
+KeyValues get_changed_values(const ForeignKey& key, ChangeKind kind, std::span<const Value> old_row,
+                             std::span<const Value> new_row) {
+  KeyValues values;
+  if (kind == ChangeKind::kReferencingWrite) {
+    if (new_row.empty() || (!old_row.empty() && are_columns_equal(key.columns, old_row, new_row)))
+      return values;
+    append_columns(key.columns, new_row, values);
+    const size_t null_count = std::ranges::count_if(values, &Value::is_null);
+    return null_count >= (key.is_match_full ? values.size() : 1) ? KeyValues() : values;
+  }
+  if (old_row.empty() || new_row.empty() != (kind == ChangeKind::kReferencedDelete) ||
+      are_columns_equal(key.referenced_columns, old_row, new_row))
+    return values;
+  append_columns(key.referenced_columns, old_row, values);
+  if (std::ranges::any_of(values, &Value::is_null)) return {};
+  if (!new_row.empty()) append_columns(key.referenced_columns, new_row, values);
+  return values;
+}
+
 void encode_change(RelationId relation_id, ChangeKind kind, uint32_t key_index,
                    const KeyValues& values, uint64_t position, std::string& output) {
+  if (values.empty()) return;
   encode_value(Value::from_integer(static_cast<int64_t>(relation_id)), output);
   encode_value(Value::from_integer(static_cast<int64_t>(kind)), output);
   encode_value(Value::from_integer(key_index), output);
@@ -35,14 +57,15 @@ void encode_change(RelationId relation_id, ChangeKind kind, uint32_t key_index,
   encode_row(values, output);
 }
 
-void encode_referencing_write(const RelationDescriptor& relation, uint32_t key_index,
-                              std::span<const Value> row, uint64_t position, std::string& output) {
-  const ForeignKey& key = relation.foreign_keys[key_index];
-  KeyValues values;
-  append_columns(key.columns, row, values);
-  const size_t null_count = std::ranges::count_if(values, &Value::is_null);
-  if (null_count >= (key.is_match_full ? values.size() : 1)) return;
-  encode_change(relation.id, ChangeKind::kReferencingWrite, key_index, values, position, output);
+void encode_referencing_writes(const RelationDescriptor& relation, std::span<const Value> old_row,
+                               std::span<const Value> new_row, uint64_t position,
+                               std::string& output) {
+  constexpr ChangeKind kKind = ChangeKind::kReferencingWrite;
+  for (uint32_t index = 0; index < relation.foreign_keys.size(); ++index) {
+    encode_change(relation.id, kKind, index,
+                  get_changed_values(relation.foreign_keys[index], kKind, old_row, new_row),
+                  position, output);
+  }
 }
 
 bool assigns_reference_column(const RelationDescriptor& relation,
@@ -82,6 +105,21 @@ bool is_reference_column(const RelationDescriptor& relation, uint32_t column_ind
          });
 }
 
+bool is_enforced_key_column(const RelationDescriptor& relation, uint32_t column_index) {
+  return is_reference_column(relation, column_index) ||
+         absl::c_any_of(relation.indexes, [&](const IndexDescriptor& index) {
+           return index.is_deferrable() &&
+                  std::ranges::count(index.keys, column_index, &IndexKey::column) > 0;
+         });
+}
+
+bool has_enforced_keys(const RelationDescriptor& relation, TriggerType events) {
+  if ((events & kDeleteEvent) != 0) return !relation.referencing_keys.empty();
+  return (events & kInsertEvent) != 0 &&
+         (!relation.foreign_keys.empty() ||
+          std::ranges::any_of(relation.indexes, &IndexDescriptor::is_deferrable));
+}
+
 bool is_locked_key_column(const RelationDescriptor& relation, uint32_t column_index) {
   return relation.is_key_column(column_index) || is_unique_key_column(relation, column_index);
 }
@@ -119,31 +157,32 @@ bool can_change_references(const PlanNode& node) {
 
 void encode_reference_changes(const RelationDescriptor& relation, std::span<const Value> old_row,
                               std::span<const Value> new_row, std::string& output) {
+  const ChangeKind kind =
+      new_row.empty() ? ChangeKind::kReferencedDelete : ChangeKind::kReferencedUpdate;
   for (uint32_t index = 0; index < relation.referencing_keys.size(); ++index) {
-    const std::vector<uint32_t>& columns = relation.referencing_keys[index].key.referenced_columns;
-    if (are_columns_equal(columns, old_row, new_row)) continue;
-    KeyValues values;
-    append_columns(columns, old_row, values);
-    if (std::ranges::any_of(values, &Value::is_null)) continue;
-    if (!new_row.empty()) append_columns(columns, new_row, values);
-    encode_change(relation.id,
-                  new_row.empty() ? ChangeKind::kReferencedDelete : ChangeKind::kReferencedUpdate,
-                  index, values, /*position=*/0, output);
+    encode_change(relation.id, kind, index,
+                  get_changed_values(relation.referencing_keys[index].key, kind, old_row, new_row),
+                  /*position=*/0, output);
   }
-  for (uint32_t index = 0; !new_row.empty() && index < relation.foreign_keys.size(); ++index) {
-    if (!are_columns_equal(relation.foreign_keys[index].columns, old_row, new_row))
-      encode_referencing_write(relation, index, new_row, /*position=*/0, output);
-  }
+  encode_referencing_writes(relation, old_row, new_row, /*position=*/0, output);
 }
 
 // The check of a relocated row locks its referenced row, so that a referential action waits and
-// finds it on its new shard. It could fail only for a row that a NOT VALID key exempts.
+// finds it on its new shard. The update has reported the values that it has changed.
 void encode_inserted_references(const RelationDescriptor& relation, std::span<const Value> row,
                                 bool is_relocated, uint64_t position, std::string& output) {
-  for (uint32_t index = 0; index < relation.foreign_keys.size(); ++index) {
-    if (!is_relocated || relation.foreign_keys[index].is_validated)
-      encode_referencing_write(relation, index, row, position, output);
-  }
+  encode_referencing_writes(relation, {}, row,
+                            is_relocated ? ReferenceChange::kRelocatedPosition : position, output);
+}
+
+std::optional<std::string> encode_changed_value(const ReferenceChange& change,
+                                                std::span<const Value> old_row,
+                                                std::span<const Value> new_row) {
+  const KeyValues values = get_changed_values(change.get_key(), change.kind, old_row, new_row);
+  if (values.empty()) return std::nullopt;
+  std::string encoded;
+  encode_row(values, encoded);
+  return encoded;
 }
 
 size_t decode_reference_changes(std::string_view input, const StatementPlan& plan,

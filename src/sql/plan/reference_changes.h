@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -41,6 +42,8 @@ struct ReferenceChange {
 
   // From encode_row, each with the input position of the first inserted row that has it, or 0.
   using Values = absl::btree_map<std::string, uint64_t>;
+  // The position of an unchanged value whose row has moved to another shard. Its check only locks.
+  static constexpr uint64_t kRelocatedPosition = UINT64_MAX;
 
   // The table that has changed.
   std::shared_ptr<const RelationDescriptor> relation;
@@ -59,6 +62,11 @@ struct ReferenceChange {
 
 // Whether the column is on either side of a foreign key.
 bool is_reference_column(const RelationDescriptor& relation, uint32_t column_index);
+// Whether a change of the column has an event: it is part of a foreign key or of a DEFERRABLE
+// unique constraint.
+bool is_enforced_key_column(const RelationDescriptor& relation, uint32_t column_index);
+// The same for a new row if `events` has kInsertEvent, and for a deleted one with kDeleteEvent.
+bool has_enforced_keys(const RelationDescriptor& relation, TriggerType events);
 // Whether the column is part of a unique key that a foreign key could reference.
 bool is_unique_key_column(const RelationDescriptor& relation, uint32_t column_index);
 // Whether changing the column needs kUpdateLock: a foreign key could reference it, or it determines
@@ -77,6 +85,10 @@ void encode_reference_changes(const RelationDescriptor& relation, std::span<cons
 // another shard, whose changes have been encoded.
 void encode_inserted_references(const RelationDescriptor& relation, std::span<const Value> row,
                                 bool is_relocated, uint64_t position, std::string& output);
+// Returns what one row adds to the values of `change`. `old_row` is empty for an insertion.
+std::optional<std::string> encode_changed_value(const ReferenceChange& change,
+                                                std::span<const Value> old_row,
+                                                std::span<const Value> new_row);
 // Adds the encoded changes of a statement with `plan` to `changes`. Returns the bytes that adds.
 size_t decode_reference_changes(std::string_view input, const StatementPlan& plan,
                                 std::vector<ReferenceChange>& changes);

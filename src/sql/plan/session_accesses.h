@@ -27,6 +27,7 @@ class SessionAccesses {
   [[nodiscard]] bool has_side_effects() const { return advances_sequences_ || has_other_effects_; }
   // Whether a call other than nextval has a side effect.
   [[nodiscard]] bool has_unbatchable_effects() const { return has_other_effects_; }
+  [[nodiscard]] bool reads_session_state() const { return read_state_ != 0; }
   [[nodiscard]] bool changes_settings() const { return (changed_state_ & kSettings) != 0; }
   [[nodiscard]] bool changes_tables() const { return (changed_state_ & kTables) != 0; }
   // Whether it can change a setting such as TimeZone, on which any expression can depend.

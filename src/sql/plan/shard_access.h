@@ -90,6 +90,8 @@ struct ProvisionalUpdate {
 struct ConflictingRow {
   std::string value;
   bool is_written_by_statement = false;
+  // The writer is a later command of the transaction, such as a statement of a trigger.
+  bool is_written_by_nested_statement = false;
 };
 
 // The values that a row with an escrow lock can have when the transaction commits.

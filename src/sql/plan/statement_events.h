@@ -9,14 +9,16 @@
 
 namespace tessera {
 
-// The keys that a statement has written to DEFERRABLE unique constraints of `tables`.
+// The keys that a statement has written to one DEFERRABLE unique constraint.
 struct DeferrableKeyWrites {
-  std::vector<std::shared_ptr<const RelationDescriptor>> tables;
+  std::shared_ptr<const RelationDescriptor> table;
+  // In RelationDescriptor::indexes.
+  uint32_t position = 0;
   // Encoded kVerify operations (index_entries.h).
-  std::string operations;
-  std::vector<SpilledBlock> spilled_operations;
+  std::string operations{};
+  std::vector<SpilledBlock> spilled_operations{};
 
-  [[nodiscard]] bool is_empty() const { return operations.empty() && spilled_operations.empty(); }
+  [[nodiscard]] const IndexDescriptor& get_index() const { return table->indexes[position]; }
 };
 
 // The function of one trigger, for the duration of a statement.
@@ -29,6 +31,8 @@ class TriggerFunction {
   virtual Task<bool> call_function(TriggerType event, std::span<Value> row) = 0;
   // Whether a call can neither observe nor change a table, a sequence or a setting.
   [[nodiscard]] virtual bool is_row_local() const = 0;
+  // False if the result of a call has the old or the new value of the column `name`.
+  [[nodiscard]] virtual bool can_change_column(const std::string& name) const = 0;
 };
 
 class RowSpool;
@@ -41,6 +45,8 @@ struct TriggerEvents {
   // Null unless TriggerSet::captures_rows. Each row has the old and the new columns, the event, and
   // a string with one byte for each trigger, which is 1 if it fires for this row.
   std::shared_ptr<RowSpool> rows;
+  // Parallel to TriggerSet::triggers: whether it fires for one of `rows`.
+  std::vector<bool> fires_row_trigger{};
 };
 
 // These read the last two columns of TriggerEvents::rows.
@@ -51,11 +57,24 @@ inline bool fires_trigger(std::span<const Value> row, size_t trigger_index) {
   return row.back().get_string()[trigger_index] != 0;
 }
 
+// The next rows of one TriggerEvents::rows.
+struct ChangedRowRange {
+  uint32_t modification_index = 0;
+  // The statement triggers of the modification follow these rows.
+  bool is_last = false;
+  size_t row_count = 0;
+};
+
 // What the session must do once a statement has made all of its changes.
 struct StatementEvents {
-  DeferrableKeyWrites deferrable_keys;
+  std::vector<DeferrableKeyWrites> deferrable_keys;
   std::vector<ReferenceChange> reference_changes;
+  // One for each modification. If any of them has a row, each row with a key event is among theirs.
   std::vector<TriggerEvents> trigger_events;
+  // The order in which the rows of `trigger_events` have changed.
+  std::vector<ChangedRowRange> row_order;
+  // Another statement can have changed the same rows again.
+  bool can_be_outdated = false;
 };
 
 }  // namespace tessera

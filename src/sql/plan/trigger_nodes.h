@@ -29,18 +29,25 @@ struct TriggerSet {
   // One event, or two for ON CONFLICT DO UPDATE.
   TriggerType events = 0;
   // In the order of firing.
-  std::vector<BoundTrigger> triggers;
+  std::vector<BoundTrigger> triggers{};
   // For each column: its generation expression, or a reference to itself.
-  ExpressionList stored_values;
+  ExpressionList stored_values{};
+  // The events of its keys can alternate with the triggers of another modification.
+  bool captures_keys = false;
 
   [[nodiscard]] bool has_trigger(TriggerType kind, TriggerType any_events) const {
     return std::ranges::any_of(triggers, [&](const BoundTrigger& trigger) {
       return trigger.matches_type(kind, any_events);
     });
   }
-  // Whether an AFTER trigger reads the changed rows.
+  // Whether a trigger runs before the change of each row, or instead of it.
+  [[nodiscard]] bool has_early_row_trigger() const {
+    return has_trigger(kBeforeTrigger | kRowTrigger, events) ||
+           has_trigger(kInsteadTrigger | kRowTrigger, events);
+  }
+  // Whether the events at the end of the statement need the changed rows.
   [[nodiscard]] bool captures_rows() const {
-    return has_trigger(kRowTrigger, events) || has_transition_table();
+    return captures_keys || has_trigger(kRowTrigger, events) || has_transition_table();
   }
   [[nodiscard]] bool has_transition_table() const {
     return std::ranges::any_of(triggers, &TriggerDescriptor::has_transition_table,
@@ -63,7 +70,7 @@ struct TriggerNode {
     // Below the write. Runs the BEFORE ROW or INSTEAD OF triggers for each change row of its input,
     // and passes those that no trigger has skipped, with the new columns that they have returned.
     kRows,
-    // Above the write. Runs the BEFORE STATEMENT triggers, reads its whole input, and queues the
+    // Above the write. Runs the BEFORE STATEMENT triggers, and queues the
     // AFTER triggers. The input has change rows if TriggerSet::captures_rows.
     kStatement,
   };

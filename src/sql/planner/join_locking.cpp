@@ -3,6 +3,9 @@
 #include <absl/algorithm/container.h>
 
 #include "common/sql_error.h"
+#include "sql/functions/internal_functions.h"
+#include "sql/functions/registry.h"
+#include "sql/plan/session_accesses.h"
 #include "sql/plan/subquery_comparison.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/keyed_scan.h"
@@ -60,7 +63,54 @@ struct LockedJoin {
   ExpressionList outer_uses;
 };
 
+bool has_unbatchable_call(const ExpressionPtr& expression) {
+  SessionAccesses accesses;
+  accesses.add_calls(*expression);
+  return accesses.has_unbatchable_effects();
+}
+
+// Appends the results of the calls in `outputs` to the rows, and a copy of the `locked_columns`.
+// Both are over the values of `columns`, which gets the new ones. As in PostgreSQL, an output is
+// then evaluated again only if the lock has found a newer version of a row.
+void evaluate_calls_before_lock(ExpressionList& outputs, const ExpressionList& locked_columns,
+                                ColumnSet& columns, Pipeline& pipeline) {
+  // Above the columns of any FROM clause.
+  constexpr uint32_t kFirstSavedColumn = 1U << 24;
+  ExpressionList values;
+  for (const auto& [index, column] : columns)
+    values.push_back(make_column(values.size(), column->type));
+  const auto save_value = [&](const ExpressionPtr& value) {
+    const uint32_t position = values.size();
+    values.push_back(value);
+    columns[kFirstSavedColumn + position] = make_column(kFirstSavedColumn + position, value->type);
+    return make_column(position, value->type);
+  };
+  ExpressionList tests = {make_constant(Value::from_bool(true), TypeId::kBool)};
+  for (const ExpressionPtr& column : locked_columns) {
+    tests.push_back(make_call(get_function_overloads(kTestIdentity).front(),
+                              {column, save_value(column)}, TypeId::kBool));
+  }
+  const ExpressionPtr is_unchanged = make_conjunction(std::move(tests));
+  for (ExpressionPtr& output : outputs) {
+    if (!output->contains_kind(ExpressionKind::kSessionCall) ||
+        output->contains_kind(ExpressionKind::kSetReturningCall))
+      continue;
+    output = make_expression(ExpressionKind::kCase, output->type,
+                             {is_unchanged, save_value(output), output});
+  }
+  pipeline.project_rows(std::move(values));
+}
+
 }  // namespace
+
+bool has_calls_before_lock(const BoundSelect& select) {
+  const auto is_movable_key = [&](const BoundSortKey& key) {
+    return is_movable(*select.outputs[key.output_index]);
+  };
+  return select.lock_policy && select.lock_policy->wait_policy != LockWaitPolicy::kWait &&
+         absl::c_any_of(select.outputs, has_unbatchable_call) &&
+         absl::c_all_of(select.order_by, is_movable_key);
+}
 
 Pipeline plan_locked_join(BoundSelect& select, RowLockPolicy policy, PlanningContext& context,
                           RowDemand demand) {
@@ -84,6 +134,15 @@ Pipeline plan_locked_join(BoundSelect& select, RowLockPolicy policy, PlanningCon
       collect_columns(column, columns);
     }
   }
+  ExpressionList locked_columns;
+  const bool calls_before_lock = has_calls_before_lock(select);
+  for (const auto& [relation, first_column] : join.tables) {
+    for (uint32_t index = 0; calls_before_lock && index < relation->columns.size(); ++index) {
+      if (relation->columns[index].is_dropped) continue;
+      locked_columns.push_back(make_column(first_column + index, relation->columns[index].type));
+      collect_columns(locked_columns.back(), columns);
+    }
+  }
   const auto map_columns = [&](const ExpressionPtr& expression) {
     return replace_columns(expression, [&](const Expression& column) {
       return make_column(std::distance(columns.begin(), columns.find(column.index)), column.type);
@@ -103,6 +162,10 @@ Pipeline plan_locked_join(BoundSelect& select, RowLockPolicy policy, PlanningCon
     sort.keys.push_back({select.outputs[key.output_index], key.is_descending, key.is_nulls_first});
   }
   if (!sort.keys.empty()) pipeline.add_operator(std::move(sort));
+  if (calls_before_lock) {
+    for (ExpressionPtr& column : locked_columns) column = map_columns(column);
+    evaluate_calls_before_lock(select.outputs, locked_columns, columns, pipeline);
+  }
 
   // One transaction can have changed several of the locked rows, so a conjunct over several locked
   // tables is evaluated after the last lock, when all of its columns have their newest values.

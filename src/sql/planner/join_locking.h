@@ -5,9 +5,13 @@
 
 namespace tessera {
 
-// Plans the source, WHERE, ORDER BY and FOR UPDATE of `select`, whose source is a join or whose
-// condition has correlated subqueries. `select.outputs` are changed to be over the result's
-// columns, and `select.lock_policy` is reset. Throws SqlError.
+// Whether `select` has SKIP LOCKED or NOWAIT, and calls with side effects in its select list. They
+// precede a row's lock, because a call can wait for the row's holder.
+bool has_calls_before_lock(const BoundSelect& select);
+
+// Plans the source, WHERE, ORDER BY and FOR UPDATE of `select`, whose source is a join, whose
+// condition has correlated subqueries, or which has_calls_before_lock. `select.outputs` are changed
+// to be over the result's columns, and `select.lock_policy` is reset. Throws SqlError.
 Pipeline plan_locked_join(BoundSelect& select, RowLockPolicy policy, PlanningContext& context,
                           RowDemand demand);
 

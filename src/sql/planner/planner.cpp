@@ -58,9 +58,12 @@ bool try_aggregate_matches(KeyedScanBuilder& scan, Pipeline& pipeline) {
 template <typename Statement, typename Modification>
 PlanNodePtr plan_modification(Statement& statement, Modification& modification,
                               std::span<Assignment> assignments, PlanningContext& context) {
-  // A volatile function can run between two returned rows. Only a keyed write can pause there.
+  // A volatile function or a trigger can run between two returned rows. Only a keyed write can
+  // pause there.
   const bool can_call_between_rows =
-      !modification.returning.empty() && context.session_accesses.changes_tables();
+      !modification.returning.empty() && (context.session_accesses.changes_tables() ||
+                                          (context.has_trigger_between_rows &&
+                                           !selects_one_row(*statement.relation, statement.where)));
   if (!statement.from && !can_call_between_rows && !needs_keyed_scan(statement.where) &&
       !can_split_disjunction(*statement.relation, statement.where) &&
       absl::c_none_of(assignments,
@@ -287,6 +290,7 @@ std::shared_ptr<const StatementPlan> plan_bound_statement(
   context.is_decorrelated.resize(context.subqueries.size());
   context.has_correlated_cte = std::ranges::any_of(context.ctes, &BoundCte::is_correlated);
   estimate_nested_queries(context);
+  if (!context.ctes.empty()) prepare_combined_modifications(statement.node, context);
   StatementDefinition definition = plan_command(statement.node, context, demand);
   if (binding_context.is_restore) mark_restore(*definition.root);
   plan_nested_queries(definition, context);

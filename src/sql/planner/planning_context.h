@@ -56,6 +56,8 @@ struct PlanningContext {
   std::vector<std::pair<uint32_t, PlanNodePtr>> broadcasts;
   // Those of the whole statement.
   SessionAccesses session_accesses{};
+  // A trigger of one modification can run between two RETURNING rows of another one.
+  bool has_trigger_between_rows = false;
 
   uint32_t add_key_set() { return subqueries.size() + key_set_count++; }
 };

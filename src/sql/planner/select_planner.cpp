@@ -148,7 +148,9 @@ class SelectPlanner {
     const RowDemand source_demand = derive_source_demand(select, demand);
     const bool is_join = std::holds_alternative<std::unique_ptr<BoundJoin>>(select.source);
     const bool has_subplan = select.where && select.where->contains_kind(ExpressionKind::kSubplan);
-    if (select.lock_policy && (is_join || has_subplan)) {
+    const bool is_table = std::holds_alternative<BoundTable>(select.source);
+    if (select.lock_policy &&
+        (is_join || has_subplan || (is_table && has_calls_before_lock(select)))) {
       for (const BoundSortKey& key : select.order_by) {
         if (!is_movable(*select.outputs[key.output_index])) {
           throw_unsupported_locking("a join and ORDER BY a volatile function or a subquery");

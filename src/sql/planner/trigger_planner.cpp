@@ -1,6 +1,7 @@
 #include "sql/planner/trigger_planner.h"
 
-#include "sql/plan/session_accesses.h"
+#include "sql/plan/plan_traversal.h"
+#include "sql/plan/reference_changes.h"
 #include "sql/plan/trigger_conditions.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/keyed_scan.h"
@@ -51,14 +52,9 @@ class TriggerRootBuilder {
     }
     output_column_count_ = returning.size();
     returning.insert(returning.begin(), change_row.begin(), change_row.end());
-    for (const ExpressionPtr& column : change_row)
-      change_columns_.push_back(make_column(change_columns_.size(), column->type));
   }
 
   PlanNodePtr take_root(PlanNodePtr write) {
-    SessionAccesses accesses;
-    for (const ExpressionPtr& output : outputs_) accesses.add_calls(*output);
-    if (accesses.changes_tables()) write = project_outputs(std::move(write));
     PlanNodePtr root =
         make_plan_node(TriggerNode{TriggerNode::Stage::kStatement, triggers_, output_column_count_},
                        std::move(write));
@@ -67,20 +63,7 @@ class TriggerRootBuilder {
   }
 
  private:
-  // Evaluates RETURNING directly above `write`, so that a volatile function sees no later row.
-  PlanNodePtr project_outputs(PlanNodePtr write) {
-    ExpressionList columns = change_columns_;
-    output_column_count_ = outputs_.size();
-    for (const ExpressionPtr& output : std::exchange(outputs_, {})) {
-      columns.push_back(replace_columns(output, [&](const Expression& column) {
-        return make_column(change_columns_.size() + column.index, column.type);
-      }));
-    }
-    return make_plan_node(ProjectNode{std::move(columns)}, std::move(write));
-  }
-
   std::shared_ptr<const TriggerSet> triggers_;
-  ExpressionList change_columns_;
   ExpressionList outputs_;
   uint32_t output_column_count_ = 0;
 };
@@ -94,13 +77,17 @@ Pipeline plan_modified_rows(Statement& statement, ExpressionList outputs,
   source.column_count = count_source_columns(source.source);
   const bool is_view = statement.view_rows != nullptr;
   const bool is_join = statement.from.has_value();
+  // A volatile function in WHERE or FROM sees the changes of the earlier rows.
+  const bool selects_on_demand =
+      context.session_accesses.changes_tables() &&
+      (is_join || (statement.where && needs_coordinator(*statement.where)));
   if (is_view) source.source = std::move(statement.view_rows);
   if (statement.from) source = join_items(std::move(source), std::move(*statement.from));
   if (is_view) {
     Pipeline rows =
         plan_joins(std::move(source.source), statement.where, list_uses(outputs), context);
     rows.gather_columns(list_uses(outputs));
-    rows.add_operator(SortNode{});
+    if (!selects_on_demand) rows.add_operator(SortNode{});
     rows.project_rows(std::move(outputs));
     return rows;
   }
@@ -117,7 +104,7 @@ Pipeline plan_modified_rows(Statement& statement, ExpressionList outputs,
   rows.project_rows(scan.get_inputs());
   rows.add_keyed_gather({}, std::move(fragment));
   if (is_join) rows.add_operator(DistinctNode{std::move(identity)});
-  rows.add_operator(SortNode{});
+  if (!selects_on_demand) rows.add_operator(SortNode{});
   rows.project_rows(std::move(outputs));
   return rows;
 }
@@ -177,7 +164,62 @@ std::vector<Assignment> assign_triggered_row(const TriggerSet& triggers, size_t 
   return assignments;
 }
 
+bool assigns_enforced_key(const RelationDescriptor& table,
+                          std::span<const Assignment> assignments) {
+  return std::ranges::any_of(assignments, [&](const Assignment& assignment) {
+    return is_enforced_key_column(table, assignment.column_index);
+  });
+}
+
+// Gives `modification` a TriggerSet, which can be empty.
+template <typename Modification>
+void record_row_order(Modification& modification, TriggerType events,
+                      std::span<const Assignment> assignments) {
+  const RelationDescriptor& table = *modification.relation;
+  TriggerSet triggers =
+      modification.triggers ? *modification.triggers : TriggerSet{modification.relation, events};
+  // A BEFORE trigger can change any column.
+  triggers.captures_keys = has_enforced_keys(table, events) ||
+                           assigns_enforced_key(table, assignments) ||
+                           triggers.has_trigger(kBeforeRow, kUpdateEvent);
+  modification.triggers = std::make_shared<TriggerSet>(std::move(triggers));
+}
+
+const TriggerSet* find_triggers(const BoundCommand& command) {
+  return std::visit(
+      Overloaded{[](const BoundSelect& /*select*/) -> const TriggerSet* { return nullptr; },
+                 [](const auto& modification) { return modification.triggers.get(); }},
+      command);
+}
+
 }  // namespace
+
+void prepare_combined_modifications(BoundCommand& main_command, PlanningContext& context) {
+  std::vector<BoundCommand*> commands = {&main_command};
+  for (BoundCte& cte : context.ctes) commands.push_back(&cte.command);
+  std::erase_if(commands, [](const BoundCommand* command) {
+    return std::holds_alternative<BoundSelect>(*command);
+  });
+  if (commands.size() < 2 || std::ranges::none_of(commands, [](const BoundCommand* command) {
+        return find_triggers(*command) != nullptr;
+      }))
+    return;
+  for (BoundCommand* command : commands) {
+    if (auto* insert = std::get_if<BoundInsert>(command)) {
+      std::span<const Assignment> assignments;
+      if (insert->on_conflict) assignments = insert->on_conflict->assignments;
+      record_row_order(*insert, assignments.empty() ? kInsertEvent : kInsertEvent | kUpdateEvent,
+                       assignments);
+    } else if (auto* update = std::get_if<BoundUpdate>(command)) {
+      record_row_order(*update, kUpdateEvent, update->assignments);
+    } else {
+      record_row_order(std::get<BoundDelete>(*command), kDeleteEvent, {});
+    }
+    const TriggerSet& triggers = *find_triggers(*command);
+    context.has_trigger_between_rows |=
+        triggers.has_early_row_trigger() || has_volatile_condition(triggers);
+  }
+}
 
 PlanNodePtr plan_with_triggers(BoundInsert& insert, PlanningContext& context) {
   const std::shared_ptr<const TriggerSet> triggers = insert.triggers;

@@ -5,13 +5,16 @@
 // The plans of modifications that have triggers. With the root first:
 //
 //   INSERT          Project (RETURNING) > Trigger > RoutedInsert > Trigger (rows) > the query
-//   UPDATE, DELETE  Project > Trigger > KeyedGather (write) > Trigger (rows) > Project (SET) > Sort
-//   >
-//                   KeyedGather (lock) > the query
+//   UPDATE, DELETE  Project > Trigger > KeyedGather (write) > Trigger (rows) > Project (SET) >
+//                   Sort > KeyedGather (lock) > the query
 //
 // The sort has no keys. It locks all rows before the first row trigger, so that a repetition of the
 // statement after a lock wait repeats no such trigger. A view has neither the lock nor the write.
 namespace tessera {
+
+// Call it before planning. If a statement has several modifications and a trigger, all of them get
+// Trigger nodes, which record the order of their rows.
+void prepare_combined_modifications(BoundCommand& main_command, PlanningContext& context);
 
 PlanNodePtr plan_with_triggers(BoundInsert& insert, PlanningContext& context);
 PlanNodePtr plan_with_triggers(BoundUpdate& update, PlanningContext& context);

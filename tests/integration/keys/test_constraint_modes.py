@@ -1,11 +1,10 @@
 """The scope of SET CONSTRAINTS in nested savepoints."""
 
-from harness.promises import check_equal, known_bug
+from harness.promises import check_equal
 from harness.statements import get_sqlstate
 
 
-@known_bug
-def test_outer_rollback_undoes_released_set_constraints(database):
+def test_outer_rollback_keeps_released_set_constraints(database):
     connection = database.open_connection()
     connection.execute("CREATE TABLE nodes (id int PRIMARY KEY,"
                        " parent_id int REFERENCES nodes DEFERRABLE)")

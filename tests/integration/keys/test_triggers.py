@@ -9,7 +9,7 @@ import pytest
 from harness.concurrency import start_thread, wait_until
 from harness.placements import locate_keys
 from harness.programs import run_program
-from harness.promises import check_equal, known_bug
+from harness.promises import check_equal
 from harness.session import retry_query
 from harness.statements import fetch_value, get_sqlstate
 
@@ -73,7 +73,6 @@ def test_after_trigger_precedes_cascades_of_later_rows(database):
     check_equal(output, "1")
 
 
-@known_bug
 @pytest.mark.parametrize("action", ["NO ACTION", "RESTRICT"])
 def test_key_checks_of_later_rows_precede_after_trigger(database, action):
     connection = database.open_connection()

@@ -200,7 +200,6 @@ def test_update_with_returning_function_moves_each_row_once(database):
     assert sorted(rows) == [(account_id,) for account_id in range(2001, 3201)]
 
 
-@known_bug
 @pytest.mark.parametrize(
     "statement",
     [
@@ -219,7 +218,6 @@ def test_returning_function_sees_later_rows_with_trigger(database, statement):
     check_equal(sorted(connection.execute(statement).fetchall()), [(1,), (2,)])
 
 
-@known_bug
 def test_returning_function_sees_later_inserted_rows(database):
     connection = database.open_connection()
     connection.execute(LEDGER + "CREATE FUNCTION get_total() RETURNS bigint"

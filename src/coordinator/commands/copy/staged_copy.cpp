@@ -40,7 +40,7 @@ class CopyInsertion {
            table_->foreign_keys.empty() && table_->triggers.empty() &&
            session_.cursors.is_empty() &&
            (session_.portals == nullptr || !session_.portals->has_open_query()) &&
-           !session_.deferred_events.get_foreign_key_checks().has_checks();
+           !session_.deferred_events.has_events();
   }
 
   bool try_charge_rows(PoolCharge& charge) const {

@@ -204,7 +204,7 @@ Task<> TableAlteration::store_changes() {
   if (std::exchange(needs_rewrite_, false)) {
     stored_ = co_await rewrite_table(session_, stored_, table_, "rewriting",
                                      std::exchange(new_values_, {}));
-    co_await session_.deferred_events.get_deferrable_keys().verify_table_keys(stored_);
+    co_await session_.deferred_events.verify_table_keys(stored_);
   } else if (table_ != *stored_) {
     stored_ = co_await store_table_version(session_, stored_, table_);
   }

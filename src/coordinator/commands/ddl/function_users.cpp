@@ -5,6 +5,7 @@
 #include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/commands/ddl/table_storage.h"
 #include "coordinator/commands/ddl/type_users.h"
+#include "coordinator/commands/indexes/index_ddl.h"
 #include "coordinator/execution/statement_compiler.h"
 #include "coordinator/routines/procedural/interpreter.h"
 #include "coordinator/routines/session_functions.h"
@@ -121,7 +122,8 @@ Task<> update_function_users(SessionContext& session, DescriptorPtr function) {
       validate_stored_expressions(context, changed);
     });
     if (user->kind == RelationKind::kTable) {
-      co_await store_table_version(session, user, std::move(changed));
+      DescriptorPtr table = co_await store_table_version(session, user, std::move(changed));
+      co_await rebuild_changed_indexes(session, user, std::move(table));
       continue;
     }
     DomainDefinition domain = get_domain_definition(user->get_defined_type());

@@ -3,6 +3,7 @@
 #include "coordinator/commands/ddl/key_ddl.h"
 #include "coordinator/commands/ddl/sequence_ddl.h"
 #include "coordinator/commands/ddl/table_storage.h"
+#include "coordinator/events/triggers/after_triggers.h"
 #include "coordinator/routines/sequences/retired_states.h"
 #include "coordinator/routines/sequences/sequence_functions.h"
 #include "coordinator/schema/locks/definition_locks.h"

@@ -114,7 +114,7 @@ class TypeUserUpdate {
     if (!needs_rewrite) co_return co_await store_table_version(session_, user, std::move(changed));
     session_.deferred_events.reject_pending_events(*user, "ALTER TYPE");
     user = co_await rewrite_table(session_, user, std::move(changed), "rewriting");
-    co_await session_.deferred_events.get_deferrable_keys().verify_table_keys(user);
+    co_await session_.deferred_events.verify_table_keys(user);
     co_return user;
   }
 

@@ -156,6 +156,33 @@ Task<DescriptorPtr> rebuild_table_index(SessionContext& session, DescriptorPtr t
   co_return rebuilt;
 }
 
+Task<> rebuild_changed_indexes(SessionContext& session, DescriptorPtr old_table,
+                               DescriptorPtr table) {
+  for (uint32_t position = 0; position < table->indexes.size(); ++position) {
+    const IndexDescriptor& index = old_table->indexes[position];
+    // In the other states, no statement adds or reads entries.
+    if (index.state != IndexState::kValid && index.state != IndexState::kBuilding) continue;
+    bool is_changed = false;
+    co_await run_binding(session, [&](const BindingContext& context) {
+      const auto is_equal = [](const ExpressionPtr& left, const ExpressionPtr& right) {
+        return !left || are_expressions_equal(*left, *right);
+      };
+      const BoundIndex old_index = bind_table_index(*old_table, position, context);
+      const BoundIndex new_index = bind_table_index(*table, position, context);
+      is_changed = !std::ranges::equal(old_index.keys, new_index.keys, is_equal) ||
+                   !is_equal(old_index.predicate, new_index.predicate);
+    });
+    if (!is_changed) continue;
+    if (index.state == IndexState::kBuilding) {
+      throw SqlError(SqlState::kObjectInUse,
+                     R"(cannot change a function of index "{}" because its build has not ended)",
+                     index.name)
+          .with_hint("Wait for the build. If it has failed, drop or reindex the index.");
+    }
+    table = co_await rebuild_table_index(session, table, position);
+  }
+}
+
 Task<DescriptorPtr> remove_table_index(SessionContext& session, DescriptorPtr table,
                                        uint32_t position) {
   RelationDescriptor changed = *table;

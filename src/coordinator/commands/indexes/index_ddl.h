@@ -23,6 +23,10 @@ Task<DescriptorPtr> add_unique_constraints(SessionContext& session, DescriptorPt
                                            bool has_new_primary_key);
 Task<DescriptorPtr> rebuild_table_index(SessionContext& session, DescriptorPtr table,
                                         uint32_t position);
+// `table` is the next version of `old_table`, with another body of a function. Rebuilds the indexes
+// whose entries can differ. Throws 55006 if one of them is being built.
+Task<> rebuild_changed_indexes(SessionContext& session, DescriptorPtr old_table,
+                               DescriptorPtr table);
 // Ignores the constraints and foreign keys that depend on the index.
 Task<DescriptorPtr> remove_table_index(SessionContext& session, DescriptorPtr table,
                                        uint32_t position);

@@ -17,8 +17,6 @@ namespace {
 
 using Kind = ReferenceChange::Kind;
 
-// Fewer values are not worth a write.
-constexpr size_t kMinSpilledSize = 4096;
 // Beyond that many values, one statement for all of them saves more CPU time than it adds latency.
 constexpr size_t kMaxConcurrentCheckCount = 32;
 
@@ -156,7 +154,10 @@ bool are_parallel_deletions(const ReferenceChange& left, const ReferenceChange& 
 // Returns one of `values`, which have no referenced row, that the transaction has left in a row.
 Task<const Row*> find_unreferenced_value(KeyStatements& statements, const ForeignKey& key,
                                          std::span<const Row> values) {
-  const Row* stored_value = co_await statements.find_stored_value(values);
+  // The error names the first value if possible.
+  const Row* stored_value = co_await statements.find_stored_value(values.first(1));
+  if (stored_value == nullptr)
+    stored_value = co_await statements.find_stored_value(values.subspan(1));
   if (stored_value == nullptr || key.is_validated) co_return stored_value;
   // The key exempts rows that are older than itself.
   for (const Row& value : values) {
@@ -165,20 +166,18 @@ Task<const Row*> find_unreferenced_value(KeyStatements& statements, const Foreig
   co_return nullptr;
 }
 
-// Whether the transaction has dropped the key of `change` since it made the change.
-bool is_key_dropped(const SessionCatalog& catalog, const ReferenceChange& change) {
-  const auto is_same_key = [&old_key = change.get_key()](const ForeignKey& key) {
-    return key.oid == old_key.oid && (key.oid != 0 || key.name == old_key.name);
-  };
-  return std::ranges::any_of(catalog.get_changes(), [&](const auto& entry) {
-    const DescriptorPtr& table = entry.second;
-    return table && table->oid == change.relation->oid &&
-           std::ranges::none_of(table->foreign_keys, is_same_key) &&
-           std::ranges::none_of(table->referencing_keys, is_same_key, &ReferencingKey::key);
-  });
+bool is_check(const ReferenceChange& change) {
+  const ReferentialAction action = get_referential_action(change);
+  return action == ReferentialAction::kRestrict || action == ReferentialAction::kNoAction;
 }
 
 }  // namespace
+
+uint32_t get_referencing_table_oid(const ReferenceChange& change) {
+  const RelationDescriptor& relation = *change.relation;
+  if (change.kind == Kind::kReferencingWrite) return relation.oid;
+  return relation.referencing_keys[change.key_index].table_oid;
+}
 
 ReferentialAction get_referential_action(const ReferenceChange& change) {
   if (change.kind == Kind::kReferencingWrite) return ReferentialAction::kNoAction;
@@ -186,10 +185,9 @@ ReferentialAction get_referential_action(const ReferenceChange& change) {
                                                 : change.get_key().on_delete;
 }
 
-ForeignKeyEnforcer::ForeignKeyEnforcer(SessionContext& session)
-    : session_(session), deferred_(session.deferred_events.get_foreign_key_checks()) {}
-
-Task<> ForeignKeyEnforcer::queue_changes(std::vector<ReferenceChange> changes) {
+Task<> ForeignKeyEnforcer::enforce_changes(std::vector<ReferenceChange> changes,
+                                           bool can_be_outdated) {
+  can_be_outdated_ = can_be_outdated;
   // PostgreSQL's order: the tables by their first change, and the keys to a table before its own,
   // each in order of creation.
   std::map<uint32_t, size_t> table_ranks;
@@ -199,33 +197,23 @@ Task<> ForeignKeyEnforcer::queue_changes(std::vector<ReferenceChange> changes) {
     return std::tuple(table_ranks.at(change.relation->oid), change.kind == Kind::kReferencingWrite,
                       change.key_index, change.kind);
   });
-  if (has_run_action_) {
-    size_t byte_count = 0;
-    for (const ReferenceChange& change : changes) byte_count += get_memory_size(change);
-    queued_byte_count_ += byte_count;
-    if (queued_byte_count_ > kMaxPendingKeySize && byte_count > kMinSpilledSize) {
-      for (ReferenceChange& change : changes) {
-        if (!is_update_cascade(change))
-          co_await spill_values(change, session_.deferred_events.open_key_file());
-      }
-    }
-  }
-  total_change_count_ += changes.size();
   std::ranges::move(changes, std::back_inserter(queued_changes_));
-}
-
-Task<> ForeignKeyEnforcer::enforce_changes() {
-  while (has_queued_changes()) co_await enforce_first_changes();
-  throw_first_violation();
-}
-
-bool ForeignKeyEnforcer::has_queued_changes(size_t end_index) const {
-  return !queued_changes_.empty() && total_change_count_ - queued_changes_.size() < end_index &&
-         (!first_violation_ || queued_changes_.front().kind == Kind::kReferencingWrite);
-}
-
-void ForeignKeyEnforcer::throw_first_violation() const {
+  if (queued_changes_.size() > 1 || queued_changes_.front().values.size() > 1)
+    co_await try_concurrent_checks();
+  while (!queued_changes_.empty() &&
+         (!first_violation_ || queued_changes_.front().kind == Kind::kReferencingWrite))
+    co_await enforce_first_changes();
   if (first_violation_) throw SqlError(first_violation_->error);
+}
+
+Task<bool> ForeignKeyEnforcer::try_check(ReferenceChange& change) {
+  if (!is_check(change)) co_return false;
+  bool is_passed = true;
+  // Each set is read, because a check also takes the locks of relocated rows.
+  for (ValueSetReader reader(change); co_await reader.load_next_set();) {
+    if (co_await find_violation(change)) is_passed = false;
+  }
+  co_return is_passed;
 }
 
 // The checks never wait, and a failure releases their locks. So a statement still waits for the
@@ -234,7 +222,7 @@ Task<> ForeignKeyEnforcer::try_concurrent_checks() {
   std::vector<std::pair<std::shared_ptr<const StatementPlan>, Row>> checks;
   size_t change_count = 0;
   for (const ReferenceChange& change : queued_changes_) {
-    if (change.kind != Kind::kReferencingWrite || !is_immediate_check(change) ||
+    if (change.kind != Kind::kReferencingWrite ||
         checks.size() + change.values.size() > kMaxConcurrentCheckCount ||
         !change.spilled_values.empty())
       break;
@@ -264,9 +252,6 @@ Task<> ForeignKeyEnforcer::try_concurrent_checks() {
 }
 
 Task<> ForeignKeyEnforcer::enforce_first_changes() {
-  if (!std::exchange(has_started_, true) &&
-      (queued_changes_.size() > 1 || queued_changes_.front().values.size() > 1))
-    co_return co_await try_concurrent_checks();
   std::vector<ReferenceChange> group;
   group.push_back(std::move(queued_changes_.front()));
   queued_changes_.pop_front();
@@ -279,8 +264,7 @@ Task<> ForeignKeyEnforcer::enforce_first_changes() {
              return predicate(change) && is_in_group(change);
            });
   };
-  if (!has_change([&](const ReferenceChange& change) { return is_immediate_check(change); }) ||
-      !has_change([](const ReferenceChange& change) {
+  if (!has_change(is_check) || !has_change([](const ReferenceChange& change) {
         return get_referential_action(change) == ReferentialAction::kCascade;
       })) {
     co_return co_await enforce_change(std::move(group.front()));
@@ -310,7 +294,7 @@ Task<> ForeignKeyEnforcer::enforce_first_changes() {
 Task<> ForeignKeyEnforcer::enforce_in_row_order(std::span<const ReferenceChange> changes,
                                                 std::span<const Row> values) {
   for (const ReferenceChange& change : changes) {
-    if (values.size() == 1 || !is_immediate_check(change)) continue;
+    if (values.size() == 1 || !is_check(change)) continue;
     KeyStatements statements = create_statements(session_, change);
     if (co_await statements.find_referenced_value(values) == nullptr) continue;
     co_await enforce_in_row_order(changes, values.first(values.size() / 2));
@@ -326,36 +310,22 @@ Task<> ForeignKeyEnforcer::enforce_in_row_order(std::span<const ReferenceChange>
   }
 }
 
-bool ForeignKeyEnforcer::is_immediate_check(const ReferenceChange& change) const {
-  const ReferentialAction action = get_referential_action(change);
-  return action == ReferentialAction::kRestrict ||
-         (action == ReferentialAction::kNoAction && !deferred_.is_deferred(change));
-}
-
 Task<> ForeignKeyEnforcer::enforce_change(ReferenceChange change) {
-  const ReferentialAction action = get_referential_action(change);
-  if (is_immediate_check(change)) {
-    for (ValueSetReader reader(change); co_await reader.load_next_set();) {
-      if (first_violation_) {
-        absl::erase_if(change.values, [&](const auto& entry) {
-          return entry.second >= first_violation_->position;
-        });
-      }
-      if (!change.values.empty()) co_await run_check(change, has_run_action_);
+  for (ValueSetReader reader(change); co_await reader.load_next_set();) {
+    if (!is_check(change)) {
+      co_await run_action(change, get_referential_action(change));
+      continue;
     }
-  } else if (action == ReferentialAction::kNoAction) {
-    if (deferred_.get_memory_size() > kMaxPendingKeySize &&
-        get_memory_size(change) > kMinSpilledSize)
-      co_await spill_values(change, session_.deferred_events.open_key_file());
-    deferred_.add_check(std::move(change));
-  } else {
-    for (ValueSetReader reader(change); co_await reader.load_next_set();)
-      co_await run_action(change, action);
+    if (first_violation_) {
+      absl::erase_if(change.values,
+                     [&](const auto& entry) { return entry.second >= first_violation_->position; });
+    }
+    if (!change.values.empty()) co_await run_check(change);
   }
 }
 
 Task<> ForeignKeyEnforcer::run_action(const ReferenceChange& change, ReferentialAction action) {
-  has_run_action_ = true;
+  can_be_outdated_ = true;
   KeyStatements statements = create_statements(session_, change);
   std::vector<Row> values = co_await decode_values(session_, change);
   const bool is_update = change.kind == Kind::kReferencedUpdate;
@@ -373,10 +343,18 @@ Task<> ForeignKeyEnforcer::run_action(const ReferenceChange& change, Referential
   --session_.statement->trigger_depth;
   if (action != ReferentialAction::kSetDefault) co_return;
   // The default can be the value that has gone, and an update to the same value is not checked.
-  co_await run_check(change, /*can_be_outdated=*/true);
+  co_await run_check(change);
 }
 
-Task<> ForeignKeyEnforcer::run_check(const ReferenceChange& change, bool can_be_outdated) {
+Task<> ForeignKeyEnforcer::run_check(const ReferenceChange& change) {
+  std::unique_ptr<Violation> violation = co_await find_violation(change);
+  if (!violation) co_return;
+  if (change.kind != Kind::kReferencingWrite) throw SqlError(violation->error);
+  first_violation_ = std::move(violation);
+}
+
+Task<std::unique_ptr<ForeignKeyEnforcer::Violation>> ForeignKeyEnforcer::find_violation(
+    const ReferenceChange& change) {
   KeyStatements statements = create_statements(session_, change);
   std::vector<Row> values = co_await decode_values(session_, change);
   // No lock protects the reason for a violation, so the read is repeated for the read set.
@@ -384,17 +362,19 @@ Task<> ForeignKeyEnforcer::run_check(const ReferenceChange& change, bool can_be_
       session_.transaction.get_isolation_level() == IsolationLevel::kSerializable;
   if (change.kind == Kind::kReferencingWrite) {
     values = co_await statements.lock_referenced_rows(values, get_check_level(session_));
-    if (values.empty()) co_return;
+    std::erase_if(values, [&](const Row& value) {
+      return get_position(change, value) == ReferenceChange::kRelocatedPosition;
+    });
+    if (values.empty()) co_return nullptr;
     if (is_serializable)
       co_await statements.lock_referenced_rows(values, IsolationLevel::kSerializable);
     sort_by_position(change, values);
-    const Row* value = can_be_outdated
+    const Row* value = can_be_outdated_
                            ? co_await find_unreferenced_value(statements, change.get_key(), values)
                            : values.data();
-    if (value == nullptr) co_return;
-    first_violation_ = std::make_unique<Violation>(statements.make_missing_row_error(*value),
-                                                   get_position(change, *value));
-    co_return;
+    if (value == nullptr) co_return nullptr;
+    co_return std::make_unique<Violation>(statements.make_missing_row_error(*value),
+                                          get_position(change, *value));
   }
   // ROLLBACK TO can release the locks that keep a passing check valid.
   if (is_serializable && session_.transaction.has_savepoint())
@@ -405,18 +385,10 @@ Task<> ForeignKeyEnforcer::run_check(const ReferenceChange& change, bool can_be_
     values = co_await statements.lock_referenced_rows(values, IsolationLevel::kReadCommitted);
     value = co_await statements.find_referenced_value(values);
   }
-  if (value == nullptr) co_return;
+  if (value == nullptr) co_return nullptr;
   if (is_serializable)
     co_await statements.find_referenced_value({value, 1}, IsolationLevel::kSerializable);
-  throw statements.make_referenced_row_error(*value);
-}
-
-Task<> ForeignKeyEnforcer::run_deferred_check(ReferenceChange check) {
-  if (is_key_dropped(session_.catalog, check)) co_return;
-  for (ValueSetReader reader(check); co_await reader.load_next_set();) {
-    co_await run_check(check, /*can_be_outdated=*/true);
-    throw_first_violation();
-  }
+  co_return std::make_unique<Violation>(statements.make_referenced_row_error(*value));
 }
 
 }  // namespace tessera

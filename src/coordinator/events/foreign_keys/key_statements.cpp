@@ -73,8 +73,10 @@ KeyStatements::KeyStatements(SessionContext& session, uint32_t table_oid, const 
 }
 
 size_t KeyStatements::get_chunk_size(std::span<const Row> values) const {
-  // There are no arrays of arrays.
-  if (std::ranges::any_of(value_types_, is_array_type, &DataType::id)) return 1;
+  // There are no arrays of arrays, and unnest would expand a record into its fields.
+  if (std::ranges::any_of(value_types_, is_array_type, &DataType::id) ||
+      std::ranges::any_of(value_types_, is_record_type, &DataType::id))
+    return 1;
   size_t value_count = 0;
   for (size_t byte_count = 0; value_count < std::min(values.size(), kMaxChunkValueCount) &&
                               byte_count < kMaxChunkByteCount;

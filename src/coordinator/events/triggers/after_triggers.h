@@ -1,92 +1,71 @@
 #pragma once
 
-#include <list>
 #include <map>
+#include <optional>
 
+#include "sql/executor/spill/row_spool.h"
 #include "sql/plan/statement_events.h"
 
 namespace tessera {
 
-class RowOrderedActions;
 struct SessionContext;
 
-bool is_deferred_trigger(SessionContext& session, const TriggerDescriptor& trigger);
 // `timing` is kBeforeTrigger or 0.
 Task<> run_statement_triggers(SessionContext& session, const TriggerEvents& events,
                               TriggerType timing, TriggerType event);
-// The AFTER triggers for the modifications of one statement and of its cascades.
-class AfterTriggerQueue {
- public:
-  explicit AfterTriggerQueue(SessionContext& session) : session_(session) {}
 
-  void add_modification(TriggerEvents events);
-  [[nodiscard]] size_t get_modification_count() const { return modifications_.size(); }
+// The modifications of one table that share its statement triggers and transition tables. The first
+// use of a transition table closes the group.
+struct TriggerGroup {
+  std::vector<RowSpoolPtr> spools;
+  // By event, the queued modifications. The last one runs the statement triggers.
+  std::map<TriggerType, size_t> pending_counts;
+  bool is_closed = false;
+};
+
+// The groups of one statement and of its cascades.
+class TriggerGroups {
+ public:
+  std::shared_ptr<TriggerGroup> add_modification(const TriggerEvents& events);
   // Whether a further modification of `table` would share the statement triggers for `event`.
   [[nodiscard]] bool has_open_group(const RelationDescriptor& table, TriggerType event) const;
 
-  // Both take a count of the first modifications. PostgreSQL's foreign keys are triggers too, and
-  // the first function runs the row triggers whose names sort before theirs. It returns whether
-  // there is one, and skips the tables that have `actions`.
-  Task<bool> run_early_triggers(size_t modification_count, const RowOrderedActions& actions);
-  // Runs or defers the other triggers, runs `actions`, and removes the modifications.
-  Task<> finish_modifications(size_t modification_count, RowOrderedActions& actions);
-
  private:
-  // The modifications of one table that share its statement triggers and transition tables. The
-  // first use of a transition table closes the group.
-  struct Group {
-    std::vector<std::shared_ptr<RowSpool>> spools;
-    // By event, the queued modifications. The last one runs the statement triggers.
-    std::map<TriggerType, size_t> pending_counts;
-    bool is_closed = false;
-  };
-  struct Modification {
-    TriggerEvents events;
-    std::shared_ptr<Group> group;
-  };
-
-  SessionContext& session_;
-  std::list<Modification> modifications_;
   // By the table's OID.
-  std::map<uint32_t, std::shared_ptr<Group>> last_groups_;
+  std::map<uint32_t, std::shared_ptr<TriggerGroup>> last_groups_;
 };
 
-// The constraint triggers that one transaction has postponed.
-class DeferredTriggers {
+// Runs the AFTER triggers of one modification that have a function in `events`.
+class AfterTriggers {
  public:
-  // The state at a savepoint.
-  struct Mark {
-    size_t entry_count = 0;
-    size_t fired_count = 0;
-  };
+  // Without `group`, it runs only row triggers.
+  AfterTriggers(SessionContext& session, const TriggerEvents& events, TriggerGroup* group)
+      : session_(session), events_(events), group_(group), reader_(events.rows) {}
 
-  explicit DeferredTriggers(SessionContext& session) : session_(session) {}
+  [[nodiscard]] const RelationDescriptor& get_table() const { return *events_.triggers->relation; }
+  [[nodiscard]] bool has_row_trigger() const;
+  // Whether one of the triggers can read or change a table.
+  [[nodiscard]] bool can_observe_tables(bool includes_statement_triggers) const;
 
-  [[nodiscard]] bool has_events() const { return entries_.size() > fired_indexes_.size(); }
-  [[nodiscard]] bool has_events(const RelationDescriptor& table) const;
-  // Throws 53200 if the transaction's events need too much memory.
-  Task<> add_events(const TriggerEvents& events, size_t trigger_index);
-  // Runs those that are no longer deferred.
-  Task<> run_immediate_events();
-
-  [[nodiscard]] Mark create_mark() const { return {entries_.size(), fired_indexes_.size()}; }
-  void restore_mark(const Mark& mark);
+  Task<> load_next_row();
+  [[nodiscard]] std::span<Value> get_row() { return reader_.get_row(read_row_count_ - 1); }
+  // Runs the remaining triggers of that row, or those whose names sort before `end_name`.
+  Task<> run_row_triggers(std::optional<std::string_view> end_name = std::nullopt);
+  Task<> run_statement_triggers();
 
  private:
-  // One trigger, for all rows of one modification.
-  struct Entry {
-    std::shared_ptr<const TriggerSet> triggers;
-    std::shared_ptr<RowSpool> rows;
-    size_t trigger_index = 0;
-    // The memory of this entry and all earlier ones.
-    size_t total_byte_count = 0;
-    bool has_fired = false;
-  };
+  // `kind` is kRowTrigger or 0.
+  [[nodiscard]] bool is_enabled(size_t trigger_index, TriggerType kind) const;
+  // Gives the rows of `group_` to the triggers of `kind` that have transition tables.
+  void attach_transition_rows(TriggerType kind);
 
   SessionContext& session_;
-  std::vector<Entry> entries_;
-  // A rollback to a savepoint makes the entries that have fired since then pending again.
-  std::vector<size_t> fired_indexes_;
+  const TriggerEvents& events_;
+  TriggerGroup* const group_;
+  SpoolReader reader_;
+  size_t read_row_count_ = 0;
+  size_t next_trigger_index_ = 0;
+  bool has_attached_rows_ = false;
 };
 
 }  // namespace tessera

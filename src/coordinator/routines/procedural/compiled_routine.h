@@ -2,6 +2,7 @@
 
 #include "coordinator/execution/statement_compiler.h"
 #include "coordinator/routines/procedural/simple_expression.h"
+#include "coordinator/routines/procedural/trigger_analysis.h"
 #include "sql/procedural/parser.h"
 
 namespace tessera::procedural {
@@ -36,8 +37,8 @@ struct CompiledRoutine {
   absl::flat_hash_map<const EmbeddedSql*, SharedStatement> statements;
   // Parallel to Routine::variables: the declared types that are known to be built in, or kNone.
   std::vector<DataType> builtin_types;
-  // The result of TriggerFunction::is_row_local, once it is known.
-  std::optional<bool> is_row_local;
+  // Set once a trigger has loaded it.
+  std::optional<TriggerAnalysis> trigger_analysis;
 };
 
 Task<std::shared_ptr<CompiledRoutine>> compile_routine(SessionContext& session,

@@ -6,80 +6,46 @@
 #include "coordinator/execution/function_snapshots.h"
 #include "coordinator/routines/procedural/interpreter.h"
 #include "coordinator/routines/routine_environment.h"
-#include "coordinator/routines/session_functions.h"
-#include "sql/functions/registry.h"
-#include "sql/plan/plan_traversal.h"
 #include "types/array.h"
 
 namespace tessera {
 namespace {
 
-// Whether `sql` names only types, and built-in functions that have no effect on the session.
-bool is_local_expression(const procedural::EmbeddedSql& sql) {
-  return std::ranges::all_of(
-      procedural::parse_embedded_sql(sql).referenced_tables, [](const ast::TableName& name) {
-        if (!name.is_function) return name.is_type;
-        const auto functions = get_session_functions();
-        const auto function =
-            std::ranges::find(functions, name.name, &SessionFunctionDefinition::name);
-        return function != functions.end() ? function->volatility != Volatility::kVolatile
-                                           : !get_function_overloads(name.name).empty();
-      });
-}
-
-bool is_local_statement(const procedural::Statement& statement) {
-  using namespace procedural;  // NOLINT(google-build-using-namespace)
-  const auto is_local_list = [](const StatementList& list) {
-    return std::ranges::all_of(list, is_local_statement);
-  };
-  const auto is_local_branch = [&](const Branch& branch) {
-    return is_local_expression(branch.condition) && is_local_list(branch.body);
-  };
-  return std::visit(
-      Overloaded{
-          [&](const Block& block) { return block.handlers.empty() && is_local_list(block.body); },
-          [](const procedural::Assignment& assignment) {
-            return std::ranges::count(assignment.path, "", &Indirection::field) == 0 &&
-                   is_local_expression(assignment.value);
-          },
-          [&](const If& node) {
-            return std::ranges::all_of(node.branches, is_local_branch) &&
-                   is_local_list(node.else_body);
-          },
-          [](const Return& node) { return !node.value || is_local_expression(*node.value); },
-          [](const Raise& raise) {
-            return raise.level == Raise::Level::kException &&
-                   std::ranges::all_of(raise.arguments, is_local_expression) &&
-                   std::ranges::all_of(raise.options, is_local_expression, &Raise::Option::value);
-          },
-          [](const auto& /*other*/) { return false; }},
-      statement.node);
+// Whether a call in the body of `function` can resolve to a stored function.
+Task<bool> has_stored_overload(SessionContext& session, const RelationDescriptor& function,
+                               const procedural::TriggerAnalysis& analysis) {
+  if (analysis.unqualified_function_names.empty()) co_return false;
+  // It can have its own search path.
+  RoutineEnvironment environment(session, function);
+  if (RoutineEnvironment::is_required(function.get_routine())) co_await environment.enter_routine();
+  for (const std::string& name : analysis.unqualified_function_names) {
+    const ast::TableName function_name{.name = name};
+    if (!(co_await session.catalog.find_routines(function_name, SessionCatalog::Source::kCache))
+             .empty())
+      co_return true;
+  }
+  co_return false;
 }
 
 }  // namespace
 
 StoredTrigger::StoredTrigger(SessionContext& session, const RelationDescriptor& relation,
                              const TriggerDescriptor& trigger, DescriptorPtr function,
-                             std::shared_ptr<procedural::CompiledRoutine> routine)
+                             std::shared_ptr<procedural::CompiledRoutine> routine,
+                             bool is_row_local)
     : session_(session),
       relation_(relation),
       trigger_(trigger),
       function_(std::move(function)),
-      routine_(std::move(routine)) {
+      routine_(std::move(routine)),
+      is_row_local_(is_row_local) {
   const RecordTypeScope scope(&record_types_);
   row_type_ = intern_row_type(relation);
 }
 
-bool StoredTrigger::is_row_local() const {
-  std::optional<bool>& is_local = routine_->is_row_local;
-  if (!is_local) {
-    is_local =
-        is_local_statement(routine_->syntax.body) &&
-        std::ranges::all_of(routine_->syntax.variables, [](const procedural::Variable& variable) {
-          return !variable.default_value || is_local_expression(*variable.default_value);
-        });
-  }
-  return *is_local;
+bool StoredTrigger::can_change_column(const std::string& name) const {
+  const procedural::TriggerAnalysis& analysis = routine_->trigger_analysis.value();
+  return !is_row_local_ || analysis.can_replace_row || analysis.assigned_fields.contains(name);
 }
 
 Task<bool> StoredTrigger::call_function(TriggerType event, std::span<Value> row) {
@@ -196,16 +162,20 @@ Task<std::shared_ptr<TriggerFunction>> load_stored_trigger(SessionContext& sessi
                    trigger.name);
   }
   auto routine = co_await procedural::load_routine(session, *function);
-  const auto result =
-      std::make_shared<StoredTrigger>(session, relation, trigger, function, std::move(routine));
+  if (!routine->trigger_analysis)
+    routine->trigger_analysis = procedural::analyze_trigger_function(routine->syntax);
+  const procedural::TriggerAnalysis& analysis = *routine->trigger_analysis;
+  const bool is_row_local =
+      analysis.has_only_expressions && !co_await has_stored_overload(session, *function, analysis);
   if (function->get_routine().volatility != 'v' && (trigger.type & kBeforeTrigger) == 0 &&
-      trigger.timing != ConstraintTiming::kDeferred && !result->is_row_local()) {
+      trigger.timing != ConstraintTiming::kDeferred && !is_row_local) {
     throw SqlError(
         SqlState::kFeatureNotSupported,
         R"(a STABLE or IMMUTABLE function with SQL statements in {} trigger "{}" is not supported)",
         get_timing_name(trigger.type), trigger.name);
   }
-  co_return result;
+  co_return std::make_shared<StoredTrigger>(session, relation, trigger, std::move(function),
+                                            std::move(routine), is_row_local);
 }
 
 }  // namespace tessera

@@ -11,10 +11,11 @@ class StoredTrigger final : public TriggerFunction {
  public:
   StoredTrigger(SessionContext& session, const RelationDescriptor& relation,
                 const TriggerDescriptor& trigger, DescriptorPtr function,
-                std::shared_ptr<procedural::CompiledRoutine> routine);
+                std::shared_ptr<procedural::CompiledRoutine> routine, bool is_row_local);
 
   Task<bool> call_function(TriggerType event, std::span<Value> row) override;
-  [[nodiscard]] bool is_row_local() const override;
+  [[nodiscard]] bool is_row_local() const override { return is_row_local_; }
+  [[nodiscard]] bool can_change_column(const std::string& name) const override;
   // The argument is as in TransitionTables.
   void set_transition_rows(std::vector<std::shared_ptr<RowSpool>> spools) {
     transition_tables_ = std::make_unique<TransitionTables>(relation_, trigger_, std::move(spools));
@@ -34,6 +35,7 @@ class StoredTrigger final : public TriggerFunction {
   const TriggerDescriptor& trigger_;
   const DescriptorPtr function_;
   const std::shared_ptr<procedural::CompiledRoutine> routine_;
+  const bool is_row_local_;
   RecordTypeReferences record_types_;
   TypeId row_type_ = TypeId::kNone;
   std::unique_ptr<TransitionTables> transition_tables_;

@@ -105,4 +105,14 @@ SqlError make_duplicate_key_error(const RelationDescriptor& relation, const Inde
   return error;
 }
 
+SqlError make_triggered_change_error(std::string_view action) {
+  return SqlError(
+             SqlState::kTriggeredDataChangeViolation,
+             "tuple to be {} was already modified by an operation triggered by the current command",
+             action)
+      .with_hint(
+          "Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to "
+          "other rows.");
+}
+
 }  // namespace tessera

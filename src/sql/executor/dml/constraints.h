@@ -27,4 +27,8 @@ SqlError make_duplicate_key_error(const RelationDescriptor& relation, std::span<
 SqlError make_duplicate_key_error(const RelationDescriptor& relation, const IndexDescriptor& index,
                                   std::span<const std::string> texts);
 
+// Returns the 27000 error for a row that a trigger has changed before its statement could. `action`
+// is "updated" or "deleted".
+SqlError make_triggered_change_error(std::string_view action);
+
 }  // namespace tessera

@@ -10,7 +10,6 @@
 #include "sql/executor/computation_step.h"
 #include "sql/executor/dml/conflict_finder.h"
 #include "sql/executor/dml/constraints.h"
-#include "sql/executor/dml/row_updater.h"
 #include "sql/executor/dml/trigger_operators.h"
 #include "sql/executor/index/global_index_requests.h"
 #include "sql/executor/operators/buffered_input.h"
@@ -66,18 +65,39 @@ class GlobalUpsertOperator final : public Operator {
     Row triggered_values{};
   };
 
+  // An update that awaits its triggers follows the other rows of its group, so it must neither take
+  // nor free one of their keys.
+  [[nodiscard]] bool can_change_unique_keys() const {
+    const ConflictAction& action = *insert_.on_conflict;
+    bool can_change = false;
+    const auto test_column = [&](uint32_t index) {
+      can_change |= std::ranges::count(action.assignments, index, &Assignment::column_index) > 0 ||
+                    can_triggers_change_column(*action.triggers, index, context_);
+    };
+    const auto test_node = [&](const Expression& node) {
+      if (node.kind == ExpressionKind::kColumn) test_column(node.index);
+    };
+    for (uint32_t index = 0; index < insert_.relation->columns.size(); ++index) {
+      if (is_locked_key_column(*insert_.relation, index)) test_column(index);
+    }
+    for (const BoundIndex& index : insert_.indexes) {
+      if (!index.descriptor.is_unique) continue;
+      for (const ExpressionPtr& key : index.keys) visit_expression(*key, test_node);
+      if (index.predicate) visit_expression(*index.predicate, test_node);
+    }
+    return can_change;
+  }
+
   void take_group() {
     first_ordinal_ += std::ssize(group_);
     group_.clear();
     absl::flat_hash_set<std::pair<size_t, std::string>> keys;
+    const bool has_single_rows =
+        insert_.on_conflict->triggers && (context_.writes_row_by_row || can_change_unique_keys());
     for (size_t byte_count = 0; input_.has_next_row() && byte_count < kMaxGroupByteCount;
          input_.skip_row()) {
       ProposedRow row{input_.get_next_row(), std::vector<IndexEntry>(arbiters_.size())};
-      // A pending update can take the key of the next row.
-      if (!group_.empty() && insert_.on_conflict->triggers &&
-          (context_.writes_row_by_row ||
-           assigns_key_column(*insert_.relation, insert_.on_conflict->assignments)))
-        return;
+      if (!group_.empty() && has_single_rows) return;
       for (size_t number = 0; number < arbiters_.size(); ++number) {
         IndexEntry& entry = row.entries[number];
         entry.assign_row(*arbiters_[number], row.values, /*row_key=*/"-", context_);

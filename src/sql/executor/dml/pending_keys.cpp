@@ -81,6 +81,13 @@ Task<> spill_values(ReferenceChange& change, const std::shared_ptr<SpillFile>& f
   change.values.clear();
 }
 
+Task<> spill_operations(DeferrableKeyWrites& keys, const std::shared_ptr<SpillFile>& file) {
+  if (keys.operations.empty()) co_return;
+  // If the write fails, the keys of a transaction's earlier statements must remain.
+  keys.spilled_operations.push_back(co_await write_block(file, keys.operations));
+  std::string().swap(keys.operations);
+}
+
 Task<ReferenceChange::Values> read_values(const SpilledBlock& block) {
   const std::string data = co_await read_block(block);
   ReferenceChange::Values values;
@@ -93,21 +100,37 @@ Task<ReferenceChange::Values> read_values(const SpilledBlock& block) {
 
 void PendingKeys::add_reference_changes(std::string_view encoded_changes) {
   memory_.reserve_bytes(
-      decode_reference_changes(encoded_changes, *context_.plan, reference_changes_));
+      decode_reference_changes(encoded_changes, *context_.plan, events_.reference_changes));
 }
 
-void PendingKeys::add_deferrable_key(std::string_view operation) {
+void PendingKeys::add_deferrable_key(RelationId index_id, std::string_view operation) {
   memory_.reserve_bytes(operation.size());
-  deferrable_keys_ += operation;
+  find_or_add_key_writes(index_id).operations += operation;
+}
+
+DeferrableKeyWrites& PendingKeys::find_or_add_key_writes(RelationId index_id) {
+  for (DeferrableKeyWrites& keys : events_.deferrable_keys) {
+    if (keys.get_index().id == index_id) return keys;
+  }
+  for (const auto& table : context_.plan->relations) {
+    const auto index = std::ranges::find(table->indexes, index_id, &IndexDescriptor::id);
+    if (index != table->indexes.end())
+      return events_.deferrable_keys.emplace_back(table, index - table->indexes.begin());
+  }
+  throw SqlError(SqlState::kProtocolViolation, "fragment changed unknown index {}", index_id);
+}
+
+ChangedRowRange& PendingKeys::open_row_range(size_t modification_index) {
+  std::vector<ChangedRowRange>& ranges = events_.row_order;
+  if (ranges.empty() || ranges.back().modification_index != modification_index)
+    ranges.push_back({.modification_index = static_cast<uint32_t>(modification_index)});
+  return ranges.back();
 }
 
 Task<> PendingKeys::spill_keys() {
   if (!file_) file_ = context_.spill_storage->create_file(context_.spill_quota);
-  for (ReferenceChange& change : reference_changes_) co_await spill_values(change, file_);
-  if (!deferrable_keys_.empty()) {
-    spilled_deferrable_keys_.push_back(
-        co_await write_block(file_, std::exchange(deferrable_keys_, {})));
-  }
+  for (ReferenceChange& change : events_.reference_changes) co_await spill_values(change, file_);
+  for (DeferrableKeyWrites& keys : events_.deferrable_keys) co_await spill_operations(keys, file_);
   memory_.release_all_bytes();
 }
 
@@ -128,17 +151,12 @@ Task<> PendingKeys::restore_chained_updates(ReferenceChange& change) {
 }
 
 Task<> PendingKeys::enforce_keys() {
-  for (ReferenceChange& change : reference_changes_) {
+  for (ReferenceChange& change : events_.reference_changes) {
     if (is_update_cascade(change) && !change.spilled_values.empty())
       co_await restore_chained_updates(change);
   }
-  StatementEvents events{
-      .deferrable_keys = {.operations = std::exchange(deferrable_keys_, {}),
-                          .spilled_operations = std::exchange(spilled_deferrable_keys_, {})},
-      .reference_changes = std::exchange(reference_changes_, {}),
-      .trigger_events = std::exchange(trigger_events_, {})};
-  if (!events.deferrable_keys.is_empty()) events.deferrable_keys.tables = context_.plan->relations;
-  co_await context_.services->run_statement_events(std::move(events));
+  events_.can_be_outdated = context_.plan->has_user_calls || context_.plan->has_triggers;
+  co_await context_.services->run_statement_events(std::exchange(events_, {}));
   memory_.release_all_bytes();
   file_.reset();
 }

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "sql/executor/dml/row_by_row_scope.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/restrictions.h"
 #include "sql/executor/spill/row_spool.h"
@@ -16,17 +17,18 @@ class RelocateOperator final : public Operator {
   RelocateOperator(const PlanNode& node, OperatorPtr input, ExecutionContext& context)
       : output_column_count_(std::get<RelocateNode>(node.operation).output_column_count),
         is_row_by_row_(node.is_row_by_row),
+        // A stored function or a trigger runs between the rows, and a keyed write can pause for it.
+        calls_between_rows_(is_row_by_row_ &&
+                            (context.plan->has_user_calls || context.plan->has_triggers) &&
+                            std::holds_alternative<KeyedGatherNode>(node.inputs[0]->operation)),
         insert_(*node.inputs[1]),
         input_(std::move(input)),
         context_(context),
-        output_rows_(context) {
-    // A stored function runs between the returned rows, and a keyed write can pause for it.
-    context.writes_row_by_row |= is_row_by_row_ && context.plan->has_user_calls &&
-                                 std::holds_alternative<KeyedGatherNode>(node.inputs[0]->operation);
-  }
+        output_rows_(context) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
-    if (context_.writes_row_by_row && !output_) co_return co_await relocate_next_row(batch);
+    if ((calls_between_rows_ || context_.writes_row_by_row) && !output_)
+      co_return co_await relocate_next_row(batch);
     if (!output_) co_await relocate_rows(batch);
     co_return co_await output_->read_batch(batch, max_row_count);
   }
@@ -44,6 +46,7 @@ class RelocateOperator final : public Operator {
   }
 
   Task<bool> relocate_next_row(RowBatch& batch) {
+    const RowByRowScope scope(context_, /*writes_row_by_row=*/true);
     RowBatch input_rows;
     const bool has_more = co_await input_->read_batch(input_rows, kBatchRowCount);
     batch.reset_rows(output_column_count_);
@@ -91,6 +94,7 @@ class RelocateOperator final : public Operator {
 
   size_t output_column_count_;
   bool is_row_by_row_;
+  bool calls_between_rows_;
   const PlanNode& insert_;
   OperatorPtr input_;
   OperatorPtr output_;

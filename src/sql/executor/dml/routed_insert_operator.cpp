@@ -147,12 +147,11 @@ class RoutedInsertOperator final : public Operator {
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     while (next_index_ == returned_order_.size() && (input_ || has_pending_chunks())) {
       const size_t max_chunk_count =
-          is_row_by_row() || has_uncharged_chunk_ || context_.plan->has_triggers
-              ? 1
-              : kMaxChunksInFlight;
+          is_row_by_row() || has_uncharged_chunk_ || can_run_routines() ? 1 : kMaxChunksInFlight;
       if (input_ && streams_.size() + queued_chunks_.size() < max_chunk_count) {
         try {
-          const bool has_more = co_await input_->read_batch(batch, kBatchRowCount);
+          const bool has_more =
+              co_await input_->read_batch(batch, context_.writes_row_by_row ? 1 : kBatchRowCount);
           add_rows(batch, has_more);
         } catch (const SqlError& error) {
           if (!is_copy() || !is_caused_by_row(error)) throw;
@@ -181,6 +180,10 @@ class RoutedInsertOperator final : public Operator {
  private:
   [[nodiscard]] bool is_row_by_row() const {
     return node_.is_row_by_row || context_.writes_row_by_row;
+  }
+  // A trigger or a stored function cannot run while a chunk is in flight.
+  [[nodiscard]] bool can_run_routines() const {
+    return context_.plan->has_triggers || context_.plan->has_user_calls;
   }
   [[nodiscard]] bool has_pending_chunks() const {
     return !streams_.empty() || !queued_chunks_.empty();
@@ -225,9 +228,7 @@ class RoutedInsertOperator final : public Operator {
 
   void send_chunk(bool is_last) {
     // The result of ON CONFLICT depends on the order of rows, and a worker interleaves requests.
-    // A trigger cannot run while a chunk is in flight.
-    if ((insert_.on_conflict || is_ordered_ || context_.plan->has_triggers) &&
-        has_pending_chunks()) {
+    if ((insert_.on_conflict || is_ordered_ || can_run_routines()) && has_pending_chunks()) {
       queued_chunks_.push_back(chunk_.take_inputs());
       return;
     }

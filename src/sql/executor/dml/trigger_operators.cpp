@@ -4,6 +4,7 @@
 
 #include "sql/executor/computation_step.h"
 #include "sql/executor/dml/pending_keys.h"
+#include "sql/executor/dml/row_by_row_scope.h"
 #include "sql/executor/index/global_index_requests.h"
 #include "sql/executor/spill/row_spool.h"
 #include "sql/plan/trigger_conditions.h"
@@ -11,21 +12,76 @@
 namespace tessera {
 namespace {
 
-// A query of a trigger must find the earlier rows through global indexes too.
-bool has_unwritten_entries(const ExecutionContext& context) {
-  return context.writes_row_by_row && !context.global_entry_changes.empty();
-}
-
 Task<bool> test_trigger_condition(const Expression& condition, std::span<const Value> row,
                                   ExecutionContext& context) {
-  if (condition.can_suspend() && has_unwritten_entries(context))
-    co_await write_global_entries(context);
   co_return (co_await evaluate_session_expression(condition, row, context)).is_true();
+}
+
+// A statement of the trigger must find the earlier rows through global indexes too.
+Task<bool> call_trigger(TriggerFunction& function, TriggerType event, std::span<Value> row,
+                        ExecutionContext& context) {
+  if (!context.global_entry_changes.empty() && !function.is_row_local())
+    co_await write_global_entries(context);
+  co_return co_await function.call_function(event, row);
+}
+
+// Adds the triggers of the modifications in WITH whose results reach `node`.
+void list_source_triggers(const PlanNode& node, const StatementPlan& plan,
+                          std::vector<bool>& is_cte_visited,
+                          std::vector<const TriggerSet*>& triggers) {
+  const auto* trigger = std::get_if<TriggerNode>(&node.operation);
+  if (trigger != nullptr && trigger->stage == TriggerNode::Stage::kStatement)
+    triggers.push_back(trigger->triggers.get());
+  for (const PlanNodePtr& input : node.inputs)
+    list_source_triggers(*input, plan, is_cte_visited, triggers);
+  const auto* scan = std::get_if<CteScanNode>(&node.operation);
+  if (scan == nullptr || is_cte_visited[scan->cte_index]) return;
+  is_cte_visited[scan->cte_index] = true;
+  if (const PlanNodePtr& root = plan.ctes[scan->cte_index].root)
+    list_source_triggers(*root, plan, is_cte_visited, triggers);
+}
+
+// Whether the modification `node` reads the result of another one, and a row trigger of either can
+// observe how their rows alternate.
+Task<bool> has_observable_row_order(const PlanNode& node, ExecutionContext& context) {
+  std::vector<bool> is_cte_visited(context.plan->ctes.size());
+  std::vector<const TriggerSet*> modifications;
+  list_source_triggers(node, *context.plan, is_cte_visited, modifications);
+  if (modifications.size() < 2) co_return false;
+  for (const TriggerSet* triggers : modifications) {
+    if (has_volatile_condition(*triggers)) co_return true;
+    for (const BoundTrigger& trigger : triggers->triggers) {
+      if ((trigger.descriptor->type & kRowTrigger) == 0) continue;
+      const auto function =
+          co_await context.services->load_trigger(*triggers->relation, *trigger.descriptor);
+      if (function && !function->is_row_local()) co_return true;
+    }
+  }
+  co_return false;
+}
+
+const std::vector<std::shared_ptr<TriggerFunction>>& get_functions(const TriggerSet& triggers,
+                                                                   ExecutionContext& context) {
+  return std::ranges::find_if(
+             context.pending_keys->get_trigger_events(),
+             [&](const TriggerEvents& events) { return events.triggers.get() == &triggers; })
+      ->functions;
 }
 
 // Returns the event of a row that has no conflict.
 TriggerType get_main_event(const TriggerSet& triggers) {
   return (triggers.events & kInsertEvent) != 0 ? kInsertEvent : triggers.events;
+}
+
+// Whether a key must be checked or cascaded for the change row `row`.
+bool has_key_event(const RelationDescriptor& table, TriggerType event, std::span<const Value> row) {
+  if (event != kUpdateEvent) return has_enforced_keys(table, event);
+  const auto column_count = static_cast<uint32_t>(table.columns.size());
+  for (uint32_t index = 0; index < column_count; ++index) {
+    if (row[index] != row[column_count + index] && is_enforced_key_column(table, index))
+      return true;
+  }
+  return false;
 }
 
 class RowTriggerOperator final : public Operator {
@@ -59,31 +115,35 @@ class RowTriggerOperator final : public Operator {
 
 class StatementTriggerOperator final : public Operator {
  public:
-  StatementTriggerOperator(const TriggerNode& node, OperatorPtr input, ExecutionContext& context)
-      : node_(node),
-        triggers_(*node.triggers),
+  StatementTriggerOperator(const PlanNode& node, OperatorPtr input, ExecutionContext& context)
+      : plan_node_(node),
+        node_(std::get<TriggerNode>(node.operation)),
+        triggers_(*node_.triggers),
         input_(std::move(input)),
         context_(context),
         changed_rows_(context),
         output_rows_(context) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
-    if (!output_) {
-      co_await start_modification();
-      co_await read_input(batch);
-    }
+    if (!std::exchange(has_started_, true)) co_await start_modification();
+    // The reader can run a trigger or a function that must not see the later rows.
+    if (!output_ && (plan_node_.is_row_by_row || context_.writes_row_by_row))
+      co_return co_await modify_rows(batch, /*max_row_count=*/1);
+    if (!output_) co_await buffer_output(batch);
     co_return co_await output_->read_batch(batch, max_row_count);
   }
 
  private:
   Task<> start_modification() {
-    context_.writes_row_by_row |= has_volatile_condition(triggers_);
+    writes_row_by_row_ = has_volatile_condition(triggers_);
+    if (!context_.plan->ctes.empty())
+      writes_row_by_row_ |= co_await has_observable_row_order(plan_node_, context_);
     for (const BoundTrigger& trigger : triggers_.triggers) {
       auto function =
           co_await context_.services->load_trigger(*triggers_.relation, *trigger.descriptor);
-      context_.writes_row_by_row |=
-          function && trigger.matches_type(kBeforeTrigger | kRowTrigger, triggers_.events) &&
-          !function->is_row_local();
+      writes_row_by_row_ |= function &&
+                            trigger.matches_type(kBeforeTrigger | kRowTrigger, triggers_.events) &&
+                            !function->is_row_local();
       functions_.push_back(std::move(function));
     }
     // The modifications of one statement share the statement triggers of a table.
@@ -93,8 +153,10 @@ class StatementTriggerOperator final : public Operator {
       if (other.triggers->relation->oid == triggers_.relation->oid)
         new_events &= ~other.triggers->events;
     }
+    modification_index_ = started.size();
     started.push_back({node_.triggers, functions_,
-                       triggers_.captures_rows() ? changed_rows_.get_spool() : nullptr});
+                       triggers_.captures_rows() ? changed_rows_.get_spool() : nullptr,
+                       std::vector<bool>(functions_.size())});
     for (TriggerType event = kInsertEvent; event <= kUpdateEvent; event *= 2) {
       for (size_t index = 0; index < functions_.size(); ++index) {
         const BoundTrigger& trigger = triggers_.triggers[index];
@@ -102,30 +164,46 @@ class StatementTriggerOperator final : public Operator {
           continue;
         if (trigger.condition && !co_await test_trigger_condition(*trigger.condition, {}, context_))
           continue;
-        co_await functions_[index]->call_function(event, {});
+        co_await call_trigger(*functions_[index], event, {}, context_);
       }
     }
   }
 
-  Task<> read_input(RowBatch& batch) {
+  // Replaces `batch` with the output for the next modified rows. The modification ends in a call
+  // that returns no rows, so that its statement triggers follow the events of its last row's
+  // reader.
+  Task<bool> modify_rows(RowBatch& batch, size_t max_row_count) {
+    batch.reset_rows(node_.output_column_count);
+    if (!input_) {
+      changed_rows_.get_spool()->close_block();
+      context_.pending_keys->record_modification_end(modification_index_);
+      co_return false;
+    }
+    {
+      const RowByRowScope scope(context_, context_.writes_row_by_row || writes_row_by_row_);
+      if (!co_await input_->read_batch(input_rows_, max_row_count)) input_.reset();
+    }
     const bool captures_rows = triggers_.captures_rows();
-    for (bool has_more = true; has_more;) {
-      has_more = co_await input_->read_batch(batch, kBatchRowCount);
-      for (size_t index = 0; index < batch.get_row_count(); ++index) {
-        const std::span<Value> row = batch.get_row(index);
-        if (node_.output_column_count > 0)
-          output_rows_.get_spool()->append_row(row.last(node_.output_column_count));
-        if (captures_rows) co_await capture_row(row.first(triggers_.count_change_columns()));
-      }
-      co_await changed_rows_.enforce_budget();
+    for (size_t index = 0; index < input_rows_.get_row_count(); ++index) {
+      const std::span<Value> row = input_rows_.get_row(index);
+      if (captures_rows) co_await capture_row(row.first(triggers_.count_change_columns()));
+      if (node_.output_column_count > 0)
+        std::ranges::move(row.last(node_.output_column_count), batch.append_row().begin());
+    }
+    co_await changed_rows_.enforce_budget();
+    co_return true;
+  }
+
+  Task<> buffer_output(RowBatch& batch) {
+    while (co_await modify_rows(batch, kBatchRowCount)) {
+      for (size_t index = 0; index < batch.get_row_count(); ++index)
+        output_rows_.get_spool()->append_row(batch.get_row(index));
       co_await output_rows_.enforce_budget();
     }
-    input_.reset();
-    changed_rows_.get_spool()->close_block();
     output_ = create_spool_operator(output_rows_.get_spool(), node_.output_column_count, context_);
   }
 
-  // Appends the change row `row` to TriggerEvents::rows, unless no trigger needs it.
+  // Appends the change row `row` to TriggerEvents::rows, unless it has no event.
   Task<> capture_row(std::span<Value> row) {
     const TriggerType event =
         row.back().get_integer() != 0 ? kUpdateEvent : get_main_event(triggers_);
@@ -136,18 +214,20 @@ class StatementTriggerOperator final : public Operator {
       if (trigger.condition && !co_await test_trigger_condition(*trigger.condition, row, context_))
         continue;
       firing_flags[index] = 1;
+      context_.pending_keys->get_trigger_events()[modification_index_].fires_row_trigger[index] =
+          true;
     }
-    // RowOrderedActions takes the referenced keys from these rows.
-    const bool can_cascade = event != kInsertEvent && !triggers_.relation->referencing_keys.empty();
-    if (std::ranges::count(firing_flags, 1) == 0 && !can_cascade &&
-        !triggers_.has_transition_table())
+    if (std::ranges::count(firing_flags, 1) == 0 && !triggers_.has_transition_table() &&
+        !has_key_event(*triggers_.relation, event, row))
       co_return;
     event_row_.assign(row.begin(), row.end());
     event_row_.back() = Value::from_integer(event);
     event_row_.push_back(Value::from_string(firing_flags));
     changed_rows_.get_spool()->append_row(event_row_);
+    context_.pending_keys->record_changed_row(modification_index_);
   }
 
+  const PlanNode& plan_node_;
   const TriggerNode& node_;
   const TriggerSet& triggers_;
   OperatorPtr input_;
@@ -157,27 +237,41 @@ class StatementTriggerOperator final : public Operator {
   std::vector<std::shared_ptr<TriggerFunction>> functions_;
   BudgetedSpool changed_rows_;
   BudgetedSpool output_rows_;
+  RowBatch input_rows_;
   Row event_row_;
+  // In StatementEvents::trigger_events.
+  size_t modification_index_ = 0;
+  bool has_started_ = false;
+  bool writes_row_by_row_ = false;
 };
 
 }  // namespace
 
-OperatorPtr create_trigger_operator(const TriggerNode& node, OperatorPtr input,
+OperatorPtr create_trigger_operator(const PlanNode& node, OperatorPtr input,
                                     ExecutionContext& context) {
-  if (node.stage == TriggerNode::Stage::kRows)
-    return std::make_unique<RowTriggerOperator>(*node.triggers, std::move(input), context);
+  if (const auto& trigger = std::get<TriggerNode>(node.operation);
+      trigger.stage == TriggerNode::Stage::kRows)
+    return std::make_unique<RowTriggerOperator>(*trigger.triggers, std::move(input), context);
   return std::make_unique<StatementTriggerOperator>(node, std::move(input), context);
+}
+
+bool can_triggers_change_column(const TriggerSet& triggers, uint32_t column_index,
+                                ExecutionContext& context) {
+  const ColumnDescriptor& column = triggers.relation->columns[column_index];
+  const auto& functions = get_functions(triggers, context);
+  for (size_t index = 0; index < functions.size(); ++index) {
+    if (functions[index] &&
+        triggers.triggers[index].matches_type(kBeforeTrigger | kRowTrigger, kUpdateEvent) &&
+        (column.is_generated || functions[index]->can_change_column(column.name)))
+      return true;
+  }
+  return false;
 }
 
 Task<bool> fire_row_triggers(const TriggerSet& triggers, TriggerType event, std::span<Value> row,
                              ExecutionContext& context) {
   co_await context.yield_if_needed();
-  if (has_unwritten_entries(context)) co_await write_global_entries(context);
-  const auto& functions = std::ranges::find_if(context.pending_keys->get_trigger_events(),
-                                               [&](const TriggerEvents& events) {
-                                                 return events.triggers.get() == &triggers;
-                                               })
-                              ->functions;
+  const auto& functions = get_functions(triggers, context);
   const RelationDescriptor& relation = *triggers.relation;
   for (size_t index = 0; index < relation.columns.size(); ++index) {
     if (relation.columns[index].is_generated) row[relation.columns.size() + index] = {};
@@ -189,7 +283,7 @@ Task<bool> fire_row_triggers(const TriggerSet& triggers, TriggerType event, std:
     if (!functions[index] || !trigger.matches_type(kind, event)) continue;
     if (trigger.condition && !co_await test_trigger_condition(*trigger.condition, row, context))
       continue;
-    if (!co_await functions[index]->call_function(event, row)) co_return false;
+    if (!co_await call_trigger(*functions[index], event, row, context)) co_return false;
   }
   co_return true;
 }

@@ -126,6 +126,10 @@ class InsertOperator final : public Operator {
     const bool is_update = !action.assignments.empty();
     ConflictFinder finder(node_, action, context_);
     const auto conflict = co_await finder.find_conflict(shard_id_, key_, row_);
+    // The row has been locked since before its BEFORE UPDATE triggers.
+    const bool follows_triggers = !triggered_row_.empty();
+    if (follows_triggers && (!conflict || conflict->row.is_written_by_nested_statement))
+      throw make_triggered_change_error("updated");
     if (!conflict && !can_insert_) {
       finder.release_keys(shard_id_);
       GlobalEntryOperation{.kind = GlobalEntryOperation::Kind::kRetryRow, .ordinal = ordinal_}
@@ -155,7 +159,6 @@ class InsertOperator final : public Operator {
     }
     Row row = decode_stored_row(relation_, conflict->row.value);
     if (action.returns_old_row) old_row_ = row;
-    const bool follows_triggers = !triggered_row_.empty();
     std::ranges::move(follows_triggers ? triggered_row_ : row_, std::back_inserter(row));
     bool is_matching = false;
     const auto test_step = [&] {

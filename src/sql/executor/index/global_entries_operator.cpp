@@ -64,8 +64,9 @@ class GlobalEntriesOperator final : public Operator {
       has_more = co_await cursor->read_rows(kBatchRowCount, entries_);
       if (operation.kind == Kind::kVerify) {
         entry_count += entries_.get_row_count();
-        if (entry_count > 1) throw make_violation_error(operation);
-        continue;
+        if (entry_count <= 1) continue;
+        if (operation.ordinal < 0) throw make_violation_error(operation);
+        co_return append_result(operation.ordinal, operation.entry_shard, batch);
       }
       for (size_t index = 0; index < entries_.get_row_count(); ++index) {
         row_shards.insert(decode_row_shard(entries_.get_value(index)));

@@ -101,7 +101,7 @@ Task<> write_changes(std::string changes, std::string* unique_insertions,
     } else if (operation.kind >= Kind::kRetryRow) {
       context.upsert_operations += operation.bytes;
     } else if (operation.kind == Kind::kVerify) {
-      context.pending_keys->add_deferrable_key(operation.bytes);
+      context.pending_keys->add_deferrable_key(operation.index_id, operation.bytes);
     } else if (unique_insertions != nullptr && operation.kind == Kind::kInsert &&
                operation.has_values) {
       *unique_insertions += operation.bytes;
@@ -242,7 +242,8 @@ Task<std::vector<GlobalEntryMatch>> run_global_operations(
 
 // Of two transactions with equal values, the second to lock them counts the entries of the first.
 Task<> verify_unique_keys(GlobalEntriesNode node, std::string_view operations,
-                          FormatContext format_context, ShardDispatcher& dispatcher) {
+                          FormatContext format_context, ShardDispatcher& dispatcher,
+                          std::vector<GlobalEntryOperation>* duplicates) {
   const RelationId index_id = node.index.descriptor.id;
   StatementPlan plan;
   plan.root = make_plan_node(ValuesNode{});
@@ -272,7 +273,16 @@ Task<> verify_unique_keys(GlobalEntriesNode node, std::string_view operations,
     const std::vector<ShardId> sorted_shard_ids(shard_ids.begin(), shard_ids.end());
     co_await dispatcher.acquire_snapshot({&node.relation->id, 1}, sorted_shard_ids);
     for (GlobalEntryOperation& operation : chunk) operation.kind = Kind::kVerify;
-    co_await run_global_operations(std::move(chunk), context);
+    if (duplicates == nullptr) {
+      co_await run_global_operations(std::move(chunk), context);
+      continue;
+    }
+    for (size_t index = 0; index < chunk.size(); ++index)
+      chunk[index].ordinal = static_cast<int64_t>(index);
+    for (const GlobalEntryMatch& match : co_await run_global_operations(chunk, context)) {
+      duplicates->push_back(std::move(chunk.at(match.ordinal)));
+      duplicates->back().ordinal = -1;
+    }
   }
 }
 

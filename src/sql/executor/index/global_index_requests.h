@@ -30,9 +30,11 @@ std::unique_ptr<ShardStream> collect_global_entry_changes(std::unique_ptr<ShardS
 Task<> write_global_entries(ExecutionContext& context);
 
 // Runs the encoded kVerify `operations` of the deferrable index of `node`, as a READ COMMITTED
-// statement of its own. Their values stay locked. Throws 23505.
+// statement of its own. Their values stay locked. Throws 23505 if `duplicates` is null, and
+// otherwise appends the failing operations to it.
 Task<> verify_unique_keys(GlobalEntriesNode node, std::string_view operations,
-                          FormatContext format_context, ShardDispatcher& dispatcher);
+                          FormatContext format_context, ShardDispatcher& dispatcher,
+                          std::vector<GlobalEntryOperation>* duplicates);
 
 // A result of a lookup or a probe.
 struct GlobalEntryMatch {

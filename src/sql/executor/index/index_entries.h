@@ -84,7 +84,8 @@ struct GlobalEntryOperation {
     kLockValues,
     // The next two take no locks, and read the entries that start with `key`.
     kLookUp,
-    // Throws 23505 if there are several. The entries can be local ones.
+    // If there are several, throws 23505, or gives a result row if it has an `ordinal`. The entries
+    // can be local ones.
     kVerify,
     // Only to the coordinator: the row that a probe found for the input row `ordinal` is gone.
     kRetryRow,

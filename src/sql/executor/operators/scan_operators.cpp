@@ -6,6 +6,7 @@
 #include <boost/optional/optional.hpp>
 #include "common/recheck_error.h"
 #include "sql/executor/computation_step.h"
+#include "sql/executor/dml/constraints.h"
 #include "sql/executor/dml/row_updater.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/operators/batch_sizer.h"
@@ -241,15 +242,8 @@ class LockOperator final : public Operator {
         throw;
       }
       if (recheck_error_) continue;
-      if (locked_row.is_written_by_nested_statement && precedes_write_) {
-        throw SqlError(
-            SqlState::kTriggeredDataChangeViolation,
-            "tuple to be {} was already modified by an operation triggered by the current command",
-            policy_.mode == kUpdateLock ? "deleted" : "updated")
-            .with_hint(
-                "Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes "
-                "to other rows.");
-      }
+      if (locked_row.is_written_by_nested_statement && precedes_write_)
+        throw make_triggered_change_error(policy_.mode == kUpdateLock ? "deleted" : "updated");
       if (policy_.mode == kKeyShareLock) resolve_key_share(scan_, locked_row);
       bool is_matching = locked_row.state == LockedRow::State::kUnchanged;
       if (locked_row.state == LockedRow::State::kUpdated) {

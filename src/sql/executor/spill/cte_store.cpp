@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "sql/executor/dml/row_by_row_scope.h"
+
 namespace tessera {
 
 class CteStore::Scan final : public Operator {
@@ -11,6 +13,9 @@ class CteStore::Scan final : public Operator {
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     co_await store_.context_.yield_if_needed();
+    // A reader such as a sort or an aggregate takes all rows before it returns one.
+    const RowByRowScope scope(store_.context_,
+                              store_.context_.writes_row_by_row && max_row_count == 1);
     const Result& result =
         *co_await store_.buffer_rows(node_.cte_index, next_index_ + max_row_count);
     if (!reader_) reader_ = std::make_unique<SpoolReader>(result.rows->get_spool());
@@ -47,7 +52,7 @@ Task<const CteStore::Result*> CteStore::buffer_rows(size_t cte_index, size_t row
       result.rows = std::make_unique<BudgetedSpool>(context_);
       result.input = create_operator(*plan.root, context_);
     }
-    if (plan.is_modifying && !plan.root->is_row_by_row)
+    if (plan.is_modifying && !plan.root->is_row_by_row && !context_.writes_row_by_row)
       row_count = std::numeric_limits<size_t>::max();
     RowSpool& spool = *result.rows->get_spool();
     RowBatch batch;

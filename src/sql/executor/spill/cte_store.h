@@ -9,7 +9,7 @@
 namespace tessera {
 
 // The rows of one statement's WITH queries. A query runs only as far as a reader needs it, unless
-// it modifies rows.
+// it modifies rows and no trigger or function can observe that.
 class CteStore {
  public:
   explicit CteStore(ExecutionContext& context)

@@ -212,7 +212,8 @@ Task<std::optional<ConflictingRow>> RowWriter::find_conflicting_row(ShardId shar
     const RowEntry::Write& write = row.writes.back();
     if (!write.value) co_return std::nullopt;
     if (locks_existing_row) record_conflict_lock(context_, target, row);
-    co_return ConflictingRow{*write.value, write.command_id >= command_id};
+    co_return ConflictingRow{*write.value, write.command_id >= command_id,
+                             write.command_id > command_id};
   }
   RowVersion newest = co_await context_.read_newest_version(target, relation_id, key);
   if (!newest.value) {

@@ -1,0 +1,21 @@
+# The order of events
+
+## Problem
+
+PostgreSQL implements foreign keys and deferrable unique keys as triggers, so all three share one queue, ordered by row and
+then by name. Release 0.4 had a queue for each kind, with special cases for early names and for cascades. Workers report keys as
+sets without their rows, and checking a set at once is what makes bulk writes fast.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Unit of the queue | One event for each row and key; one for each statement | The statement: its key sets, its captured rows, and the order of those rows. Statements without triggers are unchanged. |
+| Checks between triggers | Always row by row; all first; all first, and row by row if that fails | The last. A passed check holds locks, and a trigger's statements check their own changes, so it would pass later too. An audited table needs no further round trip. |
+| The keys of a row | Workers number them; the coordinator derives them from the captured row | Derived, with the function that the workers use. |
+| Position of a unique check | Each write; the last write of a duplicate key | The last. PostgreSQL checks only a row that found its key in use. |
+| Modifications that read each other | Interleave their batches afterwards; pass single rows | Single rows, if a row trigger has SQL. Only the plan knows which row came from which. |
+| Deferred events | A second implementation; the same runner | The same. The transaction keeps one entry for each statement and constraint, because `SET CONSTRAINTS` selects by constraint. |
+
+A check looks for a value, where PostgreSQL looks for a row version. If a row is updated without a change of its key while its check
+is pending, PostgreSQL moves that check to the update's position. Here it keeps the first one.

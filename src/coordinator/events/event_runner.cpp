@@ -1,0 +1,133 @@
+#include "coordinator/events/event_runner.h"
+
+#include <optional>
+#include <utility>
+
+#include "coordinator/events/deferrable_keys.h"
+#include "coordinator/events/foreign_keys/enforcement.h"
+#include "coordinator/events/row_key_events.h"
+#include "coordinator/events/triggers/after_triggers.h"
+#include "coordinator/schema/access_control/query_authorization.h"
+#include "coordinator/state/session_context.h"
+
+namespace tessera {
+namespace {
+
+// In PostgreSQL, keys are triggers whose names have these prefixes.
+constexpr std::string_view kForeignKeyTriggerName = "RI_ConstraintTrigger";
+constexpr std::string_view kUniqueKeyTriggerName = "Unique_ConstraintTrigger";
+
+class EventRunner {
+ public:
+  EventRunner(SessionContext& session, StatementEvents events,
+              std::span<const std::shared_ptr<TriggerGroup>> groups,
+              UniqueKeyVerifier* deferred_verifier)
+      : session_(session),
+        events_(std::move(events)),
+        own_verifier_(session),
+        verifier_(deferred_verifier != nullptr ? *deferred_verifier : own_verifier_) {
+    for (const TriggerEvents& modification : events_.trigger_events) {
+      modifications_.emplace_back(session, modification,
+                                  groups.empty() ? nullptr : groups[modifications_.size()].get());
+    }
+  }
+
+  Task<> run_events() {
+    size_t row_count = 0;
+    for (const ChangedRowRange& range : events_.row_order) row_count += range.row_count;
+    // A single row takes all keys.
+    if (row_count > 1 && has_observing_trigger()) {
+      co_await divide_keys();
+    } else if (row_count != 1) {
+      co_await enforce_all_keys();
+    }
+    for (const ChangedRowRange& range : events_.row_order) {
+      AfterTriggers& triggers = modifications_[range.modification_index];
+      if (triggers.has_row_trigger() || has_keys()) {
+        for (size_t count = 0; count < range.row_count; ++count) co_await run_next_row(triggers);
+      }
+      if (range.is_last) co_await triggers.run_statement_triggers();
+    }
+    if (row_keys_) co_await verify_unique_keys(row_keys_->take_remaining_unique_keys());
+  }
+
+ private:
+  [[nodiscard]] bool has_keys() const {
+    return row_keys_ || !events_.reference_changes.empty() || !events_.deferrable_keys.empty();
+  }
+
+  // The statement triggers of a single modification follow all keys.
+  [[nodiscard]] bool has_observing_trigger() const {
+    return std::ranges::any_of(modifications_, [&](const AfterTriggers& triggers) {
+      return triggers.can_observe_tables(/*includes_statement_triggers=*/modifications_.size() > 1);
+    });
+  }
+
+  // A check that passes before the triggers also passes between them, because any statement of a
+  // trigger checks its own changes. So only the actions and the other checks run row by row.
+  Task<> divide_keys() {
+    if (&verifier_ == &own_verifier_) {
+      for (DeferrableKeyWrites& keys : events_.deferrable_keys)
+        co_await verifier_.keep_duplicate_keys(keys);
+    }
+    std::vector<ReferenceChange> remaining_changes;
+    for (ReferenceChange& change : std::exchange(events_.reference_changes, {})) {
+      if (!co_await ForeignKeyEnforcer(session_).try_check(change))
+        remaining_changes.push_back(std::move(change));
+    }
+    row_keys_.emplace(std::move(remaining_changes), std::exchange(events_.deferrable_keys, {}));
+    if (row_keys_->is_empty()) row_keys_.reset();
+  }
+
+  Task<> enforce_all_keys() {
+    if (!events_.deferrable_keys.empty())
+      co_await verify_unique_keys(std::exchange(events_.deferrable_keys, {}));
+    if (!events_.reference_changes.empty())
+      co_await enforce_foreign_keys(std::exchange(events_.reference_changes, {}));
+  }
+
+  Task<> run_next_row(AfterTriggers& triggers) {
+    co_await triggers.load_next_row();
+    if (has_keys()) {
+      const RelationDescriptor& table = triggers.get_table();
+      const std::span<const Value> row = triggers.get_row();
+      co_await triggers.run_row_triggers(kForeignKeyTriggerName);
+      co_await enforce_foreign_keys(row_keys_ ? row_keys_->take_reference_changes(table, row)
+                                              : std::exchange(events_.reference_changes, {}));
+      co_await triggers.run_row_triggers(kUniqueKeyTriggerName);
+      co_await verify_unique_keys(row_keys_ ? row_keys_->take_unique_keys(table, row)
+                                            : std::exchange(events_.deferrable_keys, {}));
+    }
+    co_await triggers.run_row_triggers();
+  }
+
+  Task<> enforce_foreign_keys(std::vector<ReferenceChange> changes) {
+    if (changes.empty()) co_return;
+    ForeignKeyEnforcer enforcer(session_);
+    co_await run_hiding_row_values(
+        session_, enforcer.enforce_changes(std::move(changes), events_.can_be_outdated));
+  }
+
+  Task<> verify_unique_keys(std::vector<DeferrableKeyWrites> all_keys) {
+    for (const DeferrableKeyWrites& keys : all_keys) co_await verifier_.verify_keys(keys);
+  }
+
+  SessionContext& session_;
+  // The keys that have run, or that `row_keys_` has, are removed.
+  StatementEvents events_;
+  UniqueKeyVerifier own_verifier_;
+  UniqueKeyVerifier& verifier_;
+  std::vector<AfterTriggers> modifications_;
+  std::optional<RowKeyEvents> row_keys_;
+};
+
+}  // namespace
+
+Task<> run_events_in_order(SessionContext& session, StatementEvents events,
+                           std::span<const std::shared_ptr<TriggerGroup>> groups,
+                           UniqueKeyVerifier* deferred_verifier) {
+  EventRunner runner(session, std::move(events), groups, deferred_verifier);
+  co_await runner.run_events();
+}
+
+}  // namespace tessera

@@ -1,0 +1,13 @@
+CREATE TYPE seat AS (row_number int, letter text);
+CREATE TABLE seats (seat seat PRIMARY KEY);
+CREATE TABLE tickets (id int PRIMARY KEY, seat seat REFERENCES seats ON UPDATE CASCADE);
+INSERT INTO seats VALUES ('(1,a)'), ('(2,a)'), ('(3,a)'), ('(4,a)');
+INSERT INTO tickets VALUES (1, '(1,a)'), (2, '(2,a)');
+UPDATE seats SET seat.letter = 'control' WHERE (seat).row_number = 1;
+UPDATE seats SET seat.letter = 'b';
+SELECT * FROM tickets ORDER BY id;
+CREATE TABLE event_seats (event_id int, seat seat, PRIMARY KEY (event_id, seat));
+CREATE TABLE holds (event_id int, seat seat, FOREIGN KEY (event_id, seat) REFERENCES event_seats);
+INSERT INTO event_seats VALUES (1, '(1,a)'), (1, '(2,a)');
+DELETE FROM event_seats;
+SELECT count(*) FROM event_seats;
