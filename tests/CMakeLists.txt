@@ -31,7 +31,7 @@ add_tessera_test(replication_simulation simulation/replication
 add_tessera_test(controller_simulation simulation/controller
   tessera_controller tessera_simulated_runtime tessera_simulated_metadata)
 add_tessera_test(bench unit/bench tessera_bench)
-add_tessera_test(backup unit/backup PARTS 1 tessera_common)
+add_tessera_test(backup unit/backup PARTS 1 tessera_sql_parser)
 target_sources(backup_test PRIVATE ${PROJECT_SOURCE_DIR}/src/cli/backup/script_parser.cpp)
 add_tessera_test(simulation simulation/cluster PARTS 32
   tessera_worker tessera_coordinator tessera_controller ${simulated_node})

@@ -33,8 +33,8 @@ struct SequenceDefinition {
   bool operator==(const SequenceDefinition&) const = default;
 };
 
-// A relation in a FROM clause of a view. The names that it and its columns had when the view was
-// defined remain their names within the query, which therefore never changes.
+// A relation that a view or a bound body names. The names that it and its columns had when the view
+// was defined remain their names within the query, which therefore never changes.
 struct ViewSource {
   uint32_t oid = 0;
   // The size of its `columns` when the view was defined. The query does not see later columns.
@@ -97,7 +97,13 @@ struct RoutineDefinition {
   std::string body{};
   Language language = Language::kProcedural;
   BodyForm body_form = BodyForm::kString;
-  // The objects that a body other than kString names.
+  // The `body` is stored text (sql/binder/body_binder.h). One other than kString lacks this only
+  // while it is being created, or if release 0.4 stored it and it no longer binds.
+  bool has_bound_body = false;
+  std::vector<ViewSource> sources{};
+  // The primary keys and unique constraints that a bound body needs, by the OID of their index.
+  std::vector<uint32_t> key_oids{};
+  // The objects that an unbound body of release 0.4 names.
   std::vector<uint32_t> body_oids{};
   // pg_proc.provolatile and proparallel.
   char volatility = 'v';

@@ -196,9 +196,8 @@ void decode_access_fields(const proto::StoredRelation& stored, RelationDescripto
   }
 }
 
-void encode_view(const ViewDefinition& view, proto::StoredRelation& stored) {
-  stored.set_view_query(view.query);
-  for (const ViewSource& source : view.sources) {
+void encode_sources(const std::vector<ViewSource>& sources, proto::StoredRelation& stored) {
+  for (const ViewSource& source : sources) {
     auto& stored_source = *stored.add_view_sources();
     stored_source.set_oid(source.oid);
     stored_source.set_column_count(source.column_count);
@@ -211,17 +210,16 @@ void encode_view(const ViewDefinition& view, proto::StoredRelation& stored) {
   }
 }
 
-ViewDefinition decode_view(const proto::StoredRelation& stored) {
-  ViewDefinition view{stored.view_query()};
+std::vector<ViewSource> decode_sources(const proto::StoredRelation& stored) {
+  std::vector<ViewSource> sources;
   for (const auto& source : stored.view_sources()) {
-    view.sources.push_back(
-        {source.oid(),
-         source.column_count(),
-         {source.used_columns().begin(), source.used_columns().end()},
-         {source.local_name().schema(), source.local_name().name()},
-         {source.local_column_names().begin(), source.local_column_names().end()}});
+    sources.push_back({source.oid(),
+                       source.column_count(),
+                       {source.used_columns().begin(), source.used_columns().end()},
+                       {source.local_name().schema(), source.local_name().name()},
+                       {source.local_column_names().begin(), source.local_column_names().end()}});
   }
-  return view;
+  return sources;
 }
 
 struct DefinitionEncoder {
@@ -229,7 +227,10 @@ struct DefinitionEncoder {
   void operator()(const SequenceDefinition& sequence) const {
     encode_sequence(sequence, *stored.mutable_sequence());
   }
-  void operator()(const ViewDefinition& view) const { encode_view(view, stored); }
+  void operator()(const ViewDefinition& view) const {
+    stored.set_view_query(view.query);
+    encode_sources(view.sources, stored);
+  }
   void operator()(const IndexLocation& index) const {
     stored.set_indexed_table_oid(index.table_oid);
   }
@@ -245,6 +246,9 @@ struct DefinitionEncoder {
     stored_routine.set_language(static_cast<uint32_t>(routine.language));
     stored_routine.set_body_form(static_cast<uint32_t>(routine.body_form));
     stored_routine.mutable_body_oids()->Assign(routine.body_oids.begin(), routine.body_oids.end());
+    stored_routine.set_has_bound_body(routine.has_bound_body);
+    encode_sources(routine.sources, stored);
+    stored_routine.mutable_key_oids()->Assign(routine.key_oids.begin(), routine.key_oids.end());
     stored_routine.set_volatility(routine.volatility);
     stored_routine.set_parallel_safety(routine.parallel_safety);
     stored_routine.set_cost(routine.cost);
@@ -269,7 +273,8 @@ struct DefinitionEncoder {
   proto::StoredRelation& stored;
 };
 
-RoutineDefinition decode_routine(const proto::StoredRelation::Routine& stored) {
+RoutineDefinition decode_routine(const proto::StoredRelation& entry) {
+  const proto::StoredRelation::Routine& stored = entry.routine();
   RoutineDefinition routine{
       .kind = static_cast<char>(stored.kind()),
       .parameter_modes = stored.parameter_modes(),
@@ -277,6 +282,9 @@ RoutineDefinition decode_routine(const proto::StoredRelation::Routine& stored) {
       .body = stored.body(),
       .language = static_cast<RoutineDefinition::Language>(stored.language()),
       .body_form = static_cast<RoutineDefinition::BodyForm>(stored.body_form()),
+      .has_bound_body = stored.has_bound_body(),
+      .sources = decode_sources(entry),
+      .key_oids = {stored.key_oids().begin(), stored.key_oids().end()},
       .body_oids = {stored.body_oids().begin(), stored.body_oids().end()},
       .returns_set = stored.returns_set(),
       .is_strict = stored.is_strict(),
@@ -301,13 +309,13 @@ ObjectDefinition decode_definition(const proto::StoredRelation& stored) {
     case RelationKind::kSequence:
       return decode_sequence(stored.sequence());
     case RelationKind::kView:
-      return decode_view(stored);
+      return ViewDefinition{stored.view_query(), decode_sources(stored)};
     case RelationKind::kIndex:
       return IndexLocation{stored.indexed_table_oid()};
     case RelationKind::kType:
       return TypeEntry{decode_type_definition(stored.oid(), stored.enum_definition())};
     case RelationKind::kRoutine:
-      return decode_routine(stored.routine());
+      return decode_routine(stored);
     case RelationKind::kRoleList:
       return RoleListDefinition{stored.encoded_roles()};
     case RelationKind::kPublication: {
@@ -432,6 +440,8 @@ std::vector<std::string*> list_stored_texts(RelationDescriptor& descriptor) {
     if (!text.empty()) texts.push_back(&text);
   };
   if (auto* view = std::get_if<ViewDefinition>(&descriptor.definition)) add_text(view->query);
+  if (descriptor.get_routine().has_bound_body)
+    add_text(std::get<RoutineDefinition>(descriptor.definition).body);
   for (ColumnDescriptor& column : descriptor.columns) add_text(column.default_expression);
   for (CheckConstraint& check : descriptor.check_constraints) add_text(check.expression);
   for (IndexDescriptor& index : descriptor.indexes) {
@@ -498,12 +508,20 @@ std::string encode_relation_descriptor(const RelationDescriptor& descriptor) {
   return stored.SerializeAsString();
 }
 
+uint32_t decode_descriptor_format_version(std::string_view bytes) {
+  proto::StoredRelation stored;
+  return stored.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))
+             ? stored.format_version()
+             : 0;
+}
+
 RelationDescriptor decode_relation_descriptor(std::string_view bytes) {
   proto::StoredRelation stored;
   if (!stored.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     throw make_corruption_error("malformed message");
   }
-  if (stored.format_version() != kDescriptorFormatVersion) {
+  if (stored.format_version() < kMinDescriptorFormatVersion ||
+      stored.format_version() > kDescriptorFormatVersion) {
     throw make_corruption_error(fmt::format("format version is {}, expected {}",
                                             stored.format_version(), kDescriptorFormatVersion));
   }

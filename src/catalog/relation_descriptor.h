@@ -356,6 +356,14 @@ struct RelationDescriptor {
   [[nodiscard]] const RoutineDefinition& get_routine() const {
     return get_definition<RoutineDefinition>();
   }
+  // Those of a view or a routine.
+  [[nodiscard]] const std::vector<ViewSource>& get_sources() const {
+    return kind == RelationKind::kRoutine ? get_routine().sources : get_view().sources;
+  }
+  // The stored text of a view or of a bound body, or an empty string.
+  [[nodiscard]] const std::string& get_query_text() const {
+    return get_routine().has_bound_body ? get_routine().body : get_view().query;
+  }
   [[nodiscard]] const SequenceDefinition* find_sequence() const {
     return std::get_if<SequenceDefinition>(&definition);
   }
@@ -380,15 +388,19 @@ struct RelationDescriptor {
   }
 };
 
-// Returns the view's query, or the table's expressions. None is empty.
+// Returns the view's query, the bound body, and the expressions. None is empty.
 std::vector<std::string*> list_stored_texts(RelationDescriptor& descriptor);
 
-inline constexpr uint32_t kDescriptorFormatVersion = 4;
+inline constexpr uint32_t kDescriptorFormatVersion = 5;
+// That of release 0.4, which lacks only later fields.
+inline constexpr uint32_t kMinDescriptorFormatVersion = 4;
 
 std::string encode_relation_descriptor(const RelationDescriptor& descriptor);
 // Throws SqlError XX001 if `bytes` is malformed or has another format version: see
 // legacy_descriptors.h.
 RelationDescriptor decode_relation_descriptor(std::string_view bytes);
+// Returns 0 if `bytes` is malformed.
+uint32_t decode_descriptor_format_version(std::string_view bytes);
 
 // Returns all columns of a stored row of `table`, also if it was stored before ADD COLUMN.
 Row decode_stored_row(const RelationDescriptor& table, std::string_view stored_row);

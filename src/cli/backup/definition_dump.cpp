@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include "cli/backup/client_program.h"
-#include "cli/backup/script_parser.h"
 #include "coordinator/state/setting_definitions.h"
 #include "sql/functions/quoting.h"
 
@@ -30,23 +29,26 @@ std::string format_setting_value(const std::string& name, const std::string& val
 // `item` is an element of datacl. `database` and `owner` are results of quote_identifier.
 std::string dump_database_grant(const std::string& database, const std::string& owner,
                                 const std::string& item) {
-  const TokenList tokens(item);
-  const auto get_role = [&](size_t index) {
-    const std::string_view name = tokens.get_token(index);
-    return name.starts_with('"') ? std::string(name) : quote_identifier(name);
+  // It is grantee=letters/grantor, and either name can be quoted.
+  size_t equals_offset = 0;
+  for (bool is_quoted = false; is_quoted || item.at(equals_offset) != '='; ++equals_offset)
+    is_quoted ^= item.at(equals_offset) == '"';
+  const size_t slash_offset = item.find('/', equals_offset);
+  const auto quote_role = [](const std::string& name) {
+    return name.starts_with('"') ? name : quote_identifier(name);
   };
-  const bool is_public = tokens.get_token(0) == "=";
-  const std::string letters = tokens.get_text(is_public ? 1 : 2, tokens.get_count() - 2);
+  const std::string grantee =
+      equals_offset == 0 ? "PUBLIC" : quote_role(item.substr(0, equals_offset));
+  const std::string letters = item.substr(equals_offset, slash_offset - equals_offset);
   std::string script;
   for (const auto& [letter, privilege] :
        {std::pair('C', "CREATE"), {'T', "TEMPORARY"}, {'c', "CONNECT"}}) {
     const size_t offset = letters.find(letter);
     if (offset == std::string::npos) continue;
-    script += fmt::format("GRANT {} ON DATABASE {} TO {}{};\n", privilege, database,
-                          is_public ? "PUBLIC" : get_role(0),
+    script += fmt::format("GRANT {} ON DATABASE {} TO {}{};\n", privilege, database, grantee,
                           letters[offset + 1] == '*' ? " WITH GRANT OPTION" : "");
   }
-  const std::string grantor = get_role(tokens.get_count() - 1);
+  const std::string grantor = quote_role(item.substr(slash_offset + 1));
   if (grantor == owner) return script;
   return fmt::format("SET SESSION AUTHORIZATION {};\n{}RESET SESSION AUTHORIZATION;\n", grantor,
                      script);

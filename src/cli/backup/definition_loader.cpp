@@ -42,6 +42,14 @@ void enable_dump_syntax(SqlConnection& connection) {
   connection.run_query("SET LOCAL check_function_bodies = off");
 }
 
+void create_routine(SqlConnection& connection, const ScriptStatement& statement,
+                    bool sets_search_path) {
+  enable_dump_syntax(connection);
+  for (const std::string& setting : list_body_settings(statement, sets_search_path))
+    connection.run_single_statement("SET LOCAL " + setting);
+  connection.run_single_statement(statement.text);
+}
+
 // The query can name its own view in a regclass constant.
 void create_view_in_two_steps(SqlConnection& connection, const ScriptStatement& statement) {
   enable_dump_syntax(connection);
@@ -59,12 +67,19 @@ std::optional<QueryError> DefinitionLoader::try_statement(const ScriptStatement&
     return std::nullopt;
   std::optional<QueryError> error = session_.try_transaction([&](SqlConnection& connection) {
     if (!statement.grantor.empty()) return run_as_grantor(connection, statement);
-    if (is_view_definition(statement) || statement.text.starts_with("CREATE PROCEDURE ") ||
-        statement.text.starts_with("CREATE FUNCTION "))
-      enable_dump_syntax(connection);
+    if (is_routine_definition(statement))
+      return create_routine(connection, statement, /*sets_search_path=*/false);
+    if (is_view_definition(statement)) enable_dump_syntax(connection);
     connection.run_single_statement(statement.text);
   });
   if (!error) return error;
+  // In a body of release 0.4, a literal such as that of nextval can lack its schema.
+  if (is_routine_definition(statement)) {
+    const auto retry_error = session_.try_transaction([&](SqlConnection& connection) {
+      create_routine(connection, statement, /*sets_search_path=*/true);
+    });
+    return retry_error ? error : std::nullopt;
+  }
   // The limits of an identity's sequence can exceed the type of its column. The end of the script
   // sets the type of such a sequence.
   if (const auto parts = split_identity_definition(statement); !parts.empty()) {

@@ -1,63 +1,34 @@
 #include "cli/backup/script_parser.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
 #include <stdexcept>
 
 #include "sql/parser/comments.h"
+#include "sql/parser/scanner.h"
 
 namespace tessera::backup {
 namespace {
 
-bool is_word_character(char character) {
-  return absl::ascii_isalnum(character) || character == '_' || !absl::ascii_isascii(character);
-}
-
-// Returns the offset after the quote that closes the one at `start`.
-size_t find_quote_end(std::string_view text, size_t start, bool has_backslash_escapes) {
-  const char quote = text[start];
-  for (size_t offset = start + 1; offset < text.size(); ++offset) {
-    if (has_backslash_escapes && text[offset] == '\\') {
-      ++offset;
-    } else if (text[offset] == quote && !text.substr(++offset).starts_with(quote)) {
-      return offset;
+// Runs the server's lexer. Skips psql's backslash commands, whose arguments need not be SQL.
+std::vector<SqlToken> scan_script(std::string text) {
+  while (true) {
+    ScannedText scanned = scan_text(text);
+    const auto backslash = std::ranges::find(
+        scanned.tokens, '\\', [&](const SqlToken& token) { return text[token.start]; });
+    if (!scanned.error_offset && backslash == scanned.tokens.end())
+      return std::move(scanned.tokens);
+    const size_t start =
+        scanned.error_offset ? text.rfind('\n', *scanned.error_offset) + 1 : backslash->start;
+    if (text[start] != '\\') {
+      throw std::runtime_error(
+          fmt::format("invalid SQL at offset {}: {}", scanned.error_offset.value_or(0),
+                      scanned.error_message.substr(0, scanned.error_message.find(" at or near "))));
     }
+    const size_t length = std::min(text.find('\n', start), text.size()) - start;
+    text.replace(start, length, length, ' ');
   }
-  throw std::runtime_error(fmt::format("the quote at offset {} is not closed", start));
-}
-
-size_t find_token_end(std::string_view text, size_t start) {
-  if (text.substr(start).starts_with("E'") || text.substr(start).starts_with("e'"))
-    return find_quote_end(text, start + 1, /*has_backslash_escapes=*/true);
-  if (text[start] == '\'' || text[start] == '"')
-    return find_quote_end(text, start, /*has_backslash_escapes=*/false);
-  const auto find_word_end = [&](size_t offset) -> size_t {
-    return std::find_if_not(text.begin() + offset, text.end(), is_word_character) - text.begin();
-  };
-  if (text[start] != '$' && !is_word_character(text[start])) return start + 1;
-  size_t end = find_word_end(start + 1);
-  // An unquoted body of a routine also has dollar signs in parameters and identifiers.
-  if (text[start] == '$' && text.substr(end).starts_with('$')) {
-    const std::string_view delimiter = text.substr(start, ++end - start);
-    const size_t closing_offset = text.find(delimiter, end);
-    return closing_offset == std::string_view::npos ? end : closing_offset + delimiter.size();
-  }
-  while (text.substr(end).starts_with('$')) end = find_word_end(end + 1);
-  return end;
-}
-
-// Returns the offset after the block comment at `start`, which can contain others.
-size_t find_comment_end(std::string_view text, size_t start) {
-  size_t offset = start + 2;
-  for (int depth = 1; depth > 0 && offset < text.size(); ++offset) {
-    const std::string_view characters = text.substr(offset, 2);
-    if (characters != "/*" && characters != "*/") continue;
-    depth += characters == "/*" ? 1 : -1;
-    ++offset;
-  }
-  return offset;
 }
 
 // Returns the ranges of the comma-separated elements in the parentheses that open at `start`.
@@ -72,19 +43,10 @@ std::vector<std::pair<size_t, size_t>> list_elements(const TokenList& tokens, si
 }  // namespace
 
 TokenList::TokenList(std::string_view text) {
-  for (size_t offset = 0; offset < text.size();) {
-    if (absl::ascii_isspace(text[offset])) {
-      ++offset;
-    } else if (text[offset] == '\\' || text.substr(offset).starts_with("--")) {
-      offset = text.find('\n', offset);
-    } else if (text.substr(offset).starts_with("/*") &&
-               !text.substr(offset).starts_with(kGlobalOptionComment)) {
-      // kGlobalOptionComment is not skipped, because a statement ends at its last token.
-      offset = find_comment_end(text, offset);
-    } else {
-      tokens_.push_back(text.substr(offset, find_token_end(text, offset) - offset));
-      offset += tokens_.back().size();
-    }
+  for (const SqlToken& token : scan_script(std::string(text))) {
+    const std::string_view content = text.substr(token.start, token.end - token.start);
+    // kGlobalOptionComment is not skipped, because a statement ends at its last token.
+    if (!token.is_comment() || content == kGlobalOptionComment) tokens_.push_back(content);
   }
 }
 
@@ -145,7 +107,7 @@ void upgrade_statement(ScriptStatement& statement) {
     if ((tokens.has_tokens(index, {"nextval", "("}) ||
          tokens.has_tokens(index, {"currval", "("})) &&
         literal.ends_with('\'') && literal.find('.') == std::string_view::npos &&
-        tokens.has_tokens(index + 3, {":", ":", "regclass", ")"})) {
+        tokens.has_tokens(index + 3, {"::", "regclass", ")"})) {
       statement.text.insert(literal.data() + literal.size() - text.data(), "::text");
     }
   }
@@ -167,12 +129,38 @@ std::vector<std::string> list_ambiguous_defaults(const ScriptStatement& statemen
   return columns;
 }
 
+std::vector<std::string> list_body_settings(const ScriptStatement& statement,
+                                            bool includes_search_path) {
+  const TokenList tokens(statement.text);
+  const size_t end = tokens.find_token(tokens.find_token(0, tokens.get_count(), {"("}),
+                                       tokens.get_count(), {"AS", "BEGIN", "RETURN"});
+  std::vector<std::string> settings;
+  if (tokens.get_token(end) == "AS") return settings;
+  if (includes_search_path)
+    settings.push_back(fmt::format("search_path TO {}, public", tokens.get_token(2)));
+  for (size_t start = tokens.find_token(0, end, {"SET"}); start < end;) {
+    const std::string_view name = tokens.get_token(++start);
+    const size_t value_end = tokens.find_token(start, end, {"SET"});
+    if (name == R"("TimeZone")" || name == R"("DateStyle")" || name == R"("IntervalStyle")" ||
+        (includes_search_path && name == "search_path"))
+      settings.push_back(tokens.get_text(start, value_end));
+    start = value_end;
+  }
+  return settings;
+}
+
+bool is_routine_definition(const ScriptStatement& statement) {
+  return statement.text.starts_with("CREATE FUNCTION ") ||
+         statement.text.starts_with("CREATE PROCEDURE ");
+}
+
 bool is_view_definition(const ScriptStatement& statement) {
   return statement.text.starts_with("CREATE VIEW ") ||
          statement.text.starts_with("CREATE OR REPLACE VIEW ");
 }
 
 bool adds_row_constraint(const ScriptStatement& statement) {
+  if (is_routine_definition(statement)) return false;
   const TokenList tokens(statement.text);
   const size_t index = tokens.find_token(0, tokens.get_count(), {"ADD"});
   const std::string_view kind = tokens.get_token(index + 3);
@@ -223,6 +211,7 @@ std::vector<ScriptStatement> split_table_definition(const ScriptStatement& state
 
 // The options are: SEQUENCE NAME schema.name [LOGGED | UNLOGGED] START WITH ...
 std::vector<ScriptStatement> split_identity_definition(const ScriptStatement& statement) {
+  if (!statement.text.starts_with("ALTER TABLE ")) return {};
   const TokenList tokens(statement.text);
   const size_t end = tokens.get_count();
   const size_t index = tokens.find_token(0, end, {"IDENTITY"});

@@ -16,11 +16,11 @@ struct ScriptStatement {
   std::string grantor{};
 };
 
-// The words, quoted strings, quoted names and other characters of SQL text, without its comments
-// and psql's backslash commands. They are substrings of that text.
+// The tokens of SQL text, without its comments and psql's backslash commands. They are substrings
+// of that text. The server's own lexer finds them, because release 0.4 dumped users' text unquoted.
 class TokenList {
  public:
-  // Throws std::runtime_error if a quote is not closed.
+  // Throws std::runtime_error for a lexical error.
   explicit TokenList(std::string_view text);
 
   [[nodiscard]] size_t get_count() const { return tokens_.size(); }
@@ -50,6 +50,12 @@ void upgrade_statement(ScriptStatement& statement);
 // release read DEFAULT '{90}' in the unit of an interval array column, but printed it as seconds.
 std::vector<std::string> list_ambiguous_defaults(const ScriptStatement& statement);
 
+// Release 0.4 dumped an unquoted body with the user's literals, which each call read under the
+// routine's SET clauses. Returns the arguments of SET that give them this meaning at the creation.
+std::vector<std::string> list_body_settings(const ScriptStatement& statement,
+                                            bool includes_search_path);
+
+bool is_routine_definition(const ScriptStatement& statement);
 bool is_view_definition(const ScriptStatement& statement);
 // Whether `statement` adds a foreign key or a check to a table.
 bool adds_row_constraint(const ScriptStatement& statement);

@@ -42,6 +42,8 @@ std::vector<std::string> ExpressionBinder::list_operand_fields(const ast::Expres
       }
     }
   }
+  if (BodyRecorder* body = find_body_recorder(state_); body != nullptr && is_field_expansion(node))
+    body->expanded_fields[&node] = names;
   RecordUse* use = find_recorded_use(state_, node);
   if (use == nullptr) return names;
   use->has_record_operand = true;
@@ -99,9 +101,11 @@ ExpressionPtr ExpressionBinder::bind_whole_row(std::string_view relation_name) {
     values.push_back(column.make_value());
     names.push_back(column.declared_name.empty() ? column.name : column.declared_name);
   }
-  // A row in stored text has no type name, so that its owner does not depend on the row type.
+  // A row in a view or expression has no type name, so that its owner does not depend on the row
+  // type.
   const bool has_row_type = row.table != nullptr && row.table->version != 0 &&
-                            rules_.allows_subqueries && state_.view_recorder == nullptr &&
+                            rules_.allows_subqueries &&
+                            (state_.view_recorder == nullptr || state_.view_recorder->body) &&
                             state_.find_text_owner() == nullptr;
   ExpressionPtr record = has_row_type
                              ? builder_.build_internal_call(

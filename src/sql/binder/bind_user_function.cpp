@@ -49,6 +49,12 @@ RoutineVector list_candidate_routines(const StatementState& state, const ast::Ex
         routines.push_back(entry);
     }
   }
+  if (const RelationDescriptor* owner = state.query_owner) {
+    std::erase_if(routines, [&](const auto& routine) {
+      return std::ranges::count(owner->references, routine->oid, &ObjectReference::oid) == 0;
+    });
+    return routines;
+  }
   if (call.qualifier.empty()) return routines;
   // DDL builds expressions and queries from the stored text of their tables.
   if (state.row_table != nullptr)
@@ -95,7 +101,7 @@ ExpressionPtr ExpressionBinder::try_bind_user_function(const ast::Expression& ca
   std::exception_ptr builtin_error;
   if (call.qualifier.empty() &&
       is_builtin_function_name(state_.context.session_functions, call.text)) {
-    if (state_.find_text_owner() == nullptr) {
+    if (state_.find_text_owner() == nullptr && state_.query_owner == nullptr) {
       for (const auto& routine : candidates) reject_builtin_override(*routine, state_.context);
     }
     try {

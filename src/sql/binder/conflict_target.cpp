@@ -2,9 +2,11 @@
 
 #include <absl/algorithm/container.h>
 
+#include "catalog/table_indexes.h"
 #include "sql/binder/errors.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/implication.h"
+#include "sql/binder/view_binder.h"
 #include "sql/functions/internal_functions.h"
 
 namespace tessera {
@@ -74,6 +76,10 @@ ExpressionPtr infer_arbiters(StatementState& state, const Scope& scope,
                              const ast::OnConflictClause& clause, ConflictAction& action) {
   if (!clause.constraint_name.empty()) {
     action.arbiters = {find_constraint_index(relation, indexes, clause.constraint_name)};
+    if (BodyRecorder* body = find_body_recorder(state)) {
+      const IndexDescriptor* index = find_index(relation, clause.constraint_name);
+      body->key_oids.insert(index != nullptr ? index->oid : relation.primary_key_oid);
+    }
     return nullptr;
   }
   ExpressionList keys;
@@ -96,7 +102,8 @@ ExpressionPtr infer_arbiters(StatementState& state, const Scope& scope,
       has_valid_arbiter |= index.descriptor.state == IndexState::kValid;
     }
   }
-  if (!keys.empty() && !has_valid_arbiter) {
+  // As in PostgreSQL, a body needs the index only when it runs. A dump creates it later.
+  if (!keys.empty() && !has_valid_arbiter && state.view_recorder == nullptr) {
     throw SqlError(SqlState::kInvalidColumnReference, "{}", kMissingArbiterMessage);
   }
   action.arbiters = std::move(arbiters);

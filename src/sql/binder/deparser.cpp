@@ -539,7 +539,7 @@ DeparsedExpression deparse_expression(const BindingContext& context,
   return Deparser(context, table, options).deparse_root(expression);
 }
 
-std::string remove_unneeded_quotes(std::string_view text) {
+std::string remove_unneeded_quotes(std::string_view text, std::string_view quoted_name) {
   std::string result;
   for (size_t start = 0; (start = text.find_first_of("'\"")) != std::string_view::npos;) {
     const char quote = text[start];
@@ -551,7 +551,9 @@ std::string remove_unneeded_quotes(std::string_view text) {
     const std::string_view token = text.substr(start, end - start);
     const std::string_view content = token.substr(1, token.size() - 2);
     result += text.substr(0, start);
-    result += quote == '"' && quote_identifier(content) == content ? content : token;
+    result += quote == '"' && content != quoted_name && quote_identifier(content) == content
+                  ? content
+                  : token;
     text.remove_prefix(end);
   }
   return result.append(text);

@@ -40,7 +40,8 @@ DeparsedExpression deparse_expression(const BindingContext& context,
                                       const DeparseOptions& options);
 
 // Returns a result of format_expression with only those names in quotes that need them.
-std::string remove_unneeded_quotes(std::string_view text);
+// It keeps those of `quoted_name`.
+std::string remove_unneeded_quotes(std::string_view text, std::string_view quoted_name = {});
 
 // If `call` is nextval, currval or setval of a literal, returns the literal. Otherwise returns
 // null.

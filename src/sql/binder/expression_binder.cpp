@@ -149,6 +149,7 @@ ExpressionPtr ExpressionBinder::bind_node(const ast::Expression& expression) {
 }
 
 ExpressionPtr ExpressionBinder::bind_column(const ast::Expression& reference) {
+  if (BodyRecorder* body = find_body_recorder(state_)) body->record_reference(scope_, reference);
   if (scope_.resolves_to_variable(reference)) return bind_node(reference.variable->value);
   if (!rules_.allows_columns) {
     throw SqlError(SqlState::kFeatureNotSupported, "cannot use column reference in {}",

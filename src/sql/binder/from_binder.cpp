@@ -191,6 +191,8 @@ ExpressionPtr FromClause::merge_columns(const ast::Join& join, Scope::Mark start
   std::vector<Scope::Column> right_columns = scope_.list_columns(middle, scope_.get_mark());
   std::vector<std::string_view> names(join.using_columns.begin(), join.using_columns.end());
   if (join.is_natural) names = list_common_names(left_columns, right_columns);
+  if (BodyRecorder* body = find_body_recorder(state_))
+    body->join_columns[&join].assign(names.begin(), names.end());
   std::vector<Scope::Column> columns;
   ExpressionList conditions;
   for (const std::string_view name : names) {

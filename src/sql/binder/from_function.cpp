@@ -4,6 +4,7 @@
 #include "sql/binder/record_uses.h"
 #include "sql/binder/select_binder.h"
 #include "sql/binder/select_list.h"
+#include "sql/binder/view_binder.h"
 
 // Function calls in FROM.
 namespace tessera {
@@ -125,6 +126,9 @@ BoundSource FromClause::bind_function(const ast::Expression& call, const ast::Fr
   }
   const bool is_scalar =
       values.size() == 1 && !is_record_type(values[0]->type.id) && !item.has_ordinality;
+  if (BodyRecorder* body = find_body_recorder(state_))
+    body->has_aliased_fields |=
+        !item.column_aliases.empty() && is_composite_type(values[0]->type.id);
   std::vector<ResultColumn> names;
   if (values.size() == 1 && is_record_type(values[0]->type.id) &&
       state_.view_expansion != nullptr) {

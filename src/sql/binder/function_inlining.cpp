@@ -141,6 +141,7 @@ class FunctionInliner {
         format_subquery(*select) != format_subquery({.items = select->items}))
       reject_body();
     StatementState state(context_, types_);
+    state.query_owner = statement.owner.get();
     const Scope scope;
     ExpressionPtr value =
         ExpressionBinder(state, scope, {.name = "function body", .allows_subqueries = false})

@@ -66,6 +66,7 @@ ModificationTarget::ModificationTarget(StatementState& state, const ast::TableNa
   if (table_->get_view().is_sequence) {
     throw SqlError(SqlState::kWrongObjectType, R"(cannot change sequence "{}")", name.name);
   }
+  access_ = get_column_access(state, *named_relation_);
   if (has_instead_trigger(*table_, privileges)) {
     if (state.context.relation_uses == nullptr) return;
     const auto column_reads = std::make_shared<std::deque<bool>>(table_->columns.size());
@@ -121,7 +122,8 @@ void ModificationTarget::flatten_view(const BoundSelect& select) {
 }
 
 void ModificationTarget::add_to_scope(Scope& scope, std::string_view alias) const {
-  const Scope::ColumnAccess access{UINT32_MAX, column_reads_, nullptr, false};
+  Scope::ColumnAccess access = access_;
+  if (column_reads_ != nullptr) access.uses = column_reads_;
   if (!is_view()) return scope.add_table(*table_, alias, {}, access);
   ExpressionList table_columns;
   for (const ColumnDescriptor& column : table_->columns) {
@@ -159,6 +161,7 @@ uint32_t ModificationTarget::resolve_column(const ast::ColumnName& column) const
                       R"(column "{}" of relation "{}" does not exist)", column.name,
                       named_relation_->name);
   }
+  if (access_.uses != nullptr) (*access_.uses)[*index] = true;
   if (!is_view()) return *index;
   if (view_values_[*index]->kind == ExpressionKind::kColumn) return view_values_[*index]->index;
   throw SqlError(SqlState::kFeatureNotSupported, R"(cannot modify column "{}" of view "{}")",
@@ -172,7 +175,9 @@ std::vector<uint32_t> ModificationTarget::resolve_columns(std::span<const ast::C
   indexes.reserve(table_->columns.size());
   if (columns.empty() && !is_view()) {
     for (uint32_t index = 0; index < table_->columns.size(); ++index) {
-      if (!table_->columns[index].is_dropped) indexes.push_back(index);
+      if (table_->columns[index].is_dropped) continue;
+      if (access_.uses != nullptr && indexes.size() < max_count) (*access_.uses)[index] = true;
+      indexes.push_back(index);
     }
     return indexes;
   }

@@ -54,6 +54,8 @@ class ModificationTarget {
   // For a view: the value of each of its columns, and its WHERE clause or null.
   ExpressionList view_values_;
   ExpressionPtr view_condition_;
+  // Its `uses` are those of a new body, which include the assigned columns.
+  Scope::ColumnAccess access_ = Scope::kFullAccess;
   // See RelationUse. It can be null.
   std::deque<bool>* column_reads_ = nullptr;
 };

@@ -2,6 +2,7 @@
 
 #include "catalog/routines.h"
 #include "sql/functions/polymorphism.h"
+#include "sql/plan/stored_text.h"
 #include "sql/procedural/parser.h"
 
 namespace tessera {
@@ -37,6 +38,10 @@ procedural::Routine parse_routine_body(const RelationDescriptor& entry) {
   }
   if (result_type == TypeId::kVoid && definition.language == RoutineDefinition::Language::kSql)
     signature.result = Signature::Result::kVoid;
+  if (definition.has_bound_body) {
+    return parse_sql_routine(expand_stored_text(entry, definition.body), signature,
+                             std::make_shared<RelationDescriptor>(entry));
+  }
   return definition.language == RoutineDefinition::Language::kSql
              ? parse_sql_routine(definition.body, signature)
              : parse_routine(definition.body, signature);

@@ -71,7 +71,7 @@ void Scope::add_computed_view(const RelationDescriptor& view, std::string_view a
   const Mark start = get_mark();
   add_table(view, alias, {}, access);
   relations_.back().row_source = nullptr;
-  for (size_t index = 0; index < values.size(); ++index) {
+  for (size_t index = 0; start.column_offset + index < columns_.size(); ++index) {
     columns_[start.column_offset + index].merged_value = std::move(values[index]);
   }
   column_count_ = relations_.back().first_column + column_count;

@@ -101,7 +101,10 @@ struct StatementState {
   const RelationDescriptor* row_table = nullptr;
   // The table whose stored expressions are being bound, or null.
   const RelationDescriptor* stored_table = nullptr;
-  // Not null while the query of a new view is bound.
+  // The routine or view whose statement this is, or null. Outside of `expanding_views`, the
+  // statement sees only its types and functions, and the columns that its sources had.
+  const RelationDescriptor* query_owner = nullptr;
+  // Not null while the query of a new view or body is bound.
   ViewRecorder* view_recorder = nullptr;
   // The views whose queries are being bound, outermost first, and the sum of their nesting.
   std::vector<const RelationDescriptor*> expanding_views;

@@ -69,7 +69,10 @@ DataType bind_expression_type(StatementState& state, const ast::TypeName& type_n
   const RelationDescriptor* owner = state.find_text_owner();
   return bind_type_name(type_name, [&] {
     if (owner != nullptr) return find_matching_type(list_used_types(*owner), type_name);
-    TypeId type = find_catalog_type(state.context, type_name);
+    TypeId type = state.query_owner == nullptr
+                      ? TypeId::kNone
+                      : find_matching_type(list_used_types(*state.query_owner), type_name);
+    if (type == TypeId::kNone) type = find_catalog_type(state.context, type_name);
     if (type == TypeId::kNone) type = find_other_type();
     if (type != TypeId::kNone) state.named_types[{type_name.schema, type_name.name}] = type;
     return type;

@@ -34,6 +34,19 @@ bool merges_columns(const ast::Join& join) {
 
 }  // namespace
 
+std::optional<ast::Expression> qualify_column(const Scope& scope, const Scope& owner,
+                                              const Scope::Column& column) {
+  std::optional<ast::Expression> reference = find_qualified_reference(owner, column);
+  if (!reference) return std::nullopt;
+  // Another FROM item of the same name would hide the relation, or make its name ambiguous.
+  ptrdiff_t relation_count = 0;
+  for (const Scope* level = &scope; level != owner.get_parent(); level = level->get_parent()) {
+    relation_count +=
+        std::ranges::count(level->get_relations(), reference->qualifier, &Scope::Relation::name);
+  }
+  return relation_count == 1 ? reference : std::nullopt;
+}
+
 void UsingJoinRecorder::record_merge(const Scope& scope, const ast::Join& join,
                                      const Scope::Column& left, const Scope::Column& right,
                                      const Scope::Column& merged) {
@@ -80,17 +93,9 @@ UsingJoinRecorder::Column UsingJoinRecorder::describe_column(const Scope& scope,
                                                              const Scope::Column& column) {
   const auto computed = computed_columns_.find(column.merged_value);
   if (computed != computed_columns_.end()) return computed->second;
-  const std::optional<ast::Expression> reference = find_qualified_reference(owner, column);
+  const std::optional<ast::Expression> reference = qualify_column(scope, owner, column);
   is_complete &= reference.has_value();
-  if (!reference) return {.type = column.type};
-  // Another FROM item of the same name would hide the relation, or make its name ambiguous.
-  ptrdiff_t relation_count = 0;
-  for (const Scope* level = &scope; level != owner.get_parent(); level = level->get_parent()) {
-    relation_count +=
-        std::ranges::count(level->get_relations(), reference->qualifier, &Scope::Relation::name);
-  }
-  is_complete &= relation_count == 1;
-  return {.type = column.type, .reference = *reference};
+  return {.type = column.type, .reference = reference.value_or(ast::Expression())};
 }
 
 }  // namespace tessera

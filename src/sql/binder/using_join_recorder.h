@@ -7,6 +7,11 @@
 
 namespace tessera {
 
+// Returns a qualified name that means `column` within `scope`, if there is one. `column` belongs to
+// `owner`, which is `scope` or encloses it.
+std::optional<ast::Expression> qualify_column(const Scope& scope, const Scope& owner,
+                                              const Scope::Column& column);
+
 // Collects what is needed to write the USING and NATURAL joins of a query with ON instead.
 class UsingJoinRecorder {
  public:

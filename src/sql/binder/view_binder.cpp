@@ -1,11 +1,10 @@
 #include "sql/binder/view_binder.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/container/flat_hash_set.h>
+
 #include "sql/binder/record_uses.h"
 #include "sql/binder/select_binder.h"
-#include "sql/binder/select_list.h"
-#include "sql/binder/stored_text_writer.h"
+#include "sql/binder/stored_query_writer.h"
 #include "sql/binder/table_definition.h"
 #include "sql/parser/parser.h"
 #include "sql/plan/stored_text.h"
@@ -52,19 +51,6 @@ ViewSource make_view_source(const ViewRecorder::Source& recorded) {
   return source;
 }
 
-// A cast can give an output its name, and placeholders change or add casts. Returns the text of
-// such an `item` with an alias if it needs one, and otherwise an empty string.
-std::string format_unnamed_item(const StatementState& state, const ast::SelectItem& item,
-                                const FormatHooks& hooks) {
-  using enum ast::ExpressionKind;
-  constexpr ast::ExpressionKind kKinds[] = {kString, kCast, kSubscript, kCollate};
-  if (!item.alias.empty() || std::ranges::count(kKinds, item.expression.kind) == 0) return "";
-  std::string text = format_expression(item.expression, hooks);
-  if (!list_placeholders(text).empty())
-    text += " AS " + format_name(derive_column_name(state, item.expression));
-  return text;
-}
-
 // An older release can have given an expression such as nullif(date, timestamp) another type.
 BoundSelect restore_column_types(ExpressionBuilder& builder, const RelationDescriptor& view,
                                  BoundSelect select) {
@@ -82,6 +68,38 @@ BoundSelect restore_column_types(ExpressionBuilder& builder, const RelationDescr
 }
 
 }  // namespace
+
+void BodyRecorder::record_reference(const Scope& scope, const ast::Expression& reference) {
+  if (reference.kind != ast::ExpressionKind::kColumn || reference.position == 0) return;
+  if (scope.resolves_to_variable(reference)) {
+    references[reference.position] = reference.variable->value;
+    return;
+  }
+  if (!reference.qualifier.empty()) return;
+  for (const Scope* owner = &scope; owner != nullptr; owner = owner->get_parent()) {
+    const Scope::Column* column = owner->find_column(reference);
+    if (column == nullptr) continue;
+    // The relation of VALUES has no name that SQL could use.
+    if (const auto qualified = qualify_column(scope, *owner, *column);
+        qualified && qualified->qualifier != "*VALUES*")
+      references[reference.position] = *qualified;
+    return;
+  }
+}
+
+void ViewRecorder::record_whole_row_uses(const StatementState& state) {
+  // A whole row follows its table's columns, unless the query can select one of its fields.
+  for (bool* is_used : std::exchange(*whole_row_uses, {}))
+    *is_used |= state.builder.has_field_selection();
+}
+
+std::vector<ViewSource> ViewRecorder::list_sources() const {
+  std::vector<ViewSource> result;
+  for (const auto& [name, source] : sources) {
+    if (source.relation != nullptr) result.push_back(make_view_source(source));
+  }
+  return result;
+}
 
 void ViewRecorder::record_expression(const ast::Expression& expression, ExpressionPtr bound) {
   expressions[{expression.position, expression.kind}] = std::move(bound);
@@ -139,38 +157,8 @@ void bind_view_definition(const ast::Statement& query, std::span<const std::stri
   state.uses_original_rows = !recorder.sources.empty();
   state.adds_presence_markers = true;
   add_result_columns(bind_select(state, select, nullptr).columns, column_names, view);
-  // A whole row follows its table's columns, unless the view can select one of its fields.
-  for (bool* is_used : *recorder.whole_row_uses) *is_used |= state.builder.has_field_selection();
-  ViewDefinition& definition = view.definition.emplace<ViewDefinition>();
-  for (const auto& [name, source] : recorder.sources) {
-    if (source.relation != nullptr) definition.sources.push_back(make_view_source(source));
-  }
-  StoredTextWriter writer(state);
-  // The other names in FROM are those of WITH queries.
-  absl::flat_hash_set<int> table_positions;
-  for (const ast::TableName& name : query.referenced_tables) table_positions.insert(name.position);
-  FormatHooks hooks{
-      .replace_expression =
-          [&](const ast::Expression& node) {
-            const auto star = recorder.star_texts.find(&node);
-            return star != recorder.star_texts.end() ? star->second : writer.replace_literal(node);
-          },
-      .change_table =
-          [&](ast::FromItem& item) {
-            auto& name = std::get<ast::TableName>(item.source);
-            if (name.schema.empty() && !table_positions.contains(name.position)) return;
-            const ResolvedTable table = resolve_table(context, name);
-            const bool is_in_pg_catalog =
-                table.is_virtual && table.relation->schema != "information_schema";
-            name.schema = is_in_pg_catalog ? "pg_catalog" : table.relation->schema;
-          },
-      .replace_type = [&](const ast::TypeName& name) { return writer.replace_type(name); }};
-  hooks.replace_function_name = std::bind_front(&StoredTextWriter::replace_function_name, &writer);
-  hooks.replace_item = [&](const ast::SelectItem& item) {
-    return format_unnamed_item(state, item, hooks);
-  };
-  definition.query = format_query(select, hooks);
-  writer.add_references(view);
+  recorder.record_whole_row_uses(state);
+  view.definition = ViewDefinition{write_stored_query(state, query, view), recorder.list_sources()};
   // A construct that the formatter gets wrong must not become a view that cannot be read.
   StatementState stored_state(context);
   stored_state.adds_presence_markers = true;
@@ -247,12 +235,15 @@ BoundSelect expand_view(StatementState& state, const RelationDescriptor& view) {
 }
 
 Scope::ColumnAccess get_column_access(StatementState& state, const RelationDescriptor& relation) {
-  if (!state.expanding_views.empty()) {
-    const std::vector<ViewSource>& sources = state.expanding_views.back()->get_view().sources;
+  const bool is_in_view = !state.expanding_views.empty();
+  if (const RelationDescriptor* owner =
+          is_in_view ? state.expanding_views.back() : state.query_owner) {
+    const std::vector<ViewSource>& sources = owner->get_sources();
     const auto source = std::ranges::find(sources, relation.oid, &ViewSource::oid);
     if (source != sources.end())
       return {source->column_count, nullptr, &*source, state.uses_original_rows};
-  } else if (state.view_recorder != nullptr) {
+  }
+  if (!is_in_view && state.view_recorder != nullptr) {
     ViewRecorder::Source& source = state.view_recorder->sources[relation.get_qualified_name()];
     source.relation = &relation;
     source.column_uses.resize(relation.columns.size());
@@ -261,9 +252,10 @@ Scope::ColumnAccess get_column_access(StatementState& state, const RelationDescr
   return Scope::kFullAccess;
 }
 
-bool depends_on_primary_key(BindingContext context, const RelationDescriptor& view,
-                            const RelationDescriptor& table) {
-  if (table.primary_key.empty() || view.get_view().query.find("GROUP BY") == std::string::npos)
+bool fails_without_primary_key(BindingContext context, const RelationDescriptor& owner,
+                               const RelationDescriptor& table,
+                               absl::FunctionRef<void(const BindingContext&)> bind_query) {
+  if (table.primary_key.empty() || owner.get_query_text().find("GROUP BY") == std::string::npos)
     return false;
   const auto keyless_table = std::make_shared<RelationDescriptor>(table);
   keyless_table->primary_key.clear();
@@ -271,14 +263,22 @@ bool depends_on_primary_key(BindingContext context, const RelationDescriptor& vi
   std::ranges::replace_if(
       entries, [&](const auto& entry) { return entry && entry->oid == table.oid; }, keyless_table);
   context.tables = entries;
-  StatementState state(context);
-  state.adds_presence_markers = true;
   try {
-    expand_view(state, view);
+    bind_query(context);
   } catch (const SqlError& error) {
     return error.sqlstate == SqlState::kGroupingError;
   }
   return false;
+}
+
+bool depends_on_primary_key(const BindingContext& context, const RelationDescriptor& view,
+                            const RelationDescriptor& table) {
+  return fails_without_primary_key(context, view, table,
+                                   [&](const BindingContext& keyless_context) {
+                                     StatementState state(keyless_context);
+                                     state.adds_presence_markers = true;
+                                     expand_view(state, view);
+                                   });
 }
 
 }  // namespace tessera

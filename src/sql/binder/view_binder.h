@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 #include <map>
 #include <set>
@@ -9,7 +11,23 @@
 // Views. All functions throw SqlError.
 namespace tessera {
 
-// What binding the query of a new view finds out about it.
+// What binding a routine's body finds out in addition. Its stored text has these results in place
+// of the names that later columns or fields could capture.
+struct BodyRecorder {
+  // A parameter or a qualified column for each unqualified name, by its position.
+  std::map<int, ast::Expression> references;
+  // The names that each (record).* stands for.
+  absl::flat_hash_map<const ast::Expression*, std::vector<std::string>> expanded_fields;
+  absl::flat_hash_map<const ast::Join*, std::vector<std::string>> join_columns;
+  // See RoutineDefinition.
+  std::set<uint32_t> key_oids;
+  // Column aliases name the fields of a composite type by their position.
+  bool has_aliased_fields = false;
+
+  void record_reference(const Scope& scope, const ast::Expression& reference);
+};
+
+// What binding the query of a new view or body finds out about it.
 struct ViewRecorder {
   struct Source {
     const RelationDescriptor* relation = nullptr;
@@ -37,7 +55,11 @@ struct ViewRecorder {
   // The values that each `*` in a row constructor stands for, by its position and kind.
   std::map<std::pair<int, ast::ExpressionKind>, ExpressionList> row_expansions;
   std::optional<UsingJoinRecorder> using_joins;
+  std::optional<BodyRecorder> body;
 
+  // Call it after `state` has bound a statement.
+  void record_whole_row_uses(const StatementState& state);
+  [[nodiscard]] std::vector<ViewSource> list_sources() const;
   void record_expression(const ast::Expression& expression, ExpressionPtr bound);
   void record_star(const Scope& scope, const ast::Expression& star,
                    std::span<const Scope::Column> columns);
@@ -47,6 +69,12 @@ struct ViewRecorder {
 inline UsingJoinRecorder* find_using_join_recorder(const StatementState& state) {
   ViewRecorder* recorder = state.expanding_views.empty() ? state.view_recorder : nullptr;
   return recorder != nullptr && recorder->using_joins ? &*recorder->using_joins : nullptr;
+}
+
+// Returns null unless the statement that is being bound is that of a recorded body.
+inline BodyRecorder* find_body_recorder(const StatementState& state) {
+  ViewRecorder* recorder = state.expanding_views.empty() ? state.view_recorder : nullptr;
+  return recorder != nullptr && recorder->body ? &*recorder->body : nullptr;
 }
 
 // Sets the columns, query and sources of `view`. The first columns get `column_names`. The sources
@@ -70,7 +98,11 @@ Scope::ColumnAccess get_column_access(StatementState& state, const RelationDescr
 
 // Whether `view` groups by the primary key of `table` and uses its other columns. `context` has
 // the sources of `view`.
-bool depends_on_primary_key(BindingContext context, const RelationDescriptor& view,
+bool depends_on_primary_key(const BindingContext& context, const RelationDescriptor& view,
                             const RelationDescriptor& table);
+// The same for the query of any `owner`, which `bind_query` binds.
+bool fails_without_primary_key(BindingContext context, const RelationDescriptor& owner,
+                               const RelationDescriptor& table,
+                               absl::FunctionRef<void(const BindingContext&)> bind_query);
 
 }  // namespace tessera

@@ -6,6 +6,10 @@
 #include "sql/parser/ast_index.h"
 #include "sql/parser/ast_query.h"
 
+namespace tessera {
+struct RelationDescriptor;
+}
+
 // The syntax tree of session and utility statements, and of a whole statement.
 namespace tessera::ast {
 
@@ -173,6 +177,8 @@ struct Statement {
   // The tables that a query or data modification in this statement reads or writes, subqueries
   // and nested statements included, in order of appearance. A name can repeat.
   std::vector<TableName> referenced_tables;
+  // The routine whose bound body has this statement, or null. See StatementState::query_owner.
+  std::shared_ptr<const RelationDescriptor> owner{};
 
   // Returns whether this is SELECT, INSERT, UPDATE or DELETE.
   [[nodiscard]] bool is_plannable() const {

@@ -125,8 +125,30 @@ class ExpressionFormatter {
 
   void append_subquery(const ast::SelectStatement& select) {
     append("(");
-    append_clause(select.with.is_recursive ? "WITH RECURSIVE " : "WITH ", select.with.tables,
-                  [&](const auto& table) { append_common_table(table); });
+    append_query(select);
+    append(")");
+  }
+
+  void append_statement(const ast::Statement& statement) {
+    const auto& node = statement.node;
+    if (const auto* select = std::get_if<ast::SelectStatement>(&node)) return append_query(*select);
+    if (const auto* insert = std::get_if<ast::InsertStatement>(&node))
+      return append_insert(*insert);
+    if (const auto* update = std::get_if<ast::UpdateStatement>(&node)) {
+      append_target("UPDATE ", *update);
+      append_assignments(update->assignments);
+      return append_row_selection(" FROM ", *update);
+    }
+    if (const auto* deletion = std::get_if<ast::DeleteStatement>(&node)) {
+      append_target("DELETE FROM ", *deletion);
+      return append_row_selection(" USING ", *deletion);
+    }
+    if (const auto* rejected = std::get_if<ast::RejectedStatement>(&node)) throw rejected->error;
+    throw SqlError(SqlState::kFeatureNotSupported, "a utility statement is not supported here");
+  }
+
+  void append_query(const ast::SelectStatement& select) {
+    append_with(select.with);
     if (select.set_operation) {
       append_set_operation(*select.set_operation);
     } else {
@@ -134,13 +156,7 @@ class ExpressionFormatter {
     }
     if (!select.distinct_on.empty()) append_list(" DISTINCT ON (", select.distinct_on);
     append_clause(" ", select.values, [&](const auto& row) { append_list("(", row); });
-    append_clause(" ", select.items, [&](const ast::SelectItem& item) {
-      const std::string replacement =
-          hooks_ != nullptr && hooks_->replace_item ? hooks_->replace_item(item) : "";
-      if (!replacement.empty()) return append(replacement);
-      append(item.expression);
-      append_alias(item.alias);
-    });
+    append_items(" ", select.items);
     append_clause(" FROM ", select.from, [&](const auto& item) { append_from(item); });
     if (select.where) append(" WHERE ", *select.where);
     append_group_by(select);
@@ -157,7 +173,6 @@ class ExpressionFormatter {
     }
     if (select.offset) append(" OFFSET ", *select.offset);
     if (select.locking) append_locking(*select.locking);
-    append(")");
   }
 
   void append_group_by(const ast::SelectStatement& select) {
@@ -191,6 +206,97 @@ class ExpressionFormatter {
   }
 
  private:
+  void append_with(const ast::WithClause& with) {
+    append_clause(with.is_recursive ? "WITH RECURSIVE " : "WITH ", with.tables,
+                  [&](const auto& table) { append_common_table(table); });
+  }
+
+  void append_items(std::string_view keyword, const std::vector<ast::SelectItem>& items) {
+    append_clause(keyword, items, [&](const ast::SelectItem& item) {
+      const std::string replacement =
+          hooks_ != nullptr && hooks_->replace_item ? hooks_->replace_item(item) : "";
+      if (!replacement.empty()) return append(replacement);
+      append(item.expression);
+      append_alias(item.alias);
+    });
+  }
+
+  template <typename Modification>
+  void append_target(std::string_view keyword, const Modification& statement) {
+    append_with(statement.with);
+    ast::TableName table = statement.table;
+    if (hooks_ != nullptr && hooks_->change_target) hooks_->change_target(table);
+    append(keyword, table);
+    append_alias(statement.alias);
+  }
+
+  template <typename Modification>
+  void append_row_selection(std::string_view from_keyword, const Modification& statement) {
+    append_clause(from_keyword, statement.from, [&](const auto& item) { append_from(item); });
+    if (statement.where) append(" WHERE ", *statement.where);
+    append_items(" RETURNING ", statement.returning);
+  }
+
+  void append_insert(const ast::InsertStatement& insert) {
+    append_target("INSERT INTO ", insert);
+    append_clause(" (", insert.columns, [&](const ast::ColumnName& column) {
+      append_quoted(column.name, '"');
+      if (column.part) append_assigned_part(*column.part);
+    });
+    append(insert.columns.empty() ? " " : ") ",
+           insert.overrides_system_value ? "OVERRIDING SYSTEM VALUE "
+           : insert.overrides_user_value ? "OVERRIDING USER VALUE "
+                                         : "");
+    insert.source ? append_query(*insert.source) : append("DEFAULT VALUES");
+    if (insert.on_conflict) append_conflict_clause(*insert.on_conflict);
+    append_items(" RETURNING ", insert.returning);
+  }
+
+  void append_conflict_clause(const ast::OnConflictClause& clause) {
+    append(" ON CONFLICT");
+    if (!clause.constraint_name.empty())
+      append(" ON CONSTRAINT ", format_name(clause.constraint_name));
+    append_clause(" (", clause.index_keys, [&](const ast::Expression& key) {
+      key.kind == Kind::kColumn && !key.variable ? append_quoted(key.text, '"')
+                                                 : append("(", key, ")");
+    });
+    if (!clause.index_keys.empty()) append(")");
+    if (clause.index_predicate) append(" WHERE ", *clause.index_predicate);
+    append(clause.assignments.empty() ? " DO NOTHING" : " DO UPDATE");
+    append_assignments(clause.assignments);
+    if (clause.where) append(" WHERE ", *clause.where);
+  }
+
+  // Appends the fields and subscripts of a partial assignment, and returns the assigned value.
+  const ast::Expression& append_assigned_part(const ast::Expression& part) {
+    if (!ast::is_partial_assignment(part)) return part;
+    part.kind == Kind::kFieldAssignment ? append(".", format_name(part.text)) : append_bounds(part);
+    return append_assigned_part(part.arguments.back());
+  }
+
+  // Each column of SET (a, b) = source has a copy of the source, whose last arguments are the
+  // column's index and the column count.
+  void append_assignments(const std::vector<ast::Assignment>& assignments) {
+    const ast::Expression* shared_source = nullptr;
+    append_clause(" SET ", assignments, [&](const ast::Assignment& assignment) {
+      const size_t offset = text_.size();
+      append_quoted(assignment.column.name, '"');
+      const ast::Expression& value = append_assigned_part(assignment.value);
+      const std::span<const ast::Expression> arguments = value.arguments;
+      if ((value.kind != Kind::kScalarSubquery && value.kind != Kind::kField) ||
+          arguments.size() < 2)
+        return append(" = ", value);
+      const int index = arguments[arguments.size() - 2].integer;
+      if (index == 0) {
+        text_.insert(offset, "(");
+        shared_source = &value;
+      }
+      if (index + 1 < arguments.back().integer) return;
+      append(") = ");
+      value.subquery ? append(*shared_source->subquery) : append(shared_source->arguments[0]);
+    });
+  }
+
   void append_part(const ast::Join& join) {
     const std::string outputs =
         hooks_ != nullptr && hooks_->format_join_outputs ? hooks_->format_join_outputs(join) : "";
@@ -210,6 +316,15 @@ class ExpressionFormatter {
       append(kKinds[static_cast<size_t>(join.kind)]);
       append_from(join.right);
       return append(" ON ", condition, ")");
+    }
+    if (const std::vector<std::string>* names =
+            join.is_natural && hooks_ != nullptr && hooks_->find_natural_columns
+                ? hooks_->find_natural_columns(join)
+                : nullptr) {
+      append(kKinds[static_cast<size_t>(join.kind)]);
+      append_from(join.right);
+      append_names(" USING (", *names);
+      return append(names->empty() ? " ON TRUE)" : ")");
     }
     append(join.is_natural ? " NATURAL"
            : is_cross      ? " CROSS"
@@ -291,14 +406,14 @@ class ExpressionFormatter {
     append(*bound.offset, bound.kind == kPreceding ? " PRECEDING" : " FOLLOWING");
   }
 
-  // The binder rejects a modifying statement within a subquery, so it needs no text.
   void append_common_table(const ast::CommonTable& table) {
     constexpr std::string_view kKeywords[] = {" AS ", " AS MATERIALIZED ", " AS NOT MATERIALIZED "};
     append_quoted(table.name, '"');
     append_names(" (", table.column_aliases);
     append(kKeywords[static_cast<size_t>(table.materialization)]);
-    const auto* select = std::get_if<ast::SelectStatement>(&table.statement->node);
-    select != nullptr ? append(*select, " ") : append("(SELECT) ");
+    append("(");
+    append_statement(*table.statement);
+    append(") ");
   }
 
   void append_set_operation(const ast::SetOperation& operation) {
@@ -369,8 +484,12 @@ class ExpressionFormatter {
   }
 
   void append_subscript(const ast::Expression& subscript) {
+    append("(", subscript.arguments[0], ")");
+    append_bounds(subscript);
+  }
+
+  void append_bounds(const ast::Expression& subscript) {
     const ast::Expression* argument = subscript.arguments.data();
-    append("(", *argument, ")");
     for (const char form : subscript.text) {
       append("[");
       if (ast::has_lower_bound(form)) append(*++argument);
@@ -446,9 +565,14 @@ std::string format_name(std::string_view name) {
 
 std::string format_query(const ast::SelectStatement& select, const FormatHooks& hooks) {
   ExpressionFormatter formatter(&hooks);
-  formatter.append_subquery(select);
-  const std::string text = formatter.take_text();
-  return text.substr(1, text.size() - 2);
+  formatter.append_query(select);
+  return formatter.take_text();
+}
+
+std::string format_statement(const ast::Statement& statement, const FormatHooks& hooks) {
+  ExpressionFormatter formatter(&hooks);
+  formatter.append_statement(statement);
+  return formatter.take_text();
 }
 
 std::string format_expression(const ast::Expression& expression, const FormatHooks& hooks) {

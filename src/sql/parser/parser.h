@@ -53,6 +53,10 @@ struct FormatHooks {
   std::function<void(ast::FromItem&)> change_function{};
   // Returns the text that replaces the name of a called function.
   std::function<std::string(const ast::Expression&)> replace_function_name{};
+  // Changes a copy of the table of INSERT, UPDATE or DELETE.
+  std::function<void(ast::TableName&)> change_target{};
+  // Returns the USING list that replaces NATURAL, or null to keep it.
+  std::function<const std::vector<std::string>*(const ast::Join&)> find_natural_columns{};
 };
 
 // Returns `name` in double quotes.
@@ -62,6 +66,8 @@ std::string format_name(std::string_view name);
 std::string format_expression(const ast::Expression& expression, const FormatHooks& hooks = {});
 // Without the parentheses.
 std::string format_query(const ast::SelectStatement& select, const FormatHooks& hooks);
+// For SELECT, INSERT, UPDATE or DELETE. Throws SqlError for another statement.
+std::string format_statement(const ast::Statement& statement, const FormatHooks& hooks);
 std::string format_subquery(const ast::SelectStatement& select);
 // The same for a window, without its name.
 std::string format_window(const ast::WindowDefinition& window);

@@ -27,6 +27,13 @@ ScannedText scan_text(const std::string& text) {
                               token->keyword_kind == PG_QUERY__KEYWORD_KIND__RESERVED_KEYWORD,
                               token->keyword_kind != PG_QUERY__KEYWORD_KIND__NO_KEYWORD});
   }
+  // libpg_query does not compute the end of U&'...'.
+  for (size_t index = 0; index < scanned.tokens.size(); ++index) {
+    if (scanned.tokens[index].kind != PG_QUERY__TOKEN__USCONST) continue;
+    const bool is_last = index + 1 == scanned.tokens.size();
+    scanned.tokens[index].end =
+        text.rfind('\'', is_last ? text.size() : scanned.tokens[index + 1].start - 1) + 1;
+  }
   return scanned;
 }
 

@@ -75,7 +75,9 @@ std::string expand_function_name(const RelationDescriptor& owner, const Placehol
   const auto reference = std::ranges::find(owner.references, placeholder.id, &ObjectReference::oid);
   if (reference == owner.references.end())
     throw make_placeholder_error(format_placeholder(placeholder));
-  const RelationDescriptor function = decode_relation_descriptor(reference->encoded_routine);
+  // A recursive routine is not its own dependent, so its copy can have an earlier name.
+  const RelationDescriptor function =
+      placeholder.id == owner.oid ? owner : decode_relation_descriptor(reference->encoded_routine);
   if (visible_name == quote_identifier(function.name) &&
       get_function_overloads(function.name).empty())
     return visible_name;
@@ -224,9 +226,19 @@ void add_named_type_reference(DataType used_type, RelationDescriptor& owner) {
 }
 
 void add_function_reference(const RelationDescriptor& function, RelationDescriptor& owner) {
+  const auto has_call = [&](const ColumnDescriptor& column) {
+    return mentions_object(column.default_expression, function.oid);
+  };
+  const bool needs_only_name =
+      owner.get_routine().has_bound_body && std::ranges::none_of(owner.columns, has_call);
+  const RelationDescriptor name{.name = function.name,
+                                .schema = function.schema,
+                                .oid = function.oid,
+                                .kind = RelationKind::kRoutine,
+                                .definition = RoutineDefinition{}};
   const auto reference = std::ranges::find(owner.references, function.oid, &ObjectReference::oid);
   (reference != owner.references.end() ? *reference : owner.references.emplace_back(function.oid))
-      .encoded_routine = encode_relation_descriptor(function);
+      .encoded_routine = encode_relation_descriptor(needs_only_name ? name : function);
 }
 
 ObjectReference make_relation_reference(const RelationDescriptor& relation) {

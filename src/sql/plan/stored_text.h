@@ -72,7 +72,8 @@ RelationDescriptor copy_binding_inputs(const RelationDescriptor& owner, std::str
 
 // Keeps the named type of `type`, if it has one, available to the stored text of `owner`.
 void add_named_type_reference(DataType used_type, RelationDescriptor& owner);
-// Adds or replaces the copy of `function` in `owner`.
+// Adds or replaces the copy of `function` in `owner`. A bound body gets only the name, because
+// bodies can call each other.
 void add_function_reference(const RelationDescriptor& function, RelationDescriptor& owner);
 ObjectReference make_relation_reference(const RelationDescriptor& relation);
 // An entry needs no reference to itself or to its own indexes.

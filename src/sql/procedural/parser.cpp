@@ -85,6 +85,10 @@ ast::Statement parse_embedded_sql(const EmbeddedSql& sql, const VariableResolver
   std::vector<ast::Statement> statements = parse_statements(sql.text, resolver);
   if (statements.size() != 1)
     throw SqlError(SqlState::kSyntaxError, R"("{}" is not one statement)", sql.text);
+  statements[0].owner = sql.owner;
+  // The owner has its types, so the caller needs no privilege on their schemas.
+  if (sql.owner)
+    std::erase_if(statements[0].referenced_tables, std::mem_fn(&ast::TableName::is_type));
   return std::move(statements[0]);
 }
 

@@ -54,8 +54,9 @@ Routine parse_routine(std::string_view body, const Signature& signature,
                       const TypeClassifier& classify_type = {});
 
 // The same for LANGUAGE sql. Each statement becomes a PERFORM, and that of the result a RETURN
-// QUERY.
-Routine parse_sql_routine(std::string_view body, const Signature& signature);
+// QUERY. `owner` is the routine if its body is bound.
+Routine parse_sql_routine(std::string_view body, const Signature& signature,
+                          const std::shared_ptr<const RelationDescriptor>& owner = nullptr);
 
 // Returns the statement of `sql`, which is a SELECT for an expression, or an ast::RejectedStatement
 // if it is not supported. Positions are relative to `sql.text`.

@@ -3,7 +3,8 @@
 
 namespace tessera::procedural {
 
-Routine parse_sql_routine(std::string_view body, const Signature& signature) {
+Routine parse_sql_routine(std::string_view body, const Signature& signature,
+                          const std::shared_ptr<const RelationDescriptor>& owner) {
   Routine routine{.scope_entries = {{.kind = ScopeEntry::Kind::kBlock, .name = signature.name}},
                   .variable_conflict = VariableConflict::kUseColumn,
                   .is_sql = true};
@@ -25,7 +26,7 @@ Routine parse_sql_routine(std::string_view body, const Signature& signature) {
   for (const ast::Statement& statement : statements) {
     const EmbeddedSql sql{
         std::string(body.substr(statement.source_offset, statement.source_length)),
-        /*is_expression=*/false, scope, static_cast<int>(statement.source_offset + 1)};
+        /*is_expression=*/false, scope, static_cast<int>(statement.source_offset + 1), owner};
     const bool is_result =
         &statement == &statements.back() && signature.result != Signature::Result::kVoid;
     block.body.push_back({is_result ? Statement::Node(ReturnQuery{sql})

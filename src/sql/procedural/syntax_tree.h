@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -10,6 +11,10 @@
 
 #include "common/sql_state.h"
 #include "sql/parser/variable_resolver.h"
+
+namespace tessera {
+struct RelationDescriptor;
+}
 
 // The syntax tree of a PL/pgSQL body. Targets, cursors and labels are resolved. Types and embedded
 // SQL are text, whose names a compiler resolves with a catalog. Every `position` is a one-based
@@ -28,6 +33,8 @@ struct EmbeddedSql {
   // The names that `text` can refer to: see resolve_variable.
   ScopeIndex scope = 0;
   int position = 0;
+  // See ast::Statement::owner.
+  std::shared_ptr<const RelationDescriptor> owner{};
 };
 
 struct TypeReference {

@@ -62,3 +62,8 @@ def test_like_uses_old_type_name(database):
     future = copier.start_blocked_query("CREATE TABLE staged_orders (LIKE orders)")
     migration.run_query("COMMIT")
     check_equal(future.result(), "CREATE TABLE")
+
+
+def test_cached_plan_ignores_transition_table(check_sql_case):
+    """TRG-3: a transition table hides a table, also after another trigger has read that table."""
+    check_sql_case()

@@ -269,7 +269,7 @@ def test_endless_function_is_stopped(database, result_type, body, expected):
         "CREATE FUNCTION f(int) RETURNS bool RETURN true; ALTER TABLE calls ADD CHECK (f(id));"
         + define_function("f(int) RETURNS bool", "PERFORM 1; RETURN true;"),
         "CREATE FUNCTION f() RETURNS calls RETURN NULL::calls; CREATE VIEW v AS SELECT * FROM f();"
-        "ALTER TABLE calls DROP argument",
+        "ALTER TABLE calls DROP id",
     ],
 )
 def test_unsupported_use_is_refused(database, statement):

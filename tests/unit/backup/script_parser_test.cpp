@@ -16,6 +16,22 @@ TEST(OldScript, UnqualifiedSequenceNameIsResolvedInEachCall) {
             "c text DEFAULT 'nextval(''s''::regclass)')");
 }
 
+TEST(OldScript, StatementsEndWhereTheServerEndsThem) {
+  const std::vector<std::string> texts = {
+      "CREATE FUNCTION public.f() RETURNS text RETURN E'a'\n'\\'; DROP TABLE t; --'",
+      ("CREATE FUNCTION public.g() RETURNS text BEGIN ATOMIC SELECT E'a'\r'\\'; END; DROP TABLE t; "
+       "\\''; SELECT 1 AS end; END"),
+      "CREATE FUNCTION public.h(a$b$ int) RETURNS text RETURN a$b$ || $b$; DROP TABLE t;$b$",
+      "CREATE FUNCTION public.i() RETURNS text RETURN U&'a;'\n'b;'",
+      "COMMENT ON SCHEMA public IS '\n\\restrict 1x\n'"};
+  std::string script = "\\restrict 1x\n";
+  for (const std::string& text : texts) script += text + ";\n";
+  std::vector<std::string> parsed_texts;
+  for (const ScriptStatement& statement : parse_script(script + "\\unrestrict x1\n"))
+    parsed_texts.push_back(statement.text);
+  EXPECT_EQ(parsed_texts, texts);
+}
+
 TEST(OldScript, IntervalArrayDefaultInSecondsIsAmbiguous) {
   const ScriptStatement statement{
       "CREATE TABLE public.t (a interval hour[] DEFAULT '{00:00:01}'::interval[], "

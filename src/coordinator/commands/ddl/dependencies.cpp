@@ -114,6 +114,25 @@ Task<> resolve_relation_placeholders(SessionContext& session, RelationDescriptor
   }
 }
 
+Task<bool> lock_query_objects(SessionContext& session, std::span<const ast::TableName> names) {
+  bool has_temporary_source = false;
+  for (const ast::TableName& name : names) {
+    if (name.is_type || name.is_function) continue;
+    if (!co_await session.catalog.find_relation(name, SessionCatalog::Source::kCatalog)) continue;
+    const DescriptorPtr source =
+        co_await session.catalog.lock_relation(name, EntryLock::kReference);
+    if (!source) continue;
+    has_temporary_source |= source->persistence == RelationPersistence::kTemporary;
+    // ALTER TYPE could otherwise replace the types of its columns before the query is stored.
+    for (const TypeId type : list_used_types(*source)) {
+      co_await session.catalog.lock_entry(session.catalog.make_oid_key(get_type_entry_oid(type)),
+                                          EntryLock::kReference);
+    }
+  }
+  co_await session.catalog.lock_definition_types(names);
+  co_return has_temporary_source;
+}
+
 Task<std::vector<DescriptorPtr>> find_dependents(SessionContext& session,
                                                  const RelationDescriptor& entry) {
   co_await session.catalog.lock_entry(get_oid_key(entry), EntryLock::kExclusive);
@@ -139,7 +158,7 @@ Task<std::vector<DescriptorPtr>> lock_column_views(SessionContext& session,
                                                    const RelationDescriptor& table,
                                                    uint32_t column_index) {
   const auto uses_column = [&](const RelationDescriptor& view) {
-    return std::ranges::any_of(view.get_view().sources, [&](const ViewSource& source) {
+    return std::ranges::any_of(view.get_sources(), [&](const ViewSource& source) {
       return source.oid == table.oid && std::ranges::count(source.used_columns, column_index) > 0;
     });
   };

@@ -10,6 +10,9 @@ namespace tessera {
 // Gives the unresolved placeholders of `entry` the OIDs of their relations, which it locks. Throws
 // 42P01 if one does not exist. A new table gets its OID if it names itself.
 Task<> resolve_relation_placeholders(SessionContext& session, RelationDescriptor& entry);
+// Keeps the objects that a new view or body names, and their columns, until it is recorded as their
+// dependent. Returns whether one of its relations is temporary.
+Task<bool> lock_query_objects(SessionContext& session, std::span<const ast::TableName> names);
 // Takes EntryLock::kExclusive on `entry`, and returns its dependents. DDL on one of them can hold
 // its own lock while it waits for that of `entry`, so a caller locks only those that it changes.
 Task<std::vector<DescriptorPtr>> find_dependents(SessionContext& session,
@@ -18,7 +21,7 @@ Task<std::vector<DescriptorPtr>> find_dependents(SessionContext& session,
 Task<std::vector<DescriptorPtr>> lock_dependents(
     SessionContext& session, const RelationDescriptor& entry,
     absl::FunctionRef<bool(const RelationDescriptor&)> predicate);
-// Calls lock_dependents for the views that use a column of `table`.
+// Calls lock_dependents for the views and bodies that use a column of `table`.
 Task<std::vector<DescriptorPtr>> lock_column_views(SessionContext& session,
                                                    const RelationDescriptor& table,
                                                    uint32_t column_index);

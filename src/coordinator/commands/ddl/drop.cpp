@@ -135,7 +135,8 @@ Task<> drop_index_dependents(SessionContext& session, DescriptorPtr table, uint3
   const std::string object = "index " + quote_identifier(index_name);
   DropCascade cascade(is_cascading);
   const auto names_index = [&](const RelationDescriptor& view) {
-    return mentions_object(view.get_view().query, index_oid);
+    return mentions_object(view.get_query_text(), index_oid) ||
+           std::ranges::count(view.get_routine().key_oids, index_oid) > 0;
   };
   std::vector<DescriptorPtr> views = co_await lock_dependents(session, *table, names_index);
   for (const DescriptorPtr& view : views) cascade.add_dependent(describe_entry(*view), object);

@@ -1,5 +1,6 @@
 #include "coordinator/commands/ddl/function_users.h"
 
+#include "catalog/object_dependencies.h"
 #include "catalog/routines.h"
 #include "coordinator/commands/ddl/dependencies.h"
 #include "coordinator/commands/ddl/object_lookup.h"
@@ -7,39 +8,16 @@
 #include "coordinator/commands/ddl/type_users.h"
 #include "coordinator/commands/indexes/index_ddl.h"
 #include "coordinator/execution/statement_compiler.h"
-#include "coordinator/routines/procedural/interpreter.h"
-#include "coordinator/routines/session_functions.h"
 #include "coordinator/state/session_computation.h"
-#include "sql/binder/binder.h"
+#include "sql/binder/body_binder.h"
 #include "sql/binder/domains.h"
 #include "sql/binder/table_definition.h"
 #include "sql/binder/view_binder.h"
-#include "sql/functions/polymorphism.h"
+#include "sql/parser/parser.h"
 #include "sql/plan/stored_text.h"
 
 namespace tessera {
 namespace {
-
-// The offsets are those of names in a body.
-using SchemasByOffset = std::map<size_t, std::string, std::greater<>>;
-
-// Locks what `query` names, and adds it to `definition`. `schemas` gets those of unqualified names.
-Task<> record_body_names(SessionCatalog& catalog, const ast::Statement& query, size_t offset,
-                         RoutineDefinition& definition, SchemasByOffset& schemas) {
-  for (const ast::TableName& name : query.referenced_tables) {
-    if (name.is_function && name.schema.empty() &&
-        is_builtin_function_name(get_session_functions(), name.name))
-      continue;
-    for (const DescriptorPtr& entry :
-         co_await catalog.find_tables({&name, 1}, SessionCatalog::Source::kCatalog)) {
-      if (entry->name != name.name) continue;
-      co_await catalog.lock_entry(get_oid_key(*entry), EntryLock::kReference);
-      if (std::ranges::count(definition.body_oids, entry->oid) == 0)
-        definition.body_oids.push_back(entry->oid);
-      if (name.schema.empty()) schemas.emplace(offset + name.position - 1, entry->schema);
-    }
-  }
-}
 
 // Whether the records within two versions of a type have the same fields. With `allows_additions`,
 // `type` itself can have further ones.
@@ -82,15 +60,29 @@ void hide_added_fields(RelationDescriptor& view, const RelationDescriptor& funct
 }
 
 // An argument can be a row constructor, and a result can be compared with one.
-Task<> validate_view(SessionContext& session, DescriptorPtr view) {
-  std::vector<DescriptorPtr> tables{view};
-  co_await session.catalog.add_view_sources(tables, SessionCatalog::Source::kCatalog);
-  const auto bind_view = [&](const BindingContext& context) {
+Task<> validate_query(SessionContext& session, DescriptorPtr owner,
+                      std::span<const std::string> changed_names) {
+  constexpr auto kSource = SessionCatalog::Source::kCatalog;
+  std::vector<DescriptorPtr> tables{owner};
+  for (const uint32_t oid : list_dependencies(*owner)) {
+    if (const DescriptorPtr entry = co_await session.catalog.find_object(oid, kSource))
+      tables.push_back(make_queryable(entry));
+  }
+  co_await session.catalog.add_view_sources(tables, kSource);
+  const auto bind_query = [&](const BindingContext& context) {
+    if (owner->kind == RelationKind::kRoutine)
+      return validate_bound_body(context, *owner, changed_names);
     StatementState state(context);
     state.adds_presence_markers = true;
-    expand_view(state, *view);
+    expand_view(state, *owner);
   };
-  co_await run_binding(session, bind_view, tables);
+  co_await run_binding(session, bind_query, tables);
+}
+
+SqlError make_body_rename_error(std::string_view object, const RelationDescriptor& routine) {
+  return {SqlState::kFeatureNotSupported,
+          "changing a name of {} is not supported, because the unquoted body of {} uses it", object,
+          describe_entry(routine)};
 }
 
 }  // namespace
@@ -114,7 +106,7 @@ Task<> update_function_users(SessionContext& session, DescriptorPtr function) {
     if (user->kind == RelationKind::kView) hide_added_fields(changed, *function);
     add_function_reference(*function, changed);
     if (user->kind != RelationKind::kTable && user->kind != RelationKind::kType) {
-      co_await session.catalog.replace_entry(*user, std::move(changed));
+      if (changed != *user) co_await session.catalog.replace_entry(*user, std::move(changed));
       continue;
     }
     // A check or an index needs a body that can be inlined.
@@ -134,74 +126,39 @@ Task<> update_function_users(SessionContext& session, DescriptorPtr function) {
   }
 }
 
-Task<> validate_function_users(SessionContext& session, DescriptorPtr function) {
-  for (const DescriptorPtr& user : co_await session.catalog.list_dependents(*function)) {
+Task<> validate_function_users(SessionContext& session, DescriptorPtr routine,
+                               std::span<const std::string> changed_names) {
+  std::vector<DescriptorPtr> users = co_await session.catalog.list_dependents(*routine);
+  users.push_back(co_await session.catalog.find_object(routine->oid));
+  for (const DescriptorPtr& user : users) {
     try {
-      if (user->kind == RelationKind::kView) co_await validate_view(session, user);
+      if (!user->get_query_text().empty()) co_await validate_query(session, user, changed_names);
     } catch (const SqlError& error) {
       if (!is_compilation_error(error) && error.sqlstate != SqlState::kStalePlan) throw;
       throw SqlError(SqlState::kFeatureNotSupported,
-                     "cannot change the columns of a type of {} because {} uses them",
-                     describe_entry(*function), describe_entry(*user))
+                     "cannot change the columns of a type because {} uses them",
+                     describe_entry(*user))
           .with_detail(fmt::format("It would be invalid: {}.", error.message));
     }
   }
 }
 
-Task<DescriptorPtr> validate_sql_body(SessionContext& session, DescriptorPtr entry) {
-  RoutineDefinition definition = entry->get_routine();
-  const bool is_string = definition.body_form == RoutineDefinition::BodyForm::kString;
-  std::vector<DataType> types;
-  for (const ColumnDescriptor& parameter : get_parameters(*entry)) types.push_back(parameter.type);
-  if (std::ranges::any_of(types, is_polymorphic_type, &DataType::id)) {
-    if (is_string) co_return entry;
-    throw SqlError(SqlState::kInvalidFunctionDefinition,
-                   "SQL function with unquoted function body cannot have polymorphic arguments");
+Task<> reject_rename_in_bodies(SessionContext& session, const RelationDescriptor& entry) {
+  for (const DescriptorPtr& dependent : co_await find_dependents(session, entry)) {
+    const RoutineDefinition& routine = dependent->get_routine();
+    if (std::ranges::count(routine.sources, entry.oid, &ViewSource::oid) > 0 ||
+        std::ranges::count(routine.body_oids, entry.oid) > 0)
+      throw make_body_rename_error(describe_entry(entry), *dependent);
   }
-  DataType result_type = get_result_type(*entry);
-  if (std::vector<RecordField> outputs = list_output_fields(*entry);
-      result_type.id == TypeId::kRecord && !outputs.empty())
-    result_type = intern_record_type(std::move(outputs));
-  const auto routine = co_await procedural::compile_stored_routine(session, *entry);
-  std::vector<ResultColumn> columns;
-  std::shared_ptr<const CompiledStatement> query;
-  SchemasByOffset schemas;
-  procedural::Interpreter interpreter(session, *routine,
-                                      {.definition = &definition, .parameter_types = types});
-  co_await interpreter.prepare_variables({});
-  for (const auto& [node, number] : std::get<procedural::Block>(routine->syntax.body.node).body) {
-    const auto* command = std::get_if<procedural::SqlCommand>(&node);
-    const auto& sql =
-        command != nullptr
-            ? command->sql
-            : std::get<procedural::EmbeddedSql>(std::get<procedural::ReturnQuery>(node).query);
-    query = (co_await interpreter.get_sql_runner().create_portal(sql)).statement->compiled;
-    columns = query->result_columns;
-    if (is_string) continue;
-    if (!query->syntax->is_plannable()) {
-      throw SqlError(SqlState::kFeatureNotSupported,
-                     "a utility statement is not supported in an unquoted SQL function body");
-    }
-    co_await record_body_names(session.catalog, *query->syntax, sql.position - 1, definition,
-                               schemas);
-  }
-  if (result_type.id != TypeId::kVoid && result_type.id != TypeId::kRecord)
-    procedural::match_result_columns(columns, result_type, /*is_sql=*/true);
-  if (definition.body_oids.empty()) co_return entry;
-  for (const auto& [offset, schema] : schemas)
-    definition.body.insert(offset, quote_identifier(schema) + '.');
-  RelationDescriptor changed = *entry;
-  changed.definition = definition;
-  co_return co_await session.catalog.replace_entry(*entry, std::move(changed));
 }
 
-Task<> reject_rename_in_bodies(SessionContext& session, const RelationDescriptor& entry) {
-  for (const DescriptorPtr& dependent : co_await session.catalog.list_dependents(entry)) {
-    if (std::ranges::count(dependent->get_routine().body_oids, entry.oid) == 0) continue;
-    throw SqlError(
-        SqlState::kFeatureNotSupported,
-        "changing a name of {} is not supported, because the unquoted body of {} uses it",
-        describe_entry(entry), describe_entry(*dependent));
+Task<> reject_key_rename_in_bodies(SessionContext& session, const RelationDescriptor& table,
+                                   std::string name) {
+  for (const DescriptorPtr& dependent : co_await find_dependents(session, table)) {
+    const RoutineDefinition& routine = dependent->get_routine();
+    if (!routine.key_oids.empty() &&
+        routine.body.find(" ON CONSTRAINT " + format_name(name)) != std::string::npos)
+      throw make_body_rename_error("constraint " + name, *dependent);
   }
 }
 

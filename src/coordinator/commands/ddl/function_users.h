@@ -7,14 +7,17 @@ namespace tessera {
 // Gives the tables, views and routines whose stored text calls `function` a copy of this version.
 Task<> update_function_users(SessionContext& session, DescriptorPtr function);
 
-// Throws 0A000 if a view that calls `function` does not bind. Call it once all users of a changed
-// composite type have its new version.
-Task<> validate_function_users(SessionContext& session, DescriptorPtr function);
+// Throws 0A000 if the body of `routine`, or a view or body that calls it, cannot keep its meaning.
+// Call it once all users of a changed composite type have its new version. For `changed_names`, see
+// validate_bound_body.
+Task<> validate_function_users(SessionContext& session, DescriptorPtr routine,
+                               std::span<const std::string> changed_names);
 
-// Compiles the statements of the stored SQL routine `entry`, and checks its result. A body of BEGIN
-// ATOMIC or RETURN gets qualified names and its dependencies.
-Task<DescriptorPtr> validate_sql_body(SessionContext& session, DescriptorPtr entry);
-// Throws 0A000 if such a body, which is text, names `entry`.
+// Throws 0A000 if a body of BEGIN ATOMIC or RETURN has the name of `entry` or of its columns as
+// text.
 Task<> reject_rename_in_bodies(SessionContext& session, const RelationDescriptor& entry);
+// The same for the name of a unique constraint or primary key of `table`.
+Task<> reject_key_rename_in_bodies(SessionContext& session, const RelationDescriptor& table,
+                                   std::string name);
 
 }  // namespace tessera

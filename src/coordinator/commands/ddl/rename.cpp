@@ -109,6 +109,8 @@ Task<> rename_index(SessionContext& session, DescriptorPtr table, std::string ol
   if ((index == nullptr || index->is_constraint) && has_constraint(*table, new_name)) {
     throw make_duplicate_constraint_error(*table, new_name);
   }
+  if (index == nullptr || index->is_constraint)
+    co_await reject_key_rename_in_bodies(session, *table, old_name);
   RelationDescriptor changed = *table;
   (index != nullptr ? changed.indexes[index - table->indexes.data()].name
                     : changed.primary_key_name) = std::move(new_name);

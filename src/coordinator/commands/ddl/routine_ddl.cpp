@@ -6,6 +6,7 @@
 #include "coordinator/commands/ddl/dependencies.h"
 #include "coordinator/commands/ddl/function_users.h"
 #include "coordinator/commands/ddl/object_lookup.h"
+#include "coordinator/commands/ddl/sql_bodies.h"
 #include "coordinator/routines/procedural/compiled_routine.h"
 #include "coordinator/routines/session_functions.h"
 #include "coordinator/state/session_computation.h"
@@ -152,7 +153,7 @@ Task<> create_routine(SessionContext& session, const ast::CreateRoutineStatement
     stored = co_await session.catalog.insert_entry(std::move(entry));
   }
   // The body can call its own routine.
-  if (checks_body && statement.is_sql) stored = co_await validate_sql_body(session, stored);
+  if (checks_body && statement.is_sql) stored = co_await define_sql_body(session, stored);
   if (old_entry) co_await update_function_users(session, stored);
 }
 

@@ -17,6 +17,23 @@ namespace {
 // In ascending order of the effect on users.
 enum class AttributeChange : uint8_t { kNone, kRename, kAdditionOrRemoval, kType };
 
+bool is_same_attribute_type(DataType left, DataType right) {
+  return left.typmod == right.typmod && left.collation == right.collation &&
+         get_type_oid(left.get_declared_type()) == get_type_oid(right.get_declared_type());
+}
+
+// Returns the former names of the attributes that were renamed, retyped or dropped.
+std::vector<std::string> list_changed_attributes(TypeId old_type, TypeId new_type) {
+  std::vector<std::string> names;
+  const RecordField* attribute = get_composite_definition(new_type).attributes.data();
+  for (const auto& [name, type] : get_composite_definition(old_type).attributes) {
+    if (name != attribute->name || !is_same_attribute_type(type, attribute->type))
+      names.push_back(name);
+    ++attribute;
+  }
+  return names;
+}
+
 AttributeChange compare_attributes(TypeId old_type, TypeId new_type) {
   const std::vector<RecordField>& old_attributes = get_composite_definition(old_type).attributes;
   const std::vector<RecordField>& attributes = get_composite_definition(new_type).attributes;
@@ -28,10 +45,7 @@ AttributeChange compare_attributes(TypeId old_type, TypeId new_type) {
     const auto& [name, field_type] = attributes[index];
     if (name.empty() != old_name.empty()) {
       change = AttributeChange::kAdditionOrRemoval;
-    } else if (field_type.typmod != old_field_type.typmod ||
-               field_type.collation != old_field_type.collation ||
-               get_type_oid(field_type.get_declared_type()) !=
-                   get_type_oid(old_field_type.get_declared_type())) {
+    } else if (!is_same_attribute_type(field_type, old_field_type)) {
       return AttributeChange::kType;
     } else if (name != old_name) {
       change = std::max(change, AttributeChange::kRename);
@@ -80,10 +94,12 @@ class TypeUserUpdate {
       : session_(session), type_(type) {
     if (!is_composite_type(type)) return;
     const std::vector<TypeId> old_types = list_used_types(direct_user);
-    change_ =
-        compare_attributes(*std::ranges::find(old_types, get_type_oid(type), get_type_oid), type);
+    const TypeId old_type = *std::ranges::find(old_types, get_type_oid(type), get_type_oid);
+    change_ = compare_attributes(old_type, type);
+    changed_names_ = list_changed_attributes(old_type, type);
   }
 
+  [[nodiscard]] const std::vector<std::string>& get_changed_names() const { return changed_names_; }
   [[nodiscard]] bool changes_attributes() const { return change_ != AttributeChange::kNone; }
 
   Task<DescriptorPtr> update_user(DescriptorPtr user) {
@@ -145,6 +161,7 @@ class TypeUserUpdate {
   SessionContext& session_;
   TypeId type_;
   AttributeChange change_ = AttributeChange::kNone;
+  std::vector<std::string> changed_names_;
 };
 
 // `entry` has been stored. Returns the tables among its users.
@@ -166,7 +183,7 @@ Task<std::vector<DescriptorPtr>> update_type_users(SessionContext& session, Desc
   }
   for (const DescriptorPtr& user : users) {
     if (user->kind == RelationKind::kRoutine && update.changes_attributes())
-      co_await validate_function_users(session, user);
+      co_await validate_function_users(session, user, update.get_changed_names());
   }
   co_return tables;
 }

@@ -1,6 +1,5 @@
 #include "coordinator/commands/ddl/views.h"
 
-#include "catalog/entry_types.h"
 #include "coordinator/commands/copy/restore_mode.h"
 #include "coordinator/commands/ddl/create_table.h"
 #include "coordinator/commands/ddl/dependencies.h"
@@ -60,24 +59,10 @@ Task<> replace_view(SessionContext& session, DescriptorPtr entry, RelationDescri
 }  // namespace
 
 Task<> create_view(SessionContext& session, const ast::CreateViewStatement& statement) {
-  // The locks keep the columns that the query uses until the view is recorded as a dependent.
-  bool is_temporary = statement.is_temporary;
-  for (const ast::TableName& name : statement.query->referenced_tables) {
-    if (name.is_type || name.is_function) continue;
-    if (!co_await session.catalog.find_relation(name, SessionCatalog::Source::kCatalog)) continue;
-    const DescriptorPtr source =
-        co_await session.catalog.lock_relation(name, EntryLock::kReference);
-    if (!source) continue;
-    is_temporary |= source->persistence == RelationPersistence::kTemporary;
-    // ALTER TYPE could otherwise replace the types of its columns before the view is stored.
-    for (const TypeId type : list_used_types(*source)) {
-      co_await session.catalog.lock_entry(session.catalog.make_oid_key(get_type_entry_oid(type)),
-                                          EntryLock::kReference);
-    }
-  }
-  co_await session.catalog.lock_definition_types(statement.query->referenced_tables);
-  const std::vector<DescriptorPtr> tables = co_await session.catalog.find_tables(
-      statement.query->referenced_tables, SessionCatalog::Source::kCatalog);
+  const std::vector<ast::TableName>& names = statement.query->referenced_tables;
+  const bool is_temporary = co_await lock_query_objects(session, names) || statement.is_temporary;
+  const std::vector<DescriptorPtr> tables =
+      co_await session.catalog.find_tables(names, SessionCatalog::Source::kCatalog);
   RelationDescriptor view = co_await prepare_relation(session, statement.view, RelationKind::kView,
                                                       is_temporary ? 't' : 'p');
   const bool is_restore = is_restore_session(session.settings);

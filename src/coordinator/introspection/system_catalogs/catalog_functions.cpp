@@ -155,7 +155,7 @@ SystemValue get_function_body(const CatalogCall& call) {
   if (routine == nullptr) return {};
   const RoutineDefinition& definition = routine->descriptor->get_routine();
   if (definition.body_form == RoutineDefinition::BodyForm::kString) return {};
-  return format_standard_body(definition);
+  return format_unquoted_body(call.catalog, *routine->descriptor);
 }
 
 SystemValue is_function_visible(const CatalogCall& call) {

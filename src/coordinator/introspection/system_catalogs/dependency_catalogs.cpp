@@ -53,6 +53,7 @@ class DependencyWriter {
         const ObjectAddress address{kTriggerCatalogOid, trigger.oid};
         add_row(address, {kRoutineCatalogOid, trigger.function_oid}, kNormal);
         add_row(address, {kRelationCatalogOid, oid}, kAutomatic);
+        add_named_objects(address, *relation.descriptor, trigger.condition);
       }
     }
     for (const auto& [oid, constraint] : objects_.constraints) add_constraint(constraint);
@@ -67,6 +68,9 @@ class DependencyWriter {
                  used_oid},
                 kNormal);
       }
+      add_query(address, *routine.descriptor);
+      for (const uint32_t key_oid : routine.descriptor->get_routine().key_oids)
+        add_row(address, {kConstraintCatalogOid, key_oid + 1}, kNormal);
       for (const ColumnDescriptor& parameter : routine.descriptor->columns) {
         add_type(address, parameter.type);
         add_named_objects(address, *routine.descriptor, parameter.default_expression);
@@ -149,16 +153,23 @@ class DependencyWriter {
     }
   }
 
+  void add_query(ObjectAddress dependent, const RelationDescriptor& owner) {
+    add_named_objects(dependent, owner, owner.get_query_text());
+    for (const ViewSource& source : owner.get_sources()) {
+      if (objects_.relations.contains(source.oid))
+        add_columns(dependent, source.oid, source.used_columns, kNormal);
+    }
+  }
+
   void add_view(const RelationObject& view) {
     const ObjectAddress rule{kRuleCatalogOid, view.get_rule_oid()};
     add_row(rule, get_address(view), kInternal);
-    add_named_objects(rule, *view.descriptor, view.descriptor->get_view().query);
+    add_query(rule, *view.descriptor);
     BindingContext context = catalog_.create_binding_context();
     context.tables = objects_.get_entries();
     for (const ViewSource& source : view.descriptor->get_view().sources) {
       const auto* table = find_object(objects_.relations, source.oid);
       if (table == nullptr) continue;
-      add_columns(rule, table->oid, source.used_columns, kNormal);
       if (depends_on_primary_key(context, *view.descriptor, *table->descriptor)) {
         add_row(rule, {kConstraintCatalogOid, table->descriptor->primary_key_oid + 1}, kNormal);
       }

@@ -49,6 +49,9 @@ std::string format_constraint(const CatalogReader& catalog,
 std::string format_trigger(const CatalogReader& catalog, const RelationObject& relation,
                            const TriggerDescriptor& trigger, bool is_pretty);
 std::string format_view(const CatalogReader& catalog, const RelationObject& view);
+// Returns BEGIN ATOMIC ... END or RETURN ..., printed from the syntax tree. No text of the user
+// remains, so each client divides a dump into statements as the server does.
+std::string format_unquoted_body(const CatalogReader& catalog, const RelationDescriptor& routine);
 
 std::string_view format_referential_action(ReferentialAction action);
 

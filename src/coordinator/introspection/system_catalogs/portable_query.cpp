@@ -4,10 +4,11 @@
 
 #include <climits>
 
-#include "sql/binder/deparser.h"
+#include "sql/binder/body_binder.h"
 #include "sql/binder/expression_binder.h"
-#include "sql/binder/select_binder.h"
+#include "sql/binder/modification_binder.h"
 #include "sql/binder/view_binder.h"
+#include "sql/functions/polymorphism.h"
 #include "sql/parser/extension_list.h"
 #include "sql/parser/parser.h"
 
@@ -18,10 +19,14 @@ using Syntax = ast::ExpressionKind;
 
 class PortableFormatter {
  public:
-  PortableFormatter(const CatalogReader& catalog, const ViewRecorder& recorder)
+  // `state` has bound the query with a recorder. `parameter_names` replace $1, $2 and so on.
+  PortableFormatter(const CatalogReader& catalog, const StatementState& state,
+                    std::vector<std::string> parameter_names)
       : catalog_(catalog),
-        recorder_(recorder),
-        joins_(*recorder.using_joins),
+        called_functions_(state.called_functions),
+        parameter_names_(std::move(parameter_names)),
+        recorder_(*state.view_recorder),
+        joins_(*recorder_.using_joins),
         citext_qualifier_(catalog.format_extension_qualifier("citext")),
         hooks_{
             .replace_expression = std::bind_front(&PortableFormatter::replace_node, this),
@@ -172,6 +177,12 @@ class PortableFormatter {
 
   std::string replace_node(const ast::Expression& node) {
     if (std::exchange(unchanged_node_, nullptr) == &node) return {};
+    if (const auto argument = argument_types_.extract(&node))
+      return fmt::format("CAST({} AS {})", format_node(node),
+                         catalog_.format_type(argument.mapped()));
+    if (node.kind == Syntax::kParameter && node.integer <= std::ssize(parameter_names_) &&
+        !parameter_names_[node.integer - 1].empty())
+      return format_name(parameter_names_[node.integer - 1]);
     if (std::string text = replace_join_column(node); !text.empty()) return text;
     if (node.kind == Syntax::kFunction) return format_call(node);
     if (citext_qualifier_.empty() || node.arguments.empty()) return {};
@@ -314,7 +325,39 @@ class PortableFormatter {
         node.is_negated ? ast::Expression{.kind = Syntax::kNot, .arguments = {result}} : result);
   }
 
+  // With the exact types of its parameters, `call` selects no other overload.
+  void plan_argument_casts(const ast::Expression& call) {
+    const auto called = called_functions_.find(call.position);
+    if (called == called_functions_.end() || called->second->name != call.text ||
+        catalog_.get_objects().routines_by_name.count(call.text) < 2)
+      return;
+    const RelationDescriptor& function = *called->second;
+    const RoutineDefinition& definition = function.get_routine();
+    // The sort keys of DISTINCT must equal the arguments.
+    if (call.call && call.call->is_distinct && !call.call->order_by.empty()) return;
+    std::vector<size_t> inputs;
+    for (size_t index = 0; index < definition.get_parameter_count(); ++index) {
+      if (definition.is_input(index)) inputs.push_back(index);
+    }
+    for (size_t number = 0; const ast::Expression& argument : call.arguments) {
+      size_t index = inputs[std::min(number++, inputs.size() - 1)];
+      const bool is_named = argument.kind == Syntax::kNamedArgument;
+      for (const size_t input : inputs) {
+        if (is_named && function.columns[input].name == argument.text) index = input;
+      }
+      TypeId type = function.columns[index].type.get_declared_type();
+      if (is_polymorphic_type(type)) continue;
+      if (definition.parameter_modes[index] == RoutineDefinition::kVariadicMode && !call.is_negated)
+        type = get_element_type(type);
+      const ast::Expression& value = is_named ? argument.arguments[0] : argument;
+      const Expression* bound = find_bound_form(value);
+      if (bound == nullptr || bound->type.get_declared_type() != type)
+        argument_types_[&value] = type;
+    }
+  }
+
   std::string format_call(const ast::Expression& call) {
+    plan_argument_casts(call);
     std::string text = format_unchanged_node(call);
     if (!call.qualifier.empty()) return text;
     // It is a keyword, not a function.
@@ -381,6 +424,8 @@ class PortableFormatter {
   }
 
   const CatalogReader& catalog_;
+  const std::map<int, std::shared_ptr<const RelationDescriptor>>& called_functions_;
+  const std::vector<std::string> parameter_names_;
   const ViewRecorder& recorder_;
   const UsingJoinRecorder& joins_;
   const std::string citext_qualifier_;
@@ -388,44 +433,71 @@ class PortableFormatter {
   // USING cannot name the schema of its operator.
   const bool replaces_using_;
   const ast::Expression* unchanged_node_ = nullptr;
+  // The arguments that are about to be written with a cast.
+  std::map<const ast::Expression*, DataType> argument_types_;
   // The bound form of each node that expand_rows has created, by its negative position.
   std::map<int, const Expression*> expanded_fields_;
 };
 
-bool can_bind_query(const BindingContext& context, const std::string& text) {
-  StatementState state(context);
+bool can_bind_query(const BindingContext& context, const RelationDescriptor& owner,
+                    const std::string& text) {
+  StatementState state(context, list_input_types(owner));
   state.adds_presence_markers = true;
   try {
-    bind_select(state, parse_query_text(text), nullptr);
+    bind_command(state, parse_printed_query(owner, text), nullptr);
     return true;
   } catch (const SqlError&) {
     return false;
   }
 }
 
+// Returns the names of the inputs of `owner`, unless a column or an output in `text` could hide
+// them.
+std::vector<std::string> list_visible_inputs(const RelationDescriptor& owner,
+                                             const std::string& text) {
+  std::vector<std::string> names;
+  if (!text.starts_with("SELECT ") || text.find(" FROM ") != std::string::npos ||
+      text.find(" BY ") != std::string::npos || text.find(" ON (") != std::string::npos)
+    return names;
+  // PostgreSQL 15 gives the inputs that follow an output the wrong names.
+  const RoutineDefinition& definition = owner.get_routine();
+  for (size_t index = 0; index < definition.get_parameter_count() && definition.is_input(index);
+       ++index)
+    names.push_back(owner.columns[index].name);
+  return names;
+}
+
 }  // namespace
 
+ast::Statement parse_printed_query(const RelationDescriptor& owner, const std::string& text) {
+  ast::Statement statement = std::move(parse_statements(text).at(0));
+  // It has no sources, whose names would be the former ones.
+  statement.owner = std::make_shared<RelationDescriptor>(
+      RelationDescriptor{.columns = owner.columns, .references = owner.references});
+  return statement;
+}
+
 std::string format_portable_query(const CatalogReader& catalog, const BindingContext& context,
-                                  const std::string& text) {
+                                  const RelationDescriptor& owner, const std::string& text) {
   ViewRecorder recorder;
   recorder.using_joins.emplace();
-  StatementState state(context);
+  StatementState state(context, list_input_types(owner));
   state.view_recorder = &recorder;
   state.adds_presence_markers = true;
   try {
-    const ast::SelectStatement query = parse_query_text(text);
-    bind_select(state, query, nullptr);
+    const ast::Statement query = parse_printed_query(owner, text);
+    bind_command(state, query, nullptr);
     const auto format_text = [&] {
-      return remove_unneeded_quotes(
-          format_query(query, PortableFormatter(catalog, recorder).get_hooks()));
+      return format_statement(
+          query, PortableFormatter(catalog, state, list_visible_inputs(owner, text)).get_hooks());
     };
     // A subquery hides the primary keys of its tables from GROUP BY, and FOR UPDATE cannot lock it.
     if (!recorder.using_joins->aliased_joins.empty() &&
-        (state.locking_clause_count > 0 || !can_bind_query(context, format_text())))
+        (state.locking_clause_count > 0 || !can_bind_query(context, owner, format_text())))
       recorder.using_joins->is_complete = false;
     return format_text();
   } catch (const SqlError&) {
-    // No query can use this view.
+    // No query can use this view or routine.
     return text;
   }
 }

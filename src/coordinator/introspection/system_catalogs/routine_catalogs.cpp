@@ -12,11 +12,15 @@
 #include "sql/plan/stored_text.h"
 #include "types/array.h"
 #include "types/oid_alias.h"
+#include "types/type_dependencies.h"
 
 namespace tessera {
 namespace {
 
 std::string format_signature_type(const CatalogReader& catalog, DataType type) {
+  // A dump needs the schema of its extension.
+  if (contains_type(type.get_declared_type(), get_type_oid(TypeId::kCitext)))
+    return catalog.format_type(type.get_declared_type());
   return format_object_name(catalog, TypeId::kRegtype, get_type_oid(type.get_declared_type()));
 }
 
@@ -121,7 +125,7 @@ void write_routines(const CatalogReader& catalog, SystemRows& rows) {
         std::string::npos)
       rows.set_fields({{"proallargtypes", make_array(types)}, {"proargmodes", make_array(modes)}});
     if (has_names) rows.set_fields({{"proargnames", make_array(names)}});
-    if (!has_string_body) rows.set_fields({{"prosqlbody", format_standard_body(definition)}});
+    if (!has_string_body) rows.set_fields({{"prosqlbody", definition.body}});
     if (const size_t index = definition.parameter_modes.find(RoutineDefinition::kVariadicMode);
         index != std::string::npos)
       rows.set_fields(
@@ -213,12 +217,6 @@ std::string format_routine_result(const CatalogReader& catalog,
   return fmt::format("TABLE({})", fmt::join(columns, ", "));
 }
 
-std::string format_standard_body(const RoutineDefinition& definition) {
-  if (definition.body_form == RoutineDefinition::BodyForm::kAtomic)
-    return "BEGIN ATOMIC" + definition.body + "END";
-  return "RETURN" + definition.body.substr(std::string_view("SELECT").size());
-}
-
 std::string format_routine_definition(const CatalogReader& catalog, const RoutineObject& routine) {
   const RelationDescriptor& entry = *routine.descriptor;
   const RoutineDefinition& definition = entry.get_routine();
@@ -233,7 +231,7 @@ std::string format_routine_definition(const CatalogReader& catalog, const Routin
                                                                    : " LANGUAGE plpgsql\n";
   text += format_routine_attributes(definition);
   if (definition.body_form != RoutineDefinition::BodyForm::kString)
-    return text + format_standard_body(definition) + '\n';
+    return text + format_unquoted_body(catalog, entry) + '\n';
   std::string delimiter = fmt::format("${}", get_routine_kind_name(entry));
   while (definition.body.find(delimiter) != std::string::npos) delimiter += 'x';
   return fmt::format("{0}AS {1}${2}{1}$\n", text, delimiter, definition.body);

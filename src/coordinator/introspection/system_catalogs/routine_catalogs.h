@@ -24,9 +24,8 @@ std::string format_routine_name(const CatalogReader& catalog, const RoutineObjec
 std::string format_routine_parameters(const CatalogReader& catalog, const RoutineObject& routine,
                                       bool includes_defaults);
 std::string format_routine_definition(const CatalogReader& catalog, const RoutineObject& routine);
-// These return the text of pg_get_function_result and pg_get_function_sqlbody.
+// Returns the text of pg_get_function_result.
 std::string format_routine_result(const CatalogReader& catalog, const RelationDescriptor& function);
-std::string format_standard_body(const RoutineDefinition& definition);
 std::string format_parameter_default(const CatalogReader& catalog,
                                      const RelationDescriptor& routine, size_t index);
 

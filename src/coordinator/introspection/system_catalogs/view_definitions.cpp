@@ -1,4 +1,5 @@
-// Prints the query of a view so that it has its stored meaning in the current catalog.
+// Prints the query of a view or the body of a routine so that it has its stored meaning in the
+// current catalog.
 
 #include <fmt/ranges.h>
 
@@ -6,8 +7,10 @@
 #include "coordinator/introspection/system_catalogs/portable_query.h"
 #include "coordinator/introspection/system_catalogs/record_use_printer.h"
 #include "coordinator/schema/catalog/session_catalog.h"
+#include "sql/binder/body_binder.h"
 #include "sql/binder/deparser.h"
 #include "sql/binder/expression_binder.h"
+#include "sql/binder/modification_binder.h"
 #include "sql/binder/select_binder.h"
 #include "sql/binder/type_binder.h"
 #include "sql/binder/view_binder.h"
@@ -33,35 +36,38 @@ std::string add_interval_units(const ast::Expression& cast) {
 // Gives each FROM item the current name of its source, and aliases where the local names differ.
 class QueryPrinter {
  public:
-  QueryPrinter(const CatalogReader& catalog, const RelationDescriptor& view)
-      : catalog_(catalog),
-        view_(view),
-        query_(parse_query_text(expand_definition(catalog, view, view.get_view().query))) {
-    format_query(query_, {.replace_expression = [&](const ast::Expression& node) {
-                   if (get_column_schema(node).empty()) plain_qualifiers_.insert(node.qualifier);
-                   return std::string();
-                 }});
+  // `statement` is the view's query or a part of the routine's body, with the current names.
+  QueryPrinter(const CatalogReader& catalog, const RelationDescriptor& owner,
+               const ast::Statement& statement)
+      : catalog_(catalog), owner_(owner), statement_(statement) {
+    format_statement(statement_, {.replace_expression = [&](const ast::Expression& node) {
+                       if (get_column_schema(node).empty())
+                         plain_qualifiers_.insert(node.qualifier);
+                       return std::string();
+                     }});
   }
 
   std::string print_query(const BindingContext& context) {
-    FormatHooks hooks{.change_table = std::bind_front(&QueryPrinter::change_table, this)};
-    const RecordUsePrinter records(context, view_, query_, hooks);
+    FormatHooks hooks{.replace_expression = std::bind_front(&QueryPrinter::replace_node, this),
+                      .change_table = std::bind_front(&QueryPrinter::change_table, this)};
+    if (owner_.kind == RelationKind::kRoutine) return format_statement(statement_, hooks);
+    const auto& query = std::get<ast::SelectStatement>(statement_.node);
+    const RecordUsePrinter records(context, owner_, query, hooks);
     hooks.replace_expression = [&](const ast::Expression& node) {
       const std::string text = records.replace_expression(node);
       return text.empty() ? replace_node(node) : text;
     };
     hooks.replace_item = std::bind_front(&RecordUsePrinter::replace_item, &records);
     hooks.change_function = std::bind_front(&RecordUsePrinter::change_function, &records);
-    return remove_unneeded_quotes(format_query(query_, hooks));
+    return format_query(query, hooks);
   }
 
  private:
   [[nodiscard]] const ViewSource* find_source(std::string_view schema,
                                               const std::string& name) const {
-    const auto source =
-        std::ranges::find(view_.get_view().sources, QualifiedName{std::string(schema), name},
-                          &ViewSource::local_name);
-    return source == view_.get_view().sources.end() ? nullptr : &*source;
+    const auto source = std::ranges::find(
+        owner_.get_sources(), QualifiedName{std::string(schema), name}, &ViewSource::local_name);
+    return source == owner_.get_sources().end() ? nullptr : &*source;
   }
 
   [[nodiscard]] QualifiedName get_current_name(const ViewSource& source) const {
@@ -70,7 +76,7 @@ class QueryPrinter {
   }
 
   [[nodiscard]] bool contains_text(const std::string& text) const {
-    return view_.get_view().query.find(text) != std::string::npos;
+    return owner_.get_query_text().find(text) != std::string::npos;
   }
 
   // Returns the aliases that give the columns of `source` the names that they have with
@@ -118,9 +124,9 @@ class QueryPrinter {
     alias_count_ = alias_count;
     if (get_current_name(source).name == name && !has_column_aliases) return "";
     // Only tables without aliases can share a name.
-    return std::ranges::any_of(view_.get_view().sources, is_homonym) &&
+    return std::ranges::any_of(owner_.get_sources(), is_homonym) &&
                    !plain_qualifiers_.contains(name)
-               ? fmt::format("{}_{}", name, &source - view_.get_view().sources.data() + 1)
+               ? fmt::format("{}_{}", name, &source - owner_.get_sources().data() + 1)
                : name;
   }
 
@@ -152,15 +158,15 @@ class QueryPrinter {
   }
 
   const CatalogReader& catalog_;
-  const RelationDescriptor& view_;
-  const ast::SelectStatement query_;
+  const RelationDescriptor& owner_;
+  const ast::Statement& statement_;
   // The qualifiers that the query uses without a schema.
   std::set<std::string> plain_qualifiers_;
   int alias_count_ = 0;
 };
 
 // Returns the tables that `query` can have whole-row references to.
-std::set<QualifiedName> list_whole_row_tables(const ast::SelectStatement& query) {
+std::set<QualifiedName> list_whole_row_tables(const ast::Statement& query) {
   std::set<std::string> names;
   const auto add_name = [&](const ast::Expression& node) {
     if (node.kind == ast::ExpressionKind::kStar) names.insert(node.qualifier);
@@ -168,29 +174,29 @@ std::set<QualifiedName> list_whole_row_tables(const ast::SelectStatement& query)
       names.insert(node.text);
     return std::string();
   };
-  format_query(query, {.replace_expression = add_name});
+  format_statement(query, {.replace_expression = add_name});
   std::set<QualifiedName> tables;
   const auto add_table = [&](const ast::FromItem& item) {
     const auto& name = std::get<ast::TableName>(item.source);
     if (names.contains(item.alias.empty() ? name.name : item.alias))
       tables.insert({name.schema, name.name});
   };
-  format_query(query, {.change_table = add_table});
+  format_statement(query, {.change_table = add_table});
   return tables;
 }
 
-// Returns `text`, the query of `view`, with a subquery for each source whose later columns would
+// Returns `text`, a query of `owner`, with a subquery for each source whose later columns would
 // get a join's column alias, or be part of a `*` that ambiguous names have kept from being
 // expanded.
 std::string hide_added_columns(const CatalogReader& catalog, const BindingContext& context,
-                               const RelationDescriptor& view, const std::string& text) {
-  const ast::SelectStatement query = parse_query_text(text);
+                               const RelationDescriptor& owner, const std::string& text) {
+  const ast::Statement query = parse_printed_query(owner, text);
   ViewRecorder recorder;
-  StatementState state(context);
+  StatementState state(context, list_input_types(owner));
   state.view_recorder = &recorder;
   state.adds_presence_markers = true;
   try {
-    bind_select(state, query, nullptr);
+    bind_command(state, query, nullptr);
   } catch (const SqlError& error) {
     // An added column gives these errors in a set operation, after its use has been recorded.
     if (error.sqlstate != SqlState::kSyntaxError && error.sqlstate != SqlState::kDatatypeMismatch)
@@ -206,8 +212,8 @@ std::string hide_added_columns(const CatalogReader& catalog, const BindingContex
     const QualifiedName name{table_name.schema, table_name.name};
     const RelationObject* relation = catalog.get_objects().find_relation(name.schema, name.name);
     if (relation == nullptr) return;
-    const auto source = std::ranges::find(view.get_view().sources, relation->oid, &ViewSource::oid);
-    if (source == view.get_view().sources.end()) return;
+    const auto source = std::ranges::find(owner.get_sources(), relation->oid, &ViewSource::oid);
+    if (source == owner.get_sources().end()) return;
     const std::vector<ColumnDescriptor>& columns = relation->descriptor->columns;
     const std::deque<bool>& uses = recorder.sources[name].column_uses;
     std::vector<std::string> visible_names;
@@ -227,7 +233,7 @@ std::string hide_added_columns(const CatalogReader& catalog, const BindingContex
         "SELECT {} FROM {}", fmt::join(visible_names, ", "), format_qualified_name(name))));
     is_in_new_subquery = true;
   };
-  return remove_unneeded_quotes(format_query(query, {.change_table = add_subquery}));
+  return format_statement(query, {.change_table = add_subquery});
 }
 
 // Whether the query of `view` is known to give its columns their names. That of a view in a cycle,
@@ -292,7 +298,7 @@ std::optional<std::string> add_output_aliases(const BindingContext& context,
   } catch (const SqlError&) {
     return std::nullopt;
   }
-  return remove_unneeded_quotes(format_query(query, {}));
+  return format_query(query, {});
 }
 
 }  // namespace
@@ -301,12 +307,16 @@ std::string format_view(const CatalogReader& catalog, const RelationObject& view
   BindingContext context = catalog.create_binding_context();
   context.tables = catalog.get_objects().get_queryable_entries();
   const RelationDescriptor& descriptor = *view.descriptor;
-  const std::string text = hide_added_columns(
-      catalog, context, descriptor, QueryPrinter(catalog, descriptor).print_query(context));
+  const ast::Statement stored_query{.node = parse_query_text(expand_definition(
+                                        catalog, descriptor, descriptor.get_view().query))};
+  const std::string text =
+      hide_added_columns(catalog, context, descriptor,
+                         QueryPrinter(catalog, descriptor, stored_query).print_query(context));
   // The definition must name the columns, which CREATE VIEW or ALTER VIEW can have renamed.
   const std::optional<std::string> named_text =
       has_result_names(context, descriptor) ? text : add_output_aliases(context, descriptor, text);
-  const std::string query = format_portable_query(catalog, context, named_text.value_or(text));
+  const std::string query = remove_unneeded_quotes(
+      format_portable_query(catalog, context, descriptor, named_text.value_or(text)));
   if (named_text) return fmt::format(" {};", query);
   std::vector<std::string> names;
   names.reserve(descriptor.columns.size());
@@ -314,6 +324,34 @@ std::string format_view(const CatalogReader& catalog, const RelationObject& view
     names.push_back(quote_identifier(column.name));
   return fmt::format(" SELECT * FROM ({}) {}({});", query, quote_identifier(view.name),
                      fmt::join(names, ", "));
+}
+
+std::string format_unquoted_body(const CatalogReader& catalog, const RelationDescriptor& routine) {
+  BindingContext context = catalog.create_binding_context();
+  context.tables = catalog.get_objects().get_queryable_entries();
+  const RoutineDefinition& definition = routine.get_routine();
+  const std::string sql = definition.has_bound_body
+                              ? expand_definition(catalog, routine, definition.body)
+                              : definition.body;
+  // psql counts each BEGIN to find the end of the body.
+  constexpr std::string_view kQuotedName = "begin";
+  constexpr std::string_view kSelectKeyword = "SELECT";
+  const std::vector<ast::Statement> statements = parse_statements(sql);
+  std::string body = "BEGIN ATOMIC\n";
+  for (ast::Statement statement : statements) {
+    auto* select = std::get_if<ast::SelectStatement>(&statement.node);
+    // RETURN (record).* has become a list of fields.
+    const bool is_return = definition.body_form == RoutineDefinition::BodyForm::kReturn &&
+                           statements.size() == 1 && select != nullptr && select->items.size() == 1;
+    if (is_return) select->items[0].alias.clear();
+    std::string text = QueryPrinter(catalog, routine, statement).print_query(context);
+    text = hide_added_columns(catalog, context, routine, text);
+    text =
+        remove_unneeded_quotes(format_portable_query(catalog, context, routine, text), kQuotedName);
+    if (is_return) return "RETURN" + text.substr(kSelectKeyword.size());
+    body += fmt::format(" {};\n", text);
+  }
+  return body + "END";
 }
 
 }  // namespace tessera

@@ -4,6 +4,7 @@
 
 #include <charconv>
 
+#include "coordinator/events/triggers/transition_tables.h"
 #include "coordinator/execution/compiled_call.h"
 #include "coordinator/execution/execute_statement.h"
 #include "coordinator/execution/speculation/command_speculation.h"
@@ -257,6 +258,13 @@ CachedStatement& EmbeddedSqlRunner::get_statement(const EmbeddedSql& sql) {
       shared.cache_generation == session_.loop.descriptor_cache.get_generation() &&
       shared.scope_id == session_.catalog.get_scope_id() &&
       std::ranges::none_of(compiled->statistics_uses, &StatisticsUse::is_outdated);
+  // The plan can be that of another trigger, for which such a name means a stored table.
+  if (const TransitionTables* tables = session_.statement->transition_tables) {
+    const std::vector<ast::TableName>& names = compiled->syntax->referenced_tables;
+    for (const DescriptorPtr& table : tables->get_descriptors()) {
+      if (std::ranges::count(names, table->name, &ast::TableName::name) > 0) return cached;
+    }
+  }
   cached = shared.statement;
   cached.statement = is_current ? std::make_shared<PreparedStatement>(compiled, generation,
                                                                       /*has_fixed_result=*/false)

@@ -9,6 +9,7 @@
 #include "coordinator/schema/catalog/installed_extension.h"
 #include "coordinator/schema/catalog/legacy_text.h"
 #include "coordinator/state/session_context.h"
+#include "sql/plan/stored_text.h"
 
 namespace tessera {
 namespace {
@@ -40,13 +41,72 @@ void upgrade_options(RelationDescriptor& entry) {
   }
 }
 
+Task<std::vector<DescriptorPtr>> read_entries(SessionContext& session, uint32_t database_oid) {
+  Row parameters{Value::from_integer(database_oid)};
+  const std::vector<Row> rows = co_await session.transaction.read_rows_separately(
+      session.loop.catalog_plans.select_objects, std::move(parameters));
+  std::vector<DescriptorPtr> entries;
+  entries.reserve(rows.size());
+  for (const Row& row : rows) entries.push_back(make_queryable(decode_catalog_row(row)));
+  co_return entries;
+}
+
+// An index keeps its copy and its bound form, because they have computed its entries.
+void replace_function_copies(const std::map<uint32_t, DescriptorPtr>& functions,
+                             RelationDescriptor& owner) {
+  for (const ObjectReference& reference : std::vector(owner.references)) {
+    const auto has_call = [&](const std::string& text) {
+      return mentions_object(text, reference.oid);
+    };
+    const auto is_caller = [&](const IndexDescriptor& index) {
+      return has_call(index.predicate) ||
+             std::ranges::any_of(index.keys, has_call, &IndexKey::expression);
+    };
+    if (functions.contains(reference.oid) && std::ranges::none_of(owner.indexes, is_caller))
+      add_function_reference(*functions.at(reference.oid), owner);
+  }
+}
+
+// Binds the unquoted bodies of release 0.4. `initial_database` then gets the present format
+// version, which records the upgrade and keeps that release from starting.
+Task<> upgrade_bodies(SessionContext& session, DescriptorPtr initial_database) {
+  const CatalogPlans& plans = session.loop.catalog_plans;
+  for (const DescriptorPtr& database : co_await read_entries(session, /*database_oid=*/0)) {
+    if (database->kind != RelationKind::kDatabase) continue;
+    const std::vector<DescriptorPtr> entries = co_await read_entries(session, database->oid);
+    std::map<uint32_t, DescriptorPtr> bound_routines;
+    for (const DescriptorPtr& entry : entries) {
+      if (entry->get_routine().body_form == RoutineDefinition::BodyForm::kString) continue;
+      if (const DescriptorPtr bound = bind_legacy_body(session, entries, *entry))
+        bound_routines[entry->oid] = bound;
+      co_await session.transaction.yield_thread();
+    }
+    if (bound_routines.empty()) continue;
+    for (const DescriptorPtr& entry : entries) {
+      const auto bound = bound_routines.find(entry->oid);
+      RelationDescriptor upgraded = bound != bound_routines.end() ? *bound->second : *entry;
+      replace_function_copies(bound_routines, upgraded);
+      if (upgraded == *entry) continue;
+      if (upgraded.kind == RelationKind::kTable) co_await bind_table_expressions(session, upgraded);
+      const DescriptorPtr stored = std::make_shared<RelationDescriptor>(std::move(upgraded));
+      co_await write_catalog_rows(session.transaction, plans, {&entry, 1}, {&stored, 1});
+    }
+  }
+  Row parameters = make_key_parameters(get_oid_key(*initial_database));
+  parameters.push_back(Value::from_string(encode_relation_descriptor(*initial_database)));
+  co_await session.transaction.run_plan(plans.update_object, std::move(parameters));
+}
+
 Task<> fill_empty_catalog(SessionContext& session) {
   const CatalogPlans& plans = session.loop.catalog_plans;
   SessionTransaction& transaction = session.transaction;
   co_await transaction.run_plan(plans.lock_setup_record);
   const CatalogKey database_key{.oid = kInitialDatabaseOid};
-  if (co_await transaction.run_plan(plans.select_object, make_key_parameters(database_key)))
+  if (const std::optional<Row> row =
+          co_await transaction.run_plan(plans.select_object, make_key_parameters(database_key))) {
+    if (!is_catalog_current(row)) co_await upgrade_bodies(session, decode_catalog_row(row));
     co_return;
+  }
   const std::vector<Row> rows =
       co_await transaction.read_rows_separately(plans.select_legacy_entries, {});
   LegacyCatalog catalog{make_initial_entries(session.loop.options.database), {}};
@@ -86,6 +146,11 @@ RelationDescriptor make_public_schema(uint32_t database_oid) {
           .oid = kPublicSchemaOid,
           .kind = RelationKind::kSchema,
           .database_oid = database_oid};
+}
+
+bool is_catalog_current(const std::optional<Row>& database_row) {
+  return database_row && decode_descriptor_format_version(database_row->front().get_string()) >=
+                             kDescriptorFormatVersion;
 }
 
 Task<> set_up_catalog(LoopContext& loop) {

@@ -532,11 +532,11 @@ Task<uint32_t> CatalogStore::allocate_oid(uint32_t min_oid) {
 Task<> CatalogStore::initialize_catalog() {
   const CatalogKey key{.oid = kInitialDatabaseOid};
   while (!loop_.catalog_state.is_initialized) {
-    const DescriptorPtr database = decode_catalog_row(co_await transaction_.run_plan_separately(
-        loop_.catalog_plans.select_object, make_key_parameters(key)));
-    if (!database) {
+    const std::optional<Row> row = co_await transaction_.run_plan_separately(
+        loop_.catalog_plans.select_object, make_key_parameters(key));
+    if (!is_catalog_current(row)) {
       co_await set_up_catalog(loop_);
-    } else if (database->name == loop_.options.database) {
+    } else if (decode_catalog_row(row)->name == loop_.options.database) {
       loop_.catalog_state.is_initialized = true;
     } else {
       throw SqlError(SqlState::kObjectNotInPrerequisiteState,

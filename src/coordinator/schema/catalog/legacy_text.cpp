@@ -1,6 +1,10 @@
 #include "coordinator/schema/catalog/legacy_text.h"
 
+#include <spdlog/spdlog.h>
+
+#include "catalog/routines.h"
 #include "coordinator/schema/catalog/stored_sql.h"
+#include "sql/binder/body_binder.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/binder/table_definition.h"
 #include "sql/binder/view_binder.h"
@@ -27,10 +31,10 @@ FormatHooks make_enum_hooks(std::span<const DescriptorPtr> entries) {
 }
 
 // Release 0.1 resolved an unqualified literal in a view through the search path of each reader.
-// It now means the relation in the view's schema, or else in public, or else the only one of that
-// name. Returns null if there is none.
+// Release 0.4 did so in a body. It now means the relation in the first of `schemas` that has one,
+// or else the only one of that name. Returns null if there is none.
 const RelationDescriptor* find_named_relation(std::span<const DescriptorPtr> entries,
-                                              const RelationDescriptor& owner,
+                                              std::span<const std::string> schemas,
                                               std::string_view literal) {
   const std::vector<std::string> parts =
       split_identifiers(literal, '.').value_or(std::vector<std::string>());
@@ -43,15 +47,18 @@ const RelationDescriptor* find_named_relation(std::span<const DescriptorPtr> ent
       matches[entry->schema] = entry.get();
     }
   }
-  for (const std::string& schema : {owner.schema, std::string("public")}) {
+  for (const std::string& schema : schemas) {
     if (matches.contains(schema)) return matches[schema];
   }
   return matches.size() == 1 ? matches.begin()->second : nullptr;
 }
 
 // A literal that names no relation stays a name, which each query resolves.
-void resolve_literals(std::span<const DescriptorPtr> entries, RelationDescriptor& owner) {
+void resolve_literals(std::span<const DescriptorPtr> entries, RelationDescriptor& owner,
+                      std::vector<std::string> schemas = {}) {
+  schemas.insert(schemas.end(), {owner.schema, "public"});
   const auto resolve_placeholder = [&](const Placeholder& placeholder) {
+    if (placeholder.id != 0) return format_placeholder(placeholder);
     if (placeholder.kind == Placeholder::Kind::kRegnamespace) {
       const auto parts = split_identifiers(placeholder.argument, '.');
       for (const DescriptorPtr& entry : entries) {
@@ -62,9 +69,11 @@ void resolve_literals(std::span<const DescriptorPtr> entries, RelationDescriptor
     if (placeholder.has_oid() && placeholder.id == 0 && !placeholder.is_relation())
       return expand_stored_text(owner, format_placeholder(placeholder));
     if (!placeholder.is_relation()) return format_placeholder(placeholder);
-    const RelationDescriptor* relation = find_named_relation(entries, owner, placeholder.argument);
-    if (relation == nullptr || (placeholder.kind == Placeholder::Kind::kSequence &&
-                                relation->kind != RelationKind::kSequence))
+    const RelationDescriptor* relation =
+        find_named_relation(entries, schemas, placeholder.argument);
+    if (relation == nullptr ||
+        (placeholder.kind == Placeholder::Kind::kSequence &&
+         relation->kind != RelationKind::kSequence && !relation->get_view().is_sequence))
       return expand_stored_text(owner, format_placeholder(placeholder));
     add_relation_reference(make_relation_reference(*relation), owner);
     return format_placeholder({placeholder.kind, relation->oid});
@@ -191,6 +200,34 @@ Task<std::vector<DescriptorPtr>> bind_legacy_text(SessionContext& session, Legac
     std::ranges::copy(binder.get_entries(), std::back_inserter(entries));
   }
   co_return entries;
+}
+
+DescriptorPtr bind_legacy_body(SessionContext& session, std::span<const DescriptorPtr> entries,
+                               const RelationDescriptor& routine) {
+  RelationDescriptor bound = routine;
+  BindingContext context = session.create_binding_context(entries);
+  // Its calls bound it under its own settings.
+  SessionSettings settings(session.settings);
+  std::vector<std::string> schemas;
+  try {
+    for (const std::string& setting : routine.get_routine().settings) {
+      const auto [name, value] = split_routine_setting(setting);
+      settings.change_setting(std::string(name), std::string(value), /*is_local=*/true);
+      if (name == "search_path") schemas = settings.get_values().search_path;
+    }
+    context.format_context.time_zone = settings.get_values().time_zone;
+    context.format_context.styles = settings.get_values().styles;
+    bind_routine_body(context, bound);
+    resolve_literals(entries, bound, std::move(schemas));
+  } catch (const SqlError& error) {
+    spdlog::warn("the body of {}.{} does not bind, and keeps its text: {}", routine.schema,
+                 format_routine_signature(routine), error.message);
+    return nullptr;
+  }
+  remove_unused_references(bound);
+  // The copies in indexes and domains have the old version.
+  ++bound.version;
+  return std::make_shared<RelationDescriptor>(std::move(bound));
 }
 
 }  // namespace tessera

@@ -1,0 +1,119 @@
+#include "sql/binder/stored_query_writer.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <fmt/ranges.h>
+
+#include "sql/binder/expression_binder.h"
+#include "sql/binder/select_list.h"
+#include "sql/binder/stored_text_writer.h"
+#include "sql/binder/view_binder.h"
+#include "sql/parser/parser.h"
+#include "sql/plan/stored_text.h"
+
+namespace tessera {
+namespace {
+
+class StoredQueryWriter {
+ public:
+  StoredQueryWriter(StatementState& state, const ast::Statement& statement)
+      : state_(state),
+        body_(find_body_recorder(state)),
+        writer_(state),
+        hooks_{
+            .replace_expression = std::bind_front(&StoredQueryWriter::replace_node, this),
+            .change_table =
+                [this](ast::FromItem& item) { add_schema(std::get<ast::TableName>(item.source)); },
+            .replace_type = std::bind_front(&StoredTextWriter::replace_type, &writer_),
+            .replace_item = std::bind_front(&StoredQueryWriter::replace_item, this),
+            .replace_function_name =
+                std::bind_front(&StoredTextWriter::replace_function_name, &writer_),
+            .change_target = std::bind_front(&StoredQueryWriter::add_schema, this),
+            .find_natural_columns = std::bind_front(&StoredQueryWriter::find_join_columns, this)} {
+    for (const ast::TableName& name : statement.referenced_tables)
+      table_positions_.insert(name.position);
+  }
+
+  std::string write_statement(const ast::Statement& statement, RelationDescriptor& owner) {
+    std::string text = format_statement(statement, hooks_);
+    writer_.add_references(owner);
+    return text;
+  }
+
+ private:
+  void add_schema(ast::TableName& name) const {
+    if (name.schema.empty() && !table_positions_.contains(name.position)) return;
+    const ResolvedTable table = resolve_table(state_.context, name);
+    const bool is_in_pg_catalog =
+        table.is_virtual && table.relation->schema != "information_schema";
+    name.schema = is_in_pg_catalog ? "pg_catalog" : table.relation->schema;
+  }
+
+  [[nodiscard]] const std::vector<std::string>* find_join_columns(const ast::Join& join) const {
+    if (body_ == nullptr) return nullptr;
+    const auto columns = body_->join_columns.find(&join);
+    return columns == body_->join_columns.end() ? nullptr : &columns->second;
+  }
+
+  [[nodiscard]] const ast::Expression* find_resolved_reference(const ast::Expression& node) const {
+    if (body_ == nullptr || node.kind != ast::ExpressionKind::kColumn) return nullptr;
+    const auto reference = body_->references.find(node.position);
+    return reference == body_->references.end() ? nullptr : &reference->second;
+  }
+
+  // Returns an empty string unless `node` is a recorded expansion of distinct names.
+  [[nodiscard]] std::string expand_fields(const ast::Expression& node) const {
+    if (body_ == nullptr) return "";
+    const auto expansion = body_->expanded_fields.find(&node);
+    if (expansion == body_->expanded_fields.end()) return "";
+    const std::vector<std::string>& names = expansion->second;
+    if (std::set(names.begin(), names.end()).size() < names.size()) return "";
+    const std::string record = format_expression(node.arguments[0], hooks_);
+    std::vector<std::string> fields;
+    fields.reserve(names.size());
+    for (const std::string& name : names)
+      fields.push_back(fmt::format("({}).{}", record, format_name(name)));
+    return fmt::format("{}", fmt::join(fields, ", "));
+  }
+
+  std::string replace_node(const ast::Expression& node) {
+    const auto& star_texts = state_.view_recorder->star_texts;
+    if (const auto star = star_texts.find(&node); star != star_texts.end()) return star->second;
+    if (const ast::Expression* reference = find_resolved_reference(node))
+      return format_expression(*reference);
+    return is_field_expansion(node) ? expand_fields(node) : writer_.replace_literal(node);
+  }
+
+  // A parameter's name or a cast can give an output its name, and placeholders change or add casts.
+  // Returns the text of such an `item` with an alias if it needs one, and otherwise an empty
+  // string.
+  [[nodiscard]] std::string replace_item(const ast::SelectItem& item) const {
+    using enum ast::ExpressionKind;
+    constexpr ast::ExpressionKind kKinds[] = {kString, kCast, kSubscript, kCollate};
+    const ast::Expression* reference = find_resolved_reference(get_naming_node(item.expression));
+    const bool loses_name = reference != nullptr && reference->kind == kParameter;
+    if (!item.alias.empty() ||
+        (!loses_name && std::ranges::count(kKinds, item.expression.kind) == 0))
+      return "";
+    std::string text = format_expression(item.expression, hooks_);
+    if (loses_name || !list_placeholders(text).empty())
+      text += " AS " + format_name(derive_column_name(state_, item.expression));
+    return text;
+  }
+
+  const StatementState& state_;
+  // Null for a view.
+  const BodyRecorder* body_;
+  StoredTextWriter writer_;
+  const FormatHooks hooks_;
+  // The other names in FROM are those of WITH queries.
+  absl::flat_hash_set<int> table_positions_;
+};
+
+}  // namespace
+
+std::string write_stored_query(StatementState& state, const ast::Statement& statement,
+                               RelationDescriptor& owner) {
+  return StoredQueryWriter(state, statement).write_statement(statement, owner);
+}
+
+}  // namespace tessera

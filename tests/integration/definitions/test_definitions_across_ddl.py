@@ -1,0 +1,199 @@
+"""Each kind of stored definition is crossed with each kind of DDL on what it uses.
+
+PostgreSQL 15 gives the expected results, before and after a backup and a restore.
+"""
+
+import psycopg
+
+from harness.postgres_server import run_postgres_server
+from harness.programs import run_program, run_psql
+from harness.promises import check_equal
+
+SCHEMA = """
+    CREATE TYPE level AS ENUM ('low', 'high');
+    CREATE TYPE price AS (spare int, cents int, level level);
+    CREATE DOMAIN quantity AS int CHECK (VALUE > 0);
+    CREATE SEQUENCE numbers MAXVALUE 1000000;
+    CREATE FUNCTION halve(value numeric) RETURNS numeric IMMUTABLE LANGUAGE sql
+        AS 'SELECT value / 2';
+    CREATE TABLE items (
+        id int PRIMARY KEY, spare level, amount int DEFAULT 5, price price DEFAULT '(0,7,low)',
+        created timestamptz DEFAULT '2026-01-01 03:00+00');
+    CREATE TABLE firings (id int);
+    CREATE FUNCTION record_firing() RETURNS trigger LANGUAGE plpgsql SET search_path FROM CURRENT
+        AS 'BEGIN INSERT INTO firings VALUES (1); RETURN NULL; END';
+    INSERT INTO items (id) VALUES (1), (2)"""
+# Both are true. The first has no column.
+CONSTANT_CONDITION = """
+    halve(5) = 2.5 AND 'low' < 'high'::level AND 3::quantity = 3
+    AND timestamptz '2026-01-01 05:00' > '2026-01-01 03:00+00'"""
+ROW_CONDITION = """
+    halve({0}amount) = 2.5 AND ({0}price).level = 'low' AND ({0}price).cents = 7
+    AND {0}created < '2026-01-01 05:00'"""
+CONDITION = ROW_CONDITION.format("")
+INSERTION = "INSERT INTO items (id) VALUES (3)"
+TRIGGER = """
+    CREATE TRIGGER t AFTER UPDATE ON items FOR EACH ROW
+        WHEN ({}) EXECUTE FUNCTION record_firing()"""
+FIRING_PROBE = "UPDATE items SET id = id; SELECT count(*) FROM firings"
+ITEM_FUNCTION = """
+    CREATE FUNCTION list_items() RETURNS SETOF items STABLE LANGUAGE sql
+        SET search_path FROM CURRENT AS 'SELECT * FROM items';"""
+
+# The statements that create each definition, and those whose last result shows its meaning.
+DEFINITIONS = {
+    "check_constraint": (f"ALTER TABLE items ADD CHECK ({CONDITION})", f"{INSERTION} RETURNING id"),
+    "column_default": (
+        f"CREATE TABLE flags (flag bool DEFAULT ({CONSTANT_CONDITION} AND nextval('numbers') > 0))",
+        "INSERT INTO flags DEFAULT VALUES RETURNING flag"),
+    "generated_column": (
+        f"ALTER TABLE items ADD flag bool GENERATED ALWAYS AS ({CONDITION}) STORED",
+        f"{INSERTION}; SELECT count(*) FROM items WHERE flag"),
+    "partial_index": (
+        f"CREATE UNIQUE INDEX ON items ((id % 2)) WHERE {CONDITION}",
+        f"{INSERTION} ON CONFLICT DO NOTHING RETURNING id"),
+    "trigger_condition": (
+        TRIGGER.format(ROW_CONDITION.format("NEW.") + " AND nextval('numbers') > 0"), FIRING_PROBE),
+    "trigger_row_condition": (
+        TRIGGER.format("to_jsonb(NEW) ? 'amount' AND NOT to_jsonb(OLD) ? 'threshold'"),
+        FIRING_PROBE),
+    "table_view": (
+        f"CREATE VIEW v AS SELECT id, nextval('numbers') > 0 flag FROM items WHERE {CONDITION}",
+        "TABLE v ORDER BY 1"),
+    "function_view": (
+        ITEM_FUNCTION + """
+        CREATE VIEW v AS SELECT id, threshold
+            FROM list_items() NATURAL JOIN (SELECT 1 id, 4 threshold) limits""",
+        "TABLE v"),
+    "derived_domain": (
+        """CREATE DOMAIN flag AS bool DEFAULT (halve(5) = 2.5 AND 'low' < 'high'::level);
+        CREATE DOMAIN true_flag AS flag CHECK (VALUE AND halve(5) = 2.5);
+        CREATE TABLE flags (flag true_flag)""",
+        "INSERT INTO flags DEFAULT VALUES RETURNING flag"),
+    "parameter_default": (
+        f"CREATE FUNCTION f(flag bool DEFAULT ({CONSTANT_CONDITION})) RETURNS bool RETURN flag",
+        "SELECT f()"),
+    "return_body": (
+        f"CREATE FUNCTION f() RETURNS bool RETURN {CONSTANT_CONDITION} AND nextval('numbers') > 0",
+        "SELECT f()"),
+    "query_body": (
+        f"""CREATE FUNCTION f(threshold int) RETURNS SETOF int BEGIN ATOMIC
+            SELECT id FROM items WHERE {CONDITION} AND id > threshold GROUP BY id ORDER BY amount;
+        END""",
+        "SELECT f(1)"),
+    "star_body": (
+        """CREATE FUNCTION f() RETURNS SETOF text BEGIN ATOMIC
+            SELECT joined::text FROM (
+                SELECT * FROM items NATURAL JOIN (SELECT 1 id, 4 threshold) limits) joined;
+        END""",
+        "SELECT split_part(f(), ',', 1), length(f()) - length(replace(f(), ',', ''))"),
+    "function_body": (
+        ITEM_FUNCTION + """
+        CREATE FUNCTION f(threshold int) RETURNS bigint
+            RETURN (SELECT sum(amount) FROM list_items() WHERE id > threshold)""",
+        "SELECT f(1)"),
+    "row_parameter_body": (
+        """CREATE FUNCTION f(item items) RETURNS text
+            RETURN (SELECT count(*) FROM json_each(to_json(ROW((item).*))))
+                || ' ' || coalesce(item.amount, 0)""",
+        "SELECT f(NULL)"),
+    "modification_body": (
+        f"""CREATE FUNCTION f(threshold int) RETURNS SETOF int BEGIN ATOMIC
+            INSERT INTO items VALUES (3, 'low', 5) ON CONFLICT ON CONSTRAINT items_pkey DO NOTHING;
+            INSERT INTO items (id) VALUES (threshold)
+                ON CONFLICT (id) DO UPDATE SET price.cents = excluded.amount + 2;
+            UPDATE items SET (amount, created) = (SELECT 0, created) WHERE id = threshold + 1;
+            DELETE FROM items WHERE {CONDITION} AND id > threshold RETURNING id;
+        END""",
+        "SELECT f(1)"),
+}
+CHANGES = [
+    "ALTER TABLE items ADD threshold int DEFAULT 0",
+    "ALTER TABLE items DROP spare",
+    "ALTER TABLE items RENAME amount TO total",
+    "ALTER TABLE items DROP created, ADD created timestamptz DEFAULT '2030-01-01 00:00+00'",
+    "ALTER TABLE items ALTER id TYPE bigint",
+    "ALTER TABLE items RENAME CONSTRAINT items_pkey TO items_key",
+    "CREATE FUNCTION halve(value int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT value / 2'",
+    "ALTER FUNCTION halve(numeric) RENAME TO divide",
+    "DROP FUNCTION halve(numeric)",
+    "ALTER TYPE level RENAME VALUE 'low' TO 'minimal'",
+    "ALTER TYPE level RENAME TO grade",
+    "ALTER TYPE price ADD ATTRIBUTE threshold int",
+    "ALTER TYPE price DROP ATTRIBUTE spare",
+    "ALTER TYPE price RENAME ATTRIBUTE cents TO pennies",
+    "ALTER DOMAIN quantity RENAME TO amount",
+    "ALTER SEQUENCE numbers RENAME TO serials; CREATE SEQUENCE numbers MINVALUE -9 MAXVALUE -1",
+    "DROP SEQUENCE numbers",
+]
+REFUSALS = {"0A000", "2BP01"}
+
+
+def try_change(connection, statements):
+    """Returns the SQLSTATE, or None."""
+    try:
+        with connection.transaction():
+            connection.execute(statements)
+    except psycopg.Error as error:
+        return error.sqlstate
+    return None
+
+
+def run_probe(connection, name):
+    """Returns the probe's last rows or its SQLSTATE, under another TimeZone, and undoes it."""
+    try:
+        with connection.transaction(force_rollback=True):
+            connection.execute(f"SET LOCAL search_path = {name}; SET LOCAL timezone = 'Asia/Tokyo'")
+            for statement in DEFINITIONS[name][1].split(";"):
+                cursor = connection.execute(statement)
+            return cursor.fetchall()
+    except psycopg.Error as error:
+        return error.sqlstate
+
+
+def list_differences(tessera, postgres, name):
+    """Tries each change alone, and then commits each one that both servers accept."""
+    for connection in (tessera, postgres):
+        connection.execute(f"CREATE SCHEMA {name}; SET search_path = {name}")
+        connection.execute(f"{SCHEMA}; {DEFINITIONS[name][0]}")
+    differences = []
+    for change in ["SELECT", *CHANGES]:
+        with tessera.transaction(force_rollback=True), postgres.transaction(force_rollback=True):
+            sqlstate = try_change(tessera, change)
+            if sqlstate in REFUSALS:
+                continue
+            # If only PostgreSQL refuses the change, the result must stay the same.
+            try_change(postgres, change)
+            actual, expected = sqlstate or run_probe(tessera, name), run_probe(postgres, name)
+            if actual != expected:
+                differences.append((name, change, actual, expected))
+    for change in CHANGES:
+        with tessera.transaction():
+            if try_change(tessera, change) is None and try_change(postgres, change) is not None:
+                raise psycopg.Rollback
+    return differences
+
+
+def test_definitions_keep_their_meaning(start_cluster, tmp_path):
+    """DDL-6, PROC-1, TRG-1, TYPE-2, BAK-2, BAK-6: DDL gives PostgreSQL's result, or is refused."""
+    source, target = (start_cluster(workers=3, threads=1) for _ in range(2))
+
+    def run_probes(connection):
+        return {name: run_probe(connection, name) for name in DEFINITIONS}
+
+    with run_postgres_server() as server, server.open_connection() as postgres:
+        tessera = source.open_connection()
+        tessera.prepare_threshold = postgres.prepare_threshold = None
+        check_equal(
+            [row for name in DEFINITIONS for row in list_differences(tessera, postgres, name)], [])
+        expected = run_probes(postgres)
+        check_equal(run_probes(tessera), expected)
+
+        source.run_tool("backup", tmp_path / "backup")
+        target.run_tool("restore", tmp_path / "backup")
+        check_equal(run_probes(target.open_connection()), expected)
+
+        dump = run_program("pg_dump", "--no-owner", environment=source.get_tool_environment())
+        postgres.execute(f"DROP SCHEMA {', '.join(DEFINITIONS)} CASCADE")
+        run_psql(dump.stdout, server.get_environment())
+        check_equal(run_probes(postgres), expected)

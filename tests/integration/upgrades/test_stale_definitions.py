@@ -1,0 +1,66 @@
+"""Definitions that release 0.4 stored as text, or with a stale bound form, get their meaning.
+
+released_data/stale_definitions/create_archive makes the archives.
+"""
+
+import subprocess
+
+import pytest
+
+from harness.promises import check_equal
+from integration.upgrades.test_released_data import DIRECTORY, start_archived_cluster
+
+ARCHIVE_DIRECTORY = DIRECTORY / "stale_definitions"
+
+pytestmark = pytest.mark.xdist_group("archived_ports")
+
+
+def check_bodies(cluster):
+    output = cluster.run_script(
+        """
+        ALTER TABLE shop.holds ADD owner_id int;
+        UPDATE shop.holds SET owner_id = buyer_id;
+        CALL shop.release_hold(20);
+        SELECT array_agg(id ORDER BY id) FROM shop.holds;
+        ALTER SEQUENCE shop.numbers RENAME TO serials;
+        ALTER TYPE shop.level RENAME VALUE 'low' TO 'minimal';
+        INSERT INTO shop.alerts VALUES ('minimal') RETURNING *;
+        SELECT shop.get_opening(), shop.get_note(), shop.get_label();
+        SELECT rolsuper FROM pg_roles WHERE rolname = 'clerk';""",
+        check=False,
+    )
+    check_equal(output.splitlines(), [
+        "{1,3}",
+        "minimal|7",
+        "60|a'; ALTER ROLE clerk SUPERUSER; --|a'; END; ALTER ROLE clerk SUPERUSER; SELECT '",
+        "f",
+    ])
+
+
+def test_stale_definitions_are_bound_again(create_cluster, tmp_path):
+    """UPG-4, TRG-1, TYPE-1, PROC-1: an upgrade repairs the stored forms and binds the bodies."""
+    cluster = start_archived_cluster(create_cluster, ARCHIVE_DIRECTORY / "data.tar.xz")
+    output = cluster.run_script(
+        """
+        UPDATE shop.orders SET cents = 100 * id;
+        TABLE shop.refunds;
+        INSERT INTO shop.reviews VALUES ('(5,high)') RETURNING *;
+        INSERT INTO shop.payouts DEFAULT VALUES RETURNING *;
+        SELECT pg_get_function_sqlbody('shop.get_fee'::regproc);""",
+        check=False,
+    )
+    # The last body no longer binds.
+    check_equal(
+        output.splitlines(), ["2", "(5,high)", "EUR", "RETURN (SELECT fee FROM shop.rates)"])
+    check_bodies(cluster)
+    cluster.run_tool("backup", tmp_path / "backup")
+
+
+def test_backup_with_raw_bodies_restores(cluster, tmp_path):
+    """SEC-4, BAK-2: no literal of a body in a backup of 0.4 runs as a statement."""
+    subprocess.run(["tar", "--extract", "--file", ARCHIVE_DIRECTORY / "backup.tar.xz"],
+                   cwd=tmp_path, check=True)
+    restore = cluster.run_tool("restore", tmp_path / "full", check=False)
+    print(restore.stdout)
+    check_bodies(cluster)
+    check_equal(restore.returncode, 0)
