@@ -45,15 +45,16 @@ uint32_t count_shards_on(const ClusterState& state, NodeId node_id) {
   });
 }
 
-// Returns the primary, unless replacing another replica by `target` leaves the shard in more zones.
+// Returns the primary, unless replacing another replica by `target` spreads the shard more evenly
+// over the zones.
 NodeId choose_replaced_replica(const ClusterState& state, const proto::ClusterShardRecord& shard,
                                const ClusterNodeRecord& target) {
   return std::ranges::max(shard.replicas(), {}, [&](NodeId replaced_id) {
-    std::set<std::string> zones{target.zone()};
-    for (const NodeId id : shard.replicas()) {
-      if (id != replaced_id) zones.insert(state.nodes.at(id).zone());
-    }
-    return std::pair(zones.size(), replaced_id == shard.primary());
+    const std::string& zone = state.nodes.at(replaced_id).zone();
+    const auto zone_replica_count = std::ranges::count_if(
+        shard.replicas(), [&](NodeId id) { return state.nodes.at(id).zone() == zone; });
+    return std::pair(zone_replica_count + (target.zone() == zone ? 1 : 0),
+                     replaced_id == shard.primary());
   });
 }
 
@@ -153,6 +154,8 @@ class OperationStarter {
                      target.is_draining() ? "draining" : "down");
     }
     if (state_.active_moves.contains(shard.id()) || shard.added_replica_count() > 0) return false;
+    if (target.id() != shard.primary() && change_.monitor.is_disk_full(target, 0s))
+      throw SqlError(SqlState::kDiskFull, R"(the disk of worker "{}" is full)", target.name());
     const uint64_t size = get_shard_size(change_.loads, shard.id());
     std::vector<NodeId> replicas(shard.replicas().begin(), shard.replicas().end());
     if (std::erase(replicas, target.id()) == 0) {

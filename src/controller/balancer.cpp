@@ -182,7 +182,10 @@ void Balancer::apply_candidate(ShardId shard_id, const Candidate& candidate) {
 bool Balancer::improve_primary(ShardId shard_id) {
   const Shard& shard = shards_[shard_id];
   const size_t primary = shard.replicas.front();
-  const auto get_cost = [&](size_t index) { return compute_cost(shard, kPrimary, primary, index); };
+  // A worker with a full disk gets no primaries.
+  const auto get_cost = [&](size_t index) {
+    return workers_[index].free_byte_count == 0 ? 0 : compute_cost(shard, kPrimary, primary, index);
+  };
   const size_t best = std::ranges::min(shard.replicas, {}, get_cost);
   if (get_cost(best) >= -min_gain_) return false;
   apply_candidate(shard_id, {.target = primary, .primary = best});

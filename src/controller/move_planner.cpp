@@ -113,6 +113,20 @@ class MovePlanner {
     return targets;
   }
 
+  // True if `target` is dead, and the primary has lost its quorum because a replica that stays is
+  // dead too. Only that primary can return to the old members, so this must precede a failover.
+  [[nodiscard]] bool is_blocking_target(const ShardMove& move,
+                                        const proto::ClusterShardRecord& shard,
+                                        const proto::ClusterNodeRecord& target) const {
+    const auto is_dead_stayer = [&](NodeId id) {
+      return !change_.get_node(id).is_alive() && contains_id(move.new_replicas(), id);
+    };
+    return !target.is_alive() && shard.added_replica_count() > 0 &&
+           !contains_id(move.old_replicas(), target.id()) &&
+           std::ranges::any_of(move.old_replicas(), is_dead_stayer) &&
+           change_.monitor.is_stalled(change_.get_node(shard.primary()), shard.id(), 0s);
+  }
+
   // Returns why `move` cannot complete, or an empty string.
   [[nodiscard]] std::string find_failure(const ShardMove& move,
                                          const proto::ClusterShardRecord& shard) const {
@@ -124,7 +138,8 @@ class MovePlanner {
       const proto::ClusterNodeRecord& node = change_.get_node(id);
       const bool is_copy_target =
           move.phase() != ShardMove::TRANSFERRING && !contains_id(move.old_replicas(), id);
-      if (change_.monitor.get_heartbeat_age(node) >= kTargetTimeout) {
+      if (change_.monitor.get_heartbeat_age(node) >= kTargetTimeout ||
+          is_blocking_target(move, shard, node)) {
         return fmt::format(R"(worker "{}" is down)", node.name());
       }
       if (change_.monitor.is_persistently_suspected(node)) {
@@ -133,8 +148,12 @@ class MovePlanner {
       if (is_copy_target && node.is_draining()) {
         return fmt::format(R"(worker "{}" is draining)", node.name());
       }
-      if (is_copy_target && change_.monitor.is_responsive(node) &&
-          change_.monitor.get_free_byte_count(node) < kDiskReserveBytes / 2) {
+      const bool awaits_primary =
+          move.transfers_primary() && id == move.new_replicas(0) && id != shard.primary();
+      if ((is_copy_target && change_.monitor.is_responsive(node) &&
+           change_.monitor.get_free_byte_count(node) < kDiskReserveBytes / 2) ||
+          ((awaits_primary || move.phase() == ShardMove::QUEUED) &&
+           change_.monitor.is_disk_full(node, 0s))) {
         return fmt::format(R"(worker "{}" has run out of disk space)", node.name());
       }
     }
@@ -158,6 +177,8 @@ class MovePlanner {
     NodeIds replicas = shard.replicas();
     replicas.Add(added_ids.begin(), added_ids.end());
     set_replicas(shard, replicas, added_ids.size());
+    for (const NodeId id : subtract_nodes(move.old_replicas(), move.new_replicas()))
+      shard.add_leaving_replicas(id);
   }
 
   [[nodiscard]] bool has_capacity(const ShardMove& move, const proto::ClusterShardRecord& shard) {
@@ -239,19 +260,21 @@ class MovePlanner {
   }
 
   // A takeover can need a vote from the whole placement, so dead targets leave it even if the shard
-  // is not served. The old replicas must have accepted this placement: if it comes from outdated
-  // metadata, a change would make it override the newer ones for which they deleted their data.
+  // is not served. The old replicas must have accepted this placement, unless it is confirmed: if it
+  // comes from outdated metadata, a change would make it override the newer ones for which they
+  // deleted their data.
   [[nodiscard]] bool can_roll_back(const ShardMove& move,
                                    const proto::ClusterShardRecord& shard) const {
-    return can_serve_alone(move.old_replicas(), shard) ||
-           (contains_id(move.old_replicas(), shard.primary()) &&
-            std::ranges::all_of(move.old_replicas(),
-                                [&](NodeId id) {
-                                  return change_.monitor.has_reported_on(change_.get_node(id),
-                                                                         shard.version());
-                                }) &&
-            std::ranges::none_of(subtract_nodes(shard.replicas(), move.old_replicas()),
-                                 [&](NodeId id) { return change_.get_node(id).is_alive(); }));
+    if (can_serve_alone(move.old_replicas(), shard)) return true;
+    const auto informed_count = std::ranges::count_if(move.old_replicas(), [&](NodeId id) {
+      return change_.monitor.has_reported_on(change_.get_node(id), shard.version());
+    });
+    const bool is_accepted = informed_count == move.old_replicas_size() ||
+                             (informed_count * 2 > move.old_replicas_size() &&
+                              change_.monitor.get_term_reports().is_confirmed(state_, shard));
+    return is_accepted && contains_id(move.old_replicas(), shard.primary()) &&
+           std::ranges::none_of(subtract_nodes(shard.replicas(), move.old_replicas()),
+                                [&](NodeId id) { return change_.get_node(id).is_alive(); });
   }
 
   void set_phase(ShardMove& move, ShardMove::Phase phase) {
@@ -265,6 +288,7 @@ class MovePlanner {
   void set_replicas(proto::ClusterShardRecord& shard, const NodeIds& replicas, size_t added_count) {
     *shard.mutable_replicas() = replicas;
     shard.set_added_replica_count(added_count);
+    shard.clear_leaving_replicas();
     shard.set_replicas_version(state_.version);
     change_.mark_changed(shard);
   }

@@ -441,6 +441,10 @@ proto::ClusterStatusResponse NodeMonitor::build_status(const ClusterState& state
         lagging_ids.insert(id);
       }
     }
+    // The target of a move can already be a member.
+    for (const NodeId id : get_replicas(shard).last(shard.added_replica_count())) {
+      if (!is_ready(state.nodes.at(id))) lagging_ids.insert(id);
+    }
   }
   for (const NodeId id : lagging_ids) response.add_lagging_nodes(state.nodes.at(id).name());
   report_unconfirmed_shards(state, response);

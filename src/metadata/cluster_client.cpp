@@ -263,7 +263,6 @@ class HeartbeatClient final : public ClusterClient {
     request_.set_is_leader_unreachable(is_leader_unreachable_);
     request_.set_has_idle_interval(has_idle_interval_);
     request_.set_final_log_id(final_log_id_);
-    request_.set_free_byte_count(free_byte_count_);
     request_.set_max_epoch(newest_map_.max_epoch());
     request_.set_max_id_block(newest_map_.max_id_block());
     request_.set_oldest_snapshot(kMaxTimestamp);
@@ -287,6 +286,8 @@ class HeartbeatClient final : public ClusterClient {
       has_reported_statement_ |= report.has_running_statement;
       if (--missing_report_count_ > 0) return;
       if (report.first_segment_id != 0) add_log_report(report);
+      request_.set_free_byte_count(free_byte_count_ -
+                                   std::min(free_byte_count_, report.reserved_byte_count));
       progress_.notify_all();
     });
   }

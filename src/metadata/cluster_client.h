@@ -80,6 +80,8 @@ struct LoopReport {
   Duration sync_delay{};
   // Workers: the free disk space is below the reserve.
   bool is_disk_full = false;
+  // Workers: the part of the free disk space that compactions need.
+  uint64_t reserved_byte_count = 0;
   // Workers: a statement is running here, which an exit would fail.
   bool has_running_statement = false;
   // Workers: identifies the state of the log at the start of the process. 0 for an empty log.

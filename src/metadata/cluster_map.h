@@ -85,6 +85,8 @@ struct ShardPlacement {
   std::vector<NodeId> outdated_replicas{};
   // The replicas whose replaced process can still exist, unknown to another replica.
   std::vector<NodeId> unannounced_replicas{};
+  // The replicas that the added ones are to replace.
+  std::vector<NodeId> leaving_replicas{};
 };
 
 // An immutable version of the cluster's metadata.

@@ -74,7 +74,8 @@ void apply_map_delta(const proto::ClusterMapDelta& delta, ClusterMap& map) {
                  .is_initialized = shard.is_initialized(),
                  .lacks_eligible_majority = shard.lacks_eligible_majority(),
                  .unannounced_replicas = {shard.unannounced_replicas().begin(),
-                                          shard.unannounced_replicas().end()}};
+                                          shard.unannounced_replicas().end()},
+                 .leaving_replicas = {shard.leaving_replicas().begin(), shard.leaving_replicas().end()}};
     for (const proto::MissingLog& log : shard.missing_logs()) {
       placement.outdated_replicas.push_back(log.node_id());
     }

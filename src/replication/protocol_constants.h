@@ -8,7 +8,7 @@
 
 namespace tessera {
 
-inline constexpr uint32_t kReplicationProtocolVersion = 4;
+inline constexpr uint32_t kReplicationProtocolVersion = 5;
 
 // The period of each loop's timer, which drives retries, heartbeats and commit notices.
 inline constexpr Duration kReplicationTickInterval = 100ms;

@@ -24,7 +24,7 @@ struct StatementOptions {
   uint32_t subtransaction_id = 0;
   // The transaction commits sequentially if this is false for any of its statements.
   bool allows_parallel_commit = true;
-  bool allows_clock_snapshots = true;
+  bool allows_clock_snapshots = false;
   // After a deadlock, the transaction runs again and its client gets no error.
   bool has_hidden_increments = false;
 };

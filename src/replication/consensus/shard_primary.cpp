@@ -10,8 +10,6 @@
 namespace tessera {
 namespace {
 
-// A learner becomes a member when it lacks at most this many entries, so commits do not stall.
-constexpr LogIndex kMaxPromotionLag = 1000;
 constexpr Duration kFollowerStallTimeout = 1s;
 // One sync of a large frame can take seconds on an overloaded machine.
 constexpr Duration kHungDiskTimeout = 8s;
@@ -30,12 +28,42 @@ ShardPrimary::ShardPrimary(ReplicaContext& context, ShardReplica& replica,
   context_.ceiling.use_ceiling(0, context_.event_loop.get_time());
 }
 
-void ShardPrimary::append_membership(const std::vector<NodeId>& members, uint64_t lost_id_block) {
-  must_repeat_membership_ =
-      !std::ranges::all_of(log_.get_members(replica_.get_commit_index()),
-                           [&](NodeId node_id) { return contains_node(members, node_id); });
+template <typename Predicate>
+bool ShardPrimary::has_quorum(bool includes_local, const Predicate& predicate) const {
+  const MemberSets local_sets = includes_local ? local_member_sets_ : 0;
+  int old_count = local_sets & 1;
+  int new_count = local_sets >> 1;
+  for (const Follower& follower : followers_) {
+    if (!follower.is_member || !predicate(follower)) continue;
+    old_count += follower.member_sets & 1;
+    new_count += follower.member_sets >> 1;
+  }
+  return old_count >= majority_sizes_[0] && new_count >= majority_sizes_[1];
+}
+
+template <typename Function>
+uint64_t ShardPrimary::compute_quorum_value(uint64_t local_value, const Function& get_value) const {
+  uint64_t quorum_value = UINT64_MAX;
+  for (size_t bit = 0; bit < majority_sizes_.size() && majority_sizes_[bit] > 0; ++bit) {
+    absl::InlinedVector<uint64_t, 6> values;
+    if (is_local_voter_ && (local_member_sets_ >> bit & 1) != 0) values.push_back(local_value);
+    for (const Follower& follower : followers_) {
+      if (follower.is_voter && (follower.member_sets >> bit & 1) != 0)
+        values.push_back(get_value(follower));
+    }
+    if (values.size() < majority_sizes_[bit]) return 0;
+    std::ranges::sort(values, std::greater());
+    quorum_value = std::min(quorum_value, values[majority_sizes_[bit] - 1]);
+  }
+  return quorum_value;
+}
+
+void ShardPrimary::append_membership(const Membership& membership, uint64_t lost_id_block) {
+  must_repeat_membership_ = !std::ranges::all_of(
+      log_.get_members(replica_.get_commit_index()),
+      [&](NodeId node_id) { return contains_node(membership.members, node_id); });
   proto::LogEntry message;
-  message.mutable_members()->Add(members.begin(), members.end());
+  membership.write_message(message);
   message.set_lost_id_block(lost_id_block);
   LogEntry entry = make_log_entry(std::move(message));
   replica_.append_local_entries({&entry, 1});
@@ -54,8 +82,18 @@ void ShardPrimary::handle_map_change() {
 
 void ShardPrimary::update_followers() {
   context_.shared_lease.invalidate_bound();
-  const MemberList members = log_.get_latest_members();
-  majority_size_ = members.size() / 2 + 1;
+  const Membership& membership = log_.get_latest_membership();
+  const MemberList members = membership.members;
+  const std::vector<NodeId> old_members = membership.list_old_members();
+  std::vector<NodeId> new_members;
+  if (membership.is_joint()) new_members = membership.list_new_members();
+  majority_sizes_[0] = old_members.size() / 2 + 1;
+  majority_sizes_[1] = new_members.empty() ? 0 : new_members.size() / 2 + 1;
+  const auto get_member_sets = [&](NodeId node_id) -> MemberSets {
+    return (contains_node(old_members, node_id) ? 1 : 0) |
+           (contains_node(new_members, node_id) ? 2 : 0);
+  };
+  local_member_sets_ = get_member_sets(context_.view.get_local_node_id());
   const auto is_voter = [&](NodeId node_id) {
     return contains_node(members, node_id) &&
            replica_.get_placement().counts_toward_majority(node_id);
@@ -83,6 +121,7 @@ void ShardPrimary::update_followers() {
         enqueue_follower(followers_.back());
       }
       followers_.back().is_member = contains_node(members, node_id);
+      followers_.back().member_sets = get_member_sets(node_id);
       followers_.back().is_voter = is_voter(node_id);
     }
   }
@@ -219,11 +258,10 @@ void ShardPrimary::try_start_streaming(Follower& follower) {
 
 bool ShardPrimary::has_streaming_majority() const {
   const TimePoint min_contact_time = context_.event_loop.get_time() - kMinLeaseDuration;
-  const size_t follower_count = std::ranges::count_if(followers_, [&](const Follower& follower) {
+  return has_quorum(is_local_voter_, [&](const Follower& follower) {
     return follower.is_voter && follower.is_streaming() &&
            follower.link->get_contact_time() > min_contact_time;
   });
-  return follower_count + (is_local_voter_ ? 1 : 0) >= majority_size_;
 }
 
 void ShardPrimary::handle_rejection(const SentAppend& append,
@@ -258,18 +296,14 @@ void ShardPrimary::handle_failure(const SentAppend& append) {
 
 void ShardPrimary::advance_commit_index() {
   const LogIndex local_index = log_.get_last_index() - replica_.get_unsynced_entry_count();
-  absl::InlinedVector<LogIndex, 6> member_indexes;
-  if (is_local_voter_) member_indexes.push_back(local_index);
   replicated_index_ = local_index;
   LogIndex learner_index = local_index;
   for (const Follower& follower : followers_) {
-    if (follower.is_voter) member_indexes.push_back(follower.match_index);
     LogIndex& minimum = follower.is_member ? replicated_index_ : learner_index;
     minimum = std::min(minimum, follower.match_index);
   }
-  std::ranges::sort(member_indexes, std::greater());
-  member_indexes.resize(std::max(member_indexes.size(), majority_size_));
-  const LogIndex majority_index = member_indexes[majority_size_ - 1];
+  const LogIndex majority_index = compute_quorum_value(
+      local_index, [](const Follower& follower) { return follower.match_index; });
   if (majority_index >= start_index_ && is_addition_known(local_index)) {
     replica_.raise_commit_index(majority_index);
   }
@@ -303,36 +337,28 @@ bool ShardPrimary::is_lease_granted(TimePoint time, Timestamp timestamp) const {
 }
 
 bool ShardPrimary::limit_to_lease(TimePoint time, Timestamp timestamp, LeaseBound& bound) const {
-  size_t grant_count = 0;
   const auto add_grant = [&](TimePoint expiry, Timestamp ceiling) {
-    if (expiry <= time || ceiling < timestamp) return;
-    ++grant_count;
+    if (expiry <= time || ceiling < timestamp) return false;
     bound.expiry = std::min(bound.expiry, expiry);
     bound.ceiling = std::min(bound.ceiling, ceiling);
+    return true;
   };
   // The local vote lasts until this primary is deposed.
-  if (is_local_voter_) add_grant(TimePoint::max(), context_.log_writer.get_durable_ceiling());
-  for (const Follower& follower : followers_) {
-    if (follower.is_voter && follower.is_attached) {
-      add_grant(follower.link->get_lease_expiry(), follower.link->get_granted_ceiling());
-    }
-  }
-  return grant_count >= majority_size_;
+  const bool has_local_grant =
+      is_local_voter_ && add_grant(TimePoint::max(), context_.log_writer.get_durable_ceiling());
+  return has_quorum(has_local_grant, [&](const Follower& follower) {
+    return follower.is_voter && follower.is_attached &&
+           add_grant(follower.link->get_lease_expiry(), follower.link->get_granted_ceiling());
+  });
 }
 
 // A restarted replica has forgotten the time lease, and reports the ceiling on its disk instead.
 Timestamp ShardPrimary::compute_time_lease_end() const {
   const TimeLease& lease = context_.clock.get_lease();
-  absl::InlinedVector<Timestamp, 4> ends;
-  if (is_local_voter_)
-    ends.push_back(std::min(lease.end, context_.log_writer.get_durable_ceiling()));
-  for (const Follower& follower : followers_) {
-    if (follower.is_voter && follower.is_attached)
-      ends.push_back(follower.link->get_time_lease_end(lease.term));
-  }
-  if (ends.size() < majority_size_) return 0;
-  std::ranges::sort(ends, std::greater());
-  return ends[majority_size_ - 1];
+  return compute_quorum_value(
+      std::min(lease.end, context_.log_writer.get_durable_ceiling()), [&](const Follower& follower) {
+        return follower.is_attached ? follower.link->get_time_lease_end(lease.term) : 0;
+      });
 }
 
 bool ShardPrimary::check_or_renew_lease(TimePoint now, Timestamp timestamp) {
@@ -347,14 +373,13 @@ bool ShardPrimary::check_or_renew_lease(TimePoint now, Timestamp timestamp) {
 
 // A worker with a hung disk still answers heartbeats.
 bool ShardPrimary::has_majority(TimePoint now) const {
-  const size_t follower_count = std::ranges::count_if(followers_, [now](const Follower& follower) {
+  const bool is_disk_hung = context_.log_writer.get_stall_duration() >= kHungDiskTimeout;
+  return has_quorum(is_local_voter_ && !is_disk_hung, [now](const Follower& follower) {
     return follower.is_voter && follower.is_attached && !follower.link->is_peer_down() &&
            follower.link->has_contact(now) &&
            follower.link->get_log_stall_duration() < kHungDiskTimeout &&
            follower.copy_start_time.value_or(now) > now - kMajorityLossTimeout;
   });
-  const bool is_disk_hung = context_.log_writer.get_stall_duration() >= kHungDiskTimeout;
-  return follower_count + (is_local_voter_ && !is_disk_hung ? 1 : 0) >= majority_size_;
 }
 
 bool ShardPrimary::has_disk_space(DiskWriteKind kind) const {
@@ -366,11 +391,9 @@ bool ShardPrimary::has_disk_space(DiskWriteKind kind) const {
     return follower.is_member && follower.link != nullptr && lacks_space(*follower.link);
   };
   if (std::ranges::none_of(followers_, is_full)) return true;
-  const size_t follower_count = std::ranges::count_if(followers_, [&](const Follower& follower) {
-    return follower.is_member && follower.link != nullptr && !follower.link->is_peer_down() &&
-           !is_full(follower);
+  return has_quorum(is_local_voter_, [&](const Follower& follower) {
+    return follower.link != nullptr && !follower.link->is_peer_down() && !is_full(follower);
   });
-  return follower_count + (is_local_voter_ ? 1 : 0) >= majority_size_;
 }
 
 bool ShardPrimary::has_lease(Timestamp timestamp) {
@@ -445,56 +468,6 @@ void ShardPrimary::handle_tick(TimePoint now) {
   }
   record_catch_up_progress(now);
   advance_move();
-}
-
-// The log alternates between two memberships whose majorities intersect, so the first change need
-// not have committed.
-bool ShardPrimary::try_revert_addition() {
-  const MemberList members = log_.get_latest_members();
-  const MemberList old_members = log_.get_members(replica_.get_commit_index());
-  if (members.size() != old_members.size() + 1 ||
-      contains_node(replica_.get_placement().replicas, members.back())) {
-    return false;
-  }
-  append_membership({old_members.begin(), old_members.end()});
-  return true;
-}
-
-void ShardPrimary::change_membership() {
-  const MemberList current_members = log_.get_latest_members();
-  const std::vector<NodeId>& replicas = replica_.get_placement().replicas;
-  if (log_.get_membership_index() > replica_.get_commit_index()) return;
-  if (must_repeat_membership_)
-    return append_membership({current_members.begin(), current_members.end()});
-  // A placement of another epoch was not made for this primary.
-  if (replica_.get_placement().epoch != replica_.get_epoch() ||
-      std::ranges::is_permutation(current_members, replicas)) {
-    return;
-  }
-  std::vector<NodeId> members(current_members.begin(), current_members.end());
-  bool has_learner = false;
-  for (const NodeId node_id : replicas) {
-    if (contains_node(members, node_id)) continue;
-    const auto* follower = std::ranges::find(followers_, node_id, &Follower::node_id);
-    if (follower != followers_.end() && follower->link == nullptr) continue;
-    has_learner = true;
-    if (!replica_.get_placement().counts_toward_majority(node_id)) continue;
-    if (follower == followers_.end() ||
-        (follower->match_index >= follower->catch_up_index &&
-         follower->match_index + kMaxPromotionLag >= log_.get_last_index() &&
-         follower->link->is_responsive(context_.event_loop.get_time()))) {
-      members.push_back(node_id);
-      unreported_membership_index_ = log_.get_last_index() + 1;
-      return append_membership(members);
-    }
-  }
-  // Members are removed only after their replacements have been added.
-  const auto surplus_member = std::ranges::find_if(
-      members, [&](NodeId node_id) { return !contains_node(replicas, node_id); });
-  if (has_learner || surplus_member == members.end()) return;
-  members.erase(surplus_member);
-  unreported_membership_index_ = log_.get_last_index() + 1;
-  append_membership(members);
 }
 
 bool ShardPrimary::report_lagging_followers(LoopReport& report) const {

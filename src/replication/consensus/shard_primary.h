@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -20,15 +21,15 @@ namespace tessera {
 //
 // Invariants:
 // - Only an entry of this epoch is committed by counting replicas; earlier ones commit with it.
-// - Majorities are those of the latest membership in the log. A change adds or removes one member,
-//   and starts only after this primary has served and the previous change has committed. The
-//   majorities of successive memberships therefore intersect.
+// - Quorums are those of the latest membership in the log. A change adds or removes one member, or
+//   enters or leaves a joint membership. It starts only after this primary has served and the
+//   previous change has committed. The quorums of successive memberships therefore intersect.
 class ShardPrimary final : public SharedLease::Member {
  public:
   // append_membership must follow, for the first entry of the epoch.
   ShardPrimary(ReplicaContext& context, ShardReplica& replica, EarlierLeases earlier_leases);
 
-  void append_membership(const std::vector<NodeId>& members, uint64_t lost_id_block = 0);
+  void append_membership(const Membership& membership, uint64_t lost_id_block = 0);
   // Call it after appending to the log.
   void replicate_entries();
   // See Replica for these two.
@@ -76,6 +77,10 @@ class ShardPrimary final : public SharedLease::Member {
   bool report_lagging_followers(LoopReport& report) const;
 
  private:
+  // Bit 0 stands for the old members of the latest membership, and bit 1 for the new ones if it is
+  // joint. A quorum has a majority of each.
+  using MemberSets = uint8_t;
+
   // One process of another replica.
   struct Follower {
     NodeId node_id = 0;
@@ -96,6 +101,7 @@ class ShardPrimary final : public SharedLease::Member {
     // Since when it has rejected every append because it is copying.
     std::optional<TimePoint> copy_start_time{};
     bool is_member = false;
+    MemberSets member_sets = 0;
     // It is a member, and ShardPlacement::counts_toward_majority is true.
     bool is_voter = false;
     // The follower has answered an append of this epoch, so the lease of `link` covers this shard.
@@ -122,6 +128,14 @@ class ShardPrimary final : public SharedLease::Member {
 
   // Makes the followers equal to the members and the replicas of the placement.
   void update_followers();
+  // True if the followers that satisfy `predicate`, and with `includes_local` this replica, are a
+  // quorum.
+  template <typename Predicate>
+  [[nodiscard]] bool has_quorum(bool includes_local, const Predicate& predicate) const;
+  // Returns the highest value that a quorum of voters has reached, or 0.
+  template <typename Function>
+  [[nodiscard]] uint64_t compute_quorum_value(uint64_t local_value,
+                                              const Function& get_value) const;
   Follower* find_follower(const SentAppend& append);
   void enqueue_follower(Follower& follower);
   void rewind_follower(Follower& follower, LogIndex next_index, Follower::Mode mode);
@@ -139,6 +153,13 @@ class ShardPrimary final : public SharedLease::Member {
   [[nodiscard]] bool is_addition_known(LogIndex local_index) const;
   void await_lease_expiry(TimePoint expiry);
   void change_membership();
+  // True if the learner `node_id` has caught up and may vote.
+  [[nodiscard]] bool can_promote_learner(NodeId node_id) const;
+  // If the members are the old replicas of a move that replaces some, returns true, and makes the
+  // membership joint once all added replicas have caught up.
+  bool try_enter_joint_membership();
+  // Keeps only the old or the new members once the move has ended or is rolled back.
+  void leave_joint_membership();
   // Undoes an uncommitted addition of a member that has left the placement. Returns true if so.
   bool try_revert_addition();
   [[nodiscard]] const Follower* find_transfer_target() const;
@@ -159,7 +180,9 @@ class ShardPrimary final : public SharedLease::Member {
   absl::InlinedVector<Follower, 2> followers_;
   // Empty unless serving. A move waits for the whole log, so its first step empties it too.
   absl::InlinedVector<LogEntry, 2> deferred_entries_;
-  size_t majority_size_ = 0;
+  // By bit of MemberSets. The second one is 0 unless the membership is joint.
+  std::array<uint8_t, 2> majority_sizes_{};
+  MemberSets local_member_sets_ = 0;
   // See Follower::is_voter.
   bool is_local_voter_ = false;
   // The last membership entry removes a member. Once it has committed it is repeated, which logs

@@ -200,7 +200,7 @@ void ShardReplica::advance_takeover() {
   is_incomplete_ = false;
   primary_ = std::make_unique<ShardPrimary>(context_, *this, takeover_->get_earlier_leases());
   takeover_.reset();
-  primary_->append_membership(result->members, result->lost_id_block);
+  primary_->append_membership(result->membership, result->lost_id_block);
   update_restart_proof();
 }
 
@@ -219,7 +219,7 @@ proto::ShardVote ShardReplica::create_vote() const {
   vote.set_epoch(epoch_);
   vote.set_last_index(log_.get_last_index());
   vote.set_last_epoch(log_.get_last_epoch());
-  for (const NodeId member : log_.get_latest_members()) vote.add_members(member);
+  log_.get_latest_membership().write_message(vote);
   for (const NodeId member : log_.get_members(commit_index_)) vote.add_committed_members(member);
   vote.set_is_current(is_current(log_status_));
   vote.set_is_current_at_stop(log_status_ == LogStatus::kCurrentAtStop);

@@ -41,14 +41,14 @@ std::optional<ShardTakeover::Result> ShardTakeover::advance_takeover() {
     }
   }
   // Only a new shard has an empty log.
-  std::vector<NodeId> members(best_vote->members().begin(), best_vote->members().end());
-  if (members.empty()) members = replica_.get_placement().replicas;
+  Membership membership = Membership::read_message(*best_vote);
+  if (membership.members.empty()) membership.members = replica_.get_placement().replicas;
   std::vector<NodeId> all_nodes = replica_.get_placement().replicas;
-  all_nodes.insert(all_nodes.end(), members.begin(), members.end());
+  all_nodes.insert(all_nodes.end(), membership.members.begin(), membership.members.end());
   all_nodes.insert(all_nodes.end(), best_vote->committed_members().begin(),
                    best_vote->committed_members().end());
   request_votes(all_nodes);
-  std::optional<Result> result = count_votes(std::move(members), all_nodes, local_vote);
+  std::optional<Result> result = count_votes(std::move(membership), all_nodes, local_vote);
   if (!result || replica_.is_copying()) return std::nullopt;
   // Not even an operator can turn an existing shard into a new one.
   if (result->lost_id_block != 0 && best_vote->last_index() == 0) return std::nullopt;
@@ -103,27 +103,27 @@ const NodeInfo* ShardTakeover::find_node(NodeId node_id) const {
 }
 
 std::optional<ShardTakeover::Result> ShardTakeover::count_votes(
-    std::vector<NodeId> members, MemberList all_nodes, const proto::ShardVote& local_vote) {
+    Membership membership, MemberList all_nodes, const proto::ShardVote& local_vote) {
   const auto find_vote = [&](NodeId node_id) -> const proto::ShardVote* {
     if (node_id == context_.view.get_local_node_id()) return &local_vote;
     const std::optional<proto::ShardVote>& vote = voters_.at(node_id).vote;
     return vote ? &*vote : nullptr;
   };
   const ShardPlacement& placement = replica_.get_placement();
-  const size_t current_count = std::ranges::count_if(members, [&](NodeId node_id) {
+  const bool has_current_quorum = membership.has_quorum([&](NodeId node_id) {
     if (contains_node(placement.unannounced_replicas, node_id)) return false;
     const proto::ShardVote* vote = find_vote(node_id);
     return vote != nullptr && (vote->is_current() || (vote->is_current_at_stop() &&
                                                       find_node(node_id)->has_verified_log &&
                                                       placement.counts_toward_majority(node_id)));
   });
-  Result result{.members = std::move(members)};
-  if (current_count > result.members.size() / 2) return result;
+  Result result{.membership = std::move(membership)};
+  if (has_current_quorum) return result;
   bool has_removed_member = false;
   for (const NodeId node_id : all_nodes) {
     if (find_vote(node_id) != nullptr) continue;
     const NodeInfo* node = find_node(node_id);
-    std::erase(result.members, node_id);
+    result.membership.remove_member(node_id);
     has_removed_member |= node == nullptr;
     if (node == nullptr) continue;
     if (!node->is_abandoned) return std::nullopt;
@@ -135,21 +135,22 @@ std::optional<ShardTakeover::Result> ShardTakeover::count_votes(
   // abandoned.
   if (has_removed_member && result.lost_id_block == 0) return std::nullopt;
   // An abandonment empties `outdated_replicas`, so a forced takeover accepts no later loss.
-  const size_t incomplete_count = std::ranges::count_if(result.members, [&](NodeId node_id) {
+  const auto is_incomplete = [&](NodeId node_id) {
     const proto::ShardVote& vote = *find_vote(node_id);
     return (placement.is_initialized && vote.is_incomplete() && result.lost_id_block == 0) ||
            (contains_node(placement.outdated_replicas, node_id) && !vote.is_current());
-  });
-  if (incomplete_count > result.members.size() / 2) {
+  };
+  std::vector<NodeId>& members = result.membership.members;
+  if (result.membership.has_quorum(is_incomplete)) {
     if (!std::exchange(has_logged_data_loss_, true)) {
       spdlog::error(
           "shard {} is unavailable because {} of its {} replicas have lost their data: restore "
           "their latest data directories, or run `tessera admin abandon`",
-          replica_.get_shard_id(), incomplete_count, result.members.size());
+          replica_.get_shard_id(), std::ranges::count_if(members, is_incomplete), members.size());
     }
     return std::nullopt;
   }
-  if (result.members.empty()) result.members = {context_.view.get_local_node_id()};
+  if (members.empty()) members = {context_.view.get_local_node_id()};
   return result;
 }
 

@@ -14,18 +14,18 @@ namespace tessera {
 // advanced log among their votes, by last epoch and then last index.
 //
 // The adopted log has every committed entry if the voters include one of:
-// - A majority of that log's membership, counting only current replicas. One of them has
+// - A quorum of that log's membership, counting only current replicas. One of them has
 //   acknowledged the entry and still has it, as in a Raft election.
 // - All members. A committed entry was on a majority of disks, one of which is assumed to have
 //   survived. This includes the replicas of the placement, since an old disk can name an old
 //   membership, and the last committed membership, under which later epochs can have committed.
-//   The assumption is known to be false if a majority of the members have empty or outdated logs.
+//   The assumption is known to be false if a quorum of the members have empty or outdated logs.
 //
 // A forced takeover has the votes of all of those that are not abandoned. It can lose entries.
 class ShardTakeover {
  public:
   struct Result {
-    std::vector<NodeId> members;
+    Membership membership;
     // Of LogEntry; 0 unless the takeover is forced.
     uint64_t lost_id_block = 0;
     // A bound on the timestamps that only the abandoned members have granted.
@@ -58,8 +58,8 @@ class ShardTakeover {
   void request_votes(MemberList nodes);
   void send_fence(Voter& voter, bool is_fetch);
   [[nodiscard]] const NodeInfo* find_node(NodeId node_id) const;
-  // Returns nothing unless the votes suffice to adopt a log with `members`.
-  [[nodiscard]] std::optional<Result> count_votes(std::vector<NodeId> members, MemberList all_nodes,
+  // Returns nothing unless the votes suffice to adopt a log with `membership`.
+  [[nodiscard]] std::optional<Result> count_votes(Membership membership, MemberList all_nodes,
                                                   const proto::ShardVote& local_vote);
   void record_leases(const proto::LeaseReport& report);
 

@@ -19,9 +19,10 @@ namespace {
 static_assert(std::endian::native == std::endian::little, "headers are stored little-endian");
 
 constexpr uint32_t kFrameMagic = 0x474F4C54;  // "TLOG"
-// Releases 0.1 and 0.2 have version 1, with the same layout. They must not write upgraded data.
+// Releases 0.1 and 0.2 have version 1, and releases 0.3 and 0.4 version 2, with the same layout.
+// They must not write upgraded data, and would misread a joint membership.
 constexpr uint32_t kMinLogFormatVersion = 1;
-constexpr uint32_t kLogFormatVersion = 2;
+constexpr uint32_t kLogFormatVersion = 3;
 
 struct FrameHeader {
   uint32_t magic = kFrameMagic;

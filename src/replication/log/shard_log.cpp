@@ -6,9 +6,9 @@
 
 namespace tessera {
 
-MemberList ShardLog::get_members(LogIndex index) const {
-  const auto next = std::ranges::upper_bound(memberships_, index, {}, &Membership::index);
-  return next == memberships_.begin() ? base_members_ : std::prev(next)->members;
+const Membership& ShardLog::get_membership(LogIndex index) const {
+  const auto next = std::ranges::upper_bound(memberships_, index, {}, &MembershipChange::index);
+  return next == memberships_.begin() ? base_membership_ : std::prev(next)->membership;
 }
 
 LogIndex ShardLog::get_membership_index() const {
@@ -19,7 +19,7 @@ proto::LogBase ShardLog::describe_applied_entry() const {
   proto::LogBase base;
   base.set_index(applied_index_);
   base.set_epoch(get_epoch(applied_index_));
-  for (const NodeId member : get_members(applied_index_)) base.add_members(member);
+  get_membership(applied_index_).write_message(base);
   return base;
 }
 
@@ -32,8 +32,7 @@ void ShardLog::append_entry(LogEntry entry) {
   ++last_index_;
   if (std::exchange(last_epoch_, entry.epoch) != entry.epoch) last_epoch_index_ = last_index_;
   if (entry.is_membership) {
-    const proto::LogEntry message = make_entry_message(entry);
-    memberships_.push_back({last_index_, {message.members().begin(), message.members().end()}});
+    memberships_.push_back({last_index_, Membership::read_message(make_entry_message(entry))});
   }
   entries_.push_back(std::move(entry));
 }
@@ -65,7 +64,7 @@ void ShardLog::trim_entries(LogIndex index) {
   while (base_index_ < index) {
     const LogEntry& entry = entries_.front();
     if (entry.is_membership) {
-      base_members_ = std::move(memberships_.front().members);
+      base_membership_ = std::move(memberships_.front().membership);
       memberships_.erase(memberships_.begin());
     }
     ++base_index_;
@@ -85,7 +84,7 @@ void ShardLog::install_base(const proto::LogBase& base) {
   trim_entries(applied_index_);
   applied_index_ = base_index_ = base.index();
   base_epoch_ = base.epoch();
-  base_members_.assign(base.members().begin(), base.members().end());
+  base_membership_ = Membership::read_message(base);
   update_last_entry();
 }
 

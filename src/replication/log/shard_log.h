@@ -8,15 +8,10 @@
 
 #include "common/ids.h"
 #include "replication/log/log_entry.h"
+#include "replication/log/membership.h"
 #include "replication/replication.pb.h"
 
 namespace tessera {
-
-using MemberList = std::span<const NodeId>;
-
-inline bool contains_node(MemberList nodes, NodeId node_id) {
-  return std::ranges::find(nodes, node_id) != nodes.end();
-}
 
 // The memory that the ShardLogs of one event loop use.
 struct LogMemoryUsage {
@@ -55,7 +50,13 @@ class ShardLog {
   }
 
   // Returns the membership in effect at `index`. It is empty before the first entry.
-  [[nodiscard]] MemberList get_members(LogIndex index) const;
+  [[nodiscard]] const Membership& get_membership(LogIndex index) const;
+  [[nodiscard]] const Membership& get_latest_membership() const {
+    return get_membership(get_last_index());
+  }
+  [[nodiscard]] MemberList get_members(LogIndex index) const {
+    return get_membership(index).members;
+  }
   [[nodiscard]] MemberList get_latest_members() const { return get_members(get_last_index()); }
   // Returns the index of the last membership entry, or the base index.
   [[nodiscard]] LogIndex get_membership_index() const;
@@ -78,9 +79,9 @@ class ShardLog {
  private:
   static constexpr size_t kAveragedEntryCount = 256;
 
-  struct Membership {
+  struct MembershipChange {
     LogIndex index = 0;
-    std::vector<NodeId> members;
+    Membership membership;
   };
 
   // Sets the three `last_` members from the base and `entries_`.
@@ -99,8 +100,8 @@ class ShardLog {
   size_t recent_byte_count_ = 0;
   std::deque<LogEntry> entries_;
   // Of the membership entries in `entries_`, ascending.
-  std::vector<Membership> memberships_;
-  std::vector<NodeId> base_members_;
+  std::vector<MembershipChange> memberships_;
+  Membership base_membership_;
 };
 
 }  // namespace tessera

@@ -44,6 +44,15 @@ class MoveScenario : public testing::Test {
     EXPECT_EQ(get_last_phase(), "copying");
     return reply;
   }
+  // Starts a move to the first spare worker that stays in the transfer phase.
+  ScenarioCluster::Reply start_move_beside_open_transaction() {
+    EXPECT_EQ(cluster_.run_query(open_client(cluster_), "BEGIN; UPDATE accounts SET note = 'open' "
+                                                        "WHERE id = " + std::to_string(account_.id)), "");
+    ScenarioCluster::Reply reply = ScenarioCluster::start_query(client_, make_move(get_spare()));
+    simulator_.run_for(2s);
+    EXPECT_EQ(get_last_phase(), "transferring");
+    return reply;
+  }
   // Moves all three replicas of the shard to the spare workers.
   void move_whole_shard() {
     const std::array sources = {account_.primary, account_.followers[0], account_.followers[1]};
@@ -185,6 +194,39 @@ TEST_F(MoveScenario, SurvivesACrashOfEachPartyAtEachMoment) {
   }
 }
 
+// They are in one zone if the move keeps the spread.
+TEST_F(MoveScenario, SurvivesTheLossOfSourceAndTarget) {
+  const auto reply = start_move_beside_open_transaction();
+  account_.primary->crash_process();
+  get_spare().crash_process();
+  simulator_.run_for(2s);
+  EXPECT_EQ(cluster_.run_query(open_client(cluster_), make_deposit(account_)), "");
+  EXPECT_EQ(cluster_.wait_for_reply(reply), "error 55000");
+  cluster_.heal_cluster();
+  expect_intact_cluster("1");
+}
+
+TEST_F(MoveScenario, RollsBackAtOnceWithoutTheTargetAndAFollower) {
+  const auto reply = start_move_beside_open_transaction();
+  account_.followers[0]->crash_process();
+  get_spare().crash_process();
+  simulator_.run_for(2500ms);
+  EXPECT_EQ(cluster_.run_query(open_client(cluster_), make_deposit(account_)), "");
+  EXPECT_EQ(cluster_.wait_for_reply(reply), "error 55000");
+  cluster_.heal_cluster();
+  expect_intact_cluster("1");
+}
+
+TEST_F(MoveScenario, FailsIfTheDiskOfTheNewPrimaryIsFull) {
+  const auto reply = start_move_beside_open_transaction();
+  get_spare().get_disk().set_free_byte_count(1 << 20);
+  simulator_.run_for(5s);
+  EXPECT_EQ(reply->value_or("no reply"), "error 55000");
+  account_.followers[0]->get_disk().set_free_byte_count(1 << 20);
+  simulator_.run_for(3s);
+  EXPECT_EQ(cluster_.run_query(client_, make_move(*account_.followers[0])), "error 53100");
+}
+
 TEST_F(MoveScenario, StaleCoordinatorUsesNoOldCopy) {
   ASSERT_EQ(cluster_.run_query(client_, make_deposit(account_)), "");
   for (SimulatedProcess* controller : cluster_.controllers) {
@@ -302,6 +344,19 @@ TEST_F(MoveScenario, RestoredRecordOfAFinishedMoveDoesNotEmptyTheShard) {
   simulator_.run_for(8s);
   cluster_.heal_cluster();
   expect_intact_cluster("1");
+}
+
+TEST(ZonedMoveScenario, KeepsFiveReplicasSpread) {
+  ScenarioCluster cluster({.worker_count = 9, .replica_count = 5, .zone_count = 3});
+  for (const auto& worker : cluster.workers) {
+    ASSERT_EQ(cluster.run_with_retries(
+                  fmt::format("SELECT tessera_move_shard(0, '{}')", worker.process.get_name())),
+              "");
+    EXPECT_EQ(cluster.run_with_retries(
+                  "SELECT count(*) FROM tessera_nodes, tessera_shards WHERE shard_id = 0 AND "
+                  "strpos(replica_workers, name) > 0 GROUP BY zone ORDER BY 1 DESC LIMIT 1"),
+              "2");
+  }
 }
 
 class ReplacementScenario : public MoveScenario {

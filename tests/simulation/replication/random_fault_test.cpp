@@ -41,16 +41,16 @@ ReplicationClusterOptions generate_options(uint64_t seed) {
 // agree. In each round, as many disks can be lost as the replica count tolerates.
 class RandomFaultRun {
  public:
-  explicit RandomFaultRun(uint64_t seed)
-      : options_(generate_options(seed)), cluster_(options_), simulator_(cluster_.get_simulator()) {
+  explicit RandomFaultRun(const ReplicationClusterOptions& options)
+      : options_(options), cluster_(options_), simulator_(cluster_.get_simulator()) {
     old_disks_.resize(options_.worker_count);
   }
 
-  void run_rounds() {
+  void run_rounds(bool has_joint_memberships = false) {
     for (int round = 0; round < kRoundCount && !::testing::Test::HasFailure(); ++round) {
       lost_disk_nodes_.clear();
       written_shard_count_ = generate_index(options_.shard_count) + 1;
-      if (round > 0) change_placement();
+      if (round > 0) has_joint_memberships ? advance_replacements() : change_placement();
       spdlog::debug("round {}\n{}", round, describe_state());
       // Short intervals put faults between the steps of a takeover or a copy.
       const bool is_dense = generate_index(3) == 0;
@@ -126,6 +126,31 @@ class RandomFaultRun {
       }
       std::erase(replicas, removed_node);
       if (removed_node == placement.primary) cluster_.appoint_primary(shard_id, replicas[0]);
+      cluster_.set_replicas(shard_id, replicas);
+    }
+    cluster_.publish_map();
+  }
+
+  // Starts to replace up to two replicas, or else finishes that or rolls it back.
+  void advance_replacements() {
+    for (ShardId shard_id = 0; shard_id < options_.shard_count; ++shard_id) {
+      ShardPlacement& placement = cluster_.get_map().shards[shard_id];
+      std::vector<NodeId> replicas = placement.replicas;
+      if (placement.added_replica_count == 0) {
+        for (NodeId node_id = 1; node_id <= options_.worker_count; ++node_id) {
+          if (std::ranges::count(replicas, node_id) > 0) continue;
+          placement.leaving_replicas.push_back(replicas[placement.added_replica_count++]);
+          replicas.push_back(node_id);
+        }
+      } else {
+        const auto first_removed =
+            generate_index(2) == 0 ? replicas.begin() : replicas.begin() + options_.replica_count;
+        replicas.erase(first_removed, first_removed + placement.added_replica_count);
+        placement.added_replica_count = 0;
+        placement.leaving_replicas.clear();
+        if (std::ranges::count(replicas, placement.primary) == 0)
+          cluster_.appoint_primary(shard_id, replicas[0]);
+      }
       cluster_.set_replicas(shard_id, replicas);
     }
     cluster_.publish_map();
@@ -274,7 +299,20 @@ TEST(RandomFaults, KeepsCommittedEntriesAndExclusiveLeases) {
   spdlog::set_level(seeds.size() == 1 ? spdlog::level::debug : spdlog::level::off);
   for (const uint64_t seed : seeds) {
     SCOPED_TRACE(fmt::format("TESSERA_FIRST_SEED={} TESSERA_SEED_COUNT=1", seed));
-    RandomFaultRun(seed).run_rounds();
+    RandomFaultRun(generate_options(seed)).run_rounds();
+    if (HasFailure()) return;
+  }
+}
+
+TEST(RandomFaults, KeepsThemInJointMemberships) {
+  const std::vector<uint64_t> seeds = list_seeds(30);
+  spdlog::set_level(seeds.size() == 1 ? spdlog::level::debug : spdlog::level::off);
+  for (const uint64_t seed : seeds) {
+    SCOPED_TRACE(fmt::format("TESSERA_FIRST_SEED={} TESSERA_SEED_COUNT=1", seed));
+    ReplicationClusterOptions options = generate_options(seed);
+    options.replica_count = seed % 4 == 0 ? 5 : 3;
+    options.worker_count = options.replica_count + (seed % 3 == 0 ? 2 : 1);
+    RandomFaultRun(options).run_rounds(/*has_joint_memberships=*/true);
     if (HasFailure()) return;
   }
 }

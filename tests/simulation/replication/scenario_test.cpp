@@ -365,6 +365,21 @@ TEST(Replication, TakeoverConsultsMemberWhoseRemovalIsUncommitted) {
 }
 
 // Node 3 is the only replica of the placement that knows of node 2, which has the only copy.
+TEST(Replication, RemovesAnAbandonedMemberBeforeASurplusOne) {
+  ReplicationCluster cluster({.worker_count = 3, .shard_count = 1, .replica_count = 2});
+  ASSERT_TRUE(cluster.commit_entries(1));
+  cluster.set_replicas(0, {1, 2, 3});
+  cluster.publish_map();
+  ASSERT_TRUE(cluster.wait_for_convergence());
+  cluster.get_process(3).crash_process();
+  cluster.get_map().nodes.at(3).is_abandoned = true;
+  cluster.set_replicas(0, {3, 2});
+  cluster.appoint_primary(0, 2);
+  cluster.publish_map();
+  cluster.get_simulator().run_for(5s);
+  EXPECT_TRUE(cluster.commit_entries(1));
+}
+
 TEST(Replication, ReplicaRemembersMembershipAfterCrashDuringCopy) {
   ReplicationCluster cluster(
       {.worker_count = 4, .shard_count = 1, .replication = {.retained_entry_bytes = 0}});
