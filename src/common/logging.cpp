@@ -2,11 +2,13 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/time/time.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <memory>
 #include <nlohmann/json.hpp>
 #include <span>
+
+#include "common/stderr_sink.h"
 
 namespace tessera {
 namespace {
@@ -42,7 +44,7 @@ class JsonFormatter final : public spdlog::formatter {
 }  // namespace
 
 void configure_logging(const std::string& node_name, spdlog::level::level_enum level) {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(node_name));
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>(node_name, create_stderr_sink()));
   spdlog::set_formatter(std::make_unique<JsonFormatter>());
   spdlog::set_level(level);
 }

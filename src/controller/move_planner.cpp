@@ -260,8 +260,8 @@ class MovePlanner {
   }
 
   // A takeover can need a vote from the whole placement, so dead targets leave it even if the shard
-  // is not served. The old replicas must have accepted this placement, unless it is confirmed: if it
-  // comes from outdated metadata, a change would make it override the newer ones for which they
+  // is not served. The old replicas must have accepted this placement, unless it is confirmed: if
+  // it comes from outdated metadata, a change would make it override the newer ones for which they
   // deleted their data.
   [[nodiscard]] bool can_roll_back(const ShardMove& move,
                                    const proto::ClusterShardRecord& shard) const {

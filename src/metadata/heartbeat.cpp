@@ -60,22 +60,23 @@ void apply_map_delta(const proto::ClusterMapDelta& delta, ClusterMap& map) {
   for (const proto::ClusterShardRecord& shard : delta.shards()) {
     ShardPlacement& placement = map.shards.at(shard.id());
     const bool was_verified = placement.epoch != 0 && !placement.is_epoch_unverified;
-    placement = {.epoch = shard.epoch(),
-                 .primary = shard.primary(),
-                 .primary_incarnation = shard.primary_incarnation(),
-                 .replicas = {shard.replicas().begin(), shard.replicas().end()},
-                 .transfer_target = shard.transfer_target(),
-                 .is_failback = shard.is_failback(),
-                 .is_handover = shard.is_handover(),
-                 .added_replica_count = shard.added_replica_count(),
-                 .replicas_version = shard.replicas_version(),
-                 .is_unconfirmed = shard.is_unconfirmed(),
-                 .is_epoch_unverified = shard.is_unconfirmed() && !was_verified,
-                 .is_initialized = shard.is_initialized(),
-                 .lacks_eligible_majority = shard.lacks_eligible_majority(),
-                 .unannounced_replicas = {shard.unannounced_replicas().begin(),
-                                          shard.unannounced_replicas().end()},
-                 .leaving_replicas = {shard.leaving_replicas().begin(), shard.leaving_replicas().end()}};
+    placement = {
+        .epoch = shard.epoch(),
+        .primary = shard.primary(),
+        .primary_incarnation = shard.primary_incarnation(),
+        .replicas = {shard.replicas().begin(), shard.replicas().end()},
+        .transfer_target = shard.transfer_target(),
+        .is_failback = shard.is_failback(),
+        .is_handover = shard.is_handover(),
+        .added_replica_count = shard.added_replica_count(),
+        .replicas_version = shard.replicas_version(),
+        .is_unconfirmed = shard.is_unconfirmed(),
+        .is_epoch_unverified = shard.is_unconfirmed() && !was_verified,
+        .is_initialized = shard.is_initialized(),
+        .lacks_eligible_majority = shard.lacks_eligible_majority(),
+        .unannounced_replicas = {shard.unannounced_replicas().begin(),
+                                 shard.unannounced_replicas().end()},
+        .leaving_replicas = {shard.leaving_replicas().begin(), shard.leaving_replicas().end()}};
     for (const proto::MissingLog& log : shard.missing_logs()) {
       placement.outdated_replicas.push_back(log.node_id());
     }

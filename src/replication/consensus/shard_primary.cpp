@@ -356,7 +356,8 @@ bool ShardPrimary::limit_to_lease(TimePoint time, Timestamp timestamp, LeaseBoun
 Timestamp ShardPrimary::compute_time_lease_end() const {
   const TimeLease& lease = context_.clock.get_lease();
   return compute_quorum_value(
-      std::min(lease.end, context_.log_writer.get_durable_ceiling()), [&](const Follower& follower) {
+      std::min(lease.end, context_.log_writer.get_durable_ceiling()),
+      [&](const Follower& follower) {
         return follower.is_attached ? follower.link->get_time_lease_end(lease.term) : 0;
       });
 }

@@ -36,7 +36,8 @@ bool ShardPrimary::can_promote_learner(NodeId node_id) const {
           follower->link->is_responsive(context_.event_loop.get_time()));
 }
 
-// With an even number of replicas, the majorities of the union survive as much as the joint quorums.
+// With an even number of replicas, the majorities of the union survive as much as the joint
+// quorums.
 bool ShardPrimary::try_enter_joint_membership() {
   const ShardPlacement& placement = replica_.get_placement();
   const MemberList replicas = placement.replicas;

@@ -8,7 +8,7 @@ import pytest
 
 from harness.concurrency import poll_until, start_thread
 from harness.placements import read_placements
-from harness.promises import check_promise, intermittent_bug, known_bug
+from harness.promises import check_promise, known_bug
 from harness.statements import load_random_rows, try_statement
 
 RECOVERY_TIMEOUT_SECONDS = 40
@@ -177,11 +177,7 @@ def test_row_lock_wait_prevents_failback(start_cluster):
     [
         ("LOCK events IN EXCLUSIVE MODE", "INSERT INTO events VALUES (1)"),
         ("SELECT pg_advisory_xact_lock(1)", "SELECT pg_advisory_lock(1)"),
-        pytest.param(
-            "INSERT INTO events VALUES (1)",
-            "CREATE INDEX CONCURRENTLY ON events (id)",
-            marks=intermittent_bug,
-        ),
+        ("INSERT INTO events VALUES (1)", "CREATE INDEX CONCURRENTLY ON events (id)"),
     ],
     ids=["table", "advisory", "concurrent_index"],
 )

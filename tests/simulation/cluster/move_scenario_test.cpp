@@ -46,8 +46,11 @@ class MoveScenario : public testing::Test {
   }
   // Starts a move to the first spare worker that stays in the transfer phase.
   ScenarioCluster::Reply start_move_beside_open_transaction() {
-    EXPECT_EQ(cluster_.run_query(open_client(cluster_), "BEGIN; UPDATE accounts SET note = 'open' "
-                                                        "WHERE id = " + std::to_string(account_.id)), "");
+    EXPECT_EQ(cluster_.run_query(open_client(cluster_),
+                                 "BEGIN; UPDATE accounts SET note = 'open' "
+                                 "WHERE id = " +
+                                     std::to_string(account_.id)),
+              "");
     ScenarioCluster::Reply reply = ScenarioCluster::start_query(client_, make_move(get_spare()));
     simulator_.run_for(2s);
     EXPECT_EQ(get_last_phase(), "transferring");

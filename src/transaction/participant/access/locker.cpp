@@ -125,7 +125,8 @@ Task<> wait_for_finishing_holders(RequestContext& context, const RequestTarget& 
   }
 }
 
-// In these two functions, a default `row_id` stands for the lock of the request's relation.
+// In these two functions, a default `row_id` stands for the lock of the request's relation, and
+// one of relation 0 with a key for the lock of that transaction.
 std::string encode_interrupted_wait(ShardId shard_id, const RowId& row_id, Duration duration) {
   proto::InterruptedLockWait wait;
   wait.set_shard_id(shard_id);
@@ -212,23 +213,24 @@ Task<bool> Locker::acquire_lock(const RequestTarget& target, Lock& lock, const R
       (context_.request.locking().holds_other_locks() || transaction.has_row_locks()) &&
       transaction.locks.find_relation_lock(context_.request.relation_id()) != nullptr;
   lock.enqueue_waiter(waiter);
-  const ShardId shard_id = target.primary->get_shard_id();
   // The row's entry can be gone after a failed wait.
-  const RowId awaited_row_id = row_id != nullptr ? *row_id : RowId();
-  const Duration prior_duration =
-      get_prior_wait_duration(context_.request, shard_id, awaited_row_id);
+  co_await continue_lock_wait(target, waiter, row_id != nullptr ? *row_id : RowId());
+  co_return true;
+}
+
+Task<> Locker::continue_lock_wait(const RequestTarget& target, LockWaiter& waiter, RowId lock_id) {
+  const ShardId shard_id = target.primary->get_shard_id();
+  const Duration prior_duration = get_prior_wait_duration(context_.request, shard_id, lock_id);
   try {
     co_await wait_for_lock(target, waiter, prior_duration);
   } catch (SqlError& error) {
     if (error.sqlstate == SqlState::kShardDraining) {
       const Duration duration = context_.environment.loop.get_time() - waiter.start_time;
       error.cause = ErrorCause::kInterruptedLockWait;
-      error.cause_data =
-          encode_interrupted_wait(shard_id, awaited_row_id, prior_duration + duration);
+      error.cause_data = encode_interrupted_wait(shard_id, lock_id, prior_duration + duration);
     }
     throw;
   }
-  co_return true;
 }
 
 Task<> Locker::wait_for_lock(const RequestTarget& target, LockWaiter& waiter,
@@ -320,7 +322,7 @@ Task<> Locker::wait_for_transaction_lock(const RequestTarget& target, ShardTrans
     LockWaiter waiter(*target.transaction, *lock, LockMode::kAccessShare, ignore_grant);
     waiter.wait_id = wait_id;
     lock->enqueue_waiter(waiter);
-    co_await wait_for_lock(target, waiter);
+    co_await continue_lock_wait(target, waiter, RowId(0, std::to_string(other->id)));
     wait_id = waiter.wait_id;
     co_return;
   }

@@ -42,6 +42,9 @@ class Locker {
   void record_contention(const RequestTarget& target, RowTable::iterator row);
 
  private:
+  // Like wait_for_lock, but the waits for `lock_id` that a change of the primary has interrupted
+  // count toward lock_timeout.
+  Task<> continue_lock_wait(const RequestTarget& target, LockWaiter& waiter, RowId lock_id);
   // Returns when `other` has ended, or has released spilled locks. Calls that continue one wait
   // share `wait_id`, which is initially 0: RetryPolicy must recognize a wait that outlasts an undo.
   Task<> wait_for_transaction_lock(const RequestTarget& target, ShardTransactionPointer other,
