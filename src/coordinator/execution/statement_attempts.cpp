@@ -36,7 +36,9 @@ void StatementAttempts::begin_attempt() {
   } else if (plan.has_session_calls || plan.changes_references) {
     checkpoint_.emplace(session_);
   }
-  if (plan.has_triggers && !undo_scope_) undo_scope_.emplace(session_.transaction);
+  const bool has_nested_writes = plan.has_triggers || (plan.takes_locks && plan.has_user_calls &&
+                                                       plan.has_volatile_session_calls);
+  if (has_nested_writes && !undo_scope_) undo_scope_.emplace(session_.transaction);
 }
 
 bool StatementAttempts::is_retryable(const SqlError& error) const {

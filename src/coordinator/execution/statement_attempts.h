@@ -41,7 +41,7 @@ class StatementAttempts {
   uint64_t irreversible_call_count_ = 0;
   // Empty for a plan that cannot change the session.
   std::optional<SessionCheckpoint> checkpoint_;
-  // Covers the statements of the plan's triggers.
+  // Covers the statements of the plan's triggers and functions.
   std::optional<UndoScope> undo_scope_;
   int stale_plan_count_ = 0;
   int changed_row_count_ = 0;

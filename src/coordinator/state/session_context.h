@@ -58,7 +58,8 @@ struct SessionContext final : SessionServices {
   const PortalTable* portals = nullptr;
   CommandRunner* commands = nullptr;
   TransactionBlock* block = nullptr;
-  // Counts the writes, row locks, commands and notices of routines.
+  // Counts the commands and notices of routines, and their writes and row locks outside a locking
+  // plan.
   uint64_t routine_effect_count = 0;
   // All calls share these two, so that a recursion of short calls yields too.
   uint32_t routine_step_count = 0;

@@ -67,7 +67,7 @@ def test_restart_undoes_writes_and_deferred_events(database, statement):
     ],
 )
 def test_command_of_trigger_excludes_restart(database, body):
-    database.run_script(SCHEMA + TRIGGER.format(body))
+    database.run_script(SCHEMA + TRIGGER.format(f"UPDATE counters SET call_count = 1; {body}"))
     connection = database.open_connection()
     connection.execute(
         "BEGIN; INSERT INTO payments VALUES (1); DECLARE ids CURSOR FOR SELECT id FROM counters"

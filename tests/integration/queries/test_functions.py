@@ -176,7 +176,6 @@ def test_returning_function_sees_no_later_rows(database, statement, trigger_timi
     check_equal(sorted(rows), [(row_count,) for row_count in range(ACCOUNT_COUNT)])
 
 
-@known_bug
 def test_write_in_returning_function_prevents_restart(database):
     """A statement starts again after another transaction has moved its last row."""
     holder, waiter = database.open_connection(0), database.open_connection(1)

@@ -3,6 +3,7 @@
 import pytest
 
 from harness.session import retry_query
+from harness.statements import get_sqlstate
 
 pytestmark = pytest.mark.cluster_options(shards=16, memory_mib=256, cache_mib=None)
 
@@ -126,3 +127,14 @@ def test_key_of_nearly_the_maximum_row_size(cluster):
     session.run_query("CREATE TABLE notes (id int PRIMARY KEY, body text UNIQUE)")
     session.run_query("INSERT INTO notes VALUES (1, repeat('x', 30000000))")
     assert session.run_query("DELETE FROM notes RETURNING length(body)") == [(30_000_000,)]
+
+
+def test_transaction_rewrites_wide_rows_repeatedly(start_cluster):
+    """MEM-2: locks and insertions load the spilled values of their rows, which spill again."""
+    connection = start_cluster(shards=4, memory_mib=256).open_connection()
+    insert = "INSERT INTO documents SELECT n, 0, repeat('x', 250000) FROM generate_series(1, 24) n"
+    lock = "SELECT FROM documents FOR UPDATE"
+    connection.execute("CREATE TABLE documents (id int PRIMARY KEY, revision int, body text)")
+    connection.execute(f"BEGIN; {insert}" + "; UPDATE documents SET revision = revision + 1" * 4)
+    for statement in (lock, "DELETE FROM documents", insert, "COMMIT"):
+        assert get_sqlstate(connection, statement) == "00000", statement

@@ -43,9 +43,9 @@ CASES = {
         "EXECUTE store_total(read_balance(1))",
     ),
     "add_columns": (
-        "ALTER TABLE report DROP total; INSERT INTO report VALUES (0)",
-        "ALTER TABLE report ADD a int DEFAULT read_balance(1), ADD b int DEFAULT read_balance(2),"
-        " ADD total int GENERATED ALWAYS AS (a + b) STORED",
+        "INSERT INTO report VALUES (0)",
+        "ALTER TABLE report ADD a int DEFAULT read_balance(1), ADD b int DEFAULT read_balance(2);"
+        " UPDATE report SET total = a + b",
     ),
     "alter_type": (INSERT, "ALTER TABLE report ALTER total TYPE bigint USING read_balance(id)"),
     "copy_default": (

@@ -451,7 +451,9 @@ Task<uint64_t> EmbeddedSqlRunner::dispatch_portal(Portal& portal, RowSink& sink,
                                                   size_t max_row_count) {
   const std::shared_ptr<const CompiledStatement> compiled = portal.statement->compiled;
   if (compiled->syntax == nullptr) co_return 0;
-  if (!compiled->syntax->is_plannable() || compiled->plan->takes_locks)
+  // Only the attempt of a locking plan has undo marks for its functions: see StatementAttempts.
+  if (!compiled->syntax->is_plannable() ||
+      (compiled->plan->takes_locks && !session_.statement->is_within_plan))
     ++session_.routine_effect_count;
   if (!is_undoable_statement(*compiled)) session_.record_irreversible_call();
   if (!compiled->syntax->is_plannable() && !portal.has_started) {

@@ -35,7 +35,10 @@ class InsertOperator final : public Operator {
     const size_t column_count = relation_.columns.size();
     const bool returns_old_row = node_.on_conflict && node_.on_conflict->returns_old_row;
     batch.reset_rows(column_count + 2 + (returns_old_row ? column_count : 0));
-    for (size_t row_count = 0; row_count < max_row_count && has_input_row(); ++row_count) {
+    // The transaction can spill only between two batches.
+    for (size_t row_count = 0, byte_count = 0;
+         row_count < max_row_count && byte_count < kBatchByteCount && has_input_row();
+         ++row_count) {
       // The ordinal is complemented for a row that must have a conflict, and NULL for the second
       // half of an update that moves a row, which has been counted and returned. A row's given key
       // replaces it.
@@ -54,6 +57,7 @@ class InsertOperator final : public Operator {
       decode_next_row(input_, row_);
       // The coordinator's encoding of the row is also the stored one.
       std::string stored_row(row_start.substr(0, row_start.size() - input_.size()));
+      byte_count += stored_row.size();
       if (returns_old_row) {
         old_row_.assign(column_count, Value());
         split_triggered_row(stored_row);

@@ -214,6 +214,7 @@ bool RowEviction::release_rows() {
   }
   if (rows.size() > kept_row_count_) return false;
   transaction_.spill->kept_memory_size = transaction_.get_memory_size();
+  transaction_.spill->loaded_memory_size = 0;
   return true;
 }
 

@@ -29,6 +29,7 @@ void restore_row(LockTable& locks, ShardTransaction& transaction, RowIdView row_
   const auto record_bytes = [&](size_t byte_count) {
     transaction.writes.record_write(byte_count);
     transaction.spill->kept_memory_size += byte_count * ShardTransaction::kCopyCount;
+    transaction.spill->loaded_memory_size += byte_count * ShardTransaction::kCopyCount;
   };
   for (const proto::UncommittedWrite& write : spilled_row.writes()) {
     entry.writes.push_back(decode_write(write));

@@ -77,6 +77,11 @@ void SpillWriter::leave_gates() {
 bool SpillWriter::is_spill_due(const RequestTarget& target) const {
   if (!context_.request.has_locking()) return false;
   const ShardTransaction& transaction = *target.transaction;
+  // A lock of a spilled row loads all of its values. A single row would soon be loaded again.
+  if (const auto& spill = transaction.spill; spill && spill->resident_rows.size() > 1 &&
+                                             spill->loaded_memory_size > kRepeatedSpillSize &&
+                                             transaction.memory_charge.is_excessive())
+    return true;
   const size_t growth = get_growth(transaction);
   // An eviction also visits the rows that cannot leave, so it must free a share of all.
   if (growth < transaction.locks.rows.size() * ShardTransaction::kRowOverhead / 8) return false;

@@ -27,6 +27,8 @@ struct TransactionSpill {
   // The part of the transaction's memory that is no reason to spill again: what could not be
   // spilled, and the values that have been loaded.
   size_t kept_memory_size = 0;
+  // The values among those that have been loaded since the last eviction.
+  size_t loaded_memory_size = 0;
 };
 
 // Keeps a transaction's other requests from using its rows while one request spills them.

@@ -1,0 +1,220 @@
+"""Compares random transactions with triggers, functions, handlers and savepoints with PostgreSQL.
+
+Each seed gives one schema. The rows of every other seed are so large that its statements spill, and
+a second session makes some statements start again. No result depends on the order of a statement's
+rows, except for which error it gets.
+"""
+
+import random
+from collections.abc import Iterator
+from typing import Any
+
+import psycopg
+import pytest
+
+from harness.concurrency import start_thread, wait_until
+from harness.local_cluster import ClusterFactory, LocalCluster
+from harness.postgres_server import PostgresServer
+from harness.seeds import list_seeds
+from harness.statements import fetch_value, run_statement
+
+Connection = psycopg.Connection[Any]
+
+STEP_COUNT = 25
+ITEM_COUNT = 24
+# A worker with 256 MiB spills a transaction after a few such rows.
+SPILLING_PADDING_SIZE = 250_000
+SCHEMA = """
+    DROP SCHEMA IF EXISTS nested CASCADE; CREATE SCHEMA nested; SET search_path = nested;
+    CREATE TABLE items (id int PRIMARY KEY, code int UNIQUE, amount int CHECK (amount < 40),
+                        padding text DEFAULT repeat('x', {padding_size}));
+    CREATE TABLE lines (id int PRIMARY KEY, item_id int REFERENCES items {key_options});
+    CREATE TABLE totals (id int PRIMARY KEY, total int DEFAULT 0);
+    CREATE TABLE audit (id int, source text, amount int);
+    CREATE TABLE gates (id int PRIMARY KEY, revision int DEFAULT 0, pass_count int DEFAULT 0);
+    CREATE FUNCTION get_total(int) RETURNS int STABLE LANGUAGE plpgsql AS
+        'BEGIN RETURN (SELECT total FROM totals WHERE id = $1 % 4); END';
+    CREATE FUNCTION record_call(int) RETURNS int LANGUAGE plpgsql AS
+        $$ BEGIN INSERT INTO audit VALUES ($1, 'function', 0); RETURN $1 % 3; END $$;
+    CREATE FUNCTION try_statement(text) RETURNS bool LANGUAGE plpgsql AS
+        'BEGIN EXECUTE $1; RETURN true; EXCEPTION WHEN OTHERS THEN RETURN false; END';"""
+DISTRIBUTION_COLUMNS = {
+    "items": ["id", "id", "code", None], "lines": ["id", "item_id", None],
+    "totals": ["id", None], "audit": ["id", "id", None], "gates": ["id"],
+}
+ROWS = f"""
+    INSERT INTO items SELECT n, n, n % 5 FROM generate_series(1, {ITEM_COUNT}) n;
+    INSERT INTO lines SELECT n, 3 * n FROM generate_series(1, 4) n;
+    INSERT INTO totals SELECT generate_series(0, 3);
+    INSERT INTO gates SELECT generate_series(0, {STEP_COUNT});"""
+EVENTS = "INSERT OR UPDATE OR DELETE ON items"
+WRITE_AUDIT = "INSERT INTO audit SELECT n, TG_NAME, 0 FROM generate_series(1, 12) n;"
+ADD_TO_TOTAL = "UPDATE totals SET total = total + 1 WHERE id = coalesce(NEW.id, OLD.id, 0) % 4;"
+AUDIT_ROW = "INSERT INTO audit VALUES (coalesce(NEW.id, OLD.id), TG_NAME, NEW.amount);"
+# The definition with {} for the name, the function's volatility, and its statements.
+TRIGGERS = {
+    "before_statement": (f"TRIGGER {{}} BEFORE {EVENTS}", "VOLATILE", WRITE_AUDIT),
+    "before_handler": (
+        f"TRIGGER {{}} BEFORE {EVENTS}", "VOLATILE",
+        f"BEGIN {WRITE_AUDIT} RAISE 'undone'; EXCEPTION WHEN OTHERS THEN END; {ADD_TO_TOTAL}"),
+    "before_command": (
+        "TRIGGER {} BEFORE DELETE ON items", "VOLATILE",
+        "IF current_setting('app.is_audited', true) IS DISTINCT FROM 'yes' THEN"
+        f" SET LOCAL app.is_audited = 'yes'; {WRITE_AUDIT} END IF;"),
+    "before_row": (f"TRIGGER {{}} BEFORE {EVENTS} FOR EACH ROW", "VOLATILE", AUDIT_ROW),
+    "before_stable": (
+        "TRIGGER {} BEFORE UPDATE ON items FOR EACH ROW", "STABLE",
+        "NEW.amount := NEW.amount + get_total(NEW.id) % 2;"),
+    "after_row": (
+        f"TRIGGER {{}} AFTER {EVENTS} FOR EACH ROW", "VOLATILE",
+        f"BEGIN {ADD_TO_TOTAL} ASSERT NEW.amount % 3 > 0; EXCEPTION WHEN assert_failure THEN END;"),
+    "after_statement": (
+        "TRIGGER {} AFTER UPDATE ON items REFERENCING NEW TABLE AS changed", "VOLATILE",
+        "INSERT INTO audit SELECT count(*), TG_NAME, sum(amount) FROM changed;"),
+    "deferred_row": (
+        f"CONSTRAINT TRIGGER {{}} AFTER {EVENTS} INITIALLY DEFERRED FOR EACH ROW", "VOLATILE",
+        f"{AUDIT_ROW} ASSERT NEW.amount IS DISTINCT FROM 17;"),
+    "cascade_row": (
+        "TRIGGER {} BEFORE UPDATE OR DELETE ON lines FOR EACH ROW", "VOLATILE",
+        "INSERT INTO audit VALUES (OLD.id, TG_NAME, 0);"),
+}
+CONTROL_STATEMENTS = [
+    "BEGIN", "BEGIN", "COMMIT", "SAVEPOINT a", "SAVEPOINT b", "ROLLBACK TO a", "ROLLBACK TO b",
+    "RELEASE b",
+]
+# The second query of `items` uses the index of `code`.
+READ_TABLES = """
+    SELECT 'items', id, code::text, amount FROM items
+    UNION ALL SELECT 'codes', id, '', 0 FROM items WHERE code = ANY (ARRAY(SELECT code FROM items))
+    UNION ALL SELECT 'lines', id, '', item_id FROM lines
+    UNION ALL SELECT 'totals', id, '', total FROM totals
+    UNION ALL SELECT 'gates', id, '', pass_count FROM gates WHERE pass_count > 0
+    UNION ALL SELECT 'audit', count(*), source, sum(id + coalesce(amount, 0)) FROM audit GROUP BY 3
+    ORDER BY 1, 2, 3"""
+
+
+@pytest.fixture(name="small_cluster", scope="module")
+def start_small_cluster(create_shared_cluster: ClusterFactory) -> LocalCluster:
+    return create_shared_cluster(shards=8, memory_mib=256)
+
+
+def draw_triggers(generator: random.Random) -> Iterator[str]:
+    for name, (definition, volatility, body) in TRIGGERS.items():
+        if generator.random() < 0.45:
+            yield (
+                f"CREATE FUNCTION {name}() RETURNS trigger {volatility} LANGUAGE plpgsql AS"
+                f" $$ BEGIN {body} RETURN coalesce(NEW, OLD); END $$;"
+                f" CREATE {definition.format(name)} EXECUTE FUNCTION {name}()"
+            )
+
+
+def draw_write(generator: random.Random) -> str:
+    number = generator.randint(1, ITEM_COUNT)
+    rows = generator.choice(["true", "true", "id % 2 = 0", f"id > {number}", f"id = {number}"])
+    amount = generator.choice(["1", "2", "id % 7", "get_total(id) % 3", "record_call(id)"])
+    new_rows = f"SELECT n, n, {amount.replace('id', 'n')} FROM generate_series(1, {number + 6}) n"
+    return generator.choice([
+        f"UPDATE items SET amount = amount + {amount} WHERE {rows}",
+        f"UPDATE items SET amount = {amount} WHERE {rows}",
+        f"UPDATE items SET code = -code WHERE {rows} AND id > 0",
+        f"UPDATE items SET id = -id WHERE {rows} AND code > 0",
+        f"DELETE FROM items WHERE {rows} AND id % 3 > 0",
+        f"DELETE FROM items WHERE id = {number}",
+        f"INSERT INTO items {new_rows} WHERE NOT EXISTS (SELECT FROM items WHERE abs(id) = n)",
+        f"INSERT INTO items {new_rows} ON CONFLICT (id) DO UPDATE SET amount = items.amount + 1",
+        f"INSERT INTO lines VALUES ({number}, {number}) ON CONFLICT DO NOTHING",
+    ])
+
+
+def draw_block(generator: random.Random, depth: int = 0) -> str:
+    """Returns a PL/pgSQL block whose handler can undo its statements."""
+    statements = [
+        draw_block(generator, depth + 1) if depth < 2 and generator.random() < 0.3
+        else f"{draw_write(generator)};"
+        for _ in range(generator.randint(1, 2))
+    ]
+    ending = generator.choice(["", "RAISE 'undone';"])
+    handler = generator.choice(["", f"{draw_write(generator)};"])
+    return f"BEGIN {' '.join(statements)} {ending} EXCEPTION WHEN OTHERS THEN {handler} END;"
+
+
+def add_gate(statement: str, gate_id: int) -> str:
+    """Returns `statement` with a last update that cannot be evaluated again for a changed row."""
+    return (
+        "WITH gate AS (UPDATE gates g SET pass_count = pass_count + 1"
+        f" WHERE id = {gate_id} AND (SELECT g.revision + random() >= 0)) {statement}"
+    )
+
+
+def draw_statement(generator: random.Random, step: int) -> str:
+    write = draw_write(generator)
+    return generator.choice([
+        generator.choice(CONTROL_STATEMENTS),
+        generator.choice(CONTROL_STATEMENTS),
+        write,
+        f"SAVEPOINT c; {write}; ROLLBACK TO c",
+        add_gate(write, step),
+        add_gate(write, step),
+        f"DO $$ {draw_block(generator)} $$",
+        f"SELECT try_statement('{write}') FROM generate_series(1, 2)",
+    ])
+
+
+def run_with_restart(
+    connection: Connection, holder: Connection, statement: str, gate_id: int
+) -> Any:
+    """Runs a result of add_gate, whose first attempt finds the gate changed if it gets that far."""
+    holder.execute(f"BEGIN; UPDATE nested.gates SET revision = 1 WHERE id = {gate_id}")
+    result = start_thread(run_statement, connection, statement)
+    wait_query = "SELECT count(*) FROM pg_locks WHERE NOT granted"
+    wait_until(lambda: result.done() or fetch_value(holder, wait_query))
+    holder.execute("COMMIT")
+    return result.result()
+
+
+def hide_error_code(result: Any) -> Any:
+    """Replaces the SQLSTATEs that depend on the order of rows."""
+    return "violation" if result in ("23503", "23505", "23514", "P0004") else result
+
+
+@pytest.mark.parametrize("seed", list_seeds(4))
+def test_results_equal_postgres(
+    small_cluster: LocalCluster, postgres: PostgresServer, seed: int
+) -> None:
+    generator = random.Random(seed)
+    key_options = generator.choice(
+        ["", "INITIALLY DEFERRED", "ON DELETE CASCADE ON UPDATE CASCADE"]
+    )
+    padding_size = SPILLING_PADDING_SIZE if seed % 2 == 0 else 0
+    triggers = list(draw_triggers(generator))
+    history = [SCHEMA.format(padding_size=padding_size, key_options=key_options)]
+    with postgres.open_connection(prepare_threshold=None) as oracle, \
+            small_cluster.open_connection(prepare_threshold=None) as connection, \
+            small_cluster.open_connection(1) as holder:
+        oracle.execute(";".join([*history, ROWS, *triggers]))
+        for table, columns in DISTRIBUTION_COLUMNS.items():
+            if column := generator.choice(columns):
+                history.append(f"SELECT create_distributed_table('{table}', '{column}')")
+        history += [ROWS, *triggers]
+        connection.execute(";".join(history))
+        for step in range(STEP_COUNT + 1):
+            statement = draw_statement(generator, step) if step < STEP_COUNT else "COMMIT"
+            if oracle.info.transaction_status == psycopg.pq.TransactionStatus.INERROR:
+                statement = generator.choice(["ROLLBACK", "ROLLBACK TO a", "ROLLBACK TO b"])
+            elif oracle.info.transaction_status == psycopg.pq.TransactionStatus.IDLE:
+                statement = statement.replace("SAVEPOINT", "BEGIN; SAVEPOINT")
+            history.append(statement)
+            if statement.startswith("WITH gate"):
+                actual = run_with_restart(connection, holder, statement, step)
+                # A trigger's command forbids the restart.
+                has_command = "DELETE" in statement and "before_command" in "".join(triggers)
+                if actual == "40001" and has_command:
+                    statement = "DO 'BEGIN RAISE serialization_failure; END'"
+            else:
+                actual = run_statement(connection, statement)
+            expected = run_statement(oracle, statement)
+            assert hide_error_code(actual) == hide_error_code(expected), ";\n".join(history)
+            expected = run_statement(oracle, READ_TABLES)
+            assert run_statement(connection, READ_TABLES) == expected, ";\n".join(history)
+        for server in (oracle, connection):
+            server.execute("ROLLBACK")
