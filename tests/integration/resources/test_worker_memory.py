@@ -27,6 +27,21 @@ def test_worker_stays_within_its_memory_budget(create_cluster):
     assert max(get_peak_memory_mib(node) for node in cluster.get_nodes("worker")) < MEMORY_MIB
 
 
+def test_repeated_truncate_stays_within_budget(create_cluster):
+    cluster = create_cluster(shards=1, threads=1, cache_mib=None, memory_mib=MEMORY_MIB)
+    with cluster.open_connection() as connection:
+        connection.execute("""
+            CREATE TEMPORARY TABLE staging (id int);
+            DO $$BEGIN
+              FOR number IN 1..3500 LOOP
+                TRUNCATE staging;
+                INSERT INTO staging VALUES (number);
+              END LOOP;
+            END$$""")
+        assert connection.execute("TABLE staging").fetchall() == [(3500,)]
+    assert max(get_peak_memory_mib(node) for node in cluster.get_nodes("worker")) < MEMORY_MIB
+
+
 def test_coordinator_routes_small_rows_after_a_large_one_within_its_budget(create_cluster):
     cluster = create_cluster(shards=512, threads=1, cache_mib=None, memory_mib=2 * MEMORY_MIB)
     with cluster.open_connection() as connection:

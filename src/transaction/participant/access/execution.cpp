@@ -47,8 +47,13 @@ Task<> Execution::open_relation() {
     context_.forbid_interruption();
     for (const RequestTarget& target : context_.get_targets()) {
       context_.check_target(target);
-      target.transaction->locks.find_relation_lock(relation_id)->new_version =
-          context_.request.open_relation().new_version();
+      LockSet& locks = target.transaction->locks;
+      LockSet::RelationLock* held = locks.find_relation_lock(relation_id);
+      if (const auto& log = target.transaction->undo_log) {
+        log->version_changes.push_back(
+            {static_cast<size_t>(held - locks.relations.data()), held->new_version});
+      }
+      held->new_version = context_.request.open_relation().new_version();
       target.transaction->writes.record_write(0);
     }
   }

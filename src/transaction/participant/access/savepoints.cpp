@@ -82,8 +82,9 @@ Task<> undo_changes(RequestContext& context, ReadValidator& validator, const Req
     const auto row = transaction.locks.rows[index - 1];
     if (weakened_locks.contains(&row->second.lock)) record_read(row);
   }
-  locks.release_relation_locks(transaction, mark.relations.size());
-  transaction.locks.relations = mark.relations;
+  locks.release_relation_locks(transaction, mark.relation_count);
+  log.restore_versions(mark, log.version_changes.size(), transaction.locks.relations);
+  log.version_changes.resize(mark.version_change_count);
   transaction.writes.restore_totals(mark.writes);
   if (const auto& spill = transaction.spill)
     spill->kept_memory_size = std::min(spill->kept_memory_size, transaction.get_memory_size());
@@ -112,7 +113,8 @@ void mark_savepoint(RequestContext& context) {
                          .changed_row_count = log.changed_rows.size(),
                          .upgrade_count = log.upgrades.size(),
                          .writes = transaction.writes.get_totals(),
-                         .relations = transaction.locks.relations});
+                         .relation_count = transaction.locks.relations.size(),
+                         .version_change_count = log.version_changes.size()});
   }
 }
 
@@ -129,7 +131,7 @@ Task<> roll_back_to_savepoint(RequestContext& context, ReadValidator& validator)
     std::vector<UndoLog::Mark>& marks = transaction.undo_log->marks;
     const auto first = std::ranges::lower_bound(marks, context.request.locking().savepoint_id(), {},
                                                 &UndoLog::Mark::savepoint_id);
-    const UndoLog::Mark mark = std::move(*first);
+    const UndoLog::Mark mark = *first;
     marks.erase(first, marks.end());
     // A spill has one level for a row's locks and writes. The mark of kept locks serves a later
     // rollback that releases them.

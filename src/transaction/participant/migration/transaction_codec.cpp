@@ -85,8 +85,13 @@ std::vector<Lock*> restore_locks(const SavedTransaction& saved, ShardTransaction
   return held_locks;
 }
 
-bool try_encode_undo_log(const UndoLog& log, const LockIndexes& indexes,
-                         SavedTransaction::UndoLog& saved) {
+bool try_encode_undo_log(const UndoLog& log, LockSet::RelationLocks relations,
+                         const LockIndexes& indexes, SavedTransaction::UndoLog& saved) {
+  // Each saved mark has all of its relations. More than this would not fit in a log entry.
+  constexpr size_t kMaxSavedRelationCount = 1 << 20;
+  size_t saved_relation_count = 0;
+  for (const UndoLog::Mark& mark : log.marks) saved_relation_count += mark.relation_count;
+  if (saved_relation_count > kMaxSavedRelationCount) return false;
   saved.set_level_count(log.level_count);
   for (const UndoLog::Mark& mark : log.marks) {
     SavedTransaction::Mark& saved_mark = *saved.add_marks();
@@ -96,8 +101,14 @@ bool try_encode_undo_log(const UndoLog& log, const LockIndexes& indexes,
     saved_mark.set_changed_row_count(mark.changed_row_count);
     saved_mark.set_upgrade_count(mark.upgrade_count);
     encode_totals(mark.writes, *saved_mark.mutable_totals());
-    for (const LockSet::RelationLock& held : mark.relations)
-      encode_relation_lock(held, *saved_mark.add_relations());
+  }
+  size_t change_count = log.version_changes.size();
+  for (int index = saved.marks_size(); index-- > 0;) {
+    const UndoLog::Mark& mark = log.marks[index];
+    relations.resize(mark.relation_count);
+    log.restore_versions(mark, std::exchange(change_count, mark.version_change_count), relations);
+    for (const LockSet::RelationLock& held : relations)
+      encode_relation_lock(held, *saved.mutable_marks(index)->add_relations());
   }
   for (const RowEntry* row : log.changed_rows) {
     const auto index = indexes.find(&row->lock);
@@ -125,9 +136,14 @@ void restore_undo_log(const SavedTransaction::UndoLog& saved, const std::vector<
                          .row_count = mark.row_count(),
                          .changed_row_count = mark.changed_row_count(),
                          .upgrade_count = mark.upgrade_count(),
-                         .writes = decode_totals(mark.totals())});
-    for (const proto::RelationLock& saved_lock : mark.relations())
-      log.marks.back().relations.push_back(decode_relation_lock(saved_lock, locks));
+                         .writes = decode_totals(mark.totals()),
+                         .relation_count = static_cast<size_t>(mark.relations_size()),
+                         .version_change_count = log.version_changes.size()});
+    size_t relation_index = 0;
+    for (const proto::RelationLock& saved_lock : mark.relations()) {
+      log.version_changes.push_back(
+          {relation_index++, decode_relation_lock(saved_lock, locks).new_version});
+    }
   }
   for (const uint32_t index : saved.changed_row_indexes())
     log.changed_rows.push_back(&transaction.locks.rows.at(index)->second);
@@ -176,7 +192,8 @@ bool try_encode_transaction(const ShardTransaction& transaction, SavedTransactio
     saved.mutable_tentative_lock()->set_modes(tentative_lock.modes);
   }
   return !transaction.undo_log ||
-         try_encode_undo_log(*transaction.undo_log, indexes, *saved.mutable_undo_log());
+         try_encode_undo_log(*transaction.undo_log, transaction.locks.relations, indexes,
+                             *saved.mutable_undo_log());
 }
 
 void restore_transaction(const SavedTransaction& saved, ConnectionId connection_id, TimePoint now,

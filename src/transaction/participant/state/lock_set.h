@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <optional>
+#include <ranges>
 #include <vector>
 
 #include "transaction/participant/locks/row_entry.h"
@@ -28,7 +29,8 @@ struct LockSet {
   using RelationLocks = absl::InlinedVector<RelationLock, 1>;
 
   [[nodiscard]] RelationLock* find_relation_lock(RelationId relation_id) {
-    for (RelationLock& lock : relations) {
+    // A transaction with very many relations has created them, and uses the newest.
+    for (RelationLock& lock : std::views::reverse(relations)) {
       if (lock.relation_id == relation_id) return &lock;
     }
     return nullptr;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -22,8 +23,25 @@ struct UndoLog {
     size_t changed_row_count = 0;
     size_t upgrade_count = 0;
     WriteSet::Totals writes;
-    LockSet::RelationLocks relations;
+    size_t relation_count = 0;
+    size_t version_change_count = 0;
   };
+
+  // DDL has replaced the `new_version` of the element `relation_index` of LockSet::relations.
+  struct VersionChange {
+    size_t relation_index = 0;
+    std::optional<uint64_t> old_version;
+  };
+
+  // Reverts in `relations` the first `change_count` version changes, as far as they follow `mark`.
+  void restore_versions(const Mark& mark, size_t change_count,
+                        LockSet::RelationLocks& relations) const {
+    while (change_count > mark.version_change_count) {
+      const VersionChange& change = version_changes[--change_count];
+      if (change.relation_index < relations.size())
+        relations[change.relation_index].new_version = change.old_version;
+    }
+  }
 
   // Returns the number of row locks that only a rollback or the transaction's end may release.
   [[nodiscard]] size_t count_marked_rows() const {
@@ -45,6 +63,7 @@ struct UndoLog {
   std::vector<RowEntry*> changed_rows;
   // Each lock with the modes that the transaction held before.
   std::vector<std::pair<Lock*, LockModes>> upgrades;
+  std::vector<VersionChange> version_changes;
 };
 
 }  // namespace tessera
