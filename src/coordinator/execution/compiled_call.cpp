@@ -22,7 +22,9 @@ Task<> plan_call(SessionContext& session, CompiledStatement& compiled, Parameter
       type = TypeId::kUnknown;
     adopt_type_version(call->candidates, type);
   }
-  const BindingContext context = session.create_binding_context(compiled.relations);
+  compiled.relation_uses.clear();
+  const BindingContext context =
+      session.create_binding_context(compiled.relations, &compiled.relation_uses);
   const auto make_plan = [&] {
     const RecordTypeScope type_scope(&compiled.record_types);
     BoundCall bound = bind_call(syntax, call->candidates, context, types,

@@ -53,8 +53,11 @@ Task<> log_in_session(SessionContext& session, SessionStartup startup) {
 
 Task<> authorize_setting(SessionContext& session, std::string_view name) {
   const SettingDefinition* definition = find_setting_definition(name);
-  if (definition == nullptr || (definition->flags & SettingDefinition::kSuperuser) == 0) co_return;
+  if (definition == nullptr ||
+      (definition->flags & (SettingDefinition::kSuperuser | SettingDefinition::kRoleLimit)) == 0)
+    co_return;
   const RoleRights rights = co_await session.access.load_rights();
+  session.settings.update_superuser_attribute(rights.is_superuser());
   authorize_setting_change(*definition, rights.is_superuser());
 }
 

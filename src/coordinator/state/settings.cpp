@@ -247,6 +247,14 @@ void SessionSettings::change_roles(const RoleIdentity& session_role,
   current_ = copy_with_roles(*current_, session_role, assumed_role);
 }
 
+void SessionSettings::update_superuser_attribute(bool is_superuser) {
+  if (has_role_override() || get_current_role().is_superuser == is_superuser) return;
+  // As in PostgreSQL, the setting "is_superuser" keeps its text.
+  const auto values = std::make_shared<SettingValues>(*current_);
+  (values->assumed_role ? *values->assumed_role : values->session_role).is_superuser = is_superuser;
+  current_ = values;
+}
+
 void SessionSettings::change_transaction_mode(const SettingDefinition& definition,
                                               std::string_view value) {
   SettingValues parsed{.default_modes = modes_};

@@ -49,6 +49,9 @@ class SessionSettings {
   void change_roles(const RoleIdentity& session_role,
                     const std::optional<RoleIdentity>& assumed_role, bool is_local);
 
+  // Sets the current role's attribute, which ALTER ROLE can change, for this transaction.
+  void update_superuser_attribute(bool is_superuser);
+
   // Returns the text that SHOW prints, or nothing for an unknown `name`.
   [[nodiscard]] std::optional<std::string> find_setting(std::string_view name) const;
   // Like find_setting, but throws 42704.

@@ -5,6 +5,7 @@
 #include "sql/binder/record_uses.h"
 #include "sql/binder/routine_definition.h"
 #include "sql/binder/side_effects.h"
+#include "sql/binder/stored_calls.h"
 #include "sql/binder/user_aggregates.h"
 #include "sql/parser/extension_list.h"
 #include "types/type_dependencies.h"
@@ -170,6 +171,9 @@ ExpressionPtr ExpressionBinder::try_bind_user_function(const ast::Expression& ca
   }
   const ExpressionList arguments = bound.inputs;
   if (result) {
+    // The copy of a function in stored text has no access control list.
+    if (function.routine->acl || std::ranges::count(state_.context.tables, function.routine) == 0)
+      record_function_use(state_.context, function.routine->oid);
     result = set_call_collation(result, type, arguments);
   } else {
     result = make_expression({.kind = ExpressionKind::kSessionCall,

@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include "sql/binder/index_definition.h"
+#include "sql/binder/stored_calls.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/binder/trigger_binder.h"
 #include "sql/plan/expression_codec.h"
@@ -195,6 +196,7 @@ bool has_same_binding(const BindingContext& context, const RelationDescriptor& p
 
 ExpressionPtr load_table_expression(const BindingContext& context, const RelationDescriptor& table,
                                     const ExpressionSite& site) {
+  record_text_calls(context, table, site.text);
   const auto stored = table.bound_expressions.find(compute_site_key(table, site));
   const ExpressionPtr decoded = stored != table.bound_expressions.end()
                                     ? decode_bound_form(context, table, stored->second)

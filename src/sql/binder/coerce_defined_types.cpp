@@ -1,6 +1,7 @@
 // Conversions to domains and composite types.
 
 #include "sql/binder/domains.h"
+#include "sql/binder/stored_calls.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/functions/internal_functions.h"
 #include "types/type_dependencies.h"
@@ -187,6 +188,7 @@ ExpressionPtr ExpressionBuilder::check_domain(ExpressionPtr value, TypeId domain
   if (!domain_tests_.contains(domain))
     domain_tests_.emplace(domain, bind_domain_tests(get_domain_definition(domain)));
   const ExpressionPtr tests = domain_tests_[domain];
+  if (tests) record_domain_calls(context_, domain);
   return tests ? build_let(ExpressionKind::kLet, type, value, tests) : value;
 }
 

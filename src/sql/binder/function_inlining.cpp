@@ -1,7 +1,6 @@
 #include "sql/binder/function_inlining.h"
 
 #include "sql/binder/expression_binder.h"
-#include "sql/binder/relation_uses.h"
 #include "sql/binder/routine_body.h"
 #include "sql/binder/type_binder.h"
 #include "sql/parser/parser.h"
@@ -222,7 +221,8 @@ ExpressionPtr try_inline_function(const BindingContext& context, const BoundRout
     return nullptr;
   try {
     const BindingContext body_context{.session_functions = context.session_functions,
-                                      .format_context = context.format_context};
+                                      .format_context = context.format_context,
+                                      .relation_uses = context.relation_uses};
     FunctionInliner inliner(body_context, function);
     ExpressionList columns;
     for (const ExpressionPtr& input : call.inputs) columns.push_back(make_column(0, input->type));
@@ -249,20 +249,6 @@ ExpressionPtr try_inline_function(const BindingContext& context, const BoundRout
       throw;
     return nullptr;
   }
-}
-
-void record_stored_calls(const BindingContext& context, const RelationDescriptor& owner,
-                         std::optional<size_t> column_index) {
-  const auto is_function = [](const auto& reference) { return !reference.encoded_routine.empty(); };
-  if (context.relation_uses == nullptr || std::ranges::none_of(owner.references, is_function))
-    return;
-  // `owner` can be a copy that the use outlives.
-  const auto entry = std::ranges::find_if(
-      context.tables, [&](const auto& table) { return table && table->oid == owner.oid; });
-  if (entry == context.tables.end()) return;
-  const auto columns = std::make_shared<std::deque<bool>>(owner.columns.size());
-  if (column_index) (*columns)[*column_index] = true;
-  context.relation_uses->push_back({entry->get(), nullptr, kExecutePrivilege, columns});
 }
 
 }  // namespace tessera

@@ -11,10 +11,4 @@ namespace tessera {
 ExpressionPtr try_inline_function(const BindingContext& context, const BoundRoutineCall& call,
                                   bool is_required);
 
-// An inlined call cannot test EXECUTE, so this adds a RelationUse of `owner` with that privilege.
-// It stands for the functions in the expression of the column or parameter at `column_index`, which
-// `column_reads` marks. Without an index, it stands for those in the checks and indexes.
-void record_stored_calls(const BindingContext& context, const RelationDescriptor& owner,
-                         std::optional<size_t> column_index = std::nullopt);
-
 }  // namespace tessera

@@ -6,12 +6,12 @@
 #include "sql/binder/domains.h"
 #include "sql/binder/errors.h"
 #include "sql/binder/from_binder.h"
-#include "sql/binder/function_inlining.h"
 #include "sql/binder/returned_xmax.h"
 #include "sql/binder/select_binder.h"
 #include "sql/binder/select_list.h"
 #include "sql/binder/set_function_levels.h"
 #include "sql/binder/side_effects.h"
+#include "sql/binder/stored_calls.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/binder/trigger_binder.h"
 #include "sql/parser/copy_statement.h"
@@ -47,13 +47,13 @@ bool has_domain_default(const ColumnDescriptor& column) {
 std::shared_ptr<const StoredExpressions> load_target_expressions(const BindingContext& context,
                                                                  const ModificationTarget& target) {
   auto stored = StoredExpressionCache::load_expressions(context, target.get_table());
-  record_stored_calls(context, *target.get_table());
+  record_constraint_calls(context, *target.get_table());
   if (!target.is_view()) return stored;
   const auto result = std::make_shared<StoredExpressions>(*stored);
   for (uint32_t index = 0; index < result->defaults.size(); ++index) {
     const ColumnDescriptor& column = target.get_table()->columns[index];
     if (has_domain_default(column) && target.is_view_column(index))
-      result->defaults[index] = bind_inherited_default(context, column);
+      result->defaults[index] = bind_inherited_default(copy_without_relation_uses(context), column);
   }
   return result;
 }
@@ -63,7 +63,7 @@ ExpressionPtr use_default(StatementState& state, const RelationDescriptor& relat
   const ExpressionPtr& value = stored.defaults[column_index];
   if (value == nullptr) return make_constant({}, relation.columns[column_index].type);
   record_session_calls(state, value);
-  record_stored_calls(state.context, relation, column_index);
+  record_default_calls(state.context, relation, relation.columns[column_index]);
   return value;
 }
 
@@ -102,7 +102,7 @@ void assign_generated_columns(const BindingContext& context, const RelationDescr
     });
     if (!is_affected) continue;
     assignments.push_back({index, stored.defaults[index]});
-    record_stored_calls(context, relation, index);
+    record_default_calls(context, relation, relation.columns[index]);
   }
 }
 
@@ -139,7 +139,7 @@ class RowBuilder {
       if (row[index] != nullptr) continue;
       if (defaults_[index] == nullptr) {
         const ColumnDescriptor& column = relation_.columns[index];
-        if (column.is_generated) record_stored_calls(state_.context, relation_, index);
+        if (column.is_generated) record_default_calls(state_.context, relation_, column);
         defaults_[index] = column.is_generated ? make_constant({}, column.type)
                                                : use_default(state_, relation_, stored_, index);
       }
@@ -501,7 +501,7 @@ BoundCopy bind_copy_from(const ast::CopyStatement& copy, const BindingContext& c
     values.push_back(includes_generated_columns(copy) ? value : state.builder.check_input(value));
   }
   const auto stored = StoredExpressionCache::load_expressions(state.context, relation);
-  record_stored_calls(context, *relation);
+  record_constraint_calls(context, *relation);
   RowBuilder builder(state, *relation, *stored, targets);
   if (includes_generated_columns(copy)) builder.allow_generated_values();
   BoundSelect rows = project_source(CopySourceNode{static_cast<uint32_t>(targets.size())},

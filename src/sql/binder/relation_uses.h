@@ -13,6 +13,7 @@ struct StatementState;
 
 // One use of a relation. The descriptors are those of the BindingContext.
 struct RelationUse {
+  // Null for the use of a function.
   const RelationDescriptor* relation = nullptr;
   // The view whose query has the use, or null.
   const RelationDescriptor* view = nullptr;
@@ -25,6 +26,8 @@ struct RelationUse {
   std::shared_ptr<const std::deque<bool>> view_column_reads = nullptr;
   // The use is in a WITH query without references, which is not planned and needs no privilege.
   bool is_unread = false;
+  // With kExecutePrivilege; see stored_calls.h.
+  uint32_t function_oid = 0;
 };
 
 void record_relation_read(StatementState& state, const ast::TableName& name,

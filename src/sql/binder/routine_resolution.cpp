@@ -3,8 +3,8 @@
 #include <fmt/ranges.h>
 
 #include "catalog/routines.h"
-#include "sql/binder/function_inlining.h"
 #include "sql/binder/side_effects.h"
+#include "sql/binder/stored_calls.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/functions/internal_functions.h"
 #include "sql/functions/polymorphism.h"
@@ -217,7 +217,7 @@ ExpressionPtr bind_parameter_default(StatementState& state, const RelationDescri
   ExpressionPtr value = bind_default(
       default_state, parameter, parse_stored_expression(routine, parameter.default_expression));
   record_session_calls(state, value);
-  record_stored_calls(state.context, routine, &parameter - routine.columns.data());
+  record_default_calls(state.context, routine, parameter);
   return value;
 }
 

@@ -5,6 +5,7 @@
 #include "sql/binder/domains.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/index_definition.h"
+#include "sql/binder/stored_calls.h"
 #include "sql/binder/type_binder.h"
 #include "sql/parser/parser.h"
 #include "types/record_type_scope.h"
@@ -16,7 +17,8 @@ namespace {
 constexpr size_t kMaxCachedRelationCount = 1024;
 
 std::shared_ptr<const StoredExpressions> bind_stored_expressions(
-    const BindingContext& context, const RelationDescriptor& relation) {
+    const BindingContext& statement_context, const RelationDescriptor& relation) {
+  const BindingContext context = copy_without_relation_uses(statement_context);
   auto expressions = std::make_shared<StoredExpressions>();
   expressions->defaults.reserve(relation.columns.size());
   for (const ColumnDescriptor& column : relation.columns) {

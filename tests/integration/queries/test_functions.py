@@ -149,7 +149,6 @@ def test_revoke_stops_prepared_insert_with_inlined_check(database):
     check_equal(get_sqlstate(writer, "EXECUTE add_item"), "42501")
 
 
-@known_bug
 def test_domain_check_skips_execute_privilege(database):
     database.create_role("domain_user")
     database.open_connection().execute(

@@ -8,6 +8,21 @@ def test_cascade_ignores_owner_privileges(check_sql_case):
     check_sql_case()
 
 
+def test_stored_expressions_need_execute(check_sql_case):
+    """SEC-4: DDL, domains and trigger conditions need EXECUTE on the functions that they inline."""
+    check_sql_case()
+
+
+def test_copied_column_skips_type_usage(check_sql_case):
+    """TYPE-4: LIKE, CREATE TABLE AS and views need USAGE on the types of their columns."""
+    check_sql_case()
+
+
+def test_former_superuser_defines_leakproof_function(check_sql_case):
+    """SEC-4: NOSUPERUSER applies to the open sessions of the role."""
+    check_sql_case()
+
+
 def test_drop_owned_revokes_other_grants(check_sql_case):
     """SEC-4: DROP OWNED keeps the grants that its caller cannot revoke."""
     check_sql_case()

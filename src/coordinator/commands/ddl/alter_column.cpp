@@ -8,6 +8,7 @@
 #include "coordinator/commands/ddl/table_alteration.h"
 #include "coordinator/commands/ddl/trigger_ddl.h"
 #include "coordinator/execution/function_snapshots.h"
+#include "coordinator/schema/access_control/query_authorization.h"
 #include "coordinator/schema/catalog/stored_sql.h"
 #include "coordinator/state/session_computation.h"
 #include "sql/binder/binder.h"
@@ -135,8 +136,12 @@ Task<> TableAlteration::add_column(const ast::AlterAction& action) {
     }
     const ast::ExecuteStatement evaluation{.arguments = {*definition.default_value}};
     std::shared_ptr<const StatementPlan> plan;
-    co_await run_session_computation(
-        session_, [&] { plan = plan_execute_arguments(evaluation, {&type, 1}, context); });
+    co_await run_authorized_binding(
+        session_,
+        [&](const BindingContext& default_context) {
+          plan = plan_execute_arguments(evaluation, {&type, 1}, default_context);
+        },
+        context.tables);
     const std::optional<Row> row = co_await run_partial_plan(session_, plan, default_snapshot_);
     if (row) missing_value = row->front();
   } else if (is_domain_type(type.domain) &&

@@ -38,6 +38,7 @@ Task<> create_extension(SessionContext& session, std::string name, std::string s
   }
   const DescriptorPtr schema = co_await lock_object(
       session, {ast::ObjectKind::kSchema, {.name = schema_name}}, /*requires_kind=*/true);
+  co_await session.access.retain_current_role();
   RelationDescriptor changed = *schema;
   const uint32_t oid = co_await session.catalog.allocate_oid();
   changed.options[name] = encode_extension({oid, session.settings.get_current_role().oid});

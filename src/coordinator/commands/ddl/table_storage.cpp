@@ -6,6 +6,7 @@
 #include "coordinator/commands/copy/restore_mode.h"
 #include "coordinator/commands/ddl/table_loader.h"
 #include "coordinator/execution/command_runner.h"
+#include "coordinator/schema/access_control/query_authorization.h"
 #include "coordinator/schema/catalog/stored_sql.h"
 #include "coordinator/state/session_computation.h"
 #include "sql/binder/bound_form.h"
@@ -116,7 +117,7 @@ Task<std::shared_ptr<const StatementPlan>> plan_definition_query(
   const bool is_restore = is_restore_session(session.settings);
   try {
     std::shared_ptr<const StatementPlan> plan;
-    co_await run_binding(
+    co_await run_authorized_binding(
         session,
         [&](BindingContext context) {
           context.is_restore = is_restore;

@@ -6,6 +6,7 @@
 
 #include "coordinator/commands/ddl/table_loader.h"
 #include "coordinator/commands/indexes/online_changes.h"
+#include "coordinator/schema/access_control/query_authorization.h"
 #include "coordinator/state/session_computation.h"
 #include "sql/binder/index_definition.h"
 #include "sql/executor/index/index_entries.h"
@@ -52,7 +53,7 @@ PlanNodePtr plan_whole_table_task(IndexTaskNode task, DescriptorPtr table) {
 Task<BoundIndex> bind_built_index(SessionContext& session, const RelationDescriptor& table,
                                   uint32_t position) {
   std::optional<BoundIndex> index;
-  co_await run_binding(session, [&](const BindingContext& context) {
+  co_await run_authorized_binding(session, [&](const BindingContext& context) {
     index = bind_table_index(table, position, context);
   });
   co_return std::move(index).value();

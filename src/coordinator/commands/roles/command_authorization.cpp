@@ -242,6 +242,7 @@ Task<> authorize_command(SessionContext& session, const ast::Statement& statemen
     co_return;
   }
   const RoleRights rights = co_await session.access.load_rights();
+  session.settings.update_superuser_attribute(rights.is_superuser());
   // LOCK of a view also needs the privileges of its owner.
   if (!rights.is_superuser() || std::holds_alternative<ast::LockTableStatement>(statement.node))
     co_await CommandAuthorizer(session, rights).check_statement(statement);
@@ -255,7 +256,10 @@ Task<> require_table_ownership(SessionContext& session, ast::TableName name) {
 
 Task<uint32_t> resolve_new_owner(SessionContext& session, std::string role) {
   const uint32_t current_oid = session.settings.get_current_role().oid;
-  if (role.empty()) co_return current_oid;
+  if (role.empty()) {
+    co_await session.access.retain_current_role();
+    co_return current_oid;
+  }
   // The lock keeps the role from being dropped, which the bootstrap role never is.
   const auto roles = co_await (role == session.loop.options.user ? session.access.load_roles()
                                                                  : session.access.lock_roles());

@@ -220,6 +220,16 @@ Task<> change_role_default(SessionContext& session, const ast::RoleSettingStatem
 }
 
 Task<> drop_roles(SessionContext& session, const ast::DropRoleStatement& statement) {
+  // The wait for a role's transactions precedes lock_roles, so that it delays no revocation.
+  const auto roles = co_await session.access.load_roles();
+  if (const Role& actor = roles->get_role(session.settings.get_current_role().oid);
+      actor.is_superuser() || actor.can_create_roles()) {
+    for (const std::string& name : statement.roles) {
+      const Role* role = roles->find_role(name);
+      if (role != nullptr && (actor.is_superuser() || !role->is_superuser()))
+        co_await session.access.lock_dropped_role(role->oid());
+    }
+  }
   RoleEditor editor(session, co_await session.access.lock_roles());
   editor.require_authority(Role(), "drop");
   for (const std::string& name : statement.roles) {
@@ -240,6 +250,7 @@ Task<> drop_roles(SessionContext& session, const ast::DropRoleStatement& stateme
     }
     editor.require_authority(role, "drop");
     reject_system_role(role);
+    co_await session.access.lock_dropped_role(role.oid());
     co_await reject_dependent_objects(session, role);
     editor.remove_role(role.oid());
   }

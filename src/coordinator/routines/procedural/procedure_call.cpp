@@ -4,6 +4,7 @@
 #include "coordinator/execution/compiled_call.h"
 #include "coordinator/execution/execute_statement.h"
 #include "coordinator/routines/procedural/function_call.h"
+#include "coordinator/schema/access_control/query_authorization.h"
 #include "types/array.h"
 
 namespace tessera {
@@ -13,6 +14,7 @@ Task<std::vector<Row>> run_procedure_call(SessionContext& session, Portal& porta
   const std::shared_ptr<const CompiledStatement> compiled = portal.statement->compiled;
   const DescriptorPtr& procedure = compiled->call->procedure->routine;
   co_await session.access.require_privilege(procedure, kExecutePrivilege);
+  co_await authorize_relation_uses(session, compiled->relation_uses);
   decode_enum_parameters(session, portal);
   std::optional<Row> arguments =
       co_await session.transaction.run_plan(compiled->call->argument_plan, portal.parameters);

@@ -1,7 +1,9 @@
 #include "coordinator/routines/procedural/scalar_evaluator.h"
 
 #include "coordinator/routines/procedural/simple_expression.h"
+#include "coordinator/schema/access_control/query_authorization.h"
 #include "sql/binder/expression_builder.h"
+#include "sql/binder/stored_calls.h"
 #include "sql/executor/computation_step.h"
 #include "sql/functions/casts.h"
 #include "types/array.h"
@@ -77,6 +79,11 @@ Task<Value> ScalarEvaluator::convert_value(TypedValue source, DataType target) {
     // A cast to text would differ from the output function for Booleans and padded strings.
     if (!source.value.is_null()) source.value = Value::from_string(co_await format_text(source));
     conversion = find_or_bind_conversion(TypeId::kText, target);
+  }
+  if (target.domain != TypeId::kNone) {
+    std::vector<RelationUse> uses;
+    record_domain_calls(session_.create_binding_context({}, &uses), target.domain);
+    if (!uses.empty()) co_await authorize_relation_uses(session_, uses);
   }
   context_.parameters.assign(1, source.value);
   co_return co_await evaluate_expression(*conversion);

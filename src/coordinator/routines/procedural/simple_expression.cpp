@@ -69,7 +69,8 @@ ExpressionPtr replace_element_reads(const ExpressionPtr& root, size_t parameter_
 std::shared_ptr<const SimpleExpression> analyze_simple_expression(
     const CompiledStatement& compiled, std::span<const DataType> parameter_types) {
   SimpleExpression simple{find_simple_expression(compiled)};
-  if (!simple.root) return nullptr;
+  // Only a statement is authorized.
+  if (!simple.root || !compiled.relation_uses.empty()) return nullptr;
   simple.is_arithmetic = is_arithmetic_expression(*simple.root);
   // The assignment would apply a type modifier to the new element.
   if (const std::optional<uint32_t> index = find_appended_parameter(simple.root);

@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 
 #include "coordinator/execution/statement_compiler.h"
+#include "coordinator/schema/access_control/query_authorization.h"
 #include "coordinator/schema/catalog/parameter_types.h"
 #include "sql/binder/type_binder.h"
 #include "sql/parser/parser.h"
@@ -125,6 +126,7 @@ Task<DataType> VariableStore::resolve_type(const Variable& variable, DataType& b
   StatementCompiler compiler(session_);
   const std::string text = format_type_query(reference);
   const std::shared_ptr<const ParsedText> source = co_await compiler.parse_text(text);
+  co_await authorize_qualified_names(session_, source->statements.front());
   const PreparedStatementPtr query = co_await compiler.compile_statement(
       source, source->statements.data(), {}, ParameterPolicy::kInferUndeclared);
   const DataType type = query->compiled->result_columns.front().type;

@@ -1,6 +1,8 @@
 #include "coordinator/schema/access_control/query_authorization.h"
 
-#include "sql/plan/stored_text.h"
+#include <absl/container/flat_hash_set.h>
+
+#include "coordinator/state/session_computation.h"
 
 namespace tessera {
 namespace {
@@ -23,26 +25,13 @@ Privileges get_required_privileges(const RelationUse& use) {
   return use.privileges | (reads_column ? kSelectPrivilege : 0);
 }
 
-// `use` is from record_stored_calls.
-Task<> authorize_stored_calls(SessionContext& session, const RelationUse& use) {
-  const RelationDescriptor& owner = *use.relation;
-  std::vector<std::string_view> texts;
-  if (const auto column = std::ranges::find(*use.column_reads, true);
-      column != use.column_reads->end()) {
-    texts.push_back(owner.columns[column - use.column_reads->begin()].default_expression);
-  } else {
-    for (const CheckConstraint& check : owner.check_constraints) texts.push_back(check.expression);
-    for (const IndexDescriptor& index : owner.indexes) {
-      texts.push_back(index.predicate);
-      for (const IndexKey& key : index.keys) texts.push_back(key.expression);
-    }
-  }
-  for (const std::string_view text : texts) {
-    for (const Placeholder& placeholder : list_placeholders(text)) {
-      if (placeholder.kind != Placeholder::Kind::kFunction) continue;
-      const DescriptorPtr function = co_await session.catalog.find_object(placeholder.id);
-      if (function) co_await session.access.require_privilege(function, kExecutePrivilege);
-    }
+Task<> authorize_function_uses(SessionContext& session, std::span<const RelationUse> uses) {
+  absl::flat_hash_set<uint32_t> function_oids;
+  for (const RelationUse& use : uses) {
+    if (use.function_oid == 0 || use.is_unread || !function_oids.insert(use.function_oid).second)
+      continue;
+    const DescriptorPtr function = co_await session.catalog.find_object(use.function_oid);
+    if (function) co_await session.access.require_privilege(function, kExecutePrivilege);
   }
 }
 
@@ -62,14 +51,12 @@ bool has_view_option(const RelationDescriptor& view, const std::string& name) {
 Task<bool> authorize_relation_uses(SessionContext& session, std::span<const RelationUse> uses) {
   if (uses.empty()) co_return true;
   const RoleRights caller = co_await session.access.load_rights();
+  if (!caller.is_superuser()) co_await authorize_function_uses(session, uses);
   bool can_read_targets = true;
   for (const RelationUse& use : uses) {
     // A view has its owner's privileges even for a superuser.
     if (caller.is_superuser() && use.view == nullptr) continue;
-    if (use.privileges == kExecutePrivilege) {
-      if (!use.is_unread) co_await authorize_stored_calls(session, use);
-      continue;
-    }
+    if (use.relation == nullptr) continue;
     const DescriptorPtr relation = co_await load_current_entry(session, *use.relation);
     RoleRights rights = caller;
     if (use.view == nullptr) {
@@ -97,6 +84,15 @@ Task<bool> authorize_relation_uses(SessionContext& session, std::span<const Rela
       can_read_targets = false;
   }
   co_return can_read_targets;
+}
+
+Task<> run_authorized_binding(SessionContext& session,
+                              absl::FunctionRef<void(const BindingContext&)> work,
+                              std::span<const DescriptorPtr> tables) {
+  std::vector<RelationUse> uses;
+  co_await run_binding(session, work, tables, &uses);
+  std::erase_if(uses, [](const RelationUse& use) { return use.relation != nullptr; });
+  co_await authorize_relation_uses(session, uses);
 }
 
 Task<> authorize_qualified_names(SessionContext& session, const ast::Statement& statement) {

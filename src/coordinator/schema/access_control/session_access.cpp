@@ -1,15 +1,19 @@
 #include "coordinator/schema/access_control/session_access.h"
 
+#include "catalog/entry_types.h"
 #include "coordinator/schema/access_control/role_directory.h"
 #include "coordinator/schema/catalog/invalidation.h"
 #include "coordinator/schema/locks/lock_announcements.h"
 #include "coordinator/state/session_context.h"
 #include "sql/parser/ast_access_control.h"
+#include "types/defined_types.h"
 
 namespace tessera {
 namespace {
 
 constexpr Duration kRevisionLifetime = 1s;
+// That of the catalog, which DDL needs anyway.
+constexpr ShardId kRoleLockShardId = 0;
 
 CatalogKey make_roles_key() { return {kRoleListDatabaseOid, "pg_catalog", "roles"}; }
 
@@ -133,12 +137,6 @@ Task<bool> SessionAccess::has_schema_privilege(std::string schema, Privileges pr
 }
 
 Task<> SessionAccess::require_schema_privilege(std::string schema, Privileges privilege) {
-  if (privilege == kCreatePrivilege &&
-      session_.settings.get_current_role().oid != kBootstrapRoleOid) {
-    // A dropped role keeps the privileges of PUBLIC, but must not become an owner.
-    const auto roles = co_await load_roles();
-    std::ignore = resolve_role(*roles, "");
-  }
   if (co_await has_schema_privilege(schema, privilege)) co_return;
   if (is_temporary_schema(schema)) {
     throw SqlError(SqlState::kInsufficientPrivilege,
@@ -146,6 +144,43 @@ Task<> SessionAccess::require_schema_privilege(std::string schema, Privileges pr
                    session_.catalog.get_database_name());
   }
   throw SqlError(SqlState::kInsufficientPrivilege, "permission denied for schema {}", schema);
+}
+
+Task<> SessionAccess::authorize_column_types(std::span<const ColumnDescriptor> columns) {
+  for (const ColumnDescriptor& column : columns) {
+    const TypeId type = find_named_type(column.type);
+    if (type == TypeId::kNone) continue;
+    const RoleRights rights = co_await load_rights();
+    if (rights.is_superuser()) co_return;
+    const DescriptorPtr entry = co_await session_.catalog.find_object(get_type_entry_oid(type));
+    if (entry && entry->kind == RelationKind::kType)
+      rights.require_privilege(*entry, kUsagePrivilege);
+  }
+}
+
+Task<> SessionAccess::lock_role(uint32_t role_oid, LockMode mode) {
+  // A role has no catalog row of its own, and no relation has its OID.
+  session_.transaction.begin_statement();
+  const auto stream = session_.transaction.get_distributed_transaction().start_request(
+      {.shards = {{.shard_id = kRoleLockShardId}},
+       .relation = {make_revocation_relation_id(role_oid), 0},
+       .takes_locks = true,
+       .relation_lock = {mode}});
+  std::string batch;
+  co_await stream->read_batch(batch);
+}
+
+Task<> SessionAccess::retain_current_role() {
+  const uint32_t role_oid = session_.settings.get_current_role().oid;
+  if (role_oid == kBootstrapRoleOid) co_return;
+  co_await lock_role(role_oid, LockMode::kRowShare);
+  const DescriptorPtr entry =
+      co_await session_.catalog.find_entry(make_roles_key(), CatalogStore::Source::kCatalog);
+  std::ignore = resolve_role(*decode_roles(entry), "");
+}
+
+Task<> SessionAccess::lock_dropped_role(uint32_t role_oid) {
+  return lock_role(role_oid, LockMode::kExclusive);
 }
 
 Task<std::shared_ptr<const RoleDirectory>> SessionAccess::lock_roles() {

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <memory>
+#include <span>
 
+#include "common/lock_mode.h"
 #include "coordinator/schema/access_control/acl.h"
 #include "coordinator/schema/catalog/descriptor_cache.h"
 
@@ -29,6 +31,14 @@ class SessionAccess {
   Task<bool> has_schema_privilege(std::string schema, Privileges privilege);
   Task<> require_schema_privilege(std::string schema, Privileges privilege);
 
+  // Requires USAGE on the types of `columns`.
+  Task<> authorize_column_types(std::span<const ColumnDescriptor> columns);
+
+  // Keeps the current role from being dropped until the transaction ends, so that it can become an
+  // owner. Throws 42704 if it has been dropped.
+  Task<> retain_current_role();
+  // Waits for the transactions that retain `role_oid`, and makes later ones wait.
+  Task<> lock_dropped_role(uint32_t role_oid);
   // Keeps other transactions from changing roles and privileges, and returns the newest roles.
   Task<std::shared_ptr<const RoleDirectory>> lock_roles();
   // Call lock_roles first.
@@ -42,6 +52,7 @@ class SessionAccess {
   [[nodiscard]] uint32_t resolve_role(const RoleDirectory& roles, std::string_view role) const;
 
  private:
+  Task<> lock_role(uint32_t role_oid, LockMode mode);
   Task<> replace_revision();
   // See RoleCache.
   Task<> verify_revision();

@@ -203,6 +203,23 @@ Task<RelationDescriptor> SessionCatalog::prepare_entry(const ast::TableName& nam
   throw SqlError(SqlState::kInvalidSchemaName, "no schema has been selected to create in");
 }
 
+Task<DescriptorPtr> SessionCatalog::insert_entry(RelationDescriptor entry) {
+  // Any other owner is retained by its objects, or by the lock of all roles.
+  if (entry.owner_oid == settings_.get_current_role().oid) co_await access_.retain_current_role();
+  if (entry.kind == RelationKind::kTable || entry.kind == RelationKind::kView)
+    co_await access_.authorize_column_types(entry.columns);
+  co_return co_await CatalogStore::insert_entry(std::move(entry));
+}
+
+Task<DescriptorPtr> SessionCatalog::replace_entry(const RelationDescriptor& old_entry,
+                                                  RelationDescriptor entry) {
+  if (entry.kind == RelationKind::kView && entry.columns.size() > old_entry.columns.size()) {
+    co_await access_.authorize_column_types(
+        std::span(entry.columns).subspan(old_entry.columns.size()));
+  }
+  co_return co_await CatalogStore::replace_entry(old_entry, std::move(entry));
+}
+
 Task<std::string> SessionCatalog::open_temporary_schema() {
   std::string& name = get_temporary_schema().name;
   if (name.empty()) {

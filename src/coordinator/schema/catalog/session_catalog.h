@@ -99,6 +99,10 @@ class SessionCatalog : public CatalogStore {
   // Returns an entry of `kind` that has only its key, kind and owner. Throws 3F000 or 42501 if the
   // schema of `name`, or without one the first of search_path, cannot take it.
   Task<RelationDescriptor> prepare_entry(const ast::TableName& name, RelationKind kind);
+  // These two hide the functions of CatalogStore. They require USAGE on the types of the columns of
+  // a new table or view, and of those that a view gains. A new entry retains its owner.
+  Task<DescriptorPtr> insert_entry(RelationDescriptor entry);
+  Task<DescriptorPtr> replace_entry(const RelationDescriptor& old_entry, RelationDescriptor entry);
   // Creates the temporary schema if necessary, and returns its name.
   Task<std::string> open_temporary_schema();
   // Returns table[_column]_label, with a number if `schema` or `excluded_names` has that name.

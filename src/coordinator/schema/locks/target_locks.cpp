@@ -40,14 +40,16 @@ Task<> transfer_target(std::unique_ptr<DistributedTransaction> holder, AdvisoryL
 LockMode get_target_mode(const RelationUse& use, std::span<const RelationUse> uses) {
   if (use.column_reads) return LockMode::kRowExclusive;
   const bool has_written_view = std::ranges::any_of(uses, [&](const RelationUse& other) {
-    return other.relation == use.view && other.privileges != kSelectPrivilege &&
+    return use.view != nullptr && other.relation == use.view &&
+           other.privileges != kSelectPrivilege &&
            get_target_mode(other, uses) == LockMode::kRowExclusive;
   });
   return has_written_view ? LockMode::kRowExclusive : LockMode::kRowShare;
 }
 
 bool is_target(const RelationUse& use) {
-  return use.privileges != kSelectPrivilege && use.relation->kind == RelationKind::kTable &&
+  return use.relation != nullptr && use.privileges != kSelectPrivilege &&
+         use.relation->kind == RelationKind::kTable &&
          use.relation->persistence != RelationPersistence::kTemporary;
 }
 

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <string_view>
+
+#include "sql/binder/binding_context.h"
+
+// An inlined call cannot test EXECUTE, so these functions add a RelationUse for each function that
+// a stored expression calls, also through the checks of a domain.
+namespace tessera {
+
+void record_function_use(const BindingContext& context, uint32_t function_oid);
+// For the stored `text` of `owner`.
+void record_text_calls(const BindingContext& context, const RelationDescriptor& owner,
+                       std::string_view text);
+// For the checks of `domain` and of its base domains. It can be any type.
+void record_domain_calls(const BindingContext& context, TypeId domain);
+// For the default or the generation expression of `column`, and for its domain.
+void record_default_calls(const BindingContext& context, const RelationDescriptor& owner,
+                          const ColumnDescriptor& column);
+// For the checks and the indexes of `table`.
+void record_constraint_calls(const BindingContext& context, const RelationDescriptor& table);
+
+// For binding an expression that is cached or stored. Each statement that uses it records its
+// calls.
+inline BindingContext copy_without_relation_uses(BindingContext context) {
+  context.relation_uses = nullptr;
+  return context;
+}
+
+}  // namespace tessera

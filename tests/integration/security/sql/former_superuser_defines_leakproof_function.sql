@@ -1,0 +1,11 @@
+SET client_min_messages = error;
+CREATE ROLE former_administrator SUPERUSER;
+SET ROLE former_administrator;
+CREATE FUNCTION get_one() RETURNS int LANGUAGE sql AS 'SELECT 1';
+ALTER ROLE former_administrator NOSUPERUSER;
+ALTER FUNCTION get_one() LEAKPROOF;
+ALTER FUNCTION get_one() SET session_replication_role = replica;
+RESET ROLE;
+SELECT proleakproof, proconfig FROM pg_proc WHERE proname = 'get_one';
+DROP FUNCTION get_one();
+DROP ROLE former_administrator;
