@@ -20,7 +20,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Manifest, roles, databases, base
 namespace {
 
 // In version 1, the scripts also create their databases and have psql's commands.
-constexpr int kFormatVersion = 2;
+// Raise it whenever a release can write SQL or values that the one before it cannot load.
+constexpr int kFormatVersion = 3;
 constexpr const char* kManifestName = "manifest.json";
 constexpr int kCompressionLevel = 1;
 // The window covers a file and its dictionary.
@@ -122,8 +123,8 @@ Manifest BackupDirectory::read_manifest() const {
   }
   try {
     const auto json = nlohmann::json::parse(read_file(path));
-    if (json.at("format_version") != kFormatVersion && json["format_version"] != 1) {
-      throw std::runtime_error(fmt::format(R"("{}" has format version {}; expected 1 or {})",
+    if (json.at("format_version") < 1 || json["format_version"] > kFormatVersion) {
+      throw std::runtime_error(fmt::format(R"("{}" has format version {}; expected 1 to {})",
                                            path.string(), json["format_version"].dump(),
                                            kFormatVersion));
     }

@@ -1,5 +1,6 @@
 """A backup or restore that exits with 0 has lost and changed nothing."""
 
+import json
 from pathlib import Path
 
 import pytest
@@ -45,3 +46,15 @@ def test_restore_refuses_each_kind_of_existing_object(cluster, tmp_path):
         assert result.returncode != 0 and "needs a new cluster" in result.stdout, kind
         cluster.run_script(f"DROP {kind} price")
     cluster.run_tool("restore", tmp_path)
+
+
+def test_backup_of_another_release_is_refused(cluster, tmp_path):
+    """UPG-6: releases 0.3 and 0.4 read only format 2, and this one refuses a later format too."""
+    cluster.run_tool("backup", tmp_path)
+    manifest_path = tmp_path / "manifest.json"
+    manifest = json.loads(manifest_path.read_text())
+    assert manifest["format_version"] > 2
+    manifest["format_version"] += 1
+    manifest_path.write_text(json.dumps(manifest))
+    result = cluster.run_tool("restore", tmp_path, check=False)
+    assert result.returncode != 0 and "has format version" in result.stdout

@@ -32,6 +32,14 @@ def upgrade_archived_cluster(start_cluster, archive_name):
     return cluster
 
 
+def test_upgrade_removes_temporary_objects(start_cluster):
+    """UPG-4, DDL-10: the temporary objects of the earlier release's last sessions are dropped."""
+    cluster = upgrade_archived_cluster(start_cluster, "temporary_objects")
+    query = "SELECT count(*) FROM pg_class WHERE relname IN ('recent_orders', 'order_ids')"
+    wait_until(lambda: cluster.run_script(query) == "0")
+    cluster.run_script("DROP TABLE orders")
+
+
 CONDITION = "(document @? '-$[*]')"
 
 

@@ -36,6 +36,8 @@ bool is_abandoned(const std::string& schema_name, const ClusterMap& map) {
 }
 
 Task<> remove_abandoned_schemas(SessionContext& session) {
+  // The entries of an earlier release are not in that table before their conversion.
+  co_await session.catalog.initialize_catalog();
   const std::vector<Row> rows = co_await session.transaction.read_rows_separately(
       session.loop.catalog_plans.select_temporary_schemas, {});
   for (const Row& row : rows) {
