@@ -73,17 +73,6 @@ The testers' leads on [storage](leads-storage.md) and on [SQL](leads-sql.md) hav
 | X25 to X32, X34 to X39 | Removed from the manual |
 | X33 | See K37 |
 
-## 40P01 in `test_increment_is_a_mutex`
-
-The test got 40P01 once, at a load average of 140. This schedule of its statements gave that error in 3 of 3 runs, on both 2076f918 and 74ad569c:
-
-1. Transactions A and B increment `items` speculatively.
-2. A updates `totals`, and B queues for that row.
-3. A's `SELECT` revalidates its increment, which needs the exclusive lock on `items`. A waits for B, and gets 40P01.
-
-A is rolled back completely, and B commits. Without `speculative_increments` on `items`, both commit. This is K33, which the
-[guide](../docs/guide/hot-rows.md#speculative-increments) allows. The test is unchanged and accepts no 40P01, so it can fail again.
-
 ## Suspected, or seen once
 
 None of these has an expected-failure test.

@@ -28,6 +28,9 @@ enum class ErrorCause : uint8_t {
   kInterruptedLockWait,
   // 42883 for a call with one argument. The data is the function's name.
   kUndefinedUnaryFunction,
+  // 40P01: another member of the cycle revalidates a row that this transaction has incremented
+  // speculatively. Revalidating too ends that wait.
+  kBlockedRevalidation,
 };
 
 // The routine field of the ErrorResponse for ErrorCause::kOutdatedSnapshot.

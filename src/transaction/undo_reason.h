@@ -18,8 +18,14 @@ enum class UndoReason : uint8_t {
 
 inline UndoReason get_undo_reason(const SqlError& error) {
   if (error.cause == ErrorCause::kChangedRow) return UndoReason::kChangedRow;
+  if (error.cause == ErrorCause::kBlockedRevalidation) return UndoReason::kDiscardedAttempt;
   return error.sqlstate == SqlState::kDeadlockDetected ? UndoReason::kDeadlock
                                                        : UndoReason::kDiscardedAttempt;
+}
+
+// Whether a shard keeps the transaction after `error` in a request that has written nothing.
+inline bool keeps_unwritten_transaction(const SqlError& error) {
+  return error.cause == ErrorCause::kChangedRow || error.cause == ErrorCause::kBlockedRevalidation;
 }
 
 }  // namespace tessera

@@ -10,6 +10,7 @@
 #include "transaction/participant/access/savepoints.h"
 #include "transaction/participant/bulk/change_requests.h"
 #include "transaction/participant/bulk/load_access.h"
+#include "transaction/undo_reason.h"
 #include "worker/request_admission.h"
 
 namespace tessera {
@@ -127,7 +128,7 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
   const bool is_redirected = failure && failure->sqlstate == SqlState::kShardDraining;
   const bool has_partial_effect =
       failure && stream.has_started_program &&
-      (failure->cause != ErrorCause::kChangedRow || execution.get_context().has_written());
+      (!keeps_unwritten_transaction(*failure) || execution.get_context().has_written());
   if (request.has_locking()) {
     for (const RequestTarget& target : execution.get_context().get_targets()) {
       const ShardTransactionPointer& transaction = target.transaction;

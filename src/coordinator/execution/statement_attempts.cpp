@@ -68,11 +68,14 @@ Task<> StatementAttempts::undo_attempt(const SqlError& error, bool has_returned_
       session_.get_irreversible_call_count() != irreversible_call_count_;
   const UndoReason reason = get_undo_reason(error);
   StatementDriver& driver = session_.transaction.get_distributed_transaction();
+  TransactionSpeculation& speculation = session_.transaction.get_speculation();
   if (has_visible_effect || !try_count_failure(error) ||
       !co_await driver.try_undo_statement(savepoint_id_, reason)) {
-    if (reason == UndoReason::kDeadlock) session_.transaction.get_speculation().record_deadlock();
+    if (error.sqlstate == SqlState::kDeadlockDetected) speculation.record_deadlock();
     throw SqlError(error);
   }
+  if (error.cause == ErrorCause::kBlockedRevalidation)
+    co_await speculation.require_exclusive_locks();
   keeps_locks_ = reason == UndoReason::kChangedRow;
   if (is_stale_plan)
     session_.access_share_locks.release_fast_path_locks(locks_.get_earlier_lock_count());

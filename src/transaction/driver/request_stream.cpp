@@ -624,7 +624,7 @@ Task<> RequestStream::handle_failure(Call& call, RpcStatus status, const SqlErro
   session_.throw_if_canceled();
   if (status == RpcStatus::kRemoteError && !is_refusal(error)) {
     if (is_unmarked_ && !call.has_received_batch &&
-        (error.sqlstate == SqlState::kStalePlan || error.cause == ErrorCause::kChangedRow)) {
+        (error.sqlstate == SqlState::kStalePlan || keeps_unwritten_transaction(error))) {
       session_.transaction.retry_policy.record_unmarked_failure();
     }
     // Deferrable keys are checked below the transaction's isolation level.

@@ -29,8 +29,8 @@ class RetryPolicy {
   void record_unmarked_request(uint32_t command_id) {
     previous_unmarked_command_id_ = std::exchange(unmarked_command_id_, command_id);
   }
-  // The shard has responded to that request with kStalePlan or a recheck error, so it either has
-  // written nothing or has aborted the transaction.
+  // The shard has responded to that request with kStalePlan or an error of
+  // keeps_unwritten_transaction, so it either has written nothing or has aborted the transaction.
   void record_unmarked_failure() { unmarked_command_id_ = previous_unmarked_command_id_; }
   // For a locking request to several shards, which acquires its locks in no defined order.
   void record_unordered_request(uint32_t command_id) { unordered_command_id_ = command_id; }

@@ -110,17 +110,36 @@ def test_sell_out_stops_at_zero(cluster):
 
 def start_speculative_transactions(cluster, increment, preceding_statement=""):
     """Returns two sessions whose open transactions have run `increment` speculatively."""
-    holder, *contenders = cluster.open_sessions(7)
+    observer, holder, *contenders = cluster.open_sessions(8)
     sessions = cluster.open_sessions(2)
     for session in [*contenders, *sessions]:
         session.run_query(f"BEGIN; {increment}; COMMIT;" * 16)
     holder.run_query(f"BEGIN; {increment}")
-    futures = [session.start_query(f"BEGIN; {increment}; COMMIT", 0.05) for session in contenders]
+    query = f"BEGIN; {increment}; COMMIT"
+    futures = [session.start_waiting_query(query, observer) for session in contenders]
     query = f"BEGIN; {preceding_statement}; {increment}"
-    futures += [session.start_query(query, 0.05) for session in sessions]
+    futures += [session.start_waiting_query(query, observer) for session in sessions]
     holder.run_query("COMMIT")
     assert {future.result(timeout=30).sqlstate for future in futures} == {None}
     return sessions
+
+
+def test_waiter_for_later_row_does_not_deadlock_with_revalidation(cluster):
+    session = cluster.open_session()
+    session.run_query("""
+        CREATE TABLE items (id int PRIMARY KEY, counter int) WITH (speculative_increments);
+        CREATE TABLE totals (id int PRIMARY KEY, total int);
+        INSERT INTO items VALUES (1, 0);
+        INSERT INTO totals VALUES (1, 0)""")
+    reader, waiter = start_speculative_transactions(
+        cluster, "UPDATE items SET counter = counter + 1 WHERE id = 1"
+    )
+    reader.run_query("UPDATE totals SET total = 1 WHERE id = 1")
+    write = waiter.start_query("UPDATE totals SET total = total * 10 WHERE id = 1; COMMIT")
+    assert reader.fetch_value("SELECT total FROM totals") == 1
+    reader.run_query("COMMIT")
+    assert write.result().sqlstate is None
+    assert session.fetch_value("SELECT total FROM totals") == 10
 
 
 def test_revalidation_keeps_foreign_key_lock(cluster):

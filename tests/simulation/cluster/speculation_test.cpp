@@ -248,17 +248,50 @@ TEST_F(Speculation, MutexOfSeveralRowsDoesNotSpeculate) {
   start_blocked_query(open_session(), "EXECUTE sell(1, 1)");
 }
 
+TEST_F(Speculation, WritesThatBlockARevalidationRevalidateToo) {
+  constexpr char kLock[] = "UPDATE accounts SET note = 'a' WHERE id = 2";
+  constexpr char kInsert[] = "INSERT INTO accounts VALUES (1002, 0, '')";
+  constexpr char kDelete[] = "DELETE FROM accounts WHERE id > 1000";
+  struct Schedule {
+    std::string lock, first_write, second_write, cleanup;
+  };
+  // The INSERT of several shards has an undo mark, and has written its other rows when it waits.
+  for (const Schedule& schedule : std::vector<Schedule>{
+           {kLock, kLock, "UPDATE accounts SET balance = balance + 1 WHERE id = 2", ""},
+           {kInsert, "INSERT INTO accounts VALUES (1001, 0, ''), (1002, 0, ''), (1003, 0, '')",
+            kCredit, kDelete}}) {
+    SCOPED_TRACE(schedule.lock);
+    create_hot_stock();
+    SqlClient& reader = begin_sale();
+    EXPECT_EQ(run_query(reader, schedule.lock), "");
+    const Reply first_reply = start_blocked_query(begin_sale(), schedule.first_write + "; COMMIT");
+    const Reply second_reply =
+        ScenarioCluster::start_query(begin_sale(), schedule.second_write + "; COMMIT");
+    EXPECT_EQ(poll_reply(second_reply) == kWaits, schedule.cleanup.empty());
+    EXPECT_EQ(run_query(reader, "SELECT available FROM stock"),
+              schedule.cleanup.empty() ? "9" : "8");
+    EXPECT_EQ(poll_reply(first_reply), kWaits);
+    EXPECT_EQ(run_query(reader, schedule.cleanup + "; COMMIT"), "");
+    EXPECT_EQ(poll_reply(first_reply), "");
+    EXPECT_EQ(poll_reply(second_reply), "");
+    EXPECT_EQ(read_available(), "7");
+  }
+  EXPECT_EQ(cluster_.run_with_retries("SELECT sum(balance) FROM accounts"), "2");
+  EXPECT_EQ(cluster_.run_with_retries("SELECT count(*) FROM accounts WHERE id > 1000"), "3");
+}
+
+// The first holder of the exclusive lock needs a row that the next one has locked in its window.
 TEST_F(Speculation, RevalidationIsTheOnlyVictimOfItsDeadlocks) {
   constexpr char kWrite[] = "UPDATE accounts SET note = 'a' WHERE id = 2";
   create_hot_stock();
   SqlClient& reader = begin_sale();
+  SqlClient& writer = begin_sale();
   EXPECT_EQ(run_query(reader, kWrite), "");
-  const Reply first_reply = start_blocked_query(begin_sale(), fmt::format("{}; COMMIT", kWrite));
-  const Reply second_reply = start_blocked_query(begin_sale(), fmt::format("{}; COMMIT", kWrite));
+  const Reply write_reply =
+      start_blocked_query(writer, fmt::format("SELECT available FROM stock; {}; COMMIT", kWrite));
   EXPECT_EQ(run_query(reader, "SELECT available FROM stock"), "error 40P01");
-  EXPECT_EQ(poll_reply(first_reply), "");
-  EXPECT_EQ(poll_reply(second_reply), "");
-  EXPECT_EQ(read_available(), "8");
+  EXPECT_FALSE(cluster_.wait_for_reply(write_reply).starts_with("error"));
+  EXPECT_EQ(read_available(), "9");
 }
 
 TEST_F(Speculation, TimeoutInTheQueueAbortsOnlyThatTransaction) {

@@ -237,6 +237,10 @@ Task<> Locker::wait_for_lock(const RequestTarget& target, LockWaiter& waiter,
                              Duration prior_wait_duration) {
   ShardTransaction& transaction = *target.transaction;
   waiter.victim_rank = context_.request.locking().victim_rank();
+  waiter.is_revalidation = context_.request.has_withdraw_increments();
+  waiter.can_revalidate =
+      context_.request.locking().has_speculative_increments() &&
+      (context_.request.locking().savepoint_id() != 0 || !context_.has_written());
   transaction.requests.waiters.push_back(&waiter);
   deadlock_detector_.add_waiter(waiter);
   const absl::Cleanup unregister_waiter = [&] {
@@ -273,9 +277,11 @@ Task<> Locker::wait_for_lock(const RequestTarget& target, LockWaiter& waiter,
       co_return;
     }
     if (waiter.is_deadlock_victim) {
-      throw SqlError(SqlState::kDeadlockDetected, "deadlock detected")
-          .with_detail(fmt::format("Transaction {} waited for a lock on shard {} in a cycle.",
-                                   target.transaction->id, target.primary->get_shard_id()));
+      SqlError error(SqlState::kDeadlockDetected, "deadlock detected");
+      error.detail = fmt::format("Transaction {} waited for a lock on shard {} in a cycle.",
+                                 target.transaction->id, target.primary->get_shard_id());
+      if (waiter.blocks_revalidation) error.cause = ErrorCause::kBlockedRevalidation;
+      throw SqlError(error);
     }
     const TimePoint now = loop.get_time();
     if (now >= timeout_time) {

@@ -3,11 +3,33 @@
 #include <algorithm>
 
 namespace tessera {
+namespace {
 
 using Member = proto::DeadlockProbe::Member;
 
 // A member that can overtake its blocker is preferred to every victim.
 constexpr uint64_t kOvertakingRank = UINT64_MAX;
+// The next best member ends the cycle by revalidating, which no client sees.
+constexpr uint64_t kRevalidatingRank = kOvertakingRank - 1;
+
+// Returns the rank and the member.
+std::pair<uint64_t, const Member*> choose_victim(const proto::DeadlockProbe& cycle) {
+  std::pair<uint64_t, const Member*> victim{0, &cycle.path(0)};
+  const Member* previous = &*cycle.path().rbegin();
+  for (const Member& member : cycle.path()) {
+    uint64_t rank = member.victim_rank();
+    if (member.can_revalidate() && previous->is_revalidation())
+      rank = std::max(rank, kRevalidatingRank);
+    if (std::pair(rank, member.transaction_id()) >
+        std::pair(victim.first, victim.second->transaction_id())) {
+      victim = {rank, &member};
+    }
+    previous = &member;
+  }
+  return victim;
+}
+
+}  // namespace
 
 DeadlockDetector::DeadlockDetector(RpcNode& rpc_node) : rpc_node_(rpc_node) {
   rpc_node.register_handler<proto::DeadlockProbe>(
@@ -53,6 +75,8 @@ void DeadlockDetector::extend_path(proto::DeadlockProbe probe, LockWaiter& waite
   member.set_transaction_id(waiter.transaction.id);
   member.set_wait_id(waiter.wait_id);
   member.set_victim_rank(waiter.lock.can_overtake(waiter) ? kOvertakingRank : waiter.victim_rank);
+  member.set_is_revalidation(waiter.is_revalidation);
+  member.set_can_revalidate(waiter.can_revalidate);
   for (const ShardTransaction* blocker : waiter.lock.find_blockers(waiter)) {
     forward_probe(probe, *blocker);
   }
@@ -70,12 +94,11 @@ void DeadlockDetector::confirm_cycle(proto::DeadlockProbe probe, LockWaiter& wai
       blockers, get_member(probe.confirmed_count()).transaction_id(), &ShardTransaction::id);
   if (blocker == blockers.end()) return;
 
-  const Member& victim = *std::ranges::max_element(probe.path(), {}, [](const Member& member) {
-    return std::pair(member.victim_rank(), member.transaction_id());
-  });
+  const auto [victim_rank, victim] = choose_victim(probe);
   if (static_cast<int>(probe.confirmed_count()) >= probe.path_size() &&
-      victim.wait_id() == waiter.wait_id) {
-    if (victim.victim_rank() != kOvertakingRank) {
+      victim->wait_id() == waiter.wait_id) {
+    if (victim_rank != kOvertakingRank) {
+      waiter.blocks_revalidation = victim_rank == kRevalidatingRank;
       waiter.is_deadlock_victim = true;
       waiter.wakeup.notify_all();
     } else if (waiter.lock.can_overtake(waiter)) {

@@ -39,6 +39,12 @@ struct LockWaiter : boost::intrusive::list_base_hook<WaitQueue::AutoUnlink> {
   absl::FunctionRef<void()> on_grant;
   bool is_granted = false;
   bool is_deadlock_victim = false;
+  // The request withdraws speculative increments.
+  bool is_revalidation = false;
+  // The transaction has speculative increments, and can run the waiting statement again.
+  bool can_revalidate = false;
+  // The victim was chosen because a revalidation waits for its increments.
+  bool blocks_revalidation = false;
   // The transaction can block others while it waits.
   bool holds_other_locks = false;
   // The transaction was a holder when it queued this request.
