@@ -148,6 +148,22 @@ TEST_F(Speculation, LockProbeNeverReportsTheLocksOfAWindow) {
   }
 }
 
+TEST_F(Speculation, LockProbeReportsTheOrdinaryHolderThatFollowsAWindow) {
+  for (const auto& [wait_policy, expected] :
+       {std::pair("SKIP LOCKED", ""), {"NOWAIT", "error 55P03"}}) {
+    create_hot_stock();
+    SqlClient& seller = begin_sale();
+    SqlClient& holder = open_session();
+    const Reply lock_reply = start_blocked_query(holder, "BEGIN; SELECT id FROM stock FOR UPDATE");
+    const Reply probe_reply = start_blocked_query(
+        open_session(), fmt::format("SELECT id FROM stock FOR UPDATE {}", wait_policy));
+    commit_transaction(seller);
+    EXPECT_EQ(poll_reply(lock_reply), "1");
+    EXPECT_EQ(poll_reply(probe_reply), expected);
+    commit_transaction(holder);
+  }
+}
+
 TEST_F(Speculation, LaterIncrementCannotFalsifyAPendingGuard) {
   create_hot_stock();
   SqlClient& guarded = begin_sale(1, /*min_available=*/8);

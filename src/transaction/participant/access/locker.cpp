@@ -22,10 +22,16 @@ constexpr Duration kMaxInternalLockWait = 1s;
 constexpr Duration kMaxOutcomeDelay = 200ms;
 // Long enough to decide a transaction whose coordinator has gone silent.
 constexpr Duration kMaxInDoubtWait = 5s;
+// A probe that waits for speculative holders notices an ordinary one within this time.
+constexpr Duration kHolderPollInterval = 2ms;
+
+bool is_speculative_lock(const ShardTransaction& holder, const Lock& lock) {
+  return std::ranges::count(holder.requests.speculative_locks, &lock) > 0;
+}
 
 bool has_speculative_holder(const RowEntry& row) {
   const auto has_speculative_lock = [&](const ShardTransaction* transaction) {
-    return std::ranges::count(transaction->requests.speculative_locks, &row.lock) > 0;
+    return is_speculative_lock(*transaction, row.lock);
   };
   return std::ranges::any_of(row.lock.get_holders(), has_speculative_lock,
                              &Lock::Holder::transaction) ||
@@ -96,6 +102,15 @@ ShardTransactionPointer find_conflicting_holder(
       return holder.transaction->shared_from_this();
   }
   return nullptr;
+}
+
+// Whether `waiter` waits for an open transaction that would also have the lock without speculation.
+bool has_ordinary_blocker(const LockWaiter& waiter) {
+  const auto is_ordinary = [&](const ShardTransaction& holder) {
+    return &holder != &waiter.transaction && holder.commit.is_active() &&
+           !holder.locks.is_internal && !is_speculative_lock(holder, waiter.lock);
+  };
+  return find_conflicting_holder(&waiter.lock, waiter.mode, is_ordinary) != nullptr;
 }
 
 // `find_lock` returns the requested lock, or null.
@@ -215,7 +230,7 @@ Task<bool> Locker::acquire_lock(const RequestTarget& target, Lock& lock, const R
   lock.enqueue_waiter(waiter);
   // The row's entry can be gone after a failed wait.
   co_await continue_lock_wait(target, waiter, row_id != nullptr ? *row_id : RowId());
-  co_return true;
+  co_return waiter.is_granted;
 }
 
 Task<> Locker::continue_lock_wait(const RequestTarget& target, LockWaiter& waiter, RowId lock_id) {
@@ -267,8 +282,12 @@ Task<> Locker::wait_for_lock(const RequestTarget& target, LockWaiter& waiter,
   TimePoint probe_time = sends_probes ? start_time + probe_interval : TimePoint::max();
   while (true) {
     context_.check_draining(target);
-    co_await context_.wait_on_queue(
-        waiter.wakeup, std::min({probe_time, timeout_time, speculative_lock_deadline_}));
+    TimePoint wakeup_time = std::min(probe_time, timeout_time);
+    if (speculative_lock_deadline_ != TimePoint::max()) {
+      if (has_ordinary_blocker(waiter)) co_return;
+      wakeup_time = std::min(wakeup_time, loop.get_time() + kHolderPollInterval);
+    }
+    co_await context_.wait_on_queue(waiter.wakeup, wakeup_time);
     context_.check_target(target);
     if (waiter.is_granted) {
       // The time in a hot row's queue says nothing about how long a drain would have to wait.
@@ -424,6 +443,7 @@ Task<RowEntry*> Locker::acquire_row_lock(const RequestTarget& target, RelationId
   // In PostgreSQL's order of events, a window has not taken its locks yet. Reporting the row as
   // locked would reveal the speculation, and waiting only delays the result.
   const absl::Cleanup clear_deadline = [this] { speculative_lock_deadline_ = TimePoint::max(); };
+  const bool is_nowait = policy.wait_policy == LockWaitPolicy::kNoWait;
   if (policy.wait_policy != LockWaitPolicy::kWait && has_speculative_holder(row->second)) {
     policy.wait_policy = LockWaitPolicy::kWait;
     speculative_lock_deadline_ = context_.environment.loop.get_time() + kMaxSpeculativeLockWait;
@@ -441,6 +461,7 @@ Task<RowEntry*> Locker::acquire_row_lock(const RequestTarget& target, RelationId
   }
   const bool is_locked = co_await acquire_lock(target, row->second.lock, &row->first, policy,
                                                record_lock, ignores_queue);
+  if (!is_locked && is_nowait) throw SqlError(SqlState::kLockNotAvailable, "could not obtain lock");
   const auto& versions = row->second.provisional_versions;
   if (is_locked && !versions.empty() && policy.mode != kKeyShareLock &&
       (!accepts_provisional_version || versions.back().writer->commit.is_restored())) {

@@ -25,8 +25,8 @@ class Locker {
   Task<bool> acquire_lock(const RequestTarget& target, Lock& lock, const RowId* row_id,
                           AnyLockPolicy policy, absl::FunctionRef<void()> on_grant,
                           bool ignores_queue = false);
-  // `waiter` is in a queue. Returns when it has been granted. `prior_wait_duration` counts toward
-  // lock_timeout.
+  // `waiter` is in a queue. Returns when it has been granted, or when a request that waits only for
+  // speculative holders finds another one. `prior_wait_duration` counts toward lock_timeout.
   Task<> wait_for_lock(const RequestTarget& target, LockWaiter& waiter,
                        Duration prior_wait_duration = {});
   // Waits for `other` as for a lock, which deadlock detection and lock_timeout cover.
