@@ -74,6 +74,34 @@ and new key within a shard, but a row that changes its shard is a plain insertio
 Net effects also hide a row that one transaction inserts and deletes, and some rewrites are a truncation plus insertions. Every proper
 subset therefore gives 0A000. Supporting one needs a record of each statement's changes.
 
+## Commit order
+
+Hybrid clocks order only transactions that share a row or a session. Time leases ordered the others, but only while a stream ran and no worker had failed.
+
+| Option | Outcome |
+|---|---|
+| Keep time leases while a slot exists | They end with each failure, and depend on clock rates. Not built. |
+| Fetch a timestamp from a quorum before each commit | The round trip is under the row locks, and a coordinator would have to know of the slot in advance. Not built. |
+| Announce each commit to all workers | One paused or cut-off worker stops all commits, and a restart forgets the announcement. Not built. |
+| **Announce it to all workers and all coordinators, and wait for either** | Chosen. It follows the release of the locks, and any single failure costs at most 20 ms. |
+
+With a worker and a coordinator both unreachable, a commit cannot both finish and be sure of its order. It finishes.
+
+## DDL within a transaction
+
+The first version inferred a transaction's DDL from the descriptors before and after it. Backfills before a rewrite lost their column, and
+old rows were identified by columns that they did not have yet.
+
+| Option | Outcome |
+|---|---|
+| Keep the chain of replaced relations in the descriptor | Fixes rewrites, but not writes before and after one `ALTER`, or tables that are dropped. Not built. |
+| Give the table a new relation at each DDL statement that follows a write | A rename would copy the table. Not built. |
+| Mark each version with the definition of its last write | An update, `publish = ''` and a deletion of one row would lose the update or reveal the deletion. Not built. |
+| **A definition log, and each row's last value under each definition** | Chosen. Primaries keep every statement's write until the commit anyway. Both go only into the change index, so nothing has to delete them, and without a slot nothing is stored. |
+
+A coordinator cannot know whether a slot will exist at its commit, so it always logs. Increments have no history, and so take an
+exclusive lock after DDL in their transaction.
+
 ## Disk space
 
 Slots were invalidated only once a disk was full, when writes already got 53100. They are now invalidated at twice the reserve. A limit on

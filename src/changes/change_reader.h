@@ -36,8 +36,8 @@ class ChangeReader {
   Task<Batch> read_batch(Timestamp first, Timestamp last, const proto::ChangeFilter& filter);
   // Delivers the changes of a transaction of any size, ordered by kind.
   Task<> read_transaction(Timestamp timestamp, const proto::ChangeFilter& filter, Consumer consume);
-  // Delivers the rows that a relation has at `timestamp` as insertions, even if it has been
-  // dropped.
+  // Delivers the rows that the transaction at `timestamp` has loaded into its new relation as
+  // insertions, even if that has been dropped.
   Task<> read_relation(Timestamp timestamp, RelationId id, std::vector<ShardId> shard_ids,
                        Consumer consume);
 

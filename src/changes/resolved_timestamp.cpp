@@ -22,8 +22,6 @@ Task<> ResolvedTimestampTracker::wait_for_advance() {
 Task<> ResolvedTimestampTracker::run_rounds() {
   shard_timestamps_.resize(view_.get_shard_count());
   while (loop_.get_time() < polling_deadline_) {
-    // Under time leases, the timestamps of independent transactions follow real time too.
-    snapshot_clock_.count_snapshot(loop_.get_time());
     auto groups = group_by_primary(view_, list_all_shards(view_));
     for (auto& [peer, shard_ids] : groups.get_groups()) send_request(*peer, std::move(shard_ids));
     co_await loop_.sleep_for(kResolutionInterval);

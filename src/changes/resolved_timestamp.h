@@ -4,7 +4,6 @@
 
 #include "changes/change_messages.pb.h"
 #include "metadata/cluster_view.h"
-#include "metadata/time/snapshot_clock.h"
 #include "runtime/wait_queue.h"
 
 namespace tessera {
@@ -14,8 +13,7 @@ namespace tessera {
 // a consumer waits. An unavailable shard or a transaction in doubt stops it.
 class ResolvedTimestampTracker {
  public:
-  ResolvedTimestampTracker(EventLoop& loop, ClusterView& view, SnapshotClock& snapshot_clock)
-      : loop_(loop), view_(view), snapshot_clock_(snapshot_clock) {}
+  ResolvedTimestampTracker(EventLoop& loop, ClusterView& view) : loop_(loop), view_(view) {}
 
   // Never decreases. 0 until every shard has answered.
   [[nodiscard]] Timestamp get_timestamp() const { return timestamp_; }
@@ -31,7 +29,6 @@ class ResolvedTimestampTracker {
 
   EventLoop& loop_;
   ClusterView& view_;
-  SnapshotClock& snapshot_clock_;
   // Indexed by ShardId. A shard that does not answer keeps its value.
   std::vector<Timestamp> shard_timestamps_;
   Timestamp timestamp_ = 0;

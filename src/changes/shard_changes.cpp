@@ -3,10 +3,12 @@
 #include <deque>
 
 #include "changes/shard_resolution.h"
+#include "common/check.h"
 #include "common/pool_charge.h"
 #include "storage/change_index.h"
 #include "storage/transaction_memory.h"
 #include "storage/version_reader.h"
+#include "transaction/participant/state/row_write_codec.h"
 #include "transaction/time_slice.h"
 
 namespace tessera {
@@ -33,6 +35,45 @@ PoolCharge create_response_charge(ShardSet& shards) {
   return PoolCharge(&shards.get_environment().store.get_transaction_memory().get_pool(), "worker");
 }
 
+// Returns the key from which a scan that has stopped at `resume_key` can continue.
+std::string skip_omitted_relation(std::string resume_key, const RelationFilter& filter) {
+  const ChangeKey key = decode_change_key(resume_key);
+  if (!filter.contains(key.relation_id))
+    encode_change_key({key.commit_timestamp, key.relation_id + 1}, resume_key);
+  return resume_key;
+}
+
+// What successive writes of one transaction do to one key. The default is no change.
+struct NetEffect {
+  VersionKind kind = VersionKind::kInsertion;
+  std::optional<std::string_view> new_row{};
+  // The prior row, if an earlier write of the transaction has produced it.
+  std::optional<std::string_view> old_row{};
+};
+
+// Returns the part of `total` that is due to the writes in the range of `filter`.
+NetEffect restrict_effect(const NetEffect& total, const proto::WriteHistory& history,
+                          const proto::ChangeFilter::Relation& filter) {
+  const auto& writes = history.writes();
+  const auto find_write = [&](uint32_t count) {
+    return std::ranges::partition_point(
+        writes, [&](const auto& write) { return write.definition_count() < count; });
+  };
+  const uint32_t end_count =
+      filter.has_end_definition_count() ? filter.end_definition_count() : UINT32_MAX;
+  if (writes.empty())
+    return filter.first_definition_count() == 0 && end_count > 0 ? total : NetEffect();
+  const auto first = find_write(filter.first_definition_count());
+  const auto end = find_write(end_count);
+  if (first >= end) return {};
+  NetEffect effect{static_cast<VersionKind>(end[-1].kind()),
+                   end == writes.end() ? total.new_row : get_written_value(end[-1])};
+  if (first == writes.begin()) return effect;
+  effect.old_row = get_written_value(first[-1]);
+  effect.kind = effect.old_row ? VersionKind::kChange : VersionKind::kInsertion;
+  return effect;
+}
+
 // One primary's committed versions in an inclusive range of timestamps.
 class ShardChangeReader {
  public:
@@ -44,11 +85,7 @@ class ShardChangeReader {
         last_timestamp_(last) {
     // A new primary can still be recovering a commit that its predecessor had resolved.
     if (!primary_ || resolve_shard(*primary_, last) < last) throw make_unavailable_error(shard_id);
-    if (primary_->get_relation(kChangeIndexId).version == 0 ||
-        primary_->get_relation(kChangeIndexId).creation_timestamp >= first) {
-      throw SqlError(SqlState::kSnapshotTooOld, "shard {} has no change index for timestamp {}",
-                     shard_id, first);
-    }
+    check_change_index();
     ++primary_->store_read_count;
   }
   ShardChangeReader(const ShardChangeReader&) = delete;
@@ -73,8 +110,8 @@ class ShardChangeReader {
   Task<std::optional<std::string>> scan_relation(RelationId id, KeyRange range,
                                                  RowChanges& changes) {
     RowBuffer rows;
-    auto resume_key = co_await store_.scan_uncached_rows({id, shard_id_}, range, last_timestamp_,
-                                                         kChangePageKeyCount, rows);
+    auto resume_key = co_await store_.scan_uncached_rows(
+        {id, shard_id_}, range, last_timestamp_ - 1, kChangePageKeyCount, rows);
     check_last_read();
     for (size_t index = 0; index < rows.get_row_count(); ++index) {
       add_change(proto::RowChange::INSERTION, {last_timestamp_, id}, changes)
@@ -86,29 +123,39 @@ class ShardChangeReader {
   // Appends the changes that the version `key` stands for, and returns their memory size.
   Task<size_t> read_version(ChangeKey key, const proto::ChangeFilter::Relation& filter,
                             RowChanges& changes) {
+    if (key.relation_id == kDefinitionLogId) {
+      proto::RowChange& change = add_change(proto::RowChange::INSERTION, key, changes);
+      change.set_new_row(co_await read_entry_details(key));
+      co_return kChangeOverhead + change.new_row().size();
+    }
     const std::string stored_value = co_await read_stored_value(key, key.commit_timestamp);
-    const auto [header, payload] = decode_version(stored_value);
-    const bool is_update = payload && header.kind == VersionKind::kChange;
+    const DecodedVersion version = decode_version(stored_value);
+    NetEffect effect{version.header.kind, version.payload};
+    proto::WriteHistory history;
+    if (filter.first_definition_count() != 0 || filter.has_end_definition_count()) {
+      const bool is_parsed = history.ParseFromString(co_await read_entry_details(key));
+      TESSERA_CHECK(is_parsed, "malformed write history on shard {}", shard_id_);
+      effect = restrict_effect(effect, history, filter);
+    }
+    const bool is_update = effect.new_row && effect.kind == VersionKind::kChange;
+    const size_t new_byte_count = kChangeOverhead + effect.new_row.value_or("").size();
     proto::RowChange* change = nullptr;
-    if (payload) {
+    if (effect.new_row) {
       change = &add_change(is_update ? proto::RowChange::UPDATE : proto::RowChange::INSERTION, key,
                            changes);
-      change->set_new_row(std::string(*payload));
+      change->set_new_row(std::string(*effect.new_row));
     }
-    if (header.ends_prior_row(/*is_tombstone=*/!payload)) {
+    if (VersionHeader{effect.kind}.ends_prior_row(/*is_tombstone=*/!effect.new_row)) {
       change = &add_change(proto::RowChange::DELETION, key, changes);
     } else if (!is_update || !(filter.needs_old_rows() || filter.splits_updates())) {
-      co_return kChangeOverhead + stored_value.size();
+      co_return new_byte_count;
     }
-    const std::string old_value = co_await read_stored_value(key, key.commit_timestamp - 1);
-    const std::optional<std::string_view> old_row = get_payload(old_value);
-    if (!old_row) {
-      throw SqlError(SqlState::kInternalError,
-                     "a row of relation {} on shard {} has no version before its change at {}",
-                     key.relation_id, shard_id_, key.commit_timestamp);
+    if (effect.old_row) {
+      change->set_old_row(std::string(*effect.old_row));
+    } else {
+      change->set_old_row(co_await read_prior_row(key));
     }
-    change->set_old_row(std::string(*old_row));
-    const size_t byte_count = kChangeOverhead + stored_value.size() + old_value.size();
+    const size_t byte_count = new_byte_count + change->old_row().size();
     if (!is_update || !filter.splits_updates()) co_return byte_count;
     change->set_kind(proto::RowChange::DELETION);
     *changes.Add() = *change;
@@ -133,9 +180,35 @@ class ShardChangeReader {
     co_return std::move(version.stored_value);
   }
 
-  // A move or a compaction can have removed entries during the read.
+  Task<std::string> read_prior_row(const ChangeKey& key) {
+    const std::string stored_value = co_await read_stored_value(key, key.commit_timestamp - 1);
+    if (const auto row = get_payload(stored_value)) co_return std::string(*row);
+    throw SqlError(SqlState::kInternalError,
+                   "a row of relation {} on shard {} has no version before its change at {}",
+                   key.relation_id, shard_id_, key.commit_timestamp);
+  }
+
+  // Returns the write history or the row that the entry `key` of the change index holds.
+  Task<std::string> read_entry_details(const ChangeKey& key) {
+    std::string encoded_key;
+    encode_change_key(key, encoded_key);
+    const ChangeKey entry{key.commit_timestamp, kChangeIndexId, encoded_key};
+    const std::string stored_value = co_await read_stored_value(entry, key.commit_timestamp);
+    co_return std::string(decode_version(stored_value).header.successor_key.value_or(""));
+  }
+
+  void check_change_index() const {
+    if (primary_->get_relation(kChangeIndexId).version == 0 ||
+        primary_->get_relation(kChangeIndexId).creation_timestamp >= first_timestamp_) {
+      throw SqlError(SqlState::kSnapshotTooOld, "shard {} has no change index for timestamp {}",
+                     shard_id_, first_timestamp_);
+    }
+  }
+
+  // A move, a compaction or the end of the last slot can have removed entries during the read.
   void check_last_read() const {
     if (primary_->is_stopped()) throw make_unavailable_error(shard_id_);
+    check_change_index();
     check_snapshot(first_timestamp_ - 1, store_.get_garbage_collection_horizon());
   }
 
@@ -156,7 +229,11 @@ class ChangeBatchBuilder {
   // `reader` must outlive this object.
   Task<> add_shard(ShardChangeReader& reader) {
     KeyRange range = make_change_range(request_.first_timestamp(), end_timestamp_);
-    for (size_t key_count = 0; key_count < max_key_count_; key_count += kShortChangeScanKeyCount) {
+    // Omitted keys must not leave the batch empty, because reading pages asks each shard in turn.
+    for (size_t key_count = 0;
+         key_count < max_key_count_ ||
+         decode_change_key(range.start).commit_timestamp == request_.first_timestamp();
+         key_count += kShortChangeScanKeyCount) {
       RowBuffer keys;
       auto resume_key = co_await reader.scan_index(range, kShortChangeScanKeyCount, keys);
       for (size_t index = 0; index < keys.get_row_count(); ++index)
@@ -164,7 +241,7 @@ class ChangeBatchBuilder {
       co_await time_slice_.yield_if_expired();
       if (!resume_key || decode_change_key(*resume_key).commit_timestamp >= end_timestamp_)
         co_return;
-      range.start = std::move(*resume_key);
+      range.start = skip_omitted_relation(std::move(*resume_key), filter_);
     }
     end_timestamp_ = decode_change_key(range.start).commit_timestamp;
   }
@@ -235,7 +312,8 @@ Task<std::optional<std::string>> read_indexed_page(EventLoop& loop, ShardChangeR
       byte_count += co_await reader.read_version(key, *relation->second, changes);
     co_await time_slice.yield_if_expired();
   }
-  co_return resume_key;
+  if (!resume_key) co_return std::nullopt;
+  co_return skip_omitted_relation(std::move(*resume_key), filter);
 }
 
 }  // namespace

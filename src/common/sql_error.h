@@ -51,6 +51,8 @@ struct SqlError : std::exception {
   std::string cause_data;
   // Identifies the inserted row that has caused the error: see sql/executor/dml/row_errors.h.
   std::optional<int64_t> row_ordinal;
+  // From a worker: at least the commit timestamp of each row that the failed request has read.
+  uint64_t read_timestamp = 0;
 };
 
 }  // namespace tessera

@@ -2,6 +2,7 @@
 
 #include "changes/resolved_timestamp.h"
 #include "common/shared_memory_pool.h"
+#include "common/timestamp_floor.h"
 #include "coordinator/commands/ddl/table_repair.h"
 #include "coordinator/commands/ddl/temporary_tables.h"
 #include "coordinator/introspection/monitoring/statistics_views.h"
@@ -52,6 +53,7 @@ struct Coordinator::Components {
   }
 
   CoordinatorOptions options;
+  TimestampFloor timestamp_floor;
   SharedMemoryPool memory_pool{options.statement_memory_size};
   SharedMemoryPool copy_line_pool{options.statement_memory_size / 2};
   SharedMemoryPool idle_statement_pool{options.statement_memory_size / 8};
@@ -84,14 +86,14 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
     ClusterView& view = cluster_client->get_view(index);
     LoopContext& loop = *components_->loops.emplace_back(std::make_unique<LoopContext>(
         components_->options, runtime.get_loop(index), rpc_node, view, id_allocator,
-        create_transaction_driver(rpc_node, view, id_allocator, window_poller->get_clock(index)),
+        create_transaction_driver(rpc_node, view, id_allocator, window_poller->get_clock(index),
+                                  components_->timestamp_floor),
         create_node_settings(options), components_->statistics_cache));
     loop.descriptor_cache.set_shared_cache(components_->shared_descriptor_cache);
     loop.spill_storage = create_spill_storage(runtime, index, components_->memory_pool);
     loop.copy_line_pool = &components_->copy_line_pool;
     loop.idle_statement_pool = &components_->idle_statement_pool;
-    loop.resolved_timestamp = &components_->resolved_timestamps.emplace_back(
-        loop.event_loop, view, window_poller->get_clock(index));
+    loop.resolved_timestamp = &components_->resolved_timestamps.emplace_back(loop.event_loop, view);
     register_retention_handler(loop);
     register_catalog_handlers(loop);
     serve_lock_announcements(loop);

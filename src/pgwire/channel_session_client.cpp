@@ -70,6 +70,13 @@ Task<> ChannelSessionClient::flush_output() {
   if (!co_await channel_.flush_output()) throw make_disconnect_error();
 }
 
+// With a `deadline`, a closed connection also gives false.
+Task<bool> ChannelSessionClient::try_flush_output(TimePoint deadline) {
+  if (co_await channel_.flush_output(deadline, /*ends_at_input=*/true)) co_return true;
+  if (deadline == TimePoint::max() && !has_input()) throw make_disconnect_error();
+  co_return false;
+}
+
 bool ChannelSessionClient::try_hold_cycle() {
   return has_repeatable_cycle(channel_.get_cycle_mark().input) && channel_.try_hold_cycle();
 }

@@ -23,6 +23,7 @@ class ChannelSessionClient : public SessionClient {
 
   [[nodiscard]] bool is_output_full() const override { return channel_.is_output_full(); }
   Task<> flush_output() override;
+  Task<bool> try_flush_output(TimePoint deadline) override;
   bool try_hold_cycle() override;
   void release_cycle() override { channel_.release_cycle(); }
 

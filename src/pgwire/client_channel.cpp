@@ -164,13 +164,14 @@ void ClientChannel::request_flush() {
   group_.flush_queue.push_back(*this);
 }
 
-Task<bool> ClientChannel::flush_output(TimePoint deadline) {
+Task<bool> ClientChannel::flush_output(TimePoint deadline, bool ends_at_input) {
   write_output();
   // A client that reads without a pause must not monopolize the loop.
   if (!is_write_blocked_) co_await group_.loop.yield_thread();
   while (is_write_blocked_) {
     throw_if_interrupted();
     if (is_closing_ && deadline == TimePoint::max()) co_return false;
+    if (ends_at_input && has_input()) co_return false;
     const TimePoint stall_deadline = compute_stall_deadline();
     if (co_await progress_.wait_for_notification(group_.loop, std::min(deadline, stall_deadline)))
       continue;

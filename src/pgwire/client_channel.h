@@ -73,8 +73,8 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   // Starts writing the output at the end of this loop iteration.
   void request_flush();
   // Waits until the stream has accepted all output. Returns false if the channel is broken or
-  // `deadline` passes.
-  Task<bool> flush_output(TimePoint deadline = TimePoint::max());
+  // `deadline` passes, and with `ends_at_input` also instead of waiting while has_input is true.
+  Task<bool> flush_output(TimePoint deadline = TimePoint::max(), bool ends_at_input = false);
 
   // Records the positions of the input and the output before the first message of a cycle.
   void mark_cycle() { cycle_mark_ = {peek_input(), output_.get_size()}; }

@@ -230,6 +230,7 @@ Task<> MessageDispatcher::wait_for_admission() {
 
 void MessageDispatcher::stop_when_idle() {
   is_stopping_ = true;
+  session_.prepare_shutdown();
   if (is_idle_) channel_.stop_input();
 }
 

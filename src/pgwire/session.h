@@ -69,6 +69,11 @@ class SessionClient {
   [[nodiscard]] virtual bool is_output_full() const = 0;
   // Writes the output buffer. Throws SqlError 08006 if the connection has closed.
   virtual Task<> flush_output() = 0;
+  // The same, but returns false instead of waiting beyond `deadline` or while has_input is true.
+  virtual Task<bool> try_flush_output(TimePoint /*deadline*/) {
+    co_await flush_output();
+    co_return true;
+  }
   // A cycle is a Query, or the messages up to a Sync. Returns true if all of the current one has
   // arrived and none of its output has been written, so that it can run again. Until release_cycle,
   // the output then stays in the buffer, and flush_output throws make_rerun_error.
@@ -192,6 +197,8 @@ class Session {
   virtual BlockStatus enter_idle_state() = 0;
   // Makes the running statement, if any, fail with 57014 unless it commits first.
   virtual void cancel_statement() = 0;
+  // The server is about to stop. Ends a statement that would never finish by itself.
+  virtual void prepare_shutdown() {}
 };
 
 struct SessionStartup {

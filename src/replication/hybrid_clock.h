@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/ids.h"
+#include "common/timestamp_floor.h"
 #include "metadata/time/time_interval.h"
 #include "runtime/event_loop.h"
 
@@ -21,10 +22,15 @@ struct TimeLease {
 // Otherwise the wall clock keeps the loops' values close; correctness does not depend on that.
 class HybridClock {
  public:
-  explicit HybridClock(EventLoop& loop) : loop_(loop) {}
+  // `floor` can be null, and otherwise outlives this object.
+  explicit HybridClock(EventLoop& loop, const TimestampFloor* floor = nullptr)
+      : loop_(loop), floor_(floor) {}
 
-  // Returns a timestamp above every earlier result and every observed timestamp.
-  Timestamp generate_timestamp() { return latest_ = std::max(latest_ + 1, read_physical_time()); }
+  // Returns a timestamp above every earlier result, every observed timestamp and the floor.
+  Timestamp generate_timestamp() {
+    if (floor_ != nullptr) observe_timestamp(floor_->get_timestamp());
+    return latest_ = std::max(latest_ + 1, read_physical_time());
+  }
   void observe_timestamp(Timestamp timestamp) { latest_ = std::max(latest_, timestamp); }
 
   // A lease of another term requires that the previous one has expired. `interval` bounds the
@@ -59,6 +65,7 @@ class HybridClock {
   }
 
   EventLoop& loop_;
+  const TimestampFloor* floor_;
   Timestamp latest_ = 0;
   bool is_leased_ = false;
   TimeLease lease_;

@@ -89,6 +89,7 @@ void append_error_frame(ByteQueue& output, uint64_t request_id, const SqlError& 
   message.set_position(error.position);
   message.set_cause(static_cast<uint32_t>(error.cause));
   message.set_cause_data(error.cause_data);
+  message.set_read_timestamp(error.read_timestamp);
   if (error.row_ordinal) message.set_row_ordinal(*error.row_ordinal);
   if (!append_frame(output, {.type = FrameType::kError, .request_id = request_id}, &message)) {
     append_error_frame(output, request_id,
@@ -113,6 +114,7 @@ std::unique_ptr<SqlError> parse_error_payload(std::string_view payload) {
   error->position = message.position();
   error->cause = static_cast<ErrorCause>(message.cause());
   error->cause_data = message.cause_data();
+  error->read_timestamp = message.read_timestamp();
   if (message.has_row_ordinal()) error->row_ordinal = message.row_ordinal();
   return error;
 }

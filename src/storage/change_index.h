@@ -12,11 +12,15 @@
 //   commit timestamp (8), relation id (8), row key
 //
 // and is a tombstone at that timestamp, so garbage collection removes it once the horizon passes.
+// The successor key in its header, if any, holds the VersionHeader::write_history of the version.
 namespace tessera {
 
 // The relation of the entries. UniqueIdAllocator returns only lower ids, and the versions of higher
 // ones, such as spills, get no entries.
 inline constexpr RelationId kChangeIndexId = (RelationId{1} << 62) - 1;
+// The rows of this built-in table exist only in the change index, in place of a write history. See
+// coordinator/schema/catalog/definition_log.h.
+inline constexpr RelationId kDefinitionLogId = 40;
 // A scan of at most this many entries runs on the event loop, unless it needs the disk.
 inline constexpr size_t kShortChangeScanKeyCount = 256;
 

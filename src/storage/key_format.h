@@ -21,8 +21,9 @@
 // prefix-free, and sorted newest first. version_header.h describes the values.
 namespace tessera {
 
-inline constexpr uint32_t kStorageFormatVersion = 2;
-// Releases up to 0.3 have format 1, in which every version has the default header.
+inline constexpr uint32_t kStorageFormatVersion = 3;
+// Releases up to 0.3 have format 1, in which every version has the default header. Release 0.4
+// has format 2, and would misread the LSNs of replication slots.
 constexpr bool is_readable_storage_format(uint32_t version) {
   return version >= 1 && version <= kStorageFormatVersion;
 }

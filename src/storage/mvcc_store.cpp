@@ -44,6 +44,11 @@ class BufferedMvccStore final : public MvccStore {
 
   void write_version(TableShard table, std::string_view key, Timestamp commit_timestamp,
                      std::optional<std::string_view> value, const VersionHeader& header) override {
+    if (table.relation_id == kDefinitionLogId) {
+      if (has_change_index_[table.shard_id])
+        index_version(table, key, commit_timestamp, value.value_or(""));
+      return;
+    }
     assign_version_key(scratch_key_, table, key, commit_timestamp);
     row_reader_.record_write(table, key, commit_timestamp, value);
     spill_registry_.record_write(table);
@@ -51,7 +56,8 @@ class BufferedMvccStore final : public MvccStore {
     pipeline_.get_active_buffer().write_entry(scratch_key_, value, header);
     pipeline_.get_active_buffer().record_timestamp(commit_timestamp);
     pipeline_.record_version(/*is_tombstone=*/!value);
-    if (has_change_index_[table.shard_id]) index_version(table, key, commit_timestamp);
+    if (has_change_index_[table.shard_id])
+      index_version(table, key, commit_timestamp, header.write_history);
     pipeline_.seal_if_full();
   }
 
@@ -295,12 +301,16 @@ class BufferedMvccStore final : public MvccStore {
   }
 
  private:
-  void index_version(TableShard table, std::string_view key, Timestamp commit_timestamp) {
+  void index_version(TableShard table, std::string_view key, Timestamp commit_timestamp,
+                     std::string_view details) {
     if (table.relation_id > kChangeIndexId) return;
     encode_change_key({commit_timestamp, table.relation_id, key}, scratch_change_key_);
     assign_version_key(scratch_key_, {kChangeIndexId, table.shard_id}, scratch_change_key_,
                        commit_timestamp);
-    pipeline_.get_active_buffer().write_entry(scratch_key_, std::nullopt);
+    VersionHeader header;
+    if (!details.empty()) header.successor_key = details;
+    pipeline_.get_active_buffer().write_entry(scratch_key_, std::nullopt, header);
+    pipeline_.get_active_buffer().record_timestamp(commit_timestamp);
     pipeline_.record_version(/*is_tombstone=*/true);
   }
 

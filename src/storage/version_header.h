@@ -51,6 +51,8 @@ struct VersionHeader {
   std::optional<std::string_view> successor_key{};
   // The inverse: the key that the payload's row had before an UPDATE moved it within the shard.
   std::optional<std::string_view> predecessor_key{};
+  // An encoded proto::WriteHistory, or empty. It is stored only in the change index.
+  std::string_view write_history{};
 };
 
 // The views point into the stored value.

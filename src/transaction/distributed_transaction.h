@@ -15,6 +15,7 @@
 namespace tessera {
 
 class SnapshotClock;
+class TimestampFloor;
 
 // kUnknown: the id is past the retention period.
 enum class TransactionStatus : uint8_t { kInProgress, kCommitted, kAborted, kUnknown };
@@ -47,6 +48,10 @@ class DistributedTransaction : public StatementDriver {
   // Locks the relation on `shard_ids` and changes its version there at commit. Later
   // statements of this transaction see the new version.
   virtual Task<> change_relation(RelationChange change, std::span<const ShardId> shard_ids) = 0;
+
+  // Returns 1 for the transaction's first change of a table or publication, 2 for the next, and so
+  // on. Each later write has that number, by which change feeds find the definitions of its time.
+  virtual uint32_t count_definition_change() = 0;
 
   // Lets the current statement increment a hot row speculatively. It requires READ COMMITTED, and
   // that there is no savepoint.
@@ -117,6 +122,7 @@ class TransactionDriver {
 std::unique_ptr<TransactionDriver> create_transaction_driver(RpcNode& rpc_node,
                                                              ClusterView& cluster_view,
                                                              UniqueIdAllocator& id_allocator,
-                                                             SnapshotClock& snapshot_clock);
+                                                             SnapshotClock& snapshot_clock,
+                                                             TimestampFloor& floor);
 
 }  // namespace tessera

@@ -155,6 +155,7 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
       co_await primary.commit_transaction(
           request.transaction_id(), request.run_program().must_log_commit(), request.lock_tokens());
       response.set_is_committed(true);
+      response.set_has_change_consumers(shards_.get_environment().change_retention.has_consumers());
       HybridClock& clock = shards_.get_environment().clock;
       const Duration commit_wait = clock.get_commit_wait(primary.get_max_timestamp());
       response.set_acknowledgement_delay_nanoseconds(
@@ -166,6 +167,7 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
       if (!is_redirected && failure->sqlstate != SqlState::kLockNotAvailable) {
         co_await wait_until_answerable(execution.get_context());
       }
+      failure->read_timestamp = shards_.get_environment().clock.generate_timestamp();
       rpc_node_.send_error(stream.caller, *failure);
     } else {
       co_await send_batch(stream, response);

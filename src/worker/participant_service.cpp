@@ -248,6 +248,7 @@ Task<proto::PrepareResponse> ParticipantService::prepare_shards(proto::PrepareRe
   co_await votes.wait_for_tasks();
   shards_.get_environment().report_acknowledgement_delay(response,
                                                          response.max_prepare_timestamp());
+  response.set_has_change_consumers(shards_.get_environment().change_retention.has_consumers());
   co_return response;
 }
 
@@ -278,6 +279,7 @@ Task<proto::CommitResponse> ParticipantService::commit_on_home(proto::CommitRequ
   response.set_commit_timestamp(
       co_await primary->commit_transaction(id, request.must_log_commit(), request.lock_tokens()));
   shards_.get_environment().report_acknowledgement_delay(response, response.commit_timestamp());
+  response.set_has_change_consumers(shards_.get_environment().change_retention.has_consumers());
   co_return response;
 }
 

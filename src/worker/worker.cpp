@@ -6,6 +6,7 @@
 #include "changes/change_service.h"
 #include "sql/executor/spill/spill_storage.h"
 #include "storage/key_value_store.h"
+#include "transaction/commit_announcer.h"
 #include "worker/checksum_service.h"
 #include "worker/participant_service.h"
 #include "worker/sample_service.h"
@@ -21,8 +22,9 @@ constexpr Duration kMinReadStall = 500ms;
 // What one event loop of the worker owns.
 struct WorkerLoop {
   WorkerLoop(RpcNode& rpc_node, ClusterView& cluster_view, MvccStore& store,
-             Duration decision_retention, std::unique_ptr<SpillStorage> loop_spill_storage)
-      : clock(rpc_node.get_loop()),
+             const TimestampFloor& floor, Duration decision_retention,
+             std::unique_ptr<SpillStorage> loop_spill_storage)
+      : clock(rpc_node.get_loop(), &floor),
         spill_storage(std::move(loop_spill_storage)),
         program_runner(create_fragment_runner(spill_storage.get())),
         participant(rpc_node, cluster_view, store, clock, *program_runner, decision_retention) {}
@@ -42,6 +44,7 @@ struct Worker::Components {
   std::unique_ptr<RpcServer> rpc_server;
   std::unique_ptr<ClusterClient> cluster_client;
   std::unique_ptr<StorageEngine> storage;
+  TimestampFloor timestamp_floor;
   std::deque<WorkerLoop> loops;
   std::deque<DiskWatchdog> disk_watchdogs;
   std::unique_ptr<ReplicationService> replication;
@@ -77,9 +80,10 @@ Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOpt
     ClusterView& cluster_view = parts.cluster_client->get_view(index);
     MvccStore& store = parts.storage->get_store(index);
     WorkerLoop& loop = parts.loops.emplace_back(
-        rpc_node, cluster_view, store, options.decision_retention,
+        rpc_node, cluster_view, store, parts.timestamp_floor, options.decision_retention,
         create_spill_storage(runtime, index, store.get_transaction_memory().get_pool()));
     register_change_service(rpc_node, cluster_view, loop.participant.get_shards());
+    register_announcement_handler(rpc_node, parts.timestamp_floor);
     register_checksum_service(rpc_node, loop.participant.get_shards());
     DiskWatchdog& watchdog = parts.disk_watchdogs.emplace_back(
         rpc_node, [&parts, index] { return parts.replication->get_log_stall_duration(index); });

@@ -48,15 +48,23 @@ PgoutputOptions parse_pgoutput_options(const ReplicationCommand& command) {
   return options;
 }
 
+struct RequestedPublication {
+  std::string name;
+  // Its definition at the stream's position. If it does not exist there, the last one that it had,
+  // or the one at the start of the command.
+  DescriptorPtr entry;
+  bool exists = false;
+};
+
 class ChangeSender final : public TableChangeConsumer {
  public:
   // The session has acquired `slot`.
   ChangeSender(SessionContext& session, ReplicationSlot& slot, Timestamp start_position,
-               PgoutputOptions options)
+               WireFormat format, std::vector<RequestedPublication> publications)
       : session_(session),
         slot_(slot),
-        options_(std::move(options)),
-        writer_(session, options_.format, start_position),
+        publications_(std::move(publications)),
+        writer_(session, format, start_position),
         stream_(session, std::max(start_position, slot.get_position()), *this) {}
 
   Task<> send_changes() {
@@ -75,36 +83,42 @@ class ChangeSender final : public TableChangeConsumer {
  private:
   struct CopyDone : std::exception {};
 
-  void set_catalog(const StreamCatalog& catalog) override {
-    const size_t old_count = std::exchange(publications_, {}).size();
-    for (const auto& [oid, entry] : catalog) {
-      if (entry->kind == RelationKind::kPublication &&
-          std::ranges::count(options_.publication_names, entry->name) > 0)
-        publications_.push_back(entry);
+  // A name means the publication that had it at the time, or else the one that has it later. A
+  // rename therefore interrupts no stream.
+  void set_publications(const StreamCatalog& catalog) override {
+    for (RequestedPublication& requested : publications_) {
+      auto found = std::ranges::find_if(catalog, [&](const auto& entry) {
+        return entry.second->kind == RelationKind::kPublication &&
+               entry.second->name == requested.name;
+      });
+      if (found == catalog.end()) found = catalog.find(requested.entry->oid);
+      requested.exists = found != catalog.end();
+      if (requested.exists) requested.entry = found->second;
     }
-    if (publications_.size() < old_count) {
-      session_.send_notice(
-          NoticeSeverity::kWarning,
-          {SqlState::kWarning, "a publication of this stream was dropped or renamed at {}",
-           format_lsn(convert_position_to_lsn(stream_.get_position()))});
-    }
+    // Only a Relation message makes a PostgreSQL subscriber notice that it copies a table again.
+    writer_.forget_relations();
   }
 
-  // An update never changes the primary key, because that is a deletion and an insertion.
   [[nodiscard]] std::optional<Interest> get_interest(
       const RelationDescriptor& table) const override {
-    const auto publishes_table = [&](const DescriptorPtr& publication) {
-      return publication->get_definition<PublicationDefinition>().actions != 0 &&
-             is_table_published(*publication, table);
-    };
-    if (std::ranges::none_of(publications_, publishes_table)) return std::nullopt;
-    return Interest{.needs_old_rows = table.primary_key.empty() ||
-                                      list_identity_columns(table) != table.primary_key};
+    std::optional<Interest> interest;
+    for (const auto& [name, entry, exists] : publications_) {
+      if (entry->get_definition<PublicationDefinition>().actions == 0 ||
+          !is_table_published(*entry, table))
+        continue;
+      if (exists) {
+        return Interest{.needs_old_rows = table.primary_key.empty() ||
+                                          list_identity_columns(table) != table.primary_key};
+      }
+      interest = {.error = make_undefined_publication_error(name).with_detail(
+                      fmt::format(R"(It did not exist when table "{}" was changed.)", table.name))};
+    }
+    return interest;
   }
 
-  void write_change(const DescriptorPtr& table, const proto::RowChange& change) override {
+  Task<> write_change(const DescriptorPtr& table, const proto::RowChange& change) override {
     check_slot_is_valid(session_, slot_);
-    writer_.write_change(table, change);
+    return writer_.write_change(table, change);
   }
 
   void write_truncation(Timestamp commit_timestamp,
@@ -128,7 +142,13 @@ class ChangeSender final : public TableChangeConsumer {
       writer_.write_keepalive(stream_.get_position(),
                               /*requests_reply=*/now - reply_time_ > kReplyTimeout / 2);
     }
-    co_await session_.client.flush_output();
+    // A client that accepts no output can still confirm what it has received.
+    while (!co_await session_.client.try_flush_output(
+        slot_.confirmed_lsn != saved_lsn_ ? save_time_ : TimePoint::max())) {
+      const bool has_reply = session_.client.has_input();
+      if (has_reply) co_await read_reply();
+      if (!has_reply || session_.get_time() >= save_time_) co_await save_slot();
+    }
     co_await session_.transaction.yield_thread();
     if (now >= save_time_) co_await save_slot();
   }
@@ -158,6 +178,7 @@ class ChangeSender final : public TableChangeConsumer {
 
   Task<> save_slot() {
     bool is_owned = true;
+    saved_lsn_ = slot_.confirmed_lsn;
     try {
       is_owned = co_await update_slot(session_.loop, slot_, slot_.owner_id);
     } catch (const SqlError& error) {
@@ -172,29 +193,32 @@ class ChangeSender final : public TableChangeConsumer {
 
   SessionContext& session_;
   ReplicationSlot& slot_;
-  const PgoutputOptions options_;
+  std::vector<RequestedPublication> publications_;
   PgoutputWriter writer_;
   TableChangeStream stream_;
-  std::vector<DescriptorPtr> publications_;
   TimePoint reply_time_ = session_.get_time();
   TimePoint keepalive_time_ = reply_time_;
   TimePoint save_time_ = reply_time_ + kSlotSaveInterval;
+  // The LSN of the last attempt to save the slot.
+  Lsn saved_lsn_ = slot_.confirmed_lsn;
 };
 
 }  // namespace
 
 Task<> send_slot_changes(SessionContext& session, const ReplicationCommand& command) {
-  PgoutputOptions options = parse_pgoutput_options(command);
+  const PgoutputOptions options = parse_pgoutput_options(command);
+  std::vector<RequestedPublication> publications;
   for (const std::string& name : options.publication_names) {
-    if (!co_await session.catalog.find_entry(make_publication_key(session.catalog, name),
-                                             CatalogStore::Source::kCatalog))
-      throw make_undefined_publication_error(name);
+    DescriptorPtr entry = co_await session.catalog.find_entry(
+        make_publication_key(session.catalog, name), CatalogStore::Source::kCatalog);
+    if (!entry) throw make_undefined_publication_error(name);
+    publications.push_back({name, std::move(entry)});
   }
   ReplicationSlot slot = co_await acquire_slot(session, command.slot_name);
   std::exception_ptr failure;
   try {
-    ChangeSender sender(session, slot, convert_lsn_to_position(command.start_lsn),
-                        std::move(options));
+    ChangeSender sender(session, slot, convert_lsn_to_position(command.start_lsn), options.format,
+                        std::move(publications));
     co_await sender.send_changes();
   } catch (const SqlError&) {
     failure = std::current_exception();

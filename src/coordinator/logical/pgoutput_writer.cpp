@@ -3,8 +3,11 @@
 #include <boost/endian/conversion.hpp>
 
 #include "catalog/publications.h"
+#include "coordinator/state/session_computation.h"
+#include "sql/plan/evaluator.h"
 #include "types/byte_order.h"
 #include "types/defined_types.h"
+#include "types/large_value_scope.h"
 
 namespace tessera {
 namespace {
@@ -125,13 +128,11 @@ void PgoutputWriter::append_tuple(const SentRelation& relation, std::string_view
   }
 }
 
-void PgoutputWriter::write_change(const DescriptorPtr& table, const proto::RowChange& change) {
+void PgoutputWriter::encode_change(const SentRelation& relation, const proto::RowChange& change) {
   // Indexed by proto::RowChange::Kind.
   constexpr std::string_view kMessageTypes = "DUI";
-  begin_transaction(change.commit_timestamp());
-  const SentRelation& relation = describe_relation(table);
   start_message(kMessageTypes[change.kind()]);
-  append_number(table->oid, 4);
+  append_number(relation.table->oid, 4);
   if (change.has_old_row()) {
     message_ += relation.identity_columns.empty() ? 'O' : 'K';
     append_tuple(relation, change.old_row(), /*is_identity=*/true);
@@ -140,7 +141,25 @@ void PgoutputWriter::write_change(const DescriptorPtr& table, const proto::RowCh
     message_ += 'N';
     append_tuple(relation, change.new_row(), /*is_identity=*/false);
   }
-  session_.client.send_copy_data(message_);
+}
+
+Task<> PgoutputWriter::write_change(const DescriptorPtr& table, const proto::RowChange& change) {
+  begin_transaction(change.commit_timestamp());
+  const SentRelation& relation = describe_relation(table);
+  try {
+    const auto reject_large_value = [](size_t) { throw LongCall(); };
+    const LargeValueScope scope(reject_large_value);
+    encode_change(relation, change);
+    co_return session_.client.send_copy_data(message_);
+  } catch (const LongCall&) {
+    message_.clear();
+  }
+  // The reader has charged the rows, so only an unusual expansion is charged here.
+  constexpr size_t kMaxUnchargedExpansionFactor = 8;
+  const RetainedMemory memory = co_await run_session_computation(
+      session_, [&] { encode_change(relation, change); },
+      {.uncharged_size = kMaxUnchargedExpansionFactor * change.ByteSizeLong()});
+  session_.client.send_copy_data(std::exchange(message_, {}));
 }
 
 void PgoutputWriter::write_truncation(Timestamp commit_timestamp,

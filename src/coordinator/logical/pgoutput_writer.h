@@ -25,8 +25,10 @@ class PgoutputWriter {
         progress_lsn_(convert_position_to_lsn(start_position)) {}
 
   // These two first send Begin, Type and Relation if those are due.
-  void write_change(const DescriptorPtr& table, const proto::RowChange& change);
+  Task<> write_change(const DescriptorPtr& table, const proto::RowChange& change);
   void write_truncation(Timestamp commit_timestamp, std::span<const DescriptorPtr> tables);
+  // The next change of each table gets a Relation message.
+  void forget_relations() { relations_.clear(); }
   // Sends Commit if there has been a Begin.
   void end_transaction();
   // All commits below `position` must have been written.
@@ -51,6 +53,7 @@ class PgoutputWriter {
   const SentRelation& describe_relation(const DescriptorPtr& table);
   void start_message(char type);
   void append_number(uint64_t number, size_t byte_count);
+  void encode_change(const SentRelation& relation, const proto::RowChange& change);
   void append_tuple(const SentRelation& relation, std::string_view stored_row, bool is_identity);
 
   SessionContext& session_;

@@ -99,6 +99,14 @@ SystemValue get_replica_identity_index(const CatalogCall& call) {
   return oid != 0 ? SystemValue(oid) : SystemValue();
 }
 
+SystemValue is_relation_publishable(const CatalogCall& call) {
+  const RelationObject* table =
+      find_object(call.catalog.get_objects().relations, call.get_object_oid(0, TypeId::kRegclass));
+  if (table == nullptr) return {};
+  return table->kind == RelationObject::Kind::kTable && !table->is_system() &&
+         table->descriptor->persistence == RelationPersistence::kPermanent;
+}
+
 Task<Value> call_drop_slot(SessionContext& session, CatalogCall call) {
   co_await require_replication_privilege(session, "use replication slots");
   co_await drop_slot(session, std::string(call.arguments[0].get_string()), /*waits=*/false);
@@ -109,7 +117,7 @@ Task<Value> call_drop_slot(SessionContext& session, CatalogCall call) {
 
 void add_replication_catalogs(SystemTableList& list) {
   list.add_catalog(
-      6104, "pg_publication",
+      kPublicationCatalogOid, "pg_publication",
       "oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool, "
       "pubdelete bool, pubtruncate bool, pubviaroot bool",
       write_publications);
@@ -133,6 +141,7 @@ void add_replication_functions(CatalogFunctionList& list) {
   list.add_function("tessera_publication_table_oids", {kText}, kOidArray,
                     list_publication_table_oids);
   list.add_function("pg_get_replica_identity_index", {kRegclass}, kOid, get_replica_identity_index);
+  list.add_function("pg_relation_is_publishable", {kRegclass}, kBool, is_relation_publishable);
   list.add_waiting_function("pg_drop_replication_slot", {kName}, kVoid, call_drop_slot);
 }
 

@@ -1,5 +1,6 @@
 #include "coordinator/logical/replication_session.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <xxhash.h>
 
 #include "coordinator/execution/client_error.h"
@@ -34,6 +35,8 @@ Task<bool> ReplicationSession::try_run_command(std::string_view text) {
     block_.reject_inside_block("START_REPLICATION");
     session_.settings.change_setting("statement_timeout", "0", /*is_local=*/true);
   }
+  is_streaming_ = command->kind == ReplicationCommand::Kind::kStartReplication;
+  const absl::Cleanup end_stream = [this] { is_streaming_ = false; };
   const SessionTransaction::StatementScope scope(session_.transaction);
   try {
     const std::string_view tag = co_await run_command(*command);

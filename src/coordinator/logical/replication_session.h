@@ -17,6 +17,7 @@ class ReplicationSession {
 
   // Call it for each Query. Returns false if `text` is SQL.
   Task<bool> try_run_command(std::string_view text);
+  [[nodiscard]] bool is_streaming() const { return is_streaming_; }
 
  private:
   Task<std::string_view> run_command(const ReplicationCommand& command);
@@ -30,6 +31,7 @@ class ReplicationSession {
   TransactionBlock& block_;
   // The last command's transaction stays open for that until the next one.
   bool has_exported_snapshot_ = false;
+  bool is_streaming_ = false;
 };
 
 }  // namespace tessera

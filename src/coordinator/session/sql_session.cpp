@@ -246,6 +246,9 @@ class SqlSession final : public Session {
   void send_command_tag(const CommandTag& tag);
   void send_description(const CompiledStatement& compiled, std::span<const WireFormat> formats);
   void terminate_session();
+  void prepare_shutdown() override {
+    if (replication_ && replication_->is_streaming()) terminate_session();
+  }
   // Makes the protocol layer end the connection instead of waiting for the next message of a
   // pipeline. The end of a canceled StatementScope resets that interruption.
   void interrupt_if_terminating() {

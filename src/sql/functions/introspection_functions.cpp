@@ -122,8 +122,6 @@ void register_introspection_functions(RegistryBuilder& builder) {
   });
   builder.add_function("getdatabaseencoding", {}, kName, [] { return "UTF8"; });
   builder.add_function("pg_is_in_recovery", {}, kBool, [] { return false; });
-  builder.add_function("pg_relation_is_publishable", {kRegclass}, kBool,
-                       [](const Value& /*relation*/) { return false; });
   builder.add_set_function("pg_get_keywords", {}, kRecord, kFunction<list_keywords>)
       .result_fields = {{"word", kText},
                         {"catcode", kChar},

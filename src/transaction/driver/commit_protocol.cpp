@@ -55,6 +55,7 @@ Task<std::vector<ShardId>> request_vote(DriverSession& session, RpcPeer& peer,
     throw make_refusal_error(request.shard_ids(0), result.status, *result.error);
   }
   session.observe_acknowledgement_delay(result.response);
+  session.observe_change_consumers(result);
   votes.max_timestamp = std::max(votes.max_timestamp, result.response.max_prepare_timestamp());
   const auto& shard_ids = result.response.migrating_shard_ids();
   co_return std::vector<ShardId>(shard_ids.begin(), shard_ids.end());
@@ -208,6 +209,7 @@ Task<> commit_sequentially(DriverSession& session) {
   }
 
   session.observe_acknowledgement_delay(result.response);
+  session.observe_change_consumers(result);
   Timestamp commit_timestamp = result.response.commit_timestamp();
   if (is_outcome_unknown(result)) {
     commit_timestamp = co_await resolve_commit(session);
@@ -261,6 +263,7 @@ Task<proto::TransactionStatus> fetch_transaction_status(DriverContext& context, 
                             .call_method<proto::ResolveResponse>(request);
     if (result.response.statuses_size() == 1 &&
         result.response.statuses(0).code() != proto::TransactionStatus::UNAVAILABLE) {
+      context.has_change_consumers = result.response.has_change_consumers();
       co_return result.response.statuses(0);
     }
   } while (co_await retry_pacer.wait_for_shard(get_home_shard(id)));
@@ -271,6 +274,7 @@ Task<Timestamp> resolve_commit(DriverSession& session) {
   const TransactionId id = session.transaction.id;
   const proto::TransactionStatus transaction_status =
       co_await fetch_transaction_status(session.context, id, /*force_abort=*/true);
+  session.transaction.needs_announcement |= session.context.has_change_consumers;
   if (transaction_status.code() == proto::TransactionStatus::COMMITTED)
     co_return transaction_status.commit_timestamp();
   if (transaction_status.code() != proto::TransactionStatus::ABORTED) {

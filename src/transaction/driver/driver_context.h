@@ -4,6 +4,7 @@
 
 #include "metadata/cluster_client.h"
 #include "metadata/time/snapshot_clock.h"
+#include "transaction/commit_announcer.h"
 #include "transaction/driver/snapshot_validity.h"
 
 namespace tessera {
@@ -37,6 +38,9 @@ struct DriverContext {
   ClusterView& cluster_view;
   UniqueIdAllocator& id_allocator;
   SnapshotClock& snapshot_clock;
+  CommitAnnouncer announcer;
+  // As in the last response to a vote, commit or status lookup.
+  bool has_change_consumers = false;
   uint64_t last_execution_id = 0;
   // The snapshots in use, which hold back garbage collection.
   absl::btree_multiset<Timestamp> snapshots;

@@ -61,6 +61,10 @@ struct TransactionRecord {
   // A client knows the id, so the outcome must be recorded even if nothing was written.
   bool is_id_disclosed = false;
   bool has_changed_relation = false;
+  // The last result of count_definition_change.
+  uint32_t definition_count = 0;
+  // See PrepareResponse.has_change_consumers.
+  bool needs_announcement = false;
   // It has sent a program that can lock or write rows.
   bool has_locking_program = false;
   bool allows_parallel_commit = true;
@@ -147,6 +151,13 @@ struct DriverSession {
     transaction.min_acknowledgement_time =
         std::max(transaction.min_acknowledgement_time,
                  context.loop.get_time() + Duration(response.acknowledgement_delay_nanoseconds()));
+  }
+  // `result` answers a request for a vote or a commit.
+  template <typename Response>
+  void observe_change_consumers(const RpcResult<Response>& result) {
+    if (result.status == RpcStatus::kOk)
+      context.has_change_consumers = result.response.has_change_consumers();
+    transaction.needs_announcement |= context.has_change_consumers;
   }
   [[nodiscard]] Duration get_acknowledgement_delay() const {
     return get_remaining_time(context.loop, transaction.min_acknowledgement_time);

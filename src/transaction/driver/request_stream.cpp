@@ -340,6 +340,7 @@ void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_othe
   if (retry_delay_count_ > 0)
     locking.set_transaction_age_nanoseconds(get_transaction_age(request).count());
   locking.set_savepoint_id(savepoint_id_);
+  locking.set_definition_count(transaction.definition_count);
   locking.set_subtransaction_id(options.subtransaction_id);
   locking.set_has_speculative_increments(!session_.transaction.speculative_shard_ids.empty());
   if (const LockMode mode = request_.relation_lock.mode; mode != LockMode::kRowExclusive) {
@@ -499,7 +500,10 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
     proto::ExecuteResponse& response = result.response;
     session_.observe_timestamp(response.timestamp());
     session_.transaction.is_committed |= response.is_committed();
-    if (response.is_committed()) session_.observe_acknowledgement_delay(response);
+    if (response.is_committed()) {
+      session_.observe_acknowledgement_delay(response);
+      session_.observe_change_consumers(result);
+    }
     session_.transaction.needs_receipts |= response.requests_receipts();
     if (response.is_speculative()) {
       session_.transaction.speculative_shard_ids.push_back(call->shards[0].id);
@@ -606,6 +610,8 @@ bool RequestStream::record_lost_read(const Call& call) {
 
 Task<> RequestStream::handle_failure(Call& call, RpcStatus status, const SqlError& error) {
   const ShardId first_shard_id = call.shards[0].id;
+  // A handler of the error can write what it reveals.
+  session_.observe_timestamp(error.read_timestamp);
   if (call.can_commit && !call.has_received_batch &&
       (status == RpcStatus::kOutcomeUnknown ||
        error.sqlstate == SqlState::kTransactionResolutionUnknown)) {

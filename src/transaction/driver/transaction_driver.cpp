@@ -56,6 +56,7 @@ class DriverTransaction final : public DistributedTransaction {
     session_.transaction.allows_parallel_commit &= options.allows_parallel_commit;
     session_.transaction.is_serializable |=
         options.isolation_level == IsolationLevel::kSerializable;
+    session_.observe_timestamp(session_.context.announcer.get_floor());
     time_slice_.restart_slice();
     session_.context.loop.record_short_request();
   }
@@ -236,6 +237,8 @@ class DriverTransaction final : public DistributedTransaction {
     session_.is_rolling_back = false;
   }
 
+  uint32_t count_definition_change() override { return ++session_.transaction.definition_count; }
+
   void allow_speculation() override { session_.statement.allows_speculation = true; }
 
   [[nodiscard]] size_t count_speculative_increments() const override {
@@ -276,6 +279,8 @@ class DriverTransaction final : public DistributedTransaction {
       }
       co_await run_commit_protocol(session_);
     }
+    if (transaction.needs_announcement && transaction.has_locking_program)
+      co_await session_.context.announcer.announce_commit(session_.latest_timestamp);
     if (const Duration delay = session_.get_acknowledgement_delay(); delay > Duration::zero())
       co_await session_.context.loop.sleep_for(delay);
   }
@@ -380,6 +385,10 @@ class DriverTransaction final : public DistributedTransaction {
       case proto::TransactionStatus::IN_PROGRESS:
         co_return TransactionStatus::kInProgress;
       case proto::TransactionStatus::COMMITTED:
+        // The transaction's own coordinator can have failed before its announcement.
+        if (session_.context.has_change_consumers)
+          co_await session_.context.announcer.announce_commit(
+              transaction_status.commit_timestamp());
         co_return TransactionStatus::kCommitted;
       case proto::TransactionStatus::ABORTED:
         broadcast_abort_notice(session_.context, id);
@@ -551,12 +560,14 @@ Task<> add_activity(RpcPeer& peer, ShardId shard_id, proto::ActivityResponse& ac
 class LoopTransactionDriver final : public TransactionDriver {
  public:
   LoopTransactionDriver(RpcNode& rpc_node, ClusterView& cluster_view,
-                        UniqueIdAllocator& id_allocator, SnapshotClock& snapshot_clock)
+                        UniqueIdAllocator& id_allocator, SnapshotClock& snapshot_clock,
+                        TimestampFloor& floor)
       : context_{.loop = rpc_node.get_loop(),
                  .rpc_node = rpc_node,
                  .cluster_view = cluster_view,
                  .id_allocator = id_allocator,
-                 .snapshot_clock = snapshot_clock} {
+                 .snapshot_clock = snapshot_clock,
+                 .announcer = {rpc_node, cluster_view, floor}} {
     register_id_assignment_handler(rpc_node, id_allocator);
     register_status_relay(rpc_node, cluster_view);
     rpc_node.register_handler<proto::DeadlockProbe>(
@@ -604,9 +615,10 @@ class LoopTransactionDriver final : public TransactionDriver {
 std::unique_ptr<TransactionDriver> create_transaction_driver(RpcNode& rpc_node,
                                                              ClusterView& cluster_view,
                                                              UniqueIdAllocator& id_allocator,
-                                                             SnapshotClock& snapshot_clock) {
+                                                             SnapshotClock& snapshot_clock,
+                                                             TimestampFloor& floor) {
   return std::make_unique<LoopTransactionDriver>(rpc_node, cluster_view, id_allocator,
-                                                 snapshot_clock);
+                                                 snapshot_clock, floor);
 }
 
 }  // namespace tessera

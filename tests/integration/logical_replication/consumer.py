@@ -7,6 +7,12 @@ import time
 import psycopg2
 from psycopg2.extras import LogicalReplicationConnection
 
+SCHEMA = """
+    CREATE TABLE items (id int PRIMARY KEY, amount int);
+    SELECT create_distributed_table('items', 'id');
+    INSERT INTO items VALUES (1, 10), (2, 20);
+    CREATE PUBLICATION changes FOR ALL TABLES"""
+
 
 def format_lsn(lsn):
     return "%X/%X" % divmod(lsn, 1 << 32)
@@ -35,6 +41,8 @@ class Consumer:
         self.slot_name = server.database_name
         self.table_names = {}
         self.type_names = []
+        # The table name of each Relation message.
+        self.described_names = []
         self.end_lsn = 0
 
     def create_slot(self):
@@ -42,8 +50,8 @@ class Consumer:
         self.cursor.create_replication_slot(self.slot_name, output_plugin="pgoutput")
         return self.cursor.fetchone()[2]
 
-    def start_stream(self, start_lsn=0):
-        options = {"proto_version": "1", "publication_names": "changes"}
+    def start_stream(self, start_lsn=0, publication_name="changes"):
+        options = {"proto_version": "1", "publication_names": publication_name}
         self.cursor.start_replication(
             self.slot_name, start_lsn=start_lsn, options=options, status_interval=1
         )
@@ -66,6 +74,7 @@ class Consumer:
             message_type, number = stream.read(1).decode(), read_integer(stream, 4)
             if message_type == "R":
                 self.table_names[number] = stream.read().split(b"\0")[1].decode()
+                self.described_names.append(self.table_names[number])
             elif message_type == "Y":
                 self.type_names.append(tuple(stream.read().decode().split("\0")[:2]))
             elif message_type == "T":

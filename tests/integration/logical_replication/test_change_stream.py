@@ -6,32 +6,8 @@ import pytest
 from harness.concurrency import wait_until
 from harness.postgres_server import POSTGRES_BINARY_DIRECTORY
 from harness.programs import run_program
-from harness.promises import check_equal, known_bug
-from harness.session import Session
-from integration.logical_replication.consumer import Consumer, format_lsn
-
-SCHEMA = """
-    CREATE TABLE items (id int PRIMARY KEY, amount int);
-    SELECT create_distributed_table('items', 'id');
-    INSERT INTO items VALUES (1, 10), (2, 20);
-    CREATE PUBLICATION changes FOR ALL TABLES"""
-
-
-@pytest.fixture
-def session(database):
-    database.session_type = Session
-    session = database.open_session()
-    session.run_query(SCHEMA)
-    return session
-
-
-@pytest.fixture
-def consumer(database, session):
-    consumer = Consumer(database)
-    consumer.create_slot()
-    consumer.start_stream()
-    yield consumer
-    consumer.connection.close()
+from harness.promises import check_equal
+from integration.logical_replication.consumer import SCHEMA, Consumer, format_lsn
 
 
 def fetch_slot_column(session, column):
@@ -43,6 +19,31 @@ def fetch_slot_column(session, column):
 def test_publication_commands(check_sql_case):
     """Publications and replica identities have PostgreSQL's catalogs and errors."""
     check_sql_case()
+
+
+def test_publication_properties(check_sql_case):
+    """Comments, owners, publishable relations and retyped identities are as in PostgreSQL."""
+    check_sql_case()
+
+
+@pytest.mark.exclusive
+def test_expanding_value_is_charged(start_cluster):
+    """MEM-6: a small row whose text exceeds the memory budget ends the stream with an error."""
+    cluster = start_cluster(workers=3, shards=4, memory_mib=512)
+    connection = cluster.open_connection()
+    connection.execute("CREATE PUBLICATION changes FOR ALL TABLES")
+    consumer = Consumer(cluster)
+    consumer.create_slot()
+    type_name, value = "text", "'\"'"
+    for level in range(30):
+        connection.execute(f"CREATE TYPE level_{level} AS (content {type_name})")
+        type_name, value = f"level_{level}", f"ROW({value})"
+    connection.execute(f"CREATE TABLE nested (content {type_name})")
+    connection.execute(f"INSERT INTO nested VALUES ({value})")
+    consumer.start_stream()
+    with pytest.raises(psycopg2.Error) as error:
+        consumer.read_transaction()
+    check_equal(error.value.pgcode, "53200")
 
 
 def test_net_effects(session, consumer):
@@ -66,7 +67,7 @@ def test_net_effects(session, consumer):
         "DELETE FROM items; TRUNCATE items; INSERT INTO items VALUES (4, 40)":
             [("T", "items"), ("I", "items", ("4", "40"))],
         "INSERT INTO copies VALUES (5, 50); ALTER TABLE copies RENAME TO renamed":
-            [("I", "renamed", ("5", "50"))],
+            [("I", "copies", ("5", "50"))],
     }
     for statement, expected_changes in cases.items():
         session.run_query(statement)
@@ -88,7 +89,6 @@ def test_publication_without_actions(session, consumer):
     check_equal(consumer.read_transaction(), [("I", "items", ("4", "0"))])
 
 
-@known_bug
 def test_publication_change_skips_its_own_transaction(session, consumer):
     """An empty `publish` also omits the later writes of the transaction that sets it."""
     session.run_query("ALTER PUBLICATION changes SET (publish = ''); DELETE FROM items")
@@ -149,11 +149,10 @@ def test_unique_values_pass_between_rows(session, consumer):
 
 
 def test_schema_changes_repeat_no_row(session, consumer):
-    """Existing rows are sent again only after a truncation, and new enum labels are known."""
+    """Existing rows are not sent again, and new enum labels are known."""
     session.run_query("ALTER TABLE items SET UNLOGGED; CREATE TYPE color AS ENUM ('red')")
     session.run_query("ALTER TABLE items SET LOGGED, ADD UNIQUE (amount) DEFERRABLE, ADD c color")
     session.run_query("ALTER TABLE items ALTER amount TYPE numeric")
-    check_equal([change[0] for change in consumer.read_transaction()], ["T", "I", "I"])
     session.run_query("ALTER TYPE color ADD VALUE 'blue' BEFORE 'red'")
     session.run_query("UPDATE items SET c = 'blue' WHERE id = 1")
     check_equal(consumer.read_transaction(), [("U", "items", ("1", "10", "blue"))])

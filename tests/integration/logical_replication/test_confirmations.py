@@ -2,18 +2,7 @@
 
 from harness.concurrency import wait_until
 from harness.promises import check_equal
-from harness.session import Session
 from integration.logical_replication.consumer import Consumer, format_lsn
-
-SCHEMA = "CREATE TABLE items (id int PRIMARY KEY); CREATE PUBLICATION changes FOR ALL TABLES"
-
-
-def open_slot(server):
-    server.session_type = Session
-    session = server.open_session()
-    session.run_query(SCHEMA)
-    Consumer(server).create_slot()
-    return session
 
 
 def confirm_and_disconnect(session, consumer, lsn):
@@ -25,10 +14,10 @@ def confirm_and_disconnect(session, consumer, lsn):
     wait_until(lambda: not session.fetch_value(query.format("active")))
 
 
-def test_resumed_begin_confirms_no_row(database):
+def test_resumed_begin_confirms_no_row(database, session):
     """FEED-3: after a start at the slot's own LSN, that of Begin plus 1 confirms nothing."""
-    session = open_slot(database)
-    session.run_query("INSERT INTO items VALUES (1), (2)")
+    Consumer(database).create_slot()
+    session.run_query("DELETE FROM items")
     session.run_query("INSERT INTO items VALUES (3)")
     lsn = 0
     for _ in range(2):
@@ -38,4 +27,14 @@ def test_resumed_begin_confirms_no_row(database):
         confirm_and_disconnect(session, consumer, lsn)
     consumer = Consumer(database)
     consumer.start_stream(lsn)
-    check_equal(consumer.read_transaction(), [("I", "items", ("1",)), ("I", "items", ("2",))])
+    check_equal([change[0] for change in consumer.read_transaction()], ["D", "D"])
+
+
+def test_blocked_stream_saves_confirmation(session, consumer):
+    """FEED-4: the slot saves the position of a client that accepts no further output."""
+    session.run_query("ALTER TABLE items ADD body text; DELETE FROM items")
+    session.run_query("INSERT INTO items SELECT generate_series(1, 40), 0, repeat('x', 1 << 20)")
+    consumer.read_transaction()
+    # The large transaction has begun, and exceeds the socket's buffers.
+    consumer.read_message()
+    confirm_and_disconnect(session, consumer, consumer.end_lsn)

@@ -5,11 +5,10 @@ import signal
 import psycopg2
 import pytest
 
-from harness.promises import check_equal, known_bug
+from harness.promises import check_equal
 from integration.logical_replication.consumer import Consumer
 
 
-@known_bug
 def test_stream_delays_coordinator_shutdown(start_cluster):
     """After SIGTERM, an idle stream ends with 57P01, like any session without a transaction."""
     cluster = start_cluster(workers=3, shards=4, coordinators=1)

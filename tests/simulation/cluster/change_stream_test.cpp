@@ -40,7 +40,6 @@ class ChangeStream : public testing::Test {
 };
 
 TEST_F(ChangeStream, CommitArrivesWithinTwoRoundsDespiteAWallClockThatIsAhead) {
-  // The time leases expire, and start again during the loop.
   subscriber_.is_paused = true;
   simulator_.run_for(10s);
   first_.primary->shift_wall_clock(1h);
@@ -122,6 +121,36 @@ TEST_F(ChangeStream, ConfirmingTheNextLsnSkipsNoCommitOfTheNextNanosecond) {
   const auto is_successor = [](Timestamp first, Timestamp second) { return second == first + 1; };
   EXPECT_NE(std::ranges::adjacent_find(timestamps, is_successor), timestamps.end())
       << testing::PrintToString(timestamps);
+}
+
+TEST_F(ChangeStream, UnpublishedRowsNeedNoPages) {
+  cluster_.tap.add_listener(
+      [](const TappedFrame& frame) { EXPECT_FALSE(frame.is_request<proto::ChangePageRequest>()); });
+  run_statement("CREATE TABLE audit AS SELECT generate_series(1, 5000) AS id");
+  run_statement(make_deposit(first_));
+  expect_equal_copy();
+}
+
+TEST_F(ChangeStream, CommitFollowsOneWhoseCoordinatorIsCutOffFromItsWorker) {
+  subscriber_.is_paused = true;
+  simulator_.run_for(10s);
+  SqlClient other_client(cluster_.coordinators[1]);
+  ASSERT_EQ(cluster_.run_query(other_client, make_balance_query(second_)), "0");
+  simulator_.partition_processes(cluster_.coordinators[0].process, *second_.primary);
+  first_.primary->shift_wall_clock(1h);
+  const auto start_time = client_.get_loop().get_time();
+  ASSERT_EQ(cluster_.run_query(client_, make_deposit(first_)), "");
+  EXPECT_LT(client_.get_loop().get_time() - start_time, 100ms);
+  ASSERT_EQ(cluster_.run_query(other_client, make_deposit(second_)), "");
+  cluster_.heal_cluster();
+  subscriber_.check_rows = [this] {
+    const auto is_first_unchanged = [&](const std::vector<std::string>& row) {
+      return row[0] == std::to_string(first_.id) && row[1] == "0";
+    };
+    EXPECT_TRUE(std::ranges::none_of(subscriber_.rows, is_first_unchanged));
+  };
+  expect_equal_copy();
+  EXPECT_EQ(subscriber_.transaction_count, 2);
 }
 
 TEST(Lsn, KeepsThePositionOfAnEarlierRelease) {

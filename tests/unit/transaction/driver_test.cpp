@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "common/timestamp_floor.h"
 #include "metadata/time/snapshot_clock.h"
 #include "simulation/runtime/simulator.h"
 #include "transaction/distributed_transaction.h"
@@ -116,8 +117,9 @@ class DriverTest : public testing::Test {
   ClusterView view_{node_};
   SequentialIdAllocator id_allocator_;
   SnapshotClock snapshot_clock_{node_.get_loop(), [] {}};
+  TimestampFloor floor_;
   std::unique_ptr<TransactionDriver> driver_ =
-      create_transaction_driver(node_, view_, id_allocator_, snapshot_clock_);
+      create_transaction_driver(node_, view_, id_allocator_, snapshot_clock_, floor_);
   std::unique_ptr<DistributedTransaction> transaction_;
   uint32_t savepoint_id_ = 0;
 };

@@ -67,6 +67,8 @@ Task<DescriptorPtr> renumber_unique_indexes(SessionContext& session, DescriptorP
     index.oid = co_await session.catalog.allocate_oid(get_max_index_oid(*table));
     RelationDescriptor changed = *table;
     if (changed.comments.contains(old_oid)) changed.comments[index.oid] = changed.comments[old_oid];
+    if (changed.replica_identity_index_oid == old_oid)
+      changed.replica_identity_index_oid = index.oid;
     changed.indexes.erase(std::ranges::find(changed.indexes, old_oid, &IndexDescriptor::oid));
     changed.indexes.push_back(std::move(index));
     table = co_await store_table_version(session, table, std::move(changed));

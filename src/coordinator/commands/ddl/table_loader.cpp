@@ -48,7 +48,7 @@ bool can_load_indexes(std::span<const IndexDescriptor> indexes) {
 }
 
 void record_rewrite_origin(const RelationDescriptor& source, RelationDescriptor& copy) {
-  if (can_load_indexes(copy.indexes)) copy.origin = {source.id, /*is_rewrite=*/true};
+  copy.origin = {source.id, /*is_rewrite=*/true};
 }
 
 Task<uint64_t> run_load(SessionContext& session, RelationId table_id,

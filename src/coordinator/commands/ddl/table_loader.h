@@ -15,8 +15,7 @@ Task<uint64_t> count_affected_rows(std::unique_ptr<StatementExecution> execution
 
 // Whether run_load can write `indexes` without row locks. Deferrable keys are verified under locks.
 bool can_load_indexes(std::span<const IndexDescriptor> indexes);
-// Sets the `origin` of `copy`, unless its rows cannot be loaded. A change feed cannot tell ordinary
-// insertions from the transaction's own, and so treats that rewrite as a truncation.
+// Sets the `origin` of `copy`, so that change feeds do not send the copied rows.
 void record_rewrite_origin(const RelationDescriptor& source, RelationDescriptor& copy);
 
 // Runs `plan` in the session's current statement, and returns the number of affected rows. Of the

@@ -129,7 +129,19 @@ void apply_grant(const ast::GrantStatement& statement, AclItem grant, uint32_t o
   if (grant.privileges != 0) add_to_acl(acl, grant);
 }
 
+// The new owner must be able to create the publication.
+Task<> authorize_publication_owner(SessionContext& session, const RelationDescriptor& publication,
+                                   uint32_t owner_oid) {
+  if ((co_await session.access.load_rights()).is_superuser()) co_return;
+  const RoleRights owner_rights = co_await session.access.load_rights(owner_oid);
+  owner_rights.require_privilege(*co_await session.access.load_database(), kCreatePrivilege);
+  if (publication.get_definition<PublicationDefinition>().has_all_tables)
+    owner_rights.require_superuser("own a FOR ALL TABLES publication");
+}
+
 Task<> store_owner(SessionContext& session, DescriptorPtr entry, uint32_t owner_oid) {
+  if (entry->kind == RelationKind::kPublication && get_owner_oid(*entry) != owner_oid)
+    co_await authorize_publication_owner(session, *entry, owner_oid);
   std::vector<DescriptorPtr> entries = co_await lock_owned_sequences(session, *entry);
   entries.push_back(entry);
   for (const DescriptorPtr& old_entry : entries) {

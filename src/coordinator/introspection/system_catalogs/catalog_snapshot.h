@@ -25,6 +25,7 @@ inline constexpr uint32_t kRoutineCatalogOid = 1255;
 inline constexpr uint32_t kRelationCatalogOid = 1259;
 inline constexpr uint32_t kDefaultCatalogOid = 2604;
 inline constexpr uint32_t kTriggerCatalogOid = 2620;
+inline constexpr uint32_t kPublicationCatalogOid = 6104;
 inline constexpr uint32_t kConstraintCatalogOid = 2606;
 inline constexpr uint32_t kSchemaCatalogOid = 2615;
 inline constexpr uint32_t kRuleCatalogOid = 2618;

@@ -206,8 +206,9 @@ void write_descriptions(const CatalogReader& catalog, SystemRows& rows) {
           : is_schema                    ? kExtensionCatalogOid
           : std::ranges::count(entry->triggers, oid, &TriggerDescriptor::oid) > 0
               ? kTriggerCatalogOid
-          : objects.routines.contains(oid) ? kRoutineCatalogOid
-          : objects.types.contains(oid)    ? kTypeCatalogOid
+          : entry->kind == RelationKind::kPublication ? kPublicationCatalogOid
+          : objects.routines.contains(oid)            ? kRoutineCatalogOid
+          : objects.types.contains(oid)               ? kTypeCatalogOid
           : objects.constraints.contains(oid) || objects.domain_constraints.contains(oid)
               ? kConstraintCatalogOid
               : kRelationCatalogOid;

@@ -53,6 +53,8 @@ struct CatalogPlans {
   std::shared_ptr<const StatementPlan> select_dependents;
   std::shared_ptr<const StatementPlan> insert_dependency;
   std::shared_ptr<const StatementPlan> delete_dependency;
+  // Takes the four columns of a row of the definition log.
+  std::shared_ptr<const StatementPlan> insert_definition_change;
 
   // The record table had all entries in releases 0.1 to 0.3: see catalog_setup.h. These plans have
   // no parameters.

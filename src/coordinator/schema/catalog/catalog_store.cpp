@@ -4,6 +4,7 @@
 #include "catalog/table_indexes.h"
 #include "common/shared_memory_pool.h"
 #include "coordinator/schema/catalog/catalog_setup.h"
+#include "coordinator/schema/catalog/definition_log.h"
 #include "coordinator/schema/catalog/invalidation.h"
 #include "coordinator/schema/catalog/lost_invalidations.h"
 #include "coordinator/schema/locks/access_share_locks.h"
@@ -445,6 +446,7 @@ Task<> CatalogStore::write_rows(const RelationDescriptor* old_entry, DescriptorP
       old_entry != nullptr ? std::make_shared<RelationDescriptor>(*old_entry) : nullptr);
   const std::vector<DescriptorPtr> new_entries = list_stored_entries(new_entry);
   co_await write_catalog_rows(transaction_, loop_.catalog_plans, old_entries, new_entries);
+  co_await log_definition_change(transaction_, loop_.catalog_plans, old_entry, new_entry.get());
   for (const DescriptorPtr& entry : old_entries) record_change(*entry, nullptr);
   for (const DescriptorPtr& entry : new_entries) {
     record_change(*entry, entry);

@@ -320,6 +320,8 @@ void RowWriter::buffer_write(const RequestTarget& target, RowEntry& row, RowIdVi
   // Index entries have no identity of their own.
   if (relation_id == context_.request.relation_id()) {
     write.kind = get_next_kind(row, /*is_deletion=*/!write.value);
+    if (relation_id >= kFirstUserRelationId)
+      write.definition_count = context_.request.locking().definition_count();
     const bool has_update_mode = record_row_write(context_, target, row);
     if (write.updates_prior_row()) {
       const bool is_first = row.writes.empty();

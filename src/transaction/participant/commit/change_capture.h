@@ -11,6 +11,7 @@ class ChangeCapture;
 
 // What the replicas of one event loop keep for the consumers of committed changes.
 struct ChangeRetention {
+  [[nodiscard]] bool has_consumers() const { return !captures.empty(); }
   // Returns the highest garbage collection horizon that keeps those changes. After a restart, the
   // horizon stays where it is until a coordinator reports `consumed_timestamp` again.
   [[nodiscard]] Timestamp get_horizon_limit(const MvccStore& store) const {

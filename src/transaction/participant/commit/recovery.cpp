@@ -251,6 +251,7 @@ Task<> TransactionRecovery::serve_request(proto::ResolveRequest request, RpcCall
     }
   }
   co_await lookups.wait_for_tasks();
+  response.set_has_change_consumers(shards_.get_environment().change_retention.has_consumers());
   rpc_node_.send_response(caller, response);
 }
 

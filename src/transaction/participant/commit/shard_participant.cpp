@@ -44,14 +44,15 @@ std::string encode_chunk(const ShardTransaction& transaction, size_t& row_index,
     const bool is_written = !entry.writes.empty() && entry.is_writer(transaction);
     row.set_is_lock_only(!is_written);
     if (is_written) {
-      encode_version(entry.writes.back(),
-                     entry.successors.empty() ? nullptr : &entry.successors.back(), row);
+      encode_version(entry.writes, entry.successors.empty() ? nullptr : &entry.successors.back(),
+                     row);
     } else if (entry.escrow) {
       entry.escrow->encode_increment(transaction.id, row);
     }
     row.set_lock_modes(entry.lock.get_modes(transaction));
     byte_count += row.key().size() + row.value().size() + row.increment().size() +
-                  row.successor_key().size() + row.predecessor_key().size();
+                  row.successor_key().size() + row.predecessor_key().size() +
+                  row.write_history().size();
   }
   if (row_index == transaction.locks.rows.size()) {
     if (transaction.spill)

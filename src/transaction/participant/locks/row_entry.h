@@ -35,6 +35,8 @@ struct RowEntry {
     [[nodiscard]] bool updates_prior_row() const { return value && kind == VersionKind::kChange; }
 
     uint32_t command_id = 0;
+    // As in the request. 0 for index entries and built-in tables.
+    uint32_t definition_count = 0;
     VersionKind kind = VersionKind::kChange;
     bool has_update_lock = false;
     bool locks_prior_version = false;

@@ -119,7 +119,9 @@ Task<> SpillMerger::merge_batch(SpillId id, RelationId relation_id, std::string 
     write.set_key(std::move(*row.mutable_key()));
     RowEntry::Successor successor;
     if (!row.successors().empty()) successor = decode_successor(*row.successors().rbegin());
-    encode_version(decode_write(*row.writes().rbegin()), &successor, write);
+    std::vector<RowEntry::Write> writes;
+    for (const proto::UncommittedWrite& saved : row.writes()) writes.push_back(decode_write(saved));
+    encode_version(writes, &successor, write);
   }
   co_await primary_.wait_until_applied(primary_.append_bulk_entry(entry));
 }

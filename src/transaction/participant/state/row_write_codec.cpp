@@ -1,9 +1,27 @@
 #include "transaction/participant/state/row_write_codec.h"
 
 namespace tessera {
+namespace {
+
+std::string encode_write_history(std::span<const RowEntry::Write> writes) {
+  proto::WriteHistory history;
+  for (size_t index = 0; index < writes.size(); ++index) {
+    const RowEntry::Write& write = writes[index];
+    const bool is_final = index + 1 == writes.size();
+    if (!is_final && writes[index + 1].definition_count == write.definition_count) continue;
+    proto::UncommittedWrite& saved = *history.add_writes();
+    saved.set_definition_count(write.definition_count);
+    saved.set_kind(static_cast<uint32_t>(write.kind));
+    if (write.value && !is_final) saved.set_value(*write.value);
+  }
+  return history.SerializeAsString();
+}
+
+}  // namespace
 
 void encode_write(const RowEntry::Write& write, proto::UncommittedWrite& saved) {
   saved.set_command_id(write.command_id);
+  saved.set_definition_count(write.definition_count);
   saved.set_kind(static_cast<uint32_t>(write.kind));
   saved.set_has_update_lock(write.has_update_lock);
   saved.set_locks_prior_version(write.locks_prior_version);
@@ -19,6 +37,7 @@ void encode_successor(const RowEntry::Successor& successor, proto::UncommittedSu
 
 RowEntry::Write decode_write(const proto::UncommittedWrite& saved) {
   RowEntry::Write write{.command_id = saved.command_id(),
+                        .definition_count = saved.definition_count(),
                         .kind = static_cast<VersionKind>(saved.kind()),
                         .has_update_lock = saved.has_update_lock(),
                         .locks_prior_version = saved.locks_prior_version(),
@@ -60,8 +79,10 @@ RowLockerState decode_locker_state(const proto::RowLockerState& saved) {
           .level = saved.level()};
 }
 
-void encode_version(const RowEntry::Write& write, const RowEntry::Successor* successor,
+void encode_version(std::span<const RowEntry::Write> writes, const RowEntry::Successor* successor,
                     proto::RowWrite& row) {
+  const RowEntry::Write& write = writes.back();
+  if (write.definition_count != 0) row.set_write_history(encode_write_history(writes));
   if (write.value) row.set_value(*write.value);
   row.set_kind(static_cast<uint32_t>(write.kind));
   row.set_has_update_lock(write.has_update_lock);
@@ -76,6 +97,7 @@ VersionHeader get_version_header(const proto::RowWrite& row) {
                        row.locks_prior_version()};
   if (row.has_successor_key()) header.successor_key = row.successor_key();
   if (row.has_predecessor_key()) header.predecessor_key = row.predecessor_key();
+  header.write_history = row.write_history();
   return header;
 }
 

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -19,8 +20,8 @@ RowEntry::Write decode_write(const proto::UncommittedWrite& saved);
 RowEntry::Successor decode_successor(const proto::UncommittedSuccessor& saved);
 
 // Sets the value and the header fields of `row` to the version that a commit stores. The arguments
-// are the row's last write and its last successor, which can be null.
-void encode_version(const RowEntry::Write& write, const RowEntry::Successor* successor,
+// are the row's writes, of which there is at least one, and its last successor, which can be null.
+void encode_version(std::span<const RowEntry::Write> writes, const RowEntry::Successor* successor,
                     proto::RowWrite& row);
 // The views of the result point into `row`.
 VersionHeader get_version_header(const proto::RowWrite& row);

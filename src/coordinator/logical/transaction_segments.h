@@ -1,0 +1,55 @@
+#pragma once
+
+#include <vector>
+
+#include "coordinator/logical/table_selection.h"
+
+namespace tessera {
+
+// The changes of the tables that get a definition, or become published, at one point of a
+// transaction, up to each table's next such point. The members are in the order of their delivery.
+struct TransactionSegment {
+  Selection truncated_tables{};
+  // New relations, whose first rows can come from a load.
+  Selection loaded_tables{};
+  Selection written_tables{};
+};
+
+// Divides a transaction so that each write is sent with the definition and the publications that
+// held when it was made.
+class TransactionSegmenter {
+ public:
+  // `catalog` and `selection` are from before the transaction, and follow the calls of add_change.
+  TransactionSegmenter(StreamCatalog& catalog, Selection& selection, TableSelector& selector)
+      : catalog_(catalog),
+        selection_(selection),
+        selector_(selector),
+        segments_{{.written_tables = selection}} {}
+
+  // Call it in the order of the changes' numbers.
+  void add_change(const DefinitionChange& change);
+  [[nodiscard]] const std::vector<TransactionSegment>& get_segments() const { return segments_; }
+
+ private:
+  void change_publication(uint32_t number);
+  void change_table(const DescriptorPtr& old_table, const DefinitionChange& change);
+  void start_selection(SelectedTable table, uint32_t first_count);
+  void end_selection(RelationId id, std::optional<uint32_t> end_count);
+  void add_truncation(const SelectedTable& table);
+
+  StreamCatalog& catalog_;
+  Selection& selection_;
+  TableSelector& selector_;
+  std::vector<TransactionSegment> segments_;
+  // By table OID, the segments after the first one that have selected it.
+  std::map<uint32_t, std::vector<size_t>> segment_indexes_;
+  // The segment to which further truncations are added.
+  std::optional<size_t> truncation_index_;
+};
+
+// Returns changes that lead from `old_entries` to `new_entries`, for a transaction without a
+// definition log, as in release 0.4. All of its writes have the `definition_count` 0.
+std::vector<DefinitionChange> infer_definition_changes(const StreamCatalog& old_entries,
+                                                       const StreamCatalog& new_entries);
+
+}  // namespace tessera
