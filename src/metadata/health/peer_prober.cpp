@@ -224,6 +224,9 @@ void PeerProber::record_response(Target& target) {
       std::clamp(round_trip, target.peak_round_trip - target.peak_round_trip / kPeakDecayDivisor,
                  kMaxPeakRoundTrip);
   const Duration excess = round_trip - kSlowRoundTrip - get_allowance(target);
+  // The next interval starts at a slow response. A fixed schedule could keep meeting a periodic
+  // stall, such as CPU throttling, just before its end.
+  if (excess > 0ms) target.probe_time = now;
   target.slow_duration =
       std::clamp<Duration>(target.slow_duration + std::min(excess, kMaxPeakRoundTrip), 0ms,
                            kMaxSlowDuration + kMaxPeakRoundTrip);
