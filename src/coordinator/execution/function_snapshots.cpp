@@ -59,15 +59,28 @@ Task<> acquire_function_snapshot(SessionContext& session, const StatementPlan& p
 
 Task<> prepare_function_snapshot(SessionContext& session, const StatementPlan& plan) {
   if (can_postpone_snapshot(plan)) co_return;
-  if (plan.has_stable_user_calls || co_await has_stable_trigger(session, plan))
+  if (!plan.has_stable_user_calls && !co_await has_stable_trigger(session, plan)) co_return;
+  StatementDriver& driver = session.transaction.get_distributed_transaction();
+  std::optional<StatementSnapshot>* command_snapshot = session.statement->command_snapshot;
+  if (command_snapshot == nullptr || !command_snapshot->has_value()) {
     co_await acquire_function_snapshot(session, plan);
+    if (command_snapshot != nullptr) *command_snapshot = driver.find_adopted_snapshot();
+    co_return;
+  }
+  // The plan itself keeps a new snapshot, because a rewrite must copy all rows.
+  const StatementRecord statement = driver.suspend_statement();
+  driver.adopt_snapshot_timestamp(**command_snapshot);
+  *command_snapshot = driver.find_adopted_snapshot();
+  session.transaction.resume_statement(statement);
 }
 
 StatementSnapshot get_caller_snapshot(SessionContext& session) {
   const StatementDriver& driver = session.transaction.get_distributed_transaction();
   // Only an adopted snapshot covers every shard.
-  return driver.find_adopted_snapshot().value_or(
-      StatementSnapshot{0, driver.get_statement_snapshot().command_id});
+  if (const auto adopted = driver.find_adopted_snapshot()) return *adopted;
+  const StatementSnapshot postponed{0, driver.get_statement_snapshot().command_id};
+  const std::optional<StatementSnapshot>* command_snapshot = session.statement->command_snapshot;
+  return command_snapshot != nullptr ? command_snapshot->value_or(postponed) : postponed;
 }
 
 Task<std::optional<Row>> run_partial_plan(SessionContext& session,

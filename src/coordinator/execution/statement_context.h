@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "transaction/statement_driver.h"
 
@@ -37,6 +38,8 @@ struct StatementContext {
   // statements of this level use. Its timestamp is 0 until one of them needs it. Its command id is
   // 0 too if only one statement can read tables, which then needs no snapshot of all shards.
   StatementSnapshot* inherited_snapshot = nullptr;
+  // Set while a command runs several plans: the snapshot of their functions, once one has taken it.
+  std::optional<StatementSnapshot>* command_snapshot = nullptr;
   // Portal::names of the running statement.
   const PortalNames* portal_names = nullptr;
   // Set if this level runs the events of an outer statement. Its own statements append theirs.

@@ -48,6 +48,16 @@ CASES = {
         " UPDATE report SET total = a + b",
     ),
     "alter_type": (INSERT, "ALTER TABLE report ALTER total TYPE bigint USING read_balance(id)"),
+    "rewrite_and_default": (
+        "INSERT INTO report VALUES (2)",
+        "ALTER TABLE report ALTER total TYPE bigint USING read_balance(id),"
+        " ADD a int DEFAULT read_balance(1); UPDATE report SET total = total + a",
+    ),
+    "default_and_rewrite": (
+        "INSERT INTO report VALUES (2)",
+        "ALTER TABLE report ADD a int DEFAULT read_balance(1),"
+        " ADD b int DEFAULT read_balance(2) + floor(random()); UPDATE report SET total = a + b",
+    ),
     "copy_default": (
         "ALTER TABLE report ALTER total SET DEFAULT (" + TOTAL + ") / 2", COPY,
     ),

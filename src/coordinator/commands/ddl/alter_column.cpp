@@ -142,7 +142,7 @@ Task<> TableAlteration::add_column(const ast::AlterAction& action) {
           plan = plan_execute_arguments(evaluation, {&type, 1}, default_context);
         },
         context.tables);
-    const std::optional<Row> row = co_await run_partial_plan(session_, plan, default_snapshot_);
+    const std::optional<Row> row = co_await run_partial_plan(session_, plan, function_snapshot_);
     if (row) missing_value = row->front();
   } else if (is_domain_type(type.domain) &&
              (has_domain_constraints(type.domain) ||

@@ -1,5 +1,7 @@
 #include "coordinator/commands/ddl/alter_table.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "coordinator/commands/ddl/composite_types.h"
 #include "coordinator/commands/ddl/domains.h"
 #include "coordinator/commands/ddl/key_ddl.h"
@@ -86,6 +88,11 @@ Task<> alter_table(SessionContext& session, DescriptorPtr table,
 }
 
 Task<> TableAlteration::run_actions(std::span<const ast::AlterAction> actions) {
+  auto*& command_snapshot = session_.statement->command_snapshot;
+  const absl::Cleanup restore_snapshot =
+      [&, outer = std::exchange(command_snapshot, &function_snapshot_)] {
+        command_snapshot = outer;
+      };
   for (size_t index = 0; index < actions.size(); ++index) {
     const Kind kind = actions[index].kind;
     co_await run_action(actions[index]);

@@ -69,8 +69,8 @@ class TableAlteration {
   std::vector<RowTest> row_tests_;
   // Those of new columns, which are added after all columns.
   std::vector<const ast::TableConstraints*> column_constraints_;
-  // At which the defaults of new columns are evaluated.
-  std::optional<StatementSnapshot> default_snapshot_;
+  // See StatementContext::command_snapshot.
+  std::optional<StatementSnapshot> function_snapshot_;
 };
 
 SqlError make_undefined_constraint_error(const RelationDescriptor& table, std::string_view name);
