@@ -17,5 +17,6 @@ sets without their rows, and checking a set at once is what makes bulk writes fa
 | Modifications that read each other | Interleave their batches afterwards; pass single rows | Single rows, if a row trigger has SQL. Only the plan knows which row came from which. |
 | Deferred events | A second implementation; the same runner | The same. The transaction keeps one entry for each statement and constraint, because `SET CONSTRAINTS` selects by constraint. |
 
-A check looks for a value, where PostgreSQL looks for a row version. If a row is updated without a change of its key while its check
-is pending, PostgreSQL moves that check to the update's position. Here it keeps the first one.
+A check looks for a value, where PostgreSQL looks for a row version, and queues another check when the row is written again. Queuing
+one here would give every `UPDATE` an event. Instead, a failing deferred check reads the table as of its own statement. If all rows with
+the value have been written since, it moves to the end of the pass. That can accept a transaction that PostgreSQL refuses, but no orphan.

@@ -14,4 +14,5 @@ each row.
 
 **Tests:** `test_events_equal_postgres`, `test_after_triggers_of_with_query_run_last`,
 `test_deferred_foreign_key_precedes_earlier_trigger`, `test_insert_key_check_precedes_trigger_of_earlier_row`,
-`test_unique_check_precedes_trigger_of_earlier_row`, `test_key_checks_of_later_rows_precede_after_trigger`.
+`test_unique_check_precedes_trigger_of_earlier_row`, `test_key_checks_of_later_rows_precede_after_trigger`,
+`test_check_of_updated_row_precedes_trigger`, `test_check_of_replaced_row_precedes_trigger`.

@@ -225,7 +225,8 @@ void DeferredEvents::add_event(Constraint constraint,
                                  kDefaultStatementMemoryLimit))
         .with_hint("Run SET CONSTRAINTS ALL IMMEDIATE first, or use several transactions.");
   }
-  events_.push_back({std::move(constraint), std::move(changed_rows), byte_count});
+  events_.push_back({std::move(constraint), std::move(changed_rows), byte_count,
+                     session_.transaction.get_distributed_transaction().get_savepoint_id()});
 }
 
 Task<> DeferredEvents::set_constraints(const ast::SetConstraintsStatement& statement) {
@@ -274,7 +275,7 @@ Task<> DeferredEvents::run_started_events(std::span<const size_t> indexes) {
       ++end;
     batches.push_back(indexes.subspan(start, end - start));
   }
-  UniqueKeyVerifier verifier(session_);
+  DeferredPass pass{UniqueKeyVerifier(session_)};
   const bool has_trigger =
       !batches.empty() && (batches.size() > 1 || events_[indexes[0]].changed_rows);
   // By the index in `batches`.
@@ -286,7 +287,7 @@ Task<> DeferredEvents::run_started_events(std::span<const size_t> indexes) {
       DescriptorPtr table = co_await session_.catalog.find_object(written_keys->table->oid);
       std::optional<DeferrableKeyWrites> keys = rebind_keys(*written_keys, std::move(table));
       if (!keys) continue;
-      if (has_trigger) co_await verifier.keep_duplicate_keys(*keys);
+      if (has_trigger) co_await pass.unique_keys.keep_duplicate_keys(*keys);
       if (!has_trigger || !keys->operations.empty())
         unique_keys[number].push_back(std::move(*keys));
     }
@@ -310,9 +311,18 @@ Task<> DeferredEvents::run_started_events(std::span<const size_t> indexes) {
         merge_change(*change, events.reference_changes);
     }
     const std::vector<DescriptorPtr> tables = co_await load_triggers(batch, events);
-    co_await run_events_in_order(session_, std::move(events), /*groups=*/{}, &verifier);
+    pass.replaced_values.command_id = events_[batch.back()].next_command_id;
+    co_await run_events_in_order(session_, std::move(events), /*groups=*/{},
+                                 has_trigger ? &pass : nullptr);
     for (const size_t index : batch) events_[index].state = Event::State::kFinished;
   }
+  StatementEvents last_checks{.can_be_outdated = true};
+  for (const ReferenceChange& change : pass.replaced_values.changes) {
+    if (!is_key_dropped(session_.catalog, change))
+      merge_change(change, last_checks.reference_changes);
+  }
+  if (!last_checks.reference_changes.empty())
+    co_await run_events_in_order(session_, std::move(last_checks), /*groups=*/{});
 }
 
 // A trigger sees the current names of its table, its columns and itself.

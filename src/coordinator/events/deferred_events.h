@@ -66,6 +66,8 @@ class DeferredEvents {
     std::shared_ptr<const StatementEvents> changed_rows;
     // The memory of this event and all earlier ones.
     size_t total_byte_count = 0;
+    // The first command after its statement.
+    uint32_t next_command_id = 0;
     State state = State::kPending;
   };
 

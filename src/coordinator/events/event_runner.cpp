@@ -3,8 +3,6 @@
 #include <optional>
 #include <utility>
 
-#include "coordinator/events/deferrable_keys.h"
-#include "coordinator/events/foreign_keys/enforcement.h"
 #include "coordinator/events/row_key_events.h"
 #include "coordinator/events/triggers/after_triggers.h"
 #include "coordinator/schema/access_control/query_authorization.h"
@@ -20,12 +18,12 @@ constexpr std::string_view kUniqueKeyTriggerName = "Unique_ConstraintTrigger";
 class EventRunner {
  public:
   EventRunner(SessionContext& session, StatementEvents events,
-              std::span<const std::shared_ptr<TriggerGroup>> groups,
-              UniqueKeyVerifier* deferred_verifier)
+              std::span<const std::shared_ptr<TriggerGroup>> groups, DeferredPass* pass)
       : session_(session),
+        pass_(pass),
         events_(std::move(events)),
         own_verifier_(session),
-        verifier_(deferred_verifier != nullptr ? *deferred_verifier : own_verifier_) {
+        verifier_(pass != nullptr ? pass->unique_keys : own_verifier_) {
     for (const TriggerEvents& modification : events_.trigger_events) {
       modifications_.emplace_back(session, modification,
                                   groups.empty() ? nullptr : groups[modifications_.size()].get());
@@ -66,7 +64,7 @@ class EventRunner {
   // A check that passes before the triggers also passes between them, because any statement of a
   // trigger checks its own changes. So only the actions and the other checks run row by row.
   Task<> divide_keys() {
-    if (&verifier_ == &own_verifier_) {
+    if (pass_ == nullptr) {
       for (DeferrableKeyWrites& keys : events_.deferrable_keys)
         co_await verifier_.keep_duplicate_keys(keys);
     }
@@ -103,7 +101,7 @@ class EventRunner {
 
   Task<> enforce_foreign_keys(std::vector<ReferenceChange> changes) {
     if (changes.empty()) co_return;
-    ForeignKeyEnforcer enforcer(session_);
+    ForeignKeyEnforcer enforcer(session_, pass_ != nullptr ? &pass_->replaced_values : nullptr);
     co_await run_hiding_row_values(
         session_, enforcer.enforce_changes(std::move(changes), events_.can_be_outdated));
   }
@@ -113,6 +111,7 @@ class EventRunner {
   }
 
   SessionContext& session_;
+  DeferredPass* const pass_;
   // The keys that have run, or that `row_keys_` has, are removed.
   StatementEvents events_;
   UniqueKeyVerifier own_verifier_;
@@ -125,8 +124,8 @@ class EventRunner {
 
 Task<> run_events_in_order(SessionContext& session, StatementEvents events,
                            std::span<const std::shared_ptr<TriggerGroup>> groups,
-                           UniqueKeyVerifier* deferred_verifier) {
-  EventRunner runner(session, std::move(events), groups, deferred_verifier);
+                           DeferredPass* pass) {
+  EventRunner runner(session, std::move(events), groups, pass);
   co_await runner.run_events();
 }
 

@@ -204,11 +204,11 @@ class PortalRun {
         speculation_.try_speculate(*plan, /*is_nested=*/session_.statement->depth > 0,
                                    options_.is_last_statement);
     if (const SystemStatement* statement = options_.system_statement) {
-      const StatementSnapshot first_snapshot{transaction_.get_statement_snapshot().timestamp,
-                                             /*command_id=*/1};
+      const StatementSnapshot earlier_snapshot{transaction_.get_statement_snapshot().timestamp,
+                                               statement->command_id.value_or(0)};
       portal_.execution = session_.transaction.start_plan(
           plan, portal_.parameters, /*is_last_statement=*/false, statement->isolation_level);
-      if (statement->ignores_own_writes) transaction_.adopt_statement_snapshot(first_snapshot);
+      if (statement->command_id) transaction_.adopt_statement_snapshot(earlier_snapshot);
     } else if (starts_plan_) {
       start_execution(session_, portal_,
                       options_.is_last_statement && speculation_.allows_commit_in_statement(*plan));

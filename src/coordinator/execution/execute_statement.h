@@ -26,8 +26,9 @@ struct SystemStatement {
   absl::FunctionRef<Task<PreparedStatementPtr>(TargetLocks&)> lock_plan;
   // Replaces the transaction's isolation level.
   std::optional<IsolationLevel> isolation_level;
-  // It reads the rows as they were before the transaction's writes.
-  bool ignores_own_writes = false;
+  // It reads the rows as they were before this command of the transaction, and its locks skip those
+  // that have been written since.
+  std::optional<uint32_t> command_id;
 };
 
 struct ExecuteOptions {

@@ -99,3 +99,18 @@ def test_returning_sequence_value_follows_last_trigger(check_sql_case):
 def test_foreign_key_on_composite_type_fails(check_sql_case):
     """CON-3: a foreign key can have a column of a composite type."""
     check_sql_case()
+
+
+def test_upsert_with_trigger_affects_row_twice(check_sql_case):
+    """TRG-4: an upsert gives 21000 for the second row with a key whose update awaits a trigger."""
+    check_sql_case()
+
+
+def test_check_of_updated_row_precedes_trigger(check_sql_case):
+    """CON-3: a row's deferred check follows the triggers that precede its last update."""
+    check_sql_case()
+
+
+def test_check_of_replaced_row_precedes_trigger(check_sql_case):
+    """CON-3: the deferred check of a deleted row ignores a later row with the same value."""
+    check_sql_case()

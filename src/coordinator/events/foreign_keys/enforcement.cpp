@@ -366,6 +366,11 @@ Task<std::unique_ptr<ForeignKeyEnforcer::Violation>> ForeignKeyEnforcer::find_vi
       return get_position(change, value) == ReferenceChange::kRelocatedPosition;
     });
     if (values.empty()) co_return nullptr;
+    if (replaced_values_ != nullptr && !session_.catalog.has_changed_entry(*change.relation) &&
+        !co_await statements.has_unchanged_row(values, replaced_values_->command_id)) {
+      replaced_values_->changes.push_back(change);
+      co_return nullptr;
+    }
     if (is_serializable)
       co_await statements.lock_referenced_rows(values, IsolationLevel::kSerializable);
     sort_by_position(change, values);

@@ -17,11 +17,21 @@ struct SessionContext;
 uint32_t get_referencing_table_oid(const ReferenceChange& change);
 ReferentialAction get_referential_action(const ReferenceChange& change);
 
+// PostgreSQL checks a row version, and a later write of the row queues another check. So a deferred
+// check must not fail for rows that have been written again, while a trigger can still follow.
+struct ReplacedValues {
+  // The first command after the statements of the checks.
+  uint32_t command_id = 0;
+  // The values without a referenced row that only such rows can have. The caller checks them later.
+  std::vector<ReferenceChange> changes;
+};
+
 // Runs the checks and actions of foreign keys (docs/reference/foreign-keys.md). Use one object for
 // each call.
 class ForeignKeyEnforcer {
  public:
-  explicit ForeignKeyEnforcer(SessionContext& session) : session_(session) {}
+  explicit ForeignKeyEnforcer(SessionContext& session, ReplacedValues* replaced_values = nullptr)
+      : session_(session), replaced_values_(replaced_values) {}
 
   // Throws 23503. `can_be_outdated` is as in StatementEvents.
   Task<> enforce_changes(std::vector<ReferenceChange> changes, bool can_be_outdated);
@@ -52,6 +62,7 @@ class ForeignKeyEnforcer {
   Task<std::unique_ptr<Violation>> find_violation(const ReferenceChange& change);
 
   SessionContext& session_;
+  ReplacedValues* const replaced_values_;
   std::deque<ReferenceChange> queued_changes_;
   // The remaining referencing values are checked only if their rows precede this one.
   std::unique_ptr<Violation> first_violation_;

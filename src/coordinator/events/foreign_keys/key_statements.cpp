@@ -146,9 +146,15 @@ Task<bool> KeyStatements::has_written_row(const Row& value) {
   if (all.empty()) co_return false;
   // The rows that a rewrite has loaded do not tell which transaction wrote them.
   if (session_.catalog.has_created_relation(table_->id)) co_return true;
-  const std::vector<size_t> unwritten =
-      co_await run_for_values(Kind::kLockUnwritten, {&value, 1}, IsolationLevel::kReadCommitted);
+  const std::vector<size_t> unwritten = co_await run_for_values(
+      Kind::kLockReferencing, {&value, 1}, IsolationLevel::kReadCommitted, /*command_id=*/1);
   co_return unwritten.size() < all.size();
+}
+
+Task<bool> KeyStatements::has_unchanged_row(std::span<const Row> values, uint32_t command_id) {
+  const std::vector<size_t> found = co_await run_for_values(
+      Kind::kFindReferencing, values, IsolationLevel::kReadCommitted, command_id);
+  co_return !found.empty();
 }
 
 Task<> KeyStatements::run_action(std::span<const Row> values, bool is_update,
@@ -175,7 +181,8 @@ Task<> KeyStatements::validate_table() {
 }
 
 Task<std::vector<size_t>> KeyStatements::run_for_values(Kind kind, std::span<const Row> values,
-                                                        std::optional<IsolationLevel> level) {
+                                                        std::optional<IsolationLevel> level,
+                                                        std::optional<uint32_t> command_id) {
   std::vector<size_t> indexes;
   for (size_t start = 0; start < values.size();) {
     const auto chunk = values.subspan(start, get_chunk_size(values.subspan(start)));
@@ -185,14 +192,14 @@ Task<std::vector<size_t>> KeyStatements::run_for_values(Kind kind, std::span<con
                       : key_.columns.size() == 1 && !uses_new_value ? Form::kSet
                                                                     : Form::kJoin;
     const Row parameters = form == Form::kSingle ? chunk.front() : transpose_values(chunk);
-    std::vector<Row> rows = co_await run_statement(kind, form, parameters, level);
+    std::vector<Row> rows = co_await run_statement(kind, form, parameters, level, command_id);
     // A set does not tell which values have rows, unless all or none have. The row count proves the
     // former only for values of the referenced type: another value can equal several rows.
     const bool has_found_all = kind == Kind::kLockReferenced && form == Form::kSet &&
                                rows.size() == chunk.size() &&
                                value_types_[0].id == get_referenced_type(0);
     if (form == Form::kSet && !rows.empty() && !has_found_all && kind != Kind::kLockReferencing) {
-      rows = co_await run_statement(kind, Form::kJoin, parameters, level);
+      rows = co_await run_statement(kind, Form::kJoin, parameters, level, command_id);
     }
     for (size_t index = 0; index < rows.size(); ++index) {
       indexes.push_back(start + (has_found_all ? index : rows[index].front().get_integer()));
@@ -204,14 +211,14 @@ Task<std::vector<size_t>> KeyStatements::run_for_values(Kind kind, std::span<con
 }
 
 Task<std::vector<Row>> KeyStatements::run_statement(Kind kind, Form form, Row parameters,
-                                                    std::optional<IsolationLevel> level) {
+                                                    std::optional<IsolationLevel> level,
+                                                    std::optional<uint32_t> command_id) {
   int compilation_count = 0;
   const auto lock_plan = [&](TargetLocks& locks) {
     return compile_and_lock(kind, form, locks, compilation_count);
   };
-  const SystemStatement statement{.lock_plan = lock_plan,
-                                  .isolation_level = level,
-                                  .ignores_own_writes = kind == Kind::kLockUnwritten};
+  const SystemStatement statement{
+      .lock_plan = lock_plan, .isolation_level = level, .command_id = command_id};
   StatementCompiler compiler(session_);
   Portal portal{.parameters = std::move(parameters)};
   CollectingRowSink sink;
@@ -324,9 +331,9 @@ std::string KeyStatements::format_statement(Kind kind, Form form) const {
       quote_table(table),
       format_match(table, is_referenced ? key_.referenced_columns : key_.columns, form,
                    kind == Kind::kFindStored ? "IS NOT DISTINCT FROM" : "="),
-      is_referenced                                                    ? "FOR KEY SHARE"
-      : kind == Kind::kLockReferencing || kind == Kind::kLockUnwritten ? "FOR NO KEY UPDATE"
-                                                                       : "LIMIT 1 FOR KEY SHARE");
+      is_referenced                    ? "FOR KEY SHARE"
+      : kind == Kind::kLockReferencing ? "FOR NO KEY UPDATE"
+                                       : "LIMIT 1 FOR KEY SHARE");
 }
 
 std::string KeyStatements::format_action(bool is_update, Form form) const {

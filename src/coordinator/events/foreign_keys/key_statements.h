@@ -35,6 +35,8 @@ class KeyStatements {
   Task<const Row*> find_stored_value(std::span<const Row> values);
   // Whether a row that the transaction has written has `value`. With a NULL, any row counts.
   Task<bool> has_written_row(const Row& value);
+  // Whether a row has had one of `values` without any write since before `command_id`.
+  Task<bool> has_unchanged_row(std::span<const Row> values, uint32_t command_id);
   // Runs CASCADE, SET NULL or SET DEFAULT. For an update, each value ends with the new columns.
   // With `has_old_snapshot`, throws 40001 if the action would miss a newer row.
   Task<> run_action(std::span<const Row> values, bool is_update, bool has_old_snapshot);
@@ -55,8 +57,6 @@ class KeyStatements {
     kFindReferencing,
     kFindStored,
     kLockReferencing,
-    // The same, but skips the rows that the transaction has written.
-    kLockUnwritten,
     kDeleteAction,
     kUpdateAction,
     kValidate,
@@ -72,11 +72,14 @@ class KeyStatements {
     kJoin,
   };
 
-  // Returns the indexes of the values that the statements return.
+  // Returns the indexes of the values that the statements return. `command_id` is as in
+  // SystemStatement.
   Task<std::vector<size_t>> run_for_values(Kind kind, std::span<const Row> values,
-                                           std::optional<IsolationLevel> level);
+                                           std::optional<IsolationLevel> level,
+                                           std::optional<uint32_t> command_id = std::nullopt);
   Task<std::vector<Row>> run_statement(Kind kind, Form form, Row parameters,
-                                       std::optional<IsolationLevel> level);
+                                       std::optional<IsolationLevel> level,
+                                       std::optional<uint32_t> command_id = std::nullopt);
   // Implements SystemStatement::lock_plan. `compilation_count` includes the earlier attempts.
   Task<std::shared_ptr<PreparedStatement>> compile_and_lock(Kind kind, Form form,
                                                             TargetLocks& locks,

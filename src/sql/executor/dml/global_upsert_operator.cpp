@@ -55,6 +55,8 @@ class GlobalUpsertOperator final : public Operator {
   }
 
  private:
+  // Each with a number for its arbiter.
+  using ArbiterKeys = absl::flat_hash_set<std::pair<size_t, std::string>>;
   struct ProposedRow {
     std::span<const Value> values;
     // Parallel to `arbiters_`.
@@ -88,10 +90,31 @@ class GlobalUpsertOperator final : public Operator {
     return can_change;
   }
 
+  // Returns false if the group has one of the keys of `row` in a local arbiter. A worker would
+  // compare `row` with the version before the earlier row's pending update.
+  bool try_add_local_keys(std::span<const Value> row, ArbiterKeys& keys) const {
+    size_t number = arbiters_.size();
+    if (std::ranges::count(insert_.on_conflict->arbiters, BoundIndex::kPrimaryKey) > 0 &&
+        std::ranges::none_of(insert_.relation->primary_key,
+                             [&](uint32_t index) { return row[index].is_null(); })) {
+      std::string key;
+      encode_primary_key(*insert_.relation, row, key);
+      if (!keys.emplace(number, std::move(key)).second) return false;
+    }
+    IndexEntry entry;
+    for (const BoundIndex& index : insert_.indexes) {
+      if (index.is_global || !is_arbiter(*insert_.on_conflict, index)) continue;
+      entry.assign_row(index, row, /*row_key=*/"-", context_);
+      ++number;
+      if (entry.is_unique() && !keys.emplace(number, entry.get_local_key()).second) return false;
+    }
+    return true;
+  }
+
   void take_group() {
     first_ordinal_ += std::ssize(group_);
     group_.clear();
-    absl::flat_hash_set<std::pair<size_t, std::string>> keys;
+    ArbiterKeys keys;
     const bool has_single_rows =
         insert_.on_conflict->triggers && (context_.writes_row_by_row || can_change_unique_keys());
     for (size_t byte_count = 0; input_.has_next_row() && byte_count < kMaxGroupByteCount;
@@ -105,6 +128,7 @@ class GlobalUpsertOperator final : public Operator {
         require_current_entries(arbiters_[number]->descriptor);
         if (!keys.emplace(number, entry.get_local_key()).second) return;
       }
+      if (insert_.on_conflict->triggers && !try_add_local_keys(row.values, keys)) return;
       byte_count += get_row_memory_size(row.values);
       group_.push_back(std::move(row));
     }
