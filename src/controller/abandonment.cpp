@@ -16,6 +16,18 @@ namespace {
 constexpr Duration kLeaseExpiryDelay =
     add_drift_margin(kLeaderLeaseDuration + kRegistrationLeaseDuration);
 
+// A stopped worker has sent no heartbeat to a new leader.
+bool is_empty_replica(const StateChange& change, const proto::ClusterShardRecord& shard,
+                      NodeId node_id) {
+  const proto::ClusterNodeRecord& node = change.get_node(node_id);
+  if (!shard.is_initialized()) return false;
+  return change.monitor.has_incomplete_replica(node, shard.id()) ||
+         (!node.is_alive() &&
+          std::ranges::any_of(shard.missing_logs(), [&](const proto::MissingLog& log) {
+            return log.node_id() == node_id && log.has_empty_directory();
+          }));
+}
+
 }  // namespace
 
 bool abandon_worker(StateChange& change, proto::ClusterNodeRecord& worker) {
@@ -27,8 +39,7 @@ bool abandon_worker(StateChange& change, proto::ClusterNodeRecord& worker) {
   for (const proto::ClusterShardRecord& shard : state.shards) {
     if (std::ranges::all_of(get_old_replicas(shard), [&](NodeId id) {
           return id == worker.id() || change.get_node(id).is_abandoned() ||
-                 (shard.is_initialized() &&
-                  change.monitor.has_incomplete_replica(change.get_node(id), shard.id()));
+                 is_empty_replica(change, shard, id);
         })) {
       throw SqlError(SqlState::kObjectNotInPrerequisiteState,
                      R"(worker "{}" has the last replica of shard {})", worker.name(), shard.id())

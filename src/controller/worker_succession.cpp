@@ -164,6 +164,7 @@ void record_missing_logs(StateChange& change, const proto::ClusterNodeRecord& pr
   log.set_incarnation(predecessor.incarnation());
   *log.mutable_position() = get_known_position(change.monitor, predecessor);
   log.set_has_copy(has_log(directory, log.incarnation(), log.position()));
+  log.set_has_empty_directory(directory.frame_count() == 0);
   if (!log.has_copy()) {
     spdlog::warn("{} has started with an empty or outdated data directory", predecessor.name());
   } else if (directory.is_unclosed_copy()) {
@@ -184,6 +185,7 @@ void record_missing_logs(StateChange& change, const proto::ClusterNodeRecord& pr
       *logs.Add() = log;
     } else if (!log.has_copy()) {
       earlier_log->clear_has_copy();
+      earlier_log->set_has_empty_directory(log.has_empty_directory());
     }
     change.mark_changed(shard);
   }

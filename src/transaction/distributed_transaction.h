@@ -86,6 +86,9 @@ class DistributedTransaction : public StatementDriver {
   // Later requests and commits fail if one of `tokens` has been revoked. They must stay valid
   // until the next call.
   virtual void set_lock_tokens(std::span<const LockToken> tokens) = 0;
+  // Lets garbage collection pass the snapshots of the earlier READ COMMITTED statements, none of
+  // which may read again.
+  virtual void release_statement_snapshots() = 0;
   // True while a commit is in flight that would not notice the loss of a new group member's lock.
   [[nodiscard]] virtual bool is_committing() const = 0;
 

@@ -55,6 +55,7 @@ struct Worker::Components {
     replication->fill_report(loop_index, report);
     report.previous_first_segment_id = restart_proof->get_previous_first_segment_id();
     report.previous_frame_count = restart_proof->get_previous_frame_count();
+    report.reserved_byte_count = key_value_store.get_compaction_space();
     if (const Duration stall = key_value_store.get_read_stall_duration(); stall >= kMinReadStall)
       report.sync_delay = std::max(report.sync_delay, stall);
     loops[loop_index].participant.fill_report(report);

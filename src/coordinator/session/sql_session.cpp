@@ -817,6 +817,9 @@ BlockStatus SqlSession::enter_idle_state() {
     context_.transaction.get_speculation().begin_non_interactive();
     initial_sequence_values_ = context_.sequence_values.current_values;
     initial_sequence_oid_ = context_.sequence_values.last_oid;
+  } else if (context_.transaction.has_started() && context_.cursors.is_empty() &&
+             !portals_.has_open_query()) {
+    context_.transaction.get_distributed_transaction().release_statement_snapshots();
   }
   context_.settings.report_changes(context_.client);
   cancel_idle_timer();

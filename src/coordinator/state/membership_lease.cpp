@@ -1,6 +1,7 @@
 #include "coordinator/state/membership_lease.h"
 
 #include "metadata/membership.pb.h"
+#include "transaction/shard_choice.h"
 
 namespace tessera {
 namespace {
@@ -37,15 +38,6 @@ bool confirms_membership(const proto::MembershipResponse& response, const Cluste
           view.get_map().nodes.contains(view.get_local_node_id()));
 }
 
-// Returns a random shard, with a live majority if there is one.
-ShardId choose_shard(LoopContext& loop) {
-  const ClusterMap& map = loop.cluster_view.get_map();
-  ShardId shard_id = loop.event_loop.generate_random() % map.shards.size();
-  for (size_t count = 1; count < map.shards.size() && !has_live_majority(map, shard_id); ++count)
-    shard_id = (shard_id + 1) % map.shards.size();
-  return shard_id;
-}
-
 // Returns how many replicas include a majority of each placement in which a move can end.
 ptrdiff_t get_quorum_size(const ShardPlacement& shard) {
   return std::ssize(shard.replicas) -
@@ -54,7 +46,8 @@ ptrdiff_t get_quorum_size(const ShardPlacement& shard) {
 
 void request_confirmations(LoopContext& loop, uint32_t peer_loop_index) {
   const TimePoint now = loop.event_loop.get_time();
-  const ShardId shard_id = choose_shard(loop);
+  const ShardId shard_id =
+      choose_live_shard(loop.cluster_view.get_map(), loop.event_loop.generate_random());
   const ShardPlacement& shard = loop.cluster_view.get_map().shards[shard_id];
   const auto missing_count = std::make_shared<ptrdiff_t>(get_quorum_size(shard));
   for (const NodeId id : shard.replicas) {

@@ -165,11 +165,15 @@ struct DriverSession {
   void observe_timestamp(Timestamp timestamp) {
     latest_timestamp = std::max(latest_timestamp, timestamp);
   }
-  // Protects `snapshot` and later ones from garbage collection until the transaction ends.
+  // Protects `snapshot` and later ones from garbage collection until release_snapshot.
   void retain_snapshot(Timestamp snapshot) {
     if (transaction.oldest_snapshot != 0) return;
     transaction.oldest_snapshot = snapshot;
     context.snapshots.insert(snapshot);
+  }
+  void release_snapshot() {
+    if (const Timestamp snapshot = std::exchange(transaction.oldest_snapshot, 0))
+      context.snapshots.erase(context.snapshots.find(snapshot));
   }
   template <typename Request>
   void add_predecessor_ids(Request& request) const {

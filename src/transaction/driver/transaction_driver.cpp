@@ -12,6 +12,7 @@
 #include "transaction/driver/snapshot_round.h"
 #include "transaction/driver/transaction_adopter.h"
 #include "transaction/peer_groups.h"
+#include "transaction/shard_choice.h"
 #include "transaction/status_relay.h"
 #include "transaction/time_slice.h"
 #include "types/row_codec.h"
@@ -345,6 +346,10 @@ class DriverTransaction final : public DistributedTransaction {
     session_.lock_tokens = tokens;
   }
 
+  void release_statement_snapshots() override {
+    if (session_.transaction.snapshot == 0) session_.release_snapshot();
+  }
+
   [[nodiscard]] bool is_committing() const override {
     return session_.transaction.is_committing ||
            std::ranges::any_of(session_.streams, &RequestStream::can_commit);
@@ -436,7 +441,8 @@ class DriverTransaction final : public DistributedTransaction {
   }
 
   ShardId choose_random_shard() {
-    return session_.context.loop.generate_random() % get_shard_count();
+    return choose_live_shard(session_.context.cluster_view.get_map(),
+                             session_.context.loop.generate_random());
   }
 
   [[nodiscard]] TransactionId allocate_id(ShardId home_shard) const {
@@ -531,10 +537,7 @@ class DriverTransaction final : public DistributedTransaction {
     home_request_.reset();
     rollback_request_.reset();
     if (transaction.id != 0) session_index_.erase(transaction.id);
-    if (transaction.oldest_snapshot != 0) {
-      auto& snapshots = session_.context.snapshots;
-      snapshots.erase(snapshots.find(transaction.oldest_snapshot));
-    }
+    session_.release_snapshot();
     transaction = {};
     session_.last_command_id = session_.statement.command_id = 0;
     ++session_.transaction_number;

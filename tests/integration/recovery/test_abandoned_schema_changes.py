@@ -5,7 +5,7 @@ import pytest
 
 from harness.concurrency import poll_until
 from harness.placements import read_placements
-from harness.promises import check_equal, check_promise
+from harness.promises import check_equal, check_promise, known_bug
 
 ROW_COUNT = 100
 # By table: the lost statements, and whether the table keeps all rows on every shard.
@@ -55,11 +55,8 @@ def try_create_slot(cluster, name):
         return False
 
 
-@pytest.mark.slow
-@pytest.mark.parametrize("catalog_loses_changes", [False, True])
-def test_abandonment_makes_table_unusable(start_cluster, catalog_loses_changes):
-    """REP-13, FEED-10: tables and slots work after some shards have lost their changes."""
-    cluster = start_cluster(workers=4, shards=16, threads=1)
+def lose_changes(cluster, catalog_loses_changes):
+    """Some shards lose CHANGES and the creation of a slot."""
     session = cluster.open_session()
     create_tables(session)
     assert cluster.wait_for_catch_up()
@@ -82,6 +79,23 @@ def test_abandonment_makes_table_unusable(start_cluster, catalog_loses_changes):
         cluster.start_node(name)
     assert cluster.wait_for_catch_up(120)
 
+
+@known_bug
+@pytest.mark.exclusive
+def test_lost_rewrite_loses_earlier_rows(start_cluster):
+    """REP-13: an abandonment that loses a type change keeps the rows from before that change."""
+    cluster = start_cluster(workers=4, shards=16, threads=1)
+    lose_changes(cluster, catalog_loses_changes=False)
+    rows = run_until_success(cluster.open_session(), "SELECT count(*) FROM retyped")
+    check_equal(rows, [(ROW_COUNT,)])
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("catalog_loses_changes", [False, True])
+def test_abandonment_makes_table_unusable(start_cluster, catalog_loses_changes):
+    """REP-13, FEED-10: tables and slots work after some shards have lost their changes."""
+    cluster = start_cluster(workers=4, shards=16, threads=1)
+    lose_changes(cluster, catalog_loses_changes)
     session = cluster.open_session()
     for name, (_, keeps_rows) in CHANGES.items():
         run_until_success(session, f"ALTER TABLE {name} ADD later_column int")

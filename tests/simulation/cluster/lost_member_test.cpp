@@ -317,6 +317,17 @@ TEST_F(LostMember, AbandonmentDoesNotCountEmptyReplicas) {
   EXPECT_THAT(abandon_worker(survivor), HasSubstr("last replica"));
 }
 
+TEST_F(LostMember, AbandonmentDoesNotCountStoppedEmptyReplicasAfterAnElection) {
+  simulator.run_for(2s);
+  survivor.process.crash_process();
+  for (WorkerNode* worker : {&first, &second}) restart_with_disk(*worker, {});
+  simulator.run_for(2s);
+  for (WorkerNode* worker : {&first, &second}) worker->process.crash_process();
+  for (SimulatedProcess* controller : controllers) controller->restart_process();
+  simulator.run_for(10s);
+  EXPECT_THAT(abandon_worker(survivor), HasSubstr("last replica"));
+}
+
 class LostMemberWithSpares : public LostMember {
  protected:
   LostMemberWithSpares() : LostMember({.spare_worker_count = 3, .shard_count = 1}) {

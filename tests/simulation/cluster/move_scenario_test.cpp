@@ -118,6 +118,13 @@ TEST_F(MoveScenario, RefusesImpossibleRequestsWithoutAChange) {
   EXPECT_EQ(get_shard_column("replica_workers"), placement);
 }
 
+TEST_F(MoveScenario, RefusesATargetWhoseCompactionsNeedItsFreeSpace) {
+  get_spare().get_disk().set_free_byte_count(uint64_t{1200} << 20);
+  cluster_.workers[3].key_value_store.set_compaction_space(uint64_t{1000} << 20);
+  simulator_.run_for(3s);
+  EXPECT_EQ(cluster_.run_query(client_, make_move(get_spare())), "error 53100");
+}
+
 TEST_F(MoveScenario, RollsBackACanceledMove) {
   const std::string placement = get_shard_column("replica_workers");
   const auto reply = start_blocked_move();

@@ -153,6 +153,14 @@ TEST_F(DecisionRetention, IgnoresAStepOfTheWallClock) {
   expect_full_retention();
 }
 
+TEST_F(DecisionRetention, IgnoresAStepOfTheWallClockBeforeAFailover) {
+  for (auto& worker : cluster.workers) worker.process.shift_wall_clock(48h);
+  ASSERT_EQ(cluster.run_with_retries(make_deposit(account)), "");
+  account.primary->crash_process();
+  cluster.simulator.run_for(kRetention / 4);
+  expect_full_retention();
+}
+
 TEST(DecisionExpiry, WaitsForAParticipantsUnreplicatedCommitEntry) {
   ScenarioCluster cluster({.worker_count = 6, .shard_count = 12, .decision_retention = 32ms});
   // The primary of shard 0 runs the expiry rounds, and must still reach the participant.

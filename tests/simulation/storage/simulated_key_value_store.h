@@ -42,6 +42,8 @@ class SimulatedKeyValueStore final : public KeyValueStore {
 
   void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
   void set_compaction_backlog(bool has_backlog) { has_backlog_ = has_backlog; }
+  void set_compaction_space(uint64_t byte_count) { compaction_space_ = byte_count; }
+  [[nodiscard]] uint64_t get_compaction_space() const override { return compaction_space_; }
   // While the store is full, commit_batch throws without any effect.
   void set_full(bool is_full) { is_full_ = is_full; }
   [[nodiscard]] Timestamp get_horizon() const { return horizon_; }
@@ -65,6 +67,7 @@ class SimulatedKeyValueStore final : public KeyValueStore {
   bool is_overloaded_ = false;
   bool has_backlog_ = false;
   bool is_full_ = false;
+  uint64_t compaction_space_ = 0;
 };
 
 }  // namespace tessera

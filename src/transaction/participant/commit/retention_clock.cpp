@@ -1,32 +1,34 @@
 #include "transaction/participant/commit/retention_clock.h"
 
-#include <algorithm>
-#include <utility>
-
 namespace tessera {
-namespace {
 
-constexpr int kMinSamplesPerRetentionPeriod = 8;
-
-// `duration` can be negative. The result is at least 0.
-Timestamp subtract_duration(Timestamp timestamp, Duration duration) {
-  return std::cmp_less(timestamp, duration.count()) ? 0 : timestamp - duration.count();
+void RetentionClock::add_sample(Duration interval, Timestamp max_timestamp, Duration retention) {
+  for (Sample& sample : samples_) sample.age += interval;
+  if (samples_.empty() || samples_.back().max_timestamp != max_timestamp)
+    samples_.push_back({.max_timestamp = max_timestamp});
+  while (samples_.size() > 1 && samples_[1].age >= retention) samples_.erase(samples_.begin());
 }
 
-}  // namespace
-
-void RetentionClock::add_sample(TimePoint now, Timestamp timestamp, Duration retention) {
-  const Duration interval = std::min(now - std::exchange(last_sample_time_, now),
-                                     retention / kMinSamplesPerRetentionPeriod);
-  samples_.push_back({samples_.back().available_time + interval, timestamp});
-  while (samples_.size() > 1 && get_age(samples_[1]) >= retention) samples_.erase(samples_.begin());
+Timestamp RetentionClock::compute_cutoff(Duration interval, Duration retention) const {
+  Timestamp cutoff = 0;
+  for (const Sample& sample : samples_) {
+    if (sample.age + interval >= retention) cutoff = sample.max_timestamp + 1;
+  }
+  return cutoff;
 }
 
-// The wall clock limits the result, because a hybrid clock that is ahead of it stands still.
-Timestamp RetentionClock::compute_cutoff(Timestamp wall_time, Duration retention) const {
-  const Sample& oldest = samples_.front();
-  return std::min(subtract_duration(oldest.timestamp, retention - get_age(oldest)),
-                  subtract_duration(wall_time, retention));
+void RetentionClock::save_state(proto::SavedShardState& state) const {
+  for (const Sample& sample : samples_) {
+    auto& saved = *state.add_retention_samples();
+    saved.set_age_nanoseconds(sample.age.count());
+    saved.set_max_timestamp(sample.max_timestamp);
+  }
+}
+
+void RetentionClock::restore_state(const proto::SavedShardState& state) {
+  samples_.clear();
+  for (const auto& saved : state.retention_samples())
+    samples_.push_back({Duration(saved.age_nanoseconds()), saved.max_timestamp()});
 }
 
 }  // namespace tessera

@@ -100,8 +100,7 @@ ShardParticipant::ShardParticipant(ShardEnvironment& environment, ShardState& st
       state_(state),
       replica_(replica),
       shard_id_(state.get_shard_id()),
-      epoch_(epoch),
-      retention_clock_(environment.loop.get_time(), state.get_max_timestamp()) {
+      epoch_(epoch) {
   if (shard_id_ >= environment.undecided_counts.size())
     environment.undecided_counts.resize(shard_id_ + 1);
   environment.undecided_counts[shard_id_] = 0;

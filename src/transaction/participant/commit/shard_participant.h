@@ -10,7 +10,6 @@
 #include "transaction/messages.pb.h"
 #include "transaction/participant/bulk/change_tracker.h"
 #include "transaction/participant/bulk/relation_loader.h"
-#include "transaction/participant/commit/retention_clock.h"
 #include "transaction/participant/commit/shard_state.h"
 #include "transaction/participant/locks/lock_table.h"
 #include "transaction/participant/migration/transaction_migration.h"
@@ -218,8 +217,9 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   Replica& replica_;
   ShardId shard_id_;
   Epoch epoch_;
-  RetentionClock retention_clock_;
   const TimePoint start_time_ = environment_.loop.get_time();
+  // Of the last round of expiry, or the start.
+  TimePoint expiry_round_time_ = start_time_;
   // Votes do not report this delay, or commits could prolong it for each other without end.
   TimePoint inherited_delay_end_time_ = TimePoint::min();
   bool is_stopped_ = false;

@@ -101,15 +101,19 @@ Task<Timestamp> ShardParticipant::find_prepare_watermark() {
 
 Task<> ShardParticipant::expire_decisions(Duration retention, Timestamp cluster_prepare_watermark) {
   const auto self = shared_from_this();
-  retention_clock_.add_sample(environment_.loop.get_time(), environment_.clock.generate_timestamp(),
-                              retention);
-  const Timestamp cutoff =
-      std::min(cluster_prepare_watermark,
-               retention_clock_.compute_cutoff(environment_.loop.get_wall_time(), retention));
-  const auto batch_ids = co_await state_.get_decisions().find_expired_batches(cutoff);
-  if (batch_ids.empty() || is_stopped_) co_return;
+  const TimePoint now = environment_.loop.get_time();
+  // A longer gap between two rounds is an outage.
+  const Duration interval = std::min(now - std::exchange(expiry_round_time_, now), retention / 8);
+  const RetentionClock& clock = state_.get_retention_clock();
+  const bool needs_sample = clock.compute_cutoff({}, retention) <= state_.get_max_timestamp() &&
+                            state_.get_max_timestamp() != 0;
+  const auto batch_ids = co_await state_.get_decisions().find_expired_batches(
+      std::min(cluster_prepare_watermark, clock.compute_cutoff(interval, retention)));
+  if ((batch_ids.empty() && !needs_sample) || is_stopped_) co_return;
   proto::ShardEntry entry;
   entry.set_kind(proto::ShardEntry::EXPIRE);
+  entry.set_sample_interval_nanoseconds(interval.count());
+  entry.set_retention_nanoseconds(retention.count());
   entry.mutable_expired_batch_ids()->Assign(batch_ids.begin(), batch_ids.end());
   append_entry(entry);
 }

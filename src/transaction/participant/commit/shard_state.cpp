@@ -50,6 +50,10 @@ void ShardState::apply_entry(std::string_view payload) {
         decisions_.expire_batch(batch_id);
       for (const TransactionId last_id : entry.expired_barrier_ids())
         decisions_.expire_ids(last_id);
+      if (entry.retention_nanoseconds() != 0) {
+        retention_clock_.add_sample(Duration(entry.sample_interval_nanoseconds()), max_timestamp_,
+                                    Duration(entry.retention_nanoseconds()));
+      }
       break;
     case proto::ShardEntry::LOAD:
       unpublished_relations_.apply_load(entry);
@@ -261,6 +265,7 @@ std::string ShardState::save_state() const {
   *state.mutable_migrated_transactions() = migrated_transactions_;
   unpublished_relations_.save_state(state);
   decisions_.save_state(state);
+  retention_clock_.save_state(state);
   increments_.save_state(state);
   spills_.save_state(state);
   change_capture_.save_state(state);
@@ -299,6 +304,7 @@ void ShardState::restore_state(std::string_view bytes) {
   migrated_transactions_ = state.migrated_transactions();
   unpublished_relations_.restore_state(state);
   decisions_.restore_state(state);
+  retention_clock_.restore_state(state);
   increments_.restore_state(state);
   spills_.restore_state(state);
   change_capture_.restore_state(state);

@@ -15,6 +15,7 @@
 #include "transaction/participant/commit/decision_log.h"
 #include "transaction/participant/commit/id_range_set.h"
 #include "transaction/participant/commit/increment_merger.h"
+#include "transaction/participant/commit/retention_clock.h"
 #include "transaction/participant/hot_key_sampler.h"
 #include "transaction/participant/spill/spill_options.h"
 #include "transaction/participant/spill/spill_set.h"
@@ -113,6 +114,7 @@ class ShardState {
     return unpublished_relations_;
   }
   [[nodiscard]] const DecisionLog& get_decisions() const { return decisions_; }
+  [[nodiscard]] const RetentionClock& get_retention_clock() const { return retention_clock_; }
   [[nodiscard]] const IncrementMerger& get_increments() const { return increments_; }
   [[nodiscard]] const SpillSet& get_spills() const { return spills_; }
   [[nodiscard]] const absl::btree_map<TransactionId, PreparedTransaction>&
@@ -159,6 +161,7 @@ class ShardState {
   absl::btree_multimap<TransactionId, TransactionId> successor_ids_;
   google::protobuf::RepeatedPtrField<proto::MigratedTransaction> migrated_transactions_;
   DecisionLog decisions_;
+  RetentionClock retention_clock_;
   IncrementMerger increments_;
   SpillSet spills_;
   ChangeCapture change_capture_{environment_.change_retention, environment_.store, spills_,
