@@ -9,7 +9,7 @@ schemas of citext and pgcrypto, and had a body before the key that it needs.
 **Cause:** The user's text was stored, with only the schemas of tables, types and functions added.
 
 **Fix:** See [bound-bodies.md](../bound-bodies.md). Signatures name the schema of citext, and `ON CONFLICT` needs its index only
-when it runs. A printed call of an overloaded function casts its arguments, in views too.
+when it runs. A printed call of an overloaded function casts its arguments, in views and table expressions too.
 
 **Cost:** Descriptors have format 5. The first start binds the bodies of 0.4. A rename waits for open transactions that have
 created a dependent of the object.

@@ -8,6 +8,7 @@
 #include "catalog/routines.h"
 #include "sql/binder/binder.h"
 #include "sql/binder/expression_binder.h"
+#include "sql/binder/routine_resolution.h"
 #include "sql/binder/stored_text_writer.h"
 #include "sql/functions/polymorphism.h"
 #include "sql/functions/quoting.h"
@@ -309,29 +310,28 @@ class Deparser {
             Form::kArrayOperator};
   }
 
-  Term print_user_call(const ast::Expression& call, const RelationDescriptor& function) {
-    const std::vector<TypeId> types = list_parameter_types(function, /*includes_out=*/false);
-    if (function.get_routine().parameter_modes.find(RoutineDefinition::kVariadicMode) !=
-            std::string::npos ||
-        std::ranges::any_of(types, is_polymorphic_type) ||
-        std::ranges::count(call.arguments, Syntax::kNamedArgument, &ast::Expression::kind) > 0)
-      return print_verbatim(call);
-    std::vector<std::string> texts;
-    for (const ast::Expression& argument : call.arguments)
-      texts.push_back(
-          enclose(print_as(argument, resolve_domain(types[texts.size()])), Form::kPrimary));
-    return {fmt::format("{}{}({})",
-                        call.qualifier.empty() ? "" : quote_identifier(call.qualifier) + '.',
-                        quote_identifier(call.text), fmt::join(texts, ", "))};
+  Term print_user_call(const ast::Expression& call,
+                       const std::shared_ptr<const RelationDescriptor>& function) {
+    std::map<const ast::Expression*, std::string> texts;
+    for (const auto& [argument, type] : list_typed_arguments(call, function))
+      texts[argument] = enclose(print_as(*argument, resolve_domain(type)), Form::kPrimary);
+    return print_verbatim(call, texts);
+  }
+
+  // Returns null unless `node` calls a stored function.
+  std::shared_ptr<const RelationDescriptor> find_stored_function(const ast::Expression& node) {
+    const auto is_function = [](const auto& reference) {
+      return !reference.encoded_routine.empty();
+    };
+    if (node.kind != Syntax::kFunction ||
+        std::ranges::none_of(state_.stored_table->references, is_function))
+      return nullptr;
+    bind_expression(node);
+    return state_.last_called_function;
   }
 
   Term print_call(const ast::Expression& call) {
-    if (std::ranges::count(state_.stored_table->references, "", &ObjectReference::encoded_routine) <
-        std::ssize(state_.stored_table->references)) {
-      bind_expression(call);
-      if (const auto function = state_.last_called_function)
-        return print_user_call(call, *function);
-    }
+    if (const auto function = find_stored_function(call)) return print_user_call(call, function);
     const std::string name = quote_identifier(call.text);
     if (const std::string* sequence = find_sequence_argument(call);
         call.arguments.size() == 1 && sequence != nullptr) {
@@ -365,12 +365,15 @@ class Deparser {
            get_type(node.arguments[0]).id == TypeId::kCitext;
   }
 
-  // For the forms whose operands get no types. The casts and the extensions' objects within them
-  // still have the usual syntax.
-  Term print_verbatim(const ast::Expression& expression) {
+  // For the forms whose operands get no types. The casts, stored functions and extensions' objects
+  // within them still have the usual syntax.
+  Term print_verbatim(const ast::Expression& expression,
+                      const std::map<const ast::Expression*, std::string>& operand_texts = {}) {
     const auto replace_cast = [&](const ast::Expression& node) {
       if (&node == &expression) return std::string();
-      return node.kind == Syntax::kCast || can_need_qualifier(node)
+      if (const auto text = operand_texts.find(&node); text != operand_texts.end())
+        return text->second;
+      return node.kind == Syntax::kCast || can_need_qualifier(node) || find_stored_function(node)
                  ? '(' + print_term(node).text + ')'
                  : "";
     };

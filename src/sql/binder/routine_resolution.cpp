@@ -223,6 +223,19 @@ ExpressionPtr bind_parameter_default(StatementState& state, const RelationDescri
 
 }  // namespace
 
+std::vector<std::pair<const ast::Expression*, TypeId>> list_typed_arguments(
+    const ast::Expression& call, const std::shared_ptr<const RelationDescriptor>& function) {
+  std::vector<std::pair<const ast::Expression*, TypeId>> arguments;
+  const std::optional<RoutineMatch> match = match_routine(
+      {{}, /*is_procedure=*/false, /*has_variadic_array=*/call.is_negated, call.arguments, {}},
+      function);
+  for (size_t index = 0; match && index < call.arguments.size(); ++index) {
+    if (const TypeId type = match->declared_types[index]; !is_polymorphic_type(type))
+      arguments.emplace_back(&remove_argument_name(call.arguments[index]), type);
+  }
+  return arguments;
+}
+
 BoundRoutineCall bind_routine_call(StatementState& state, const RoutineArguments& call,
                                    RoutineList candidates, TypeId record_type) {
   const RoutineMatch match = select_routine(call, candidates);

@@ -39,4 +39,9 @@ struct BoundRoutineCall {
 BoundRoutineCall bind_routine_call(StatementState& state, const RoutineArguments& call,
                                    RoutineList candidates, TypeId record_type = TypeId::kRecord);
 
+// Returns each argument of `call`, without its name, and the declared type that `function` gives
+// it. Omits the arguments of polymorphic parameters.
+std::vector<std::pair<const ast::Expression*, TypeId>> list_typed_arguments(
+    const ast::Expression& call, const std::shared_ptr<const RelationDescriptor>& function);
+
 }  // namespace tessera

@@ -1,6 +1,7 @@
 #include "sql/binder/view_binder.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fmt/ranges.h>
 
 #include "sql/binder/record_uses.h"
 #include "sql/binder/select_binder.h"
@@ -35,6 +36,32 @@ size_t measure_nesting_depth(std::string_view text) {
 
 bool is_same_column(const Scope::Column& left, const Scope::Column& right) {
   return left.index == right.index && left.merged_value == right.merged_value;
+}
+
+// Returns an empty string unless each of `columns` has an unambiguous name.
+std::string format_column_list(const Scope& scope, std::span<const Scope::Column> columns) {
+  std::string text;
+  for (const Scope::Column& column : columns) {
+    const ast::Expression reference{.kind = ast::ExpressionKind::kColumn,
+                                    .text = std::string(column.name),
+                                    .qualifier = std::string(column.relation_name)};
+    try {
+      const Scope::Column* match = scope.find_column(reference);
+      if (match == nullptr || !is_same_column(*match, column)) return "";
+    } catch (const SqlError&) {
+      return "";
+    }
+    text += (text.empty() ? "" : ", ") + format_expression(reference);
+  }
+  return text;
+}
+
+bool is_exact_expansion(const Scope& scope, const ast::Expression& star,
+                        std::span<const Scope::Column> columns) {
+  // Expanding the relation of an outer query would capture its columns again.
+  return !star.qualifier.empty() &&
+         std::ranges::count(scope.get_relations(), star.qualifier, &Scope::Relation::name) == 1 &&
+         std::ranges::equal(scope.expand_star(star), columns, is_same_column);
 }
 
 ViewSource make_view_source(const ViewRecorder::Source& recorded) {
@@ -108,22 +135,26 @@ void ViewRecorder::record_expression(const ast::Expression& expression, Expressi
 void ViewRecorder::record_star(const Scope& scope, const ast::Expression& star,
                                std::span<const Scope::Column> columns) {
   for (const Scope::Column& column : columns) star_uses.insert(column.is_used);
-  // If a column has no unambiguous name, the `*` stays. It still stands for the same columns,
-  // because the view never sees later ones.
-  std::string text;
-  for (const Scope::Column& column : columns) {
-    const ast::Expression reference{.kind = ast::ExpressionKind::kColumn,
-                                    .text = std::string(column.name),
-                                    .qualifier = std::string(column.relation_name)};
-    try {
-      const Scope::Column* match = scope.find_column(reference);
-      if (match == nullptr || !is_same_column(*match, column)) return;
-    } catch (const SqlError&) {
-      return;
-    }
-    text += (text.empty() ? "" : ", ") + format_expression(reference);
+  // If a column has no unambiguous name, its relation keeps a `*`, or else the whole `*` stays. It
+  // still stands for the same columns, because the query never sees later ones.
+  std::vector<std::string> texts;
+  while (!columns.empty()) {
+    const ast::Expression relation_star{.kind = ast::ExpressionKind::kStar,
+                                        .qualifier = std::string(columns[0].relation_name)};
+    const size_t count =
+        std::ranges::find_if(columns,
+                             [&](const Scope::Column& column) {
+                               return column.relation_name != relation_star.qualifier;
+                             }) -
+        columns.begin();
+    std::string text = format_column_list(scope, columns.first(count));
+    if (text.empty() && is_exact_expansion(scope, relation_star, columns.first(count)))
+      text = format_expression(relation_star);
+    if (text.empty()) return;
+    texts.push_back(std::move(text));
+    columns = columns.subspan(count);
   }
-  star_texts[&star] = std::move(text);
+  star_texts[&star] = fmt::format("{}", fmt::join(texts, ", "));
 }
 
 void add_result_columns(std::span<const ResultColumn> columns, std::span<const std::string> names,

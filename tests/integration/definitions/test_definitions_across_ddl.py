@@ -25,7 +25,7 @@ SCHEMA = """
     INSERT INTO items (id) VALUES (1), (2)"""
 # Both are true. The first has no column.
 CONSTANT_CONDITION = """
-    halve(5) = 2.5 AND 'low' < 'high'::level AND 3::quantity = 3
+    nullif(halve(value => 5), 0) = 2.5 AND 'low' < 'high'::level AND 3::quantity = 3
     AND timestamptz '2026-01-01 05:00' > '2026-01-01 03:00+00'"""
 ROW_CONDITION = """
     halve({0}amount) = 2.5 AND ({0}price).level = 'low' AND ({0}price).cents = 7
@@ -115,8 +115,9 @@ CHANGES = [
     "ALTER TABLE items ALTER id TYPE bigint",
     "ALTER TABLE items RENAME CONSTRAINT items_pkey TO items_key",
     "CREATE FUNCTION halve(value int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT value / 2'",
-    "ALTER FUNCTION halve(numeric) RENAME TO divide",
     "DROP FUNCTION halve(numeric)",
+    "ALTER FUNCTION halve(numeric) RENAME TO divide",
+    "CREATE FUNCTION divide(value int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT value / 2'",
     "ALTER TYPE level RENAME VALUE 'low' TO 'minimal'",
     "ALTER TYPE level RENAME TO grade",
     "ALTER TYPE price ADD ATTRIBUTE threshold int",

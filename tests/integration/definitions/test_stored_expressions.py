@@ -1,6 +1,7 @@
 """Stored expressions and views keep their meaning when DDL changes what they use."""
 
 from harness.promises import check_equal
+from harness.statements import get_sqlstate
 
 
 def test_trigger_condition_reads_wrong_column(check_sql_case):
@@ -67,3 +68,24 @@ def test_like_uses_old_type_name(database):
 def test_cached_plan_ignores_transition_table(check_sql_case):
     """TRG-3: a transition table hides a table, also after another trigger has read that table."""
     check_sql_case()
+
+
+def test_view_trigger_keeps_references(check_sql_case):
+    """TRG-1, DDL-6: replacing a view keeps what its WHEN uses, and CASCADE keeps the view."""
+    check_sql_case()
+
+
+def test_domain_function_names_composite_type(check_sql_case):
+    """TYPE-1: a domain's copy of a function does not contain the domain."""
+    check_sql_case()
+
+
+def test_replaced_function_breaks_domain(database):
+    """BAK-2: a domain's function cannot gain a default that a restore would refuse."""
+    connection = database.open_connection()
+    definition = "FUNCTION is_valid(value int, bound int DEFAULT {}) RETURNS bool RETURN true"
+    connection.execute(f"""
+        CREATE TYPE pair AS (a int, b int); CREATE {definition.format(1)};
+        CREATE DOMAIN code AS int CHECK (is_valid(VALUE))""")
+    replacement = "CREATE OR REPLACE " + definition.format("(ROW(1, 2)::pair).a")
+    check_equal(get_sqlstate(connection, replacement), "0A000")

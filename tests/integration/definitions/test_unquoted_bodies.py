@@ -92,3 +92,8 @@ def test_dumped_routines_keep_extensions(database, postgres_environment):
     query = "SELECT find_accounts('ann@example.com'), hash_token('a')"
     print(run_psql(dump_database(database), postgres_environment, check=False))
     check_equal(run_psql(query, postgres_environment, check=False), database.run_script(query))
+
+
+def test_body_dependencies(check_sql_case):
+    """PROC-1, DDL-6: DDL on what a body uses is refused or followed as in PostgreSQL."""
+    check_sql_case()

@@ -177,10 +177,11 @@ Task<std::vector<DescriptorPtr>> lock_schema_contents(SessionContext& session,
 Task<> drop_dependent_defaults(SessionContext& session, const RelationDescriptor& relation,
                                std::optional<uint32_t> index_oid, std::string object,
                                DropCascade& cascade) {
-  const auto is_table = [](const RelationDescriptor& entry) {
-    return entry.kind == RelationKind::kTable;
+  const auto has_expressions = [](const RelationDescriptor& entry) {
+    return entry.kind == RelationKind::kTable || !entry.triggers.empty();
   };
-  const std::vector<DescriptorPtr> tables = co_await lock_dependents(session, relation, is_table);
+  const std::vector<DescriptorPtr> tables =
+      co_await lock_dependents(session, relation, has_expressions);
   for (const DescriptorPtr& table : tables) {
     RelationDescriptor changed = *table;
     const auto mentions_dropped_object = [&](const std::string& text) {
@@ -209,7 +210,7 @@ Task<> drop_dependent_defaults(SessionContext& session, const RelationDescriptor
       cascade.add_dependent("default value for " + description, object);
       column.default_expression.clear();
     }
-    if (changed != *table) co_await store_table_version(session, table, std::move(changed));
+    if (changed != *table) co_await store_entry(session, table, std::move(changed));
   }
 }
 

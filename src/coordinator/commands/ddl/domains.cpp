@@ -10,6 +10,7 @@
 #include "sql/binder/domains.h"
 #include "sql/binder/table_definition.h"
 #include "sql/parser/parser.h"
+#include "sql/plan/stored_text.h"
 #include "types/type_dependencies.h"
 
 namespace tessera {
@@ -47,13 +48,9 @@ void copy_references(const RelationDescriptor& table, DomainDefinition& domain) 
   domain.functions.clear();
   for (const ObjectReference& reference : table.references) {
     if (reference.encoded_routine.empty()) continue;
-    // Any other type can come to contain the domain, whose definition would then contain itself.
-    if (!std::ranges::all_of(list_used_types(decode_relation_descriptor(reference.encoded_routine)),
-                             is_enum_type)) {
-      throw SqlError(SqlState::kFeatureNotSupported,
-                     "a function with a domain or a composite type is not supported in a domain");
-    }
-    domain.functions.emplace_back(reference.oid, reference.encoded_routine);
+    domain.functions.emplace_back(
+        reference.oid,
+        encode_domain_function(decode_relation_descriptor(reference.encoded_routine)));
   }
 }
 
@@ -139,6 +136,26 @@ Task<> validate_columns(SessionContext& session, DescriptorPtr table,
 }
 
 }  // namespace
+
+std::string encode_domain_function(RelationDescriptor function) {
+  // Any other type can come to contain the domain, whose definition would then contain itself.
+  const auto uses_only_enums = [&] {
+    return std::ranges::all_of(list_used_types(function), is_enum_type);
+  };
+  if (!uses_only_enums() && function.get_routine().has_bound_body) {
+    // The body is only needed for inlining. Without the version, a change of its types changes no
+    // domain, which could change them again.
+    auto& definition = std::get<RoutineDefinition>(function.definition);
+    definition.body.clear();
+    function.version = 0;
+    remove_unused_references(function);
+  }
+  if (!uses_only_enums()) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "a function with a domain or a composite type is not supported in a domain");
+  }
+  return encode_relation_descriptor(function);
+}
 
 Task<> create_domain(SessionContext& session, const ast::CreateDomainStatement& statement) {
   RelationDescriptor entry = co_await prepare_type_entry(session, statement.name);

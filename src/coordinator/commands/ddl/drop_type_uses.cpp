@@ -1,4 +1,5 @@
 #include "catalog/entry_types.h"
+#include "catalog/object_dependencies.h"
 #include "coordinator/commands/ddl/alter_table.h"
 #include "coordinator/commands/ddl/composite_types.h"
 #include "coordinator/commands/ddl/distribution.h"
@@ -106,9 +107,13 @@ Task<> drop_domain_checks(SessionContext& session, DescriptorPtr domain,
 }  // namespace
 
 bool survives_drop(const RelationDescriptor& dependent, const RelationDescriptor& entry) {
-  // No query can call the function of a view's trigger.
-  if (std::ranges::count(dependent.triggers, entry.oid, &TriggerDescriptor::function_oid) > 0)
-    return true;
+  // A view loses only its triggers, unless its query or its columns use `entry`.
+  if (!dependent.triggers.empty()) {
+    RelationDescriptor without_triggers = dependent;
+    without_triggers.triggers.clear();
+    remove_unused_references(without_triggers);
+    return !list_dependencies(without_triggers).contains(entry.oid);
+  }
   if (dependent.kind != RelationKind::kType) return false;
   if (!is_domain_type(dependent.get_defined_type())) return true;
   const DomainDefinition& domain = get_domain_definition(dependent.get_defined_type());

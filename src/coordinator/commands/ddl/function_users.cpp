@@ -3,6 +3,7 @@
 #include "catalog/object_dependencies.h"
 #include "catalog/routines.h"
 #include "coordinator/commands/ddl/dependencies.h"
+#include "coordinator/commands/ddl/domains.h"
 #include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/commands/ddl/table_storage.h"
 #include "coordinator/commands/ddl/type_users.h"
@@ -119,8 +120,10 @@ Task<> update_function_users(SessionContext& session, DescriptorPtr function) {
       continue;
     }
     DomainDefinition domain = get_domain_definition(user->get_defined_type());
-    for (auto& [oid, encoded_routine] : domain.functions) {
-      if (oid == function->oid) encoded_routine = encode_relation_descriptor(*function);
+    const std::pair copy(function->oid, encode_domain_function(*function));
+    if (std::ranges::count(domain.functions, copy) > 0) continue;
+    for (auto& stored : domain.functions) {
+      if (stored.first == function->oid) stored = copy;
     }
     co_await replace_type(session, user, *user, intern_domain_type(std::move(domain)));
   }

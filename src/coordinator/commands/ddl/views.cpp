@@ -50,7 +50,11 @@ Task<> replace_view(SessionContext& session, DescriptorPtr entry, RelationDescri
   changed.columns.insert(changed.columns.end(), view.columns.begin() + std::ssize(old_view.columns),
                          view.columns.end());
   changed.definition = std::move(view.definition);
-  changed.references = std::move(view.references);
+  // The conditions of its triggers keep theirs. replace_entry removes the unused ones.
+  for (const ObjectReference& reference : std::exchange(changed.references, view.references)) {
+    if (std::ranges::count(view.references, reference.oid, &ObjectReference::oid) == 0)
+      changed.references.push_back(reference);
+  }
   changed.options = std::move(view.options);
   const DescriptorPtr stored = co_await session.catalog.replace_entry(old_view, std::move(changed));
   if (stored->columns != old_view.columns) co_await follow_row_type_change(session, stored);

@@ -7,8 +7,8 @@
 #include "sql/binder/body_binder.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/modification_binder.h"
+#include "sql/binder/routine_resolution.h"
 #include "sql/binder/view_binder.h"
-#include "sql/functions/polymorphism.h"
 #include "sql/parser/extension_list.h"
 #include "sql/parser/parser.h"
 
@@ -331,28 +331,12 @@ class PortableFormatter {
     if (called == called_functions_.end() || called->second->name != call.text ||
         catalog_.get_objects().routines_by_name.count(call.text) < 2)
       return;
-    const RelationDescriptor& function = *called->second;
-    const RoutineDefinition& definition = function.get_routine();
     // The sort keys of DISTINCT must equal the arguments.
     if (call.call && call.call->is_distinct && !call.call->order_by.empty()) return;
-    std::vector<size_t> inputs;
-    for (size_t index = 0; index < definition.get_parameter_count(); ++index) {
-      if (definition.is_input(index)) inputs.push_back(index);
-    }
-    for (size_t number = 0; const ast::Expression& argument : call.arguments) {
-      size_t index = inputs[std::min(number++, inputs.size() - 1)];
-      const bool is_named = argument.kind == Syntax::kNamedArgument;
-      for (const size_t input : inputs) {
-        if (is_named && function.columns[input].name == argument.text) index = input;
-      }
-      TypeId type = function.columns[index].type.get_declared_type();
-      if (is_polymorphic_type(type)) continue;
-      if (definition.parameter_modes[index] == RoutineDefinition::kVariadicMode && !call.is_negated)
-        type = get_element_type(type);
-      const ast::Expression& value = is_named ? argument.arguments[0] : argument;
-      const Expression* bound = find_bound_form(value);
+    for (const auto& [argument, type] : list_typed_arguments(call, called->second)) {
+      const Expression* bound = find_bound_form(*argument);
       if (bound == nullptr || bound->type.get_declared_type() != type)
-        argument_types_[&value] = type;
+        argument_types_[argument] = type;
     }
   }
 

@@ -51,22 +51,6 @@ Task<std::vector<DescriptorPtr>> read_entries(SessionContext& session, uint32_t 
   co_return entries;
 }
 
-// An index keeps its copy and its bound form, because they have computed its entries.
-void replace_function_copies(const std::map<uint32_t, DescriptorPtr>& functions,
-                             RelationDescriptor& owner) {
-  for (const ObjectReference& reference : std::vector(owner.references)) {
-    const auto has_call = [&](const std::string& text) {
-      return mentions_object(text, reference.oid);
-    };
-    const auto is_caller = [&](const IndexDescriptor& index) {
-      return has_call(index.predicate) ||
-             std::ranges::any_of(index.keys, has_call, &IndexKey::expression);
-    };
-    if (functions.contains(reference.oid) && std::ranges::none_of(owner.indexes, is_caller))
-      add_function_reference(*functions.at(reference.oid), owner);
-  }
-}
-
 // Binds the unquoted bodies of release 0.4. `initial_database` then gets the present format
 // version, which records the upgrade and keeps that release from starting.
 Task<> upgrade_bodies(SessionContext& session, DescriptorPtr initial_database) {
@@ -85,7 +69,12 @@ Task<> upgrade_bodies(SessionContext& session, DescriptorPtr initial_database) {
     for (const DescriptorPtr& entry : entries) {
       const auto bound = bound_routines.find(entry->oid);
       RelationDescriptor upgraded = bound != bound_routines.end() ? *bound->second : *entry;
-      replace_function_copies(bound_routines, upgraded);
+      // An index that calls a function has outdated entries, so its bound form can change too.
+      for (const ObjectReference& reference : entry->references) {
+        if (const auto function = bound_routines.find(reference.oid);
+            function != bound_routines.end())
+          add_function_reference(*function->second, upgraded);
+      }
       if (upgraded == *entry) continue;
       if (upgraded.kind == RelationKind::kTable) co_await bind_table_expressions(session, upgraded);
       const DescriptorPtr stored = std::make_shared<RelationDescriptor>(std::move(upgraded));

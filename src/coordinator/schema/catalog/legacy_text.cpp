@@ -225,7 +225,7 @@ DescriptorPtr bind_legacy_body(SessionContext& session, std::span<const Descript
     return nullptr;
   }
   remove_unused_references(bound);
-  // The copies in indexes and domains have the old version.
+  // The copies in domains have the old version.
   ++bound.version;
   return std::make_shared<RelationDescriptor>(std::move(bound));
 }
