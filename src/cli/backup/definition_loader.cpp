@@ -95,7 +95,9 @@ std::optional<QueryError> DefinitionLoader::try_statement(const ScriptStatement&
 void DefinitionLoader::run_statement(ScriptStatement statement) {
   if (!must_follow_rows(statement)) {
     const std::optional<QueryError> error = try_statement(statement);
-    if (!error || create_table_in_parts(statement, *error)) return;
+    if (!error || create_in_parts(split_domain_definition(statement)) ||
+        create_table_in_parts(statement, *error))
+      return;
   }
   postpone_statement(std::move(statement));
 }
@@ -108,37 +110,51 @@ void DefinitionLoader::retry_statements() {
   }
 }
 
+bool DefinitionLoader::create_in_parts(std::vector<ScriptStatement> parts) {
+  if (parts.empty() || try_statement(parts.front())) return false;
+  for (ScriptStatement& part : std::span(parts).subspan(1)) postpone_statement(std::move(part));
+  return true;
+}
+
 bool DefinitionLoader::create_table_in_parts(const ScriptStatement& statement,
                                              const QueryError& error) {
   for (const bool keeps_generation : {true, false}) {
-    std::vector<ScriptStatement> parts = split_table_definition(statement, keeps_generation);
-    if (parts.empty() || try_statement(parts.front())) continue;
+    if (!create_in_parts(split_table_definition(statement, keeps_generation))) continue;
     if (!keeps_generation)
       log_failure(statement,
                   fmt::format("{}; its generated columns are ordinary columns", error.what()));
-    for (ScriptStatement& part : std::span(parts).subspan(1)) postpone_statement(std::move(part));
     return true;
   }
   return false;
 }
 
 void DefinitionLoader::postpone_constraints(const std::string& table) {
-  // Each row has the statements that drop, create and comment on one object.
-  const SqlConnection::Rows rows = session_.fetch_rows(fmt::format(
-      "SELECT format('ALTER TABLE %s DROP CONSTRAINT %I', {0}, conname), "
-      "format('ALTER TABLE %s ADD CONSTRAINT %I %s', {0}, conname, pg_get_constraintdef(oid)), "
-      "format('COMMENT ON CONSTRAINT %I ON %s IS %L', conname, {0}, "
-      "obj_description(oid, 'pg_constraint')) "
-      "FROM pg_constraint WHERE conrelid = {0}::regclass AND contype IN ('c', 'u') UNION ALL "
-      "SELECT 'DROP INDEX ' || indexrelid::regclass::text, pg_get_indexdef(indexrelid), "
-      "format('COMMENT ON INDEX %s IS %L', indexrelid::regclass, "
-      "obj_description(indexrelid, 'pg_class')) FROM pg_index WHERE indrelid = {0}::regclass "
-      "AND indexrelid NOT IN (SELECT conindid FROM pg_constraint)",
-      quote_literal(table)));
-  for (const auto& row : rows) {
+  // Each row has the statement that drops one object, followed by those that restore it with its
+  // properties. Those are empty if the object lacks the property.
+  constexpr std::string_view kQuery = R"(
+      WITH indexes AS (
+        SELECT indexrelid,
+          'COMMENT ON INDEX ' || indexrelid::regclass::text || ' IS ' ||
+            quote_literal(obj_description(indexrelid, 'pg_class')) AS index_comment,
+          CASE WHEN indisreplident THEN
+            format('ALTER TABLE %s REPLICA IDENTITY USING INDEX %I', {0}, relname) END AS identity
+        FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = {0}::regclass)
+      SELECT format('ALTER TABLE %s DROP CONSTRAINT %I', {0}, conname),
+        format('ALTER TABLE %s ADD CONSTRAINT %I %s', {0}, conname, pg_get_constraintdef(oid)),
+        format('COMMENT ON CONSTRAINT %I ON %s IS ', conname, {0}) ||
+          quote_literal(obj_description(oid, 'pg_constraint')),
+        index_comment, identity
+      FROM pg_constraint LEFT JOIN indexes ON indexrelid = conindid
+      WHERE conrelid = {0}::regclass AND contype IN ('c', 'u')
+      UNION ALL
+      SELECT 'DROP INDEX ' || indexrelid::regclass::text, pg_get_indexdef(indexrelid), NULL,
+        index_comment, identity
+      FROM indexes WHERE indexrelid NOT IN (SELECT conindid FROM pg_constraint))";
+  for (const auto& row : session_.fetch_rows(fmt::format(kQuery, quote_literal(table)))) {
     if (try_statement({row[0]})) continue;
-    postpone_statement({row[1]});
-    if (!row[2].ends_with(" IS NULL")) postpone_statement({row[2]});
+    for (const std::string& text : std::span(row).subspan(1)) {
+      if (!text.empty()) postpone_statement({text});
+    }
   }
 }
 

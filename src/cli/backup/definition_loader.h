@@ -24,6 +24,8 @@ class DefinitionLoader {
   void finish_statements();
 
  private:
+  // Runs the first of `parts`, and postpones the others. Returns false if it fails or is absent.
+  bool create_in_parts(std::vector<ScriptStatement> parts);
   struct PendingStatement {
     ScriptStatement statement;
     std::string error_message{};

@@ -210,6 +210,23 @@ std::vector<ScriptStatement> split_table_definition(const ScriptStatement& state
 }
 
 // The options are: SEQUENCE NAME schema.name [LOGGED | UNLOGGED] START WITH ...
+std::vector<ScriptStatement> split_domain_definition(const ScriptStatement& statement) {
+  const TokenList tokens(statement.text);
+  if (!tokens.has_tokens(0, {"CREATE", "DOMAIN"})) return {};
+  const size_t end = tokens.get_count();
+  const std::string name = tokens.get_text(2, tokens.find_token(2, end, {"AS"}));
+  size_t start = tokens.find_token(2, end, {"DEFAULT", "CONSTRAINT"});
+  std::vector<ScriptStatement> statements{{tokens.get_text(0, start)}};
+  while (start < end) {
+    const size_t next_start = tokens.find_token(start + 1, end, {"CONSTRAINT"});
+    statements.push_back({fmt::format("ALTER DOMAIN {} {} {}", name,
+                                      tokens.get_token(start) == "DEFAULT" ? "SET" : "ADD",
+                                      tokens.get_text(start, next_start))});
+    start = next_start;
+  }
+  return statements;
+}
+
 std::vector<ScriptStatement> split_identity_definition(const ScriptStatement& statement) {
   if (!statement.text.starts_with("ALTER TABLE ")) return {};
   const TokenList tokens(statement.text);

@@ -66,6 +66,9 @@ std::string find_granted_schema(const ScriptStatement& statement);
 // `keeps_generation` is set.
 std::vector<ScriptStatement> split_table_definition(const ScriptStatement& statement,
                                                     bool keeps_generation);
+// Divides a CREATE DOMAIN into one for the base type and an ALTER DOMAIN for its default and each
+// check. Returns nothing for other statements.
+std::vector<ScriptStatement> split_domain_definition(const ScriptStatement& statement);
 // Divides an ADD GENERATED AS IDENTITY into one without the numeric options and an ALTER SEQUENCE
 // that sets them, with the type bigint. Returns nothing for other statements.
 std::vector<ScriptStatement> split_identity_definition(const ScriptStatement& statement);

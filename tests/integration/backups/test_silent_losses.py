@@ -58,3 +58,37 @@ def test_backup_of_another_release_is_refused(cluster, tmp_path):
     manifest_path.write_text(json.dumps(manifest))
     result = cluster.run_tool("restore", tmp_path, check=False)
     assert result.returncode != 0 and "has format version" in result.stdout
+
+
+def test_restore_loads_table_of_domain_whose_default_reads_it(cluster, create_cluster, tmp_path):
+    cluster.run_script("""
+        CREATE DOMAIN invoice_number AS int NOT NULL CHECK (VALUE > 0) CHECK (VALUE < 9);
+        CREATE TABLE invoices (number invoice_number PRIMARY KEY, cents bigint);
+        INSERT INTO invoices VALUES (1, 100), (2, 250);
+        CREATE FUNCTION get_next_number() RETURNS int
+            RETURN (SELECT max(number) + 1 FROM invoices);
+        ALTER DOMAIN invoice_number SET DEFAULT get_next_number()""")
+    cluster.run_tool("backup", tmp_path)
+    target = create_cluster()
+    target.run_tool("restore", tmp_path)
+    script = """
+        INSERT INTO invoices (cents) VALUES (5) RETURNING number; SELECT sum(cents) FROM invoices;
+        SELECT count(*) FROM pg_constraint WHERE contypid = 'invoice_number'::regtype"""
+    assert target.run_script(script).split() == ["3", "355", "2"]
+
+
+def test_violated_check_keeps_properties_of_indexes(cluster, create_cluster, tmp_path):
+    """BAK-7: the restore drops and creates the table's indexes, with all that refers to them."""
+    cluster.run_script("""
+        CREATE TABLE holds (id int PRIMARY KEY, code text NOT NULL, seat int UNIQUE,
+            expires_at timestamptz CHECK (expires_at >= now()));
+        CREATE UNIQUE INDEX holds_code ON holds (code);
+        ALTER TABLE holds REPLICA IDENTITY USING INDEX holds_code;
+        COMMENT ON INDEX holds_seat_key IS 'one per seat';
+        INSERT INTO holds VALUES (1, 'a', 1, now())""")
+    cluster.run_tool("backup", tmp_path)
+    target = create_cluster()
+    assert "the constraint is NOT VALID" in target.run_tool("restore", tmp_path, check=False).stdout
+    query = """SELECT indexrelid::regclass, obj_description('holds_seat_key'::regclass, 'pg_class')
+        FROM pg_index WHERE indisreplident"""
+    assert target.run_script(query) == "holds_code|one per seat"
