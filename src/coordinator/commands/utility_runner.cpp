@@ -176,8 +176,9 @@ Task<> UtilityRunner::declare_cursor(Portal& portal, const ast::DeclareCursorSta
              .parameters = portal.parameters,
              .composite_parameters = portal.composite_parameters});
   portals_.attach_to_savepoint(*cursor->source);
-  if (plan.takes_locks) {
-    // FETCH locks the rows, and skips those that the transaction has changed by then.
+  if (plan.takes_locks || plan.has_session_calls) {
+    // FETCH makes the calls with its own role. It locks the rows, and skips those that the
+    // transaction has changed by then.
     co_await acquire_portal_snapshot(session_, compiler_, *cursor->source);
     cursor->set_columns(cursor->source->statement->compiled->plan->result_columns);
   } else {
@@ -209,6 +210,13 @@ Task<> UtilityRunner::fill_stable_cursors() {
     const StatementPlan& plan = *cursor->source->statement->compiled->plan;
     if (!plan.has_stable_user_calls || plan.has_volatile_session_calls || plan.takes_locks)
       continue;
+    const NestedStatementScope scope(session_, StatementCaller::kCommand);
+    co_await fill_cursor(*cursor, kNoRowLimit);
+  }
+}
+
+Task<> UtilityRunner::fill_holdable_cursors() {
+  while (const std::shared_ptr<Cursor> cursor = session_.cursors.find_unread_holdable_cursor()) {
     const NestedStatementScope scope(session_, StatementCaller::kCommand);
     co_await fill_cursor(*cursor, kNoRowLimit);
   }

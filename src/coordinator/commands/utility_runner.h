@@ -22,6 +22,7 @@ class UtilityRunner final : public CommandRunner {
   Task<> declare_cursor(Portal& portal, const ast::DeclareCursorStatement& statement) override;
   Task<std::unique_ptr<StatementExecution>> move_cursor(const ast::FetchStatement& fetch) override;
   Task<> fill_stable_cursors() override;
+  Task<> fill_holdable_cursors() override;
 
  private:
   // Reads `row_count` more rows of the cursor's query, or all that remain.

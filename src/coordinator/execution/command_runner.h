@@ -27,6 +27,8 @@ class CommandRunner {
   // Reads the remaining rows of the cursors whose stored functions are all stable. Call it before
   // a table's rewrite, whose rows the cursors' snapshots lack.
   virtual Task<> fill_stable_cursors() = 0;
+  // Reads the remaining rows of the WITH HOLD cursors, before their transaction commits.
+  virtual Task<> fill_holdable_cursors() = 0;
 };
 
 }  // namespace tessera

@@ -100,6 +100,13 @@ std::vector<std::shared_ptr<Cursor>> CursorTable::list_cursors() const {
   return cursors;
 }
 
+std::shared_ptr<Cursor> CursorTable::find_unread_holdable_cursor() const {
+  for (const auto& [name, entry] : entries_) {
+    if (entry.is_holdable && entry.cursor->source) return entry.cursor;
+  }
+  return nullptr;
+}
+
 Cursor& CursorTable::get_cursor(std::string_view name) const {
   if (Cursor* cursor = find_cursor(name)) return *cursor;
   throw SqlError(SqlState::kInvalidCursorName, R"(cursor "{}" does not exist)", name);
@@ -127,7 +134,8 @@ void CursorTable::remove_cursors_since(uint64_t savepoint_number) {
 }
 
 void CursorTable::end_transaction(bool is_committed) {
-  for (auto& [name, entry] : entries_) entry.is_committed |= is_committed && entry.is_holdable;
+  for (auto& [name, entry] : entries_)
+    entry.is_committed |= is_committed && entry.is_holdable && !entry.cursor->has_failed;
   remove_cursors_since(0);
 }
 

@@ -70,6 +70,8 @@ class CursorTable {
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   [[nodiscard]] Cursor* find_cursor(std::string_view name) const;
   [[nodiscard]] std::vector<std::shared_ptr<Cursor>> list_cursors() const;
+  // Returns a WITH HOLD cursor whose query has not ended, or null.
+  [[nodiscard]] std::shared_ptr<Cursor> find_unread_holdable_cursor() const;
   // Throws 34000.
   [[nodiscard]] Cursor& get_cursor(std::string_view name) const;
   // Moves the rows of `cursor` to its file if it and the others hold more than `work_memory` or

@@ -41,10 +41,29 @@ bool is_modifying_plan(const StatementPlan& plan) {
          std::ranges::any_of(plan.ctes, &CtePlan::is_modifying);
 }
 
-// Whether the plan could lock rows beyond the first `max_row_count`.
-bool locks_unread_rows(const CompiledStatement& compiled, size_t max_row_count) {
-  return max_row_count < compiled.max_row_count && !compiled.locks_on_demand &&
-         compiled.find_node<ast::SelectStatement>() != nullptr && compiled.plan->takes_locks;
+// Such a tree is the same for any RowDemand.
+bool reads_only_values(const PlanNode& node) {
+  return node.inputs.empty() ? std::holds_alternative<ValuesNode>(node.operation)
+                             : node.inputs.size() == 1 && reads_only_values(*node.inputs[0]);
+}
+
+// Whether the plan could lock rows, make calls or raise errors ahead of the portal's reader.
+bool has_early_effects(const Portal& portal, size_t max_row_count) {
+  const CompiledStatement& compiled = *portal.statement->compiled;
+  const auto* cursor = compiled.find_node<ast::DeclareCursorStatement>();
+  const bool is_planned_for_all_rows = cursor != nullptr
+                                           ? cursor->is_holdable
+                                           : compiled.find_node<ast::SelectStatement>() != nullptr;
+  if (max_row_count >= compiled.max_row_count || compiled.locks_on_demand ||
+      !is_planned_for_all_rows)
+    return false;
+  const StatementPlan& plan = *compiled.plan;
+  // The result of a stable call can change only while the portal is suspended.
+  const bool has_ordered_calls = portal.use == PortalUse::kResumable
+                                     ? plan.has_session_calls
+                                     : plan.has_volatile_session_calls;
+  return plan.takes_locks || (has_ordered_calls && !reads_only_values(*plan.root)) ||
+         (portal.use == PortalUse::kRowsUntilError && !plan.scans.empty());
 }
 
 void start_execution(SessionContext& session, Portal& portal, bool is_last_statement) {
@@ -69,6 +88,7 @@ void start_execution(SessionContext& session, Portal& portal, bool is_last_state
     driver.adopt_snapshot_timestamp(*snapshot);
   if (portal.snapshot) driver.adopt_statement_snapshot(*portal.snapshot);
   if (portal.statistics != nullptr) portal.execution->collect_statistics(*portal.statistics);
+  if (portal.use != PortalUse::kResumable) portal.execution->exclude_suspension();
 }
 
 // Throws unless `current`, the new plan of a portal with a snapshot, has the relations of
@@ -109,8 +129,13 @@ class PortalRun {
   [[nodiscard]] bool starts_plan() const { return starts_plan_; }
 
   [[nodiscard]] bool needs_on_demand_plan() const {
-    return options_.max_row_count != kNoRowLimit && starts_plan_ &&
-           locks_unread_rows(get_compiled(), options_.max_row_count);
+    const size_t row_limit = get_read_limit(/*row_count=*/0);
+    return row_limit != kNoRowLimit && starts_plan_ && has_early_effects(portal_, row_limit);
+  }
+  // Returns the argument of read_rows, once this call has read `row_count` rows.
+  [[nodiscard]] size_t get_read_limit(uint64_t row_count) const {
+    if (portal_.use == PortalUse::kRowsUntilError) return 1;
+    return options_.max_row_count == kNoRowLimit ? kNoRowLimit : options_.max_row_count - row_count;
   }
   Task<> select_on_demand_plan() {
     if (keeps_names_)
@@ -275,8 +300,7 @@ class PortalRun {
   Task<> suspend_portal() {
     const StatementPlan* plan = get_compiled().plan.get();
     if (!portal_.snapshot && plan != nullptr &&
-        (needs_function_snapshot() ||
-         (plan->takes_locks ? can_suspend_plan(*plan) : is_paged_cursor(*plan))))
+        (needs_function_snapshot() || has_requests_after_suspension(*plan)))
       portal_.snapshot = transaction_.get_statement_snapshot();
     if (starts_plan_) co_await resolve_portal_names(session_, portal_);
   }
@@ -362,8 +386,7 @@ Task<QueryProgress> execute_statement(SessionContext& session, StatementCompiler
       const size_t row_limit = options.max_row_count;
       bool has_more = true;
       while (has_more && row_count < row_limit) {
-        has_more = co_await portal.execution->read_rows(
-            batch, row_limit == kNoRowLimit ? kNoRowLimit : row_limit - row_count);
+        has_more = co_await portal.execution->read_rows(batch, run.get_read_limit(row_count));
         prefetch_object(session);
         if (run.needs_membership_lease()) co_await acquire_membership_lease(session);
         if (run.has_unverified_advisory_locks(locks)) co_await transaction.verify_advisory_locks();
@@ -380,7 +403,7 @@ Task<QueryProgress> execute_statement(SessionContext& session, StatementCompiler
       }
       QueryProgress progress{.is_suspended = row_count == row_limit, .row_count = row_count};
       if (has_more) {
-        co_await run.suspend_portal();
+        if (portal.use == PortalUse::kResumable) co_await run.suspend_portal();
         co_return progress;
       }
       progress.row_count = run.finish_execution(row_count, locks);

@@ -26,6 +26,16 @@ struct CompositeParameter {
   TypeId type = TypeId::kNone;
 };
 
+// How the caller reads the rows of a query.
+enum class PortalUse : uint8_t {
+  // After a row limit, it can run other statements and then continue.
+  kResumable,
+  // It does not continue after its row limit.
+  kFirstRows,
+  // It keeps the rows that precede an error, so they are computed one at a time.
+  kRowsUntilError,
+};
+
 // A statement with its parameters, and the state of its execution.
 struct Portal {
   PreparedStatementPtr statement;
@@ -37,13 +47,14 @@ struct Portal {
   // A simple query sends RowDescription with its result.
   bool sends_description = false;
   bool has_started = false;
+  PortalUse use = PortalUse::kResumable;
   // A rollback to a savepoint with this number or a lower one closes the portal.
   uint64_t savepoint_number = 0;
   // Set if `execution` does not use the transaction directly.
   std::unique_ptr<ShardDispatcher> dispatcher;
   // Not null while rows remain to be read.
   std::unique_ptr<StatementExecution> execution;
-  // For a query that locks rows after other statements have run: what it saw at its start.
+  // For a query that reads or locks rows after other statements have run: what it saw at its start.
   std::optional<StatementSnapshot> snapshot = std::nullopt;
   // For EXECUTE: what its arguments have seen, which the first attempt sees too.
   std::optional<StatementSnapshot> argument_snapshot = std::nullopt;

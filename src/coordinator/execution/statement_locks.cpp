@@ -53,7 +53,6 @@ Task<> acquire_portal_snapshot(SessionContext& session, StatementCompiler& compi
                                Portal& portal) {
   if (!check_membership_lease(session.loop)) co_await acquire_membership_lease(session);
   co_await lock_query_tables(session, compiler, *portal.statement, /*locks_all=*/true);
-  co_await resolve_portal_names(session, portal);
   const std::span<const std::string> search_path = session.catalog.get_search_path();
   portal.binding_settings =
       std::make_unique<BindingSettings>(std::vector(search_path.begin(), search_path.end()),
@@ -63,6 +62,7 @@ Task<> acquire_portal_snapshot(SessionContext& session, StatementCompiler& compi
   // The plan can be stale, so the snapshot is not limited to its relations and shards.
   co_await transaction.acquire_snapshot({}, kAllAvailableShards);
   portal.snapshot = transaction.get_statement_snapshot();
+  co_await resolve_portal_names(session, portal);
 }
 
 }  // namespace tessera

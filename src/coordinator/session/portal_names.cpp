@@ -46,6 +46,14 @@ std::vector<const Expression*> list_calls(const StatementPlan& plan) {
   return calls;
 }
 
+// `node` can be null.
+bool reads_system_relation(const PlanNodePtr& node) {
+  if (!node) return false;
+  const auto* table = std::get_if<VirtualTableNode>(&node->operation);
+  return table != nullptr ? table->relation->oid != 0
+                          : std::ranges::any_of(node->inputs, reads_system_relation);
+}
+
 std::pair<uint32_t, std::string> make_alias_key(const SessionFunction& function,
                                                 const Value& argument) {
   std::string bytes;
@@ -63,6 +71,10 @@ size_t PortalNames::count_sequence_names(const StatementPlan& plan) {
 
 Task<> PortalNames::resolve_names(SessionContext& session, const StatementPlan& plan,
                                   const Row& parameters) {
+  if (reads_system_relation(plan.root) ||
+      std::ranges::any_of(plan.subqueries, reads_system_relation, &Subquery::root) ||
+      std::ranges::any_of(plan.ctes, reads_system_relation, &CtePlan::root))
+    catalog_ = co_await session.system_catalog.load_relation_reader();
   for (const Expression* call : list_calls(plan)) {
     const Expression& name = *call->children[0];
     const Value& argument =

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
@@ -10,11 +11,13 @@
 
 namespace tessera {
 
+class CatalogReader;
 struct SessionContext;
 
 // The objects that a portal names in constants and parameters, as in nextval('name') and
 // 'name'::regclass. Plans are shared, so they have the names. Neither concurrent DDL nor the
-// statements between two runs of a portal may change their meaning.
+// statements between two runs of a portal may change their meaning, or the rows of the system
+// catalogs that it reads.
 class PortalNames {
  public:
   // Counts the calls of sequence functions in `plan` whose argument is such a name.
@@ -28,6 +31,8 @@ class PortalNames {
   // Returns null unless the call is of kAliasResolverName, and its result is known.
   [[nodiscard]] const Value* find_alias(const SessionFunction& function,
                                         std::span<const Value> arguments) const;
+  // Returns null if the plan reads no system relation.
+  [[nodiscard]] const std::shared_ptr<const CatalogReader>& get_catalog() const { return catalog_; }
 
  private:
   Task<> resolve_argument(SessionContext& session, const SessionFunction& function,
@@ -37,6 +42,7 @@ class PortalNames {
   std::map<std::string, uint32_t, std::less<>> sequence_oids_;
   // By the function's id and the argument.
   std::map<std::pair<uint32_t, std::string>, Value> aliases_;
+  std::shared_ptr<const CatalogReader> catalog_;
 };
 
 }  // namespace tessera

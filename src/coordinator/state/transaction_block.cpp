@@ -1,5 +1,6 @@
 #include "coordinator/state/transaction_block.h"
 
+#include "coordinator/execution/command_runner.h"
 #include "coordinator/routines/sequences/retired_states.h"
 #include "coordinator/schema/catalog/lost_invalidations.h"
 #include "coordinator/state/membership_lease.h"
@@ -125,13 +126,18 @@ bool TransactionBlock::can_commit_in_statement() const {
 
 bool TransactionBlock::has_precommit_work() const {
   return session_.deferred_events.has_events() || session_.catalog.has_revoked_locks() ||
-         session_.catalog.has_routine_changes() ||
+         session_.catalog.has_routine_changes() || session_.cursors.find_unread_holdable_cursor() ||
          !session_.catalog.get_temporary_schema().commit_actions.empty();
 }
 
 Task<CommitActionKeys> TransactionBlock::run_precommit_work() {
   co_await session_.transaction.get_speculation().require_exclusive_locks();
   co_await session_.deferred_events.run_all_events();
+  // The functions of a cursor can defer further events, whose triggers can declare further cursors.
+  while (session_.cursors.find_unread_holdable_cursor()) {
+    co_await session_.commands->fill_holdable_cursors();
+    co_await session_.deferred_events.run_all_events();
+  }
   CommitActionKeys obsolete_actions = co_await run_commit_actions(session_);
   if (session_.catalog.has_routine_changes()) co_await session_.access.announce_routine_changes();
   if (session_.catalog.has_revoked_locks()) co_await record_lost_invalidation(session_);

@@ -119,7 +119,10 @@ ExpressionPtr ExpressionBinder::try_bind_user_function(const ast::Expression& ca
     const auto is_aggregate = [](const auto& routine) {
       return routine->get_routine().is_aggregate();
     };
-    bound = !candidates.empty() && std::ranges::all_of(candidates, is_aggregate)
+    const bool has_only_aggregates =
+        !candidates.empty() && std::ranges::all_of(candidates, is_aggregate);
+    if (has_only_aggregates) infer_aggregate_parameters(state_, call, candidates);
+    bound = has_only_aggregates
                 ? bind_user_aggregate(state_, call,
                                       bind_builtin_function(make_row_collection(call)), candidates)
                 : bind_routine_call(state_,
@@ -149,7 +152,7 @@ ExpressionPtr ExpressionBinder::try_bind_user_function(const ast::Expression& ca
   if (state_.expanding_views.empty()) state_.called_functions[call.position] = function.routine;
   const bool returns_set = function.routine->get_routine().returns_set;
   ExpressionPtr result =
-      type != function.value_type
+      type != function.value_type || state_.forbids_inlining
           ? nullptr
           : try_inline_function(state_.context, bound, /*is_required=*/state_.row_table != nullptr);
   if (!result && state_.row_table != nullptr && rules_.name != "transform expression" &&

@@ -1,6 +1,7 @@
 #include "sql/binder/select_binder.h"
 
 #include <absl/algorithm/container.h>
+#include <absl/cleanup/cleanup.h>
 
 #include <map>
 #include "common/stack_depth.h"
@@ -48,9 +49,17 @@ class SelectBinder {
 
   BoundSelect bind_clauses() {
     if (state_.cte_depth > 0 && !syntax_.from.empty()) state_.count_plan_level();
+    const absl::Cleanup restore_inlining =
+        [this, was_forbidden = std::exchange(state_.forbids_inlining, false)] {
+          state_.forbids_inlining = was_forbidden;
+        };
+    const bool has_grouping_sets = !syntax_.grouping_sets.empty();
     select_.source = from_.bind_source(syntax_);
+    state_.forbids_inlining = has_grouping_sets;
     bind_outputs();
+    state_.forbids_inlining = false;
     select_.where = bind_where(state_, get_scope(), syntax_.where);
+    state_.forbids_inlining = has_grouping_sets;
     if (syntax_.having) {
       select_.having =
           make_binder({"HAVING", &aggregates_}).bind_condition(*syntax_.having, "HAVING");

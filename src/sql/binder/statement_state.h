@@ -97,6 +97,8 @@ struct StatementState {
   std::map<int, std::shared_ptr<const RelationDescriptor>> called_functions;
   // Null if the call that was bound last is that of a built-in function.
   std::shared_ptr<const RelationDescriptor> last_called_function;
+  // Set in the clauses that are matched with grouping sets. A call is another key than its body.
+  bool forbids_inlining = false;
   // The table over whose row a check, an index or a generated column is being bound, or null.
   const RelationDescriptor* row_table = nullptr;
   // The table whose stored expressions are being bound, or null.

@@ -102,6 +102,25 @@ void bind_aggregate_definition(const ast::AggregateDefinition& aggregate,
       is_polymorphic_type(state_type.id) ? result.declared_result_type : result.expression->type;
 }
 
+void infer_aggregate_parameters(StatementState& state, const ast::Expression& call,
+                                RoutineList candidates) {
+  for (size_t index = 0; index < call.arguments.size(); ++index) {
+    const ast::Expression& argument = call.arguments[index];
+    if (argument.kind != ast::ExpressionKind::kParameter) continue;
+    std::optional<DataType> type;
+    bool is_unambiguous = true;
+    for (const auto& candidate : candidates) {
+      const std::span<const ColumnDescriptor> parameters = get_parameters(*candidate);
+      if (parameters.size() != call.arguments.size()) continue;
+      is_unambiguous &= !type || *type == parameters[index].type;
+      type = parameters[index].type;
+    }
+    if (!type || !is_unambiguous || is_polymorphic_type(type->id)) continue;
+    const ExpressionPtr value = state.builder.build_parameter(argument.integer, argument.position);
+    if (value->type.id == TypeId::kUnknown) state.builder.coerce(value, *type);
+  }
+}
+
 ast::Expression make_row_collection(const ast::Expression& call) {
   using enum ast::ExpressionKind;
   const ast::Expression row{.kind = kRow, .integer = 1, .arguments = call.arguments};
@@ -121,11 +140,13 @@ BoundRoutineCall bind_user_aggregate(StatementState& state, const ast::Expressio
                                      ExpressionPtr rows, RoutineList candidates) {
   ExpressionList fields;
   for (const RecordField& field : get_record_fields(get_element_type(rows->type.id))) {
-    // A string literal gets the type of its parameter.
+    // A string literal or NULL gets the type of its parameter.
     const ast::Expression& argument =
         call.arguments.at(std::min(fields.size(), call.arguments.size() - 1));
     fields.push_back(argument.kind == ast::ExpressionKind::kString
                          ? state.builder.build_string_literal(argument.text, argument.position)
+                     : argument.kind == ast::ExpressionKind::kNull
+                         ? make_constant(Value(), TypeId::kUnknown)
                          : make_parameter(fields.size() + 1, field.type));
   }
   if (fields.size() != call.arguments.size())

@@ -11,6 +11,10 @@ namespace tessera {
 void bind_aggregate_definition(const ast::AggregateDefinition& aggregate,
                                const BindingContext& context, RelationDescriptor& entry);
 
+// Gives each untyped parameter among the arguments of `call` the type on which all `candidates`
+// agree. ROW would make it text.
+void infer_aggregate_parameters(StatementState& state, const ast::Expression& call,
+                                RoutineList candidates);
 // Returns the call of array_agg for `call`.
 ast::Expression make_row_collection(const ast::Expression& call);
 // `rows` is that call. Selects among `candidates` like bind_routine_call.

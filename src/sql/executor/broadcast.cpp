@@ -43,6 +43,7 @@ class FallbackExecution final : public StatementExecution {
     }
     execution_ = start_fallback_();
     if (statistics_ != nullptr) execution_->collect_statistics(*statistics_);
+    if (excludes_suspension_) execution_->exclude_suspension();
     co_return co_await execution_->read_rows(batch, max_row_count);
   }
 
@@ -53,9 +54,14 @@ class FallbackExecution final : public StatementExecution {
     statistics_ = &statistics;
     execution_->collect_statistics(statistics);
   }
+  void exclude_suspension() override {
+    excludes_suspension_ = true;
+    execution_->exclude_suspension();
+  }
 
  private:
   PlanStatistics* statistics_ = nullptr;
+  bool excludes_suspension_ = false;
   std::unique_ptr<StatementExecution> execution_;
   std::function<std::unique_ptr<StatementExecution>()> start_fallback_;
 };

@@ -75,8 +75,8 @@ struct ExecutionContext : EvaluationContext {
   bool writes_row_by_row = false;
   // The client can stop reading before the last row.
   bool has_row_limit = false;
-  // Set after the first page of a plan for which is_paged_cursor holds.
-  bool continues_paged_cursor = false;
+  // With `has_row_limit`, if the plan takes no locks: the fragments that have been sent.
+  std::vector<const Fragment*> sent_fragments;
   // Cleared by the first request.
   bool allows_whole_statement = false;
   // That request had ShardRequest::is_whole_statement, so it can have committed.

@@ -78,6 +78,8 @@ class OperatorFactory {
     return create_project_operator(project.expressions, create_input(), context_);
   }
   OperatorPtr operator()(const AggregateNode& aggregate) {
+    if (aggregate.is_input_sorted)
+      return create_sorted_aggregate_operator(aggregate, create_input(), context_);
     return create_aggregate_operator(aggregate, create_input(), context_);
   }
   OperatorPtr operator()(const DistinctNode& distinct) {

@@ -74,6 +74,10 @@ OperatorPtr create_incremental_sort_operator(const SortNode& node, OperatorPtr i
 OperatorPtr create_aggregate_operator(const AggregateNode& node, OperatorPtr input,
                                       ExecutionContext& context);
 
+// sorted_aggregate_operator.cpp. For a `node` with `is_input_sorted`.
+OperatorPtr create_sorted_aggregate_operator(const AggregateNode& node, OperatorPtr input,
+                                             ExecutionContext& context);
+
 // join_operators.cpp and set_operators.cpp. `node` has the operation of that name, and the operator
 // creates those of its inputs when it needs them.
 OperatorPtr create_join_operator(const PlanNode& node, ExecutionContext& context);

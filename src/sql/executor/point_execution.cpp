@@ -32,6 +32,8 @@ class PointExecution final : public StatementExecution {
     general_execution_->collect_statistics(statistics);
   }
 
+  void exclude_suspension() override { general_execution_->exclude_suspension(); }
+
  private:
   [[nodiscard]] bool is_delegating() const { return context_ == nullptr && general_execution_; }
 

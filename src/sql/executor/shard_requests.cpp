@@ -27,6 +27,15 @@ std::vector<RelationVersion> list_joined_versions(const Fragment& fragment) {
   return versions;
 }
 
+// Returns whether a query that can be suspended has sent `fragment` before. The first request
+// checks the versions, and the query must survive the online DDL after it.
+bool record_fragment(const Fragment& fragment, ExecutionContext& context) {
+  if (!context.has_row_limit || context.plan->takes_locks) return false;
+  if (std::ranges::count(context.sent_fragments, &fragment) > 0) return true;
+  context.sent_fragments.push_back(&fragment);
+  return false;
+}
+
 }  // namespace
 
 std::unique_ptr<ShardStream> send_fragment(const PlanNode& node, const Fragment& fragment,
@@ -51,7 +60,7 @@ std::unique_ptr<ShardStream> send_fragment(const PlanNode& node, const Fragment&
        .shards = std::move(shards),
        .relation = fragment.relation->get_relation_version(),
        .joined_relations = list_joined_versions(fragment),
-       .accepts_any_version = context.continues_paged_cursor,
+       .accepts_any_version = record_fragment(fragment, context),
        .takes_locks = fragment.takes_locks,
        .is_whole_statement = is_whole_statement,
        .needs_undo_mark = !context.plan->subqueries.empty(),

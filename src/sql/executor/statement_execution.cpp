@@ -55,10 +55,15 @@ class PlanExecution final : public StatementExecution {
     }
     bool withholds_rows = false;
     if (!root_) {
-      context_.has_row_limit = max_row_count != kNoRowLimit && can_suspend_plan(*plan_);
+      context_.has_row_limit =
+          max_row_count != kNoRowLimit &&
+          ((excludes_suspension_ && !plan_->takes_locks) || can_suspend_plan(*plan_));
       if (plan_->has_stable_user_calls || plan_->has_triggers)
         co_await context_.services->prepare_function_snapshot(*plan_);
-      if (plan_->has_several_cursors) co_await acquire_snapshot();
+      if (plan_->has_several_cursors ||
+          (context_.has_row_limit && !excludes_suspension_ && !plan_->takes_locks &&
+           has_requests_after_suspension(*plan_)))
+        co_await acquire_snapshot();
       if (!plan_->subqueries.empty()) {
         subqueries_ = std::make_unique<SubqueryRunner>(context_);
         context_.subplan_runner = subqueries_.get();
@@ -71,7 +76,7 @@ class PlanExecution final : public StatementExecution {
           ((plan_->changes_references || plan_->has_triggers || writes_global_entries() ||
             context_.dispatcher->requires_lock_order()) &&
            plan_->returns_rows()) ||
-          (max_row_count != kNoRowLimit && !can_suspend_plan(*plan_) && plan_->returns_rows())) {
+          (max_row_count != kNoRowLimit && !context_.has_row_limit && plan_->returns_rows())) {
         // The buffer can exceed the memory limit, so the request must not commit by itself.
         context_.allows_whole_statement = false;
         root_ = create_sort_operator({}, std::move(root_), context_);
@@ -116,6 +121,7 @@ class PlanExecution final : public StatementExecution {
     statistics.nodes.clear();
     context_.statistics = &statistics;
   }
+  void exclude_suspension() override { excludes_suspension_ = true; }
   ExecutionContext& get_context() { return context_; }
 
  private:
@@ -175,6 +181,7 @@ class PlanExecution final : public StatementExecution {
   OperatorPtr root_;
   uint64_t returned_row_count_ = 0;
   bool is_complete_ = false;
+  bool excludes_suspension_ = false;
 };
 
 // Unlike the other operators that lock rows, a Gather keeps its request open between two batches.
@@ -185,16 +192,26 @@ bool has_locking_gather(const PlanNodePtr& node) {
                            : std::ranges::any_of(node->inputs, has_locking_gather);
 }
 
-}  // namespace
-
-// A request after the first row would get the snapshot of whichever statement the session has run
-// since. Only an operator with one input is certain to read it before it returns a row.
+// Whether `plan` only reads one table in pages.
 bool is_paged_cursor(const StatementPlan& plan) {
   const PlanNode* node = plan.root.get();
   while (std::holds_alternative<ProjectNode>(node->operation)) node = node->inputs.front().get();
   return std::holds_alternative<PagedReadNode>(node->operation) && plan.scans.size() == 1 &&
          !plan.scans.front()->shard_lookup && plan.subqueries.empty() && !plan.takes_locks;
 }
+
+// Only an operator with one input is certain to read it before it returns a row.
+bool sends_requests_before_first_row(const StatementPlan& plan) {
+  if (plan.has_several_cursors) return false;
+  const PlanNode* node = plan.root.get();
+  while (!std::holds_alternative<GatherNode>(node->operation)) {
+    if (node->inputs.size() != 1) return plan.scans.empty();
+    node = node->inputs.front().get();
+  }
+  return true;
+}
+
+}  // namespace
 
 bool can_suspend_plan(const StatementPlan& plan) {
   if (plan.takes_locks) {
@@ -203,13 +220,12 @@ bool can_suspend_plan(const StatementPlan& plan) {
            std::ranges::none_of(plan.ctes, has_locking_gather, &CtePlan::root) &&
            std::ranges::none_of(plan.subqueries, has_locking_gather, &Subquery::root);
   }
-  if (plan.has_several_cursors) return is_paged_cursor(plan);
-  const PlanNode* node = plan.root.get();
-  while (!std::holds_alternative<GatherNode>(node->operation)) {
-    if (node->inputs.size() != 1) return plan.scans.empty();
-    node = node->inputs.front().get();
-  }
-  return true;
+  // A session call must not run for a row that is never fetched, or with an earlier role.
+  return plan.has_session_calls || sends_requests_before_first_row(plan) || is_paged_cursor(plan);
+}
+
+bool has_requests_after_suspension(const StatementPlan& plan) {
+  return can_suspend_plan(plan) && (plan.takes_locks || !sends_requests_before_first_row(plan));
 }
 
 std::unique_ptr<StatementExecution> start_statement(std::shared_ptr<const StatementPlan> plan,

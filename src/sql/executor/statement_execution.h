@@ -55,13 +55,16 @@ class StatementExecution {
   [[nodiscard]] virtual uint64_t get_affected_row_count() const = 0;
   // For EXPLAIN ANALYZE. Call it before read_rows.
   virtual void collect_statistics(PlanStatistics& /*statistics*/) {}
+  // Promises, before read_rows, that no other statement runs between its calls. A query without
+  // locks then needs no buffer for a row limit.
+  virtual void exclude_suspension() {}
 };
 
 // Whether other statements can run between two calls of read_rows without changing the result.
 bool can_suspend_plan(const StatementPlan& plan);
-// Whether `plan` only reads one table in pages. After a suspension, its further requests need the
+// Whether `plan` can be suspended, and can send further requests afterward. They need the
 // statement's original snapshot.
-bool is_paged_cursor(const StatementPlan& plan);
+bool has_requests_after_suspension(const StatementPlan& plan);
 
 // `parameters` has one value per StatementPlan::parameter_types. `context` is copied; seed its
 // random state for each statement. `dispatcher` and `services` must outlive the result. Nothing is

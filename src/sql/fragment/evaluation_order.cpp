@@ -16,8 +16,9 @@ bool is_modification(const PlanNode& node) {
 }
 
 bool reads_all_input_first(const PlanNode& node) {
+  const auto* aggregate = std::get_if<AggregateNode>(&node.operation);
   return std::holds_alternative<SortNode>(node.operation) ||
-         std::holds_alternative<AggregateNode>(node.operation) ||
+         (aggregate != nullptr && !aggregate->is_input_sorted) ||
          std::holds_alternative<RelocateNode>(node.operation);
 }
 

@@ -212,6 +212,9 @@ struct AggregateNode {
   // For each grouping set, the indexes of the keys that are NULL in it. If there are any sets, the
   // number of the set replaces the first key, and each row is aggregated once for each.
   std::vector<std::vector<uint32_t>> omitted_keys{};
+  // The rows of a group are consecutive and have side effects, so it reads one group at a time.
+  // Coordinator only.
+  bool is_input_sorted = false;
 
   // Returns `group_keys`, with a NULL for each one that some set omits.
   [[nodiscard]] ExpressionList list_common_keys() const;

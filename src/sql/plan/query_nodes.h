@@ -189,9 +189,11 @@ struct WindowNode {
   std::vector<SortKey> order_keys;
   WindowFrame frame;
   std::vector<WindowCall> calls;
-  // Without keys, it reads only the input rows that its next result needs, because computing a row
-  // has side effects.
+  // Without keys or with `is_input_presorted`, it reads only the input rows that its next result
+  // needs, because computing a row has side effects.
   bool reads_on_demand = false;
+  // The input has the order of the keys without a sort.
+  bool is_input_presorted = false;
 };
 
 }  // namespace tessera

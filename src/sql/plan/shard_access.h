@@ -250,7 +250,7 @@ class ShardAccess {
                                    std::string_view key) = 0;
   // Waits for another transaction's uncommitted write of the row that the local unique entry
   // `entry_key` refers to. That transaction can still delete the row, for which it needs the
-  // entry's lock.
+  // entry's lock. If `index_id` is the table's id, `entry_key` is the key of the row itself.
   virtual Task<> wait_for_entry_owner(ShardId /*shard_id*/, RelationId /*index_id*/,
                                       std::string_view /*entry_key*/) {
     co_return;

@@ -10,6 +10,7 @@
 #include "sql/planner/rewrites.h"
 #include "sql/planner/row_demand.h"
 #include "sql/planner/source_order.h"
+#include "sql/planner/window_inputs.h"
 
 namespace tessera {
 namespace {
@@ -137,12 +138,98 @@ bool can_sort_incrementally(const BoundSelect& select) {
          select.set_returning_calls.empty() && absl::c_none_of(select.outputs, has_effectful_call);
 }
 
+// Gives min() or max() only the first row in the order of an index.
+void limit_extreme_value_source(BoundSelect& select, PlanningContext& context) {
+  const std::vector<AggregateCall>& calls = select.grouping->aggregates;
+  const auto* table = std::get_if<BoundTable>(&select.source);
+  if (table == nullptr || calls.size() != 1 || calls[0].filter) return;
+  const bool is_max = calls[0].function->name == "max";
+  if (!is_max && calls[0].function->name != "min") return;
+  const ExpressionPtr& value = calls[0].arguments[0];
+  BoundSelect first_row = project_source(*table, list_scan_columns(*table->relation));
+  if (sort_clause(first_row.source, select.where, {{value, is_max, is_max}}, 1, context) == 0)
+    return;
+  first_row.where =
+      make_expression(ExpressionKind::kNot, TypeId::kBool,
+                      {make_expression(ExpressionKind::kIsNull, TypeId::kBool, {value})});
+  add_conjunct(std::exchange(select.where, nullptr), first_row.where);
+  first_row.limit = make_constant(Value::from_integer(1), TypeId::kInt8);
+  select.source = std::make_unique<BoundSelect>(std::move(first_row));
+}
+
+// Returns the keys, over the source's columns, in whose order the grouping, the only window or
+// DISTINCT of `select` can produce the result without a sort. Returns none if there are none.
+std::vector<SortKey> list_streaming_keys(const BoundSelect& select) {
+  std::vector<SortKey> keys = list_sort_keys(select);
+  const int operation_count = int{select.grouping.has_value()} + int{select.is_distinct} +
+                              static_cast<int>(select.windows.size());
+  if (operation_count != 1 || !select.distinct_on.empty() || !select.set_returning_calls.empty())
+    return {};
+  if (!select.windows.empty()) {
+    std::vector<SortKey> window_keys = list_sort_keys(select.windows[0]);
+    return is_key_prefix(keys, window_keys) ? window_keys : std::vector<SortKey>();
+  }
+  const ExpressionList& values = select.grouping ? select.grouping->group_keys : select.outputs;
+  if (select.grouping) {
+    if (!select.grouping->omitted_keys.empty()) return {};
+    for (SortKey& key : keys) {
+      const Expression& output = *key.expression;
+      if (output.kind != ExpressionKind::kColumn || output.index >= values.size()) return {};
+      key.expression = values[output.index];
+    }
+  }
+  for (const ExpressionPtr& value : values) {
+    if (absl::c_none_of(keys, [&](const SortKey& key) {
+          return are_expressions_equal(*key.expression, *value);
+        }))
+      keys.push_back({.expression = value});
+  }
+  return keys;
+}
+
+// Returns how many of `keys` an index must provide: those after the primary key have no effect.
+size_t count_significant_keys(const BoundSource& source, std::span<const SortKey> keys) {
+  const auto* table = std::get_if<BoundTable>(&source);
+  if (table == nullptr || table->relation->primary_key.empty()) return keys.size();
+  size_t key_count = 0;
+  for (const uint32_t column_index : table->relation->primary_key) {
+    const auto key = absl::c_find_if(keys, [&](const SortKey& candidate) {
+      return candidate.expression->kind == ExpressionKind::kColumn &&
+             candidate.expression->index == column_index;
+    });
+    key_count = std::max<size_t>(key_count, key - keys.begin() + 1);
+  }
+  return std::min(key_count, keys.size());
+}
+
+// For a `select` with grouping, a window or DISTINCT.
+void stream_sorted_source(BoundSelect& select, PlanningContext& context, RowDemand demand) {
+  if (select.grouping && select.grouping->group_keys.empty())
+    return limit_extreme_value_source(select, context);
+  if (derive_limit_demand(select, demand) == RowDemand::kAllRows) return;
+  std::vector<SortKey> keys = list_streaming_keys(select);
+  const size_t key_count = count_significant_keys(select.source, keys);
+  if (keys.empty() ||
+      sort_clause(select.source, select.where, std::move(keys), key_count, context) == 0)
+    return;
+  select.streams_sorted_source = true;
+  if (select.has_ties) {
+    select.presorted_key_count = select.order_by.size();
+  } else {
+    select.order_by.clear();
+  }
+}
+
 }  // namespace
 
 void push_order_below_effects(BoundSelect& select, PlanningContext& context, RowDemand demand) {
-  if (select.order_by.empty() || select.grouping || !select.windows.empty() ||
+  if (select.grouping || !select.windows.empty() || select.is_distinct) {
+    if (has_calls_before_sort(select, context)) stream_sorted_source(select, context, demand);
+    return;
+  }
+  if (select.order_by.empty() ||
       (!select.set_returning_calls.empty() && !is_expanded_after_sort(select)) ||
-      select.is_distinct || select.lock_policy ||
+      select.lock_policy ||
       (!has_calls_before_sort(select, context) &&
        list_early_outputs(select, context, demand).empty())) {
     return;

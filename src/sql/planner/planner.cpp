@@ -345,7 +345,9 @@ PlannedStatement plan_statement(const ast::Statement& statement, const BindingCo
   const bool is_cacheable =
       !bound.depends_on_session && std::ranges::none_of(context.transition_tables, is_referenced);
   const auto* select = std::get_if<BoundSelect>(&bound.node);
-  const uint64_t max_row_count = select != nullptr ? derive_max_row_count(*select) : UINT64_MAX;
+  const uint64_t max_row_count = select != nullptr && select->set_returning_calls.empty()
+                                     ? derive_max_row_count(*select)
+                                     : UINT64_MAX;
   const RowDemand demand = (cursor != nullptr && !cursor->is_holdable) || locks_on_demand
                                ? RowDemand::kSomeRows
                                : RowDemand::kAllRows;

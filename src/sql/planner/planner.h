@@ -32,7 +32,8 @@ enum class ParameterPolicy : uint8_t {
 };
 
 // Plans DECLARE CURSOR, or a statement for which is_plannable() holds. A parameter type of kUnknown
-// is inferred. With `locks_on_demand`, a query locks rows as they are read, like a cursor.
+// is inferred. With `locks_on_demand`, a query locks rows and makes calls as they are read, like a
+// cursor.
 PlannedStatement plan_statement(
     const ast::Statement& statement, const BindingContext& context,
     std::span<const DataType> declared_parameter_types = {},

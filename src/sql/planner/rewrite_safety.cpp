@@ -172,7 +172,7 @@ bool is_unordered(const BoundSelect& select, const PlanningContext& context) {
 bool can_reorder_rows(const BoundSelect& select, const BoundSource& source,
                       const PlanningContext& context) {
   if (is_unordered_source(source, context)) return true;
-  if (select.presorted_key_count > 0) return false;
+  if (select.presorted_key_count > 0 || select.streams_sorted_source) return false;
   if (!select.grouping) return has_row_per_source_row(select) && !select.order_by.empty();
   return (select.grouping->group_keys.empty() || !select.order_by.empty()) &&
          absl::c_all_of(select.grouping->aggregates, ignores_input_order);

@@ -53,8 +53,9 @@ RowDemand derive_limit_demand(const BoundSelect& select, RowDemand demand) {
 }
 
 RowDemand derive_source_demand(const BoundSelect& select, RowDemand demand) {
-  const bool reads_all_rows = select.grouping || select.is_distinct ||
-                              (select.needs_sort() && select.presorted_key_count == 0);
+  const bool reads_all_rows =
+      ((select.grouping || select.is_distinct) && !select.streams_sorted_source) ||
+      (select.needs_sort() && select.presorted_key_count == 0);
   return reads_all_rows ? RowDemand::kAllRows : derive_limit_demand(select, demand);
 }
 

@@ -241,6 +241,8 @@ class SelectPlanner {
         guard_filtered_arguments(call.arguments, call.filter);
       pipeline_.compute_uses(uses);
     }
+    grouping.is_input_sorted = select_.streams_sorted_source;
+    if (grouping.is_input_sorted) pipeline_.gather_columns(uses);
     if (is_on_several_shards() && !is_distributed_by(grouping.list_common_keys())) {
       if (absl::c_any_of(grouping.aggregates, [](const auto& call) { return call.is_distinct; })) {
         pipeline_.gather_columns(uses);
@@ -262,14 +264,7 @@ class SelectPlanner {
         !select_.distinct_on.empty() || !select_.set_returning_calls.empty()) {
       return false;
     }
-    const auto is_same_key = [](const SortKey& left, const SortKey& right) {
-      return are_expressions_equal(*left.expression, *right.expression) &&
-             left.is_descending == right.is_descending &&
-             left.is_nulls_first == right.is_nulls_first;
-    };
-    const std::vector<SortKey> keys = list_sort_keys(select_);
-    const std::vector<SortKey> window_keys = list_sort_keys(*window);
-    return std::ranges::mismatch(keys, window_keys, is_same_key).in1 == keys.end();
+    return is_key_prefix(list_sort_keys(select_), list_sort_keys(*window));
   }
 
   void plan_windows() {
@@ -289,7 +284,8 @@ class SelectPlanner {
     compute_window_inputs(window, later_uses,
                           {is_fully_read, context_.session_accesses.has_side_effects()}, pipeline_);
     pipeline_.gather_rows();
-    add_sort(list_sort_keys(window));
+    window.is_input_presorted = select_.streams_sorted_source;
+    if (!window.is_input_presorted) add_sort(list_sort_keys(window));
     const uint32_t first_column = count_output_columns(pipeline_.get_root());
     replace_calls(later_uses, ExpressionKind::kWindowCall, [&](uint32_t index) {
       return index / kWindowIndexFactor == select_.windows.size()
@@ -356,8 +352,8 @@ class SelectPlanner {
 
   void plan_distinct() {
     pipeline_.compute_uses(list_uses(select_.outputs));
-    // PostgreSQL reads all input rows before the first distinct one.
-    if (has_side_effects_) pipeline_.add_operator(SortNode{});
+    // If it has to sort or hash, PostgreSQL reads all input rows before the first distinct one.
+    if (has_side_effects_ && !select_.streams_sorted_source) pipeline_.add_operator(SortNode{});
     pipeline_.add_operator(DistinctNode{select_.outputs});
     if (is_on_several_shards()) {
       limit_worker_rows();
@@ -429,8 +425,11 @@ class SelectPlanner {
         pipeline_.compute_uses(list_uses(select_.outputs));
       }
     }
+    // The role and the settings can change between two rows of a cursor.
+    const bool has_calls_per_fetch =
+        is_cursor && std::ranges::any_of(select_.outputs, &Expression::can_suspend);
     if (const ScanNode* scan = pipeline_.find_top_scan();
-        scan != nullptr && should_share_limit(select_, *scan)) {
+        scan != nullptr && !has_calls_per_fetch && should_share_limit(select_, *scan)) {
       return read_in_pages(pipeline_, list_sort_keys(select_), list_uses(select_.outputs),
                            /*min_row_count=*/0, context_);
     }
@@ -445,8 +444,9 @@ class SelectPlanner {
     }
     if (is_on_several_shards()) {
       limit_worker_rows();
-      if (absl::c_any_of(select_.outputs,
-                         [](const auto& output) { return needs_coordinator(*output); })) {
+      if (has_calls_per_fetch || absl::c_any_of(select_.outputs, [](const auto& output) {
+            return needs_coordinator(*output);
+          })) {
         // Session functions can have effects, so they run only for the rows that pass LIMIT.
         pipeline_.gather_columns(list_uses(select_.outputs));
       } else {

@@ -72,6 +72,7 @@ SourceOrder derive_source_order(const BoundSelect& select, const PlanningContext
 }
 
 bool depends_on_source_order(const BoundSelect& select) {
+  if (select.streams_sorted_source) return true;
   if (select.grouping) return !absl::c_all_of(select.grouping->aggregates, ignores_input_order);
   // An incremental sort relies on the order of its presorted keys.
   return !select.needs_sort() || select.presorted_key_count > 0 || !select.windows.empty() ||

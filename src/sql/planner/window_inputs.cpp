@@ -141,4 +141,12 @@ std::vector<SortKey> list_sort_keys(const WindowNode& window) {
   return keys;
 }
 
+bool is_key_prefix(std::span<const SortKey> prefix, std::span<const SortKey> keys) {
+  const auto is_same_key = [](const SortKey& left, const SortKey& right) {
+    return are_expressions_equal(*left.expression, *right.expression) &&
+           left.is_descending == right.is_descending && left.is_nulls_first == right.is_nulls_first;
+  };
+  return std::ranges::mismatch(prefix, keys, is_same_key).in1 == prefix.end();
+}
+
 }  // namespace tessera

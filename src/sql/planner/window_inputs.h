@@ -27,5 +27,6 @@ void compute_window_inputs(WindowNode& window, ExpressionUses later_uses,
 
 // Returns the order that the input of `window` must have.
 std::vector<SortKey> list_sort_keys(const WindowNode& window);
+bool is_key_prefix(std::span<const SortKey> prefix, std::span<const SortKey> keys);
 
 }  // namespace tessera

@@ -9,7 +9,8 @@ import psycopg
 import pytest
 
 from harness.local_cluster import LocalCluster
-from harness.promises import check_promise
+from harness.promises import check_equal, check_promise
+from harness.session import Session
 from harness.statements import run_statement
 
 
@@ -55,3 +56,23 @@ def test_global_key_ignores_nowait(tmp_path, request):
                 check_promise(seconds < 2, f"four statements with NOWAIT took {seconds:.1f} s")
         finally:
             stop_event.set()
+
+
+def test_global_primary_key_waits_for_open_writer(database):
+    """LOCK-13: a conflict on another shard counts only once the row's writer has ended."""
+    writer, inserter, observer = (
+        Session(**database.get_connection_parameters()) for _ in range(3))
+    writer.execute_script("""CREATE TABLE orders (id int PRIMARY KEY, buyer int, status text);
+        SELECT create_distributed_table('orders', 'buyer');
+        INSERT INTO orders VALUES (1, 1, 'new')""")
+    other_buyer = writer.fetch_value("""SELECT min(buyer) FROM generate_series(2, 50) AS buyer
+        WHERE get_shard_id_for_distribution_column('orders', buyer)
+           <> get_shard_id_for_distribution_column('orders', 1)""")
+    writer.execute_script("BEGIN; UPDATE orders SET status = 'canceled'")
+    insertion = inserter.start_waiting_query(
+        f"INSERT INTO orders VALUES (1, {other_buyer}, 'new')", observer)
+    writer.execute_script("DELETE FROM orders WHERE buyer = 1; COMMIT")
+    check_equal(insertion.result().sqlstate, None)
+    check_equal(writer.run_query("SELECT buyer FROM orders"), [(other_buyer,)])
+    for session in (writer, inserter, observer):
+        session.close_connection()

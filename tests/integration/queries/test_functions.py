@@ -224,7 +224,6 @@ def test_returning_function_sees_later_inserted_rows(database):
     check_equal(cursor.fetchall(), [(1,), (2,)])
 
 
-@known_bug
 def test_cursor_keeps_role_of_its_opening(database):
     database.create_role("fetcher")
     connection = database.open_connection()

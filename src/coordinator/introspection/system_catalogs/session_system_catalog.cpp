@@ -1,6 +1,7 @@
 #include "coordinator/introspection/system_catalogs/session_system_catalog.h"
 
 #include "coordinator/schema/access_control/role_directory.h"
+#include "coordinator/session/portal_names.h"
 #include "coordinator/state/session_context.h"
 #include "runtime/computation.h"
 
@@ -73,7 +74,10 @@ class SystemTableSource final : public RowSource {
   }
 
   Task<std::shared_ptr<const SystemRows>> load_catalog_rows() {
-    const auto catalog = co_await session_.system_catalog.load_relation_reader();
+    const PortalNames* names = session_.statement->portal_names;
+    std::shared_ptr<const CatalogReader> catalog =
+        names != nullptr ? names->get_catalog() : nullptr;
+    if (!catalog) catalog = co_await session_.system_catalog.load_relation_reader();
     CachedRows& cached = catalog->get_cached_rows(table_);
     if (cached.rows) co_return cached.rows;
     Row relation_keys;

@@ -428,6 +428,7 @@ void EmbeddedSqlRunner::end_statement() {
 Task<SqlResult> EmbeddedSqlRunner::read_first_row(Portal portal, size_t max_row_count) {
   SqlResult result;
   FirstRowSink sink(result.first_row);
+  portal.use = PortalUse::kFirstRows;
   result.row_count = co_await run_portal(portal, sink, choose_row_limit(portal, max_row_count));
   result.compiled = portal.statement->compiled;
   co_return result;

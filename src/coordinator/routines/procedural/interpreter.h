@@ -131,6 +131,8 @@ class Interpreter {
   const Statement* statement_ = nullptr;
   // Set while a block initializes that variable.
   const Variable* initialized_variable_ = nullptr;
+  // The running blocks that have handlers.
+  uint32_t protected_block_count_ = 0;
   // That of the innermost running handler, or null.
   const SqlError* handled_error_ = nullptr;
   // complete_error has seen the error that is propagating.

@@ -52,6 +52,11 @@ Task<Interpreter::Jump> Interpreter::run_statement(const ReturnQuery& statement)
     match_result_columns({}, call_.result_type, routine_.is_sql);
   const size_t max_row_count =
       call_.definition->returns_set ? kNoRowLimit : choose_row_limit(portal, 1);
+  if (const CompiledStatement& query = *portal.statement->compiled;
+      query.find_node<ast::SelectStatement>() != nullptr) {
+    const bool can_survive_error = protected_block_count_ > 0 && !query.plan->takes_locks;
+    portal.use = can_survive_error ? PortalUse::kRowsUntilError : PortalUse::kFirstRows;
+  }
   row_count_ = co_await sql_.run_portal(portal, result_set_, max_row_count);
   set_found(row_count_ > 0);
   co_return Jump{};

@@ -91,7 +91,15 @@ class GlobalEntriesOperator final : public Operator {
         append_result(operation.ordinal, decode_row_shard(found->value), batch);
       }
     } else if (operation.kind == Kind::kAwaitOwner) {
-      co_await access_.wait_for_entry_owner(shard_id, index_id_, key);
+      // A primary key has no local entries: its values are the row's key.
+      const bool is_primary_key = node_.index.is_primary_key();
+      std::string row_key;
+      if (is_primary_key) {
+        for (const Value& value : operation.values) append_key_value(value, row_key);
+      }
+      co_await access_.wait_for_entry_owner(shard_id,
+                                            is_primary_key ? node_.relation->id : index_id_,
+                                            is_primary_key ? row_key : key);
     } else if (!node_.index.descriptor.has_unique_entries()) {
       co_await access_.overwrite_row(shard_id, index_id_, key,
                                      encode_row_shard(operation.row_shard));

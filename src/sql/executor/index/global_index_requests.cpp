@@ -77,7 +77,8 @@ struct Conflicts {
     waits.push_back({.kind = Kind::kAwaitOwner,
                      .index_id = insertion.index_id,
                      .entry_shard = owner_shard,
-                     .key = kLocalEntryTag + insertion.key.substr(1)});
+                     .key = kLocalEntryTag + insertion.key.substr(1),
+                     .values = insertion.values});
     insertion.kind = Kind::kInsert;
     insertions.push_back(std::move(insertion));
   }

@@ -73,7 +73,8 @@ struct GlobalEntryOperation {
     // Like kInsert for a unique entry, but a conflict is no error. It gives a result row with the
     // encoded operation and the shard of the conflicting row, and leaves `key` unlocked.
     kTryInsert,
-    // Calls wait_for_entry_owner for the local entry `key` on `entry_shard`.
+    // Calls wait_for_entry_owner for the local entry `key`, or for the primary key `values`, on
+    // `entry_shard`.
     kAwaitOwner,
     // Undoes a probe, unless the entry has been written since.
     kRelease,

@@ -9,7 +9,6 @@
 
 #include "sql/executor/operator.h"
 #include "sql/executor/operators/buffered_input.h"
-#include "sql/executor/statement_execution.h"
 #include "types/row_codec.h"
 
 namespace tessera {
@@ -57,7 +56,6 @@ class PagedReadOperator final : public Operator {
   };
 
   void start_page(size_t max_row_count) {
-    context_.continues_paged_cursor = page_size_ && is_paged_cursor(*context_.plan);
     page_size_ = page_size_
                      ? *page_size_ * kGrowthFactor
                      : row_limit_.value_or(std::max<size_t>(max_row_count, read_.min_row_count));

@@ -57,7 +57,12 @@ class WindowOperator final : public Operator {
     if (!std::exchange(has_offsets_, true))
       co_await ComputationStep(context_, [&] { partition_.evaluate_offsets(); });
     if (reads_on_demand()) {
-      co_await read_rows_while([&] { return next_index_ == partition_.get_row_count(); });
+      const auto needs_row = [&] { return next_index_ == partition_.get_row_count(); };
+      co_await read_rows_while(needs_row);
+      if (needs_row() && input_.has_next_row()) {
+        clear_partition();
+        co_await read_rows_while(needs_row);
+      }
     } else if (next_index_ == partition_.get_row_count()) {
       co_await read_partition();
     }
@@ -83,9 +88,10 @@ class WindowOperator final : public Operator {
     return node_.frame.exclusion != WindowFrame::Exclusion::kNone;
   }
 
-  // With keys, a sort has already read the whole input.
+  // A sort has already read the whole input.
   [[nodiscard]] bool reads_on_demand() const {
-    return node_.reads_on_demand && node_.partition_keys.empty() && node_.order_keys.empty();
+    return node_.reads_on_demand &&
+           (node_.is_input_presorted || (node_.partition_keys.empty() && node_.order_keys.empty()));
   }
 
   // Returns the columns for the results of the calls.
@@ -131,6 +137,20 @@ class WindowOperator final : public Operator {
     for (size_t index = 0; index < results.size(); ++index) {
       if (aggregates_[index]) results[index] = co_await await_call(index);
     }
+    co_await read_rows_while([&] { return lacks_tracked_bound(); });
+  }
+
+  // After each result, PostgreSQL finds the bounds that depend on peers, even if no call uses them.
+  [[nodiscard]] bool lacks_tracked_bound() const {
+    if (node_.order_keys.empty()) return false;
+    const WindowFrame& frame = node_.frame;
+    if (has_exclusion() && frame.exclusion != WindowFrame::Exclusion::kCurrentRow &&
+        partition_.get_peers(next_index_).end == partition_.get_row_count())
+      return true;
+    if (frame.mode == WindowFrame::Mode::kRows) return false;
+    const Range rows = partition_.find_frame(next_index_);
+    return (frame.end.kind == FrameBound::Kind::kUnbounded ? rows.start : rows.end) ==
+           partition_.get_row_count();
   }
 
   // Like evaluate_call, if an operand can suspend or the partition is incomplete.
@@ -180,12 +200,14 @@ class WindowOperator final : public Operator {
     }
   }
 
-  // If the window reads on demand, extends its only partition while `is_incomplete` holds.
+  // If the window reads on demand, extends its partition while `is_incomplete` holds. The first row
+  // of the next partition stays in `input_`.
   Task<> read_rows_while(absl::FunctionRef<bool()> is_incomplete) {
     while (reads_on_demand() && !input_.is_exhausted() && is_incomplete()) {
       co_await context_.yield_if_needed();
-      co_await input_.replace_rows(1);
+      if (!input_.has_next_row()) co_await input_.replace_rows(1);
       if (!input_.has_next_row()) continue;
+      if (!partition_.accepts_row(input_.get_next_row())) break;
       partition_.append_row(input_.get_next_row());
       input_.skip_row();
     }
@@ -240,12 +262,16 @@ class WindowOperator final : public Operator {
     }
   }
 
-  Task<> read_partition() {
+  void clear_partition() {
     partition_.clear_rows();
     next_index_ = 0;
     for (const auto& aggregate : aggregates_) {
       if (aggregate) aggregate->restart_at(0);
     }
+  }
+
+  Task<> read_partition() {
+    clear_partition();
     while (!input_.is_exhausted()) {
       if (!input_.has_next_row()) co_await input_.replace_rows(kBatchRowCount);
       // Growing a large partition moves all of its rows.

@@ -269,7 +269,8 @@ Task<> RowWriter::wait_for_entry_owner(ShardId shard_id, RelationId index_id,
   const RowVersion entry = co_await context_.read_newest_version(target, index_id, entry_key);
   if (!entry.value) co_return;
 
-  const RowIdView row_id(context_.request.relation_id(), *entry.value);
+  const RelationId table_id = context_.request.relation_id();
+  const RowIdView row_id(table_id, index_id == table_id ? entry_key : *entry.value);
   const std::vector<SpilledLock> spilled_locks =
       co_await load_spilled_row(context_, target, row_id);
   bool has_other_writer = std::ranges::any_of(spilled_locks, &SpilledLock::has_write);

@@ -1,0 +1,11 @@
+"""Calls of stored functions and aggregates are bound as in PostgreSQL."""
+
+
+def test_grouping_sets_separate_call_from_body(check_sql_case):
+    """FN-2: a call and the expression of its body are different keys of grouping sets."""
+    check_sql_case()
+
+
+def test_user_aggregate_accepts_untyped_argument(check_sql_case):
+    """AGG-1: an untyped parameter or NULL gets the declared type of the argument."""
+    check_sql_case()
