@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "coordinator/commands/ddl/table_loader.h"
+
 namespace tessera {
 namespace {
 
@@ -92,7 +94,9 @@ Task<> exclude_indexes_after_snapshot(SessionContext& session, StatementCompiler
   if (compiled->plan->takes_locks) co_return;
   std::vector<DescriptorPtr> relations = compiled->relations;
   for (DescriptorPtr& relation : relations) {
-    if (relation->origin.is_rewrite && is_created_later(relation->id)) {
+    // record_rewrite_origin does not mark a table whose indexes cannot be loaded.
+    if (is_created_later(relation->id) &&
+        (relation->origin.is_rewrite || !can_load_indexes(relation->indexes))) {
       throw SqlError(SqlState::kObjectInUse,
                      R"(table "{}" was rewritten after the snapshot of the calling statement)",
                      relation->name);

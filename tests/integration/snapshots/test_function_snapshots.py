@@ -7,7 +7,7 @@ commit between two calls.
 import pytest
 
 from harness.concurrency import start_thread, wait_until
-from harness.promises import check_equal
+from harness.promises import check_equal, check_promise, known_bug
 from harness.statements import fetch_value, get_sqlstate, run_statement
 
 SCHEMA = """
@@ -141,3 +141,29 @@ def test_function_ignores_index_after_snapshot(database, option):
 def test_stable_function_misses_rows_of_own_new_index(check_sql_case):
     """IDX-1, ISO-5: nor does an index or a distribution of the function's own transaction."""
     check_sql_case()
+
+
+def read_after_own_rewrite(database, key_option):
+    """Returns the result of a stable function whose statement's trigger has rewritten its table."""
+    connection = database.open_connection()
+    connection.execute(SCHEMA + f"""
+        ALTER TABLE accounts DROP CONSTRAINT accounts_pkey, ADD UNIQUE (id) {key_option};
+        CREATE FUNCTION add_key() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN ALTER TABLE accounts ADD PRIMARY KEY (id, code); RETURN NULL; END';
+        CREATE TRIGGER t BEFORE INSERT ON report EXECUTE FUNCTION add_key()""")
+    return run_statement(
+        connection,
+        "INSERT INTO report SELECT id, read_balance(id) FROM generate_series(1, 1) id"
+        " RETURNING total",
+    )
+
+
+@pytest.mark.parametrize("key_option", ["", "DEFERRABLE"])
+def test_function_misses_no_row_of_rewritten_table(database, key_option):
+    result = read_after_own_rewrite(database, key_option)
+    check_promise(result in ([(100,)], "55006"), f"expected 100 or SQLSTATE 55006; got {result}")
+
+
+@known_bug
+def test_function_reads_table_that_its_trigger_has_rewritten(database):
+    check_equal(read_after_own_rewrite(database, ""), [(100,)])
