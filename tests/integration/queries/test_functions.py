@@ -7,7 +7,7 @@ import threading
 import pytest
 
 from harness.concurrency import poll_until, start_thread
-from harness.promises import check_equal, known_bug
+from harness.promises import check_equal
 from harness.statements import fetch_value, get_sqlstate, receive_sqlstate, send_statement
 
 ACCOUNT_COUNT = 16
