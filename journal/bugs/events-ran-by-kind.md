@@ -15,4 +15,5 @@ each row.
 **Tests:** `test_events_equal_postgres`, `test_after_triggers_of_with_query_run_last`,
 `test_deferred_foreign_key_precedes_earlier_trigger`, `test_insert_key_check_precedes_trigger_of_earlier_row`,
 `test_unique_check_precedes_trigger_of_earlier_row`, `test_key_checks_of_later_rows_precede_after_trigger`,
-`test_check_of_updated_row_precedes_trigger`, `test_check_of_replaced_row_precedes_trigger`.
+`test_check_of_updated_row_precedes_trigger`, `test_check_of_replaced_row_precedes_trigger`,
+`test_check_of_deleted_row_finds_later_row`. A tester of this fix found a cascade that it hid: `test_early_key_check_hides_cascade`.

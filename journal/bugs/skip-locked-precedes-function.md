@@ -11,4 +11,5 @@ that writer's row. `NOWAIT` gave 55P03.
 
 **Cost:** Such a query reads whole rows, and makes its calls for skipped rows too, as in PostgreSQL.
 
-**Tests:** `test_call_waits_for_row_holder`.
+**Tests:** `test_call_waits_for_row_holder`. The first version read the whole table for `LIMIT 1`:
+`test_queue_query_reads_only_first_rows`.

@@ -23,7 +23,9 @@ class EventRunner {
         pass_(pass),
         events_(std::move(events)),
         own_verifier_(session),
-        verifier_(pass != nullptr ? pass->unique_keys : own_verifier_) {
+        verifier_(pass != nullptr ? pass->unique_keys : own_verifier_),
+ replaced_values_(pass != nullptr ? pass->replaced_values : own_replaced_values_) {
+ replaced_values_.primary_key.clear();
     for (const TriggerEvents& modification : events_.trigger_events) {
       modifications_.emplace_back(session, modification,
                                   groups.empty() ? nullptr : groups[modifications_.size()].get());
@@ -47,6 +49,12 @@ class EventRunner {
       if (range.is_last) co_await triggers.run_statement_triggers();
     }
     if (row_keys_) co_await verify_unique_keys(row_keys_->take_remaining_unique_keys());
+    if (!own_replaced_values_.changes.empty()) {
+      co_await run_events_in_order(
+          session_,
+          {.reference_changes = std::move(own_replaced_values_.changes), .can_be_outdated = true},
+          /*groups=*/{});
+    }
   }
 
  private:
@@ -62,15 +70,17 @@ class EventRunner {
   }
 
   // A check that passes before the triggers also passes between them, because any statement of a
-  // trigger checks its own changes. So only the actions and the other checks run row by row.
+  // trigger checks its own changes. So only the other checks run row by row. An action's changes are
+  // checked only after the statement's events, so it keeps all checks in their positions.
   Task<> divide_keys() {
     if (pass_ == nullptr) {
       for (DeferrableKeyWrites& keys : events_.deferrable_keys)
         co_await verifier_.keep_duplicate_keys(keys);
     }
+    const bool has_action = !std::ranges::all_of(events_.reference_changes, is_key_check);
     std::vector<ReferenceChange> remaining_changes;
     for (ReferenceChange& change : std::exchange(events_.reference_changes, {})) {
-      if (!co_await ForeignKeyEnforcer(session_).try_check(change))
+      if (!co_await ForeignKeyEnforcer(session_).try_check(change) || has_action)
         remaining_changes.push_back(std::move(change));
     }
     row_keys_.emplace(std::move(remaining_changes), std::exchange(events_.deferrable_keys, {}));
@@ -90,6 +100,11 @@ class EventRunner {
       const RelationDescriptor& table = triggers.get_table();
       const std::span<const Value> row = triggers.get_row();
       co_await triggers.run_row_triggers(kForeignKeyTriggerName);
+      replaced_values_.primary_key.clear();
+      if (row_keys_) {
+        for (const uint32_t index : table.primary_key)
+          replaced_values_.primary_key.push_back(row[table.columns.size() + index]);
+      }
       co_await enforce_foreign_keys(row_keys_ ? row_keys_->take_reference_changes(table, row)
                                               : std::exchange(events_.reference_changes, {}));
       co_await triggers.run_row_triggers(kUniqueKeyTriggerName);
@@ -101,7 +116,7 @@ class EventRunner {
 
   Task<> enforce_foreign_keys(std::vector<ReferenceChange> changes) {
     if (changes.empty()) co_return;
-    ForeignKeyEnforcer enforcer(session_, pass_ != nullptr ? &pass_->replaced_values : nullptr);
+    ForeignKeyEnforcer enforcer(session_, &replaced_values_);
     co_await run_hiding_row_values(
         session_, enforcer.enforce_changes(std::move(changes), events_.can_be_outdated));
   }
@@ -116,6 +131,8 @@ class EventRunner {
   StatementEvents events_;
   UniqueKeyVerifier own_verifier_;
   UniqueKeyVerifier& verifier_;
+  ReplacedValues own_replaced_values_;
+  ReplacedValues& replaced_values_;
   std::vector<AfterTriggers> modifications_;
   std::optional<RowKeyEvents> row_keys_;
 };

@@ -9,6 +9,9 @@
 #include "sql/plan/subquery_comparison.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/keyed_scan.h"
+#include "sql/planner/paging.h"
+#include "sql/planner/restrictions.h"
+#include "sql/planner/row_demand.h"
 
 namespace tessera {
 namespace {
@@ -62,6 +65,13 @@ struct LockedJoin {
   // The conditions of outer joins and the values for LATERAL, which a worker cannot evaluate again.
   ExpressionList outer_uses;
 };
+
+// Returns the rows of the only table of `select` in the order of its ORDER BY.
+Pipeline read_table_in_pages(BoundSelect& select, ExpressionUses uses, PlanningContext& context) {
+  Pipeline pipeline(build_scan(std::get<BoundTable>(select.source).relation, select.where));
+  read_in_pages(pipeline, list_sort_keys(select), std::move(uses), kMinLockedPageRowCount, context);
+  return pipeline;
+}
 
 bool has_unbatchable_call(const ExpressionPtr& expression) {
   SessionAccesses accesses;
@@ -153,7 +163,11 @@ Pipeline plan_locked_join(BoundSelect& select, RowLockPolicy policy, PlanningCon
   select.lock_policy.reset();
   const bool is_ordered =
       demand != RowDemand::kAllRows || !select.order_by.empty() || select.limit != nullptr;
-  Pipeline pipeline = plan_query_joins(select, list_uses(values), context, demand);
+  const bool is_paged = std::holds_alternative<BoundTable>(select.source) &&
+                        (!select.where || is_movable(*select.where)) &&
+                        derive_limit_demand(select, demand) == RowDemand::kFewRows;
+  Pipeline pipeline = is_paged ? read_table_in_pages(select, list_uses(values), context)
+                               : plan_query_joins(select, list_uses(values), context, demand);
   pipeline.project_rows(std::move(values));
   pipeline.gather_rows();
   for (ExpressionPtr& output : select.outputs) output = map_columns(output);
@@ -161,7 +175,7 @@ Pipeline plan_locked_join(BoundSelect& select, RowLockPolicy policy, PlanningCon
   for (const BoundSortKey& key : select.order_by) {
     sort.keys.push_back({select.outputs[key.output_index], key.is_descending, key.is_nulls_first});
   }
-  if (!sort.keys.empty()) pipeline.add_operator(std::move(sort));
+  if (!sort.keys.empty() && !is_paged) pipeline.add_operator(std::move(sort));
   if (calls_before_lock) {
     for (ExpressionPtr& column : locked_columns) column = map_columns(column);
     evaluate_calls_before_lock(select.outputs, locked_columns, columns, pipeline);

@@ -8,6 +8,9 @@
 // When and how a query reads a table with a PagedReadNode.
 namespace tessera {
 
+// The first page of a locking query has room for the rows that other consumers of a queue hold.
+inline constexpr uint32_t kMinLockedPageRowCount = 64;
+
 // Whether `select` has a LIMIT that is not known to be large.
 bool has_small_limit(const BoundSelect& select);
 

@@ -25,8 +25,6 @@ namespace {
 
 using Location = Pipeline::Location;
 
-// The first page of a locking query has room for the rows that other consumers of a queue hold.
-constexpr uint32_t kMinLockedPageRowCount = 64;
 constexpr uint32_t kMinCursorPageRowCount = 128;
 
 [[noreturn]] void throw_unsupported_locking(std::string_view construct) {

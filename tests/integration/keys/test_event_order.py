@@ -114,3 +114,13 @@ def test_check_of_updated_row_precedes_trigger(check_sql_case):
 def test_check_of_replaced_row_precedes_trigger(check_sql_case):
     """CON-3: the deferred check of a deleted row ignores a later row with the same value."""
     check_sql_case()
+
+
+def test_early_key_check_hides_cascade(check_sql_case):
+    """CON-3: a row's key is checked after the cascades of the earlier rows."""
+    check_sql_case()
+
+
+def test_check_of_deleted_row_finds_later_row(check_sql_case):
+    """CON-3: a row that a trigger has deleted is not checked, even if a later one has its value."""
+    check_sql_case()

@@ -1,9 +1,11 @@
 """LOCK-2: with SKIP LOCKED and NOWAIT, the calls of the select list precede each row's lock."""
 
+import re
+
 import pytest
 
 from harness.concurrency import start_thread, wait_until
-from harness.promises import check_equal
+from harness.promises import check_equal, check_promise
 from harness.statements import fetch_value
 
 
@@ -24,3 +26,20 @@ def test_call_waits_for_row_holder(database, policy):
     wait_until(lambda: result.done() or fetch_value(monitor, wait_query))
     holder.execute("COMMIT")
     check_equal(result.result().fetchall(), [(1, 5), (2, 0)])
+
+
+def test_queue_query_reads_only_first_rows(database):
+    database.run_script("""
+        CREATE TABLE jobs (id int PRIMARY KEY, state int);
+        SELECT create_distributed_table('jobs', 'id');
+        INSERT INTO jobs SELECT generate_series(1, 20000), 0""")
+    holder, reader = (database.open_connection() for _ in range(2))
+    query = ("SELECT id, pg_sleep(0) FROM jobs WHERE state = 0 ORDER BY id LIMIT {}"
+             " FOR UPDATE SKIP LOCKED")
+    plan = reader.execute("EXPLAIN ANALYZE " + query.format(1)).fetchall()
+    row_counts = [int(count) for line, in plan
+                  for count in re.findall(r"Gather.*actual.*?rows=(\d+)", line)]
+    check_promise(max(row_counts) < 5000, f"expected a page of rows; got {row_counts}")
+    holder.execute("BEGIN")
+    holder.execute(query.format(300))
+    check_equal([row[0] for row in reader.execute(query.format(2))], [301, 302])

@@ -166,12 +166,12 @@ Task<const Row*> find_unreferenced_value(KeyStatements& statements, const Foreig
   co_return nullptr;
 }
 
-bool is_check(const ReferenceChange& change) {
+}  // namespace
+
+bool is_key_check(const ReferenceChange& change) {
   const ReferentialAction action = get_referential_action(change);
   return action == ReferentialAction::kRestrict || action == ReferentialAction::kNoAction;
 }
-
-}  // namespace
 
 uint32_t get_referencing_table_oid(const ReferenceChange& change) {
   const RelationDescriptor& relation = *change.relation;
@@ -207,7 +207,7 @@ Task<> ForeignKeyEnforcer::enforce_changes(std::vector<ReferenceChange> changes,
 }
 
 Task<bool> ForeignKeyEnforcer::try_check(ReferenceChange& change) {
-  if (!is_check(change)) co_return false;
+  if (!is_key_check(change)) co_return false;
   bool is_passed = true;
   // Each set is read, because a check also takes the locks of relocated rows.
   for (ValueSetReader reader(change); co_await reader.load_next_set();) {
@@ -264,7 +264,7 @@ Task<> ForeignKeyEnforcer::enforce_first_changes() {
              return predicate(change) && is_in_group(change);
            });
   };
-  if (!has_change(is_check) || !has_change([](const ReferenceChange& change) {
+  if (!has_change(is_key_check) || !has_change([](const ReferenceChange& change) {
         return get_referential_action(change) == ReferentialAction::kCascade;
       })) {
     co_return co_await enforce_change(std::move(group.front()));
@@ -294,7 +294,7 @@ Task<> ForeignKeyEnforcer::enforce_first_changes() {
 Task<> ForeignKeyEnforcer::enforce_in_row_order(std::span<const ReferenceChange> changes,
                                                 std::span<const Row> values) {
   for (const ReferenceChange& change : changes) {
-    if (values.size() == 1 || !is_check(change)) continue;
+    if (values.size() == 1 || !is_key_check(change)) continue;
     KeyStatements statements = create_statements(session_, change);
     if (co_await statements.find_referenced_value(values) == nullptr) continue;
     co_await enforce_in_row_order(changes, values.first(values.size() / 2));
@@ -312,7 +312,7 @@ Task<> ForeignKeyEnforcer::enforce_in_row_order(std::span<const ReferenceChange>
 
 Task<> ForeignKeyEnforcer::enforce_change(ReferenceChange change) {
   for (ValueSetReader reader(change); co_await reader.load_next_set();) {
-    if (!is_check(change)) {
+    if (!is_key_check(change)) {
       co_await run_action(change, get_referential_action(change));
       continue;
     }
@@ -353,6 +353,22 @@ Task<> ForeignKeyEnforcer::run_check(const ReferenceChange& change) {
   first_violation_ = std::move(violation);
 }
 
+Task<bool> ForeignKeyEnforcer::has_replaced_rows(const ReferenceChange& change,
+                                                 std::span<const Row> values) {
+  if (replaced_values_ == nullptr || session_.catalog.has_changed_entry(*change.relation))
+    co_return false;
+  if (const uint32_t command_id = replaced_values_->command_id; command_id != 0) {
+    KeyStatements statements = create_statements(session_, change);
+    if (!co_await statements.has_unchanged_row(values, command_id)) co_return true;
+  }
+  if (replaced_values_->primary_key.empty()) co_return false;
+  std::vector<DataType> types;
+  for (const uint32_t index : change.relation->primary_key)
+    types.push_back(change.relation->columns[index].type);
+  KeyStatements statements(session_, change.relation->oid, change.get_key(), std::move(types));
+  co_return !co_await statements.has_primary_key(replaced_values_->primary_key);
+}
+
 Task<std::unique_ptr<ForeignKeyEnforcer::Violation>> ForeignKeyEnforcer::find_violation(
     const ReferenceChange& change) {
   KeyStatements statements = create_statements(session_, change);
@@ -366,8 +382,7 @@ Task<std::unique_ptr<ForeignKeyEnforcer::Violation>> ForeignKeyEnforcer::find_vi
       return get_position(change, value) == ReferenceChange::kRelocatedPosition;
     });
     if (values.empty()) co_return nullptr;
-    if (replaced_values_ != nullptr && !session_.catalog.has_changed_entry(*change.relation) &&
-        !co_await statements.has_unchanged_row(values, replaced_values_->command_id)) {
+    if (co_await has_replaced_rows(change, values)) {
       replaced_values_->changes.push_back(change);
       co_return nullptr;
     }

@@ -16,12 +16,16 @@ struct SessionContext;
 // Returns the table that has the foreign key of `change`.
 uint32_t get_referencing_table_oid(const ReferenceChange& change);
 ReferentialAction get_referential_action(const ReferenceChange& change);
+// Whether `change` has NO ACTION or RESTRICT, or is a kReferencingWrite.
+bool is_key_check(const ReferenceChange& change);
 
-// PostgreSQL checks a row version, and a later write of the row queues another check. So a deferred
-// check must not fail for rows that have been written again, while a trigger can still follow.
+// PostgreSQL checks a row version, and a later write of the row queues another check. So a
+// check must not fail for rows that have been deleted or written again, while a trigger can still follow.
 struct ReplacedValues {
-  // The first command after the statements of the checks.
+  // For deferred checks, the first command after their statements. Otherwise 0.
   uint32_t command_id = 0;
+  // If the checks are those of one row among several, its primary key. Otherwise empty.
+  Row primary_key;
   // The values without a referenced row that only such rows can have. The caller checks them later.
   std::vector<ReferenceChange> changes;
 };
@@ -60,6 +64,8 @@ class ForeignKeyEnforcer {
   // Throws the violation of a referenced key, and records that of a referencing value.
   Task<> run_check(const ReferenceChange& change);
   Task<std::unique_ptr<Violation>> find_violation(const ReferenceChange& change);
+  // `values` are those of `change` without a referenced row.
+  Task<bool> has_replaced_rows(const ReferenceChange& change, std::span<const Row> values);
 
   SessionContext& session_;
   ReplacedValues* const replaced_values_;

@@ -157,6 +157,12 @@ Task<bool> KeyStatements::has_unchanged_row(std::span<const Row> values, uint32_
   co_return !found.empty();
 }
 
+Task<bool> KeyStatements::has_primary_key(const Row& primary_key) {
+  const std::vector<Row> rows = co_await run_statement(Kind::kFindPrimaryKey, Form::kSingle,
+                                                       primary_key, IsolationLevel::kReadCommitted);
+  co_return !rows.empty();
+}
+
 Task<> KeyStatements::run_action(std::span<const Row> values, bool is_update,
                                  bool has_old_snapshot) {
   if (has_old_snapshot) {
@@ -320,6 +326,15 @@ std::string KeyStatements::format_match(const RelationDescriptor& table,
 
 std::string KeyStatements::format_statement(Kind kind, Form form) const {
   if (kind == Kind::kValidate) return format_validation();
+  if (kind == Kind::kFindPrimaryKey) {
+    std::vector<std::string> conditions;
+    for (const uint32_t index : table_->primary_key) {
+      conditions.push_back(
+          fmt::format("{} = {}", quote_column(*table_, index), format_operand(conditions.size(), form)));
+    }
+    return fmt::format("SELECT 0 FROM {} WHERE {} FOR KEY SHARE", quote_table(*table_),
+                       absl::StrJoin(conditions, " AND "));
+  }
   if (kind == Kind::kDeleteAction || kind == Kind::kUpdateAction) {
     return format_action(kind == Kind::kUpdateAction, form);
   }

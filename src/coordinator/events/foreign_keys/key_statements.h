@@ -37,6 +37,8 @@ class KeyStatements {
   Task<bool> has_written_row(const Row& value);
   // Whether a row has had one of `values` without any write since before `command_id`.
   Task<bool> has_unchanged_row(std::span<const Row> values, uint32_t command_id);
+  // Whether the table has such a row. The `value_types` are those of its primary key.
+  Task<bool> has_primary_key(const Row& primary_key);
   // Runs CASCADE, SET NULL or SET DEFAULT. For an update, each value ends with the new columns.
   // With `has_old_snapshot`, throws 40001 if the action would miss a newer row.
   Task<> run_action(std::span<const Row> values, bool is_update, bool has_old_snapshot);
@@ -56,6 +58,7 @@ class KeyStatements {
     kLockReferenced,
     kFindReferencing,
     kFindStored,
+    kFindPrimaryKey,
     kLockReferencing,
     kDeleteAction,
     kUpdateAction,
