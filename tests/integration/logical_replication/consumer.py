@@ -14,6 +14,12 @@ SCHEMA = """
     CREATE PUBLICATION changes FOR ALL TABLES"""
 
 
+def fetch_slot_column(session, column):
+    return session.fetch_value(
+        f"SELECT {column} FROM pg_replication_slots WHERE database = current_database()"
+    )
+
+
 def format_lsn(lsn):
     return "%X/%X" % divmod(lsn, 1 << 32)
 

@@ -7,13 +7,7 @@ from harness.concurrency import wait_until
 from harness.postgres_server import POSTGRES_BINARY_DIRECTORY
 from harness.programs import run_program
 from harness.promises import check_equal
-from integration.logical_replication.consumer import SCHEMA, Consumer, format_lsn
-
-
-def fetch_slot_column(session, column):
-    return session.fetch_value(
-        f"SELECT {column} FROM pg_replication_slots WHERE database = current_database()"
-    )
+from integration.logical_replication.consumer import SCHEMA, Consumer, fetch_slot_column, format_lsn
 
 
 def test_publication_commands(check_sql_case):

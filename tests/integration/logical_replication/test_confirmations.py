@@ -2,16 +2,13 @@
 
 from harness.concurrency import wait_until
 from harness.promises import check_equal
-from integration.logical_replication.consumer import Consumer, format_lsn
+from integration.logical_replication.consumer import Consumer, fetch_slot_column, format_lsn
 
 
-def confirm_and_disconnect(session, consumer, lsn):
-    """Returns after the slot has saved `lsn` and is free."""
-    query = "SELECT {} FROM pg_replication_slots WHERE database = current_database()"
+def confirm_lsn(session, consumer, lsn):
+    """Returns after the slot has saved `lsn`."""
     consumer.cursor.send_feedback(flush_lsn=lsn, force=True)
-    wait_until(lambda: session.fetch_value(query.format("confirmed_flush_lsn")) == format_lsn(lsn))
-    consumer.connection.close()
-    wait_until(lambda: not session.fetch_value(query.format("active")))
+    wait_until(lambda: fetch_slot_column(session, "confirmed_flush_lsn") == format_lsn(lsn))
 
 
 def test_resumed_begin_confirms_no_row(database, session):
@@ -24,7 +21,9 @@ def test_resumed_begin_confirms_no_row(database, session):
         consumer = Consumer(database)
         consumer.start_stream(lsn)
         lsn = consumer.read_message().data_start + 1
-        confirm_and_disconnect(session, consumer, lsn)
+        confirm_lsn(session, consumer, lsn)
+        consumer.connection.close()
+        wait_until(lambda: not fetch_slot_column(session, "active"))
     consumer = Consumer(database)
     consumer.start_stream(lsn)
     check_equal([change[0] for change in consumer.read_transaction()], ["D", "D"])
@@ -35,6 +34,7 @@ def test_blocked_stream_saves_confirmation(session, consumer):
     session.run_query("ALTER TABLE items ADD body text; DELETE FROM items")
     session.run_query("INSERT INTO items SELECT generate_series(1, 40), 0, repeat('x', 1 << 20)")
     consumer.read_transaction()
-    # The large transaction has begun, and exceeds the socket's buffers.
-    consumer.read_message()
-    confirm_and_disconnect(session, consumer, consumer.end_lsn)
+    # The large transaction exceeds the socket's buffers, which are full after a few saves.
+    first_lsn = consumer.read_message().data_start
+    for lsn in range(first_lsn - 2, first_lsn + 1):
+        confirm_lsn(session, consumer, lsn)

@@ -8,6 +8,7 @@
 #include "changes/change_messages.pb.h"
 #include "coordinator/logical/lsn.h"
 #include "metadata/heartbeat.pb.h"
+#include "rpc/rpc_node.h"
 #include "simulation/cluster/scenario_cluster.h"
 #include "simulation/cluster/subscriber.h"
 
@@ -151,6 +152,56 @@ TEST_F(ChangeStream, CommitFollowsOneWhoseCoordinatorIsCutOffFromItsWorker) {
   };
   expect_equal_copy();
   EXPECT_EQ(subscriber_.transaction_count, 2);
+}
+
+TEST_F(ChangeStream, SlotCreationTakesFewRoundsDespiteAWallClockThatIsAhead) {
+  subscriber_.is_paused = true;
+  run_statement("CREATE TABLE others (id int)");
+  first_.primary->shift_wall_clock(1h);
+  Subscriber other_subscriber(cluster_, "others");
+  const Duration start_time = simulator_.get_elapsed_time();
+  simulator_.run_task(client_.get_loop(), other_subscriber.start_subscription(client_));
+  EXPECT_LT(simulator_.get_elapsed_time() - start_time, 1s);
+  simulator_.crash_all_processes();
+}
+
+// Counts the responses to `request` without changes, until one has the error 72000.
+Task<> count_empty_batches(RpcPeer& worker, proto::ChangeBatchRequest request, int& empty_count) {
+  while (true) {
+    const auto result = co_await worker.call_method<proto::ChangeBatch>(request);
+    if (result.error && result.error->sqlstate == SqlState::kSnapshotTooOld) co_return;
+    if (!result.error && result.response.changes().empty()) ++empty_count;
+  }
+}
+
+TEST_F(ChangeStream, ReadDuringTheInvalidationOfTheLastSlotOmitsNoChange) {
+  std::optional<proto::ChangeBatchRequest> request;
+  cluster_.tap.add_listener([&](const TappedFrame& frame) {
+    const auto sent = frame.parse_request<proto::ChangeBatchRequest>();
+    if (!sent || &frame.target != first_.primary) return;
+    if (!request) request = *sent;
+    request->set_last_timestamp(sent->last_timestamp());
+  });
+  simulator_.run_for(1s);
+  run_statement(make_deposit(first_));
+  expect_equal_copy();
+  subscriber_.is_paused = true;
+  SimulatedProcess& process = simulator_.add_process("reader");
+  RpcServer& server = process.own_object(create_rpc_server(process, "", "tessera"));
+  RpcPeer& worker = server.get_node(0).get_peer(first_.primary->get_name() + ":1", 0);
+  bool is_checking_lag = false;
+  cluster_.tap.add_listener([&](const TappedFrame& frame) {
+    is_checking_lag |= frame.is_request<proto::ChangeRetentionNotice>();
+  });
+  for (auto& node : cluster_.workers) node.process.shift_wall_clock(48h);
+  ASSERT_TRUE(simulator_.run_until([&] { return is_checking_lag; }));
+  int empty_count = 0;
+  for (int count = 0; count < 200; ++count)
+    process.get_loop(0).spawn_task(count_empty_batches(worker, *request, empty_count));
+  simulator_.run_for(100ms);
+  EXPECT_EQ(cluster_.run_with_retries("SELECT wal_status FROM pg_replication_slots"), "lost");
+  EXPECT_EQ(empty_count, 0);
+  simulator_.crash_all_processes();
 }
 
 TEST(Lsn, KeepsThePositionOfAnEarlierRelease) {
