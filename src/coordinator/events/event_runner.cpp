@@ -24,8 +24,8 @@ class EventRunner {
         events_(std::move(events)),
         own_verifier_(session),
         verifier_(pass != nullptr ? pass->unique_keys : own_verifier_),
- replaced_values_(pass != nullptr ? pass->replaced_values : own_replaced_values_) {
- replaced_values_.primary_key.clear();
+        replaced_values_(pass != nullptr ? pass->replaced_values : own_replaced_values_) {
+    replaced_values_.primary_key.clear();
     for (const TriggerEvents& modification : events_.trigger_events) {
       modifications_.emplace_back(session, modification,
                                   groups.empty() ? nullptr : groups[modifications_.size()].get());
@@ -70,8 +70,8 @@ class EventRunner {
   }
 
   // A check that passes before the triggers also passes between them, because any statement of a
-  // trigger checks its own changes. So only the other checks run row by row. An action's changes are
-  // checked only after the statement's events, so it keeps all checks in their positions.
+  // trigger checks its own changes. So only the other checks run row by row. An action's changes
+  // are checked only after the statement's events, so it keeps all checks in their positions.
   Task<> divide_keys() {
     if (pass_ == nullptr) {
       for (DeferrableKeyWrites& keys : events_.deferrable_keys)

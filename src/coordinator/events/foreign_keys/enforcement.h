@@ -20,7 +20,8 @@ ReferentialAction get_referential_action(const ReferenceChange& change);
 bool is_key_check(const ReferenceChange& change);
 
 // PostgreSQL checks a row version, and a later write of the row queues another check. So a
-// check must not fail for rows that have been deleted or written again, while a trigger can still follow.
+// check must not fail for rows that have been deleted or written again, while a trigger can still
+// follow.
 struct ReplacedValues {
   // For deferred checks, the first command after their statements. Otherwise 0.
   uint32_t command_id = 0;

@@ -329,8 +329,8 @@ std::string KeyStatements::format_statement(Kind kind, Form form) const {
   if (kind == Kind::kFindPrimaryKey) {
     std::vector<std::string> conditions;
     for (const uint32_t index : table_->primary_key) {
-      conditions.push_back(
-          fmt::format("{} = {}", quote_column(*table_, index), format_operand(conditions.size(), form)));
+      conditions.push_back(fmt::format("{} = {}", quote_column(*table_, index),
+                                       format_operand(conditions.size(), form)));
     }
     return fmt::format("SELECT 0 FROM {} WHERE {} FOR KEY SHARE", quote_table(*table_),
                        absl::StrJoin(conditions, " AND "));
