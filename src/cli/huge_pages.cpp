@@ -8,6 +8,8 @@
 
 #include <algorithm>
 #include <array>
+#include <fstream>
+#include <string>
 #include <utility>
 
 #include "cli/allocator_values.h"
@@ -96,7 +98,15 @@ void set_huge_pages_enabled(bool is_enabled) {
   prctl(PR_SET_THP_DISABLE, is_enabled ? 0 : 1, 0, 0, 0);
 }
 
-bool are_huge_pages_enabled() { return prctl(PR_GET_THP_DISABLE, 0, 0, 0, 0) == 0; }
+bool are_huge_pages_enabled() {
+  // MADV_COLLAPSE ignores the host's setting.
+  static const bool kIsDisabledOnHost = [] {
+    std::string modes;
+    std::getline(std::ifstream("/sys/kernel/mm/transparent_hugepage/enabled"), modes);
+    return modes.find("[never]") != std::string::npos;
+  }();
+  return !kIsDisabledOnHost && prctl(PR_GET_THP_DISABLE, 0, 0, 0, 0) == 0;
+}
 
 void start_using_huge_pages(Runtime& runtime, size_t min_resident_size) {
   for (size_t index = 0; index < runtime.get_loop_count(); ++index) {

@@ -208,8 +208,12 @@ class EtcdStore final : public MetadataStore {
   // Follows etcd's maintenance guide: compacts, defragments each member and deactivates the alarms.
   void reclaim_space() {
     spdlog::warn("etcd has raised its NOSPACE alarm; compacting and defragmenting it");
-    const int64_t revision = get_revision(call_gateway("/v3/maintenance/status", Json::object()));
+    // `physical` waits only on the member that gets the request, and only for a new revision. So
+    // each member compacts one revision further than the previous one.
+    int64_t revision =
+        get_revision(call_gateway("/v3/maintenance/status", Json::object())) - std::ssize(members_);
     for (const Member& member : members_) {
+      revision = std::max<int64_t>(revision + 1, 1);
       try {
         HttpClient client(member.address, maintenance_timeout_, tls_context_);
         post_request(client, kCompactionPath,

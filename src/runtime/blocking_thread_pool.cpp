@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <system_error>
 #include <utility>
 
 #include "common/check.h"
@@ -20,6 +21,11 @@ BlockingThreadPool::BlockingThreadPool(std::string thread_name, size_t max_threa
   TESSERA_CHECK(max_thread_count > 0, "max_thread_count of pool {} is 0", thread_name_);
 }
 
+void BlockingThreadPool::start_first_thread() {
+  const std::lock_guard lock(mutex_);
+  if (threads_.empty()) threads_.emplace_back([this] { run_thread(); });
+}
+
 void BlockingThreadPool::submit_callback(Callback callback) {
   {
     const std::lock_guard lock(mutex_);
@@ -27,7 +33,11 @@ void BlockingThreadPool::submit_callback(Callback callback) {
     ++unfinished_count_;
     callbacks_.push_back(std::move(callback));
     if (callbacks_.size() > idle_thread_count_ && threads_.size() < max_thread_count_) {
-      threads_.emplace_back([this] { run_thread(); });
+      try {
+        threads_.emplace_back([this] { run_thread(); });
+      } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
+        // At pids.max or RLIMIT_NPROC, the existing threads run the callback.
+      }
     }
   }
   condition_.notify_one();

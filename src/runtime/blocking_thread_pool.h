@@ -24,6 +24,9 @@ class BlockingThreadPool {
                      ThreadPriority priority = ThreadPriority::kNormal);
   ~BlockingThreadPool() { stop_threads(); }
 
+  // Call it at the start of a process. Otherwise the system can refuse the first thread later, and
+  // the callbacks then wait until another submit_callback gets one.
+  void start_first_thread();
   // Thread-safe. Does nothing after stop_threads.
   void submit_callback(Callback callback);
   // Waits for the running callbacks and drops the queued ones.

@@ -102,11 +102,16 @@ void LoopThread::carry_loop() {
   set_alternate_stack(stack_, kStackSize);
   carrier_id_ = gettid();
   pthread_getcpuclockid(pthread_self(), &carrier_clock_);
-  start_standby();
+  bool has_standby = try_start_standby();
   while (true) {
     switch_stack(carrier_registers_, loop_registers_);
     Computation* computation = computation_;
     if (computation == nullptr) break;
+    // Without a standby, a long computation stalls the loop.
+    if (!has_standby) {
+      join_exited_threads();
+      has_standby = try_start_standby();
+    }
     const LoopClaim claim{&running_id_, ++computation_count_};
     claim.release_loop();
     claim.run_computation(*computation);
@@ -120,7 +125,7 @@ void LoopThread::carry_loop() {
   if (standby_id_ != 0) tgkill(getpid(), standby_id_, kWakeSignal);
 }
 
-void LoopThread::start_standby() {
+bool LoopThread::try_start_standby() {
   const std::lock_guard lock(mutex_);
   ++thread_count_;
   const auto run_thread = [](void* argument) -> void* {
@@ -133,7 +138,10 @@ void LoopThread::start_standby() {
   };
   pthread_t thread{};
   const int error_number = pthread_create(&thread, nullptr, run_thread, this);
-  TESSERA_CHECK(error_number == 0, "could not start a thread: errno {}", error_number);
+  TESSERA_CHECK(error_number == 0 || error_number == EAGAIN, "could not start a thread: errno {}",
+                error_number);
+  if (error_number != 0) --thread_count_;
+  return error_number == 0;
 }
 
 void LoopThread::join_exited_threads() {

@@ -41,7 +41,8 @@ class LoopThread {
 
  private:
   static void enter_body(LoopThread* self, const absl::FunctionRef<void()>* body);
-  void start_standby();
+  // Returns false if the system refuses another thread.
+  bool try_start_standby();
   void run_standby();
   void join_exited_threads();
   // Returns true when this thread has taken the loop from the carrier, or false if the body ended.
@@ -68,7 +69,7 @@ class LoopThread {
   // Guards the members below it.
   std::mutex mutex_;
   std::condition_variable thread_ended_;
-  // The threads that start_standby has created and that still use this object.
+  // The threads that try_start_standby has created and that still use this object.
   std::atomic<size_t> thread_count_ = 0;
   // The others. A thread that freed its own stack would hold a lock that pthread_create needs, at a
   // low priority.

@@ -107,6 +107,8 @@ class EpollRuntime : public ProcessRuntime {
   }
 
   void run_loops() override {
+    for (BlockingThreadPool& pool : pools_) pool.start_first_thread();
+    handshake_pool_.start_first_thread();
     std::vector<std::thread> threads;
     threads.reserve(loops_.size());
     for (size_t index = 0; index < get_loop_count(); ++index) {

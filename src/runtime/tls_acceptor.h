@@ -37,7 +37,9 @@ class TlsAcceptor {
 
   TlsAcceptor(std::shared_ptr<const TlsContext> context, size_t thread_count)
       : context_(std::move(context)),
-        pool_("pool-login", thread_count, ThreadPriority::kBackground) {}
+        pool_("pool-login", thread_count, ThreadPriority::kBackground) {
+    pool_.start_first_thread();
+  }
 
  private:
   const std::shared_ptr<const TlsContext> context_;

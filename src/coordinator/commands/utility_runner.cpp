@@ -168,13 +168,15 @@ Task<> UtilityRunner::declare_cursor(Portal& portal, const ast::DeclareCursorSta
                    "UPDATE together with WITH HOLD");
   }
   session_.cursors.check_name_is_unused(statement.name);
-  auto cursor = std::make_shared<Cursor>(statement, create_cursor_spool(session_));
+  auto cursor =
+      std::make_shared<Cursor>(statement, create_cursor_spool(session_), session_.memory_account);
   cursor->uses_snapshot_types =
       !statement.is_holdable && session_.system_catalog.is_dump_transaction();
   cursor->source = std::make_shared<Portal>(
       Portal{.statement = std::make_shared<PreparedStatement>(*portal.statement),
              .parameters = portal.parameters,
              .composite_parameters = portal.composite_parameters});
+  charge_portal(*cursor->source, session_.memory_account);
   portals_.attach_to_savepoint(*cursor->source);
   if (plan.takes_locks || plan.has_session_calls) {
     // FETCH makes the calls with its own role. It locks the rows, and skips those that the

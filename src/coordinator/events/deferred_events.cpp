@@ -1,5 +1,7 @@
 #include "coordinator/events/deferred_events.h"
 
+#include <set>
+
 #include "catalog/table_indexes.h"
 #include "catalog/triggers.h"
 #include "coordinator/events/deferrable_keys.h"
@@ -15,8 +17,8 @@
 namespace tessera {
 namespace {
 
-// Fewer bytes of deferred rows are not worth a file.
-constexpr size_t kMinSpilledRowSize = size_t{256} << 10;
+// Fewer bytes of deferred rows are not worth a write.
+constexpr size_t kMinSpilledRowSize = 512;
 
 [[noreturn]] void throw_not_deferrable(std::string_view name) {
   throw SqlError(SqlState::kWrongObjectType, R"(constraint "{}" is not deferrable)", name);
@@ -98,6 +100,9 @@ std::optional<DeferrableKeyWrites> rebind_keys(DeferrableKeyWrites keys, Descrip
 }
 
 }  // namespace
+
+DeferredEvents::DeferredEvents(SessionContext& session)
+    : session_(session), charge_(session.memory_account) {}
 
 const std::shared_ptr<SpillFile>& DeferredEvents::open_key_file() {
   if (!file_) {
@@ -186,9 +191,13 @@ Task<std::shared_ptr<const StatementEvents>> DeferredEvents::take_triggers(
     changed_rows->trigger_events.push_back(
         {.triggers = modification.triggers, .rows = modification.rows});
     if (!modification.rows) continue;
+    modification.rows->close_last_block();
     if (const size_t size = modification.rows->get_memory_size();
-        size > kMinSpilledRowSize && get_memory_size() + size > kMaxPendingKeySize)
+        size > kMinSpilledRowSize && get_memory_size() + size > kMaxPendingKeySize) {
+      // A file for each statement would use up the file descriptors.
+      modification.rows->replace_file(open_key_file());
       co_await modification.rows->write_blocks();
+    }
     byte_count += sizeof(RowSpool) + modification.rows->get_memory_size();
   }
   open_key_indexes_.clear();
@@ -225,6 +234,8 @@ void DeferredEvents::add_event(Constraint constraint,
                                  kDefaultStatementMemoryLimit))
         .with_hint("Run SET CONSTRAINTS ALL IMMEDIATE first, or use several transactions.");
   }
+  // The allocator and the spare capacity of `events_` add about as much again.
+  charge_.set_size(2 * byte_count);
   events_.push_back({std::move(constraint), std::move(changed_rows), byte_count,
                      session_.transaction.get_distributed_transaction().get_savepoint_id()});
 }
@@ -234,7 +245,12 @@ Task<> DeferredEvents::set_constraints(const ast::SetConstraintsStatement& state
     modes_.set_all_modes(statement.is_deferred);
   } else {
     const std::vector<DescriptorPtr> entries = co_await session_.catalog.list_entries();
+    std::set<std::pair<std::string_view, std::string_view>> resolved_names;
+    TimeSlice time_slice(session_.loop.event_loop);
     for (const ast::TableName& name : statement.constraints) {
+      if (!resolved_names.emplace(name.schema, name.name).second) continue;
+      co_await time_slice.yield_if_expired();
+      session_.transaction.throw_if_canceled();
       const std::vector<uint32_t> oids =
           co_await resolve_constraint(session_, entries, name, statement.is_deferred);
       for (const uint32_t oid : oids) modes_.set_mode(oid, statement.is_deferred);
@@ -363,6 +379,7 @@ void DeferredEvents::restore_mark(const Mark& mark) {
     events_[started_indexes_.back()].state = Event::State::kPending;
   if (mark.event_count < events_.size()) {
     events_.resize(mark.event_count);
+    charge_.shrink_to(2 * get_memory_size());
     open_key_indexes_.clear();
   }
   modes_.restore_mark(mark.modes);
@@ -374,6 +391,7 @@ void DeferredEvents::end_transaction() {
   started_indexes_ = std::vector<size_t>();
   open_key_indexes_.clear();
   file_.reset();
+  charge_.shrink_to(0);
 }
 
 }  // namespace tessera

@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "common/memory_account.h"
 #include "coordinator/events/constraint_modes.h"
 #include "coordinator/schema/catalog/descriptor_cache.h"
 #include "sql/parser/ast_constraint.h"
@@ -26,7 +27,7 @@ class DeferredEvents {
     size_t modes = 0;
   };
 
-  explicit DeferredEvents(SessionContext& session) : session_(session) {}
+  explicit DeferredEvents(SessionContext& session);
 
   [[nodiscard]] bool has_events() const { return events_.size() > started_indexes_.size(); }
   // Throws 55006, naming `command`, if a change of `table` awaits a foreign key check or a trigger.
@@ -47,7 +48,7 @@ class DeferredEvents {
   void restore_mark(const Mark& mark);
   void release_mark(const Mark& mark) { modes_.release_mark(mark.modes); }
 
-  // Returns the transaction's temporary file for keys that await a check.
+  // Returns the transaction's temporary file for the keys and rows of its events.
   const std::shared_ptr<SpillFile>& open_key_file();
 
  private:
@@ -99,6 +100,7 @@ class DeferredEvents {
   // rollback can then leave some of them, which is harmless.
   std::map<uint32_t, size_t> open_key_indexes_;
   std::shared_ptr<SpillFile> file_;
+  AccountCharge charge_;
 };
 
 }  // namespace tessera

@@ -29,6 +29,8 @@ class FetchedRows final : public StatementExecution {
          --remaining_count_, next_index_ += step_) {
       std::ranges::copy(reader_->get_row(next_index_), batch.append_row().begin());
     }
+    // The cursor can stay open for long.
+    if (!reader_->has_row(next_index_)) reader_->release_rows();
     co_return remaining_count_ > 0;
   }
   [[nodiscard]] uint64_t get_affected_row_count() const override { return row_count_; }
@@ -43,11 +45,18 @@ class FetchedRows final : public StatementExecution {
 
 }  // namespace
 
+void Cursor::set_columns(std::vector<ResultColumn> columns) {
+  charge_.set_size(sizeof(Cursor) + sizeof(RowSpool) + sizeof(SpoolReader) +
+                   columns.size() * sizeof(ResultColumn));
+  columns_ = std::move(columns);
+  for (const ResultColumn& column : columns_) add_type_reference(column.type.id, record_types_);
+}
+
 void Cursor::append_rows(const RowBatch& batch) {
   for (size_t index = 0; index < batch.get_row_count(); ++index) {
     rows_->append_row(batch.get_row(index));
   }
-  rows_->close_block();
+  rows_->close_last_block();
 }
 
 size_t Cursor::count_missing_rows(const ast::FetchStatement& fetch) const {

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/memory_account.h"
 #include "sql/executor/spill/row_spool.h"
 #include "sql/executor/statement_execution.h"
 #include "sql/parser/ast.h"
@@ -19,13 +20,11 @@ struct Portal;
 // The rows of DECLARE that have been read from its query so far, and a position in them.
 class Cursor {
  public:
-  Cursor(const ast::DeclareCursorStatement& declaration, RowSpoolPtr rows)
-      : can_scroll_(declaration.can_scroll), rows_(std::move(rows)) {}
+  Cursor(const ast::DeclareCursorStatement& declaration, RowSpoolPtr rows,
+         std::shared_ptr<MemoryAccount> account)
+      : can_scroll_(declaration.can_scroll), rows_(std::move(rows)), charge_(std::move(account)) {}
 
-  void set_columns(std::vector<ResultColumn> columns) {
-    columns_ = std::move(columns);
-    for (const ResultColumn& column : columns_) add_type_reference(column.type.id, record_types_);
-  }
+  void set_columns(std::vector<ResultColumn> columns);
   void append_rows(const RowBatch& batch);
   [[nodiscard]] const std::vector<ResultColumn>& get_columns() const { return columns_; }
   [[nodiscard]] RowSpool& get_rows() const { return *rows_; }
@@ -54,6 +53,7 @@ class Cursor {
   // The one-based number of the current row: 0 before the first, and the count plus 1 after the
   // last.
   int64_t position_ = 0;
+  AccountCharge charge_;
 };
 
 // The open cursors of one session.

@@ -10,7 +10,6 @@ namespace {
 constexpr size_t kMissedHashCount = 4096;
 // One entry can have at most this fraction of the capacity.
 constexpr size_t kMinEntryCount = 16;
-constexpr size_t kPlanBytesPerTextByte = 64;
 
 uint64_t hash_key(const PlanCache::Key& key) {
   return XXH3_64bits_withSeed(key.text.data(), key.text.size(),
@@ -21,7 +20,7 @@ uint64_t hash_key(const PlanCache::Key& key) {
 size_t get_weight(const CompiledStatement& statement) {
   const size_t memory_size = statement.source->memory.byte_count + statement.plan_memory.byte_count;
   return PlanCache::kEntryWeight +
-         std::max(statement.source->text.size(), memory_size / kPlanBytesPerTextByte) +
+         std::max(statement.source->text.size(), memory_size / PlanCache::kPlanBytesPerTextByte) +
          statement.parameter_types.size() * sizeof(DataType);
 }
 

@@ -32,6 +32,7 @@ class PlanCache {
   // An entry weighs the size of its text, or more if its plan is unusually large, plus
   // kEntryWeight.
   static constexpr size_t kEntryWeight = 256;
+  static constexpr size_t kPlanBytesPerTextByte = 64;
   static constexpr size_t kDefaultCapacity = size_t{1} << 20;
 
   explicit PlanCache(size_t capacity = kDefaultCapacity);

@@ -65,6 +65,11 @@ struct Portal {
   // For EXPLAIN ANALYZE.
   PlanStatistics* statistics = nullptr;
   RetainedMemory parameter_memory{};
+  // Set by charge_portal.
+  std::unique_ptr<AccountCharge> account_charge{};
 };
+
+// Charges `account` for a portal that outlives its statement: a cursor's, or one with a name.
+void charge_portal(Portal& portal, std::shared_ptr<MemoryAccount> account);
 
 }  // namespace tessera

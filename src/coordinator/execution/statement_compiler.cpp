@@ -119,6 +119,15 @@ std::shared_ptr<const CompiledStatement> discard_plan(
 
 }  // namespace
 
+size_t get_uncharged_size(const CompiledStatement& compiled) {
+  const auto get_size = [](const RetainedMemory& memory) {
+    return memory.charge ? 0 : memory.byte_count;
+  };
+  const ParsedText& source = *compiled.source;
+  return sizeof(CompiledStatement) + get_size(compiled.plan_memory) +
+         get_size(source.memory) / std::max<size_t>(source.statements.size(), 1);
+}
+
 SqlError make_undefined_statement_error(std::string_view name) {
   return {SqlState::kInvalidSqlStatementName, R"(prepared statement "{}" does not exist)", name};
 }
@@ -507,7 +516,14 @@ Task<> StatementCompiler::restore_statement(PreparedStatement& statement) {
 void StatementCompiler::add_statement(std::string_view name, PreparedStatementPtr statement) {
   if (name.empty()) {
     unnamed_statement_ = std::move(statement);
-  } else if (!named_statements_.emplace(std::string(name), std::move(statement)).second) {
+    return;
+  }
+  // Thousands of sessions can share a plan of the cache.
+  const size_t plan_size =
+      statement->compiled.use_count() == 1 ? get_uncharged_size(*statement->compiled) : 0;
+  statement->account_charge = std::make_shared<AccountCharge>(
+      session_.memory_account, sizeof(PreparedStatement) + name.size() + plan_size);
+  if (!named_statements_.emplace(std::string(name), std::move(statement)).second) {
     throw SqlError(SqlState::kDuplicatePreparedStatement,
                    R"(prepared statement "{}" already exists)", name);
   }

@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "common/memory_account.h"
 #include "coordinator/execution/compiled_statement.h"
 #include "coordinator/state/session_context.h"
 #include "sql/planner/planner.h"
@@ -37,8 +38,14 @@ struct PreparedStatement {
   bool is_evicted = false;
   // In LoopContext::idle_statement_pool.
   std::shared_ptr<PoolCharge> idle_charge{};
+  // Set for a named statement that has a plan of its own.
+  std::shared_ptr<AccountCharge> account_charge{};
 };
 using PreparedStatementPtr = std::shared_ptr<PreparedStatement>;
+
+// Returns the memory of the syntax tree and the plan, unless they have their own charges. The
+// statements of one text divide its syntax tree equally.
+size_t get_uncharged_size(const CompiledStatement& compiled);
 
 // The settings that the meaning of a statement's text depends on.
 struct BindingSettings {

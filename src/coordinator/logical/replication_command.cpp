@@ -5,6 +5,7 @@
 #include <re2/re2.h>
 
 #include "common/sql_error.h"
+#include "coordinator/state/setting_definitions.h"
 
 namespace tessera {
 namespace {
@@ -36,13 +37,6 @@ class ReplicationCommandParser {
     consume_symbol(';');
     require_end();
     return command_;
-  }
-
-  std::vector<std::string> parse_identifiers() {
-    std::vector<std::string> names{parse_identifier()};
-    while (consume_symbol(',')) names.push_back(parse_identifier());
-    require_end();
-    return names;
   }
 
  private:
@@ -150,7 +144,9 @@ std::optional<ReplicationCommand> parse_replication_command(std::string_view tex
 }
 
 std::vector<std::string> parse_identifier_list(std::string_view text) {
-  return ReplicationCommandParser(text).parse_identifiers();
+  std::optional<std::vector<std::string>> names = split_identifiers(text, ',');
+  if (names && !names->empty()) return std::move(*names);
+  throw SqlError(SqlState::kSyntaxError, R"(invalid list of names: "{}")", text);
 }
 
 }  // namespace tessera

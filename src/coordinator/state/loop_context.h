@@ -40,6 +40,8 @@ struct CatalogState {
   uint32_t end_oid = 0;
   // The entries of recent listings, by their encoding.
   absl::flat_hash_map<std::string, DescriptorPtr> listed_entries;
+  // By role OID, the bytes that definitions have gained since their total size was last checked.
+  absl::flat_hash_map<uint32_t, size_t> unchecked_growth;
   NameScopeRegistry name_scopes;
   // When the map showed that the catalog's shard had lost its majority. Empty while it has one.
   std::optional<TimePoint> outage_start_time;
@@ -55,7 +57,8 @@ struct RoutineCache {
   // By the OID and the version of the catalog entry.
   absl::flat_hash_map<std::pair<uint32_t, uint64_t>, std::shared_ptr<procedural::CompiledRoutine>>
       routines;
-  size_t body_byte_count = 0;
+  // Of the bodies and their plans, as in PlanCache.
+  size_t total_weight = 0;
 };
 
 // What the sessions of one coordinator event loop share. Not thread-safe.

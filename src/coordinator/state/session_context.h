@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "common/memory_account.h"
 #include "coordinator/commands/copy/copy_ordinals.h"
 #include "coordinator/events/deferred_events.h"
 #include "coordinator/execution/cursor.h"
@@ -46,6 +47,8 @@ struct SessionContext final : SessionServices {
   LoopContext& loop;
   SessionClient& client;
   const int32_t process_id;
+  const std::shared_ptr<MemoryAccount> memory_account =
+      std::make_shared<MemoryAccount>(loop.get_memory_pool());
   SessionSettings settings;
   SessionTransaction transaction;
   SessionAccess access{*this};

@@ -269,6 +269,7 @@ def test_invalid_commands(database, session):
         f"{start} (": "42601",
         f"{start} (proto_version '1')": "22023",
         f"{start} (proto_version '1', publication_names 'missing')": "42704",
+        f"{start} (proto_version '1', publication_names 'not-created')": "42704",
         "IDENTIFY_SYSTEM": None,
     }
     sqlstates = {text: connection.try_query(text).sqlstate for text in expected_sqlstates}

@@ -110,6 +110,14 @@ void apply_routine_attributes(const SessionSettings& settings,
   if (attributes.is_leakproof == true && !settings.get_current_role().is_superuser)
     throw SqlError(SqlState::kInsufficientPrivilege,
                    "only superuser can define a leakproof function");
+  // Each setting is compared with the others, and each call applies them one by one.
+  const auto check_setting_count = [](size_t count) {
+    constexpr size_t kMaxSettingCount = 1000;
+    if (count <= kMaxSettingCount) return;
+    throw SqlError(SqlState::kProgramLimitExceeded, "a routine can have at most {} SET clauses",
+                   kMaxSettingCount);
+  };
+  check_setting_count(attributes.settings.size());
   routine.volatility = attributes.volatility.value_or(routine.volatility);
   routine.parallel_safety = attributes.parallel_safety.value_or(routine.parallel_safety);
   routine.is_strict = attributes.is_strict.value_or(routine.is_strict);
@@ -118,8 +126,10 @@ void apply_routine_attributes(const SessionSettings& settings,
   routine.is_leakproof = attributes.is_leakproof.value_or(routine.is_leakproof);
   routine.cost = attributes.cost.value_or(routine.cost);
   routine.row_estimate = attributes.row_estimate.value_or(routine.row_estimate);
+  const size_t old_setting_count = routine.settings.size();
   for (const ast::SetStatement& setting : attributes.settings)
     apply_routine_setting(settings, setting, routine.settings);
+  if (routine.settings.size() > old_setting_count) check_setting_count(routine.settings.size());
 }
 
 }  // namespace

@@ -5,6 +5,15 @@
 #include "sql/binder/routine_body.h"
 
 namespace tessera::procedural {
+namespace {
+
+// Emptying a full cache also frees the bodies that have been replaced or dropped.
+void add_cache_weight(RoutineCache& cache, size_t weight) {
+  if (cache.total_weight + weight > PlanCache::kDefaultCapacity) cache = {};
+  cache.total_weight += weight;
+}
+
+}  // namespace
 
 Task<std::shared_ptr<CompiledRoutine>> compile_routine(SessionContext& session,
                                                        std::string display_name,
@@ -36,12 +45,26 @@ Task<std::shared_ptr<CompiledRoutine>> load_routine(SessionContext& session,
   if (const auto cached = cache.routines.find(key); cached != cache.routines.end())
     co_return cached->second;
   auto routine = co_await compile_stored_routine(session, entry);
-  const size_t byte_count = entry.get_routine().body.size() + PlanCache::kEntryWeight;
-  if (byte_count > PlanCache::kDefaultCapacity) co_return routine;
-  // Emptying a full cache also frees the bodies that have been replaced or dropped.
-  if (cache.body_byte_count + byte_count > PlanCache::kDefaultCapacity) cache = {};
-  if (cache.routines.emplace(key, routine).second) cache.body_byte_count += byte_count;
+  const size_t weight = PlanCache::kEntryWeight +
+                        std::max(entry.get_routine().body.size(),
+                                 routine->memory.byte_count / PlanCache::kPlanBytesPerTextByte);
+  if (weight > PlanCache::kDefaultCapacity) co_return routine;
+  add_cache_weight(cache, weight);
+  routine->is_cached = cache.routines.emplace(key, routine).second;
   co_return routine;
+}
+
+void share_statement(SessionContext& session, CompiledRoutine& routine, const EmbeddedSql& sql,
+                     const CachedStatement& statement) {
+  CompiledRoutine::SharedStatement& shared = routine.statements[&sql];
+  const size_t weight =
+      std::max(shared.weight, statement.charged_size / PlanCache::kPlanBytesPerTextByte);
+  if (routine.is_cached) add_cache_weight(session.loop.routine_cache, weight - shared.weight);
+  shared = {statement, session.loop.descriptor_cache.get_generation(),
+            session.catalog.get_scope_id(), weight};
+  shared.statement.charged_size = 0;
+  // The caller can plan its own statement again, with uncommitted DDL or another search_path.
+  shared.statement.statement = std::make_shared<PreparedStatement>(*statement.statement);
 }
 
 }  // namespace tessera::procedural

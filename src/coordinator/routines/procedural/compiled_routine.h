@@ -18,6 +18,8 @@ struct CachedStatement {
   std::vector<DataType> parameter_types;
   // Set if `statement` only evaluates this expression.
   std::shared_ptr<const SimpleExpression> simple_expression;
+  // The call that has compiled `statement` is charged this many bytes.
+  size_t charged_size = 0;
 };
 
 // A parsed body. The calls of a routine on one event loop share it.
@@ -28,6 +30,8 @@ struct CompiledRoutine {
     // DescriptorCache::get_generation and SessionCatalog::get_scope_id at its compilation.
     uint64_t cache_generation = 0;
     uint64_t scope_id = 0;
+    // The largest weight that the RoutineCache has counted for it.
+    size_t weight = 0;
   };
 
   // For the context of errors.
@@ -37,6 +41,8 @@ struct CompiledRoutine {
   absl::flat_hash_map<const EmbeddedSql*, SharedStatement> statements;
   // Parallel to Routine::variables: the declared types that are known to be built in, or kNone.
   std::vector<DataType> builtin_types;
+  // It has been added to the loop's RoutineCache.
+  bool is_cached = false;
   // Set once a trigger has loaded it.
   std::optional<TriggerAnalysis> trigger_analysis;
 };
@@ -49,5 +55,8 @@ Task<std::shared_ptr<CompiledRoutine>> compile_stored_routine(SessionContext& se
 // The same for a stored entry, through the loop's RoutineCache.
 Task<std::shared_ptr<CompiledRoutine>> load_routine(SessionContext& session,
                                                     const RelationDescriptor& entry);
+// Lets the later calls of `routine` copy `statement`, which has just been compiled for `sql`.
+void share_statement(SessionContext& session, CompiledRoutine& routine, const EmbeddedSql& sql,
+                     const CachedStatement& statement);
 
 }  // namespace tessera::procedural

@@ -89,6 +89,9 @@ bool is_undoable_statement(const CompiledStatement& compiled) {
 void append_sql_context(SqlError& error, std::string_view text) {
   // The client would apply it to its own statement.
   error.position = 0;
+  // Each level of a recursion would add its whole statement.
+  constexpr size_t kMaxContextSize = size_t{1} << 20;
+  if (error.context.size() > kMaxContextSize) text = "...";
   append_error_context(error, fmt::format(R"(SQL statement "{}")", text));
 }
 
@@ -235,8 +238,9 @@ Task<> EmbeddedSqlRunner::assign_element(const Target& target,
     const auto source = std::make_shared<ParsedText>();
     source->statements.push_back(
         {.node = ast::SelectStatement{.items = {{.expression = std::move(assignment)}}}});
-    cached.statement = co_await compiler_.compile_statement(source, source->statements.data(),
-                                                            types, ParameterPolicy::kDeclaredOnly);
+    store_statement(co_await compiler_.compile_statement(source, source->statements.data(), types,
+                                                         ParameterPolicy::kDeclaredOnly),
+                    cached);
     cached.parameter_types = std::move(types);
   }
   SqlResult result =
@@ -314,6 +318,13 @@ Task<> EmbeddedSqlRunner::parse_statement(const EmbeddedSql& sql, CachedStatemen
   cached.source = source;
 }
 
+void EmbeddedSqlRunner::store_statement(PreparedStatementPtr statement, CachedStatement& cached) {
+  const size_t byte_count = get_uncharged_size(*statement->compiled);
+  plan_charge_.set_size(plan_charge_.get_size() - cached.charged_size + byte_count);
+  cached.charged_size = byte_count;
+  cached.statement = std::move(statement);
+}
+
 Task<> EmbeddedSqlRunner::compile_statement(const EmbeddedSql& sql, CachedStatement& cached) {
   try {
     if (!cached.source) co_await parse_statement(sql, cached);
@@ -321,8 +332,10 @@ Task<> EmbeddedSqlRunner::compile_statement(const EmbeddedSql& sql, CachedStatem
     types.reserve(cached.parameters.size());
     for (const Target& parameter : cached.parameters)
       types.push_back(variables_.get_value(parameter).type);
-    cached.statement = co_await compiler_.compile_statement(
-        cached.source, cached.source->statements.data(), types, ParameterPolicy::kDeclaredOnly);
+    store_statement(
+        co_await compiler_.compile_statement(cached.source, cached.source->statements.data(), types,
+                                             ParameterPolicy::kDeclaredOnly),
+        cached);
     cached.statement->has_fixed_result = false;
     cached.parameter_types = std::move(types);
     cached.simple_expression =
@@ -330,13 +343,8 @@ Task<> EmbeddedSqlRunner::compile_statement(const EmbeddedSql& sql, CachedStatem
     const PreparedStatement& statement = *cached.statement;
     if (statement.compiled->is_cacheable && !statement.compiled->plan_memory.charge &&
         statement.catalog_generation != 0 &&
-        statement.catalog_generation == session_.catalog.get_generation()) {
-      auto& shared = routine_.statements[&sql];
-      shared = {cached, session_.loop.descriptor_cache.get_generation(),
-                session_.catalog.get_scope_id()};
-      // This call can plan its own statement again, with uncommitted DDL or another search_path.
-      shared.statement.statement = std::make_shared<PreparedStatement>(statement);
-    }
+        statement.catalog_generation == session_.catalog.get_generation())
+      share_statement(session_, routine_, sql, cached);
   } catch (SqlError& error) {
     append_sql_context(error, sql.text);
     throw;

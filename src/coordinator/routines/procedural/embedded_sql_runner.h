@@ -32,7 +32,8 @@ class EmbeddedSqlRunner {
         routine_(routine),
         variables_(variables),
         evaluator_(evaluator),
-        compiler_(commands.get_compiler()) {}
+        compiler_(commands.get_compiler()),
+        plan_charge_(session.memory_account) {}
 
   Task<TypedValue> evaluate_expression(const EmbeddedSql& sql);
   // The same without a coroutine. Returns nothing, and has no effect, if it needs one.
@@ -70,6 +71,8 @@ class EmbeddedSqlRunner {
   bool try_bind_elements(const CachedStatement& cached);
   Task<> parse_statement(const EmbeddedSql& sql, CachedStatement& cached);
   Task<> compile_statement(const EmbeddedSql& sql, CachedStatement& cached);
+  // Stores the newly compiled `statement` in `cached`, and charges it.
+  void store_statement(PreparedStatementPtr statement, CachedStatement& cached);
   Task<uint64_t> dispatch_portal(Portal& portal, RowSink& sink, size_t max_row_count);
 
   SessionContext& session_;
@@ -81,6 +84,8 @@ class EmbeddedSqlRunner {
   absl::node_hash_map<const EmbeddedSql*, CachedStatement> statements_;
   // For assign_element, by the first subscript.
   absl::node_hash_map<const Indirection*, CachedStatement> element_assignments_;
+  // For the statements that this call has compiled.
+  AccountCharge plan_charge_;
 };
 
 // Returns the argument of run_portal for a caller that needs only `max_row_count` rows.

@@ -164,6 +164,7 @@ Task<Interpreter::Jump> Interpreter::run_with_handlers(const Block& block) {
   co_await savepoints.roll_back_to_savepoint(savepoint_name);
   savepoints.release_savepoint(savepoint_name);
   evaluator_.reload_settings();
+  const AccountCharge error_charge(session_.memory_account, get_error_size(*failure));
   variables_.set_value(block.sqlstate_variable,
                        {Value::from_string(format_sqlstate(failure->sqlstate)), TypeId::kText});
   variables_.set_value(block.sqlerrm_variable,
@@ -234,7 +235,7 @@ Task<Interpreter::Jump> Interpreter::run_statement(const Raise& raise) {
     is_error_complete_ = true;
     throw SqlError(*handled_error_);
   }
-  SqlError report = co_await evaluate_raise(raise, sql_, evaluator_);
+  SqlError report = co_await evaluate_raise(raise, sql_, evaluator_, session_.memory_account);
   if (raise.level == Raise::Level::kException) {
     is_error_raised_ = true;
     // No undo resolves this deadlock, so each attempt would raise it again.

@@ -92,7 +92,8 @@ Task<> Interpreter::run_query_loop(Portal portal, const TargetList& targets, Loo
   if (!portal.statement->compiled->returns_rows)
     throw SqlError(SqlState::kInvalidCursorDefinition,
                    "cannot open a statement that returns no rows as cursor");
-  LoopQuery query{std::move(portal), Cursor({.can_scroll = false}, create_cursor_spool(session_))};
+  LoopQuery query{std::move(portal), Cursor({.can_scroll = false}, create_cursor_spool(session_),
+                                            session_.memory_account)};
   session_.portals->attach_to_savepoint(query.portal);
   loop_queries_.push_back(&query);
   const absl::Cleanup remove_query = [this] { loop_queries_.pop_back(); };

@@ -37,7 +37,8 @@ SqlState resolve_error_code(const std::string& text) {
 }  // namespace
 
 Task<SqlError> evaluate_raise(const Raise& raise, EmbeddedSqlRunner& sql,
-                              ScalarEvaluator& evaluator) {
+                              ScalarEvaluator& evaluator, std::shared_ptr<MemoryAccount> account) {
+  AccountCharge charge(std::move(account));
   SqlError error(raise.sqlstate.value_or(SqlState::kSuccessfulCompletion), "");
   std::string condition_name = raise.condition_name;
   std::set<OptionKind> given_options;
@@ -50,7 +51,10 @@ Task<SqlError> evaluate_raise(const Raise& raise, EmbeddedSqlRunner& sql,
     if (argument.value.is_null()) {
       error.message += "<NULL>";
     } else {
-      error.message += co_await evaluator.format_text(argument);
+      const std::string text = co_await evaluator.format_text(argument);
+      // A string that grows is copied.
+      charge.set_size(2 * error.message.size() + text.size());
+      error.message += text;
     }
   }
   for (const Raise::Option& option : raise.options) {
@@ -61,6 +65,7 @@ Task<SqlError> evaluate_raise(const Raise& raise, EmbeddedSqlRunner& sql,
     if (!given_options.insert(option.kind).second)
       throw SqlError(SqlState::kSyntaxError, "RAISE option already specified: {}", definition.name);
     std::string text = co_await evaluator.format_text(value);
+    charge.set_size(get_error_size(error) + text.size());
     if (option.kind == OptionKind::kErrorCode) {
       error.sqlstate = resolve_error_code(text);
       condition_name = std::move(text);
@@ -75,6 +80,14 @@ Task<SqlError> evaluate_raise(const Raise& raise, EmbeddedSqlRunner& sql,
   if (error.sqlstate == SqlState::kSuccessfulCompletion && raise.level == Raise::Level::kWarning)
     error.sqlstate = SqlState::kWarning;
   co_return error;
+}
+
+size_t get_error_size(const SqlError& error) {
+  size_t byte_count = error.context.size();
+  for (const OptionDefinition& option : kOptions) {
+    if (option.field != nullptr) byte_count += (error.*option.field).size();
+  }
+  return byte_count;
 }
 
 NoticeSeverity get_notice_severity(Raise::Level level) {

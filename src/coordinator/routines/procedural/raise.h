@@ -6,7 +6,9 @@ namespace tessera::procedural {
 
 // Returns the error or notice of `raise`, which is not a rethrow.
 Task<SqlError> evaluate_raise(const Raise& raise, EmbeddedSqlRunner& sql,
-                              ScalarEvaluator& evaluator);
+                              ScalarEvaluator& evaluator, std::shared_ptr<MemoryAccount> account);
+// Returns the bytes of the texts of `error`.
+size_t get_error_size(const SqlError& error);
 
 // `level` is not kException.
 NoticeSeverity get_notice_severity(Raise::Level level);

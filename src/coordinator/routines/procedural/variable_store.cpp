@@ -202,6 +202,9 @@ std::optional<size_t> VariableStore::try_expand_array(const Target& target) {
     const ArrayView view(array.value);
     const ArrayShape& shape = view.get_shape();
     if (shape.size() > 1 || (shape.size() == 1 && shape[0].lower_bound != 1)) return std::nullopt;
+    // The charge precedes the allocation, which can be 24 times as large as the array.
+    const size_t element_count = shape.empty() ? 0 : shape[0].length;
+    charge_.grow_to(byte_count_ + element_count * sizeof(Value) + array.value.get_memory_size());
     Row elements = view.list_elements();
     add_byte_count(get_row_memory_size(elements), 0);
     expanded_arrays_[target.variable] = std::move(elements);
@@ -310,8 +313,13 @@ TypeId VariableStore::intern_row_type(const std::vector<ResultColumn>& columns) 
   fields.reserve(columns.size());
   for (const ResultColumn& column : columns) fields.push_back({column.name, column.type});
   const RecordTypeScope scope(&record_types_);
+  const size_t old_type_count = record_types_.size();
   row_type_ = intern_record_type(std::move(fields));
   row_columns_ = columns;
+  // The type stays until the call ends. Its table has about this much for each field and for
+  // itself.
+  constexpr size_t kFieldSize = 256;
+  if (record_types_.size() > old_type_count) add_byte_count((columns.size() + 4) * kFieldSize, 0);
   return row_type_;
 }
 

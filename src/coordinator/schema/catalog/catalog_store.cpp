@@ -23,6 +23,9 @@ constexpr int64_t kMaxOid = int64_t{1} << 30;
 // 1 / kLargeEntryShareDivisor of the statements' memory.
 constexpr int64_t kLargeEntrySize = int64_t{64} << 10;
 constexpr size_t kLargeEntryShareDivisor = 16;
+// The same for all entries.
+constexpr size_t kEntryShareDivisor = 4;
+constexpr size_t kCheckCountPerLimit = 32;
 constexpr int64_t kOidReservationSize = int64_t{32} * kOidStride;
 // The low bits of a version count the online changes since it was allocated: see
 // kAcceptsPreviousVersion. No statement is planned for one of those before it has committed.
@@ -418,22 +421,36 @@ Task<> CatalogStore::check_entry_growth(const RelationDescriptor* old_entry,
     return std::ssize(encode_relation_descriptor(entry));
   };
   const int64_t new_size = compute_size(new_entry);
-  if (new_size < kLargeEntrySize) co_return;
   const int64_t old_size = old_entry == nullptr ? 0 : compute_size(*old_entry);
-  if (new_size / kLargeEntrySize <= old_size / kLargeEntrySize) co_return;
-  Row parameters{Value::from_integer(kLargeEntrySize)};
+  if (new_size <= old_size) co_return;
+  if (new_size / kLargeEntrySize > old_size / kLargeEntrySize) {
+    co_await check_total_size(new_entry, new_size - old_size, kLargeEntrySize,
+                              pool->capacity / kLargeEntryShareDivisor);
+  }
+  // A check reads the whole catalog, so it follows only a role's substantial growth.
+  const uint32_t role_oid = transaction_.get_settings().get_login_role().oid;
+  const size_t max_size = pool->capacity / kEntryShareDivisor;
+  auto& unchecked_growth = loop_.catalog_state.unchecked_growth;
+  if ((unchecked_growth[role_oid] += new_size - old_size) < max_size / kCheckCountPerLimit)
+    co_return;
+  co_await check_total_size(new_entry, new_size - old_size, /*min_entry_size=*/0, max_size);
+  unchecked_growth.erase(role_oid);
+}
+
+Task<> CatalogStore::check_total_size(const RelationDescriptor& new_entry, int64_t growth,
+                                      int64_t min_entry_size, size_t max_size) {
+  Row parameters{Value::from_integer(min_entry_size)};
   const std::optional<Row> row =
       co_await transaction_.run_plan(loop_.catalog_plans.select_large_entry_size,
                                      std::move(parameters), IsolationLevel::kReadCommitted);
-  const size_t max_size = pool->capacity / kLargeEntryShareDivisor;
-  if (row && std::cmp_greater(row->front().get_integer() + new_size - old_size, max_size)) {
-    throw SqlError(SqlState::kProgramLimitExceeded, R"(the definition of "{}" is too large)",
-                   new_entry.name)
-        .with_detail(fmt::format(
-            "Definitions of more than {} bytes, with their comments, can have {} bytes in all.",
-            kLargeEntrySize, max_size))
-        .with_hint("Drop large definitions or comments, or raise the coordinator's --memory-mib.");
-  }
+  if (!row || std::cmp_less_equal(row->front().get_integer() + growth, max_size)) co_return;
+  throw SqlError(SqlState::kProgramLimitExceeded, R"(the definition of "{}" is too large)",
+                 new_entry.name)
+      .with_detail(fmt::format(
+          "Definitions{}, with their comments, can have {} bytes in all.",
+          min_entry_size == 0 ? "" : fmt::format(" of more than {} bytes", min_entry_size),
+          max_size))
+      .with_hint("Drop large definitions or comments, or raise the coordinator's --memory-mib.");
 }
 
 Task<> CatalogStore::write_rows(const RelationDescriptor* old_entry, DescriptorPtr new_entry) {

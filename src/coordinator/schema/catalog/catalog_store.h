@@ -172,6 +172,9 @@ class CatalogStore {
   // Throws 54000 if the change would take the large entries beyond their share of the budget.
   Task<> check_entry_growth(const RelationDescriptor* old_entry,
                             const RelationDescriptor& new_entry);
+  // Throws 54000 if `growth` takes the entries above `min_entry_size` past `max_size` bytes.
+  Task<> check_total_size(const RelationDescriptor& new_entry, int64_t growth,
+                          int64_t min_entry_size, size_t max_size);
   // Changes the rows from those of `old_entry` to those of `new_entry`. Either can be null.
   Task<> write_rows(const RelationDescriptor* old_entry, DescriptorPtr new_entry);
 

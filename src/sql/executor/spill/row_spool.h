@@ -22,6 +22,15 @@ class RowSpool {
   void append_row(std::span<const Value> row);
   // Ends the current block, which makes its rows readable.
   void close_block();
+  // The same for a spool that may get no more rows. It also frees the buffer.
+  void close_last_block() {
+    close_block();
+    std::string().swap(open_block_);
+  }
+  // Has no effect once a block has been written.
+  void replace_file(std::shared_ptr<SpillFile> file) {
+    if (written_block_count_ == 0) file_ = std::move(file);
+  }
   [[nodiscard]] bool has_unwritten_blocks() const { return written_block_count_ < blocks_.size(); }
   // Moves the closed blocks to the file.
   Task<> write_blocks();
@@ -67,6 +76,7 @@ class SpoolReader {
   }
   // Makes has_row(`index`) true.
   Task<> load_row(size_t index);
+  void release_rows() { rows_ = RowBatch(); }
   // The caller can move the values out if it reads each row once.
   [[nodiscard]] std::span<Value> get_row(size_t index) {
     return rows_.get_row(index - first_index_);

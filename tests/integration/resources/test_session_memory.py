@@ -1,0 +1,120 @@
+"""MEM-1: what a session accumulates spills or gives an error, and is released afterwards."""
+
+import re
+from pathlib import Path
+
+import pytest
+
+from harness.promises import check_equal, check_promise
+from harness.statements import fetch_value, get_sqlstate
+from harness.wire_client import SYNC, encode_bind, encode_parse
+
+MEMORY_MIB = 256
+WIDE_QUERY = "SELECT * INTO item FROM measurements; "
+
+
+def make_loop(declarations, iteration_count, body):
+    return (f"DO $loop$DECLARE {declarations} BEGIN"
+            f" FOR number IN 1..{iteration_count} LOOP {body} END LOOP; END$loop$")
+
+
+# Each needs two or three times the coordinator's share of 100 MiB.
+HOARDING_STATEMENTS = {
+    "cursors": make_loop(
+        "handle refcursor; document text;", 1200,
+        "handle := NULL; document := repeat('x', 200000) || number;"
+        " OPEN handle FOR SELECT length(document) FROM generate_series(1, 2);"),
+    "prepared_statements": make_loop(
+        "", 1500, "EXECUTE format('PREPARE query_%s AS TABLE measurements', number);"),
+    "plans_of_block": f"DO $$DECLARE item record; BEGIN {WIDE_QUERY * 800} END$$",
+    "record_types": make_loop(
+        "item record;", 800,
+        "EXECUTE format('SELECT *, 1 AS name_%s FROM measurements', number) INTO item;"),
+    "handled_errors": "SELECT retry_import(1)",
+    "raise_arguments": "DO $$DECLARE document text := repeat('x', 5000000); BEGIN"
+                       f" RAISE '{'% ' * 40}' {', document' * 40}; END$$",
+}
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    # The memory of a closed session returns only later, so the tests share no cluster.
+    cluster = start_cluster(
+        workers=1, replicas=1, coordinators=1, threads=1, cache_mib=None, memory_mib=MEMORY_MIB)
+    with cluster.open_connection() as connection:
+        connection.execute(f"""
+            CREATE TABLE measurements ({', '.join(f'value_{index} int' for index in range(1000))});
+            CREATE FUNCTION retry_import(attempt int) RETURNS int LANGUAGE plpgsql AS $$BEGIN
+              RAISE 'invalid document' USING DETAIL = repeat('x', 5000000);
+            EXCEPTION WHEN raise_exception THEN
+              IF attempt = 40 THEN RETURN attempt; END IF;
+              RETURN retry_import(attempt + 1);
+            END$$""")
+    return cluster
+
+
+def check_coordinator_peak(cluster):
+    status = Path(f"/proc/{cluster.get_pids()['coordinator-1']}/status").read_text()
+    peak_mib = int(re.search(r"VmHWM:\s*(\d+)", status)[1]) >> 10
+    check_promise(peak_mib < 1.5 * MEMORY_MIB, f"the coordinator reached {peak_mib} MiB")
+
+
+def test_accumulated_objects_are_charged(cluster):
+    connection = cluster.open_connection()
+    for name, statement in HOARDING_STATEMENTS.items():
+        check_equal((name, get_sqlstate(connection, statement)), (name, "53200"))
+        connection.execute("DEALLOCATE ALL")
+        # It needs the memory that the failed statement had.
+        assert fetch_value(connection, "SELECT retry_import(35)") == 40
+
+
+def test_named_portals_are_charged(cluster):
+    connection = cluster.open_wire_connection()
+    connection.run_query("BEGIN")
+    document = "x" * 200_000
+    binds = [encode_bind([document], portal=f"portal_{index}") for index in range(600)]
+    messages = connection.exchange_messages(encode_parse("SHOW work_mem", "", [25]), *binds, SYNC)
+    check_equal([value[0] for message_type, value in messages if message_type == "E"], ["53200"])
+
+
+def test_array_is_charged_before_its_expansion(cluster):
+    block = """DO $$DECLARE flags bool[] := array_fill(NULL::bool, ARRAY[20000000]);
+               BEGIN flags[2] := true; END$$"""
+    check_equal(get_sqlstate(cluster.open_connection(), block), "53200")
+    check_coordinator_peak(cluster)
+
+
+def test_routine_cache_counts_plans(cluster):
+    connection = cluster.open_connection()
+    for index in range(30):
+        connection.execute(f"CREATE FUNCTION run_report_{index}() RETURNS void LANGUAGE plpgsql"
+                           f" AS 'DECLARE item record; BEGIN {WIDE_QUERY * 40} END'")
+    for index in range(30):
+        connection.execute(f"SELECT run_report_{index}()")
+    check_coordinator_peak(cluster)
+
+
+def test_rows_of_deferred_trigger_spill(cluster):
+    connection = cluster.open_connection()
+    connection.execute("""
+        CREATE TABLE documents (id int PRIMARY KEY, body text);
+        CREATE SEQUENCE valid_count;
+        CREATE FUNCTION validate_document() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+          IF NEW.body = repeat('x', 100000) || NEW.id THEN PERFORM nextval('valid_count'); END IF;
+          RETURN NULL;
+        END$$;
+        CREATE CONSTRAINT TRIGGER validate_document AFTER INSERT ON documents INITIALLY DEFERRED
+          FOR EACH ROW EXECUTE FUNCTION validate_document()""")
+    connection.execute(make_loop(
+        "", 1500, "INSERT INTO documents VALUES (number, repeat('x', 100000) || number);"))
+    assert fetch_value(connection, "SELECT currval('valid_count')") == 1500
+    check_coordinator_peak(cluster)
+
+
+def test_small_definitions_have_a_total_limit(cluster):
+    cluster.create_role("client")
+    connection = cluster.open_role_connection("client")
+    check_equal(get_sqlstate(connection, make_loop("", 600, """
+        EXECUTE format('CREATE FUNCTION pg_temp.get_value_%s() RETURNS int LANGUAGE sql AS %L',
+                       number, 'SELECT 1 --' || repeat('x', 60000));""")), "54000")
+    connection.execute("CREATE TEMPORARY TABLE staging (id int)")
