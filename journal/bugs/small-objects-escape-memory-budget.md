@@ -7,7 +7,8 @@ past 1 GiB. So did the arguments of `RAISE` and the types of a record variable.
 
 **Cause:** Each holder had a charge of its own or none, and a charge ignores its first 256 KiB, or 4 MiB for a plan.
 
-**Fix:** Each session has one `MemoryAccount`, which adds these objects up and charges what exceeds 8 MiB. A cursor frees its buffers between
+**Fix:** Each session has one `MemoryAccount`, which adds these objects up and charges what exceeds 8 MiB. A suspended query counts as 256 KiB, which
+also bounds its uncharged batches on the workers. A cursor frees its buffers between
 two `FETCH` commands. The context of an error omits the statements once it has 1 MiB. Charging every result of a computation was rejected: cached
 plans would stay charged to the session that compiled them, and could fill a small share for good.
 

@@ -176,7 +176,7 @@ Task<> UtilityRunner::declare_cursor(Portal& portal, const ast::DeclareCursorSta
       Portal{.statement = std::make_shared<PreparedStatement>(*portal.statement),
              .parameters = portal.parameters,
              .composite_parameters = portal.composite_parameters});
-  charge_portal(*cursor->source, session_.memory_account);
+  charge_portal(*cursor->source, session_.memory_account, /*can_stay_open=*/true);
   portals_.attach_to_savepoint(*cursor->source);
   if (plan.takes_locks || plan.has_session_calls) {
     // FETCH makes the calls with its own role. It locks the rows, and skips those that the

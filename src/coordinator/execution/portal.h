@@ -69,7 +69,8 @@ struct Portal {
   std::unique_ptr<AccountCharge> account_charge{};
 };
 
-// Charges `account` for a portal that outlives its statement: a cursor's, or one with a name.
-void charge_portal(Portal& portal, std::shared_ptr<MemoryAccount> account);
+// Charges `account` for the plan and the parameters of `portal`. A cursor's or a named one
+// `can_stay_open` beside any number of others.
+void charge_portal(Portal& portal, std::shared_ptr<MemoryAccount> account, bool can_stay_open);
 
 }  // namespace tessera

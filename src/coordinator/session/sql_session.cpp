@@ -482,7 +482,8 @@ void SqlSession::add_portal(const BindRequest& request, std::shared_ptr<Portal> 
   const CompiledStatement& compiled = *portal->statement->compiled;
   portal->result_formats.assign(request.result_formats.begin(), request.result_formats.end());
   context_.cursors.check_name_is_unused(request.portal_name);
-  if (!request.portal_name.empty()) charge_portal(*portal, context_.memory_account);
+  if (!request.portal_name.empty())
+    charge_portal(*portal, context_.memory_account, /*can_stay_open=*/true);
   defer_transaction_snapshot(compiled);
   if (needs_bind_snapshot(compiled)) bound_queries_.push_back(portal);
   portals_.add_portal(request.portal_name, std::move(portal));

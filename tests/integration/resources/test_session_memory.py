@@ -24,6 +24,11 @@ HOARDING_STATEMENTS = {
         "handle refcursor; document text;", 1200,
         "handle := NULL; document := repeat('x', 200000) || number;"
         " OPEN handle FOR SELECT length(document) FROM generate_series(1, 2);"),
+    "sorting_cursors": make_loop(
+        "handle refcursor;", 1200,
+        "handle := NULL;"
+        " OPEN handle FOR SELECT repeat('x', 200) || generate_series(1, 900) ORDER BY 1;"),
+    "dynamic_parameters": "SELECT pass_document(1)",
     "prepared_statements": make_loop(
         "", 1500, "EXECUTE format('PREPARE query_%s AS TABLE measurements', number);"),
     "plans_of_block": f"DO $$DECLARE item record; BEGIN {WIDE_QUERY * 800} END$$",
@@ -44,6 +49,13 @@ def cluster(start_cluster):
     with cluster.open_connection() as connection:
         connection.execute(f"""
             CREATE TABLE measurements ({', '.join(f'value_{index} int' for index in range(1000))});
+            CREATE FUNCTION pass_document(depth int) RETURNS int LANGUAGE plpgsql AS $$BEGIN
+              IF depth < 40 THEN
+                EXECUTE 'SELECT pass_document($1), length($2)'
+                  USING depth + 1, repeat('x', 5000000) || depth;
+              END IF;
+              RETURN depth;
+            END$$;
             CREATE FUNCTION retry_import(attempt int) RETURNS int LANGUAGE plpgsql AS $$BEGIN
               RAISE 'invalid document' USING DETAIL = repeat('x', 5000000);
             EXCEPTION WHEN raise_exception THEN

@@ -384,6 +384,8 @@ Task<Portal> EmbeddedSqlRunner::create_portal(const DynamicSql& sql) {
       throw;
     }
     portal.statement->has_fixed_result = false;
+    // Each level of a recursion has its own.
+    charge_portal(portal, session_.memory_account, /*can_stay_open=*/false);
     if (index + 1 >= source->statements.size()) co_return portal;
     co_await read_first_row(std::move(portal));
   }
