@@ -8,8 +8,10 @@
 
 **Fix:** The replacement rebuilds each index whose inlined expression changes. It gives 55006 while such an index is being
 built concurrently.
+A `REPEATABLE READ` block cannot build an index, so it marks it as outdated for the background rebuild of upgrades. A unique index
+would then refuse the block's own writes, and gives 0A000.
 
 **Cost:** The replacement takes as long as `REINDEX`, and gives 23505 if the new keys are not unique. PostgreSQL keeps the
 stale index.
 
-**Tests:** `test_replaced_function_duplicates_index_rows`.
+**Tests:** `test_replaced_function_duplicates_index_rows`, `test_replaced_index_functions.py`.

@@ -119,7 +119,7 @@ IndexDescriptor decode_index(const proto::StoredRelation::Index& stored,
                                                      &proto::StoredRelation::IndexKey::expression);
   } else if (stored.function_revision() != kFunctionRevision) {
     index.has_outdated_entries =
-        can_call_function(index.predicate) ||
+        can_call_function(index.predicate) || calls_stored_function(index.predicate) ||
         std::ranges::any_of(stored.keys(), &proto::StoredRelation::IndexKey::has_expression);
   }
   for (const uint32_t column : stored.included_columns()) {

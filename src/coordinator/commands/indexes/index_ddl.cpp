@@ -179,7 +179,18 @@ Task<> rebuild_changed_indexes(SessionContext& session, DescriptorPtr old_table,
                      index.name)
           .with_hint("Wait for the build. If it has failed, drop or reindex the index.");
     }
-    table = co_await rebuild_table_index(session, table, position);
+    if (session.statement->depth == 0 && session.block != nullptr &&
+        session.block->has_single_statement())
+      session.transaction.lower_isolation_level();
+    if (!session.transaction.is_repeatable_read() || index.is_unique ||
+        session.catalog.has_created_relation(table->id)) {
+      table = co_await rebuild_table_index(session, table, position);
+      continue;
+    }
+    // The snapshot can lack rows, so upgrade_indexes builds it after the commit.
+    RelationDescriptor changed = *table;
+    changed.indexes[position].has_outdated_entries = true;
+    table = co_await store_table_version(session, table, std::move(changed));
   }
 }
 

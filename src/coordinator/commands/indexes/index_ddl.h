@@ -24,7 +24,8 @@ Task<DescriptorPtr> add_unique_constraints(SessionContext& session, DescriptorPt
 Task<DescriptorPtr> rebuild_table_index(SessionContext& session, DescriptorPtr table,
                                         uint32_t position);
 // `table` is the next version of `old_table`, with another body of a function. Rebuilds the indexes
-// whose entries can differ. Throws 55006 if one of them is being built.
+// whose entries can differ. Throws 55006 if one of them is being built, and 0A000 for a unique one
+// in a REPEATABLE READ block.
 Task<> rebuild_changed_indexes(SessionContext& session, DescriptorPtr old_table,
                                DescriptorPtr table);
 // Ignores the constraints and foreign keys that depend on the index.

@@ -37,7 +37,7 @@ class IndexUpgrade {
     const std::optional<uint32_t> position = find_position(table);
     if (!position) co_return;
     const IndexDescriptor& index = table->indexes[*position];
-    spdlog::info(R"(rebuilding index "{}", which an earlier release has built)", index.name);
+    spdlog::info(R"(rebuilding index "{}", whose entries are outdated)", index.name);
     session.transaction.update_timestamps();
     try {
       co_await rebuild_table_index(session, table, *position);

@@ -18,13 +18,14 @@ Task<std::vector<Row>> read_catalog_rows(SessionContext& session, uint32_t datab
                                                   {Value::from_integer(database_oid)});
 }
 
-// Also starts upgrade_indexes if necessary, unless the database is in `upgraded_oids`.
+// Also starts upgrade_indexes if necessary, unless all outdated indexes are in `upgraded_ids`.
 Task<> prefetch_database(SessionContext& session, uint32_t database_oid, uint64_t generation,
-                         std::set<uint32_t>& upgraded_oids) {
+                         std::set<RelationId>& upgraded_ids) {
   const TimePoint read_time = session.get_time();
   const std::vector<Row> rows = co_await read_catalog_rows(session, database_oid);
   const TimePoint load_time = session.get_time();
   TimeSlice time_slice(session.loop.event_loop);
+  bool has_started_upgrade = false;
   for (const Row& row : rows) {
     co_await time_slice.yield_if_expired();
     const auto entry =
@@ -33,8 +34,11 @@ Task<> prefetch_database(SessionContext& session, uint32_t database_oid, uint64_
         entry->persistence == RelationPersistence::kTemporary) {
       continue;
     }
-    if (needs_index_upgrade(*entry) && upgraded_oids.insert(database_oid).second)
-      session.loop.event_loop.spawn_task(upgrade_indexes(session.loop, database_oid));
+    for (const IndexDescriptor& index : entry->indexes) {
+      if (index.has_outdated_entries && needs_index_upgrade(*entry) &&
+          upgraded_ids.insert(index.id).second && !std::exchange(has_started_upgrade, true))
+        session.loop.event_loop.spawn_task(upgrade_indexes(session.loop, database_oid));
+    }
     session.loop.descriptor_cache.export_entry(get_oid_key(*entry), {entry, read_time, load_time},
                                                generation);
   }
@@ -45,7 +49,7 @@ Task<> prefetch_database(SessionContext& session, uint32_t database_oid, uint64_
 
 // Returns false if the catalog could not be read.
 Task<bool> try_prefetch_databases(LoopContext& loop, uint64_t generation,
-                                  std::set<uint32_t>& upgraded_oids) {
+                                  std::set<RelationId>& upgraded_ids) {
   NullClient client;
   try {
     SessionContext session(loop, {}, client);
@@ -56,7 +60,7 @@ Task<bool> try_prefetch_databases(LoopContext& loop, uint64_t generation,
     }
     const std::vector<DescriptorPtr> databases = co_await session.catalog.list_entries(0);
     for (const DescriptorPtr& database : databases)
-      co_await prefetch_database(session, database->oid, generation, upgraded_oids);
+      co_await prefetch_database(session, database->oid, generation, upgraded_ids);
   } catch (const SqlError&) {
     co_return false;
   }
@@ -68,14 +72,14 @@ Task<bool> try_prefetch_databases(LoopContext& loop, uint64_t generation,
 Task<> prefetch_descriptors(LoopContext& loop) {
   EventLoop& event_loop = loop.event_loop;
   uint64_t prefetched_generation = 0;
-  std::set<uint32_t> upgraded_oids;
+  std::set<RelationId> upgraded_ids;
   Duration interval = kMinPrefetchInterval;
   while (true) {
     co_await event_loop.sleep_for(std::exchange(interval, kMinPrefetchInterval));
     const uint64_t generation = loop.descriptor_cache.get_shared_generation();
     if (generation == prefetched_generation || !loop.cluster_view.has_map()) continue;
     const TimePoint start_time = event_loop.get_time();
-    if (!co_await try_prefetch_databases(loop, generation, upgraded_oids)) continue;
+    if (!co_await try_prefetch_databases(loop, generation, upgraded_ids)) continue;
     prefetched_generation = generation;
     interval = std::clamp(kIntervalFactor * (event_loop.get_time() - start_time),
                           kMinPrefetchInterval, kMaxPrefetchInterval);
