@@ -124,8 +124,10 @@ Task<std::string_view> UtilityRunner::run_command(const CompiledStatement& compi
     const std::string_view tag = discard_state(*discard);
     using enum ast::DiscardStatement::Target;
     if (discard->target == kAll) co_await session_.advisory_locks.release_session_locks();
-    if (discard->target == kAll || discard->target == kTemporary)
+    if (discard->target == kAll || discard->target == kTemporary) {
       co_await discard_temporary_relations(session_);
+      co_await reject_changed_active_tables(session_);
+    }
     co_return tag;
   }
   const auto* vacuum = compiled.find_node<ast::VacuumStatement>();

@@ -23,6 +23,7 @@ import pytest
 from harness.async_client import SSL_REQUEST, TLS_CONTEXT, AsyncConnection, open_async_connection
 from harness.concurrency import wait_until
 from harness.preload import build_preload_library
+from harness.promises import check_equal, known_bug
 from harness.statements import receive_sqlstate, send_statement
 
 DESCRIPTOR_LIMIT = 400
@@ -163,6 +164,19 @@ def test_surplus_clients_leave_descriptors_for_nodes(cluster, session):
             assert len(os.listdir(f"/proc/{coordinator['pid']}/fd")) < DESCRIPTOR_LIMIT * 3 // 4
             cluster.start_nodes()
             wait_until(lambda: try_update(session))
+
+
+@known_bug
+def test_stalled_handshakes_refuse_logins(cluster, session):
+    """Clients that stop in their TLS handshakes give way to one that completes its login."""
+    coordinator = cluster.get_node("coordinator-1")
+    resource.prlimit(coordinator["pid"], resource.RLIMIT_NOFILE, (DESCRIPTOR_LIMIT,) * 2)
+    with ExitStack() as stack:
+        for _ in range(SESSION_LIMIT):
+            client = stack.enter_context(socket.create_connection(("127.0.0.1", cluster.port)))
+            client.sendall(SSL_REQUEST)
+            client.recv(1)
+        check_equal(count_login_outcomes(cluster.port, 1), {"ok": 1})
 
 
 def test_epoll_limit_closes_only_new_connections(create_cluster, tmp_path, monkeypatch):

@@ -3,7 +3,7 @@
 import psycopg
 import pytest
 
-from harness.promises import check_equal
+from harness.promises import check_equal, known_bug
 from harness.statements import get_sqlstate, run_statement, send_statement
 
 
@@ -38,6 +38,18 @@ def test_revoke_waits_for_owner(start_cluster):
     client.execute("BEGIN; GRANT SELECT ON cards TO PUBLIC")
     check_equal(get_sqlstate(superuser, "REVOKE SELECT ON cards FROM PUBLIC"), "55P03")
     check_equal(run_statement(client, "COMMIT"), "ok")
+
+
+@known_bug
+def test_open_grant_of_owner_blocks_revoke_on_other_table(database):
+    """SEC-4: in PostgreSQL, the privileges of two tables have no common lock."""
+    superuser, owner = database.open_connection(), database.open_connection()
+    superuser.execute("""
+        CREATE ROLE card_owner; CREATE TABLE cards (id int); ALTER TABLE cards OWNER TO card_owner;
+        CREATE TABLE salaries (id int); GRANT SELECT ON salaries TO PUBLIC""")
+    owner.execute("SET ROLE card_owner; BEGIN; GRANT SELECT ON cards TO PUBLIC")
+    superuser.execute("SET lock_timeout = 200")
+    check_equal(run_statement(superuser, "REVOKE SELECT ON salaries FROM PUBLIC"), "ok")
 
 
 def test_role_change_waits_for_database_creator(start_cluster):

@@ -23,6 +23,11 @@ def test_former_superuser_defines_leakproof_function(check_sql_case):
     check_sql_case()
 
 
+def test_owner_resets_superuser_setting_of_function(check_sql_case):
+    """SEC-4: RESET of a named setting of a function needs the privilege of SET."""
+    check_sql_case()
+
+
 def test_drop_owned_revokes_other_grants(check_sql_case):
     """SEC-4: DROP OWNED keeps the grants that its caller cannot revoke."""
     check_sql_case()

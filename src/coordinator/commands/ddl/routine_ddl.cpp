@@ -75,6 +75,8 @@ void apply_routine_setting(const SessionSettings& settings, const ast::SetStatem
   const SettingDefinition* definition = find_setting_definition(statement.name);
   const std::string name(definition != nullptr ? definition->name : statement.name);
   const std::string prefix = name + '=';
+  if (definition != nullptr)
+    authorize_setting_change(*definition, settings.get_current_role().is_superuser);
   const auto has_name = [&](const std::string& assignment) {
     return statement.kind == kResetAll || assignment.starts_with(prefix);
   };
@@ -84,8 +86,6 @@ void apply_routine_setting(const SessionSettings& settings, const ast::SetStatem
   }
   if (name == "role" || name == "session_authorization" || name.starts_with("transaction_"))
     throw SqlError(SqlState::kFeatureNotSupported, "a routine with SET {} is not supported", name);
-  if (definition != nullptr)
-    authorize_setting_change(*definition, settings.get_current_role().is_superuser);
   const std::string value =
       statement.values.empty() ? settings.get_setting(name) : join_setting_values(statement);
   // The copy validates the value.

@@ -1,0 +1,12 @@
+CREATE ROLE function_owner;
+CREATE FUNCTION get_one() RETURNS int SET session_replication_role = replica SET work_mem = 100 RETURN 1;
+ALTER FUNCTION get_one OWNER TO function_owner;
+SET ROLE function_owner;
+ALTER FUNCTION get_one RESET session_replication_role;
+ALTER FUNCTION get_one RESET work_mem;
+RESET ROLE;
+SELECT proconfig FROM pg_proc WHERE proname = 'get_one';
+ALTER FUNCTION get_one RESET ALL;
+SELECT proconfig FROM pg_proc WHERE proname = 'get_one';
+DROP FUNCTION get_one;
+DROP ROLE function_owner;
