@@ -12,6 +12,7 @@ expressions.
 **Fix:** The executor asks the session for it before any plan with such calls or triggers evaluates anything. Only a
 plan without tables and volatile calls leaves it to the first read. `EXECUTE` shares it with its arguments, and `ALTER
 TABLE` among all of its actions. A deferred trigger that is not volatile has one snapshot for each call.
+A prepared query does not see the writes of its arguments. A prepared statement that writes or locks rows still does.
 
 **Cost:** A statement with tables takes a snapshot of all shards if it calls an `IMMUTABLE` function that is not
 inlined, or a stored aggregate, or has a `BEFORE` trigger that is not volatile. As in PostgreSQL, a deferred trigger

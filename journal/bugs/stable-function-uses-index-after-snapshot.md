@@ -10,6 +10,7 @@ distributed. Another session's new index gave 40001 under `READ COMMITTED`.
 **Fix:** Such a statement is planned again without the index. The driver knows the command that created each relation,
 and a shard names a committed one in its error. A table's rewrite first reads the remaining rows of the cursors with
 only stable calls. Any other function that reads the rewritten table at an older snapshot gets 55006.
+The error of a row that is read ahead waits for its `FETCH`.
 
 **Cost:** Until the calling statement ends, each call plans that statement again.
 

@@ -198,6 +198,10 @@ Task<> UtilityRunner::fill_cursor(Cursor& cursor, size_t row_count) {
   if (cursor.has_failed) {
     throw SqlError(SqlState::kObjectNotInPrerequisiteState, "cursor cannot be run after its error");
   }
+  if (cursor.postponed_error && row_count > 0) {
+    cursor.has_failed = true;
+    throw SqlError(*cursor.postponed_error);
+  }
   if (!cursor.source || row_count == 0) co_return;
   cursor.has_failed = cursor.is_running = true;
   const absl::Cleanup end_run = [&] { cursor.is_running = false; };
@@ -215,7 +219,15 @@ Task<> UtilityRunner::fill_stable_cursors() {
     if (!plan.has_stable_user_calls || plan.has_volatile_session_calls || plan.takes_locks)
       continue;
     const NestedStatementScope scope(session_, StatementCaller::kCommand);
-    co_await fill_cursor(*cursor, kNoRowLimit);
+    try {
+      while (cursor->source) co_await fill_cursor(*cursor, /*row_count=*/1);
+    } catch (const SqlError& error) {
+      // After class 40, the transaction can have lost a shard.
+      if (session_.transaction.is_canceled() || format_sqlstate(error.sqlstate).starts_with("40"))
+        throw;
+      cursor->has_failed = false;
+      cursor->postponed_error = error;
+    }
   }
 }
 

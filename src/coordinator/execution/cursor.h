@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -39,6 +40,8 @@ class Cursor {
   // The suspended query, or null once it has ended.
   std::shared_ptr<Portal> source;
   bool has_failed = false;
+  // The error of the row that follows the last one, if the query was read ahead of FETCH.
+  std::optional<SqlError> postponed_error;
   // A dump reads the enum labels of its snapshot instead of the current ones.
   bool uses_snapshot_types = false;
   // A function in its query can name the cursor.

@@ -84,8 +84,11 @@ void start_execution(SessionContext& session, Portal& portal, bool is_last_state
     portal.execution = session.transaction.start_plan(plan, portal.parameters, is_last_statement);
   }
   StatementDriver& driver = session.transaction.get_distributed_transaction();
-  if (const auto snapshot = std::exchange(portal.argument_snapshot, std::nullopt))
-    driver.adopt_snapshot_timestamp(*snapshot);
+  if (const auto snapshot = std::exchange(portal.argument_snapshot, std::nullopt)) {
+    // The undo of a write needs its own command id, with which it sees the writes of the arguments.
+    plan->takes_locks ? driver.adopt_snapshot_timestamp(*snapshot)
+                      : driver.adopt_statement_snapshot(*snapshot);
+  }
   if (portal.snapshot) driver.adopt_statement_snapshot(*portal.snapshot);
   if (portal.statistics != nullptr) portal.execution->collect_statistics(*portal.statistics);
   if (portal.use != PortalUse::kResumable) portal.execution->exclude_suspension();

@@ -167,3 +167,33 @@ def test_function_misses_no_row_of_rewritten_table(database, key_option):
 @known_bug
 def test_function_reads_table_that_its_trigger_has_rewritten(database):
     check_equal(read_after_own_rewrite(database, ""), [(100,)])
+
+
+def test_rewrite_postpones_error_of_cursor(database):
+    connection = database.open_connection()
+    connection.execute(SCHEMA)
+    connection.execute(
+        "BEGIN; DECLARE c CURSOR FOR SELECT read_balance(1) / (3 - n) FROM generate_series(1, 5) n"
+    )
+    check_equal(get_sqlstate(connection, "ALTER TABLE report ADD PRIMARY KEY (id)"), "00000")
+    check_equal(run_statement(connection, "FETCH 2 FROM c"), [(50,), (100,)])
+    check_equal(get_sqlstate(connection, "FETCH c"), "22012")
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "SELECT count(*)::int FROM report",
+        pytest.param(
+            "INSERT INTO report (id) SELECT count(*) FROM report RETURNING id", marks=known_bug
+        ),
+    ],
+    ids=["select", "insert"],
+)
+def test_execute_ignores_writes_of_its_arguments(database, statement):
+    connection = database.open_connection()
+    connection.execute(SCHEMA + f"""
+        CREATE FUNCTION add_row() RETURNS int LANGUAGE sql AS
+            'INSERT INTO report VALUES (1) RETURNING id';
+        PREPARE count_rows(int) AS {statement}""")
+    check_equal(fetch_value(connection, "EXECUTE count_rows(add_row())"), 0)
