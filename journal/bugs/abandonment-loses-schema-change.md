@@ -12,9 +12,15 @@ the catalog's versions on the shards and rewrites the table in the same transact
 lost columns, which a later `ADD COLUMN` would reveal. If it fails, as for keys that are no longer unique, the indexes are marked as outdated instead. Changes of the set
 of slots force the version of the change index.
 
-**Left open:** A lost rewrite leaves the rows of the disagreeing shards in a relation whose definition the catalog no longer has, or never had. They
-are neither read nor deleted. A rewrite that changes the distribution has no complete source at all.
+The first version of this fix left a table without most of its rows after a lost type change: they were in a relation whose definition the catalog no longer had, or
+never had. A rewrite now records both definitions and its conversions on shard 0 and up to 16 of the table's shards. The repair repeats it for the shards that lack it, and
+completes it in the catalog. Casting the rows back was rejected, because it cannot undo `USING`.
 
-**Cost:** One request per table and index at each start of a coordinator, only in a cluster that has had an abandonment.
+**Left open:** A lost change of the distribution or of the distribution column's type has no complete source, because rows have changed their shard. A rewrite of an earlier release has no
+record, and one that needs a lost type or function cannot be repeated. The rows of the disagreeing shards are then neither read nor deleted. A row with an enum label that the catalog has lost
+gives 40001 when that value is read.
+
+**Cost:** One request per table and index at each start of a coordinator, only in a cluster that has had an abandonment. Each rewrite writes up to 16 rows of
+two descriptors, which are never deleted.
 
 **Tests:** tests/integration/recovery/test_abandoned_schema_changes.py.

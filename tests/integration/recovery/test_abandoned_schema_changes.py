@@ -17,7 +17,13 @@ CHANGES = {
         "UPDATE duplicated SET buyer_id = id; CREATE UNIQUE INDEX ON duplicated (buyer_id)",
         True,
     ),
-    "retyped": ("ALTER TABLE retyped ALTER buyer_id TYPE text", False),
+    "retyped": ("ALTER TABLE retyped ALTER buyer_id TYPE numeric USING buyer_id * 10", True),
+    "migrated": (
+        "ALTER TABLE migrated ALTER buyer_id TYPE text; ALTER TABLE migrated ADD x int DEFAULT 3;"
+        "ALTER TABLE migrated ALTER buyer_id TYPE bigint USING buyer_id::int + x",
+        True,
+    ),
+    "redistributed": ("SELECT undistribute_table('redistributed')", False),
     "truncated": ("TRUNCATE truncated", False),
 }
 
@@ -82,11 +88,11 @@ def lose_changes(cluster, catalog_loses_changes):
 
 @known_bug
 @pytest.mark.exclusive
-def test_lost_rewrite_loses_earlier_rows(start_cluster):
-    """REP-13: an abandonment that loses a type change keeps the rows from before that change."""
+def test_lost_redistribution_loses_earlier_rows(start_cluster):
+    """REP-13: a lost change of the distribution keeps the rows from before it."""
     cluster = start_cluster(workers=4, shards=16, threads=1)
-    lose_changes(cluster, catalog_loses_changes=False)
-    rows = run_until_success(cluster.open_session(), "SELECT count(*) FROM retyped")
+    lose_changes(cluster, catalog_loses_changes=True)
+    rows = run_until_success(cluster.open_session(), "SELECT count(*) FROM redistributed")
     check_equal(rows, [(ROW_COUNT,)])
 
 
@@ -106,6 +112,8 @@ def test_abandonment_makes_table_unusable(start_cluster, catalog_loses_changes):
             check_equal(row_count, ROW_COUNT)
     query = "SELECT count(*) FROM indexed WHERE buyer_id = 7"
     check_equal(run_until_success(session, query), [(ROW_COUNT,)])
+    for name, value in (("retyped", 70), ("migrated", 10)):
+        check_equal(run_until_success(session, f"SELECT DISTINCT buyer_id FROM {name}"), [(value,)])
     run_until_success(session, f"DROP TABLE {', '.join(CHANGES)}")
     check_promise(
         poll_until(lambda: try_create_slot(cluster, "new_feed"), 60), "expected a new slot"

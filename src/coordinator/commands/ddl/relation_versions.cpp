@@ -1,5 +1,7 @@
 #include "coordinator/commands/ddl/relation_versions.h"
 
+#include <algorithm>
+#include <iterator>
 #include <memory>
 #include <vector>
 
@@ -15,6 +17,7 @@ constexpr Duration kProbeLockTimeout = 1s;
 
 Task<bool> has_relation_version(LoopContext& loop, RelationVersion relation,
                                 std::span<const ShardId> shard_ids) {
+  if (shard_ids.empty()) co_return true;
   ShardRequest request{
       .relation = relation, .takes_locks = true, .relation_lock = {LockMode::kAccessShare}};
   for (const ShardId shard_id : shard_ids) request.shards.push_back({.shard_id = shard_id});
@@ -33,16 +36,23 @@ Task<bool> has_relation_version(LoopContext& loop, RelationVersion relation,
   co_return has_version;
 }
 
+Task<std::vector<ShardId>> list_shards_without_relation(LoopContext& loop, RelationId relation_id,
+                                                        std::span<const ShardId> shard_ids) {
+  std::vector<ShardId> empty_shard_ids;
+  for (const ShardId& shard_id : shard_ids) {
+    if (co_await has_relation_version(loop, {relation_id, 0}, {&shard_id, 1}))
+      empty_shard_ids.push_back(shard_id);
+  }
+  co_return empty_shard_ids;
+}
+
 Task<size_t> force_relation_version(SessionContext& session, RelationVersion relation,
                                     std::span<const ShardId> shard_ids) {
   if (co_await has_relation_version(session.loop, relation, shard_ids)) co_return 0;
-  std::vector<ShardId> empty_shard_ids;
+  const std::vector<ShardId> empty_shard_ids =
+      co_await list_shards_without_relation(session.loop, relation.relation_id, shard_ids);
   std::vector<ShardId> other_shard_ids;
-  for (const ShardId& shard_id : shard_ids) {
-    const bool is_missing =
-        co_await has_relation_version(session.loop, {relation.relation_id, 0}, {&shard_id, 1});
-    (is_missing ? empty_shard_ids : other_shard_ids).push_back(shard_id);
-  }
+  std::ranges::set_difference(shard_ids, empty_shard_ids, std::back_inserter(other_shard_ids));
   DistributedTransaction& transaction = session.transaction.get_distributed_transaction();
   session.transaction.begin_statement();
   co_await transaction.change_relation(

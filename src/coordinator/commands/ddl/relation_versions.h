@@ -1,17 +1,22 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
 #include "coordinator/state/session_context.h"
 
 // The versions of a relation differ between its shards only after an abandonment, which can lose a
-// commit on some of them.
+// commit on some of them. Lists of shards are ascending.
 namespace tessera {
 
 // Whether all of `shard_ids` have `relation`. Version 0 means that it does not exist. Uses a
 // transaction of its own, and throws 55P03 if a shard has locked the relation for a second.
 Task<bool> has_relation_version(LoopContext& loop, RelationVersion relation,
                                 std::span<const ShardId> shard_ids);
+
+// Returns those of `shard_ids` on which the relation does not exist. Throws like that function.
+Task<std::vector<ShardId>> list_shards_without_relation(LoopContext& loop, RelationId relation_id,
+                                                        std::span<const ShardId> shard_ids);
 
 // Gives the relation that version on all of `shard_ids` in the session's transaction, whatever
 // they have. Returns the number of shards on which it creates the relation, without rows. The

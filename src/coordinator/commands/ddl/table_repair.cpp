@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -12,9 +14,11 @@
 #include "catalog/table_indexes.h"
 #include "coordinator/commands/ddl/background_transaction.h"
 #include "coordinator/commands/ddl/relation_versions.h"
+#include "coordinator/commands/ddl/rewrite_replay.h"
 #include "coordinator/commands/ddl/table_storage.h"
 #include "coordinator/commands/indexes/index_upgrade.h"
 #include "coordinator/schema/catalog/lost_invalidations.h"
+#include "coordinator/state/session_identity.h"
 #include "transaction/lock_revocation.h"
 #include "transaction/peer_groups.h"
 
@@ -22,6 +26,7 @@ namespace tessera {
 namespace {
 
 constexpr Duration kRepairRetryInterval = 500ms;
+constexpr int kMaxReplayFailureCount = 20;
 
 struct StoredRelation {
   RelationVersion version;
@@ -48,30 +53,49 @@ Task<bool> matches_shards(LoopContext& loop, const RelationDescriptor& table) {
   co_return true;
 }
 
-// A rewrite builds all indexes again, and removes the values of columns that the catalog has lost,
-// which a later ADD COLUMN would reveal. Without `rewrites`, the indexes are marked as outdated.
-Task<> repair_table(SessionContext& session, CatalogKey key, bool rewrites) {
-  const DescriptorPtr table = co_await session.catalog.lock_entry(std::move(key));
-  if (!table || co_await matches_shards(session.loop, *table)) co_return;
-  spdlog::warn(R"(repairing table "{}", of which an abandonment has lost a schema change)",
-               table->name);
-  session.transaction.update_timestamps();
-  for (const StoredRelation& relation : list_stored_relations(session.loop, *table)) {
+// In the order in which they are tried.
+enum class RepairMethod : uint8_t {
+  // Repeats the lost rewrites, and then continues like kRewrite.
+  kReplay,
+  // Builds all indexes again, and removes the values of columns that the catalog has lost, which a
+  // later ADD COLUMN would reveal.
+  kRewrite,
+  // Only marks the indexes as outdated.
+  kMarkIndexes,
+};
+
+Task<> repair_locked_table(SessionContext& session, DescriptorPtr table, RepairMethod method) {
+  RewriteReplay replay(session, *table);
+  if (method == RepairMethod::kReplay) co_await replay.find_steps();
+  for (const StoredRelation& relation : list_stored_relations(session.loop, replay.get_table())) {
     const size_t empty_count =
         co_await force_relation_version(session, relation.version, relation.shard_ids);
-    if (empty_count > 0 && relation.version.relation_id == table->id) {
-      spdlog::warn(R"(table "{}" has no rows on {} shards, because its creation, rewrite, )"
-                   "truncation or removal was lost there or in the catalog",
-                   table->name, empty_count);
+    if (relation.version.relation_id == replay.get_table().id &&
+        empty_count > replay.count_lagging_shards()) {
+      spdlog::warn(R"(table "{}" has no rows on {} shards, because a replacement of its storage )"
+                   "was lost there or in the catalog",
+                   table->name, empty_count - replay.count_lagging_shards());
     }
   }
-  if (rewrites) {
+  if (replay.get_table().id != table->id)
+    table = co_await session.catalog.replace_entry(*table, replay.get_table());
+  co_await replay.copy_rows();
+  if (method != RepairMethod::kMarkIndexes) {
     co_await rewrite_table(session, table, *table, "repairing");
     co_return;
   }
   RelationDescriptor changed = *table;
   for (IndexDescriptor& index : changed.indexes) index.has_outdated_entries = true;
   co_await store_table_version(session, table, std::move(changed));
+}
+
+Task<> repair_table(SessionContext& session, CatalogKey key, RepairMethod method) {
+  const DescriptorPtr table = co_await session.catalog.lock_entry(std::move(key));
+  if (!table || co_await matches_shards(session.loop, *table)) co_return;
+  spdlog::warn(R"(repairing table "{}", of which an abandonment has lost a schema change)",
+               table->name);
+  session.transaction.update_timestamps();
+  co_await run_as_owner(session, table->oid, repair_locked_table(session, table, method));
 }
 
 Task<> list_catalog_entries(SessionContext& session, std::vector<DescriptorPtr>& entries) {
@@ -92,8 +116,9 @@ bool is_repeatable_failure(const SqlError& error) {
          error.sqlstate == SqlState::kTransactionResolutionUnknown;
 }
 
-// Returns false if it must be called again, as while a shard is unavailable.
-Task<bool> try_repair_table(LoopContext& loop, DescriptorPtr table) {
+// Returns false if it must be called again, as while a shard is unavailable. `failure_count` counts
+// the replays that have failed although all shards had just answered.
+Task<bool> try_repair_table(LoopContext& loop, DescriptorPtr table, int& failure_count) {
   const auto run_transaction = [&](std::function<Task<>(SessionContext&)> work) {
     return try_in_new_session(loop, table->database_oid, std::move(work));
   };
@@ -103,23 +128,30 @@ Task<bool> try_repair_table(LoopContext& loop, DescriptorPtr table) {
     co_return false;
   }
   if (is_consistent) co_return true;
-  const std::unique_ptr<SqlError> error = co_await run_transaction([&](SessionContext& session) {
-    return repair_table(session, get_oid_key(*table), /*rewrites=*/true);
-  });
-  if (!error || is_repeatable_failure(*error)) co_return !error;
-  spdlog::warn(R"(could not rewrite table "{}": {})", table->name, error->message);
-  if (co_await run_transaction([&](SessionContext& session) {
-        return repair_table(session, get_oid_key(*table), /*rewrites=*/false);
-      })) {
-    co_return false;
+  using enum RepairMethod;
+  for (const RepairMethod method : std::array{kReplay, kRewrite, kMarkIndexes}) {
+    const std::unique_ptr<SqlError> error = co_await run_transaction([&](SessionContext& session) {
+      return repair_table(session, get_oid_key(*table), method);
+    });
+    if (!error) {
+      if (method == kMarkIndexes)
+        loop.event_loop.spawn_task(upgrade_indexes(loop, table->database_oid));
+      co_return true;
+    }
+    spdlog::warn(R"(could not repair table "{}": {})", table->name, error->message);
+    // A definition that names a lost version of a type gives 40001 in every replay.
+    if (is_repeatable_failure(*error) &&
+        (method != kReplay || ++failure_count < kMaxReplayFailureCount)) {
+      break;
+    }
   }
-  loop.event_loop.spawn_task(upgrade_indexes(loop, table->database_oid));
-  co_return true;
+  co_return false;
 }
 
 // Ends early if another abandonment starts another repair.
 Task<> repair_tables(LoopContext& loop, uint64_t abandonment_version) {
   std::set<uint32_t> finished_oids;
+  std::map<uint32_t, int> failure_counts;
   for (bool is_finished = false; !is_finished;) {
     co_await loop.event_loop.sleep_for(kRepairRetryInterval);
     if (loop.cluster_view.get_map().abandonment_version != abandonment_version) co_return;
@@ -133,7 +165,7 @@ Task<> repair_tables(LoopContext& loop, uint64_t abandonment_version) {
           finished_oids.contains(entry->oid)) {
         continue;
       }
-      if (co_await try_repair_table(loop, entry)) {
+      if (co_await try_repair_table(loop, entry, failure_counts[entry->oid])) {
         finished_oids.insert(entry->oid);
       } else {
         is_finished = false;

@@ -4,6 +4,7 @@
 
 #include "catalog/table_indexes.h"
 #include "coordinator/commands/copy/restore_mode.h"
+#include "coordinator/commands/ddl/rewrite_log.h"
 #include "coordinator/commands/ddl/table_loader.h"
 #include "coordinator/execution/command_runner.h"
 #include "coordinator/schema/access_control/query_authorization.h"
@@ -67,6 +68,8 @@ LockMode choose_lock_mode(const RelationDescriptor& table, const RelationDescrip
   return adds_only_keys(table, changed) ? kWriteBlockingChangeLock : LockMode::kAccessExclusive;
 }
 
+}  // namespace
+
 Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session,
                                                          RelationDescriptor source,
                                                          RelationDescriptor target,
@@ -102,8 +105,6 @@ Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session
                                     std::make_shared<RelationDescriptor>(std::move(target))};
   return plan_definition_query(session, std::move(text), std::move(tables));
 }
-
-}  // namespace
 
 Task<std::shared_ptr<const StatementPlan>> plan_definition_query(
     SessionContext& session, std::string text, std::vector<DescriptorPtr> tables) {
@@ -288,6 +289,7 @@ Task<DescriptorPtr> rewrite_table(SessionContext& session, DescriptorPtr table,
   const auto plan = co_await plan_row_copy(session, *table, changed, new_values);
   co_await load_new_table(session, changed, plan);
   co_await drop_from_shards(session, *table);
+  co_await record_rewrite(session, *table, changed, new_values);
   co_return co_await session.catalog.replace_entry(*table, std::move(changed));
 }
 
