@@ -14,7 +14,11 @@ is bound before and after, and a different result replaces the form. Comparing t
 of the form: another release's resolution does not replace it. Trigger conditions have new keys, so the forms of 0.4 are not
 found, and a form that lacks a type's definition counts as absent. Both are bound from their text.
 
+The checks and default of a domain, and the query of a view, also see only their own functions. A rename that would make two
+functions of one text overloads is refused.
+
 **Cost:** DDL that changes columns binds each expression of the table twice.
 
 **Tests:** `test_trigger_condition_reads_wrong_column`, `test_whole_row_condition_keeps_old_columns`,
-`test_trigger_condition_follows_columns`, `test_dropped_enum_column_breaks_expressions`.
+`test_trigger_condition_follows_columns`, `test_dropped_enum_column_breaks_expressions`,
+`test_other_expression_adds_overload`, `test_rename_creates_overload`, `test_definitions_keep_their_meaning`.

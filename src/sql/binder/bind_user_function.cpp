@@ -8,6 +8,7 @@
 #include "sql/binder/stored_calls.h"
 #include "sql/binder/user_aggregates.h"
 #include "sql/parser/extension_list.h"
+#include "sql/plan/stored_text.h"
 #include "types/type_dependencies.h"
 
 // Calls of stored functions.
@@ -38,6 +39,12 @@ RoutineVector list_candidate_routines(const StatementState& state, const ast::Ex
   RoutineVector routines;
   if (const RelationDescriptor* owner = state.find_text_owner()) {
     add_referenced_routines(context, *owner, call, routines);
+    // The conditions of a view's triggers can have later overloads.
+    if (!owner->triggers.empty() && !state.expanding_views.empty()) {
+      std::erase_if(routines, [&](const auto& routine) {
+        return !mentions_object(owner->get_view().query, routine->oid);
+      });
+    }
     return routines;
   }
   for (const std::string& schema :

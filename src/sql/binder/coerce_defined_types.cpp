@@ -4,6 +4,7 @@
 #include "sql/binder/stored_calls.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/functions/internal_functions.h"
+#include "sql/plan/stored_text.h"
 #include "types/type_dependencies.h"
 
 namespace tessera {
@@ -209,10 +210,11 @@ ExpressionPtr ExpressionBuilder::bind_domain_tests(const DomainDefinition& domai
     add_test(ExpressionKind::kIsNull, value, "");
   for (const DomainDefinition* owner : domains) {
     if (owner->checks.empty()) continue;
-    const RelationDescriptor table = make_domain_table(*owner);
-    StatementState state(context_);
-    state.stored_table = &table;
+    const RelationDescriptor domain_table = make_domain_table(*owner);
     for (const DomainCheck& check : owner->checks) {
+      const RelationDescriptor table = copy_binding_inputs(domain_table, check.expression);
+      StatementState state(context_);
+      state.stored_table = &table;
       const ExpressionPtr condition =
           bind_check(state, table, parse_stored_expression(table, check.expression));
       add_test(ExpressionKind::kIsFalse, replace_value_column(condition, 0), check.name);

@@ -31,8 +31,9 @@ RelationDescriptor make_domain_table(const DomainDefinition& domain) {
 
 ExpressionPtr bind_inherited_default(const BindingContext& context,
                                      const ColumnDescriptor& column) {
-  const RelationDescriptor table = make_domain_table(get_domain_definition(column.type.domain));
-  const std::string& text = table.columns[0].default_expression;
+  const DomainDefinition& domain = get_domain_definition(column.type.domain);
+  const std::string& text = domain.default_expression;
+  const RelationDescriptor table = copy_binding_inputs(make_domain_table(domain), text);
   StatementState state(context);
   state.stored_table = &table;
   return bind_default(state, column,

@@ -70,6 +70,10 @@ DEFINITIONS = {
         CREATE DOMAIN true_flag AS flag CHECK (VALUE AND halve(5) = 2.5);
         CREATE TABLE flags (flag true_flag)""",
         "INSERT INTO flags DEFAULT VALUES RETURNING flag"),
+    "domain_check": (
+        """CREATE DOMAIN odd AS int DEFAULT halve(5) * 2 CHECK (halve(VALUE) % 1 = 0.5);
+        CREATE TABLE counts (value odd)""",
+        "INSERT INTO counts DEFAULT VALUES RETURNING value"),
     "parameter_default": (
         f"CREATE FUNCTION f(flag bool DEFAULT ({CONSTANT_CONDITION})) RETURNS bool RETURN flag",
         "SELECT f()"),
@@ -87,6 +91,9 @@ DEFINITIONS = {
                 SELECT * FROM items NATURAL JOIN (SELECT 1 id, 4 threshold) limits) joined;
         END""",
         "SELECT split_part(f(), ',', 1), length(f()) - length(replace(f(), ',', ''))"),
+    "row_result_body": (
+        "CREATE FUNCTION f() RETURNS SETOF items BEGIN ATOMIC SELECT * FROM items; END",
+        "SELECT count(*) FROM f()"),
     "function_body": (
         ITEM_FUNCTION + """
         CREATE FUNCTION f(threshold int) RETURNS bigint

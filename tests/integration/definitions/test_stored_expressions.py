@@ -1,7 +1,7 @@
 """Stored expressions and views keep their meaning when DDL changes what they use."""
 
 from harness.promises import check_equal
-from harness.statements import get_sqlstate
+from harness.statements import get_sqlstate, run_statement
 
 
 def test_trigger_condition_reads_wrong_column(check_sql_case):
@@ -89,3 +89,35 @@ def test_replaced_function_breaks_domain(database):
         CREATE DOMAIN code AS int CHECK (is_valid(VALUE))""")
     replacement = "CREATE OR REPLACE " + definition.format("(ROW(1, 2)::pair).a")
     check_equal(get_sqlstate(connection, replacement), "0A000")
+
+
+OVERLOADS = """
+    CREATE FUNCTION halve(numeric) RETURNS numeric IMMUTABLE RETURN $1 / 2;
+    {};
+    CREATE FUNCTION halve(int) RETURNS numeric IMMUTABLE RETURN $1 / 2"""
+
+
+def test_other_expression_adds_overload(database):
+    """DDL-6: a domain or view keeps its function when another expression has a later one."""
+    connection = database.open_connection()
+    connection.execute(OVERLOADS.format("""
+        CREATE DOMAIN odd AS int DEFAULT halve(5) * 2 CHECK (halve(VALUE) % 1 = 0.5);
+        CREATE VIEW halves AS SELECT halve(5)::float8"""))
+    connection.execute("""
+        ALTER DOMAIN odd ADD CHECK (halve(VALUE) > 0);
+        CREATE TABLE counts (value odd);
+        CREATE FUNCTION skip() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE TRIGGER skip AFTER INSERT ON halves WHEN (halve(1) > 0) EXECUTE FUNCTION skip()""")
+    check_equal(run_statement(connection, "TABLE halves"), [(2.5,)])
+    check_equal(run_statement(connection, "INSERT INTO counts DEFAULT VALUES RETURNING *"), [(5,)])
+
+
+def test_rename_creates_overload(database):
+    """DDL-6: a rename does not move a call to another function of the same definition."""
+    connection = database.open_connection()
+    connection.execute("""
+        CREATE FUNCTION halve(numeric) RETURNS numeric RETURN $1 / 2;
+        CREATE FUNCTION negate(int) RETURNS int RETURN -$1;
+        CREATE VIEW results AS SELECT halve(5)::float8, negate(5)""")
+    check_equal(get_sqlstate(connection, "ALTER FUNCTION negate RENAME TO halve"), "0A000")
+    check_equal(run_statement(connection, "TABLE results"), [(2.5, -5)])

@@ -60,6 +60,30 @@ void hide_added_fields(RelationDescriptor& view, const RelationDescriptor& funct
     reference.original_field_count = get_record_fields(old_type).size();
 }
 
+// A text selects among its own functions by name and argument types, so two of them must not become
+// overloads of each other.
+void reject_new_overload(RelationDescriptor owner, const RelationDescriptor& function) {
+  std::map<uint32_t, QualifiedName> names;
+  for (const ObjectReference& reference : owner.references) {
+    if (!reference.encoded_routine.empty())
+      names[reference.oid] =
+          decode_relation_descriptor(reference.encoded_routine).get_qualified_name();
+  }
+  // The copy of a recursive routine can have an earlier name.
+  if (names.contains(owner.oid)) names[owner.oid] = owner.get_qualified_name();
+  if (names[function.oid] == function.get_qualified_name()) return;
+  for (const auto& [oid, name] : names) {
+    if (name != function.get_qualified_name()) continue;
+    for (const std::string* text : list_stored_texts(owner)) {
+      if (!mentions_object(*text, oid) || !mentions_object(*text, function.oid)) continue;
+      throw SqlError(SqlState::kFeatureNotSupported,
+                     "renaming a function to \"{}\" is not supported, because a definition "
+                     "calls both it and another function of that name",
+                     function.name);
+    }
+  }
+}
+
 // An argument can be a row constructor, and a result can be compared with one.
 Task<> validate_query(SessionContext& session, DescriptorPtr owner,
                       std::span<const std::string> changed_names) {
@@ -104,6 +128,7 @@ Task<> update_function_users(SessionContext& session, DescriptorPtr function) {
     if (session.catalog.has_changed_entry(*user))
       user = co_await session.catalog.find_object(user->oid);
     RelationDescriptor changed = make_text_owner(*user);
+    reject_new_overload(changed, *function);
     if (user->kind == RelationKind::kView) hide_added_fields(changed, *function);
     add_function_reference(*function, changed);
     if (user->kind != RelationKind::kTable && user->kind != RelationKind::kType) {

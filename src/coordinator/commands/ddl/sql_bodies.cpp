@@ -51,10 +51,13 @@ Task<DescriptorPtr> bind_unquoted_body(SessionContext& session, DescriptorPtr en
   const std::vector<DescriptorPtr> tables =
       co_await session.catalog.find_tables(names, SessionCatalog::Source::kCatalog);
   RelationDescriptor bound = *entry;
+  // As in PostgreSQL, a dump loads although the result's row type has gained a column.
+  const bool checks_result = session.settings.get_setting("check_function_bodies") != "off";
   const auto bind_body = [&](BindingContext context) {
     // A trigger can create a routine.
     context.transition_tables = {};
-    validate_result_columns(*entry, bind_routine_body(context, bound));
+    const std::vector<ResultColumn> columns = bind_routine_body(context, bound);
+    if (checks_result) validate_result_columns(*entry, columns);
   };
   co_await run_binding(session, bind_body, tables);
   co_await resolve_relation_placeholders(session, bound);

@@ -217,8 +217,11 @@ DescriptorPtr bind_legacy_body(SessionContext& session, std::span<const Descript
     }
     context.format_context.time_zone = settings.get_values().time_zone;
     context.format_context.styles = settings.get_values().styles;
+    // A function with the name of a built-in one has no schema in the text.
+    schemas.insert(schemas.end(), {routine.schema, "public"});
+    context.search_path = schemas;
     bind_routine_body(context, bound);
-    resolve_literals(entries, bound, std::move(schemas));
+    resolve_literals(entries, bound, schemas);
   } catch (const SqlError& error) {
     spdlog::warn("the body of {}.{} does not bind, and keeps its text: {}", routine.schema,
                  format_routine_signature(routine), error.message);
