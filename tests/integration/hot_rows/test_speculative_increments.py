@@ -60,7 +60,9 @@ class HotRowWorkload:
                 time.sleep(0.002)
                 self.has_shared_lock |= len(self.holder_ids) > 1
                 self.holder_ids.remove(sale_id)
-                number = read_number(session) if generator.random() < READER_FRACTION else None
+                # A reader can end the speculation, so none precedes its start.
+                is_reader = generator.random() < READER_FRACTION and self.has_shared_lock
+                number = read_number(session) if is_reader else None
                 session.run_query("INSERT INTO sales VALUES (%s, %s)", (sale_id, number))
                 session.run_query("COMMIT")
 
