@@ -44,7 +44,7 @@ TYPED_PYTHON_FILES = $(filter bench/% tests/harness/%,$(PYTHON_FILES)) \
   tests/simulation/mutations/mutation_check.py
 PROFILE_DIRECTORY := build/instrumented/profiles
 REPORT_DIRECTORY := $(CURDIR)/build/reports
-CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error \
+CTEST = GTEST_BRIEF=1 ctest --parallel $(JOBS) --output-on-failure --no-tests=error \
   --test-output-truncation head --output-junit $(REPORT_DIRECTORY)/$@-ctest.xml
 ASAN_CTEST = TESSERA_SEED_COUNT=$(SANITIZER_SEED_COUNT) $(CTEST) --test-dir build/asan
 
