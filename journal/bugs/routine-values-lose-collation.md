@@ -9,6 +9,8 @@ and the column of a set-returning function had the default collation.
 
 **Fix:** Parameters and variables have the collation of the call, which is part of a cached plan's parameter types. The result gets it too, inlined or not.
 
+A first version also gave it to unquoted bodies, `%TYPE` variables and the values of `USING`, which a second model run found to differ from PostgreSQL.
+
 **Cost:** An immutable function can have another result than in 0.4, so the first start rebuilds each index that calls a stored function.
 
-**Test:** `test_routine_values_keep_collation`.
+**Tests:** tests/integration/queries/test_routine_values.py.

@@ -6,6 +6,6 @@
 
 **Cause:** The empty row was converted field by field, and a variable was checked again like a client's parameter whenever a statement read it.
 
-**Fix:** As in PostgreSQL, only assigned values are checked.
+**Fix:** As in PostgreSQL, only assigned values are checked. That includes the NULLs for columns that an `INTO` query lacks, and excludes the values of `USING`. A second model run found that the first version missed both.
 
-**Tests:** `test_unset_fields_are_not_checked`, `test_trigger_fields_are_not_checked`.
+**Tests:** tests/integration/queries/test_routine_values.py.

@@ -142,13 +142,14 @@ void check_result_unchanged(const CompiledStatement& described, const CompiledSt
   if (!is_same_result(described, current)) throw make_changed_result_error();
 }
 
-Task<std::shared_ptr<const ParsedText>> StatementCompiler::parse_text(std::string_view text) {
+Task<std::shared_ptr<const ParsedText>> StatementCompiler::parse_text(std::string_view text,
+                                                                      VariableResolver resolver) {
   const auto parsed = std::make_shared<ParsedText>();
   parsed->memory = co_await run_compilation(session_, text.size(), [&] {
     check_allocations(text.size());
     parsed->text = text;
     validate_utf8(parsed->text);
-    parsed->statements = parse_statements(parsed->text);
+    parsed->statements = parse_statements(parsed->text, resolver);
   });
   co_return parsed;
 }

@@ -66,7 +66,8 @@ class StatementCompiler {
   explicit StatementCompiler(SessionContext& session) : session_(session) {}
 
   // Validates the encoding of `text` and parses it.
-  Task<std::shared_ptr<const ParsedText>> parse_text(std::string_view text);
+  Task<std::shared_ptr<const ParsedText>> parse_text(std::string_view text,
+                                                     VariableResolver resolver = {});
   // Returns null unless the loop's plan cache has `key`.
   PreparedStatementPtr find_cached_statement(const PlanCache::Key& key);
   // As in PlanCache.

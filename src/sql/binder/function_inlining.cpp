@@ -28,6 +28,8 @@ class FunctionInliner {
         reject_body();
       types_.push_back(is_declared ? bind_type(parse_type_name(variable.type.text))
                                    : TypeId::kBool);
+      for (const DataType parameter_type : function.parameter_types)
+        types_.back() = inherit_collation(types_.back(), parameter_type);
     }
   }
 

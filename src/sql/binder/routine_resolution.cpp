@@ -198,7 +198,8 @@ std::shared_ptr<const UserFunction> resolve_routine_types(const RoutineArguments
                          : outputs.size() == 1 && definition.is_function()
                              ? outputs[0].type
                              : intern_record_type(std::move(outputs));
-  // A parameter has the collation of the call.
+  // A parameter has the collation of the call, unless the body was bound at its creation.
+  if (definition.body_form != RoutineDefinition::BodyForm::kString) return function;
   for (DataType& type : types) {
     for (const ExpressionPtr& value : call.values) {
       if (has_ascii_letters(value->type.collation) && is_collatable_type(type.id))

@@ -28,15 +28,17 @@ ast::Expression convert_constant(const A_Const& node) {
 
 ast::Expression convert_parameter(const ParamRef& node, const VariableResolver* resolver) {
   int number = node.number;
+  // A name tells the binder that the parameter is a variable of a routine.
+  std::string name;
   if (resolver != nullptr) {
-    const std::string name = fmt::format("${}", number);
+    name = fmt::format("${}", number);
     number = (*resolver)({&name, 1}).value_or(VariableMatch{}).parameter_number;
   }
   if (number < 1 || number > kMaxParameterCount) {
     throw_at(SqlError(SqlState::kUndefinedParameter, "there is no parameter ${}", node.number),
              node.location);
   }
-  return {.kind = Kind::kParameter, .position = node.location + 1, .integer = number};
+  return {.kind = Kind::kParameter, .position = node.location + 1, .integer = number, .text = name};
 }
 
 // `column` has the dotted name `fields`.
@@ -48,7 +50,6 @@ void attach_variable(ast::Expression& column, std::span<const ListCell> fields,
   const std::optional<VariableMatch> match = resolver(names);
   if (!match) return;
   if (column.kind == Kind::kStar) names.back().clear();
-  // The name tells the binder that the parameter is a variable.
   ast::Expression value{.kind = Kind::kParameter,
                         .position = column.position,
                         .integer = match->parameter_number,

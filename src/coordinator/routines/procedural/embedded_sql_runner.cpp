@@ -1,5 +1,7 @@
 #include "coordinator/routines/procedural/embedded_sql_runner.h"
 
+#include <absl/strings/numbers.h>
+
 #include <absl/cleanup/cleanup.h>
 
 #include <charconv>
@@ -55,6 +57,14 @@ Portal make_portal(PreparedStatementPtr statement, Row parameters,
       portal.composite_parameters.push_back({index, portal.parameters[index], type});
   }
   return portal;
+}
+
+// The values of USING are bound like variables, and so are not checked against their domains again.
+std::optional<VariableMatch> resolve_dynamic_parameter(std::span<const std::string> names) {
+  int number = 0;
+  if (!names[0].starts_with('$') || !absl::SimpleAtoi(names[0].substr(1), &number))
+    return std::nullopt;
+  return VariableMatch{number, /*name_count=*/1};
 }
 
 ast::Expression make_parameter_syntax(size_t number) {
@@ -368,13 +378,16 @@ Task<Portal> EmbeddedSqlRunner::create_portal(const DynamicSql& sql) {
   for (const EmbeddedSql& expression : sql.parameters) {
     TypedValue parameter = co_await evaluate_expression(expression);
     parameters.push_back(std::move(parameter.value));
+    // As in PostgreSQL, the value keeps its type, but not its collation.
+    parameter.type.collation = Collation::kDefault;
     types.push_back(parameter.type);
   }
+  const VariableResolver resolver = types.empty() ? VariableResolver() : resolve_dynamic_parameter;
   std::shared_ptr<const ParsedText> source;
   for (size_t index = 0;; ++index) {
     Portal portal = make_portal(/*statement=*/nullptr, parameters, types);
     try {
-      if (!source) source = co_await compiler_.parse_text(text);
+      if (!source) source = co_await compiler_.parse_text(text, resolver);
       const ast::Statement* syntax =
           source->statements.empty() ? nullptr : &source->statements[index];
       portal.statement = co_await compiler_.compile_statement(source, syntax, types,

@@ -67,9 +67,11 @@ Task<Value> ScalarEvaluator::convert_value(TypedValue source, DataType target) {
     const std::span<const RecordField> target_fields = get_record_fields(target.id);
     Row fields = ArrayView(source.value).list_elements();
     fields.resize(target_fields.size());
-    for (size_t index = 0; index < std::min(source_fields.size(), fields.size()); ++index) {
-      fields[index] = co_await convert_value({fields[index], source_fields[index].type},
-                                             target_fields[index].type);
+    for (size_t index = 0; index < fields.size(); ++index) {
+      // The domain of a field that the source lacks can forbid its NULL.
+      const DataType type =
+          index < source_fields.size() ? source_fields[index].type : TypeId::kText;
+      fields[index] = co_await convert_value({fields[index], type}, target_fields[index].type);
     }
     source = {make_array(fields), target.get_base_type()};
   }

@@ -66,8 +66,10 @@ Task<> VariableStore::resolve_types(std::span<const DataType> parameter_types, D
           index < parameter_types.size() ? parameter_types[index] : builtin_types[index];
       if (variable.origin == Variable::Origin::kResult) type = result_type;
       if (type.id == TypeId::kNone) type = co_await resolve_type(variable, builtin_types[index]);
-      // As in PostgreSQL, the variables have the collation of the call.
-      if (has_c_collation && is_collatable_type(type.id)) type.collation = Collation::kC;
+      // As in PostgreSQL, a variable has the collation of the call, unless it is of a %TYPE.
+      if (has_c_collation && is_collatable_type(type.id) && index >= parameter_types.size() &&
+          variable.type.kind == TypeReference::Kind::kName)
+        type.collation = Collation::kC;
       declared_types_.push_back(type);
       has_named_types_ |= find_named_type(type) != TypeId::kNone;
     } catch (SqlError& error) {
