@@ -64,8 +64,7 @@ The last version took 297 and 274 µs with the stream, against 245 and 259 µs w
 
 ## Limits
 
-- An abandonment can lose the transaction that created or dropped the change index on some shards. Slot commands would then fail, or the horizon stay. Not tested.
-- Each slot reads the workers by itself, on one coordinator loop, and its batches are not charged to the memory budget.
+- Each slot reads the workers by itself, on one coordinator loop, and a batch is charged to the memory budget only once it has arrived.
 
 ## Subsets of actions
 
