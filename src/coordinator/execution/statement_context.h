@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 #include <optional>
 
 #include "transaction/statement_driver.h"
@@ -44,6 +45,9 @@ struct StatementContext {
   const PortalNames* portal_names = nullptr;
   // Set if this level runs the events of an outer statement. Its own statements append theirs.
   EventQueue* event_queue = nullptr;
+  // The routine of this level, or null, and the text of its statement that is running, if any.
+  const procedural::Interpreter* routine = nullptr;
+  std::string_view routine_sql{};
   // The routine of this level, while it runs a CALL or DO that may end the transaction.
   procedural::Interpreter* nonatomic_caller = nullptr;
 };

@@ -1,6 +1,7 @@
 #include "coordinator/execution/statement_locks.h"
 
 #include "coordinator/execution/execute_statement.h"
+#include "coordinator/execution/function_snapshots.h"
 #include "coordinator/schema/access_control/query_authorization.h"
 #include "coordinator/schema/locks/target_locks.h"
 #include "coordinator/session/portal_names.h"
@@ -59,6 +60,8 @@ Task<> acquire_portal_snapshot(SessionContext& session, StatementCompiler& compi
                                         session.transaction.get_format_context());
   DistributedTransaction& transaction = session.transaction.get_distributed_transaction();
   session.transaction.begin_statement(/*is_last_statement=*/false);
+  if (session.statement->inherited_snapshot != nullptr)
+    co_await acquire_function_snapshot(session, *portal.statement->compiled->plan);
   // The plan can be stale, so the snapshot is not limited to its relations and shards.
   co_await transaction.acquire_snapshot({}, kAllAvailableShards);
   portal.snapshot = transaction.get_statement_snapshot();

@@ -20,6 +20,26 @@ namespace tessera {
 
 namespace {
 
+bool is_gather(const PlanNode& node) { return std::holds_alternative<GatherNode>(node.operation); }
+
+// Ends its input after `row_count` rows.
+class FirstRowsOperator final : public Operator {
+ public:
+  FirstRowsOperator(OperatorPtr input, size_t row_count)
+      : input_(std::move(input)), remaining_count_(row_count) {}
+
+  Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+    const bool has_more =
+        co_await input_->read_batch(batch, std::min(max_row_count, remaining_count_));
+    remaining_count_ -= batch.get_row_count();
+    co_return has_more&& remaining_count_ > 0;
+  }
+
+ private:
+  OperatorPtr input_;
+  size_t remaining_count_;
+};
+
 class PlanExecution final : public StatementExecution {
  public:
   PlanExecution(std::shared_ptr<const StatementPlan> plan, Row parameters,
@@ -70,6 +90,10 @@ class PlanExecution final : public StatementExecution {
         co_await subqueries_->run_uncorrelated_subqueries();
       }
       root_ = create_operator(*plan_->root, context_);
+      // The modifications of WITH complete in any case, but the query's own calls must not.
+      if (excludes_suspension_ && has_pending_modifications_ && max_row_count != kNoRowLimit &&
+          plan_->command == CommandKind::kSelect && !is_gather(*plan_->root))
+        root_ = std::make_unique<FirstRowsOperator>(std::move(root_), max_row_count);
       // Events run and global indexes are written before the client sees a row, and another
       // deadlock must still find the statement repeatable.
       if (has_pending_modifications_ ||
@@ -204,7 +228,7 @@ bool is_paged_cursor(const StatementPlan& plan) {
 bool sends_requests_before_first_row(const StatementPlan& plan) {
   if (plan.has_several_cursors) return false;
   const PlanNode* node = plan.root.get();
-  while (!std::holds_alternative<GatherNode>(node->operation)) {
+  while (!is_gather(*node)) {
     if (node->inputs.size() != 1) return plan.scans.empty();
     node = node->inputs.front().get();
   }
@@ -215,8 +239,12 @@ bool sends_requests_before_first_row(const StatementPlan& plan) {
 
 bool can_suspend_plan(const StatementPlan& plan) {
   if (plan.takes_locks) {
-    return plan.command == CommandKind::kSelect && !has_locking_gather(plan.root) &&
-           std::ranges::none_of(plan.ctes, &CtePlan::is_modifying) &&
+    if (plan.command != CommandKind::kSelect ||
+        std::ranges::any_of(plan.ctes, &CtePlan::is_modifying))
+      return false;
+    // Below the root, a locking Gather is read to its end at once.
+    if (plan.has_volatile_session_calls && !is_gather(*plan.root)) return true;
+    return !has_locking_gather(plan.root) &&
            std::ranges::none_of(plan.ctes, has_locking_gather, &CtePlan::root) &&
            std::ranges::none_of(plan.subqueries, has_locking_gather, &Subquery::root);
   }

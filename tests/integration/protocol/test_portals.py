@@ -2,7 +2,8 @@
 
 import pytest
 
-from harness.promises import check_equal
+from harness.promises import check_equal, known_bug
+from harness.statements import try_statement
 from harness.wire_client import (
     SYNC, SqlError, encode_bind, encode_execute, encode_message, encode_parse, encode_query,
     extract_rows,
@@ -125,3 +126,18 @@ def test_failover_fails_partly_fetched_portal(start_cluster):
     cluster.kill_nodes(primary_name)
     messages = session.exchange_messages(encode_execute("reader"), SYNC)
     check_equal(messages[-2], ("C", "SELECT 7999"))
+
+
+@known_bug
+def test_ordered_cursor_survives_concurrent_index_drop(database):
+    """ISO-5: PostgreSQL's DROP INDEX CONCURRENTLY waits for the cursor instead of failing it."""
+    reader, migration = database.open_connection(), database.open_connection()
+    reader.execute("""CREATE TABLE events (id int PRIMARY KEY, code int);
+        SELECT create_distributed_table('events', 'id');
+        INSERT INTO events SELECT id, id FROM generate_series(1, 3000) id;
+        CREATE INDEX by_code ON events (code)""")
+    reader.execute("ANALYZE events")
+    reader.execute("BEGIN; DECLARE codes CURSOR FOR SELECT code FROM events ORDER BY code")
+    migration.execute("SET lock_timeout = '10s'")
+    try_statement(migration, "DROP INDEX CONCURRENTLY by_code")
+    check_equal(try_statement(reader, "MOVE ALL FROM codes"), None)

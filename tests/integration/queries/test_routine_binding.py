@@ -9,3 +9,8 @@ def test_grouping_sets_separate_call_from_body(check_sql_case):
 def test_user_aggregate_accepts_untyped_argument(check_sql_case):
     """AGG-1: an untyped parameter or NULL gets the declared type of the argument."""
     check_sql_case()
+
+
+def test_context_lists_all_routines(check_sql_case):
+    """DO-1: PG_CONTEXT has the calling routines and their statements too."""
+    check_sql_case()

@@ -458,7 +458,13 @@ Task<SqlResult> EmbeddedSqlRunner::read_first_row(Portal portal, size_t max_row_
 }
 
 Task<uint64_t> EmbeddedSqlRunner::run_portal(Portal& portal, RowSink& sink, size_t max_row_count) {
-  const absl::Cleanup cleanup = [this] { end_statement(); };
+  // The statement can be compiled again while it runs.
+  const std::shared_ptr<const ParsedText> source = portal.statement->compiled->source;
+  if (!routine_.syntax.is_sql) session_.statement->routine_sql = source->text;
+  const absl::Cleanup cleanup = [this] {
+    session_.statement->routine_sql = {};
+    end_statement();
+  };
   try {
     // A handler must not see a violation that only the loss of a lock has made possible.
     co_return co_await session_.transaction.verify_violations(

@@ -51,6 +51,7 @@ Interpreter::Interpreter(SessionContext& session, CompiledRoutine& routine, cons
       variables_(session, routine_, evaluator_),
       sql_(session, *session.commands, routine, variables_, evaluator_) {
   session.statement->inherited_snapshot = call.snapshot;
+  session.statement->routine = this;
   if (session.statement->depth == 1) session.routine_time_slice.restart_slice();
 }
 
@@ -318,7 +319,7 @@ Task<Interpreter::Jump> Interpreter::run_statement(const GetDiagnostics& diagnos
     if (item.kind == GetDiagnostics::ItemKind::kRowCount) {
       value = {Value::from_integer(static_cast<int64_t>(row_count_)), TypeId::kInt8};
     } else if (item.kind == GetDiagnostics::ItemKind::kContext) {
-      value.value = Value::from_string(format_context());
+      value.value = Value::from_string(format_call_stack());
     } else if (handled_error_ != nullptr) {
       value.value = Value::from_string(get_error_field(*handled_error_, item.kind));
     } else {
@@ -352,6 +353,19 @@ Task<Interpreter::Jump> Interpreter::run_statement(const EndTransaction& stateme
 
 void Interpreter::set_found(bool is_found) {
   variables_.set_value(routine_.found_variable, {Value::from_bool(is_found), TypeId::kBool});
+}
+
+std::string Interpreter::format_call_stack() const {
+  std::string stack;
+  for (const StatementContext* level = session_.statement; level != nullptr; level = level->outer) {
+    // A routine has no statement while it resolves the types of its variables.
+    if (level->routine == nullptr || level->routine->statement_ == nullptr) continue;
+    if (!stack.empty()) stack += '\n';
+    if (!level->routine_sql.empty())
+      stack += fmt::format("SQL statement \"{}\"\n", level->routine_sql);
+    stack += level->routine->format_context();
+  }
+  return stack;
 }
 
 std::string Interpreter::format_context() const {

@@ -75,6 +75,8 @@ class Interpreter {
   Task<> assign_result(const IntoClause& into, const SqlResult& result, bool rejects_several_rows);
   void set_found(bool is_found);
   [[nodiscard]] std::string format_context() const;
+  // The same for all running routines, with the innermost first.
+  [[nodiscard]] std::string format_call_stack() const;
   // Gives `error` the form in which a handler or the client gets it.
   void complete_error(SqlError& error);
 

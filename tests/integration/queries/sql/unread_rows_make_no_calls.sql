@@ -70,6 +70,30 @@ COMMIT;
 SELECT 'failed COMMIT', take_claim_count();
 FETCH 1 FROM held;
 
+DO $$ DECLARE value int; BEGIN
+  WITH changed AS (UPDATE jobs SET queue_id = 2 WHERE job_id > 190 RETURNING job_id)
+  SELECT claim_job(job_id) INTO value FROM changed;
+END $$;
+SELECT 'modifying WITH', take_claim_count(), count(*) FROM jobs WHERE queue_id = 2;
+BEGIN;
+DECLARE locking CURSOR FOR SELECT claim_job(job_id) FROM (SELECT * FROM jobs FOR UPDATE) AS locked ORDER BY job_id;
+FETCH 2 FROM locking;
+SELECT 'locking subquery', take_claim_count();
+COMMIT;
+
+-- A cursor in a stable function has the snapshot of the calling statement.
+CREATE FUNCTION count_claims() RETURNS bigint STABLE LANGUAGE plpgsql AS $$
+DECLARE
+  counts CURSOR FOR SELECT count(*), current_user FROM claims;
+  result record;
+BEGIN
+  OPEN counts;
+  FETCH counts INTO result;
+  CLOSE counts;
+  RETURN result.count;
+END $$;
+SELECT claim_job(1), count_claims();
+
 -- The requests after the first FETCH keep the snapshot of DECLARE, also for the catalog.
 BEGIN;
 DECLARE late CURSOR FOR
