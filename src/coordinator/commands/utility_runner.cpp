@@ -17,6 +17,7 @@
 #include "coordinator/commands/vacuum_runner.h"
 #include "coordinator/execution/buffered_rows.h"
 #include "coordinator/execution/cursor_row_sink.h"
+#include "coordinator/execution/cursor_types.h"
 #include "coordinator/execution/execute_statement.h"
 #include "coordinator/execution/function_snapshots.h"
 #include "coordinator/execution/statement_locks.h"
@@ -32,51 +33,6 @@
 #include "types/type_dependencies.h"
 
 namespace tessera {
-namespace {
-
-// Returns the index and the type OID of each attribute of the composite `type` that is not dropped.
-std::vector<std::pair<size_t, uint32_t>> list_attribute_types(TypeId type) {
-  std::vector<std::pair<size_t, uint32_t>> types;
-  const std::vector<RecordField>& attributes = get_composite_definition(type).attributes;
-  for (size_t index = 0; index < attributes.size(); ++index) {
-    if (!attributes[index].name.empty())
-      types.emplace_back(index, get_type_oid(attributes[index].type.id));
-  }
-  return types;
-}
-
-// Returns whether values of the enum or composite `type` have the same text in `new_version`.
-bool has_same_output(TypeId type, TypeId new_version) {
-  if (is_composite_type(type))
-    return list_attribute_types(type) == list_attribute_types(new_version);
-  return std::ranges::all_of(get_enum_definition(type).labels, [&](const EnumLabel& label) {
-    return std::ranges::binary_search(
-        get_enum_definition(new_version).labels, std::tie(label.position, label.name), {},
-        [](const EnumLabel& other) { return std::tie(other.position, other.name); });
-  });
-}
-
-// Throws 0A000 if the rows of `cursor` have attributes or labels that their type no longer has.
-Task<> check_types_unchanged(SessionCatalog& catalog, const Cursor& cursor) {
-  std::set<TypeId> types;
-  for (const ResultColumn& column : cursor.get_columns()) {
-    contains_type(column.type.id, [&](TypeId part) {
-      if (is_composite_type(part) || is_enum_type(part)) types.insert(part);
-      return false;
-    });
-  }
-  for (const TypeId type : types) {
-    const DescriptorPtr entry =
-        co_await catalog.find_object(get_type_entry_oid(type), SessionCatalog::Source::kCatalog);
-    if (entry && has_same_output(type, find_entry_type(*entry))) continue;
-    throw SqlError(SqlState::kFeatureNotSupported,
-                   R"(FETCH is not supported after a change of type "{}")",
-                   get_type_identity(type).name)
-        .with_hint("Declare the cursor again.");
-  }
-}
-
-}  // namespace
 
 Task<std::string_view> UtilityRunner::run_command(const CompiledStatement& compiled,
                                                   const Row& parameters) {
@@ -149,7 +105,17 @@ Task<> UtilityRunner::prepare_portal(Portal& portal) {
     const Cursor& cursor = session_.cursors.get_cursor(fetch->name);
     check_result_unchanged(*compiled,
                            {.returns_rows = true, .result_columns = cursor.get_columns()});
-    portal.execution = co_await move_cursor(*fetch);
+    FetchedTypes types = co_await resolve_fetched_types(session_.catalog, cursor);
+    portal.execution = convert_cursor_rows(co_await move_cursor(*fetch), types.casts,
+                                           session_.transaction.get_format_context());
+    if (!types.casts.empty()) {
+      // The versions of a type have the same OID, so the client's description stays valid.
+      const auto current = std::make_shared<CompiledStatement>(*compiled);
+      current->result_columns = std::move(types.columns);
+      current->record_types = std::move(types.references);
+      portal.statement = std::make_shared<PreparedStatement>(*portal.statement);
+      portal.statement->compiled = current;
+    }
     portal.has_started = true;
   } else if (const auto* show = compiled->find_node<ast::ShowStatement>()) {
     portal.execution = std::make_unique<BufferedRows>(show_settings(*show));
@@ -267,8 +233,6 @@ Task<std::unique_ptr<StatementExecution>> UtilityRunner::move_cursor(
       portals_.has_named_portal(fetch.name))
     co_return std::make_unique<SkippedRows>(co_await move_portal(fetch));
   Cursor& cursor = session_.cursors.get_cursor(fetch.name);
-  if (!fetch.is_move && !cursor.uses_snapshot_types)
-    co_await check_types_unchanged(session_.catalog, cursor);
   if (cursor.source && !cursor.source->has_started &&
       !can_suspend_plan(*cursor.source->statement->compiled->plan)) {
     // This FETCH locks all rows, so a rollback that releases the locks must close the cursor.

@@ -351,19 +351,17 @@ DECLARE_COMPOSITE_CURSOR = (
 
 
 @pytest.mark.parametrize(
-    "change",
+    "change, expected_row",
     [
-        "ALTER TYPE pair ADD ATTRIBUTE c int",
-        "BEGIN; ALTER TYPE pair DROP ATTRIBUTE a",
-        InOtherSession("ALTER TABLE items ADD price int"),
-        "ALTER TYPE order_state RENAME VALUE 'open' TO 'new'",
+        ("ALTER TYPE pair ADD ATTRIBUTE c int", ("(1,7,)", "(1,1)", "open")),
+        ("BEGIN; ALTER TYPE pair DROP ATTRIBUTE a", ("(7)", "(1,1)", "open")),
+        (InOtherSession("ALTER TABLE items ADD price int"), ("(1,7)", "(1,1,)", "open")),
+        ("ALTER TYPE order_state RENAME VALUE 'open' TO 'new'", ("(1,7)", "(1,1)", "new")),
     ],
     ids=["add_attribute", "drop_attribute", "add_column", "rename_label"],
 )
-def test_held_cursor_refuses_changed_type(database, change):
-    """PostgreSQL returns the current attributes and labels, so FETCH must not return others."""
-    statements = (*DECLARE_COMPOSITE_CURSOR, change, "FETCH held")
-    check_equal(run_statements(database.open_connection, statements), "0A000")
+def test_held_cursor_uses_current_type(check_last_result, change, expected_row):
+    check_last_result(*DECLARE_COMPOSITE_CURSOR, change, "FETCH held", expected=[expected_row])
 
 
 def test_held_cursor_survives_compatible_changes(check_last_result):

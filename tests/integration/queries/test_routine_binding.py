@@ -1,4 +1,4 @@
-"""Calls of stored functions and aggregates are bound as in PostgreSQL."""
+"""Stored functions, aggregates and types give the results of PostgreSQL."""
 
 
 def test_grouping_sets_separate_call_from_body(check_sql_case):
@@ -13,4 +13,9 @@ def test_user_aggregate_accepts_untyped_argument(check_sql_case):
 
 def test_context_lists_all_routines(check_sql_case):
     """DO-1: PG_CONTEXT has the calling routines and their statements too."""
+    check_sql_case()
+
+
+def test_fetch_converts_nested_types(check_sql_case):
+    """SQL-1: FETCH returns the current labels and attributes within arrays and records."""
     check_sql_case()

@@ -1,5 +1,6 @@
 // The statements of Interpreter on cursors, which are those of the session.
 
+#include "coordinator/execution/cursor_types.h"
 #include "coordinator/routines/procedural/interpreter.h"
 
 namespace tessera::procedural {
@@ -73,13 +74,18 @@ Task<Interpreter::Jump> Interpreter::run_statement(const Fetch& fetch) {
   if (fetch.direction == kForward || fetch.direction == kBackward) statement.kind = Kind::kScan;
   if (fetch.direction == kBackward || fetch.direction == kLast) statement.count = -statement.count;
   session_.transaction.get_speculation().require_interactive();
-  const auto rows = co_await session_.commands->move_cursor(statement);
+  FetchedTypes types;
+  if (!statement.is_move) {
+    types = co_await resolve_fetched_types(session_.catalog,
+                                           session_.cursors.get_cursor(statement.name));
+  }
+  const auto rows = convert_cursor_rows(co_await session_.commands->move_cursor(statement),
+                                        types.casts, session_.transaction.get_format_context());
   sql_.end_statement();
   row_count_ = rows->get_affected_row_count();
   if (!statement.is_move) {
     const Row row = (co_await read_first_row(*rows)).value_or(Row());
-    co_await variables_.assign_row(fetch.targets, row,
-                                   session_.cursors.get_cursor(statement.name).get_columns());
+    co_await variables_.assign_row(fetch.targets, row, types.columns);
   }
   set_found(row_count_ > 0);
   co_return Jump{};

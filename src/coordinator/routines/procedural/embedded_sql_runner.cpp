@@ -125,7 +125,7 @@ Task<TypedValue> EmbeddedSqlRunner::evaluate_expression(const EmbeddedSql& sql) 
                          simple->root->type};
   SqlResult result = co_await read_first_row(
       make_portal(cached.statement, evaluator_.get_parameters(), cached.parameter_types),
-      /*max_row_count=*/2);
+      /*max_row_count=*/2, /*is_expression=*/true);
   const std::vector<ResultColumn>& columns = result.compiled->result_columns;
   if (columns.size() != 1)
     throw SqlError(SqlState::kSyntaxError, "query returned {} columns", columns.size());
@@ -448,19 +448,22 @@ void EmbeddedSqlRunner::end_statement() {
   evaluator_.reload_settings();
 }
 
-Task<SqlResult> EmbeddedSqlRunner::read_first_row(Portal portal, size_t max_row_count) {
+Task<SqlResult> EmbeddedSqlRunner::read_first_row(Portal portal, size_t max_row_count,
+                                                  bool is_expression) {
   SqlResult result;
   FirstRowSink sink(result.first_row);
   portal.use = PortalUse::kFirstRows;
-  result.row_count = co_await run_portal(portal, sink, choose_row_limit(portal, max_row_count));
+  result.row_count =
+      co_await run_portal(portal, sink, choose_row_limit(portal, max_row_count), is_expression);
   result.compiled = portal.statement->compiled;
   co_return result;
 }
 
-Task<uint64_t> EmbeddedSqlRunner::run_portal(Portal& portal, RowSink& sink, size_t max_row_count) {
-  // The statement can be compiled again while it runs.
+Task<uint64_t> EmbeddedSqlRunner::run_portal(Portal& portal, RowSink& sink, size_t max_row_count,
+                                             bool is_expression) {
+  // The statement can be compiled again while it runs, so its text needs another owner.
   const std::shared_ptr<const ParsedText> source = portal.statement->compiled->source;
-  if (!routine_.syntax.is_sql) session_.statement->routine_sql = source->text;
+  if (!routine_.syntax.is_sql && !is_expression) session_.statement->routine_sql = source->text;
   const absl::Cleanup cleanup = [this] {
     session_.statement->routine_sql = {};
     end_statement();

@@ -53,10 +53,13 @@ class EmbeddedSqlRunner {
   }
   // Returns the variables that receive the outputs of `portal`, which is for the CALL in `sql`.
   Task<TargetList> resolve_call_targets(const EmbeddedSql& sql, const Portal& portal);
-  // Writes the next rows to `sink`. Returns the count of the command tag.
-  Task<uint64_t> run_portal(Portal& portal, RowSink& sink, size_t max_row_count);
+  // Writes the next rows to `sink`. Returns the count of the command tag. With `is_expression`,
+  // PG_CONTEXT omits the text of the query.
+  Task<uint64_t> run_portal(Portal& portal, RowSink& sink, size_t max_row_count,
+                            bool is_expression = false);
   // A query ends after `max_row_count` rows.
-  Task<SqlResult> read_first_row(Portal portal, size_t max_row_count = kNoRowLimit);
+  Task<SqlResult> read_first_row(Portal portal, size_t max_row_count = kNoRowLimit,
+                                 bool is_expression = false);
   // Follows a statement that run_portal has not run.
   void end_statement();
 
