@@ -141,3 +141,16 @@ def test_ordered_cursor_survives_concurrent_index_drop(database):
     migration.execute("SET lock_timeout = '10s'")
     try_statement(migration, "DROP INDEX CONCURRENTLY by_code")
     check_equal(try_statement(reader, "MOVE ALL FROM codes"), None)
+
+
+@known_bug
+def test_cursor_with_calls_reads_table_after_own_ddl(database):
+    """ISO-5: a later FETCH can be the first to read a table that has got a trigger."""
+    connection = database.open_connection()
+    connection.execute("""CREATE TABLE events (id int PRIMARY KEY);
+        CREATE FUNCTION skip() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'""")
+    connection.execute("""BEGIN;
+        DECLARE names CURSOR FOR SELECT current_user::text UNION ALL SELECT id::text FROM events;
+        FETCH names;
+        CREATE TRIGGER skip AFTER INSERT ON events EXECUTE FUNCTION skip()""")
+    check_equal(try_statement(connection, "FETCH names"), None)
