@@ -115,3 +115,6 @@ exactly 1 ns after a confirmed one, which is common while a hybrid clock is ahea
 Each position now has two LSNs, 2^61 + 2 × timestamp + 1 and the next. The offset tells them from the LSNs that slots and clients have stored
 with release 0.4, which keep their meaning. LSNs fit a signed 64-bit integer until 2079. Sending the commits of 2 ns as one transaction would have kept the
 scale, but a stored odd LSN would have been ambiguous.
+
+Subscribers compare LSNs with stored ones, so the commits from before an upgrade keep theirs. The first replication command stores one limit in
+all slots of 0.4. Below it, the end LSN of a commit that follows another by 1 ns confirms only the earlier one, and the next message confirms both.

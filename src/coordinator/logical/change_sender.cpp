@@ -64,7 +64,9 @@ class ChangeSender final : public TableChangeConsumer {
       : session_(session),
         slot_(slot),
         publications_(std::move(publications)),
-        writer_(session, format, start_position),
+        lsn_mapper_(slot.legacy_lsn_limit.value_or(0),
+                    std::max(start_position, slot.get_position())),
+        writer_(session, format, lsn_mapper_, start_position),
         stream_(session, std::max(start_position, slot.get_position()), *this) {}
 
   Task<> send_changes() {
@@ -167,10 +169,12 @@ class ChangeSender final : public TableChangeConsumer {
     // The position that the client has received.
     reader.read_integer<Lsn>();
     // `start_position` can be in the future, where later slots would find no changes retained.
-    const Lsn max_lsn = get_commit_lsn(
-        std::min(stream_.get_position(), session_.loop.resolved_timestamp->get_timestamp() + 1));
-    const Lsn flushed_lsn = std::min(upgrade_lsn(reader.read_integer<Lsn>()), max_lsn);
-    if (flushed_lsn > upgrade_lsn(slot_.confirmed_lsn)) slot_.confirmed_lsn = flushed_lsn;
+    const Timestamp max_position =
+        std::min(stream_.get_position(), session_.loop.resolved_timestamp->get_timestamp() + 1);
+    const Lsn flushed_lsn =
+        lsn_mapper_.resolve_confirmation(reader.read_integer<Lsn>(), max_position);
+    if (upgrade_lsn(flushed_lsn) > upgrade_lsn(slot_.confirmed_lsn))
+      slot_.confirmed_lsn = flushed_lsn;
     // The position that it has applied, and its clock.
     reader.read_bytes(2 * sizeof(uint64_t));
     if (reader.read_integer<uint8_t>() != 0) keepalive_time_ = reply_time_;
@@ -194,6 +198,7 @@ class ChangeSender final : public TableChangeConsumer {
   SessionContext& session_;
   ReplicationSlot& slot_;
   std::vector<RequestedPublication> publications_;
+  StreamLsnMapper lsn_mapper_;
   PgoutputWriter writer_;
   TableChangeStream stream_;
   TimePoint reply_time_ = session_.get_time();

@@ -27,7 +27,7 @@ void PgoutputWriter::append_number(uint64_t number, size_t byte_count) {
 }
 
 void PgoutputWriter::advance_progress(Timestamp position) {
-  progress_lsn_ = std::max(progress_lsn_, convert_position_to_lsn(position));
+  progress_lsn_ = std::max(progress_lsn_, lsn_mapper_.get_progress_lsn(position));
 }
 
 void PgoutputWriter::start_message(char type) {
@@ -50,9 +50,10 @@ void PgoutputWriter::write_keepalive(Timestamp position, bool requests_reply) {
 void PgoutputWriter::begin_transaction(Timestamp commit_timestamp) {
   if (std::exchange(commit_timestamp_, commit_timestamp) != 0) return;
   send_time_ = convert_to_timestamptz(session_.loop.event_loop.get_wall_time());
+  lsn_mapper_.register_commit(commit_timestamp);
   advance_progress(commit_timestamp);
   start_message('B');
-  append_number(get_commit_lsn(commit_timestamp_), 8);
+  append_number(lsn_mapper_.get_final_lsn(commit_timestamp_), 8);
   append_number(convert_to_timestamptz(commit_timestamp_), 8);
   append_number(kFirstNormalXid + commit_timestamp_ % (UINT32_MAX - kFirstNormalXid), 4);
   session_.client.send_copy_data(message_);
@@ -60,11 +61,11 @@ void PgoutputWriter::begin_transaction(Timestamp commit_timestamp) {
 
 void PgoutputWriter::end_transaction() {
   if (commit_timestamp_ == 0) return;
-  const Lsn end_lsn = convert_position_to_lsn(commit_timestamp_ + 1);
+  const Lsn end_lsn = lsn_mapper_.get_end_lsn(commit_timestamp_);
   progress_lsn_ = end_lsn;
   start_message('C');
   append_number(/*number=*/0, 1);
-  append_number(get_commit_lsn(commit_timestamp_), 8);
+  append_number(lsn_mapper_.get_final_lsn(commit_timestamp_), 8);
   append_number(end_lsn, 8);
   append_number(convert_to_timestamptz(std::exchange(commit_timestamp_, 0)), 8);
   session_.client.send_copy_data(message_);

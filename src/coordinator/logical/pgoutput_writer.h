@@ -7,6 +7,7 @@
 
 #include "changes/change_messages.pb.h"
 #include "coordinator/logical/replication_command.h"
+#include "coordinator/logical/stream_lsn_mapper.h"
 #include "coordinator/state/session_context.h"
 
 namespace tessera {
@@ -18,11 +19,13 @@ int64_t convert_to_timestamptz(Timestamp timestamp);
 class PgoutputWriter {
  public:
   // No message has an LSN below those of `start_position`.
-  PgoutputWriter(SessionContext& session, WireFormat format, Timestamp start_position)
+  PgoutputWriter(SessionContext& session, WireFormat format, StreamLsnMapper& lsn_mapper,
+                 Timestamp start_position)
       : session_(session),
         format_(format),
         format_context_(session.transaction.get_format_context()),
-        progress_lsn_(convert_position_to_lsn(start_position)) {}
+        lsn_mapper_(lsn_mapper),
+        progress_lsn_(lsn_mapper.get_start_lsn(start_position)) {}
 
   // These two first send Begin, Type and Relation if those are due.
   Task<> write_change(const DescriptorPtr& table, const proto::RowChange& change);
@@ -59,6 +62,7 @@ class PgoutputWriter {
   SessionContext& session_;
   const WireFormat format_;
   const FormatContext format_context_;
+  StreamLsnMapper& lsn_mapper_;
   // The LSN in the header of the next message.
   Lsn progress_lsn_;
   // By OID.

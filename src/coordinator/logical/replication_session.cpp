@@ -79,6 +79,7 @@ void ReplicationSession::send_result(std::initializer_list<ResultColumn> columns
 Task<> ReplicationSession::identify_system() {
   using enum TypeId;
   const std::string& cluster_name = session_.loop.options.node.cluster_name;
+  co_await migrate_legacy_slots(session_);
   const Lsn lsn = convert_position_to_lsn(co_await fetch_current_timestamp(session_) + 1);
   send_result({{"systemid", kText}, {"timeline", kInt4}, {"xlogpos", kText}, {"dbname", kText}},
               {std::to_string(XXH3_64bits(cluster_name.data(), cluster_name.size()) >> 1), "1",

@@ -63,8 +63,18 @@ Task<> require_replication_privilege(SessionContext& session, std::string_view a
                    action);
 }
 
+Task<> migrate_legacy_slots(SessionContext& session) {
+  const std::vector<ReplicationSlot> slots = co_await list_slots(session.loop);
+  if (std::ranges::all_of(slots,
+                          [](const auto& slot) { return slot.legacy_lsn_limit.has_value(); }))
+    co_return;
+  const Timestamp limit = co_await fetch_current_timestamp(session) + 1;
+  co_await set_legacy_lsn_limit(session.loop, limit);
+}
+
 Task<Timestamp> create_slot(SessionContext& session, std::string name) {
   validate_slot_name(name);
+  co_await migrate_legacy_slots(session);
   ReplicationSlot slot{
       .name = std::move(name),
       .id = session.loop.id_allocator.allocate_unique_id(),
@@ -106,6 +116,7 @@ Task<> drop_database_slots(SessionContext& session, uint32_t database_oid) {
 }
 
 Task<ReplicationSlot> acquire_slot(SessionContext& session, std::string name) {
+  co_await migrate_legacy_slots(session);
   while (true) {
     ReplicationSlot slot = co_await fetch_slot(session.loop, name);
     if (co_await is_used_by_other_session(session, slot)) throw make_active_slot_error(slot);

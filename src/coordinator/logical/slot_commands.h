@@ -10,6 +10,10 @@ Task<Timestamp> fetch_current_timestamp(SessionContext& session);
 // Throws 42501 unless the current role is a superuser or has the attribute REPLICATION.
 Task<> require_replication_privilege(SessionContext& session, std::string_view action);
 
+// Fixes one `legacy_lsn_limit` for all slots of release 0.4. It must precede each new LSN that a
+// client gets, so that all LSNs are in the order of their positions.
+Task<> migrate_legacy_slots(SessionContext& session);
+
 // Returns the snapshot that has exactly the commits that the new slot does not send.
 Task<Timestamp> create_slot(SessionContext& session, std::string name);
 // Throws 55006 if another session uses the slot, unless `waits` is set.

@@ -21,13 +21,14 @@ struct SlotPlans {
                                                               {"confirmed_lsn", kInt8},
                                                               {"abandonment_version", kInt8},
                                                               {"max_lag", kInt8},
-                                                              {"invalidation_reason", kText}})});
+                                                              {"invalidation_reason", kText},
+                                                              {"legacy_lsn_limit", kInt8}})});
   }
 
   std::shared_ptr<const StatementPlan> select_slots = plan_text("SELECT * FROM slots");
   std::shared_ptr<const StatementPlan> insert_slot = plan_text(
-      "INSERT INTO slots VALUES ($1, $2, $3, $4, 0, $5, $6, '') ON CONFLICT DO NOTHING RETURNING "
-      "id");
+      "INSERT INTO slots VALUES ($1, $2, $3, $4, 0, $5, $6, '', 0) ON CONFLICT DO NOTHING "
+      "RETURNING id");
   std::shared_ptr<const StatementPlan> update_slot = plan_text(
       "UPDATE slots SET owner_id = $4, confirmed_lsn = greatest(confirmed_lsn, $5) "
       "WHERE name = $1 AND id = $2 AND owner_id = $3 AND invalidation_reason = '' RETURNING id");
@@ -35,6 +36,8 @@ struct SlotPlans {
       plan_text("DELETE FROM slots WHERE name = $1 AND id = $2 AND owner_id = $3 RETURNING id");
   std::shared_ptr<const StatementPlan> invalidate_slot = plan_text(
       "UPDATE slots SET invalidation_reason = $3, owner_id = 0 WHERE name = $1 AND id = $2");
+  std::shared_ptr<const StatementPlan> set_legacy_lsn_limit =
+      plan_text("UPDATE slots SET legacy_lsn_limit = $1 WHERE legacy_lsn_limit IS NULL");
 };
 
 const SlotPlans& get_slot_plans() {
@@ -59,7 +62,10 @@ Task<std::vector<ReplicationSlot>> select_slots(SessionContext& session) {
                      .owner_id = static_cast<int32_t>(row[2].get_integer()),
                      .abandonment_version = static_cast<uint64_t>(row[5].get_integer()),
                      .max_lag = Duration(row[6].get_integer()),
-                     .invalidation_reason = std::string(row[7].get_string())});
+                     .invalidation_reason = std::string(row[7].get_string()),
+                     .legacy_lsn_limit = row[8].is_null()
+                                             ? std::nullopt
+                                             : std::optional<Timestamp>(row[8].get_integer())});
   }
   co_return slots;
 }
@@ -162,6 +168,14 @@ Task<> invalidate_slot(LoopContext& loop, ReplicationSlot slot, std::string reas
   Row parameters = make_slot_parameters(slot);
   parameters.push_back(Value::from_string(reason));
   co_await change_slot_set(loop, get_slot_plans().invalidate_slot, std::move(parameters));
+}
+
+Task<> set_legacy_lsn_limit(LoopContext& loop, Timestamp limit) {
+  bool has_row = false;
+  co_await run_slot_transaction(loop, [&](SessionContext& session) {
+    return run_slot_plan(session, get_slot_plans().set_legacy_lsn_limit,
+                         {Value::from_integer(static_cast<int64_t>(limit))}, has_row);
+  });
 }
 
 Task<bool> is_slot_active(LoopContext& loop, const ReplicationSlot& slot) {

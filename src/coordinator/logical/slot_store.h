@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,9 @@ struct ReplicationSlot {
   // 0 means no limit.
   Duration max_lag{};
   std::string invalidation_reason{};
+  // The commits below it have the LSNs of release 0.4. Empty for a slot of that release until
+  // set_legacy_lsn_limit, and 0 for a newer slot.
+  std::optional<Timestamp> legacy_lsn_limit = 0;
 };
 
 Task<std::vector<ReplicationSlot>> list_slots(LoopContext& loop);
@@ -40,6 +44,8 @@ Task<> insert_slot(LoopContext& loop, ReplicationSlot slot);
 Task<bool> update_slot(LoopContext& loop, ReplicationSlot slot, int32_t new_owner_id);
 Task<bool> delete_slot(LoopContext& loop, ReplicationSlot slot);
 Task<> invalidate_slot(LoopContext& loop, ReplicationSlot slot, std::string reason);
+// Sets `legacy_lsn_limit` of each slot that has none.
+Task<> set_legacy_lsn_limit(LoopContext& loop, Timestamp limit);
 
 // Whether a coordinator that answers has the session `slot.owner_id`.
 Task<bool> is_slot_active(LoopContext& loop, const ReplicationSlot& slot);

@@ -13,6 +13,7 @@ DescriptorPtr merge_publications(RelationDescriptor publication, const RelationD
   auto& definition = std::get<PublicationDefinition>(publication.definition);
   const auto& other_definition = other.get_definition<PublicationDefinition>();
   definition.actions |= other_definition.actions;
+  definition.has_all_tables |= other_definition.has_all_tables;
   std::ranges::copy(other_definition.table_oids, std::back_inserter(definition.table_oids));
   return std::make_shared<RelationDescriptor>(std::move(publication));
 }
@@ -119,7 +120,14 @@ std::vector<DefinitionChange> infer_definition_changes(const StreamCatalog& old_
       table_changes.push_back({oid, 0, new_entry});
       continue;
     }
-    if (new_entry) changes.push_back({oid, 0, merge_publications(*first_entry, *new_entry)});
+    // A stream finds a publication by its name, which can pass to another OID.
+    DescriptorPtr merged = first_entry;
+    for (const auto& [other_oid, other] : new_entries) {
+      if (other && other->kind == RelationKind::kPublication &&
+          (other_oid == oid || other->name == first_entry->name))
+        merged = merge_publications(*merged, *other);
+    }
+    if (new_entry || merged != first_entry) changes.push_back({oid, 0, merged});
     final_changes.push_back({oid, 1, new_entry});
   }
   std::ranges::move(table_changes, std::back_inserter(changes));

@@ -3,7 +3,7 @@
 import psycopg2
 import pytest
 
-from harness.promises import check_equal
+from harness.promises import check_equal, known_bug
 from integration.logical_replication.consumer import Consumer
 
 HIDE = "ALTER PUBLICATION changes SET (publish = '')"
@@ -70,6 +70,18 @@ def test_writes_between_definition_changes(session, consumer, name):
     statements, expected_changes = TRANSACTIONS[name]
     session.run_query(f"BEGIN; {statements}; COMMIT; {PUBLISH}; CREATE TABLE last AS SELECT 1")
     check_equal(consumer.read_transaction(), expected_changes)
+
+
+@known_bug
+def test_update_after_ddl_hides_earlier_increment(session, consumer):
+    """FEED-8: an escrow increment is sent although its row is later updated while unpublished."""
+    session.run_query("ALTER TABLE items ALTER amount SET (escrow = true)")
+    session.run_query(f"""
+        BEGIN; UPDATE items SET amount = amount + 1 WHERE id = 1; {HIDE};
+        UPDATE items SET amount = amount + 100 WHERE id = 1; {PUBLISH};
+        INSERT INTO items VALUES (3, 30); COMMIT""")
+    check_equal(consumer.read_transaction(),
+                [("U", "items", ("1", "11")), ("I", "items", ("3", "30"))])
 
 
 def test_large_transaction_with_definition_change(session, consumer):

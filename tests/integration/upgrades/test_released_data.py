@@ -13,10 +13,12 @@ import pytest
 from harness.concurrency import wait_until
 from harness.programs import run_tessera
 from harness.psql_script import run_script
-from integration.logical_replication.consumer import Consumer
+from harness.session import Session
+from integration.logical_replication.consumer import Consumer, fetch_slot_column, format_lsn
 
 DIRECTORY = Path(__file__).parent / "released_data"
 ARCHIVED_PORT = 9700
+MAX_LEGACY_LSN = 1 << 61
 TESSERA_ONLY_LINE = re.compile(r"^.*\\g /dev/null$", re.MULTILINE)
 CHECKS = (DIRECTORY / "checks.sql").read_text()
 ROLE_CHECKS = (DIRECTORY / "role_checks.sql").read_text()
@@ -102,6 +104,36 @@ def test_released_slot_resumes(create_cluster):
             [("I", "refunds", ("4", "5000000000", "none"))],
             [("D", "refunds", ("2", None, None))],
         ]
+
+
+def test_released_commits_keep_their_lsns(create_cluster):
+    """FEED-5: a subscriber compares them with LSNs that it has stored before the upgrade."""
+    cluster = start_archived_cluster(create_cluster, DIRECTORY / "0.4.tar.xz")
+    cluster.session_type = Session
+    session = cluster.open_session()
+
+    def read_end_lsns(consumer, transaction_count):
+        consumer.start_stream()
+        end_lsns = []
+        for _ in range(transaction_count):
+            consumer.read_transaction()
+            end_lsns.append(consumer.end_lsn)
+        return end_lsns
+
+    consumer = Consumer(cluster)
+    with closing(consumer.connection):
+        end_lsns = read_end_lsns(consumer, 4)
+        session.run_query("DELETE FROM billing.refunds WHERE id = 2")
+        consumer.read_transaction()
+        end_lsns.append(consumer.end_lsn)
+        assert end_lsns[3] < MAX_LEGACY_LSN < end_lsns[4]
+        consumer.cursor.send_feedback(flush_lsn=end_lsns[0] + 1, force=True)
+        expected_lsn = format_lsn(end_lsns[0] + 1)
+        wait_until(lambda: fetch_slot_column(session, "confirmed_flush_lsn") == expected_lsn)
+    wait_until(lambda: not fetch_slot_column(session, "active"))
+    consumer = Consumer(cluster)
+    with closing(consumer.connection):
+        assert read_end_lsns(consumer, 4) == end_lsns[1:]
 
 
 def test_released_index_of_stored_function_is_rebuilt(create_cluster):
