@@ -11,6 +11,6 @@ and the column of a set-returning function had the default collation.
 
 A first version also gave it to unquoted bodies, `%TYPE` variables and the values of `USING`, which a second model run found to differ from PostgreSQL.
 
-**Cost:** An immutable function can have another result than in 0.4, so the first start rebuilds each index that calls a stored function.
+**Cost:** An immutable function can have another result than in 0.4, so the first start rebuilds each index that calls a stored function. Expressions with such a call have new site keys, so that their stored forms are bound again. A third model run found that the rebuild used the old forms.
 
-**Tests:** tests/integration/queries/test_routine_values.py.
+**Tests:** tests/integration/queries/test_routine_values.py, tests/integration/upgrades/test_collated_calls.py.

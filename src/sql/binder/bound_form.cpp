@@ -55,6 +55,9 @@ uint64_t compute_site_key(const RelationDescriptor& table, const ExpressionSite&
   for (const Placeholder& placeholder : list_placeholders(site.text)) {
     if (placeholder.kind == Placeholder::Kind::kColumn)
       add_type(table.columns.at(placeholder.id).type);
+    // The forms that release 0.4 stored for a call ignore its collation, and have keys without
+    // this.
+    if (placeholder.kind == Placeholder::Kind::kFunction) inputs += " call";
     if (placeholder.has_oid()) oids.insert(placeholder.id);
   }
   for (const TypeId type : list_used_types(table)) {
