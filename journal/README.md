@@ -5,6 +5,7 @@ Entries describe the code as it was when they were written. The [manual](../docs
 
 [status](status.md) lists the open work. [bugs/](bugs) has one entry for each bug found since release 0.2. [known-bugs](known-bugs.md) has the state of the
 earlier ones, and [promises](promises.md) what that release promised. [cost-of-fixes](cost-of-fixes.md) has the measurements.
+[flaky-tests](flaky-tests.md) has the tests that failed now and then.
 [leads-storage](leads-storage.md) and [leads-sql](leads-sql.md) say what became of each suspicion.
 
 ## Transactions
@@ -13,6 +14,7 @@ earlier ones, and [promises](promises.md) what that release promised. [cost-of-f
 |---|---|
 | [commit-protocol](commit-protocol.md) | The decision lives on a home shard, and votes are logged in one parallel round. |
 | [statement-atomicity](statement-atomicity.md) | A statement runs again only after every shard has undone it. |
+| [nested-undo](nested-undo.md) | A statement starts again only if all effects of its routines can be undone, and it owns their snapshot. |
 | [snapshots-and-deadlocks](snapshots-and-deadlocks.md) | Snapshots come from the workers' clocks, and probes find deadlocks. |
 | [row-identity](row-identity.md) | A reinserted row is a new row, under one visibility rule. |
 | [lock-wait-rule](lock-wait-rule.md) | A changed subquery operand repeats the statement, after it has locked all of its rows. |
@@ -46,6 +48,8 @@ earlier ones, and [promises](promises.md) what that release promised. [cost-of-f
 | [local-outages](local-outages.md) | Shared memory proves a restarted disk current, and unavailable shards fail at once. |
 | [id-ranges](id-ranges.md) | Only reserved ranges of transaction ids get verdicts. |
 | [automatic-balancing](automatic-balancing.md) | The controller cools hot workers, by changes of primary first. |
+| [joint-membership](joint-membership.md) | A move needs majorities of both the old and the new replicas. |
+| [undetectable-faults](undetectable-faults.md) | Which faults no protocol can detect, and which refusals must stay. |
 | [change-stream](change-stream.md) | Feeds read committed versions up to a resolved timestamp. |
 | [move-cost](move-cost.md) | Small copies and deletions are durable through the log. |
 | [rebalancing](rebalancing.md) | Moves, drains and replacements are one mechanism. |
@@ -95,6 +99,8 @@ earlier ones, and [promises](promises.md) what that release promised. [cost-of-f
 | [nested-statements](nested-statements.md) | Statements nest on a stack, and share one retry loop. |
 | [plpgsql-parser](plpgsql-parser.md) | PL/pgSQL has its own parser over libpg_query's scanner. |
 | [stored-procedures](stored-procedures.md) | Procedures are catalog entries that run on the coordinator. |
+| [bound-bodies](bound-bodies.md) | Unquoted routine bodies are bound at their creation, like views. |
+| [event-order](event-order.md) | Key checks and triggers share one queue, in the order of the rows. |
 | [user-functions](user-functions.md), [triggers](triggers.md) | Simple SQL functions are inlined; other functions and triggers run on the coordinator. |
 | [user-types](user-types.md) | Domains and composite types. |
 | [joins](joins.md), [reference-tables](reference-tables.md) | Where joins run, and when a table is broadcast. |

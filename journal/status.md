@@ -2,27 +2,49 @@
 
 [Known issues](../docs/known-issues.md) lists the open bugs, and [performance](../docs/performance.md) has the figures.
 
+## The features after 0.4
+
+04f9b676 has unreleased features, such as partitioning, row security, archives, subscriptions and rolling upgrades. They failed CI, and a564a10a restores
+the tree of 0.4 above them. Revert a564a10a to bring them back. Its fixes for bugs of 0.4 are ported or replaced, except two that were not examined: a row of a failed
+`CREATE INDEX CONCURRENTLY` that cannot be updated, and 57P03 for libpq clients with several hosts.
+
 ## Correctness
 
-- **First:** the silent differences at the top of the known issues, and the commit that a feed's client can skip if it confirms
-  an LSN plus 1. The latter follows from the code and has no test. LSNs need gaps.
-- A locking cursor gets 40001 when the operand of its `IN` changes, which 0.3 did not give.
-- `KEY SHARE` may still differ after another transaction's `FOR NO KEY UPDATE` or aborted update on a spilled lock. Nobody has reproduced that.
-- Each `FETCH` of enum or composite values reads the catalog, so it needs shard 0.
-- `test_increment_is_a_mutex` once got 40P01 at a load of 140 ([known bugs](known-bugs.md)). `test_large_delete_fails_on_full_disks` and
-  the SQL case `triggers-distributed-0` each failed once under load, and their output was lost. A 40001 reproduces the latter's symptom.
-- No independent review: e9691efc, e221d5e4, e3dca664, 594e56b7, 18eab412 and 45f49269. Most exclusive tests have not run on the current source.
-- Two mutations are [not detected](known-bugs.md). Five remove two overlapping protections, and eight of those protections fail no test alone.
-  Several repointed mutations were not run.
-- Not attempted: the known issues on failback, full disks, hung disks and memory; libpg_query's node layouts, `max_open_files`,
-  roles in certificates and etcd authentication. The DNS timeout, ALPN lists and RocksDB's callbacks have no test.
+B and W ids are those of the list of known bugs and promises at 0.4.
+
+- **First:** the lost data and wrong results of the [known issues](../docs/known-issues.md) that have had no attempt: the escrow increment that a feed omits, the global index after an
+  abandonment, `EXECUTE`'s arguments, a cursor's condition, the copied record, and the prepared enum literal. Rows with "None" there need an expected failure.
+- **Regressions that are refusals:** a cursor with calls that first reads a table after DDL, and the replacement of a unique index's function under `REPEATABLE READ`.
+  Both replace wrong results, so their fixes stay.
+- **No independent test yet:** the fixes of the regressions that testers found, and the memory accounts of sessions. Also untested by them: the repair after an abandonment with a real
+  loss, deleted files, reverted machines, cursors beside node failures, and row limits of the extended protocol.
+- A locking statement can start again after its function has written, because the undo now covers those writes (B67). The architecture page of 0.4 excluded that (FN-5).
+- `run_binding` does not authorize by default. DDL that evaluates expressions must call `run_authorized_binding`.
+- `tessera.clock_snapshots = on` has no fault test on real processes.
+- The generators of nested statements and events ran 460 and 850 seeds. The simulation's model has no triggers or functions.
+- Not attempted, of transactions and locks: B19, B20, B28, B42 to B45, B65, B69 to B73, B79, and 55006 for `RENAME COLUMN` and `ALTER DOMAIN` in routines.
+- Not attempted, of replicas: W8, W9, B35, B38, B41, B47, B50 to B52 and B83. [Some faults cannot be detected](undetectable-faults.md).
+- Not attempted, of the rest: B6, B21, B56, B58, B61; B31 to B34, B39, B55, B59 to B63; W13; the console's faults without controllers; the contradictions E29 to E47 of the manual;
+  the gaps B87 to B92; libpg_query's node layouts and `max_open_files`. The exclusive tests have not run on the current source.
+- `test_large_delete_fails_on_full_disks` and the SQL case `triggers-distributed-0` each failed once under load, and their output was lost. [flaky-tests](flaky-tests.md) has the others.
+
+Leads, from reading or seen once:
+
+- `EXECUTE` is not checked in the conditions of `TRUNCATE` triggers, or for a domain in the signature of a function that a table's expression inlines.
+- A query that DDL builds from a stored expression sees the overloads of the table's other expressions. A `WHEN` of 0.4 with `(NEW).x` fails after a rename of `x`.
+- A block that changes `search_path` keeps the types of its variables, which PostgreSQL resolves again.
+- For commits from before an upgrade, `START_REPLICATION` at an LSN plus 1 can skip a commit 1 ns later. Streams with many DDL transactions seem slower than in 0.4.
+- With one worker down, two workers were killed just after a clean restart, and a shard waited for the first.
+- `ReplicaChecksumRequest` and `MembershipRequest` do not name their receiver, so a worker at a dead one's address could answer for both.
+- A dead coordinator that is never removed stops the expiry of barriers.
+- `COPY` errors from a domain or a `BEFORE` trigger do not name the line.
 
 ## Snapshots
 
-Built: [time leases](time-intervals.md) with one time server, and the [resolved timestamp](change-stream.md). The rounds remain as the
-fallback, because a time quorum lost availability.
+Built: [time leases](time-intervals.md) with one time server, and the [resolved timestamp](change-stream.md). Snapshots use rounds by default,
+because time leases depend on the clocks' rates.
 
-- The mix keeps less than the target of 95% beside a reader. The reader's wait could overlap its first read.
+- The mix keeps far less than the target of 95% beside a reader. The reader's wait could overlap its first read.
 - One slow worker or unavailable shard returns the whole cluster to rounds, which matters on a large fleet.
 - Not measured: link delays, 300 workers, and the cost of a REPEATABLE READ lookup beside a READ COMMITTED one.
 - Not started: follower reads, and a tree of workers for the resolved timestamp.
@@ -57,7 +79,7 @@ the [detection of slow workers](failure-detection.md).
 - The pause targets hold only in the simulation. Real runs on a loaded machine showed no gain, and longer pauses before b04866ed.
   The losses of etcd's leader and of a zone are not improved. The slower catch-up on busy hosts has no test.
 - Balancing counts requests instead of CPU time. Disk balancing has only a unit test.
-- A rolling restart under procedures gave 15 unknown outcomes. The cause is unknown.
+- A rolling restart under procedures gave 15 unknown outcomes, probably from the restarts of coordinators.
 - Not started: rolling upgrades, moves that abort nothing, and the operator's metrics and settings.
 
 ## Routines
@@ -68,7 +90,6 @@ Built: [procedures](stored-procedures.md), [functions and aggregates](user-funct
 - 0A000: a function that is not inlined in a check, an index, `ON CONFLICT DO UPDATE` or `LIMIT`, and overloads such as `round(float8, int)`.
 - With development builds: a PL/pgSQL call takes 8 times PostgreSQL's time, and an audit trigger 5 to 10 times, with a round trip per row.
   Cascades beside an `AFTER` row trigger take 100 times if the children are not colocated. A filter on a set function reads the whole set.
-- PostgreSQL's `plpgsql.sql` matched in 777 of 926 statements on an early build. The errors of its other regression files are not reviewed.
 
 ## Feed
 
@@ -78,7 +99,7 @@ Built: the [change stream](change-stream.md), publications, durable slots and `p
   the slot functions that Debezium needs, and the lag in metrics and the console.
 - A stream cost the mix 6 to 30% more CPU time at 8,000 transactions/s. It is not measured at 100,000.
 - Stalled streams exceed the memory budget, and a lagging slot holds the horizon of all databases.
-- JDBC and npm clients have no automated test. Untested: etcd restored from an old copy, and an abandonment that loses a streamed commit.
+- Untested: an abandonment that loses a streamed commit.
 
 ## Production
 

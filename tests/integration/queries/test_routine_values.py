@@ -1,5 +1,7 @@
 """The domains and collations of the values in routines."""
 
+from harness.promises import check_equal, check_promise, known_bug
+
 
 def test_routine_values_keep_domain(check_sql_case):
     """TYPE-1: fields of a record variable and polymorphic values have their domain."""
@@ -44,3 +46,24 @@ def test_unquoted_body_keeps_own_collation(check_sql_case):
 def test_copied_type_keeps_own_collation(check_sql_case):
     """SQL-4: so do a variable of a column's %TYPE and a value of USING."""
     check_sql_case()
+
+
+@known_bug
+def test_copied_record_loses_domain(database):
+    output = database.run_script("""
+        CREATE DOMAIN cents AS int CHECK (VALUE >= 0);
+        DO $$ DECLARE original record; copy record;
+        BEGIN SELECT 1::cents AS amount INTO original; copy := original; copy.amount := -1; END $$
+        """, check=False)
+    check_promise("violates check constraint" in output, f"the assignment gave {output!r}")
+
+
+@known_bug
+def test_cursor_keeps_setting_of_first_fetch_in_condition(database):
+    output = database.run_script("""
+        CREATE TABLE items AS SELECT generate_series(1, 3) AS id;
+        BEGIN; SET app.tenant = 1;
+        DECLARE ids CURSOR FOR SELECT 'row' FROM items
+            WHERE id >= current_setting('app.tenant')::int;
+        FETCH ids; SET app.tenant = 4; FETCH ALL ids; COMMIT""")
+    check_equal(output.split(), ["row"])
