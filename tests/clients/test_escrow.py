@@ -5,6 +5,7 @@ import random
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
+from itertools import pairwise
 
 import psycopg
 import pytest
@@ -33,6 +34,34 @@ def run_audit(cluster: LocalCluster) -> tuple[int, ...]:
         return connection.execute(text.replace(":sellers", str(SIZES["sellers"]))).fetchall()[0]
 
 
+def fetch_balances(cluster: LocalCluster) -> list[tuple[int]]:
+    with cluster.open_connection(1) as connection:
+        query = "SELECT balance_cents FROM seller_balances ORDER BY seller_id"
+        return connection.execute(query).fetchall()
+
+
+def run_mix_with_audits(cluster: LocalCluster, environment: dict[str, str], protocol: str) -> int:
+    """Returns the number of audits that commits of this run both preceded and followed."""
+    balance_history = [fetch_balances(cluster)]
+    with subprocess.Popen(
+        [WORKLOAD_DIRECTORY / "run", f"--client={CLIENT_COUNT}", "-t", "400", "-M", protocol],
+        env=environment, stdout=subprocess.PIPE, text=True,
+    ) as process:
+        while process.poll() is None:
+            assert run_audit(cluster) == (0, 0)
+            balance_history.append(fetch_balances(cluster))
+        report = process.communicate()[0]
+    assert process.returncode == 0, report
+    assert f"actually processed: {CLIENT_COUNT * 400}/" in report
+    assert "total number of retries: 0\n" in report
+    assert run_audit(cluster) == (0, 0)
+    final_balances = fetch_balances(cluster)
+    return sum(
+        before != balance_history[0] and after != final_balances
+        for before, after in pairwise(balance_history)
+    )
+
+
 @pytest.mark.parametrize(
     ("protocol", "mix"),
     [("simple", "marketplace"), ("prepared", "marketplace"), ("prepared", "transfer")],
@@ -40,17 +69,10 @@ def run_audit(cluster: LocalCluster) -> tuple[int, ...]:
 def test_mix_has_no_deadlock_and_an_exact_audit(
     shared_cluster: LocalCluster, protocol: str, mix: str
 ) -> None:
-    with subprocess.Popen(
-        [WORKLOAD_DIRECTORY / "run", f"--client={CLIENT_COUNT}", "-t", "400", "-M", protocol],
-        env={**load_workload(shared_cluster), "MIX": mix}, stdout=subprocess.PIPE, text=True,
-    ) as process:
-        while process.poll() is None:
-            assert run_audit(shared_cluster) == (0, 0)
-        report = process.communicate()[0]
-    assert process.returncode == 0, report
-    assert f"actually processed: {CLIENT_COUNT * 400}/" in report
-    assert "total number of retries: 0\n" in report
-    assert run_audit(shared_cluster) == (0, 0)
+    environment = {**load_workload(shared_cluster), "MIX": mix}
+    concurrent_audit_count = 0
+    while concurrent_audit_count == 0:
+        concurrent_audit_count = run_mix_with_audits(shared_cluster, environment, protocol)
 
 
 def test_checkouts_of_one_listing_survive_moves_and_a_crash(cluster: LocalCluster) -> None:

@@ -4,6 +4,7 @@ import socket
 from contextlib import suppress
 
 import psycopg
+import pytest
 
 from harness.concurrency import poll_until
 from harness.placements import find_keys, read_placements
@@ -21,7 +22,8 @@ def commit_update(session):
     return poll_until(lambda: session.try_query(UPDATE) == "UPDATE 100", 30)
 
 
-def test_restarted_worker_counts_only_with_its_disk(start_cluster):
+@pytest.mark.parametrize("has_failed_start", [False, True], ids=["plain", "failed_start"])
+def test_restarted_worker_counts_only_with_its_disk(start_cluster, has_failed_start):
     """Two of three replicas serve if one has restarted with its disk, and refuse without it.
 
     REP-21: a start that fails because its port is in use does not change that.
@@ -34,9 +36,10 @@ def test_restarted_worker_counts_only_with_its_disk(start_cluster):
     assert commit_update(session)
     for name in ("worker-1", "worker-2"):
         cluster.kill_nodes(name)
-        with socket.create_server(("127.0.0.1", 0)) as server:
-            cluster.start_node(name, http_listen=f"127.0.0.1:{server.getsockname()[1]}")
-            assert cluster.child_processes[-1].wait(60) == 1
+        if has_failed_start:
+            with socket.create_server(("127.0.0.1", 0)) as server:
+                cluster.start_node(name, http_listen=f"127.0.0.1:{server.getsockname()[1]}")
+                assert cluster.child_processes[-1].wait(60) == 1
         cluster.start_node(name)
         check_promise(commit_update(session), f"expected a commit after the restart of {name}")
     check_equal(session.fetch_value("SELECT sum(balance) FROM accounts"), 300)

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "common/metrics.h"
 #include "simulation/cluster/append_workload.h"
 #include "simulation/cluster/fault_injector.h"
 #include "simulation/cluster/move_workload.h"
@@ -89,7 +90,7 @@ std::vector<std::string> check_recovery(SimulatedCluster& cluster, AppendWorkloa
                             get_remaining_time());
 }
 
-RunResult run_seed(uint64_t seed, bool has_moves = false) {
+RunResult run_seed(uint64_t seed, bool has_moves = false, bool allows_clock_snapshots = false) {
   spdlog::set_level(spdlog::level::off);
   spdlog::cfg::load_env_levels();
   RunResult result;
@@ -100,6 +101,7 @@ RunResult run_seed(uint64_t seed, bool has_moves = false) {
     if (random() % 2 == 0) shape.replacement_delay = 3s;
   }
   SimulatedCluster cluster(seed, shape);
+  if (allows_clock_snapshots) cluster.enable_clock_snapshots();
   Simulator& simulator = cluster.simulator;
   AppendWorkload workload(cluster, static_cast<int>(3 + random() % 12));
   MessageTap tap(simulator);
@@ -171,6 +173,19 @@ TEST(RandomFaults, KeepEveryPromiseWhileShardsMove) {
   run_seeds(/*has_moves=*/true,
             {"move for request: done", "move for request: canceled", "move for rebalance: done",
              "move for drain: done", "move for replacement: done", "tessera_remove_node 00000"});
+}
+
+TEST(RandomFaults, KeepEveryPromiseWithClockSnapshots) {
+  const auto& clock_snapshots = get_counter("snapshots_total", "", {{"source", "clock"}});
+  const double initial_count = clock_snapshots.Value();
+  for (const uint64_t seed : list_seeds(/*default_count=*/16)) {
+    fmt::print(stderr, "seed {}\n", seed);
+    const RunResult result =
+        run_seed(seed, /*has_moves=*/seed % 2 == 0, /*allows_clock_snapshots=*/true);
+    ASSERT_THAT(result.violations, testing::IsEmpty())
+        << "replay with TESSERA_FIRST_SEED=" << seed << " TESSERA_SEED_COUNT=1";
+  }
+  EXPECT_GT(clock_snapshots.Value(), initial_count);
 }
 
 TEST(RandomFaults, RepeatExactlyFromTheSeed) {

@@ -306,7 +306,7 @@ TEST_F(Speculation, RevalidationIsTheOnlyVictimOfItsDeadlocks) {
   const Reply write_reply =
       start_blocked_query(writer, fmt::format("SELECT available FROM stock; {}; COMMIT", kWrite));
   EXPECT_EQ(run_query(reader, "SELECT available FROM stock"), "error 40P01");
-  EXPECT_FALSE(cluster_.wait_for_reply(write_reply).starts_with("error"));
+  EXPECT_EQ(poll_reply(write_reply), "9");
   EXPECT_EQ(read_available(), "9");
 }
 
