@@ -20,4 +20,5 @@ sets without their rows, and checking a set at once is what makes bulk writes fa
 A check looks for a value, where PostgreSQL looks for a row version, and queues another check when the row is written again. Queuing
 one here would give every `UPDATE` an event. Instead, a failing deferred check reads the table as of its own statement. If all rows with
 the value have been written since, it moves to the end of the pass. That can accept a transaction that PostgreSQL refuses, but no orphan.
-The check of one row among several moves likewise if its primary key is gone.
+The check of one row among several moves likewise if the row is gone, which is looked up by its primary key or else by all columns.
+An immediate check keeps its position if a trigger has written a row with the value, which can be the same row with another key.

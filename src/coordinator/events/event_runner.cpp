@@ -3,6 +3,7 @@
 #include <optional>
 #include <utility>
 
+#include "coordinator/events/foreign_keys/key_statements.h"
 #include "coordinator/events/row_key_events.h"
 #include "coordinator/events/triggers/after_triggers.h"
 #include "coordinator/schema/access_control/query_authorization.h"
@@ -25,7 +26,7 @@ class EventRunner {
         own_verifier_(session),
         verifier_(pass != nullptr ? pass->unique_keys : own_verifier_),
         replaced_values_(pass != nullptr ? pass->replaced_values : own_replaced_values_) {
-    replaced_values_.primary_key.clear();
+    replaced_values_.row_identity.clear();
     for (const TriggerEvents& modification : events_.trigger_events) {
       modifications_.emplace_back(session, modification,
                                   groups.empty() ? nullptr : groups[modifications_.size()].get());
@@ -37,6 +38,8 @@ class EventRunner {
     for (const ChangedRowRange& range : events_.row_order) row_count += range.row_count;
     // A single row takes all keys.
     if (row_count > 1 && has_observing_trigger()) {
+      own_replaced_values_.first_event_command_id =
+          session_.transaction.get_distributed_transaction().get_savepoint_id();
       co_await divide_keys();
     } else if (row_count != 1) {
       co_await enforce_all_keys();
@@ -100,10 +103,10 @@ class EventRunner {
       const RelationDescriptor& table = triggers.get_table();
       const std::span<const Value> row = triggers.get_row();
       co_await triggers.run_row_triggers(kForeignKeyTriggerName);
-      replaced_values_.primary_key.clear();
+      replaced_values_.row_identity.clear();
       if (row_keys_) {
-        for (const uint32_t index : table.primary_key)
-          replaced_values_.primary_key.push_back(row[table.columns.size() + index]);
+        for (const uint32_t index : list_row_lookup_columns(table))
+          replaced_values_.row_identity.push_back(row[table.columns.size() + index]);
       }
       co_await enforce_foreign_keys(row_keys_ ? row_keys_->take_reference_changes(table, row)
                                               : std::exchange(events_.reference_changes, {}));

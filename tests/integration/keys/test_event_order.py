@@ -124,3 +124,13 @@ def test_early_key_check_hides_cascade(check_sql_case):
 def test_check_of_deleted_row_finds_later_row(check_sql_case):
     """CON-3: a row that a trigger has deleted is not checked, even if a later one has its value."""
     check_sql_case()
+
+
+def test_key_check_is_skipped_after_trigger_changes_primary_key(check_sql_case):
+    """CON-3: a row whose primary key a trigger has changed is checked before a later cascade."""
+    check_sql_case()
+
+
+def test_deleted_rows_with_same_missing_key_fail(check_sql_case):
+    """CON-3: a row that a trigger has deleted is not checked in a table without a primary key."""
+    check_sql_case()

@@ -1,6 +1,6 @@
 """Privileges that one session can compare with those of PostgreSQL."""
 
-from harness.promises import check_equal
+from harness.promises import check_equal, known_bug
 
 
 def test_cascade_ignores_owner_privileges(check_sql_case):
@@ -59,3 +59,14 @@ def test_revoke_removes_option_granted_to_own_group(database):
             REVOKE SELECT ON payments FROM clerk CASCADE""")
         cursor = connection.execute("SELECT has_table_privilege('clerk', 'payments', 'SELECT')")
         check_equal(cursor.fetchall(), [(False,)])
+
+
+def test_unevaluated_domain_check_needs_execute(check_sql_case):
+    """SEC-4: row variables and rewrites need no EXECUTE for the checks of unchanged values."""
+    check_sql_case()
+
+
+@known_bug
+def test_unread_domain_cast_needs_execute(check_sql_case):
+    """SEC-4: PostgreSQL needs no EXECUTE for the domain cast in an unread column of a view."""
+    check_sql_case()

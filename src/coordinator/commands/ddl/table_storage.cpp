@@ -13,6 +13,7 @@
 #include "sql/binder/bound_form.h"
 #include "sql/parser/parser.h"
 #include "sql/plan/speculative_update.h"
+#include "sql/plan/stored_text.h"
 #include "sql/planner/planner.h"
 
 namespace tessera {
@@ -82,7 +83,13 @@ Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session
   target.foreign_keys.clear();
   target.referencing_keys.clear();
   std::erase_if(target.check_constraints, [&](const CheckConstraint& check) {
-    return new_values.empty() || !check.is_validated;
+    if (new_values.empty() || !check.is_validated) return true;
+    // As in PostgreSQL, a check whose inputs stay the same is not evaluated, and needs no EXECUTE.
+    return std::ranges::count(source.check_constraints, check) > 0 &&
+           !mentions_whole_row(check.expression) &&
+           std::ranges::none_of(new_values, [&](const auto& entry) {
+             return mentions_column(check.expression, entry.first);
+           });
   });
   std::vector<std::string> names;
   std::vector<std::string> values;

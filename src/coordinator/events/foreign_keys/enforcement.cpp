@@ -361,12 +361,18 @@ Task<bool> ForeignKeyEnforcer::has_replaced_rows(const ReferenceChange& change,
     KeyStatements statements = create_statements(session_, change);
     if (!co_await statements.has_unchanged_row(values, command_id)) co_return true;
   }
-  if (replaced_values_->primary_key.empty()) co_return false;
+  if (replaced_values_->row_identity.empty()) co_return false;
   std::vector<DataType> types;
-  for (const uint32_t index : change.relation->primary_key)
+  for (const uint32_t index : list_row_lookup_columns(*change.relation))
     types.push_back(change.relation->columns[index].type);
-  KeyStatements statements(session_, change.relation->oid, change.get_key(), std::move(types));
-  co_return !co_await statements.has_primary_key(replaced_values_->primary_key);
+  KeyStatements row_statements(session_, change.relation->oid, change.get_key(), std::move(types));
+  if (co_await row_statements.has_row(replaced_values_->row_identity)) co_return false;
+  const uint32_t first_command_id = replaced_values_->first_event_command_id;
+  if (first_command_id == 0) co_return true;
+  // An UPDATE can have changed the row's identity. If it keeps the value, it has no check here,
+  // whereas PostgreSQL checks each update of a row that the transaction has written.
+  KeyStatements statements = create_statements(session_, change);
+  co_return !co_await statements.has_row_written_since(values.front(), first_command_id);
 }
 
 Task<std::unique_ptr<ForeignKeyEnforcer::Violation>> ForeignKeyEnforcer::find_violation(

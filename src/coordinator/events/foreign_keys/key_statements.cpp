@@ -19,6 +19,7 @@ constexpr size_t kMaxChunkValueCount = 65536;
 constexpr size_t kMaxChunkByteCount = size_t{4} << 20;
 // Each further compilation needs a lock wait or another concurrent change of a table's definition.
 constexpr int kMaxCompilationCount = 12;
+constexpr uint32_t kFirstCommandId = 1;
 
 std::string quote_table(const RelationDescriptor& table) {
   return absl::StrCat(quote_identifier(table.schema), ".", quote_identifier(table.name));
@@ -65,6 +66,15 @@ Task<PreparedStatementPtr> compile_text(SessionContext& session, const std::stri
 }
 
 }  // namespace
+
+std::vector<uint32_t> list_row_lookup_columns(const RelationDescriptor& table) {
+  if (!table.primary_key.empty()) return table.primary_key;
+  std::vector<uint32_t> columns;
+  for (uint32_t index = 0; index < table.columns.size(); ++index) {
+    if (!table.columns[index].is_dropped) columns.push_back(index);
+  }
+  return columns;
+}
 
 KeyStatements::KeyStatements(SessionContext& session, uint32_t table_oid, const ForeignKey& key,
                              std::vector<DataType> value_types)
@@ -141,13 +151,18 @@ Task<const Row*> KeyStatements::find_stored_value(std::span<const Row> values) {
 Task<bool> KeyStatements::has_written_row(const Row& value) {
   if (std::ranges::any_of(value, &Value::is_null))
     co_return co_await find_stored_value({&value, 1}) != nullptr;
+  co_return co_await has_row_written_since(value, kFirstCommandId);
+}
+
+Task<bool> KeyStatements::has_row_written_since(const Row& value, uint32_t command_id) {
   const std::vector<size_t> all =
       co_await run_for_values(Kind::kLockReferencing, {&value, 1}, IsolationLevel::kReadCommitted);
   if (all.empty()) co_return false;
   // The rows that a rewrite has loaded do not tell which transaction wrote them.
-  if (session_.catalog.has_created_relation(table_->id)) co_return true;
+  if (command_id == kFirstCommandId && session_.catalog.has_created_relation(table_->id))
+    co_return true;
   const std::vector<size_t> unwritten = co_await run_for_values(
-      Kind::kLockReferencing, {&value, 1}, IsolationLevel::kReadCommitted, /*command_id=*/1);
+      Kind::kLockReferencing, {&value, 1}, IsolationLevel::kReadCommitted, command_id);
   co_return unwritten.size() < all.size();
 }
 
@@ -157,9 +172,9 @@ Task<bool> KeyStatements::has_unchanged_row(std::span<const Row> values, uint32_
   co_return !found.empty();
 }
 
-Task<bool> KeyStatements::has_primary_key(const Row& primary_key) {
-  const std::vector<Row> rows = co_await run_statement(Kind::kFindPrimaryKey, Form::kSingle,
-                                                       primary_key, IsolationLevel::kReadCommitted);
+Task<bool> KeyStatements::has_row(const Row& row_identity) {
+  const std::vector<Row> rows = co_await run_statement(Kind::kFindRow, Form::kSingle, row_identity,
+                                                       IsolationLevel::kReadCommitted);
   co_return !rows.empty();
 }
 
@@ -326,13 +341,18 @@ std::string KeyStatements::format_match(const RelationDescriptor& table,
 
 std::string KeyStatements::format_statement(Kind kind, Form form) const {
   if (kind == Kind::kValidate) return format_validation();
-  if (kind == Kind::kFindPrimaryKey) {
+  if (kind == Kind::kFindRow) {
     std::vector<std::string> conditions;
-    for (const uint32_t index : table_->primary_key) {
-      conditions.push_back(fmt::format("{} = {}", quote_column(*table_, index),
-                                       format_operand(conditions.size(), form)));
+    for (const uint32_t index : list_row_lookup_columns(*table_)) {
+      const std::string column = quote_column(*table_, index);
+      const std::string operand = format_operand(conditions.size(), form);
+      // A column outside of a key can be NULL, and its type can lack an equality operator.
+      conditions.push_back(
+          table_->primary_key.empty()
+              ? fmt::format("{}::text IS NOT DISTINCT FROM {}::text", column, operand)
+              : fmt::format("{} = {}", column, operand));
     }
-    return fmt::format("SELECT 0 FROM {} WHERE {} FOR KEY SHARE", quote_table(*table_),
+    return fmt::format("SELECT 0 FROM {} WHERE {} LIMIT 1 FOR KEY SHARE", quote_table(*table_),
                        absl::StrJoin(conditions, " AND "));
   }
   if (kind == Kind::kDeleteAction || kind == Kind::kUpdateAction) {

@@ -15,6 +15,9 @@ class TargetLocks;
 struct PreparedStatement;
 struct SessionContext;
 
+// Returns the columns of the primary key, or all columns if `table` has none.
+std::vector<uint32_t> list_row_lookup_columns(const RelationDescriptor& table);
+
 // The ordinary SQL statements that enforce one foreign key. Each handles thousands of values, which
 // start with the key's columns.
 class KeyStatements {
@@ -37,8 +40,10 @@ class KeyStatements {
   Task<bool> has_written_row(const Row& value);
   // Whether a row has had one of `values` without any write since before `command_id`.
   Task<bool> has_unchanged_row(std::span<const Row> values, uint32_t command_id);
-  // Whether the table has such a row. The `value_types` are those of its primary key.
-  Task<bool> has_primary_key(const Row& primary_key);
+  // Whether a row that `command_id` or a later command has written has `value`.
+  Task<bool> has_row_written_since(const Row& value, uint32_t command_id);
+  // Whether the table has such a row. The `value_types` are those of list_row_lookup_columns.
+  Task<bool> has_row(const Row& row_identity);
   // Runs CASCADE, SET NULL or SET DEFAULT. For an update, each value ends with the new columns.
   // With `has_old_snapshot`, throws 40001 if the action would miss a newer row.
   Task<> run_action(std::span<const Row> values, bool is_update, bool has_old_snapshot);
@@ -58,7 +63,7 @@ class KeyStatements {
     kLockReferenced,
     kFindReferencing,
     kFindStored,
-    kFindPrimaryKey,
+    kFindRow,
     kLockReferencing,
     kDeleteAction,
     kUpdateAction,

@@ -63,17 +63,11 @@ Task<Value> ScalarEvaluator::convert_value(TypedValue source, DataType target) {
     source.type = target.get_base_type();
   } else if (is_record_type(target.id) && is_record_type(source.type.id) &&
              !has_version_cast(source.type.id, target.id)) {
-    const std::span<const RecordField> source_fields = get_record_fields(source.type.id);
-    const std::span<const RecordField> target_fields = get_record_fields(target.id);
+    std::vector<DataType> types;
+    for (const RecordField& field : get_record_fields(source.type.id)) types.push_back(field.type);
     Row fields = ArrayView(source.value).list_elements();
-    fields.resize(target_fields.size());
-    for (size_t index = 0; index < fields.size(); ++index) {
-      // The domain of a field that the source lacks can forbid its NULL.
-      const DataType type =
-          index < source_fields.size() ? source_fields[index].type : TypeId::kText;
-      fields[index] = co_await convert_value({fields[index], type}, target_fields[index].type);
-    }
-    source = {make_array(fields), target.get_base_type()};
+    source.value = co_await convert_fields(std::move(fields), types, target.id);
+    source.type = target.get_base_type();
   }
   if (!needs_conversion(source, target)) co_return std::move(source.value);
   ExpressionPtr conversion = find_or_bind_conversion(source.type, target);
@@ -89,6 +83,18 @@ Task<Value> ScalarEvaluator::convert_value(TypedValue source, DataType target) {
   }
   context_.parameters.assign(1, source.value);
   co_return co_await evaluate_expression(*conversion);
+}
+
+Task<Value> ScalarEvaluator::convert_fields(Row fields, std::span<const DataType> types,
+                                            TypeId target) {
+  const std::span<const RecordField> target_fields = get_record_fields(target);
+  fields.resize(target_fields.size());
+  for (size_t index = 0; index < fields.size(); ++index) {
+    // The domain of a field that the source lacks can forbid its NULL.
+    const DataType type = index < types.size() ? types[index] : TypeId::kText;
+    fields[index] = co_await convert_value({fields[index], type}, target_fields[index].type);
+  }
+  co_return make_array(fields);
 }
 
 ExpressionPtr ScalarEvaluator::find_or_bind_conversion(DataType source, DataType target) {

@@ -38,6 +38,8 @@ class ScalarEvaluator {
   static bool needs_conversion(const TypedValue& source, DataType target);
   // Uses the assignment cast or, if there is none, the text format. Rows are converted by position.
   Task<Value> convert_value(TypedValue source, DataType target);
+  // Returns a value of the record type `target`. `types` are those of `fields`.
+  Task<Value> convert_fields(Row fields, std::span<const DataType> types, TypeId target);
   // `source` is not NULL.
   Task<std::string> format_text(const TypedValue& source);
 

@@ -289,13 +289,22 @@ Task<> VariableStore::assign_row(const TargetList& targets, std::span<const Valu
       co_return set_value(targets[0].variable,
                           {make_array(Row(get_record_fields(first_type).size())), type});
     }
+    const bool has_domain = std::ranges::any_of(
+        columns, [](const ResultColumn& column) { return column.type.domain != TypeId::kNone; });
+    // An anonymous record has no domains, so its conversion would repeat their checks.
+    if (has_domain && first_type != TypeId::kRecord && !row.empty()) {
+      std::vector<DataType> types;
+      types.reserve(columns.size());
+      for (const ResultColumn& column : columns) types.push_back(column.type);
+      Row fields(row.begin(), row.end());
+      const TypedValue converted{
+          co_await evaluator_.convert_fields(std::move(fields), types, first_type), first_type};
+      co_return co_await assign_value(targets[0], converted);
+    }
     const TypedValue record{row.empty() ? make_array(Row(columns.size())) : make_array(row),
                             intern_row_type(columns)};
     co_await assign_value(targets[0], record);
-    const auto has_domain = [](const ResultColumn& column) {
-      return column.type.domain != TypeId::kNone;
-    };
-    if (first_type == TypeId::kRecord && std::ranges::any_of(columns, has_domain)) {
+    if (has_domain && first_type == TypeId::kRecord) {
       std::vector<DataType>& domains = field_domains_[targets[0].variable];
       for (const ResultColumn& column : columns) domains.push_back(column.type);
       has_named_types_ = true;

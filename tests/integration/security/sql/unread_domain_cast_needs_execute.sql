@@ -1,0 +1,15 @@
+CREATE ROLE view_reader;
+CREATE FUNCTION is_positive(x int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT x > 0';
+CREATE DOMAIN positive AS int CHECK (is_positive(VALUE));
+CREATE TABLE items (id int PRIMARY KEY, raw int);
+INSERT INTO items VALUES (1, 1);
+CREATE VIEW item_view AS SELECT id, raw::positive AS amount FROM items;
+GRANT SELECT ON item_view TO view_reader;
+REVOKE EXECUTE ON FUNCTION is_positive FROM PUBLIC;
+SET ROLE view_reader;
+SELECT 'control', count(*) FROM pg_roles WHERE rolname = current_user;
+SELECT id FROM item_view;
+SELECT amount FROM item_view;
+RESET ROLE;
+DROP OWNED BY view_reader;
+DROP ROLE view_reader;
