@@ -1,5 +1,24 @@
 # The cost of the correctness fixes
 
+## After 0.4
+
+Each file in [bugs](bugs) has the cost of its fix. These are the larger ones.
+
+| Fix | Speed | Availability and errors | Formats |
+|---|---|---|---|
+| Clock snapshots are off | Frequent snapshots of several shards delay commits again, as in 0.3 | | |
+| Commit order in feeds | While a slot exists, each commit takes one more round trip. Not measured | Up to 20 ms more while a node does not answer, and once up to 1 s for two | Storage 3, and a new range of LSNs |
+| Joint memberships, detection of missing files | Two majorities are counted during a move | A crashed worker registers 0.2 to 0.4 s later (computed) | Log 3, replication protocol 5 |
+| Undo of nested statements | An undo mark for each write of a trigger or function. Not measured | 40001 or 40P01 instead of a restart, if a trigger has run a command or used a cursor | |
+| Snapshots of functions | A snapshot of all shards for a `BEFORE` trigger that is not volatile, or an immutable function that is not inlined. Not measured | | |
+| Events in the order of rows | A round trip for each row of chained modifications with triggers. Moving 3,000 audited rows took 2.5 to 3.2 times as long, where unaffected statements took 1 to 2.4 times (development build against 0.4, loaded machine) | | |
+| Calls on demand | A second plan for a row limit. Not measured | A cursor can get 40001 or 55006 after DDL on a table that it has not read yet | |
+| Bound bodies, collations of calls | DDL binds each expression twice | The first start rebuilds the indexes that call stored functions | Descriptors 5, backups 3 |
+| Repair after an abandonment | Each rewrite stores up to 16 small rows for good | A repaired table gives 40001 until its rewrite has ended | |
+| Memory accounts | Two more requests for each object that an ordinary role creates | 53200 for a session with very many cursors or plans | |
+
+## After 0.2
+
 69275bd precedes the fixes, and 58cc3bc5 has them. Fixes after 58cc3bc5 were not measured. Both were built by `make build`,
 and ran in turn, 69275bd first, on a virtual AMD EPYC machine with 32 cores and 126 GiB that ran nothing else.
 Each round took 81 to 85 s on a new cluster with default settings:

@@ -14,8 +14,8 @@ B and W ids are those of the list of known bugs and promises at 0.4.
 
 - **First:** the lost data and wrong results of the [known issues](../docs/known-issues.md) that have had no attempt: the escrow increment that a feed omits, the global index after an
   abandonment, `EXECUTE`'s arguments, a cursor's condition, the copied record, and the prepared enum literal. Rows with "None" there need an expected failure.
-- **Regressions that are refusals:** a cursor with calls that first reads a table after DDL, and the replacement of a unique index's function under `REPEATABLE READ`.
-  Both replace wrong results, so their fixes stay.
+- **Regressions that are refusals:** a cursor with calls that first reads a table after DDL, the replacement of a unique index's function under `REPEATABLE READ`,
+  and 42501 for an unread domain cast. They replace wrong results and a missing privilege check, so their fixes stay.
 - **No independent test yet:** the fixes of the regressions that testers found, and the memory accounts of sessions. Also untested by them: the repair after an abandonment with a real
   loss, deleted files, reverted machines, cursors beside node failures, and row limits of the extended protocol.
 - A locking statement can start again after its function has written, because the undo now covers those writes (B67). The architecture page of 0.4 excluded that (FN-5).
@@ -32,6 +32,9 @@ Leads, from reading or seen once:
 
 - `EXECUTE` is not checked in the conditions of `TRUNCATE` triggers, or for a domain in the signature of a function that a table's expression inlines.
 - A query that DDL builds from a stored expression sees the overloads of the table's other expressions. A `WHEN` of 0.4 with `(NEW).x` fails after a rename of `x`.
+- After an upgrade, what 0.4 had already broken stays broken: views and bodies after `ADD COLUMN`, and a view trigger's `WHEN` after `CREATE OR REPLACE VIEW`, which fails backups.
+  A view in a backup of 0.4 can restore with a later overload. Mutually recursive unquoted functions do not restore.
+- A trigger that deletes a new row without a parent, and updates an older row with the same key, may get a needless 23503.
 - A block that changes `search_path` keeps the types of its variables, which PostgreSQL resolves again.
 - For commits from before an upgrade, `START_REPLICATION` at an LSN plus 1 can skip a commit 1 ns later. Streams with many DDL transactions seem slower than in 0.4.
 - With one worker down, two workers were killed just after a clean restart, and a shard waited for the first.
