@@ -101,6 +101,14 @@ old rows were identified by columns that they did not have yet.
 A coordinator cannot know whether a slot will exist at its commit, so it always logs. Increments have no history, and so take an
 exclusive lock after DDL in their transaction.
 
+Transactions that share a timestamp also share one replay of the log, so their numbers must not interleave.
+
+| Option | Outcome |
+|---|---|
+| Lock one row at each commit with DDL, so that the timestamps differ | One transaction in doubt would block all DDL. Not built. |
+| A transaction id in the log, the write history and the filter | Exact, but changes three formats. Not built. |
+| **Start the numbers at a 31-bit hash of the transaction id** | Chosen. If two transactions with `m` and `n` changes commit in the same nanosecond, their ranges overlap with a probability of (`m` + `n`) / 2^31. |
+
 ## Disk space
 
 Slots were invalidated only once a disk was full, when writes already got 53100. They are now invalidated at twice the reserve. A limit on

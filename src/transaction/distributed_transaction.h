@@ -49,8 +49,8 @@ class DistributedTransaction : public StatementDriver {
   // statements of this transaction see the new version.
   virtual Task<> change_relation(RelationChange change, std::span<const ShardId> shard_ids) = 0;
 
-  // Returns 1 for the transaction's first change of a table or publication, 2 for the next, and so
-  // on. Each later write has that number, by which change feeds find the definitions of its time.
+  // Numbers the transaction's changes of tables and publications, from an offset derived from its
+  // id. Each later write has that number, by which change feeds find the definitions of its time.
   virtual uint32_t count_definition_change() = 0;
 
   // Lets the current statement increment a hot row speculatively. It requires READ COMMITTED, and

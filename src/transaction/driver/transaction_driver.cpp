@@ -30,6 +30,13 @@ void encode_holder_id(const DriverSession& holder, std::string& output) {
   encode_value(Value::from_integer(static_cast<int64_t>(holder.transaction.id)), output);
 }
 
+// A change feed sorts the definition changes of all transactions with one commit timestamp by their
+// numbers, so each transaction needs its own range. Fibonacci hashing to 31 bits keeps the offsets
+// of ids that differ by `n` at least 2^31 / 3n apart.
+uint32_t compute_definition_offset(TransactionId id) {
+  return static_cast<uint32_t>(((id >> kShardIdBitCount) * 0x9E3779B97F4A7C15) >> 33);
+}
+
 class DriverTransaction final : public DistributedTransaction {
  public:
   DriverTransaction(DriverContext& context, SessionIndex& session_index)
@@ -238,7 +245,12 @@ class DriverTransaction final : public DistributedTransaction {
     session_.is_rolling_back = false;
   }
 
-  uint32_t count_definition_change() override { return ++session_.transaction.definition_count; }
+  uint32_t count_definition_change() override {
+    TransactionRecord& transaction = session_.transaction;
+    if (transaction.definition_count == 0)
+      transaction.definition_count = compute_definition_offset(transaction.id);
+    return ++transaction.definition_count;
+  }
 
   void allow_speculation() override { session_.statement.allows_speculation = true; }
 

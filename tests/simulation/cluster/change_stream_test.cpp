@@ -124,6 +124,36 @@ TEST_F(ChangeStream, ConfirmingTheNextLsnSkipsNoCommitOfTheNextNanosecond) {
       << testing::PrintToString(timestamps);
 }
 
+TEST_F(ChangeStream, WriteIgnoresTheDefinitionNumbersOfACommitWithTheSameTimestamp) {
+  constexpr int kRoundCount = 80;
+  run_statement("CREATE TABLE others (id int)");
+  SqlClient& writer = open_client(cluster_);
+  const auto make_insertion = [](int id) {
+    return fmt::format("INSERT INTO accounts VALUES ({}, 0)", id);
+  };
+  // Without time leases, the other hybrid clocks then advance in steps of 1.
+  subscriber_.is_paused = true;
+  simulator_.run_for(10s);
+  first_.primary->shift_wall_clock(1h);
+  run_statement(make_deposit(first_));
+  first_.primary->shift_wall_clock(-1h);
+  for (int round = 0; round < kRoundCount; ++round) {
+    run_statement(
+        "BEGIN; ALTER PUBLICATION accounts DROP TABLE accounts;"
+        "ALTER PUBLICATION accounts ADD TABLE accounts;" +
+        make_insertion(1000 + round));
+    ASSERT_EQ(cluster_.run_query(writer, "BEGIN; COMMENT ON TABLE others IS 'text';" +
+                                             make_insertion(2000 + round)),
+              "");
+    const auto reply = ScenarioCluster::start_query(writer, "COMMIT");
+    ASSERT_EQ(cluster_.run_query(client_, "COMMIT"), "");
+    ASSERT_EQ(cluster_.wait_for_reply(reply), "");
+  }
+  expect_equal_copy();
+  // Commits with the same timestamp arrive as one transaction.
+  EXPECT_LT(subscriber_.transaction_count, 1 + 2 * kRoundCount);
+}
+
 TEST_F(ChangeStream, UnpublishedRowsNeedNoPages) {
   cluster_.tap.add_listener(
       [](const TappedFrame& frame) { EXPECT_FALSE(frame.is_request<proto::ChangePageRequest>()); });
