@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "changes/change_messages.pb.h"
+#include "common/metrics.h"
 #include "coordinator/logical/lsn.h"
 #include "metadata/heartbeat.pb.h"
 #include "rpc/rpc_node.h"
@@ -30,6 +31,20 @@ class ChangeStream : public testing::Test {
     EXPECT_TRUE(simulator_.run_task(client_.get_loop(), subscriber_.wait_for_table(client_)));
     EXPECT_EQ(subscriber_.violations, std::vector<std::string>());
   }
+  // `query`, unless it is empty, runs before each commit.
+  void expect_commits_within_two_rounds(const std::string& query) {
+    subscriber_.is_paused = true;
+    simulator_.run_for(10s);
+    first_.primary->shift_wall_clock(1h);
+    subscriber_.is_paused = false;
+    for (int count = 1; count <= 30; ++count) {
+      if (!query.empty()) run_statement(query);
+      run_statement(make_deposit(first_));
+      ASSERT_TRUE(
+          simulator_.run_until([&] { return subscriber_.transaction_count == count; }, 250ms));
+    }
+    expect_equal_copy();
+  }
 
   ScenarioCluster cluster_{
       {.worker_count = 7, .spill = {.shard_memory_size = 2000, .batch_row_count = 1}}};
@@ -41,16 +56,18 @@ class ChangeStream : public testing::Test {
 };
 
 TEST_F(ChangeStream, CommitArrivesWithinTwoRoundsDespiteAWallClockThatIsAhead) {
-  subscriber_.is_paused = true;
-  simulator_.run_for(10s);
-  first_.primary->shift_wall_clock(1h);
-  subscriber_.is_paused = false;
-  for (int count = 1; count <= 30; ++count) {
-    run_statement(make_deposit(first_));
-    ASSERT_TRUE(
-        simulator_.run_until([&] { return subscriber_.transaction_count == count; }, 250ms));
-  }
-  expect_equal_copy();
+  expect_commits_within_two_rounds(/*query=*/"");
+}
+
+// The queries request time leases, which expire during the pause and start again during the loop.
+TEST_F(ChangeStream, CommitArrivesWithinTwoRoundsUnderTimeLeases) {
+  const auto& clock_snapshots = get_counter("snapshots_total", "", {{"source", "clock"}});
+  const std::string query = "SELECT sum(balance) FROM accounts";
+  run_statement("SET tessera.clock_snapshots = on");
+  run_statement(query);
+  const double initial_count = clock_snapshots.Value();
+  expect_commits_within_two_rounds(query);
+  EXPECT_GT(clock_snapshots.Value(), initial_count);
 }
 
 TEST_F(ChangeStream, LargeTransactionArrivesWholeAfterItsMerge) {
