@@ -32,6 +32,6 @@ PostgreSQL 15 gives the wrong name to an input that follows an `OUT` parameter i
 ## Bodies of 0.4
 
 The catalog's set-up binds them in one transaction on shard 0. Tables get the new copies without a new version, so it needs no other
-shard. Their indexes that call functions are rebuilt anyway. A domain keeps its old copy. A literal gets the routine's `SET` clauses, or else the defaults. An unqualified sequence is
-searched in the routine's `search_path`, its schema and `public`, and is otherwise the only one of that name. A body that
+shard. Their indexes that call functions are rebuilt anyway. A domain keeps its old copy. A literal gets the routine's `SET` clauses, then the settings
+of its owner, then the defaults. An unqualified sequence is searched in that `search_path`, its schema and `public`, and is otherwise the only one of that name. A body that
 does not bind keeps its text, and is printed from its syntax tree like the others.

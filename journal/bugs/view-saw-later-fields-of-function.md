@@ -10,4 +10,7 @@
 text resolves names against those. A change after which the view would not bind is refused. A view that 0.4 has already
 changed keeps its changed meaning, because the original count is not stored.
 
-**Tests:** `test_function_view_changes_after_add_column`.
+A dump hides a later field with a column alias only if the query could refer to its name, because the alias also renames the
+field of a whole row.
+
+**Tests:** `test_function_view_changes_after_add_column`, `test_dumped_view_keeps_later_json_key`.

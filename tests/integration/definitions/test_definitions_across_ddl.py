@@ -205,3 +205,20 @@ def test_definitions_keep_their_meaning(start_cluster, tmp_path):
         postgres.execute(f"DROP SCHEMA {', '.join(DEFINITIONS)} CASCADE")
         run_psql(dump.stdout, server.get_environment())
         check_equal(run_probes(postgres), expected)
+
+
+def test_dumped_view_keeps_later_json_key(database):
+    """BAK-2, BAK-6: a whole row of a function has the name of a later column after a restore."""
+    database.run_script(
+        """
+        CREATE TABLE items AS SELECT 1 AS id;
+        CREATE TABLE labels AS SELECT 'a' AS label;
+        CREATE FUNCTION list_items() RETURNS SETOF items LANGUAGE sql AS 'SELECT * FROM items';
+        CREATE VIEW documents AS SELECT to_jsonb(r) FROM list_items() r;
+        CREATE VIEW labeled AS SELECT id, label FROM list_items(), labels;
+        ALTER TABLE items ADD label text DEFAULT 'b';"""
+    )
+    target = database.create_database()
+    target.run_script(run_program("pg_dump", environment=database.get_tool_environment()).stdout)
+    output = target.run_script("TABLE documents; TABLE labeled")
+    check_equal(output.splitlines(), ['{"id": 1, "label": "b"}', "1|a"])

@@ -97,3 +97,13 @@ def test_dumped_routines_keep_extensions(database, postgres_environment):
 def test_body_dependencies(check_sql_case):
     """PROC-1, DDL-6: DDL on what a body uses is refused or followed as in PostgreSQL."""
     check_sql_case()
+
+
+def test_composite_parameter_hides_table_of_body(check_sql_case):
+    """PROC-1: in LANGUAGE sql, a column takes precedence over a parameter's field."""
+    check_sql_case()
+
+
+def test_domain_check_function_loses_body(check_sql_case):
+    """TYPE-1: DDL refuses a check that the writes of the domain could not evaluate."""
+    check_sql_case()

@@ -37,6 +37,18 @@ def check_bodies(cluster):
     ])
 
 
+def check_literals(cluster):
+    """Literals get the time of the upgrade, and the settings of the routine and of its owner."""
+    output = cluster.run_script(
+        """
+        SET timezone = 'UTC';
+        SELECT shop.is_expired('2020-01-01'), shop.get_cutoff(), shop.get_utc_cutoff(),
+            shop.take_plan_number();""",
+        check=False,
+    )
+    check_equal(output.splitlines(), ["t|2026-01-31 18:00:00+00|2026-02-01 03:00:00+00|500"])
+
+
 def test_stale_definitions_are_bound_again(create_cluster, tmp_path):
     """UPG-4, TRG-1, TYPE-1, PROC-1: an upgrade repairs the stored forms and binds the bodies."""
     cluster = start_archived_cluster(create_cluster, ARCHIVE_DIRECTORY / "data.tar.xz")
@@ -53,6 +65,7 @@ def test_stale_definitions_are_bound_again(create_cluster, tmp_path):
     check_equal(
         output.splitlines(), ["2", "(5,high)", "EUR", "RETURN (SELECT fee FROM shop.rates)"])
     check_bodies(cluster)
+    check_literals(cluster)
     cluster.run_tool("backup", tmp_path / "backup")
 
 

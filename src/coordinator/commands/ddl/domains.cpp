@@ -69,6 +69,13 @@ Task<std::string> add_check(SessionContext& session, DomainDefinition& domain,
     check.name = join_name(domain.name, "", number == 0 ? "check" : fmt::format("check{}", number));
   insert_check(domain, check);
   copy_references(table, domain);
+  // The domain's copy of a function can lack the body that the check inlines.
+  table.references = make_domain_table(domain).references;
+  co_await run_binding(session, [&](BindingContext context) {
+    // The statement's functions would replace the copies.
+    context.tables = {};
+    validate_stored_expressions(context, table);
+  });
   co_return check.expression;
 }
 

@@ -135,8 +135,13 @@ Task<> update_function_users(SessionContext& session, DescriptorPtr function) {
       if (changed != *user) co_await session.catalog.replace_entry(*user, std::move(changed));
       continue;
     }
+    if (user->kind == RelationKind::kType)
+      add_function_reference(decode_relation_descriptor(encode_domain_function(*function)),
+                             changed);
     // A check or an index needs a body that can be inlined.
-    co_await run_binding(session, [&](const BindingContext& context) {
+    co_await run_binding(session, [&](BindingContext context) {
+      // The statement's functions would replace the domain's copies.
+      if (user->kind == RelationKind::kType) context.tables = {};
       validate_stored_expressions(context, changed);
     });
     if (user->kind == RelationKind::kTable) {

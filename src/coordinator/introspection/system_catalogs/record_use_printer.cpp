@@ -8,7 +8,7 @@ namespace tessera {
 
 RecordUsePrinter::RecordUsePrinter(const BindingContext& context, const RelationDescriptor& view,
                                    const ast::SelectStatement& query, const FormatHooks& hooks)
-    : hooks_(hooks) {
+    : hooks_(hooks), query_text_(view.get_view().query) {
   if (!has_changed_sources(context, view) && view.get_view().query.find(").*") == std::string::npos)
     return;
   try {
@@ -62,6 +62,15 @@ void RecordUsePrinter::change_function(ast::FromItem& item) const {
   const RecordUse* use = find_changed_use(call);
   if (use == nullptr) return;
   item.column_aliases = list_function_aliases(item, use->original_names, use->current_names.size());
+  // An alias also renames the field of a whole row, so a later field keeps a name that the query
+  // cannot refer to.
+  const bool has_natural_join = query_text_.find("NATURAL") != std::string::npos;
+  for (size_t index = use->original_names.size(); index < use->current_names.size(); ++index) {
+    const std::string& name = use->current_names[index];
+    if (!has_natural_join && query_text_.find(format_name(name)) == std::string::npos &&
+        std::ranges::count(item.column_aliases, name) == 0)
+      item.column_aliases[index] = name;
+  }
   if (item.alias.empty()) item.alias = use->function_name;
 }
 

@@ -24,6 +24,7 @@ class RecordUsePrinter {
 
   RecordUses uses_;
   const FormatHooks& hooks_;
+  const std::string query_text_;
 };
 
 }  // namespace tessera

@@ -71,12 +71,11 @@ ast::Expression make_parameter_syntax(size_t number) {
   return {.kind = ast::ExpressionKind::kParameter, .integer = static_cast<int32_t>(number)};
 }
 
-// Returns text if there is no such field, which the binder then reports.
-DataType find_field_type(DataType record, const std::string& name) {
-  if (!is_record_type(record.id)) return TypeId::kText;
+std::optional<DataType> find_field_type(DataType record, const std::string& name) {
+  if (!is_record_type(record.id)) return std::nullopt;
   const std::span<const RecordField> fields = get_record_fields(record.id);
   const auto field = std::ranges::find(fields, name, &RecordField::name);
-  return field != fields.end() ? field->type : TypeId::kText;
+  return field != fields.end() ? std::optional(field->type) : std::nullopt;
 }
 
 void reject_unsupported_statement(const CompiledStatement& compiled) {
@@ -206,7 +205,8 @@ Task<> EmbeddedSqlRunner::assign_element(const Target& target,
   for (const Indirection& subscript : subscripts) {
     if (!subscript.field.empty()) {
       steps.push_back({.kind = ast::ExpressionKind::kFieldAssignment, .text = subscript.field});
-      value_type = find_field_type(value_type, subscript.field);
+      // The binder reports a missing field.
+      value_type = find_field_type(value_type, subscript.field).value_or(TypeId::kText);
       continue;
     }
     if (steps.empty() || steps.back().kind == ast::ExpressionKind::kFieldAssignment) {
@@ -309,8 +309,14 @@ Task<> EmbeddedSqlRunner::parse_statement(const EmbeddedSql& sql, CachedStatemen
     if (!resolved) return std::nullopt;
     Target parameter{.variable = resolved->variable};
     // A field is a parameter of its own, so a request does not carry the whole row.
-    if (resolved->name_count < names.size() && names[resolved->name_count] != "*")
-      parameter.field = names[resolved->name_count++];
+    if (resolved->name_count < names.size() && names[resolved->name_count] != "*") {
+      const std::string& field = names[resolved->name_count];
+      // In LANGUAGE sql, another name can be a column of a table with the parameter's name.
+      if (!routine_.syntax.is_sql || find_field_type(variables_.get_type(parameter), field)) {
+        parameter.field = field;
+        ++resolved->name_count;
+      }
+    }
     const auto index = std::ranges::find(cached.parameters, parameter) - cached.parameters.begin();
     if (index == std::ssize(cached.parameters)) cached.parameters.push_back(std::move(parameter));
     return VariableMatch{static_cast<int>(index + 1), resolved->name_count,

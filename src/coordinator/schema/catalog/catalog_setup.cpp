@@ -5,6 +5,7 @@
 #include "coordinator/commands/ddl/background_transaction.h"
 #include "coordinator/commands/ddl/table_options.h"
 #include "coordinator/commands/ddl/table_storage.h"
+#include "coordinator/schema/access_control/acl.h"
 #include "coordinator/schema/catalog/catalog_rows.h"
 #include "coordinator/schema/catalog/installed_extension.h"
 #include "coordinator/schema/catalog/legacy_text.h"
@@ -51,17 +52,29 @@ Task<std::vector<DescriptorPtr>> read_entries(SessionContext& session, uint32_t 
   co_return entries;
 }
 
+// Returns the input of RoleDirectory. SessionAccess would wait for this set-up of the catalog.
+Task<std::string> read_encoded_roles(SessionContext& session) {
+  for (const DescriptorPtr& entry : co_await read_entries(session, kRoleListDatabaseOid)) {
+    if (const auto* list = std::get_if<RoleListDefinition>(&entry->definition))
+      co_return list->encoded_roles;
+  }
+  co_return "";
+}
+
 // Binds the unquoted bodies of release 0.4. `initial_database` then gets the present format
 // version, which records the upgrade and keeps that release from starting.
 Task<> upgrade_bodies(SessionContext& session, DescriptorPtr initial_database) {
   const CatalogPlans& plans = session.loop.catalog_plans;
+  const std::string encoded_roles = co_await read_encoded_roles(session);
+  const RoleDirectory roles(encoded_roles, session.loop.options.user);
   for (const DescriptorPtr& database : co_await read_entries(session, /*database_oid=*/0)) {
     if (database->kind != RelationKind::kDatabase) continue;
     const std::vector<DescriptorPtr> entries = co_await read_entries(session, database->oid);
     std::map<uint32_t, DescriptorPtr> bound_routines;
     for (const DescriptorPtr& entry : entries) {
       if (entry->get_routine().body_form == RoutineDefinition::BodyForm::kString) continue;
-      if (const DescriptorPtr bound = bind_legacy_body(session, entries, *entry))
+      const proto::Role& owner = roles.get_role(get_owner_oid(*entry));
+      if (const DescriptorPtr bound = bind_legacy_body(session, entries, *entry, owner))
         bound_routines[entry->oid] = bound;
       co_await session.transaction.yield_thread();
     }
@@ -90,6 +103,8 @@ Task<> fill_empty_catalog(SessionContext& session) {
   const CatalogPlans& plans = session.loop.catalog_plans;
   SessionTransaction& transaction = session.transaction;
   co_await transaction.run_plan(plans.lock_setup_record);
+  // Binding evaluates literals such as 'now'.
+  transaction.update_timestamps();
   const CatalogKey database_key{.oid = kInitialDatabaseOid};
   if (const std::optional<Row> row =
           co_await transaction.run_plan(plans.select_object, make_key_parameters(database_key))) {

@@ -203,18 +203,23 @@ Task<std::vector<DescriptorPtr>> bind_legacy_text(SessionContext& session, Legac
 }
 
 DescriptorPtr bind_legacy_body(SessionContext& session, std::span<const DescriptorPtr> entries,
-                               const RelationDescriptor& routine) {
+                               const RelationDescriptor& routine, const proto::Role& owner) {
   RelationDescriptor bound = routine;
   BindingContext context = session.create_binding_context(entries);
-  // Its calls bound it under its own settings.
-  SessionSettings settings(session.settings);
+  // A call bound it under the caller's settings and its own. The owner represents the callers.
+  SessionSettings settings(session.loop.default_settings, {});
   std::vector<std::string> schemas;
+  const auto apply_setting = [&](const std::string& name, const std::string& value) {
+    settings.change_setting(name, value, /*is_local=*/false);
+    if (name == "search_path") schemas = settings.get_values().search_path;
+  };
   try {
+    for (const auto& setting : owner.settings()) apply_setting(setting.name(), setting.value());
     for (const std::string& setting : routine.get_routine().settings) {
       const auto [name, value] = split_routine_setting(setting);
-      settings.change_setting(std::string(name), std::string(value), /*is_local=*/true);
-      if (name == "search_path") schemas = settings.get_values().search_path;
+      apply_setting(std::string(name), std::string(value));
     }
+    std::ranges::replace(schemas, std::string("$user"), owner.name());
     context.format_context.time_zone = settings.get_values().time_zone;
     context.format_context.styles = settings.get_values().styles;
     // A function with the name of a built-in one has no schema in the text.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "catalog/legacy_descriptors.h"
+#include "coordinator/schema/access_control/role_directory.h"
 #include "coordinator/state/session_context.h"
 
 namespace tessera {
@@ -11,6 +12,6 @@ Task<std::vector<DescriptorPtr>> bind_legacy_text(SessionContext& session, Legac
 // Release 0.4 stored the user's text for BEGIN ATOMIC and RETURN. Returns `routine` with a bound
 // body, or null if that does not bind. `entries` are the queryable ones of its database.
 DescriptorPtr bind_legacy_body(SessionContext& session, std::span<const DescriptorPtr> entries,
-                               const RelationDescriptor& routine);
+                               const RelationDescriptor& routine, const proto::Role& owner);
 
 }  // namespace tessera

@@ -19,3 +19,17 @@ CREATE TABLE payouts (currency payout_currency);
 CREATE TABLE rates (fee int);
 CREATE FUNCTION get_fee() RETURNS int RETURN (SELECT fee FROM rates);
 ALTER TABLE rates DROP fee;
+CREATE FUNCTION is_expired(due date) RETURNS boolean RETURN due < 'today';
+CREATE ROLE planner;
+CREATE SCHEMA planner AUTHORIZATION planner;
+CREATE SEQUENCE planner.numbers START 500;
+ALTER ROLE planner SET timezone = 'Asia/Tokyo';
+ALTER ROLE planner SET datestyle = 'ISO, DMY';
+ALTER ROLE planner SET search_path = "$user";
+CREATE FUNCTION get_cutoff() RETURNS timestamptz RETURN '01/02/2026 03:00'::timestamptz;
+CREATE FUNCTION get_utc_cutoff() RETURNS timestamptz SET timezone = 'UTC'
+    RETURN '01/02/2026 03:00'::timestamptz;
+CREATE FUNCTION take_plan_number() RETURNS bigint RETURN nextval('numbers');
+ALTER FUNCTION get_cutoff OWNER TO planner;
+ALTER FUNCTION get_utc_cutoff OWNER TO planner;
+ALTER FUNCTION take_plan_number OWNER TO planner;
