@@ -8,6 +8,7 @@ Each of these failed in some run of `.ci/run` without a bug in the change that i
 | `test_freed_pages_stay_resident_only_while_busy` | Retention needs 15% of a core for 3 s, which an overloaded machine does not give | A preloaded library simulates the CPU clock, and the test waits until retention is on. The thresholds are the same |
 | `test_increment_is_a_mutex` | [A needless deadlock](bugs/revalidation-deadlocks-with-waiter.md) | Fixed in the product |
 | The same, at a load of 130 | No two transactions shared the lock, probably because a reader had ended the speculation on each loop before it began | Readers start once the lock has been shared |
+| `test_missing_files_are_detected` | Its kill interrupted a compaction, and the next start replaced those table files before it read the log | The cases that lose log segments compare the rows instead of the files |
 | `test_reruns.py` | It needed 16 commits of other clients within a sleep of 50 ms | The test's sessions make those commits |
 | `test_escrow.py`, `test_workload.py` | pgbench's logins could take its whole `--time` | Fixed numbers of transactions |
 | `start_speculative_transactions`, `test_statement_overtakes_queued_handshakes` | Sleeps ordered the waiters, and a response raced 400 handshakes | Lock waits, and the order of epoll events |

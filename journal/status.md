@@ -34,6 +34,7 @@ Leads, from reading or seen once:
 - A query that DDL builds from a stored expression sees the overloads of the table's other expressions. A `WHEN` of 0.4 with `(NEW).x` fails after a rename of `x`.
 - After an upgrade, what 0.4 had already broken stays broken: views and bodies after `ADD COLUMN`, and a view trigger's `WHEN` after `CREATE OR REPLACE VIEW`, which fails backups.
   A view in a backup of 0.4 can restore with a later overload. Mutually recursive unquoted functions do not restore.
+- A dump renames a later field of a function's row if the view's text has that name elsewhere. A restore of a backup of 0.4 ignores the owner's settings for a body's literals.
 - A trigger that deletes a new row without a parent, and updates an older row with the same key, may get a needless 23503.
 - A block that changes `search_path` keeps the types of its variables, which PostgreSQL resolves again.
 - For commits from before an upgrade, `START_REPLICATION` at an LSN plus 1 can skip a commit 1 ns later. Streams with many DDL transactions seem slower than in 0.4.
