@@ -6,8 +6,8 @@ Each file in [bugs](bugs) has the cost of its fix. These are the larger ones.
 
 | Fix | Speed | Availability and errors | Formats |
 |---|---|---|---|
-| Clock snapshots are off | Frequent snapshots of several shards delay commits again, as in 0.3 | | |
-| Commit order in feeds | While a slot exists, each commit takes one more round trip. Not measured | Up to 20 ms more while a node does not answer, and once up to 1 s for two | Storage 3, and a new range of LSNs |
+| Clock snapshots are off | Frequent snapshots of several shards delay commits again, as in 0.3: 0.58 of 0.4's rate beside a loop of snapshots | | |
+| Commit order in feeds | While a slot exists, each commit takes one more round trip: 0.85 of 0.4's rate | Up to 20 ms more while a node does not answer, and once up to 1 s for two | Storage 3, and a new range of LSNs |
 | Joint memberships, detection of missing files | Two majorities are counted during a move | A crashed worker registers 0.2 to 0.4 s later (computed) | Log 3, replication protocol 5 |
 | Undo of nested statements | An undo mark for each write of a trigger or function. Not measured | 40001 or 40P01 instead of a restart, if a trigger has run a command or used a cursor | |
 | Snapshots of functions | A snapshot of all shards for a `BEFORE` trigger that is not volatile, or an immutable function that is not inlined. Not measured | | |
@@ -16,6 +16,19 @@ Each file in [bugs](bugs) has the cost of its fix. These are the larger ones.
 | Bound bodies, collations of calls | DDL binds each expression twice | The first start rebuilds the indexes that call stored functions | Descriptors 5, backups 3 |
 | Repair after an abandonment | Each rewrite stores up to 16 small rows for good | A repaired table gives 40001 until its rewrite has ended | |
 | Memory accounts | Two more requests for each object that an ordinary role creates | 53200 for a session with very many cursors or plans | |
+
+24bb7f74 and a1115524 were built by `make build`, and ran in turn, three times each, on a virtual AMD EPYC machine with 32 cores that ran nothing else. Each round had a new
+default cluster on 16 cores with 200,000 buyers, and ran `tessera bench run -j 6 -T 10` on the other 16, with the loads in this order. Every audit was exact, and no transaction failed.
+
+| Load | 24bb7f74, thousands/s | a1115524, thousands/s | Ratio of medians |
+|---|---|---|---|
+| Uniform, 512 clients | 138, 167, 168 | 166, 169, 160 | 0.99 |
+| The same, beside a loop of `REPEATABLE READ` lookups | 169, 178, 189 | 100, 104, 110 | 0.58 |
+| Skewed, 48 clients | 52, 53, 51 | 53, 53, 56 | 1.02 |
+| Skewed procedures, 384 clients | 173, 174, 194 | 193, 186, 192 | 1.10 |
+| Uniform, with a slot that nobody reads | 139, 167, 158 | 131, 140, 135 | 0.85 |
+
+Beside the loop, the p99 rose from 10 to 12 ms to 19 to 21 ms. The ranges of the uniform, skewed and procedure loads overlap.
 
 ## After 0.2
 

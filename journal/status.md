@@ -12,11 +12,14 @@ the tree of 0.4 above them. Revert a564a10a to bring them back. Its fixes for bu
 
 B and W ids are those of the list of known bugs and promises at 0.4.
 
-- **First:** the lost data and wrong results of the [known issues](../docs/known-issues.md) that have had no attempt: the escrow increment that a feed omits, the global index after an
+- **Regressions without a fix, found after the source was frozen:** the collation of a call in a domain's check (`make_domain_table` must give `VALUE` the base type's collation),
+  completed named portals (`SqlSession::add_portal` never returns their 256 KiB), columns such as `"$1"` (`resolve_dynamic_parameter` also sees column references), and 23503
+  for two repaired rows (`has_replaced_rows` does not compare the value). Each has an expected failure. Fix them before the rest.
+- **Next:** the lost data and wrong results of the [known issues](../docs/known-issues.md) that have had no attempt: the escrow increment that a feed omits, the global index after an
   abandonment, `EXECUTE`'s arguments, a cursor's condition, the copied record, and the prepared enum literal. Rows with "None" there need an expected failure.
 - **Regressions that are refusals:** a cursor with calls that first reads a table after DDL, the replacement of a unique index's function under `REPEATABLE READ`,
   and 42501 for an unread domain cast. They replace wrong results and a missing privilege check, so their fixes stay.
-- **No independent test yet:** the fixes of the regressions that testers found, and the memory accounts of sessions. Also untested by them: the repair after an abandonment with a real
+- **No independent test yet:** the memory accounts of sessions beside a full pool, the repair after an abandonment with a real
   loss, deleted files, reverted machines, cursors beside node failures, and row limits of the extended protocol.
 - A locking statement can start again after its function has written, because the undo now covers those writes (B67). The architecture page of 0.4 excluded that (FN-5).
 - `run_binding` does not authorize by default. DDL that evaluates expressions must call `run_authorized_binding`.
@@ -35,6 +38,9 @@ Leads, from reading or seen once:
 - After an upgrade, what 0.4 had already broken stays broken: views and bodies after `ADD COLUMN`, and a view trigger's `WHEN` after `CREATE OR REPLACE VIEW`, which fails backups.
   A view in a backup of 0.4 can restore with a later overload. Mutually recursive unquoted functions do not restore.
 - A dump renames a later field of a function's row if the view's text has that name elsewhere. A restore of a backup of 0.4 ignores the owner's settings for a body's literals.
+- The upgrade binds a body with its owner's settings and logs nothing. If the callers had other settings, `nextval('s')` can name another schema, and `'01/02/2026'` another day.
+- Since 3271a361, a test of speculation starts no readers before the first speculation. An independent model run judged it slightly weaker.
+- `ParallelCommit.SuccessorIsAcknowledgedOnlyBelowADurableCeiling` failed on 04c1c681 and passes on later commits. The cause is unknown.
 - A trigger that deletes a new row without a parent, and updates an older row with the same key, may get a needless 23503.
 - A block that changes `search_path` keeps the types of its variables, which PostgreSQL resolves again.
 - For commits from before an upgrade, `START_REPLICATION` at an LSN plus 1 can skip a commit 1 ns later. Streams with many DDL transactions seem slower than in 0.4.

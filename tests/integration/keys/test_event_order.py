@@ -1,5 +1,7 @@
 """Triggers, functions and key checks see the rows and index entries that PostgreSQL shows them."""
 
+from harness.promises import known_bug
+
 
 def test_deferred_trigger_commits_violations(check_sql_case):
     """CON-1, CON-3: COMMIT also runs the events that its deferred triggers add."""
@@ -133,4 +135,10 @@ def test_key_check_is_skipped_after_trigger_changes_primary_key(check_sql_case):
 
 def test_deleted_rows_with_same_missing_key_fail(check_sql_case):
     """CON-3: a row that a trigger has deleted is not checked in a table without a primary key."""
+    check_sql_case()
+
+
+@known_bug
+def test_repaired_rows_with_same_missing_key_fail(check_sql_case):
+    """CON-3: the check of a key skips a row that an earlier trigger has repaired or deleted."""
     check_sql_case()

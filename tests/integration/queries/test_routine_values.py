@@ -67,3 +67,15 @@ def test_cursor_keeps_setting_of_first_fetch_in_condition(database):
             WHERE id >= current_setting('app.tenant')::int;
         FETCH ids; SET app.tenant = 4; FETCH ALL ids; COMMIT""")
     check_equal(output.split(), ["row"])
+
+
+@known_bug
+def test_domain_check_call_takes_domain_collation(check_sql_case):
+    """TYPE-1: VALUE has the collation of the base type, and a call inherits that one."""
+    check_sql_case()
+
+
+@known_bug
+def test_dynamic_query_reads_column_as_parameter(check_sql_case):
+    """DO-1: a column with a name such as "$1" is no parameter of USING."""
+    check_sql_case()
