@@ -22,3 +22,10 @@ only ports outside the ephemeral range.
 Only SIGKILL ends a stopped process, and the kernel's log had no entry of the OOM killer. With `pid_max` at 32,768, pids wrap about once
 a minute under load, so a signal to a recycled pid fits. `test_start_nodes.py` could send one, and now checks the pid file's lock first.
 That is an inference. The harness now keeps the exit status of each node, so a recurrence shows whether it was a signal or a crash.
+
+## The log delay that missed a started job
+
+`ParallelCommit.SuccessorIsAcknowledgedOnlyBelowADurableCeiling` failed on 04c1c681. It is deterministic for one commit, and on 5eb06b1d it fails for 5 of 100 other seeds.
+`SimulatedLoop::start_job` tests the log delay only when a job starts. A follower's job that started before the test set the delay also writes the new ceiling, so the
+acknowledgement is correct. With a second test of the delay just before `work()`, 300 of 300 seeds pass. That change is not applied: it alters the timing of other
+simulations, and needs an independent check.

@@ -29,6 +29,7 @@ B and W ids are those of the list of known bugs and promises at 0.4.
 - Not attempted, of replicas: W8, W9, B35, B38, B41, B47, B50 to B52 and B83. [Some faults cannot be detected](undetectable-faults.md).
 - Not attempted, of the rest: B6, B21, B56, B58, B61; B31 to B34, B39, B55, B59 to B63; W13; the console's faults without controllers; the contradictions E29 to E47 of the manual;
   the gaps B87 to B92; libpg_query's node layouts and `max_open_files`. The exclusive tests have not run on the current source.
+- The simulator's log delay misses a job that has already started, so a change of timing can fail [one scenario](flaky-tests.md#the-log-delay-that-missed-a-started-job). The fix is known and not applied.
 - `test_large_delete_fails_on_full_disks` and the SQL case `triggers-distributed-0` each failed once under load, and their output was lost. [flaky-tests](flaky-tests.md) has the others.
 
 Leads, from reading or seen once:
@@ -40,7 +41,6 @@ Leads, from reading or seen once:
 - A dump renames a later field of a function's row if the view's text has that name elsewhere. A restore of a backup of 0.4 ignores the owner's settings for a body's literals.
 - The upgrade binds a body with its owner's settings and logs nothing. If the callers had other settings, `nextval('s')` can name another schema, and `'01/02/2026'` another day.
 - Since 3271a361, a test of speculation starts no readers before the first speculation. An independent model run judged it slightly weaker.
-- `ParallelCommit.SuccessorIsAcknowledgedOnlyBelowADurableCeiling` failed on 04c1c681 and passes on later commits. The cause is unknown.
 - A trigger that deletes a new row without a parent, and updates an older row with the same key, may get a needless 23503.
 - A block that changes `search_path` keeps the types of its variables, which PostgreSQL resolves again.
 - For commits from before an upgrade, `START_REPLICATION` at an LSN plus 1 can skip a commit 1 ns later. Streams with many DDL transactions seem slower than in 0.4.
@@ -137,7 +137,7 @@ feature, the changelog of 0.3 and the page of known issues.
   `SessionContext` is partly split, and `ShardParticipant` is not. The four wide headers are unchanged.
 - The fields of tables are still in `RelationDescriptor`. Query compilation and two DDL paths do not use `resolve_and_lock`.
   The binder keeps two rules for views of 0.2, an old interval cast, and its tolerance of definitions that do not bind.
-- `.ci/run` misses its 20 minutes. The sanitizer build and its simulations take over 20 by themselves, and a few of their shards run for over 10.
+- `.ci/run` probably exceeds 35 minutes without a compiler cache. The sanitizer build took 12 minutes and its simulations 20, because shards 3 and 17 of `simulation_test` run for over 18.
 - Unity builds hide missing includes, which broke the release build twice.
 - About 110 tests are `exclusive`, including five large restores. The new schedule of CI has not run on 2 cores.
 - locks.md, queries.md and sql.md are only partly rewritten around rules, and docs/console.png is outdated.
