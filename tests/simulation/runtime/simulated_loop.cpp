@@ -60,7 +60,10 @@ void SimulatedLoop::submit_blocking(BlockingPool pool, Callback work, Callback c
 
 void SimulatedLoop::start_job(BlockingPool pool, TimePoint submit_time, Callback work,
                               Callback completion) {
-  if (pool == BlockingPool::kLog && get_time() < submit_time + process_.delays_.log) {
+  const auto is_delayed = [this, pool, submit_time] {
+    return pool == BlockingPool::kLog && get_time() < submit_time + process_.delays_.log;
+  };
+  if (is_delayed()) {
     start_timer(get_time() + kLogDelayPollInterval,
                 [this, pool, submit_time, work = std::move(work),
                  completion = std::move(completion)]() mutable {
@@ -71,16 +74,19 @@ void SimulatedLoop::start_job(BlockingPool pool, TimePoint submit_time, Callback
   const SimulatorOptions& options = simulator_.options_;
   const Duration delay =
       simulator_.generate_duration(options.min_blocking_delay, options.max_blocking_delay);
-  start_timer(get_time() + delay,
-              [this, work = std::move(work), completion = std::move(completion)]() mutable {
-                try {
-                  work();
-                } catch (const std::exception&) {
-                  // A real terminate_process does not return, so its caller may rethrow.
-                  if (process_.is_running_) throw;
-                }
-                post_callback(std::move(completion));
-              });
+  start_timer(get_time() + delay, [this, pool, submit_time, is_delayed, work = std::move(work),
+                                   completion = std::move(completion)]() mutable {
+    // `work` also writes the records that were appended after `submit_time`, so a log
+    // delay that was set since then applies to it.
+    if (is_delayed()) return start_job(pool, submit_time, std::move(work), std::move(completion));
+    try {
+      work();
+    } catch (const std::exception&) {
+      // A real terminate_process does not return, so its caller may rethrow.
+      if (process_.is_running_) throw;
+    }
+    post_callback(std::move(completion));
+  });
 }
 
 std::unique_ptr<Listener> SimulatedLoop::create_listener(const std::string& address,
