@@ -7,7 +7,7 @@ Each of these failed in some run of `.ci/run` without a bug in the change that i
 | `EtcdStoreTest.*` | The fixture closed two ephemeral ports before etcd bound them. Each request also had to finish in 1.5 s, and a defragmentation with real syncs in 10 s | The ports stay bound with `SO_REUSEADDR`, so the kernel gives them to nobody else. Only the test of timeouts has the short one. The assertions are the same |
 | `test_freed_pages_stay_resident_only_while_busy` | Retention needs 15% of a core for 3 s, which an overloaded machine does not give | A preloaded library simulates the CPU clock, and the test waits until retention is on. The thresholds are the same |
 | `test_increment_is_a_mutex` | [A needless deadlock](bugs/revalidation-deadlocks-with-waiter.md) | Fixed in the product |
-| The same, at a load of 130 | No two transactions shared the lock, probably because a reader had ended the speculation on each loop before it began | Readers start once the lock has been shared |
+| The same, at a load of 130 | No two transactions shared the lock | [See below](#readers-before-the-first-speculation) |
 | `test_missing_files_are_detected` | Its kill interrupted a compaction, and the next start replaced those table files before it read the log | The cases that lose log segments compare the rows instead of the files |
 | `test_reruns.py` | It needed 16 commits of other clients within a sleep of 50 ms | The test's sessions make those commits |
 | `test_escrow.py`, `test_workload.py` | pgbench's logins could take its whole `--time` | Fixed numbers of transactions |
@@ -26,6 +26,14 @@ That is an inference. The harness now keeps the exit status of each node, so a r
 ## The log delay that missed a started job
 
 `ParallelCommit.SuccessorIsAcknowledgedOnlyBelowADurableCeiling` failed on 04c1c681. It is deterministic for one commit, and on 5eb06b1d it fails for 5 of 100 other seeds.
-`SimulatedLoop::start_job` tests the log delay only when a job starts. A follower's job that started before the test set the delay also writes the new ceiling, so the
-acknowledgement is correct. With a second test of the delay just before `work()`, 300 of 300 seeds pass. That change is not applied: it alters the timing of other
-simulations, and needs an independent check.
+`SimulatedLoop::start_job` tested the log delay only when a job started. A follower's job that had started before the test set the delay also wrote the new ceiling, so the
+acknowledgement was correct. The simulator now tests the delay again just before `work()`. The scenario is unchanged, and passes for 100 of 100 seeds. With the mutation
+`conditional_vote_exceeds_the_ceiling`, it fails for all of them. The timing of other simulations changes only where a delay is set during a job.
+
+## Readers before the first speculation
+
+The reader of `test_increment_is_a_mutex` reads after a locked write, which by design stops the speculation of its coordinator thread for 20,000 transactions. If that
+happens on every thread within its first 16 commits, no lock is ever shared. 3271a361 delayed the readers of all three workloads, which an independent model run judged weaker.
+
+The other two workloads have their first form again: their readers delay speculation by only 16 commits. The mutex test runs in both forms, and requires a shared
+lock in the one with late readers. `test_speculation_starts_despite_mutex_readers` checks with lock waits what the first form showed only by chance.

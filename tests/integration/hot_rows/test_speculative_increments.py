@@ -21,8 +21,10 @@ pytestmark = pytest.mark.cluster_options(shards=16, memory_mib=1024, cache_mib=N
 class HotRowWorkload:
     """Concurrent transactions that increment the item, sometimes read, and insert a sale."""
 
-    def __init__(self, cluster, counter_definition, initial_value):
+    def __init__(self, cluster, counter_definition, initial_value, has_early_readers=True):
+        """Without `has_early_readers`, no client reads until two have shared the item's lock."""
         self.cluster = cluster
+        self.has_early_readers = has_early_readers
         self.session = cluster.open_session()
         self.holder_ids = set()
         self.has_shared_lock = False
@@ -42,7 +44,6 @@ class HotRowWorkload:
                 for index in range(CLIENT_COUNT)
             ]:
                 future.result()
-        assert self.has_shared_lock
 
     def run_client(self, client_index, increment, read_number):
         generator = random.Random(client_index)
@@ -60,23 +61,28 @@ class HotRowWorkload:
                 time.sleep(0.002)
                 self.has_shared_lock |= len(self.holder_ids) > 1
                 self.holder_ids.remove(sale_id)
-                # A reader can end the speculation, so none precedes its start.
-                is_reader = generator.random() < READER_FRACTION and self.has_shared_lock
+                may_read = self.has_early_readers or self.has_shared_lock
+                is_reader = generator.random() < READER_FRACTION and may_read
                 number = read_number(session) if is_reader else None
                 session.run_query("INSERT INTO sales VALUES (%s, %s)", (sale_id, number))
                 session.run_query("COMMIT")
 
 
-def test_increment_is_a_mutex(cluster):
-    def increment_total(session):
-        if not session.run_query("UPDATE totals SET total = total WHERE id = 1 RETURNING id"):
-            session.run_query("INSERT INTO totals VALUES (1, 0)")
-        total = session.fetch_value("SELECT total + 1 FROM totals")
-        session.run_query("UPDATE totals SET total = %s WHERE id = 1", (total,))
-        return total
+def increment_total(session):
+    if not session.run_query("UPDATE totals SET total = total WHERE id = 1 RETURNING id"):
+        session.run_query("INSERT INTO totals VALUES (1, 0)")
+    total = session.fetch_value("SELECT total + 1 FROM totals")
+    session.run_query("UPDATE totals SET total = %s WHERE id = 1", (total,))
+    return total
 
-    workload = HotRowWorkload(cluster, "int", 0)
+
+@pytest.mark.parametrize("has_early_readers", [True, False])
+def test_increment_is_a_mutex(cluster, has_early_readers):
+    """`increment_total` reads after a locked write, which by design stops the speculation of its
+    coordinator thread for 20,000 transactions. Early readers can thus prevent any shared lock."""
+    workload = HotRowWorkload(cluster, "int", 0, has_early_readers)
     workload.run_clients("UPDATE items SET counter = counter + 1 WHERE id = 1", increment_total)
+    assert workload.has_shared_lock or has_early_readers
     numbers = workload.session.run_query("SELECT number FROM sales WHERE number > 0 ORDER BY 1")
     assert numbers and numbers == [(number + 1,) for number in range(len(numbers))]
 
@@ -90,6 +96,7 @@ def test_counter_has_no_gaps(cluster):
 
     workload = HotRowWorkload(cluster, "bigint", 0)
     workload.run_clients("UPDATE items SET counter = counter + 1 WHERE id = 1", read_counter)
+    assert workload.has_shared_lock
     assert workload.session.fetch_value("SELECT count(number) = count(DISTINCT number) FROM sales")
     assert (
         workload.session.fetch_value("SELECT counter FROM items")
@@ -105,6 +112,7 @@ def test_sell_out_stops_at_zero(cluster):
             f"UPDATE items SET counter = counter - 1 WHERE id = 1 {guard}",
             lambda session: session.fetch_value("SELECT counter FROM items WHERE id = 1"),
         )
+        assert workload.has_shared_lock
         assert workload.session.run_query(
             "SELECT counter, (SELECT count(*) FROM sales) FROM items"
         ) == [(0, stock)]
@@ -124,6 +132,26 @@ def start_speculative_transactions(cluster, increment, preceding_statement=""):
     holder.run_query("COMMIT")
     assert {future.result(timeout=30).sqlstate for future in futures} == {None}
     return sessions
+
+
+@pytest.mark.cluster_options(threads=1)
+def test_speculation_starts_despite_mutex_readers(cluster):
+    """The first total is inserted through the speculating thread, and the second is updated through
+    another coordinator. The last two belong to transactions that share the item's lock."""
+    increment = "UPDATE items SET counter = counter + 1 WHERE id = 1"
+    observer = HotRowWorkload(cluster, "int", 0).session
+    for coordinator_index in range(2):
+        reader = cluster.open_session(coordinator_index)
+        reader.run_query(f"BEGIN; {increment}")
+        assert increment_total(reader) == coordinator_index + 1
+        reader.run_query("COMMIT")
+    first, second = start_speculative_transactions(cluster, increment)
+    read = "SELECT total + 1 FROM totals"
+    first_read = first.start_waiting_query(read, observer)
+    assert not first_read.done()
+    second.run_query("UPDATE totals SET total = 3 WHERE id = 1; COMMIT")
+    assert first_read.result().rows == [(4,)]
+    assert increment_total(first) == 4
 
 
 def test_waiter_for_later_row_does_not_deadlock_with_revalidation(cluster):
