@@ -31,9 +31,10 @@ endfunction()
 
 # Defines the GoogleTest program <name>_test from the .cpp files in `directory`.
 # `PARTS count` divides its tests among `count` processes instead of 6.
+# With sanitizers, each filter after `SEED_PARTS` gets five more processes, which divide its seeds.
 # The remaining arguments are its dependencies.
 function(add_tessera_test name directory)
-  cmake_parse_arguments(test "" PARTS "" ${ARGN})
+  cmake_parse_arguments(test "" PARTS SEED_PARTS ${ARGN})
   if(NOT test_PARTS)
     set(test_PARTS 6)
   endif()
@@ -45,9 +46,20 @@ function(add_tessera_test name directory)
   use_precompiled_headers(${name}_test)
   target_link_libraries(${name}_test PRIVATE
     ${test_UNPARSED_ARGUMENTS} tessera_test_main rapidcheck)
+  set(excluded_filters "")
+  if(TESSERA_SANITIZERS)
+    list(JOIN test_SEED_PARTS : excluded_filters)
+    foreach(filter IN LISTS test_SEED_PARTS)
+      foreach(index RANGE 4)
+        add_test(NAME ${name}_test.${filter}.${index} COMMAND ${name}_test --gtest_filter=${filter})
+        set_tests_properties(${name}_test.${filter}.${index} PROPERTIES
+          ENVIRONMENT "TESSERA_SEED_PART_COUNT=5;TESSERA_SEED_PART_INDEX=${index}")
+      endforeach()
+    endforeach()
+  endif()
   math(EXPR last_index "${test_PARTS} - 1")
   foreach(index RANGE ${last_index})
-    add_test(NAME ${name}_test.${index} COMMAND ${name}_test)
+    add_test(NAME ${name}_test.${index} COMMAND ${name}_test --gtest_filter=-${excluded_filters})
     set_tests_properties(${name}_test.${index} PROPERTIES
       ENVIRONMENT "GTEST_TOTAL_SHARDS=${test_PARTS};GTEST_SHARD_INDEX=${index}")
   endforeach()

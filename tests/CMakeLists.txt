@@ -33,14 +33,10 @@ add_tessera_test(controller_simulation simulation/controller
 add_tessera_test(bench unit/bench tessera_bench)
 add_tessera_test(backup unit/backup PARTS 1 tessera_sql_parser)
 target_sources(backup_test PRIVATE ${PROJECT_SOURCE_DIR}/src/cli/backup/script_parser.cpp)
-add_tessera_test(simulation simulation/cluster PARTS 32
-  tessera_worker tessera_coordinator tessera_controller ${simulated_node})
-add_tessera_test(session simulation/session
-  tessera_worker tessera_coordinator tessera_controller ${simulated_node})
-target_sources(simulation_test PRIVATE simulation/session/recording_client.cpp)
-target_sources(session_test PRIVATE simulation/cluster/simulated_cluster.cpp)
-add_tessera_test(model simulation/model
-  tessera_worker tessera_coordinator tessera_controller ${simulated_node})
+# CTest starts the tests in this order, and those of model_test are the longest.
+add_tessera_test(model simulation/model PARTS 11
+  tessera_worker tessera_coordinator tessera_controller ${simulated_node}
+  SEED_PARTS Model.LargeTransactions)
 foreach(name fault_injector faulted_workload message_replayer message_tap move_workload
     recovery_check simulated_cluster sql_client traffic_monitor)
   target_sources(model_test PRIVATE simulation/cluster/${name}.cpp)
@@ -48,6 +44,14 @@ endforeach()
 if(NOT TESSERA_SANITIZERS)
   target_link_libraries(model_test PRIVATE jemalloc)
 endif()
+add_tessera_test(simulation simulation/cluster PARTS 32
+  tessera_worker tessera_coordinator tessera_controller ${simulated_node}
+  SEED_PARTS IndexBackfill.* StagedRewriteFaults.* SpeculationFaults.Exclusive* Failover.OfBusy*
+    Cutover.RollingRestart*)
+add_tessera_test(session simulation/session
+  tessera_worker tessera_coordinator tessera_controller ${simulated_node})
+target_sources(simulation_test PRIVATE simulation/session/recording_client.cpp)
+target_sources(session_test PRIVATE simulation/cluster/simulated_cluster.cpp)
 
 # Without the fuzzer instrumentation, the fuzz targets are only compiled.
 add_custom_target(fuzzers)

@@ -4,6 +4,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <tuple>
+
 #include "simulation/cluster/scenario_cluster.h"
 #include "transaction/messages.pb.h"
 
@@ -147,41 +149,45 @@ class InterruptedCommit {
   ScenarioCluster::Reply early_verdict_;
 };
 
-class CommitSteps : public testing::TestWithParam<CommitShape> {};
+class CommitSteps : public testing::TestWithParam<std::tuple<CommitShape, Victim>> {};
 
 TEST_P(CommitSteps, FaultAtAnyStepLeavesAllWritesOrNone) {
+  const auto& [shape, victim] = GetParam();
   size_t run_count = 0;
-  for (const Victim victim : {Victim::kWorker0, Victim::kWorker1, Victim::kWorker2,
-                              Victim::kAllWorkers, Victim::kCoordinator}) {
-    for (const Fault fault : {Fault::kRestart, Fault::kPowerLoss, Fault::kIsolation, Fault::kPause,
-                              Fault::kStalledMessage}) {
-      // The other faults of all workers add nothing to those of each worker.
-      if (victim == Victim::kAllWorkers && fault > Fault::kPowerLoss) continue;
-      for (uint64_t step_number = 1;; ++step_number, ++run_count) {
-        SCOPED_TRACE(fmt::format("victim={} fault={} step_number={}", static_cast<int>(victim),
-                                 static_cast<int>(fault), step_number));
-        // One seed for all steps, so that they are the steps of the same execution.
-        InterruptedCommit commit(GetParam(), victim, /*seed=*/1 + static_cast<int>(fault));
-        if (!commit.run_with_fault(fault, step_number)) {
-          ASSERT_GT(step_number, 1);
-          break;
-        }
-        commit.check_outcome();
-        if (HasFailure()) return;
+  for (const Fault fault : {Fault::kRestart, Fault::kPowerLoss, Fault::kIsolation, Fault::kPause,
+                            Fault::kStalledMessage}) {
+    // The other faults of all workers add nothing to those of each worker.
+    if (victim == Victim::kAllWorkers && fault > Fault::kPowerLoss) continue;
+    for (uint64_t step_number = 1;; ++step_number, ++run_count) {
+      SCOPED_TRACE(fmt::format("victim={} fault={} step_number={}", static_cast<int>(victim),
+                               static_cast<int>(fault), step_number));
+      // One seed for all steps, so that they are the steps of the same execution.
+      InterruptedCommit commit(shape, victim, /*seed=*/1 + static_cast<int>(fault));
+      if (!commit.run_with_fault(fault, step_number)) {
+        ASSERT_GT(step_number, 1);
+        break;
       }
+      commit.check_outcome();
+      if (HasFailure()) return;
     }
   }
   fmt::print("{} interrupted commits\n", run_count);
 }
 
-INSTANTIATE_TEST_SUITE_P(Shapes, CommitSteps,
-                         testing::Values(CommitShape{"OneShard", false, 0},
-                                         CommitShape{"TwoShards", true, 0},
-                                         CommitShape{"OneShardInChunks", false, 3},
-                                         CommitShape{"TwoShardsInChunks", true, 3},
-                                         CommitShape{"Parallel", true, 0, true},
-                                         CommitShape{"ParallelInChunks", true, 3, true}),
-                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(
+    Shapes, CommitSteps,
+    testing::Combine(testing::Values(CommitShape{"OneShard", false, 0},
+                                     CommitShape{"TwoShards", true, 0},
+                                     CommitShape{"OneShardInChunks", false, 3},
+                                     CommitShape{"TwoShardsInChunks", true, 3},
+                                     CommitShape{"Parallel", true, 0, true},
+                                     CommitShape{"ParallelInChunks", true, 3, true}),
+                     testing::Values(Victim::kWorker0, Victim::kWorker1, Victim::kWorker2,
+                                     Victim::kAllWorkers, Victim::kCoordinator)),
+    [](const auto& info) {
+      return fmt::format("{}_Victim{}", std::get<CommitShape>(info.param).name,
+                         static_cast<int>(std::get<Victim>(info.param)));
+    });
 
 }  // namespace
 }  // namespace tessera
