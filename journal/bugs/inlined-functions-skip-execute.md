@@ -9,7 +9,7 @@ column defaults, trigger conditions and domains ran it too. A variable's type ne
 DDL, `CALL`, `EXECUTE` and the conversions of PL/pgSQL authorized nothing that they bound.
 
 **Fix:** The three places that produce an inlined call record it: the call itself, the conversion to a domain, and the loading of a
-stored expression. A use is now the OID of a function. Commands that evaluate what they bind use `run_authorized_binding`. Those that
+stored expression. A use is now the OID of a function. Commands that evaluate what they bind use `run_binding`. Those that
 only store an expression need no privilege, as in PostgreSQL.
 
 **Cost:** A PL/pgSQL expression that casts to a domain with a function in its check runs as a statement. A write needs `EXECUTE` for the

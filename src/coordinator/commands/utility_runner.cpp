@@ -26,7 +26,6 @@
 #include "coordinator/routines/procedural/procedure_call.h"
 #include "coordinator/schema/access_control/query_authorization.h"
 #include "coordinator/schema/locks/definition_locks.h"
-#include "coordinator/state/session_computation.h"
 #include "coordinator/state/session_identity.h"
 #include "coordinator/state/shared_snapshots.h"
 #include "sql/binder/type_binder.h"
@@ -273,7 +272,7 @@ Task<> UtilityRunner::bind_execute_statement(Portal& portal,
   const auto make_plan = [&](const BindingContext& context) {
     plan = plan_execute_arguments(statement, types, context);
   };
-  co_await run_authorized_binding(session_, make_plan, entries);
+  co_await run_binding(session_, make_plan, entries);
   std::optional<Row> arguments =
       co_await run_partial_plan(session_, plan, portal.argument_snapshot);
   portal.parameters = std::move(arguments).value_or(Row());

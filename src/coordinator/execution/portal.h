@@ -70,7 +70,9 @@ struct Portal {
 };
 
 // Charges `account` for the plan and the parameters of `portal`. A cursor's or a named one
-// `can_stay_open` beside any number of others.
+// `can_stay_open` beside any number of others, until its query ends. A call replaces the last one.
 void charge_portal(Portal& portal, std::shared_ptr<MemoryAccount> account, bool can_stay_open);
+// Call it when the query of `portal` has ended. It never throws.
+void shrink_portal_charge(Portal& portal);
 
 }  // namespace tessera

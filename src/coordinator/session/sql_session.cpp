@@ -483,7 +483,7 @@ void SqlSession::add_portal(const BindRequest& request, std::shared_ptr<Portal> 
   portal->result_formats.assign(request.result_formats.begin(), request.result_formats.end());
   context_.cursors.check_name_is_unused(request.portal_name);
   if (!request.portal_name.empty())
-    charge_portal(*portal, context_.memory_account, /*can_stay_open=*/true);
+    charge_portal(*portal, context_.memory_account, /*can_stay_open=*/false);
   defer_transaction_snapshot(compiled);
   if (needs_bind_snapshot(compiled)) bound_queries_.push_back(portal);
   portals_.add_portal(request.portal_name, std::move(portal));
@@ -633,7 +633,10 @@ Task<> SqlSession::execute_portal(std::string_view name, uint32_t max_row_count,
   const SessionTransaction::StatementScope scope(context_.transaction);
   const bool is_first_run = !portal->has_started;
   try {
+    if (!name.empty() && is_first_run && row_limit != kNoRowLimit)
+      charge_portal(*portal, context_.memory_account, /*can_stay_open=*/true);
     co_await run_portal(*portal, row_limit, ends_transaction);
+    if (!portal->execution) shrink_portal_charge(*portal);
     if (is_first_run) portals_.record_first_run(*portal);
   } catch (SqlError& error) {
     portals_.attach_to_savepoint(*portal);

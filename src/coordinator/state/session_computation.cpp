@@ -74,8 +74,10 @@ Task<RetainedMemory> run_session_computation(SessionContext& session,
   co_return RetainedMemory{byte_count, retained_charge};
 }
 
-Task<> run_binding(SessionContext& session, absl::FunctionRef<void(const BindingContext&)> work,
-                   std::span<const DescriptorPtr> tables, std::vector<RelationUse>* relation_uses) {
+Task<> run_unauthorized_binding(SessionContext& session,
+                                absl::FunctionRef<void(const BindingContext&)> work,
+                                std::span<const DescriptorPtr> tables,
+                                std::vector<RelationUse>* relation_uses) {
   const BindingContext context = session.create_binding_context(tables, relation_uses);
   co_await run_session_computation(session, [&] { work(context); });
 }

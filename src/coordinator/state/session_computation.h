@@ -22,9 +22,11 @@ Task<RetainedMemory> run_session_computation(SessionContext& session,
                                              ComputationOptions options = {});
 
 // The same for a binder or the planner, which evaluate constant expressions. `tables` and
-// `relation_uses` are those of SessionContext::create_binding_context.
-Task<> run_binding(SessionContext& session, absl::FunctionRef<void(const BindingContext&)> work,
-                   std::span<const DescriptorPtr> tables = {},
-                   std::vector<RelationUse>* relation_uses = nullptr);
+// `relation_uses` are those of SessionContext::create_binding_context. Use run_binding instead,
+// unless the result is only stored or compared, or the caller authorizes `relation_uses`.
+Task<> run_unauthorized_binding(SessionContext& session,
+                                absl::FunctionRef<void(const BindingContext&)> work,
+                                std::span<const DescriptorPtr> tables = {},
+                                std::vector<RelationUse>* relation_uses = nullptr);
 
 }  // namespace tessera

@@ -199,12 +199,17 @@ bool has_same_binding(const BindingContext& context, const RelationDescriptor& p
 
 ExpressionPtr load_table_expression(const BindingContext& context, const RelationDescriptor& table,
                                     const ExpressionSite& site) {
-  record_text_calls(context, table, site.text);
+  record_site_calls(context, table, site);
   const auto stored = table.bound_expressions.find(compute_site_key(table, site));
   const ExpressionPtr decoded = stored != table.bound_expressions.end()
                                     ? decode_bound_form(context, table, stored->second)
                                     : nullptr;
   return decoded ? decoded : bind_site(context, table, site);
+}
+
+void record_bound_calls(const BindingContext& context, const RelationDescriptor& table,
+                        const ExpressionSite& site) {
+  try_encode_site(context, table, site);
 }
 
 void update_bound_expressions(const BindingContext& context, RelationDescriptor& table,

@@ -31,6 +31,10 @@ struct ExpressionSite {
 ExpressionPtr load_table_expression(const BindingContext& context, const RelationDescriptor& table,
                                     const ExpressionSite& site);
 
+// Binds the text of `site` only for the uses that this records in `context`.
+void record_bound_calls(const BindingContext& context, const RelationDescriptor& table,
+                        const ExpressionSite& site);
+
 // Adds the missing bound forms to `table`, and removes the unused ones. A text that does not bind
 // gets none, and keeps failing the statements that need it. `previous` is the version whose forms
 // `table` has. It can be null if the columns and references are unchanged.

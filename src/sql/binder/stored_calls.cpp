@@ -46,6 +46,16 @@ class CallRecorder {
   absl::flat_hash_set<TypeId> visited_types_;
 };
 
+// Whether a function that `text` names can call others through its signature: in the check of a
+// domain, or in the default of a parameter.
+bool has_signature_calls(const RelationDescriptor& owner, std::string_view text) {
+  return std::ranges::any_of(owner.references, [&](const ObjectReference& reference) {
+    if (reference.encoded_routine.empty() || !mentions_object(text, reference.oid)) return false;
+    const RelationDescriptor routine = decode_relation_descriptor(reference.encoded_routine);
+    return !routine.references.empty() || !list_used_types(routine).empty();
+  });
+}
+
 }  // namespace
 
 void record_function_use(const BindingContext& context, uint32_t function_oid) {
@@ -53,14 +63,17 @@ void record_function_use(const BindingContext& context, uint32_t function_oid) {
   context.relation_uses->push_back({.privileges = kExecutePrivilege, .function_oid = function_oid});
 }
 
-void record_text_calls(const BindingContext& context, const RelationDescriptor& owner,
-                       std::string_view text) {
-  if (context.relation_uses == nullptr || owner.references.empty() || text.empty()) return;
+void record_site_calls(const BindingContext& context, const RelationDescriptor& owner,
+                       const ExpressionSite& site) {
+  if (context.relation_uses == nullptr || owner.references.empty() || site.text.empty()) return;
   std::vector<TypeId> named_types;
   for (const ObjectReference& reference : owner.references) {
     if (reference.named_type != TypeId::kNone) named_types.push_back(reference.named_type);
   }
-  CallRecorder(context).add_text(text, named_types);
+  CallRecorder(context).add_text(site.text, named_types);
+  // The default of a routine's parameter is bound for each call, with the caller's context.
+  if (owner.kind != RelationKind::kRoutine && has_signature_calls(owner, site.text))
+    record_bound_calls(context, owner, site);
 }
 
 void record_domain_calls(const BindingContext& context, TypeId domain) {
@@ -69,7 +82,8 @@ void record_domain_calls(const BindingContext& context, TypeId domain) {
 
 void record_default_calls(const BindingContext& context, const RelationDescriptor& owner,
                           const ColumnDescriptor& column) {
-  record_text_calls(context, owner, column.default_expression);
+  record_site_calls(context, owner,
+                    {ExpressionSite::Kind::kColumnValue, column.default_expression, &column});
   if (context.relation_uses == nullptr) return;
   CallRecorder recorder(context);
   recorder.add_type(column.type.domain);
@@ -80,10 +94,11 @@ void record_default_calls(const BindingContext& context, const RelationDescripto
 
 void record_constraint_calls(const BindingContext& context, const RelationDescriptor& table) {
   for (const CheckConstraint& check : table.check_constraints)
-    record_text_calls(context, table, check.expression);
+    record_site_calls(context, table, {ExpressionSite::Kind::kCheck, check.expression});
   for (const IndexDescriptor& index : table.indexes) {
-    record_text_calls(context, table, index.predicate);
-    for (const IndexKey& key : index.keys) record_text_calls(context, table, key.expression);
+    record_site_calls(context, table, {ExpressionSite::Kind::kIndexPredicate, index.predicate});
+    for (const IndexKey& key : index.keys)
+      record_site_calls(context, table, {ExpressionSite::Kind::kIndexKey, key.expression});
   }
 }
 

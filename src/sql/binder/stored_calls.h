@@ -1,17 +1,16 @@
 #pragma once
 
-#include <string_view>
-
 #include "sql/binder/binding_context.h"
+#include "sql/binder/bound_form.h"
 
 // An inlined call cannot test EXECUTE, so these functions add a RelationUse for each function that
 // a stored expression calls, also through the checks of a domain.
 namespace tessera {
 
 void record_function_use(const BindingContext& context, uint32_t function_oid);
-// For the stored `text` of `owner`.
-void record_text_calls(const BindingContext& context, const RelationDescriptor& owner,
-                       std::string_view text);
+// For one stored expression of `owner`.
+void record_site_calls(const BindingContext& context, const RelationDescriptor& owner,
+                       const ExpressionSite& site);
 // For the checks of `domain` and of its base domains. It can be any type.
 void record_domain_calls(const BindingContext& context, TypeId domain);
 // For the default or the generation expression of `column`, and for its domain.

@@ -5,9 +5,9 @@ from pathlib import Path
 
 import pytest
 
-from harness.promises import check_equal, check_promise, known_bug
+from harness.promises import check_equal, check_promise
 from harness.statements import fetch_value, get_sqlstate
-from harness.wire_client import SYNC, encode_bind, encode_parse, encode_statement
+from harness.wire_client import SYNC, encode_bind, encode_execute, encode_parse
 
 MEMORY_MIB = 256
 WIDE_QUERY = "SELECT * INTO item FROM measurements; "
@@ -89,13 +89,25 @@ def test_named_portals_are_charged(cluster):
     check_equal([value[0] for message_type, value in messages if message_type == "E"], ["53200"])
 
 
-@known_bug
-def test_completed_portals_exhaust_memory(cluster):
+@pytest.mark.parametrize("row_limit", [0, 50])
+def test_completed_portals_exhaust_memory(cluster, row_limit):
     connection = cluster.open_wire_connection()
     connection.run_query("BEGIN")
-    queries = [encode_statement("SELECT 1", portal=f"portal_{index}") for index in range(600)]
-    messages = connection.exchange_messages(*queries, SYNC)
+    names = [f"portal_{index}" for index in range(600)]
+    messages = connection.exchange_messages(
+        encode_parse("SELECT 1"), *(encode_bind(portal=name) for name in names),
+        *(encode_execute(name, row_limit) for name in names), SYNC)
     check_equal([value[0] for message_type, value in messages if message_type == "E"], [])
+
+
+def test_suspended_portals_are_charged(cluster):
+    connection = cluster.open_wire_connection()
+    connection.run_query("BEGIN")
+    queries = [encode_bind(portal=f"portal_{index}") + encode_execute(f"portal_{index}", 1)
+               for index in range(600)]
+    messages = connection.exchange_messages(
+        encode_parse("SELECT generate_series(1, 900) ORDER BY 1"), *queries, SYNC)
+    check_equal([value[0] for message_type, value in messages if message_type == "E"], ["53200"])
 
 
 def test_array_is_charged_before_its_expansion(cluster):

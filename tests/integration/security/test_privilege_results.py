@@ -13,6 +13,11 @@ def test_stored_expressions_need_execute(check_sql_case):
     check_sql_case()
 
 
+def test_indirect_calls_need_execute(check_sql_case):
+    """SEC-4: TRUNCATE triggers, and the domains and defaults in a signature, need EXECUTE."""
+    check_sql_case()
+
+
 def test_copied_column_skips_type_usage(check_sql_case):
     """TYPE-4: LIKE, CREATE TABLE AS and views need USAGE on the types of their columns."""
     check_sql_case()

@@ -235,7 +235,7 @@ Task<uint64_t> copy_from_client(SessionContext& session, const ast::CopyStatemen
     const SessionCatalog::Stamp stamp = session.catalog.get_stamp();
     tables[0] = co_await session.catalog.open_table(statement.table);
     std::vector<RelationUse> uses;
-    co_await run_binding(
+    co_await run_unauthorized_binding(
         session,
         [&](const BindingContext& context) {
           copy = plan_copy_from(statement, context, is_restore);

@@ -7,8 +7,8 @@
 #include "coordinator/commands/copy/restore_mode.h"
 #include "coordinator/commands/ddl/table_loader.h"
 #include "coordinator/commands/ddl/table_storage.h"
+#include "coordinator/schema/access_control/query_authorization.h"
 #include "coordinator/session/portal_table.h"
-#include "coordinator/state/session_computation.h"
 
 namespace tessera {
 namespace {

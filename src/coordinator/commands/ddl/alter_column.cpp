@@ -103,7 +103,7 @@ void convert_default(const RelationDescriptor& table, ColumnDescriptor& column, 
 Task<Volatility> store_default(SessionContext& session, const ast::Expression& value,
                                uint32_t column_index, RelationDescriptor& table) {
   Volatility volatility{};
-  co_await run_binding(session, [&](const BindingContext& context) {
+  co_await run_unauthorized_binding(session, [&](const BindingContext& context) {
     volatility = bind_column_default(value, context, column_index, table);
   });
   remove_unused_references(table);
@@ -136,7 +136,7 @@ Task<> TableAlteration::add_column(const ast::AlterAction& action) {
     }
     const ast::ExecuteStatement evaluation{.arguments = {*definition.default_value}};
     std::shared_ptr<const StatementPlan> plan;
-    co_await run_authorized_binding(
+    co_await run_binding(
         session_,
         [&](const BindingContext& default_context) {
           plan = plan_execute_arguments(evaluation, {&type, 1}, default_context);

@@ -67,7 +67,7 @@ Task<> TableAlteration::add_constraints(const ast::TableConstraints& constraints
   if (constraints.index_constraint)
     co_return co_await add_index_constraint(*constraints.index_constraint);
   const std::vector<CheckConstraint> old_checks = table_.check_constraints;
-  co_await run_binding(session_, [&](const BindingContext& context) {
+  co_await run_unauthorized_binding(session_, [&](const BindingContext& context) {
     bind_constraints(constraints, context, table_);
   });
   for (const CheckConstraint& check : table_.check_constraints) {

@@ -99,7 +99,7 @@ Task<> TableAlteration::run_actions(std::span<const ast::AlterAction> actions) {
     if (index + 1 < actions.size() && actions[index + 1].kind == kind) continue;
     // An expression over several columns can be valid only once all have their new types.
     if (kind == Kind::kAlterType) {
-      co_await run_binding(session_, [&](const BindingContext& context) {
+      co_await run_unauthorized_binding(session_, [&](const BindingContext& context) {
         validate_stored_expressions(context, table_);
       });
     }

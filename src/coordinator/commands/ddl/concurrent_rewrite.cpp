@@ -4,6 +4,7 @@
 
 #include "coordinator/commands/ddl/table_loader.h"
 #include "coordinator/commands/ddl/table_storage.h"
+#include "coordinator/schema/access_control/query_authorization.h"
 #include "sql/binder/index_definition.h"
 #include "types/distribution.h"
 #include "types/row_codec.h"
@@ -67,14 +68,15 @@ class TableCopy {
         transaction_(session.transaction.get_distributed_transaction()),
         source_(std::move(source)),
         source_shard_(source_->placement.shard_id),
-        target_(strip_constraints(target)),
-        indexes_(bind_table_indexes(target_, session.create_binding_context({}))) {
+        target_(strip_constraints(target)) {}
+
+  Task<> copy_all_rows() {
+    co_await run_binding(session_, [&](const BindingContext& context) {
+      indexes_ = bind_maintained_indexes(*target_, context);
+    });
     std::erase_if(indexes_, [](const BoundIndex& index) {
       return index.is_primary_key() && !index.is_global;
     });
-  }
-
-  Task<> copy_all_rows() {
     session_.transaction.begin_statement();
     co_await send_source_request(ShardOperation::kTrackChanges, "");
     snapshot_ = co_await take_snapshot();

@@ -99,7 +99,7 @@ Task<std::optional<uint64_t>> create_table_from_query(SessionContext& session,
     std::erase_if(shared_relations, std::not_fn(is_shared_relation));
     if (!co_await session.catalog.lock_resolved_relations(shared_relations, stamp)) continue;
     std::vector<RelationUse> uses;
-    co_await run_binding(
+    co_await run_unauthorized_binding(
         session,
         [&](const BindingContext& context) {
           source = plan_statement(query, context, parameter_types, ParameterPolicy::kDeclaredOnly);
@@ -168,7 +168,7 @@ Task<> create_table(SessionContext& session, ast::CreateTableStatement statement
   const std::vector<LikeSource> like_sources = co_await expand_like_clauses(session, statement);
   for (uint32_t index = 0; index < statement.columns.size(); ++index)
     co_await prepare_column_default(session, *table, index, statement.columns[index]);
-  co_await run_binding(session, [&](const BindingContext& context) {
+  co_await run_unauthorized_binding(session, [&](const BindingContext& context) {
     bind_table_elements(statement, context, *table);
   });
   co_await name_primary_key(session, statement.constraints, *table);

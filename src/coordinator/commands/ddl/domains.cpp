@@ -59,7 +59,7 @@ Task<std::string> add_check(SessionContext& session, DomainDefinition& domain,
                             const ast::CheckConstraint& syntax) {
   RelationDescriptor table = make_domain_table(domain);
   table.check_constraints.clear();
-  co_await run_binding(session, [&](const BindingContext& context) {
+  co_await run_unauthorized_binding(session, [&](const BindingContext& context) {
     bind_constraints({.checks = {syntax}}, context, table);
   });
   DomainCheck check{syntax.name, table.check_constraints[0].expression, 0, syntax.is_validated};
@@ -71,7 +71,7 @@ Task<std::string> add_check(SessionContext& session, DomainDefinition& domain,
   copy_references(table, domain);
   // The domain's copy of a function can lack the body that the check inlines.
   table.references = make_domain_table(domain).references;
-  co_await run_binding(session, [&](BindingContext context) {
+  co_await run_unauthorized_binding(session, [&](BindingContext context) {
     // The statement's functions would replace the copies.
     context.tables = {};
     validate_stored_expressions(context, table);
@@ -86,7 +86,7 @@ Task<> set_default(SessionContext& session, DomainDefinition& domain,
   if (!value) co_return;
   RelationDescriptor table = make_domain_table(domain);
   table.columns[0].name = domain.name;
-  co_await run_binding(session, [&](const BindingContext& context) {
+  co_await run_unauthorized_binding(session, [&](const BindingContext& context) {
     bind_column_default(*value, context, 0, table);
   });
   co_await resolve_relation_placeholders(session, table);

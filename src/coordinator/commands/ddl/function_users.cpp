@@ -101,7 +101,7 @@ Task<> validate_query(SessionContext& session, DescriptorPtr owner,
     state.adds_presence_markers = true;
     expand_view(state, *owner);
   };
-  co_await run_binding(session, bind_query, tables);
+  co_await run_unauthorized_binding(session, bind_query, tables);
 }
 
 SqlError make_body_rename_error(std::string_view object, const RelationDescriptor& routine) {
@@ -139,7 +139,7 @@ Task<> update_function_users(SessionContext& session, DescriptorPtr function) {
       add_function_reference(decode_relation_descriptor(encode_domain_function(*function)),
                              changed);
     // A check or an index needs a body that can be inlined.
-    co_await run_binding(session, [&](BindingContext context) {
+    co_await run_unauthorized_binding(session, [&](BindingContext context) {
       // The statement's functions would replace the domain's copies.
       if (user->kind == RelationKind::kType) context.tables = {};
       validate_stored_expressions(context, changed);

@@ -137,7 +137,7 @@ void apply_routine_attributes(const SessionSettings& settings,
 Task<> create_routine(SessionContext& session, const ast::CreateRoutineStatement& statement) {
   RelationDescriptor entry =
       co_await session.catalog.prepare_entry(statement.name, RelationKind::kRoutine);
-  co_await run_binding(
+  co_await run_unauthorized_binding(
       session, [&](const BindingContext& context) { bind_routine(statement, context, entry); });
   apply_routine_attributes(session.settings, statement.attributes, entry);
   co_await resolve_relation_placeholders(session, entry);

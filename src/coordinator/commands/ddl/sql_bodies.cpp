@@ -59,7 +59,7 @@ Task<DescriptorPtr> bind_unquoted_body(SessionContext& session, DescriptorPtr en
     const std::vector<ResultColumn> columns = bind_routine_body(context, bound);
     if (checks_result) validate_result_columns(*entry, columns);
   };
-  co_await run_binding(session, bind_body, tables);
+  co_await run_unauthorized_binding(session, bind_body, tables);
   co_await resolve_relation_placeholders(session, bound);
   co_return co_await session.catalog.replace_entry(*entry, std::move(bound));
 }

@@ -125,7 +125,7 @@ Task<std::shared_ptr<const StatementPlan>> plan_definition_query(
   const bool is_restore = is_restore_session(session.settings);
   try {
     std::shared_ptr<const StatementPlan> plan;
-    co_await run_authorized_binding(
+    co_await run_binding(
         session,
         [&](BindingContext context) {
           context.is_restore = is_restore;
@@ -246,7 +246,7 @@ Task<> lock_table_rows(SessionContext& session, const RelationDescriptor& table,
 Task<> bind_table_expressions(SessionContext& session, RelationDescriptor& table,
                               const RelationDescriptor* previous) {
   if (list_stored_texts(table).empty() && table.bound_expressions.empty()) co_return;
-  co_await run_binding(session, [&](const BindingContext& context) {
+  co_await run_unauthorized_binding(session, [&](const BindingContext& context) {
     update_bound_expressions(context, table, previous);
   });
 }

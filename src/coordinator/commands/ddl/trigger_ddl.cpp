@@ -84,7 +84,7 @@ Task<> create_trigger(SessionContext& session, const ast::CreateTriggerStatement
     trigger.timing = statement.is_initially_deferred ? ConstraintTiming::kDeferred
                                                      : ConstraintTiming::kImmediate;
   if (const std::optional<ast::Expression>& condition = statement.condition) {
-    co_await run_binding(session, [&](const BindingContext& context) {
+    co_await run_unauthorized_binding(session, [&](const BindingContext& context) {
       trigger.condition = define_trigger_condition(context, *condition, trigger.type, changed);
     });
   }

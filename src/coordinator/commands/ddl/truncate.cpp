@@ -6,6 +6,7 @@
 #include "coordinator/events/triggers/after_triggers.h"
 #include "coordinator/routines/sequences/retired_states.h"
 #include "coordinator/routines/sequences/sequence_functions.h"
+#include "coordinator/schema/access_control/query_authorization.h"
 #include "coordinator/schema/locks/definition_locks.h"
 #include "sql/binder/trigger_binder.h"
 
@@ -16,8 +17,11 @@ namespace {
 Task<> run_truncate_triggers(SessionContext& session, std::span<const DescriptorPtr> tables,
                              TriggerType timing) {
   for (const DescriptorPtr& table : tables) {
-    TriggerEvents events{
-        .triggers = bind_triggers(session.create_binding_context({}), table, kTruncateEvent)};
+    if (table->triggers.empty()) continue;
+    TriggerEvents events;
+    co_await run_binding(session, [&](const BindingContext& context) {
+      events.triggers = bind_triggers(context, table, kTruncateEvent);
+    });
     if (!events.triggers) continue;
     SessionServices& services = session;
     for (const BoundTrigger& trigger : events.triggers->triggers)

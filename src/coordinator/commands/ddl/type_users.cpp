@@ -147,7 +147,7 @@ class TypeUserUpdate {
     const TypeId domain = user.get_defined_type();
     const RelationDescriptor table =
         is_domain_type(domain) ? make_domain_table(get_domain_definition(domain)) : user;
-    co_await run_binding(session_, [&](const BindingContext& context) {
+    co_await run_unauthorized_binding(session_, [&](const BindingContext& context) {
       try {
         validate_stored_expressions(context, table);
       } catch (const SqlError& error) {

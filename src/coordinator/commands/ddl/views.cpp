@@ -70,7 +70,7 @@ Task<> create_view(SessionContext& session, const ast::CreateViewStatement& stat
   RelationDescriptor view = co_await prepare_relation(session, statement.view, RelationKind::kView,
                                                       is_temporary ? 't' : 'p');
   const bool is_restore = is_restore_session(session.settings);
-  co_await run_binding(
+  co_await run_unauthorized_binding(
       session,
       [&](BindingContext context) {
         context.is_restore = is_restore;

@@ -163,7 +163,7 @@ Task<> rebuild_changed_indexes(SessionContext& session, DescriptorPtr old_table,
     // In the other states, no statement adds or reads entries.
     if (index.state != IndexState::kValid && index.state != IndexState::kBuilding) continue;
     bool is_changed = false;
-    co_await run_binding(session, [&](const BindingContext& context) {
+    co_await run_unauthorized_binding(session, [&](const BindingContext& context) {
       const auto is_equal = [](const ExpressionPtr& left, const ExpressionPtr& right) {
         return !left || are_expressions_equal(*left, *right);
       };
@@ -231,7 +231,7 @@ Task<> create_index(SessionContext& session, TransactionBlock& block,
   begin_index_statement(session, block, "CREATE INDEX", statement.is_concurrent);
   const DescriptorPtr table = co_await lock_existing_table(session, statement.table);
   NewIndex index;
-  co_await run_binding(session, [&](const BindingContext& context) {
+  co_await run_unauthorized_binding(session, [&](const BindingContext& context) {
     index = bind_index_definition(statement.index, *table, context);
   });
   co_await name_index(session, *table, statement.index, index.descriptor);

@@ -7,7 +7,6 @@
 #include "coordinator/commands/ddl/table_loader.h"
 #include "coordinator/commands/indexes/online_changes.h"
 #include "coordinator/schema/access_control/query_authorization.h"
-#include "coordinator/state/session_computation.h"
 #include "sql/binder/index_definition.h"
 #include "sql/executor/index/index_entries.h"
 
@@ -53,7 +52,7 @@ PlanNodePtr plan_whole_table_task(IndexTaskNode task, DescriptorPtr table) {
 Task<BoundIndex> bind_built_index(SessionContext& session, const RelationDescriptor& table,
                                   uint32_t position) {
   std::optional<BoundIndex> index;
-  co_await run_authorized_binding(session, [&](const BindingContext& context) {
+  co_await run_binding(session, [&](const BindingContext& context) {
     index = bind_table_index(table, position, context);
   });
   co_return std::move(index).value();
@@ -178,7 +177,7 @@ Task<int64_t> check_indexes(SessionContext& session, DescriptorPtr table) {
   for (const IndexDescriptor& index : table->indexes) require_current_entries(index);
   IndexList indexes;
   co_await run_binding(session, [&](const BindingContext& context) {
-    indexes = bind_table_indexes(table, context);
+    indexes = bind_maintained_indexes(*table, context);
   });
   std::erase_if(indexes, [](const BoundIndex& index) {
     return index.descriptor.state != IndexState::kValid ||

@@ -86,11 +86,10 @@ Task<bool> authorize_relation_uses(SessionContext& session, std::span<const Rela
   co_return can_read_targets;
 }
 
-Task<> run_authorized_binding(SessionContext& session,
-                              absl::FunctionRef<void(const BindingContext&)> work,
-                              std::span<const DescriptorPtr> tables) {
+Task<> run_binding(SessionContext& session, absl::FunctionRef<void(const BindingContext&)> work,
+                   std::span<const DescriptorPtr> tables) {
   std::vector<RelationUse> uses;
-  co_await run_binding(session, work, tables, &uses);
+  co_await run_unauthorized_binding(session, work, tables, &uses);
   std::erase_if(uses, [](const RelationUse& use) { return use.relation != nullptr; });
   co_await authorize_relation_uses(session, uses);
 }

@@ -33,11 +33,10 @@ Task<> authorize_qualified_names(SessionContext& session, const ast::Statement& 
 // Returns whether the role may also read every relation that is written.
 Task<bool> authorize_relation_uses(SessionContext& session, std::span<const RelationUse> uses);
 
-// Like run_binding, for expressions that a command is going to evaluate. It requires EXECUTE on the
+// Runs the binder or the planner of a command as a session computation, and requires EXECUTE on the
 // functions that have been inlined. The command authorizes its use of `tables` itself.
-Task<> run_authorized_binding(SessionContext& session,
-                              absl::FunctionRef<void(const BindingContext&)> work,
-                              std::span<const DescriptorPtr> tables = {});
+Task<> run_binding(SessionContext& session, absl::FunctionRef<void(const BindingContext&)> work,
+                   std::span<const DescriptorPtr> tables = {});
 
 // A referential action needs the owner of its table to have SELECT, `privilege`, and USAGE on the
 // schema.
