@@ -84,7 +84,17 @@ Hybrid clocks order only transactions that share a row or a session. Time leases
 | Announce each commit to all workers | One paused or cut-off worker stops all commits, and a restart forgets the announcement. Not built. |
 | **Announce it to all workers and all coordinators, and wait for either** | Chosen. It follows the release of the locks, and any single failure costs at most 20 ms. |
 
-With a worker and a coordinator both unreachable, a commit cannot both finish and be sure of its order. It finishes.
+With a worker and a coordinator both unreachable, a commit cannot both finish at once and be sure of its order, because those two can be committing
+beyond a partition. At first it finished at once.
+
+| Option | Outcome |
+|---|---|
+| Wait until the controller declares them dead | Stops all commits while there is no controller, even with equal clocks. Not built. |
+| Carry the announcements in lease renewals | Every commit would wait for a lease's duration, and an isolated majority would still miss them. Not built. |
+| **Wait until the worker's wall clock, as last measured, has passed the commit** | Chosen. It costs only the skew. |
+
+For a dead worker that remains a primary, that wait ends after 1 s. Nothing tells a stopped shard from one that is cut off with its majority,
+and the first must not stop the commits of other shards.
 
 ## DDL within a transaction
 
@@ -99,7 +109,7 @@ old rows were identified by columns that they did not have yet.
 | **A definition log, and each row's last value under each definition** | Chosen. Primaries keep every statement's write until the commit anyway. Both go only into the change index, so nothing has to delete them, and without a slot nothing is stored. |
 
 A coordinator cannot know whether a slot will exist at its commit, so it always logs. Increments have no history, and so take an
-exclusive lock after DDL in their transaction.
+exclusive lock after DDL in their transaction. Earlier ones enter the history at the row's first write.
 
 Transactions that share a timestamp also share one replay of the log, so their numbers must not interleave.
 
@@ -126,3 +136,7 @@ scale, but a stored odd LSN would have been ambiguous.
 
 Subscribers compare LSNs with stored ones, so the commits from before an upgrade keep theirs. The first replication command stores one limit in
 all slots of 0.4. Below it, the end LSN of a commit that follows another by 1 ns confirms only the earlier one, and the next message confirms both.
+
+`START_REPLICATION` cannot do the same. After commits at `T` and `T` + 1, the value `T` + 2 is the exact LSN of a subscriber that has both, and the LSN plus 1
+of a client that has the first. The slot can be behind either. Repeating the second commit would stop PostgreSQL's subscribers, and merging the two would change
+LSNs that consumers have stored, so the exact meaning stays.

@@ -1,5 +1,7 @@
 #include "transaction/commit_announcer.h"
 
+#include <algorithm>
+
 #include "transaction/messages.pb.h"
 
 namespace tessera {
@@ -8,9 +10,22 @@ namespace {
 // How long a commit waits for the nodes of one role after all of the other role have confirmed.
 constexpr Duration kRedundantAnnouncementTimeout = 20ms;
 constexpr Duration kAnnouncementTimeout = 1s;
+constexpr Duration kAnnouncementRetryInterval = 50ms;
+// How far a worker's wall clock may fall further behind after its last response.
+constexpr Duration kClockDriftMargin = 20ms;
+// The wait for the clock of a live worker that has never responded.
+constexpr Duration kUnknownClockTimeout = 5s;
+// A dead primary can be serving beyond a partition, but its shard must not stop other commits.
+constexpr Duration kDeadPrimaryClockTimeout = 1s;
 
 bool is_recipient(const NodeInfo& node, const ClusterView& view) {
   return node.is_alive && node.role != NodeRole::kController && node.id != view.get_local_node_id();
+}
+
+// A node that the controller considers dead can merely be cut off from it.
+bool can_start_commits(const NodeInfo& node, const ClusterMap& map) {
+  if (node.role != NodeRole::kWorker) return node.role == NodeRole::kCoordinator;
+  return node.is_alive || std::ranges::count(map.shards, node.id, &ShardPlacement::primary) != 0;
 }
 
 }  // namespace
@@ -19,7 +34,9 @@ void register_announcement_handler(RpcNode& rpc_node, TimestampFloor& floor) {
   rpc_node.register_handler<proto::CommitAnnouncement>(
       [&](const proto::CommitAnnouncement& announcement, RpcCaller caller) {
         floor.raise_timestamp(announcement.timestamp());
-        rpc_node.send_response(caller, proto::CommitAnnouncementResponse());
+        proto::CommitAnnouncementResponse response;
+        response.set_wall_time(rpc_node.get_loop().get_wall_time());
+        rpc_node.send_response(caller, response);
       });
 }
 
@@ -31,16 +48,41 @@ CommitAnnouncer::CommitAnnouncer(RpcNode& rpc_node, ClusterView& view, Timestamp
 Task<> CommitAnnouncer::announce_commit(Timestamp timestamp) {
   floor_.raise_timestamp(timestamp);
   max_timestamp_ = std::max(max_timestamp_, timestamp);
-  for (const auto& [id, node] : view_.get_map().nodes) send_announcement(node);
-  update_progress();
   EventLoop& loop = rpc_node_.get_loop();
   const TimePoint start_time = loop.get_time();
-  while (progress_.of_reachable_nodes < timestamp) {
-    const TimePoint deadline = start_time + kRedundantAnnouncementTimeout;
-    const bool is_late = loop.get_time() >= deadline;
-    if (is_late && progress_.of_one_role >= timestamp) co_return;
-    co_await progressed_.wait_for_notification(loop, is_late ? TimePoint::max() : deadline);
+  TimePoint send_time = start_time;
+  while (true) {
+    const TimePoint now = loop.get_time();
+    if (now >= send_time) {
+      for (const auto& [id, node] : view_.get_map().nodes) send_announcement(node);
+      update_progress();
+      send_time = now + kAnnouncementRetryInterval;
+    }
+    TimePoint end_time = start_time + kRedundantAnnouncementTimeout;
+    if (now >= end_time || progress_.of_reachable_nodes >= timestamp) {
+      if (progress_.of_one_role >= timestamp) co_return;
+      end_time = estimate_catch_up_time(timestamp, start_time);
+      if (now >= end_time) co_return;
+    }
+    co_await progressed_.wait_for_notification(loop, std::min(end_time, send_time));
   }
+}
+
+TimePoint CommitAnnouncer::estimate_catch_up_time(Timestamp timestamp, TimePoint start_time) {
+  TimePoint end_time = start_time;
+  for (const auto& [id, node] : view_.get_map().nodes) {
+    if (!can_start_commits(node, view_.get_map()) || node.role != NodeRole::kWorker) continue;
+    const Recipient& recipient = recipients_[id];
+    if (recipient.confirmed_timestamp >= timestamp) continue;
+    if (recipient.clock_offset) {
+      const TimePoint time(Duration(timestamp) - *recipient.clock_offset + kClockDriftMargin);
+      end_time = std::max(
+          end_time, node.is_alive ? time : std::min(time, start_time + kDeadPrimaryClockTimeout));
+    } else if (node.is_alive) {
+      end_time = std::max(end_time, start_time + kUnknownClockTimeout);
+    }
+  }
+  return end_time;
 }
 
 void CommitAnnouncer::send_announcement(const NodeInfo& node) {
@@ -61,6 +103,8 @@ void CommitAnnouncer::send_announcement(const NodeInfo& node) {
             called.has_failed = result.status != RpcStatus::kOk;
             if (!called.has_failed) {
               called.confirmed_timestamp = timestamp;
+              called.clock_offset = Duration(result.response.wall_time()) -
+                                    rpc_node_.get_loop().get_time().time_since_epoch();
               const auto& nodes = view_.get_map().nodes;
               if (const auto found = nodes.find(id); found != nodes.end())
                 send_announcement(found->second);
@@ -69,17 +113,16 @@ void CommitAnnouncer::send_announcement(const NodeInfo& node) {
           });
 }
 
-// A node without a call for the newest timestamp has become alive since, and is not awaited.
 void CommitAnnouncer::update_progress() {
   Timestamp of_reachable_nodes = max_timestamp_;
   Timestamp of_workers = max_timestamp_;
   Timestamp of_coordinators = max_timestamp_;
   for (const auto& [id, node] : view_.get_map().nodes) {
-    if (!is_recipient(node, view_)) continue;
+    if (id == view_.get_local_node_id() || !can_start_commits(node, view_.get_map())) continue;
     const Recipient& recipient = recipients_[id];
     Timestamp& of_role = node.role == NodeRole::kWorker ? of_workers : of_coordinators;
     of_role = std::min(of_role, recipient.confirmed_timestamp);
-    if (recipient.has_open_call && !recipient.has_failed)
+    if (node.is_alive && recipient.has_open_call && !recipient.has_failed)
       of_reachable_nodes = std::min(of_reachable_nodes, recipient.confirmed_timestamp);
   }
   const Progress progress{of_reachable_nodes, std::max(of_workers, of_coordinators)};

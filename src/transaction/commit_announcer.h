@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <optional>
+
 #include "common/timestamp_floor.h"
 #include "metadata/cluster_view.h"
 #include "runtime/wait_queue.h"
@@ -14,6 +16,7 @@ void register_announcement_handler(RpcNode& rpc_node, TimestampFloor& floor);
 // Gives commit timestamps the order of real time, which change feeds need. A transaction commits
 // above the TimestampFloor of both its coordinator and its workers, so either all coordinators or
 // all workers must have an earlier commit. Telling both kinds lets any node restart or be cut off.
+// If neither kind has it, the commit waits for the wall clocks of the workers that lack it.
 // One object serves a coordinator's event loop, and has at most one call to each node in flight.
 class CommitAnnouncer {
  public:
@@ -29,12 +32,14 @@ class CommitAnnouncer {
     Timestamp confirmed_timestamp = 0;
     bool has_open_call = false;
     bool has_failed = false;
+    // The node's wall clock minus EventLoop::get_time at its last response.
+    std::optional<Duration> clock_offset;
   };
-  // The timestamps that sets of live nodes have confirmed.
+  // The timestamps that sets of nodes have confirmed.
   struct Progress {
     bool operator==(const Progress&) const = default;
 
-    // All nodes whose last call has not failed.
+    // All live nodes whose last call has not failed.
     Timestamp of_reachable_nodes = 0;
     // All workers, or all coordinators.
     Timestamp of_one_role = 0;
@@ -42,6 +47,8 @@ class CommitAnnouncer {
 
   void send_announcement(const NodeInfo& node);
   void update_progress();
+  // Returns when the workers that have not confirmed `timestamp` commit above it regardless.
+  [[nodiscard]] TimePoint estimate_catch_up_time(Timestamp timestamp, TimePoint start_time);
 
   RpcNode& rpc_node_;
   ClusterView& view_;

@@ -3,7 +3,8 @@
 import psycopg2
 import pytest
 
-from harness.promises import check_equal, known_bug
+from harness.concurrency import start_thread
+from harness.promises import check_equal
 from integration.logical_replication.consumer import Consumer
 
 HIDE = "ALTER PUBLICATION changes SET (publish = '')"
@@ -72,16 +73,56 @@ def test_writes_between_definition_changes(session, consumer, name):
     check_equal(consumer.read_transaction(), expected_changes)
 
 
-@known_bug
-def test_update_after_ddl_hides_earlier_increment(session, consumer):
-    """FEED-8: an escrow increment is sent although its row is later updated while unpublished."""
+INCREMENT = "UPDATE items SET amount = amount + 1 WHERE id = 1"
+STEPS_AFTER_INCREMENT = {
+    "hidden_update": (f"{HIDE}; UPDATE items SET amount = amount + 100; {PUBLISH}", []),
+    "hidden_deletion": (f"{HIDE}; DELETE FROM items; {PUBLISH}", []),
+    "hidden_key_change": (f"{HIDE}; UPDATE items SET id = 5 WHERE id = 1; {PUBLISH}", []),
+    "hidden_upsert": (
+        f"""{HIDE}; INSERT INTO items VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET amount = 0;
+            {PUBLISH}""",
+        [],
+    ),
+    "undone_update": (f"SAVEPOINT a; {HIDE}; UPDATE items SET amount = 0; ROLLBACK TO a", []),
+    "undone_increment": (
+        f"SAVEPOINT a; {INCREMENT}; ROLLBACK TO a; {HIDE}; DELETE FROM items; {PUBLISH}", []),
+    "published_update": (
+        f"{HIDE}; {INCREMENT}; {PUBLISH}; {INCREMENT}", [("U", "items", ("1", "13"))]),
+    "renamed_table": (
+        "ALTER TABLE items RENAME TO old; DELETE FROM old WHERE id = 1",
+        [("D", "old", ("1", None))],
+    ),
+    "rewritten_table": (f"{REWRITE}; {INCREMENT}", [("U", "items", ("1", "12"))]),
+    "dropped_table": ("DROP TABLE items", []),
+}
+
+
+@pytest.mark.parametrize("name", STEPS_AFTER_INCREMENT)
+def test_update_after_ddl_hides_earlier_increment(session, consumer, name):
+    """FEED-8: an escrow increment is sent apart from the row's writes after later DDL."""
+    statements, later_changes = STEPS_AFTER_INCREMENT[name]
     session.run_query("ALTER TABLE items ALTER amount SET (escrow = true)")
-    session.run_query(f"""
-        BEGIN; UPDATE items SET amount = amount + 1 WHERE id = 1; {HIDE};
-        UPDATE items SET amount = amount + 100 WHERE id = 1; {PUBLISH};
-        INSERT INTO items VALUES (3, 30); COMMIT""")
+    session.run_query(f"BEGIN; {INCREMENT}; {statements}; CREATE TABLE last AS SELECT 1; COMMIT")
     check_equal(consumer.read_transaction(),
-                [("U", "items", ("1", "11")), ("I", "items", ("3", "30"))])
+                [("U", "items", ("1", "11")), *later_changes, ("I", "last", ("1",))])
+
+
+def test_speculative_increment_follows_ddl(database, session, consumer):
+    """FEED-8: an increment of a hot row is sent if its own transaction has published the table."""
+    session.run_query(f"ALTER TABLE items SET (speculative_increments = true); {HIDE}")
+    contenders = [database.open_session() for _ in range(8)]
+
+    def run_increments(contender):
+        for _ in range(40):
+            for statement in ("BEGIN", INCREMENT, "COMMIT"):
+                contender.run_query(statement)
+
+    for future in [start_thread(run_increments, contender) for contender in contenders]:
+        future.result(60)
+    for statement in ("BEGIN", PUBLISH, INCREMENT, "INSERT INTO items VALUES (3, 30)", "COMMIT"):
+        contenders[0].run_query(statement)
+    check_equal(consumer.read_transaction(),
+                [("U", "items", ("1", "331")), ("I", "items", ("3", "30"))])
 
 
 def test_large_transaction_with_definition_change(session, consumer):

@@ -31,6 +31,17 @@ class ChangeStream : public testing::Test {
     EXPECT_TRUE(simulator_.run_task(client_.get_loop(), subscriber_.wait_for_table(client_)));
     EXPECT_EQ(subscriber_.violations, std::vector<std::string>());
   }
+  void expect_first_deposit_before_second() {
+    cluster_.heal_cluster();
+    subscriber_.check_rows = [this] {
+      const auto is_first_unchanged = [&](const std::vector<std::string>& row) {
+        return row[0] == std::to_string(first_.id) && row[1] == "0";
+      };
+      EXPECT_TRUE(std::ranges::none_of(subscriber_.rows, is_first_unchanged));
+    };
+    expect_equal_copy();
+    EXPECT_EQ(subscriber_.transaction_count, 2);
+  }
   // `query`, unless it is empty, runs before each commit.
   void expect_commits_within_two_rounds(const std::string& query) {
     subscriber_.is_paused = true;
@@ -190,15 +201,40 @@ TEST_F(ChangeStream, CommitFollowsOneWhoseCoordinatorIsCutOffFromItsWorker) {
   ASSERT_EQ(cluster_.run_query(client_, make_deposit(first_)), "");
   EXPECT_LT(client_.get_loop().get_time() - start_time, 100ms);
   ASSERT_EQ(cluster_.run_query(other_client, make_deposit(second_)), "");
-  cluster_.heal_cluster();
-  subscriber_.check_rows = [this] {
-    const auto is_first_unchanged = [&](const std::vector<std::string>& row) {
-      return row[0] == std::to_string(first_.id) && row[1] == "0";
-    };
-    EXPECT_TRUE(std::ranges::none_of(subscriber_.rows, is_first_unchanged));
-  };
-  expect_equal_copy();
-  EXPECT_EQ(subscriber_.transaction_count, 2);
+  expect_first_deposit_before_second();
+}
+
+TEST_F(ChangeStream, CommitWaitsForTheClockOfAWorkerThatIsCutOffWithACoordinator) {
+  subscriber_.is_paused = true;
+  simulator_.run_for(10s);
+  SqlClient other_client(cluster_.coordinators[1]);
+  ASSERT_EQ(cluster_.run_query(other_client, make_balance_query(second_)), "0");
+  // The announcement of this commit measures the workers' clocks.
+  run_statement("CREATE TABLE others (id int)");
+  for (SimulatedProcess* process : {second_.primary, &cluster_.coordinators[1].process})
+    simulator_.partition_processes(cluster_.coordinators[0].process, *process);
+  first_.primary->shift_wall_clock(3s);
+  const auto start_time = client_.get_loop().get_time();
+  ASSERT_EQ(cluster_.run_query(client_, make_deposit(first_)), "");
+  EXPECT_LT(client_.get_loop().get_time() - start_time, 4s);
+  ASSERT_EQ(cluster_.run_query(other_client, make_deposit(second_)), "");
+  expect_first_deposit_before_second();
+}
+
+TEST_F(ChangeStream, CommitFollowsOneFromBeforeTheRestartOfItsWorkerAndCoordinator) {
+  subscriber_.is_paused = true;
+  simulator_.run_for(10s);
+  first_.primary->shift_wall_clock(1h);
+  ASSERT_EQ(cluster_.run_query(client_, make_deposit(first_)), "");
+  for (SimulatedProcess* process : {second_.primary, &cluster_.coordinators[1].process}) {
+    process->crash_process();
+    process->restart_process();
+  }
+  simulator_.run_for(500ms);
+  SqlClient other_client(cluster_.coordinators[1]);
+  simulator_.run_task(other_client.get_loop(),
+                      other_client.execute_with_retries(make_deposit(second_)));
+  expect_first_deposit_before_second();
 }
 
 TEST_F(ChangeStream, SlotCreationTakesFewRoundsDespiteAWallClockThatIsAhead) {

@@ -49,8 +49,7 @@ Task<bool> has_row_ended(RequestContext& context, const RequestTarget& target, H
 Task<bool> IncrementWriter::increment_row(ShardId shard_id, RelationId relation_id,
                                           std::string_view key, const Row& missing_values,
                                           IncrementCallback decide_increment) {
-  // An increment has no write history, by which change feeds would order it after the DDL.
-  if (context_.request.locking().definition_count() != 0) co_return false;
+  if (!can_buffer_increments()) co_return false;
   const RequestTarget& target = context_.get_target(shard_id);
   ShardTransaction& transaction = *target.transaction;
   LockTable& locks = target.primary->get_locks();

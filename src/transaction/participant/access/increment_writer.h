@@ -19,6 +19,11 @@ class IncrementWriter {
         provisional_(provisional),
         writer_(writer) {}
 
+  // An increment has no write history, by which change feeds would order it after DDL.
+  [[nodiscard]] bool can_buffer_increments() const {
+    return context_.request.locking().definition_count() == 0;
+  }
+
   Task<bool> increment_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                            const Row& missing_values, IncrementCallback decide_increment);
 

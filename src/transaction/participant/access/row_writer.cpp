@@ -7,6 +7,7 @@
 #include "common/check.h"
 #include "transaction/participant/access/row_lockers.h"
 #include "transaction/participant/spill/spill_loader.h"
+#include "types/row_codec.h"
 
 namespace tessera {
 namespace {
@@ -42,6 +43,16 @@ VersionKind get_next_kind(const RowEntry& row, bool is_deletion) {
   const RowEntry::Write& last_write = row.writes.back();
   if (last_write.kind == kInsertion) return kInsertion;
   return is_deletion || last_write.updates_prior_row() ? kChange : kReplacement;
+}
+
+// Returns the row after the increments of `transaction`, as a write without a `definition_count`.
+RowEntry::Write convert_increments_to_write(const ShardTransaction& transaction,
+                                            const EscrowRow& escrow, uint32_t command_id) {
+  Row lowest;
+  Row highest;
+  RowEntry::Write write{.command_id = command_id};
+  encode_row(escrow.compute_outcomes(transaction.id, lowest, highest), write.value.emplace());
+  return write;
 }
 
 }  // namespace
@@ -338,6 +349,14 @@ void RowWriter::buffer_write(const RequestTarget& target, RowEntry& row, RowIdVi
   if (!row.writes.empty() && row.writes.back().command_id == write.command_id) {
     row.writes.back() = std::move(write);
     return;
+  }
+  // Increments precede the transaction's DDL, so a change feed sends them apart from `write`.
+  if (write.definition_count != 0 && row.writes.empty() && row.escrow &&
+      row.escrow->has_increment(target.transaction->id)) {
+    RowEntry::Write increments =
+        convert_increments_to_write(*target.transaction, *row.escrow, write.command_id);
+    context_.count_written_bytes(target, key.size() + increments.count_bytes());
+    row.writes.push_back(std::move(increments));
   }
   row.writes.push_back(std::move(write));
   if (const auto& log = target.transaction->undo_log) log->changed_rows.push_back(&row);

@@ -102,7 +102,8 @@ struct RowEntry {
   Lock lock;
   Deletion prior_deletion = Deletion::kNone;
   TentativeGrant tentative_grant;
-  // Oldest first, at most one per statement.
+  // Oldest first, at most one per statement. The exception is a first write with a
+  // `definition_count`, which follows an element with the result of the earlier increments.
   absl::InlinedVector<Write, 1> writes;
   // Oldest first, at most one per savepoint. Empty if `writes` is.
   std::vector<Successor> successors;

@@ -30,6 +30,7 @@ bool SpeculativeWriter::can_speculate() {
   if (!context_.request.run_program().allows_speculation() || context_.get_targets().size() != 1) {
     return false;
   }
+  if (!increments_.can_buffer_increments()) return false;
   const RequestTarget& target = context_.get_targets().front();
   return !target.primary->get_locks().get_hot_rows().is_empty() ||
          target.transaction->writes.has_increments();
