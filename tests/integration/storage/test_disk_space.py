@@ -1,5 +1,6 @@
 """Deleted rows give their space back, and a full disk refuses writes without stopping a worker."""
 
+import errno
 import os
 import subprocess
 import sys
@@ -104,10 +105,11 @@ def create_small_cluster(create_cluster):
 
 
 def fill_disk(path: Path):
-    with suppress(OSError), path.open("wb", buffering=0) as file:
+    """Writes until the kernel reports ENOSPC. The worker can free space at any time afterwards."""
+    with pytest.raises(OSError) as failure, path.open("wb", buffering=0) as file:
         while True:
             file.write(bytes(MIB))
-    assert os.statvfs(path).f_bavail == 0
+    assert failure.value.errno == errno.ENOSPC
 
 
 def test_full_disks_refuse_writes_until_rows_are_deleted(request, create_small_cluster):
