@@ -12,4 +12,4 @@ is known, and end the throttling of its second phase. Automatic samples keep bot
 
 **Cost:** `ANALYZE` takes as long as that work: 16 s instead of 5 s in the case above.
 
-**Tests:** `test_analyze_misses_rows_of_large_commit`.
+**Tests:** `test_analyze_misses_rows_of_large_commit`, and `LargeCommit.IsAwaitedByAnalyze` in CI.

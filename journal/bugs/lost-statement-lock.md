@@ -13,4 +13,4 @@ lock, and the wait repeats.
 
 **Cost:** One more broadcast for `LOCK TABLE` from `SHARE` to `EXCLUSIVE`.
 
-**Tests:** The reproduction `failover_lets_write_miss_share_holder`.
+**Tests:** The reproduction `failover_lets_write_miss_share_holder`, and `TableLock.ShareWaitsForAWriteWhoseStatementLockIsLost` in CI.

@@ -11,4 +11,4 @@ even when the outcome was known.
 
 **Cost:** None.
 
-**Tests:** `test_nowait_fails_after_large_commit`.
+**Tests:** `test_nowait_fails_after_large_commit`, and `LargeCommit.IsAwaitedByNowait` in CI.

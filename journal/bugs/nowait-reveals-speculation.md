@@ -10,4 +10,4 @@ Found by an independent model run that reproduced the known bugs.
 
 **Cost.** None without speculation.
 
-**Test.** `test_nowait_reveals_speculation` in tests/integration/hot_rows/test_speculation_in_doubt.py.
+**Test.** `test_nowait_reveals_speculation` in tests/integration/hot_rows/test_speculation_in_doubt.py, and `SpeculationInDoubt.*` in CI.

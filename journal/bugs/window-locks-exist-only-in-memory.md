@@ -12,4 +12,4 @@ lock, and its row could not be evicted.
 
 **Cost:** Two optional fields. After a failover, a probe waits for all rows of such a transaction on that shard.
 
-**Tests:** `test_skip_locked_reveals_speculation`, `test_speculating_transaction_cannot_spill`.
+**Tests:** `test_skip_locked_reveals_speculation`, `test_speculating_transaction_cannot_spill`, and `SpeculationInDoubt.*` in CI.

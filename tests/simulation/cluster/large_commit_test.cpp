@@ -28,5 +28,40 @@ TEST(LargeCommit, IsNotThrottledWhileAStatementWaitsForIt) {
   }
 }
 
+// Returns the reply to `query`, which starts while the second phase of an acknowledged insertion of
+// 5,000 rows is stalled for longer than any timeout of a wait for a commit in doubt.
+std::string run_beside_stalled_second_phase(const std::string& query) {
+  ScenarioCluster cluster;
+  const auto set_long_task_delay = [&](Duration delay) {
+    for (SimulatedCluster::WorkerNode& worker : cluster.workers)
+      dynamic_cast<SimulatedLoop&>(worker.process.get_loop(0)).set_long_task_delay(delay);
+  };
+  SqlClient& client = open_client(cluster);
+  EXPECT_EQ(cluster.run_query(client, "CREATE TABLE items (id int PRIMARY KEY)"), "");
+  EXPECT_EQ(cluster.run_query(client, "BEGIN; INSERT INTO items SELECT generate_series(1, 5000)"),
+            "");
+  set_long_task_delay(50ms);
+  EXPECT_EQ(cluster.run_query(client, "COMMIT"), "");
+  set_long_task_delay(12s);
+  cluster.simulator.run_for(100ms);
+  set_long_task_delay(0s);
+  const ScenarioCluster::Reply reply = ScenarioCluster::start_query(client, query);
+  cluster.simulator.run_for(11s);
+  EXPECT_EQ(*reply, std::nullopt);
+  return cluster.wait_for_reply(reply);
+}
+
+TEST(LargeCommit, IsAwaitedByNowait) {
+  EXPECT_EQ(
+      run_beside_stalled_second_phase("SELECT id FROM items WHERE id = 5000 FOR UPDATE NOWAIT"),
+      "5000");
+}
+
+TEST(LargeCommit, IsAwaitedByAnalyze) {
+  EXPECT_NEAR(std::stod(run_beside_stalled_second_phase(
+                  "ANALYZE items; SELECT reltuples FROM pg_class WHERE relname = 'items'")),
+              5000, 500);
+}
+
 }  // namespace
 }  // namespace tessera

@@ -320,6 +320,28 @@ TEST_P(EarlyRelease, SuccessorSeesAShardThatHasNotVotedYet) {
   EXPECT_EQ(run_held_query(successor, make_balance_query(participant)), is_committed() ? "1" : "0");
 }
 
+// The participant logs several entries before its vote, and the scan starts after the first.
+TEST_F(ParallelCommit, SuccessorsIndexScanSeesAShardThatIsStillPreparing) {
+  ASSERT_EQ(cluster.run_with_retries(
+                "CREATE TABLE cards (id bigint, code int, tag int, PRIMARY KEY (id, code));"
+                "SELECT create_distributed_table('cards', 'id'); CREATE INDEX ON cards (id, tag)"),
+            "");
+  ASSERT_EQ(cluster.run_query(
+                writer,
+                fmt::format(
+                    "INSERT INTO cards SELECT {}, code, code FROM generate_series(1, 2000) AS code",
+                    participant.id)),
+            "");
+  start_commit();
+  ASSERT_EQ(*start_and_settle(successor, "BEGIN;" + make_deposit(home)), "");
+  const Reply scan = start_and_settle(
+      successor, fmt::format("SELECT code FROM cards WHERE id = {} AND tag = 5", participant.id));
+  EXPECT_EQ(*scan, std::nullopt);
+  finish_commit(/*is_committed=*/true);
+  EXPECT_EQ(cluster.wait_for_reply(scan), "5");
+  cluster.run_query(successor, "ROLLBACK");
+}
+
 TEST_P(EarlyRelease, SuccessorsSnapshotRoundSeesAShardThatHasNotVotedYet) {
   follow_in_home_row();
   EXPECT_EQ(run_held_query(successor,

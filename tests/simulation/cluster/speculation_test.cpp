@@ -20,6 +20,7 @@ constexpr char kCredit[] = "UPDATE accounts SET balance = balance + 1 WHERE id =
 // so a transaction uses it only as its first statement.
 class Speculation : public testing::Test {
  protected:
+  explicit Speculation(const ClusterShape& shape = {}) : cluster_(shape) {}
   void create_hot_stock(const std::string& table_options = "WITH (speculative_increments)") {
     ASSERT_EQ(cluster_.run_with_retries(fmt::format(
                   "DROP TABLE IF EXISTS notes, stock;"
@@ -146,6 +147,57 @@ TEST_F(Speculation, LockProbeNeverReportsTheLocksOfAWindow) {
       EXPECT_EQ(poll_reply(reply), "1");
     }
   }
+}
+
+// A seller that has voted on the shard of `job_`, and cannot reach the shard of `event_`.
+class SpeculationInDoubt : public Speculation {
+ protected:
+  using Account = ScenarioCluster::Account;
+
+  SpeculationInDoubt() : Speculation({.worker_count = 4, .replica_count = 1}) {}
+  void start_commit(const std::string& job_statement) {
+    create_hot_stock();
+    SqlClient& seller = begin_sale();
+    ASSERT_EQ(run_query(seller, job_statement + make_deposit(event_)), "");
+    event_.primary->pause_process();
+    start_blocked_query(seller, "COMMIT");
+  }
+  // The plain read of another table shows that the probe's shard is available.
+  std::string probe_job(const char* wait_policy) {
+    EXPECT_EQ(cluster_.run_with_retries(fmt::format("SELECT 1 FROM unused WHERE id = {}", job_.id)),
+              "");
+    return cluster_.run_query(
+        open_client(cluster_, 1),
+        fmt::format("SELECT id FROM accounts WHERE id = {} FOR UPDATE {}", job_.id, wait_policy));
+  }
+  void SetUp() override {
+    ASSERT_EQ(
+        cluster_.run_with_retries(
+            "CREATE TABLE attempts (id int PRIMARY KEY); CREATE TABLE unused (id int PRIMARY KEY);"
+            "SELECT create_distributed_table('attempts', 'id'); SELECT "
+            "create_distributed_table('unused', 'id');"
+            "ALTER TABLE attempts ADD FOREIGN KEY (id) REFERENCES accounts"),
+        "");
+  }
+  [[nodiscard]] const Account& find_account(ShardId shard_id) const {
+    return *std::ranges::find(cluster_.accounts, shard_id, &Account::shard_id);
+  }
+
+  // These shards and that of `stock` have different primaries.
+  const Account& job_ = find_account(1);
+  const Account& event_ = find_account(2);
+};
+
+TEST_F(SpeculationInDoubt, NowaitDoesNotReportAWrittenRow) {
+  start_commit(make_deposit(job_));
+  EXPECT_EQ(probe_job("NOWAIT"), "error 40001");
+}
+
+TEST_F(SpeculationInDoubt, ProbesDoNotReportARestoredLock) {
+  start_commit(fmt::format("INSERT INTO attempts VALUES ({});", job_.id));
+  job_.primary->restart_process();
+  EXPECT_EQ(probe_job("SKIP LOCKED"), "error 40001");
+  EXPECT_EQ(probe_job("NOWAIT"), "error 40001");
 }
 
 TEST_F(Speculation, LockProbeReportsTheOrdinaryHolderThatFollowsAWindow) {

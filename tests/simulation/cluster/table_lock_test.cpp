@@ -4,6 +4,7 @@
 
 #include "coordinator/routines/advisory_locks.h"
 #include "simulation/cluster/scenario_cluster.h"
+#include "transaction/messages.pb.h"
 #include "types/distribution.h"
 
 namespace tessera {
@@ -423,6 +424,49 @@ TEST(TableLock, CommitInFlightDoesNotOutlastALostLock) {
   for (const auto& [shard_id, blocker] : blockers) cluster.run_query(*blocker, "ROLLBACK");
   for (const auto& write : writes) EXPECT_TRUE(cluster.wait_for_reply(write).starts_with("error"));
   EXPECT_EQ(cluster.run_with_retries("SELECT sum(balance) FROM accounts"), "0");
+}
+
+// The writer's probe finds one shard, and its committing request to that shard is delayed. A paused
+// coordinator keeps the announcement incomplete while another worker fails. The shard of the
+// writer's advisory lock depends on a transaction id, hence the seeds.
+TEST(TableLock, ShareWaitsForAWriteWhoseStatementLockIsLost) {
+  bool has_ordered_commits = false;
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    ScenarioCluster cluster({.coordinator_count = 3, .shard_count = 64}, seed);
+    const auto& found = cluster.accounts[0];
+    const auto& added = cluster.find_remote_account(found);
+    SqlClient& locker = open_client(cluster, 1);
+    ASSERT_EQ(cluster.run_query(locker, make_deposit(found)), "");
+    cluster.run_query(locker, fmt::format("SELECT tessera_next_xact_id('accounts', {})", found.id));
+    cluster.tap.add_listener([&, is_blocked = false](const TappedFrame& frame) mutable {
+      const auto request = frame.parse_request<proto::ExecuteRequest>();
+      if (request && request->has_locking() && !std::exchange(is_blocked, true))
+        cluster.simulator.block_link(cluster.coordinators[0].process, *found.primary);
+    });
+    const auto write = ScenarioCluster::start_query(
+        open_client(cluster, 0), "UPDATE accounts SET balance = balance + 1 WHERE balance > 0");
+    cluster.simulator.run_for(50ms);
+    cluster.coordinators[2].process.pause_process();
+    const auto commit = ScenarioCluster::start_query(
+        locker, fmt::format("BEGIN; LOCK accounts IN SHARE MODE;"
+                            "UPDATE accounts SET balance = 10 * (SELECT balance FROM accounts "
+                            "WHERE id = {}) WHERE id = {}; COMMIT",
+                            found.id, added.id));
+    cluster.simulator.run_for(50ms);
+    found.followers.at(seed % 2)->crash_process();
+    cluster.simulator.run_for(350ms);
+    cluster.coordinators[2].process.resume_process();
+    cluster.simulator.run_for(200ms);
+    cluster.simulator.heal_partitions();
+    ASSERT_NE(cluster.wait_for_reply(write), "timeout");
+    ASSERT_NE(cluster.wait_for_reply(commit), "timeout");
+    // With 12, the locker has read the old balance, and the writer has missed the locker's row.
+    const std::string sum = cluster.run_with_retries("SELECT sum(balance) FROM accounts");
+    EXPECT_NE(sum, "12");
+    has_ordered_commits |= sum == "22";
+  }
+  EXPECT_TRUE(has_ordered_commits);
 }
 
 TEST(TableLock, LockerWaitsForACommitInFlight) {
