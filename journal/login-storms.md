@@ -21,7 +21,7 @@ per pass through the background queue: one login took 0.7 to 1.4 s, and all of 2
 foreground, one per 200 µs of the previous iteration. In one run each, a login took 24 to 88 ms, and all 2,000 succeeded in 17 s, while an established
 session's slowest update took 98 ms (154 ms before).
 
-Time in the queues still counts toward the authentication timeout of 60 s. With either scheduling, 10,000 logins exceeded it on four shared cores:
+Time in the queues counted toward the authentication timeout of 60 s, until [a later fix](bugs/queued-logins-time-out.md). With either scheduling, 10,000 logins exceeded it on four shared cores:
 the handshakes took 43 CPU seconds, and 5,339 logins succeeded in the one run that counted them.
 
 **Descriptors.** Clients get three quarters of the limit. Closing a surplus connection at once would be cheapest, but drivers

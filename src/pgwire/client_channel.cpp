@@ -66,6 +66,11 @@ Task<> ClientChannel::start_tls(TlsAcceptor& acceptor) {
   stream_->attach_to_loop(group_.loop, *this);
 }
 
+Duration ClientChannel::get_client_wait_time() const {
+  if (!client_wait_start_time_) return client_wait_time_;
+  return client_wait_time_ + (group_.loop.get_time() - *client_wait_start_time_);
+}
+
 std::optional<std::string_view> ClientChannel::take_startup_packet() {
   return take_payload(0, kMaxSmallMessageSize);
 }
@@ -109,10 +114,13 @@ Task<bool> ClientChannel::wait_for_input() {
     throw_if_interrupted();
     input_.release_memory(kMaxIdleBufferCapacity);
     read_ahead_.release_memory(kMaxIdleBufferCapacity);
+    if (is_logging_in_) client_wait_start_time_ = group_.loop.get_time();
     if (!co_await progress_.wait_for_notification(group_.loop, compute_stall_deadline())) {
       write_error_message(output_, 'E', "FATAL", make_idle_timeout_error());
       stop_input();
     }
+    client_wait_time_ = get_client_wait_time();
+    client_wait_start_time_.reset();
   }
   if (is_logging_in_) co_await group_.login_queue.wait_for_time_slice();
   if (remainder_size_ > 0) {

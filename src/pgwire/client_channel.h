@@ -46,6 +46,8 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   Task<> start_tls(TlsAcceptor& acceptor);
   // Until this call, wait_for_input resumes through the loop's LoginQueue.
   void finish_login() { is_logging_in_ = false; }
+  // Returns for how long the login has waited for the client, without its time in queues.
+  [[nodiscard]] Duration get_client_wait_time() const;
   [[nodiscard]] bool has_started_tls() const { return has_started_tls_; }
   // Whether the connection is encrypted or does not leave the machine.
   [[nodiscard]] bool is_confidential() const {
@@ -118,6 +120,9 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   Callback disconnect_handler_;
   const SqlError* interruption_ = nullptr;
   Duration stall_timeout_{};
+  // Of the login's finished waits for input, and of the current one.
+  Duration client_wait_time_{};
+  std::optional<TimePoint> client_wait_start_time_;
   // The payload size of the remainder of split_message, until `input_` has its header.
   uint32_t remainder_size_ = 0;
   // Reading has stopped because `read_ahead_` is full, so no further event will come.

@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "pgwire/channel_session_client.h"
+#include "pgwire/login_timer.h"
 #include "pgwire/message_dispatcher.h"
 #include "pgwire/message_writer.h"
 #include "pgwire/startup.h"
@@ -25,9 +26,8 @@ namespace {
 constexpr size_t kNonceSize = 18;
 // With a small max_connection_count, a few idle sockets must not prevent all logins.
 constexpr size_t kMinPendingLoginLimit = 100;
-// The time in which a surplus client must send its StartupMessage, without and with TLS.
+// The time in which a surplus client must send its StartupMessage, or start TLS.
 constexpr Duration kRefusalTimeout = 1s;
-constexpr Duration kTlsRefusalTimeout = 20s;
 // The time that a closing connection's last messages may take to be written.
 constexpr Duration kCloseTimeout = 5s;
 // Messages that arrived before a disconnect still run, as in PostgreSQL, but whatever statement is
@@ -42,11 +42,22 @@ SqlError make_connection_limit_error(size_t limit) {
       .with_detail(fmt::format("The limit is {} connections.", limit));
 }
 
-// Destroying the result cancels the timer.
-[[nodiscard]] auto start_scoped_timer(EventLoop& loop, Duration timeout, Callback callback) {
-  const TimerId timer_id =
-      loop.start_timer(add_saturating(loop.get_time(), timeout), std::move(callback));
-  return absl::Cleanup([&loop, timer_id] { loop.cancel_timer(timer_id); });
+// Sends `refusal`, if there is one, to a client that has not started TLS after kRefusalTimeout.
+// Destroying the result cancels that.
+[[nodiscard]] auto start_cleartext_timeout(EventLoop& loop, ClientChannel& channel,
+                                           std::optional<SqlError> refusal) {
+  std::optional<TimerId> timer_id;
+  if (refusal) {
+    timer_id = loop.start_timer(loop.get_time() + kRefusalTimeout,
+                                [&channel, error = *std::move(refusal)] {
+                                  if (channel.has_started_tls()) return;
+                                  write_error_message(channel.get_output(), 'E', "FATAL", error);
+                                  channel.begin_close();
+                                });
+  }
+  return absl::Cleanup([&loop, timer_id] {
+    if (timer_id) loop.cancel_timer(*timer_id);
+  });
 }
 
 struct RegisteredSession {
@@ -198,43 +209,32 @@ class StreamPgwireServer : public PgwireServer {
     co_await channel.flush_output(state.loop.get_time() + kCloseTimeout);
   }
 
-  // Returns the 53300 for a new connection that may not log in.
-  [[nodiscard]] std::optional<SqlError> check_capacity(size_t admitted_count,
-                                                       size_t pending_count) const {
-    if (const size_t limit = get_sql_session_limit(); admitted_count > limit) {
-      return make_connection_limit_error(limit).with_hint(
-          "Raise the coordinator's limit of open files.");
-    }
-    if (pending_count > std::max(options_.max_connection_count, kMinPendingLoginLimit))
-      return SqlError(SqlState::kTooManyConnections, "too many clients are waiting to log in");
-    return std::nullopt;
+  // Returns the 53300 unless `session_count` sessions are within the limit of open files.
+  static std::optional<SqlError> check_descriptor_capacity(size_t session_count) {
+    const size_t limit = get_sql_session_limit();
+    if (session_count <= limit) return std::nullopt;
+    return make_connection_limit_error(limit).with_hint(
+        "Raise the coordinator's limit of open files.");
   }
 
   Task<> serve_client(LoopState& state, ClientChannel& channel) {
-    absl::Cleanup release_admission = [this] { --admitted_count_; };
     absl::Cleanup release_pending_login = [this] { --pending_login_count_; };
-    if (auto refusal = check_capacity(++admitted_count_, ++pending_login_count_)) {
-      std::move(release_admission).Invoke();
+    const size_t pending_count = ++pending_login_count_;
+    if (pending_count > std::max(options_.max_connection_count, kMinPendingLoginLimit)) {
       std::move(release_pending_login).Invoke();
-      co_return co_await refuse_client(state, channel, *std::move(refusal));
+      const SqlError refusal(SqlState::kTooManyConnections,
+                             "too many clients are waiting to log in");
+      const auto cleartext_timeout = start_cleartext_timeout(state.loop, channel, refusal);
+      const LoginTimer timer(state.loop, channel, kCrowdedLoginTimeout, [] { return true; });
+      // Drivers discard an error that answers their SSLRequest. A CancelRequest is served.
+      if (co_await read_startup_message(state, channel)) throw SqlError(refusal);
+      co_return;
     }
-    std::optional<SessionStartup> startup = co_await run_login(state, channel);
+    std::optional<SessionStartup> startup =
+        co_await run_login(state, channel, connection_count_ + pending_count);
     std::move(release_pending_login).Invoke();
     channel.finish_login();
     if (startup) co_await run_session(state, channel, *std::move(startup));
-  }
-
-  // Throws `refusal` after the StartupMessage, because drivers discard an error that answers their
-  // SSLRequest. A CancelRequest is served.
-  Task<> refuse_client(LoopState& state, ClientChannel& channel, SqlError refusal) {
-    const auto cleartext_timeout = start_scoped_timer(state.loop, kRefusalTimeout, [&] {
-      if (channel.has_started_tls()) return;
-      write_error_message(channel.get_output(), 'E', "FATAL", refusal);
-      channel.begin_close();
-    });
-    const auto tls_timeout =
-        start_scoped_timer(state.loop, kTlsRefusalTimeout, [&] { channel.begin_close(); });
-    if (co_await read_startup_message(state, channel)) throw std::move(refusal);
   }
 
   // Serves a CancelRequest and returns nothing, if the client sends that instead.
@@ -252,12 +252,20 @@ class StreamPgwireServer : public PgwireServer {
     co_return std::nullopt;
   }
 
-  // Returns nothing after a CancelRequest.
-  Task<std::optional<SessionStartup>> run_login(LoopState& state, ClientChannel& channel) {
-    const auto timeout = start_scoped_timer(state.loop, options_.authentication_timeout,
-                                            [&] { channel.begin_close(); });
-    std::optional<SessionStartup> startup = co_await read_startup_message(state, channel);
+  // Returns nothing after a CancelRequest. `client_count` is that of the sessions and the logins. A
+  // login reserves no session, because it can stall, so a surplus client can overtake it.
+  Task<std::optional<SessionStartup>> run_login(LoopState& state, ClientChannel& channel,
+                                                size_t client_count) {
+    const LoginTimer timer(state.loop, channel, options_.authentication_timeout,
+                           [this] { return !has_free_descriptor(); });
+    std::optional<SessionStartup> startup;
+    {
+      const auto cleartext_timeout =
+          start_cleartext_timeout(state.loop, channel, check_descriptor_capacity(client_count));
+      startup = co_await read_startup_message(state, channel);
+    }
     if (!startup) co_return std::nullopt;
+    if (auto refusal = check_descriptor_capacity(connection_count_ + 1)) throw *std::move(refusal);
     if (options_.is_tls_required && !channel.is_confidential()) {
       throw SqlError(SqlState::kInvalidAuthorizationSpecification,
                      "connections from other machines must use TLS")
@@ -279,7 +287,9 @@ class StreamPgwireServer : public PgwireServer {
 
   Task<> run_session(LoopState& state, ClientChannel& channel, SessionStartup startup) {
     const absl::Cleanup release_count = [this] { --connection_count_; };
-    if (++connection_count_ > options_.max_connection_count)
+    const size_t session_count = ++connection_count_;
+    if (auto refusal = check_descriptor_capacity(session_count)) throw *std::move(refusal);
+    if (session_count > options_.max_connection_count)
       throw make_connection_limit_error(options_.max_connection_count);
     const CancelKey key{allocate_process_id(state),
                         MessageReader(generate_secret(sizeof(uint32_t))).read_integer<uint32_t>()};
@@ -331,8 +341,6 @@ class StreamPgwireServer : public PgwireServer {
   std::deque<LoopState> loop_states_;
   std::atomic<size_t> connection_count_ = 0;
   std::atomic<size_t> pending_login_count_ = 0;
-  // The connections that have a session or may log in.
-  std::atomic<size_t> admitted_count_ = 0;
   std::atomic<bool> is_draining_ = false;
   // Used only on loop 0.
   size_t next_loop_index_ = 0;

@@ -23,7 +23,7 @@ import pytest
 from harness.async_client import SSL_REQUEST, TLS_CONTEXT, AsyncConnection, open_async_connection
 from harness.concurrency import wait_until
 from harness.preload import build_preload_library
-from harness.promises import check_equal, known_bug
+from harness.promises import check_equal
 from harness.statements import receive_sqlstate, send_statement
 
 DESCRIPTOR_LIMIT = 400
@@ -166,7 +166,6 @@ def test_surplus_clients_leave_descriptors_for_nodes(cluster, session):
             wait_until(lambda: try_update(session))
 
 
-@known_bug
 def test_stalled_handshakes_refuse_logins(cluster, session):
     """Clients that stop in their TLS handshakes give way to one that completes its login."""
     coordinator = cluster.get_node("coordinator-1")

@@ -179,6 +179,25 @@ TEST(PgwireProtocol, EnforcesAuthenticationTimeoutAndConnectionLimit) {
   Client(server).log_in();
 }
 
+Task<std::optional<ScramVerifier>> find_no_verifier(EventLoop& loop, Duration delay) {
+  co_await loop.sleep_for(delay);
+  co_return std::nullopt;
+}
+
+TEST(PgwireProtocol, AuthenticationTimeoutCountsOnlyWaitsForClient) {
+  Runtime* runtime = nullptr;
+  PgwireOptions options{.authentication_timeout = 2s};
+  options.find_verifier = [&](size_t loop_index, const std::string&) {
+    return find_no_verifier(runtime->get_loop(loop_index), 10s);
+  };
+  SimulatedServer server(options);
+  runtime = &server.server_process;
+  Client client(server);
+  EXPECT_EQ(client.exchange_bytes(encode_packet(encode_int32(3 << 16) + "user\0other\0\0"s), 11s),
+            "R");
+  EXPECT_EQ(client.exchange_bytes("", 2s), ".");
+}
+
 TEST(PgwireProtocol, LimitsConnectionsThatHaveNotLoggedIn) {
   SimulatedServer server({.max_connection_count = 100, .authentication_timeout = 1h});
   std::list<Client> idle_clients;
