@@ -19,6 +19,12 @@ constexpr std::pair<std::string_view, std::string_view> kQueries[] = {
     {"nodes", R"(
       SELECT name, role, address, zone, is_alive, is_draining, is_suspected
       FROM tessera_nodes ORDER BY role, length(name), name)"},
+    // Only a leading controller updates is_alive.
+    {"probed_nodes", R"(
+      SELECT name, role, address, zone, is_alive AND is_responding AS is_alive, is_draining,
+        is_suspected, is_alive AND NOT is_responding AS is_unreachable
+      FROM tessera_nodes JOIN tessera_node_probes USING (node_id)
+      ORDER BY role, length(name), name)"},
     {"control_nodes", R"(
       SELECT name, role, address, is_alive, is_leader FROM tessera_control_nodes
       ORDER BY role, address)"},
@@ -58,7 +64,7 @@ constexpr std::pair<std::string_view, std::string_view> kQueries[] = {
     {"statements", R"(
       SELECT query, calls, total_exec_time, mean_exec_time, max_exec_time FROM pg_stat_statements
       WHERE query NOT LIKE 'SELECT coalesce(json_agg(console_row)%'
-      ORDER BY total_exec_time DESC LIMIT 8)"},
+      ORDER BY query = '<insufficient privilege>', total_exec_time DESC LIMIT 8)"},
     {"move_shard", "SELECT tessera_move_shard($1::int8, $2::text) IS NULL AS is_null"},
     {"cancel_move", "SELECT tessera_cancel_move($1::int8) IS NULL AS is_null"},
 };

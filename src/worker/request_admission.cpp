@@ -95,8 +95,11 @@ RequestTargets admit_request(ShardSet& shards, const proto::ExecuteRequest& requ
   RequestTargets targets;
   for (int index = 0; index < request.shard_ids_size(); ++index)
     targets.push_back(find_target(shards, request, index));
+  // Monitoring reads the catalog all the time, which would make shard 0 look like the hottest one.
+  const bool is_catalog_read = !request.has_locking() && request.relation_id() != 0 &&
+                               request.relation_id() < kFirstUserRelationId;
   for (RequestTarget& target : targets) {
-    target.primary->load.count_request(request.has_locking());
+    if (!is_catalog_read) target.primary->load.count_request(request.has_locking());
     if (!request.has_locking()) continue;
     ShardTransactionPointer& transaction = target.transaction;
     if (!transaction) {

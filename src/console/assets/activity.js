@@ -22,11 +22,11 @@ export function renderHotKeys(keys) {
     "No key has been used repeatedly in the last seconds.", [
     ["Relation", (key) => (key.schemaname === "public" ? "" : `${key.schemaname}.`) + key.relname,
       "long"],
-    ["Key", (key) => key.key ?? "not shown", "long code"],
+    ["Key", (key) => key.key ?? "not shown", "wrapped code"],
     ["Shard", (key) => createShardLink(key.shard_id), "number"],
     ["Reads/s", (key) => formatCount(key.reads_per_second), "number"],
     ["Locks/s", (key) => formatCount(key.locks_per_second), "number"],
-    ["Suggestion", (key) => key.suggestion ?? "", "long code"],
+    ["Suggestion", (key) => key.suggestion ?? "", "wrapped code"],
   ]);
 }
 
@@ -40,6 +40,9 @@ export function renderPreparedTransactions(rows) {
   ]);
 }
 
+const describeLock = (wait) => [wait.relation, wait.key].filter(Boolean).join(" ") ||
+  "an advisory lock, the catalog, or a table of another database";
+
 function describeBlocker(wait) {
   if (wait.blocking_pid === null) return `transaction ${wait.blocking_xact_id}`;
   return [wait.blocking_pid, wait.blocking_state].filter(Boolean).join(", ");
@@ -49,7 +52,7 @@ export function renderLockWaits(waits) {
   setSummary("lock_waits", describeTotal(waits));
   renderTable("lock_waits", waits, (wait) => wait.xact_id, "No transaction waits for a lock.", [
     ["Wait", (wait) => createAge(wait.age), "number"],
-    ["Lock", (wait) => [wait.relation, wait.key].filter(Boolean).join(" "), "wrapped code"],
+    ["Lock", describeLock, "wrapped code"],
     ["Shard", (wait) => createShardLink(wait.shard_id), "number"],
     ["Other shards", (wait) => wait.wait_count > 1 ? wait.wait_count - 1 : "", "number"],
     ["Waiter", (wait) => wait.pid],

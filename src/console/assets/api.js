@@ -13,6 +13,8 @@ export class ApiError extends Error {
   }
 }
 
+export class UnreachableError extends Error {}
+
 async function postRequest(
   path, values, options = { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS) }) {
   const response = await fetch(path, {
@@ -24,7 +26,7 @@ async function postRequest(
     },
     body: JSON.stringify(values.map(String)),
   }).catch(() => {
-    throw new Error("the coordinator is unreachable");
+    throw new UnreachableError("the coordinator is unreachable");
   });
   if (response.ok) return response.json();
   const isJson = response.headers.get("Content-Type") === "application/json";
@@ -34,7 +36,8 @@ async function postRequest(
 
 export const hasToken = () => sessionStorage.getItem(TOKEN_KEY) !== null;
 
-export const discardToken = () => sessionStorage.removeItem(TOKEN_KEY);
+// Also removes the data that the panels have stored.
+export const discardToken = () => sessionStorage.clear();
 
 // Keeps the reason for which the coordinator has ended the login across a reload of the page.
 export const storeExpiryReason = (reason) => sessionStorage.setItem(EXPIRY_REASON_KEY, reason);

@@ -6,13 +6,15 @@ import {
   setSummary, setText,
 } from "./elements.js";
 import { describeShard, getShardLoad, renderHeatMap, sumLoads } from "./heat_map.js";
-import { findUnavailabilityReason, getWorkers, isHealthy } from "./nodes.js";
+import { findUnavailabilityReason, getNodeState, getWorkers, isHealthy } from "./nodes.js";
 
 const HOT_SHARD_COUNT = 8;
 const MAX_LISTED_SHARD_COUNT = 32;
 // Indexed by shard id.
 let shards = [];
 let canMoveShards = false;
+// The shard of the move dialog.
+let selectedShardId = null;
 
 export function setMovePermission(isPermitted) {
   canMoveShards = isPermitted;
@@ -48,6 +50,7 @@ export function renderShards(rows) {
     setOmission(sectionId, silentCount > 0 ? `${silentCount} of the shards did not report` : "");
   }
   renderHeatMap(groupShardsByWorker(), openMoveDialog);
+  if (getElement("move-dialog").open) renderMoveDialog();
   const hotShards = shards.filter((shard) => getShardLoad(shard) > 0)
     .sort((left, right) => getShardLoad(right) - getShardLoad(left)).slice(0, HOT_SHARD_COUNT);
   renderTable("hot_shards", hotShards, (shard) => shard.shard_id,
@@ -60,21 +63,44 @@ export function renderShards(rows) {
   ]);
 }
 
-function openMoveDialog(shardId) {
-  const shard = shards[shardId];
-  if (shard === undefined) return;
+// Returns null if the worker has not reported the load of all its shards.
+const findWorkerLoad = (workerShards) =>
+  workerShards.some((shard) => shard.reads === null) ? null : sumLoads(workerShards);
+
+function describeTarget(shard, name, load) {
+  if (name === shard.primary_worker) return "is the primary";
+  const node = getWorkers().find((worker) => worker.name === name);
+  if (node === undefined) return "removed";
+  if (!isHealthy(node)) return getNodeState(node);
+  const cost = shard.replica_workers.includes(name) ? "has a replica" : "needs a copy";
+  return `${load === null ? "load unknown" : `${formatCount(load)} requests/s`}, ${cost}`;
+}
+
+// Listed targets keep their positions, so that the selected one never changes by itself.
+function renderMoveDialog() {
+  const shard = shards[selectedShardId];
   const groups = groupShardsByWorker();
-  const targets = getWorkers()
-    .filter((node) => isHealthy(node) && node.name !== shard.primary_worker)
-    .map(({ name }) => ({ name, load: sumLoads(groups.get(name)) }))
-    .sort((left, right) => left.load - right.load);
-  getElement("move-title").textContent = `Shard ${shardId} on ${shard.primary_worker}`;
+  const getLoad = (name) => findWorkerLoad(groups.get(name) ?? []);
+  const getRank = (name) => getLoad(name) ?? Number.MAX_VALUE;
+  getElement("move-title").textContent = `Shard ${shard.shard_id} on ${shard.primary_worker}`;
   getElement("move-details").textContent = describeShard(shard);
   const targetList = getElement("move-target");
-  targetList.replaceChildren(...targets.map(({ name, load }) => {
-    const cost = shard.replica_workers.includes(name) ? "has a replica" : "needs a copy";
-    return new Option(`${name}: ${formatCount(load)} requests/s, ${cost}`, name);
-  }));
+  const listedNames = new Set([...targetList.options].map((option) => option.value));
+  targetList.append(...getWorkers().filter(isHealthy).map((node) => node.name)
+    .filter((name) => name !== shard.primary_worker && !listedNames.has(name))
+    .sort((left, right) => getRank(left) - getRank(right))
+    .map((name) => new Option("", name)));
+  for (const option of targetList.options) {
+    option.text = `${option.value}: ${describeTarget(shard, option.value, getLoad(option.value))}`;
+  }
+}
+
+function openMoveDialog(shardId) {
+  if (shards[shardId] === undefined) return;
+  selectedShardId = shardId;
+  const targetList = getElement("move-target");
+  targetList.replaceChildren();
+  renderMoveDialog();
   getElement("move-error").textContent = canMoveShards ? "" : "Only a superuser can move shards.";
   getElement("move-submit").disabled = !canMoveShards;
   const dialog = getElement("move-dialog");

@@ -5,18 +5,19 @@ import {
 } from "./activity.js";
 import {
   discardToken, hasToken, logIn, revokeToken, runStatement, storeExpiryReason, takeExpiryReason,
-  QUERY_CANCELED,
+  QUERY_CANCELED, UnreachableError,
 } from "./api.js";
 import { renderThroughput } from "./charts.js";
 import { renderMoves, renderShards, setMovePermission } from "./cluster.js";
 import { createElement, createLink, getElement } from "./elements.js";
-import { renderControlNodes, renderNodes } from "./nodes.js";
+import { fetchNodes, renderControlNodes, renderNodes } from "./nodes.js";
 import { setRefreshFailure } from "./staleness.js";
 
 const UNAUTHORIZED = 401;
-// The name of a statement and its section, its renderer, and the refresh interval in seconds.
+// The name of a statement and its section, its renderer, the refresh interval in seconds, and
+// optionally a function that fetches the rows instead.
 const PANELS = [
-  ["nodes", renderNodes, 2],
+  ["nodes", renderNodes, 2, fetchNodes],
   ["control_nodes", renderControlNodes, 2],
   ["throughput", renderThroughput, 2],
   ["shards", renderShards, 2],
@@ -37,13 +38,15 @@ function endLogin() {
 }
 
 // Each panel has its own requests, so that one view that hangs or fails leaves the others current.
-async function refreshPanel(name, renderRows, intervalSeconds) {
+async function refreshPanel(name, renderRows, intervalSeconds, fetchRows = runStatement) {
   while (hasToken()) {
     // A hidden page sends nothing, which lets its login expire.
     let failure = "the page was hidden";
     if (!document.hidden) {
       try {
-        renderRows(await runStatement(name));
+        const rows = await fetchRows(name);
+        if (!hasToken()) return;
+        renderRows(rows);
         failure = "";
       } catch (error) {
         if (!hasToken()) return;
@@ -54,6 +57,10 @@ async function refreshPanel(name, renderRows, intervalSeconds) {
         }
         const isControllerTimeout = name === "moves" && error.sqlstate === QUERY_CANCELED;
         failure = isControllerTimeout ? "no leading controller has answered" : error.message;
+        // A panel with a long interval would look current until its own request has failed.
+        if (error instanceof UnreachableError) {
+          for (const [otherName] of PANELS) setRefreshFailure(otherName, failure);
+        }
       }
     }
     setRefreshFailure(name, failure);

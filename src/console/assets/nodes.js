@@ -1,14 +1,20 @@
 // The panels of nodes and controllers, and the availability of shards that follows from them.
 
+import { runStatement } from "./api.js";
 import { createElement, getElement, setOmission, setSummary, setText } from "./elements.js";
 import { patchChildren } from "./patch.js";
 
 let workers = [];
 let deadWorkerNames = new Set();
+let hasLeadingController = false;
 
 export const getWorkers = () => workers;
 
-function getNodeState(node) {
+// Without a leading controller, the coordinator contacts each node itself.
+export const fetchNodes = () => runStatement(hasLeadingController ? "nodes" : "probed_nodes");
+
+export function getNodeState(node) {
+  if (node.is_unreachable) return "unreachable";
   if (!node.is_alive) return "down";
   if (node.is_suspected) return "suspected";
   if (node.is_leader) return "leader";
@@ -46,21 +52,21 @@ export function renderNodes(nodes) {
   renderLabels("nodes", [...nodes.filter((node) => !isHealthy(node)), ...nodes.filter(isHealthy)]);
 }
 
-// By address. A controller that is down cannot report its name.
-const controlNodeNames = new Map();
-
 export function renderControlNodes(nodes) {
+  // A controller that is down cannot report its name, which is needed after a reload too.
   for (const node of nodes) {
-    node.name ??= controlNodeNames.get(node.address);
-    controlNodeNames.set(node.address, node.name);
+    const key = `tessera-name-${node.address}`;
+    if (node.name === null) node.name = sessionStorage.getItem(key);
+    else sessionStorage.setItem(key, node.name);
   }
+  hasLeadingController = nodes.some((node) => node.is_leader);
   const describeRole = (role) => {
     const members = nodes.filter((node) => node.role === role);
     return members.length === 0 ? "unknown" : `${countAlive(members)} of ${members.length} alive`;
   };
   setSummary("control_nodes",
     `controllers: ${describeRole("controller")}; etcd: ${describeRole("etcd")}`);
-  setText("control_nodes", ".alert", nodes.some((node) => node.is_leader) ? ""
+  setText("control_nodes", ".alert", hasLeadingController ? ""
     : "No controller leads, so shards can neither fail over nor move. " +
       "A controller needs a majority of etcd to lead.");
   renderLabels("control_nodes", nodes);

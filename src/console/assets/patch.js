@@ -10,7 +10,8 @@ const getKey = (node, index) => `${node.nodeName} ${node.dataset?.key ?? `#${ind
 
 function patchText(node, text) {
   // Selected text keeps its value so that it can be copied, and is dimmed once it is outdated.
-  const isOutdated = node.data !== text && hasSelectedText(node);
+  // Empty text has nothing to copy, and an alert replaces it.
+  const isOutdated = node.data !== text && node.data !== "" && hasSelectedText(node);
   node.parentElement.toggleAttribute("data-outdated", isOutdated);
   if (node.data !== text && !isOutdated) node.data = text;
 }

@@ -6,7 +6,7 @@ import { getElement, setText } from "./elements.js";
 const failures = new Map();
 // The sections that show the cluster map, with their statements. Only a controller updates that
 // map, and only the statement "moves" fails without one.
-const MAP_SECTIONS = new Map([["nodes", "nodes"], ["shards", "shards"], ["hot_shards", "shards"]]);
+const MAP_SECTIONS = new Map([["shards", "shards"], ["hot_shards", "shards"]]);
 
 function markSection(sectionId, failure) {
   setText(sectionId, ":scope > .error", failure ? `Not current: ${failure}` : "");
@@ -16,7 +16,7 @@ function markSection(sectionId, failure) {
 export function setRefreshFailure(statementName, failure) {
   failures.set(statementName, failure);
   markSection(statementName, failure);
-  const mapFailure = failures.get("moves") && "no controller has confirmed the state of the nodes";
+  const mapFailure = failures.get("moves") && "no controller has confirmed the placement of the shards";
   for (const [sectionId, name] of MAP_SECTIONS) {
     markSection(sectionId, failures.get(name) || mapFailure);
   }

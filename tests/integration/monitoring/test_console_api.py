@@ -104,6 +104,22 @@ def test_idle_login_over_https_expires(create_cluster, tmp_path, monkeypatch):
         "the login has expired: the page was closed or hidden for 30 minutes")
 
 
+def test_console_queries_are_no_shard_load(client):
+    for name in ("hot_keys", "lock_waits", "statements") * 5:
+        assert client.run_statement(name)[0] == 200
+    assert {shard["reads"] for shard in client.run_statement("shards")[1]} <= {0, None}
+
+
+def test_own_statements_precede_hidden_ones(shared_cluster, admin, client):
+    for column_count in range(1, 10):
+        admin.execute(f"SELECT pg_sleep(0.01){', 1' * column_count}")
+    with shared_cluster.open_connection() as connection:
+        connection.execute("SET ROLE staff")
+        connection.execute("SELECT current_user")
+    assert "select current_user" in [
+        row["query"].lower() for row in client.run_statement("statements")[1]]
+
+
 def test_logout_invalidates_the_token(client):
     assert client.send_request("POST", "/api/logout").status == 200
     assert client.run_statement("nodes")[0] == 401

@@ -81,6 +81,15 @@ def test_staff_find_a_hot_shard_and_move_it(admin, admin_page, hot_shard_id):
     assert not any(page.read_texts("section .error"))
 
 
+def test_move_dialog_follows_move_of_other_client(admin, admin_page):
+    page = admin_page
+    page.find_element(".cell[data-shard-id='5']").click()
+    target = page.find_element("#move-target").get_attribute("value")
+    admin.execute("SELECT tessera_move_shard(5, %s::text)", [target])
+    page.wait_for_text("#move-title", f"Shard 5 on {target}")
+    assert page.read_texts("#move-target option:checked") == [f"{target}: is the primary"]
+
+
 def test_names_keys_and_statements_stay_text(shared_cluster, admin_page, hot_shard_id):
     page = admin_page
     page.wait_for_text("#hot_keys td", f"(name)=(<b>{MARKUP})")

@@ -82,6 +82,7 @@ def test_paused_coordinator_marks_panels_stale(cluster, page):
     """A panel whose request gets no response is marked as not current."""
     cluster.signal_nodes(signal.SIGSTOP, "coordinator-1")
     check_nodes_panel_reports_failure(page)
+    page.wait_for_text("#statements.stale > .error", "the coordinator is unreachable")
 
 
 def test_logout_with_paused_coordinator(cluster, page):
@@ -137,6 +138,31 @@ def test_move_through_paused_coordinator_has_unknown_outcome(cluster, page):
     cluster.signal_nodes(signal.SIGSTOP, "coordinator-1")
     page.find_element("#move-submit").click()
     page.wait_for_text("#action-errors", "the outcome is unknown (the coordinator is unreachable)")
+
+
+def test_unavailable_shards_are_named_without_controllers(cluster, page):
+    """Workers that die after the controllers are shown, also beside a selection of all text."""
+    query = """SELECT shard_id::text FROM tessera_shards s
+        WHERE replica_workers::text[] @> '{worker-3,worker-4}'
+          OR primary_worker IN ('worker-3', 'worker-4') ORDER BY s.shard_id"""
+    page.wait_for_text("#control_nodes .node", ": leader")
+    page.find_element(".cell")
+    page.driver.execute_script("getSelection().selectAllChildren(document.body)")
+    cluster.kill_nodes(*(node["name"] for node in cluster.get_nodes("controller")))
+    shard_ids = [shard_id for (shard_id,) in cluster.open_connection().execute(query)]
+    cluster.kill_nodes("worker-3", "worker-4")
+    page.wait_for_text("#control_nodes .alert", "No controller leads")
+    page.wait_for_text("#shards .alert", " shards unavailable: ")
+
+    page.driver.refresh()
+    page.wait_for_text("#control_nodes .node.down", "controller-1: down")
+    page.wait_for_text("#nodes .summary", "4 of 6 alive")
+    wait_until(lambda: page.read_texts("#nodes .unreachable") == [
+        "worker-3: unreachable", "worker-4: unreachable"])
+    page.wait_for_text("#shards .alert", f" shards unavailable: {', '.join(shard_ids)}")
+    page.find_element("[data-worker=worker-3] .cell").click()
+    page.wait_for_text("#move-target option", "worker-")
+    assert "worker-4" not in page.read_texts("#move-target")[0]
 
 
 def test_unavailable_shards_are_named(cluster, page):

@@ -7,6 +7,7 @@
 #include "metadata/admin_client.h"
 #include "metadata/control_nodes.pb.h"
 #include "metadata/time/time_sampler.h"
+#include "rpc/transport.pb.h"
 #include "runtime/task_group.h"
 #include "transaction/shard_loads.h"
 #include "types/time_zone.h"
@@ -18,6 +19,7 @@ namespace {
 constexpr Duration kLoadTimeout = 500ms;
 // Includes the time for which a controller waits for a paused member of etcd.
 constexpr Duration kControllerTimeout = 2500ms;
+constexpr Duration kProbeTimeout = 2s;
 
 Value make_age(uint64_t microseconds) {
   return Value::from_interval({.microseconds = static_cast<int64_t>(microseconds)});
@@ -62,6 +64,25 @@ Task<> write_control_nodes(SessionContext& session, SystemRows& rows) {
   for (const auto& [address, member] : members) {
     rows.add_values(
         {make_optional_text(member.name()), "etcd", address, member.is_alive(), SystemValue()});
+  }
+}
+
+Task<> write_node_probes(SessionContext& session, SystemRows& rows) {
+  LoopContext& loop = session.loop;
+  // The map can change during the calls.
+  const auto nodes = loop.cluster_view.get_map().nodes;
+  const proto::RpcIdleQuery request;
+  std::map<NodeId, RpcResult<proto::RpcIdleQuery>> results;
+  TaskGroup calls(loop.event_loop);
+  for (const auto& [node_id, node] : nodes) {
+    RpcPeer& peer = loop.rpc_node.get_peer(node.rpc_address, 0);
+    calls.start_task(peer.call_method<proto::RpcIdleQuery>(request, kProbeTimeout),
+                     results[node_id]);
+  }
+  co_await calls.wait_for_tasks();
+  for (const auto& [node_id, result] : results) {
+    rows.add_values(
+        {node_id, result.status == RpcStatus::kOk || result.status == RpcStatus::kRemoteError});
   }
 }
 
@@ -170,6 +191,11 @@ void add_control_node_view(SystemTableList& list) {
   list.add_session_view("tessera_control_nodes",
                         "name text, role text, address text, is_alive bool, is_leader bool",
                         write_control_nodes);
+}
+
+void add_node_probe_view(SystemTableList& list) {
+  list.add_session_view("tessera_node_probes", "node_id int8, is_responding bool",
+                        write_node_probes);
 }
 
 }  // namespace tessera

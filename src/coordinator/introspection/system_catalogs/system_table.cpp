@@ -76,7 +76,8 @@ const SystemTableList& get_system_tables() {
           add_role_catalogs,          add_replication_catalogs, add_empty_catalogs,
           add_column_statistics_view, add_system_views,         add_information_schema,
           add_statistics_views,       add_lock_views,           add_hot_key_view,
-          add_control_node_view,      add_type_views,           add_routine_views}) {
+          add_control_node_view,      add_type_views,           add_routine_views,
+          add_node_probe_view}) {
       add_tables(list);
     }
     return list;
