@@ -18,6 +18,9 @@ inline size_t get_descriptor_limit() {
 // Returns how many connections the RPC port may hold before they are authenticated.
 inline size_t get_unauthenticated_connection_limit() { return get_descriptor_limit() / 4; }
 
+// Returns how many descriptors a worker's table files may keep.
+inline size_t get_table_descriptor_limit() { return get_descriptor_limit() / 2; }
+
 inline size_t get_http_connection_limit() { return get_descriptor_limit() / 16; }
 
 // Includes the connections that stay open only until they get 53300 or cancel a statement.

@@ -13,8 +13,10 @@
 #include <cerrno>
 #include <string>
 #include <system_error>
+#include <utility>
 
 #include "common/check.h"
+#include "runtime/descriptor_limit.h"
 
 namespace tessera {
 namespace {
@@ -29,12 +31,27 @@ std::atomic<int> blocking_read_count = 0;
 // When a blocking read last finished, or started as the only one.
 std::atomic<std::chrono::steady_clock::time_point> read_progress_time;
 
-ssize_t read_blocking(int descriptor, const iovec& target, off_t position) {
+std::atomic<size_t> table_descriptor_count = 0;
+
+// Opens `path` for this read if `descriptor` is -1.
+ssize_t read_file(int descriptor, const std::string& path, const iovec& target, off_t position) {
+  if (descriptor >= 0) return preadv(descriptor, &target, 1, position);
+  descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return -1;
+  const ssize_t count = preadv(descriptor, &target, 1, position);
+  const int read_error = errno;
+  close(descriptor);
+  errno = read_error;
+  return count;
+}
+
+ssize_t read_blocking(int descriptor, const std::string& path, const iovec& target,
+                      off_t position) {
   // A compaction has a low priority, so on a busy host it can wait for a core within the call.
-  if (!is_in_scope) return preadv(descriptor, &target, 1, position);
+  if (!is_in_scope) return read_file(descriptor, path, target, position);
   if (blocking_read_count == 0) read_progress_time = std::chrono::steady_clock::now();
   ++blocking_read_count;
-  const ssize_t count = preadv(descriptor, &target, 1, position);
+  const ssize_t count = read_file(descriptor, path, target, position);
   read_progress_time = std::chrono::steady_clock::now();
   --blocking_read_count;
   return count;
@@ -88,8 +105,17 @@ void log_missing_nowait_support(const std::string& path) {
       path);
 }
 
+void log_descriptor_shortage() {
+  static std::atomic<bool> has_logged = false;
+  if (has_logged.exchange(true)) return;
+  spdlog::warn(
+      "the limit of {} open files is too low for the table files, so some reads are slower",
+      get_descriptor_limit());
+}
+
 // An immutable file. Readahead is a property of a descriptor, and only scans and compactions gain
-// from it, so reads on event loops use a second one.
+// from it, so reads on event loops use a second one. Beyond get_table_descriptor_limit, a file
+// keeps neither, and each of its reads blocks and opens it.
 class TableFile final : public rocksdb::FSRandomAccessFile {
  public:
   TableFile(std::string path, int descriptor, int random_descriptor, uint64_t size,
@@ -100,24 +126,28 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
         size_(size),
         failure_handler_(failure_handler) {
     posix_fadvise(random_descriptor_, 0, 0, POSIX_FADV_RANDOM);
+    if ((table_descriptor_count += 2) <= get_table_descriptor_limit()) return;
+    close_descriptors();
+    log_descriptor_shortage();
   }
-  ~TableFile() override {
-    close(descriptor_);
-    close(random_descriptor_);
-  }
+  ~TableFile() override { close_descriptors(); }
 
   rocksdb::IOStatus Read(uint64_t offset, size_t byte_count, const rocksdb::IOOptions& /*options*/,
                          rocksdb::Slice* result, char* scratch,
                          rocksdb::IODebugContext* /*debug_context*/) const override {
     *result = {scratch, 0};
     byte_count = std::min(byte_count, size_ - std::min(offset, size_));
+    if (is_nonblocking_thread && descriptor_ < 0) {
+      is_read_refused = true;
+      return rocksdb::IOStatus::Busy();
+    }
     size_t read_count = 0;
     while (read_count < byte_count) {
       const iovec target{scratch + read_count, byte_count - read_count};
       const auto position = static_cast<off_t>(offset + read_count);
       const ssize_t count = is_nonblocking_thread
                                 ? preadv2(random_descriptor_, &target, 1, position, RWF_NOWAIT)
-                                : read_blocking(descriptor_, target, position);
+                                : read_blocking(descriptor_, path_, target, position);
       if (count > 0) {
         read_count += count;
       } else if (is_nonblocking_thread) {
@@ -150,6 +180,13 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
   }
 
  private:
+  void close_descriptors() {
+    if (descriptor_ < 0) return;
+    close(std::exchange(descriptor_, -1));
+    close(std::exchange(random_descriptor_, -1));
+    table_descriptor_count -= 2;
+  }
+
   std::string path_;
   int descriptor_;
   int random_descriptor_;

@@ -1,8 +1,10 @@
 #include "storage/rocksdb_store.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -49,6 +51,38 @@ std::set<std::filesystem::path> replace_keys(KeyValueStore& store, const std::st
   auto paths = list_files(directory);
   std::erase_if(paths, [&](const auto& path) { return old_paths.contains(path); });
   return paths;
+}
+
+TEST(RocksDbStore, HasMoreTableFilesThanDescriptors) {
+  constexpr int kDescriptorLimit = 128;
+  constexpr int kFileCount = 80;
+  std::string directory = testing::TempDir() + "rocksdb_store_test.XXXXXX";
+  ASSERT_NE(mkdtemp(directory.data()), nullptr);
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+  const absl::Cleanup restore_limit = [limit] { setrlimit(RLIMIT_NOFILE, &limit); };
+  limit.rlim_cur = kDescriptorLimit;
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+  for (const bool is_reopened : {false, true}) {
+    const auto store = open_rocksdb_store(directory, {});
+    // Files that overlap no others are moved between the levels, and never merged.
+    for (int index = 0; index < kFileCount && !is_reopened; ++index) {
+      const auto batch = store->create_batch(0);
+      batch->write_entry(make_key(index), "value");
+      batch->commit_batch();
+    }
+    for (int index = 0; index < kFileCount; ++index) {
+      auto cursor = store->open_cursor({.may_block = false});
+      cursor->seek_key(make_key(index));
+      if (cursor->is_incomplete()) {
+        cursor = store->open_cursor({.may_block = true});
+        cursor->seek_key(make_key(index));
+      }
+      ASSERT_TRUE(cursor->is_valid());
+      EXPECT_EQ(cursor->get_key(), make_key(index));
+    }
+  }
+  std::filesystem::remove_all(directory);
 }
 
 // RocksDB before 8.5.2 forgets a failed read of one file when a range tombstone makes it seek again
