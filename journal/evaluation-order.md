@@ -56,7 +56,7 @@ operators, so the planner estimates that cost. A refusal would have hit every vo
 incremental sort reads 32 rows or its bound, then the remaining ties and one row. That is copied for a plain `LIMIT`; other forms sort all rows, which
 is PostgreSQL's other plan.
 
-Calls in `WHERE` below grouping, `min`, `DISTINCT` or a keyed window still run for all rows. So do PostgreSQL's when it scans the table.
+Calls in `WHERE` below grouping, `min`, `DISTINCT` or a keyed window [stop early](bugs/calls-below-combined-clauses.md) if an index provides the order.
 
 ## Cost
 

@@ -15,8 +15,8 @@ Ledgers declare amounts and codes as domains, and routines pass rows. Workers ha
 | `ADD ATTRIBUTE` | Pad short values when reading, or rewrite the tables | Rewrite. Values are compared, hashed and routed without their type, so `(1,2)` and `(1,2,NULL)` would be on different shards |
 | Expressions that name a changed attribute | Placeholders for fields in stored text, or 0A000 | 0A000, unless the expression still binds |
 
-The risk of the annotation is that a computed value inherits it and skips the check. `NULLIF`, element assignment,
-common types and anonymous records copied their operand's type, and now remove the domain.
+The risk of the annotation is that a computed value inherits it and skips the check. `NULLIF`, element assignment
+and common types copied their operand's type, and now remove the domain. So does the common type of [anonymous records](bugs/copied-record-loses-domain.md).
 
 ## Evidence
 

@@ -9,7 +9,7 @@
 **Fix:** The replacement rebuilds each index whose inlined expression changes. It gives 55006 while such an index is being
 built concurrently.
 A `REPEATABLE READ` block cannot build an index, so it marks it as outdated for the background rebuild of upgrades. A unique index
-would then refuse the block's own writes, and gives 0A000.
+would then refuse the block's own writes, so it is [rebuilt at once](unique-index-function-needs-read-committed.md).
 
 **Cost:** The replacement takes as long as `REINDEX`, and gives 23505 if the new keys are not unique. PostgreSQL keeps the
 stale index.

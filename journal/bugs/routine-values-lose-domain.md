@@ -8,6 +8,6 @@
 
 **Fix:** A `record` variable keeps the domains of its query's columns beside its value. A polymorphic family stands for a domain if all of its typed arguments have it.
 
-**Still open:** A record that is copied as a whole, to another `record` variable or into an expression, has the base types.
+A [later fix](copied-record-loses-domain.md) moved those domains into the record's type.
 
 **Test:** `test_routine_values_keep_domain`.

@@ -11,5 +11,4 @@ of a check.
 
 **Cost:** None.
 
-**Tests:** `test_unevaluated_domain_check_needs_execute`. A domain cast in an unread column of a view still needs the privilege:
-`test_unread_domain_cast_needs_execute`.
+**Tests:** `test_unevaluated_domain_check_needs_execute`.

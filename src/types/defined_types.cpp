@@ -337,11 +337,8 @@ bool replaces_row_type(TypeId id) {
 }
 
 [[gnu::noinline]] TypeId intern_record_type(std::vector<RecordField> fields, bool is_relation_row) {
-  for (auto& [name, type] : fields) {
+  for (auto& [name, type] : fields)
     type.collation = has_ascii_letters(type.collation) ? Collation::kC : Collation::kDefault;
-    // The casts between such records test no constraints.
-    type.domain = TypeId::kNone;
-  }
   NestedTypeEncoder encoder(is_relation_row ? kRelationRowTag : kRecordTag);
   encoder.append_fields(fields);
   return encoder.intern_type(scope_references, [&](DefinedType& type) {

@@ -65,6 +65,19 @@ DataType replace_type_version(DataType type, TypeId new_version) {
   return result;
 }
 
+TypeId remove_field_domains(TypeId type) {
+  if (!is_defined_type(type) || find_named_type(type) != TypeId::kNone) return type;
+  if (is_array_type(type)) return get_array_type(remove_field_domains(get_element_type(type)));
+  if (!contains_type(type, is_domain_type)) return type;
+  const std::span<const RecordField> old_fields = get_record_fields(type);
+  std::vector<RecordField> fields(old_fields.begin(), old_fields.end());
+  for (RecordField& field : fields) {
+    field.type = field.type.get_base_type();
+    field.type.id = remove_field_domains(field.type.id);
+  }
+  return intern_record_type(std::move(fields), replaces_row_type(type));
+}
+
 bool has_domain_constraints(TypeId type) {
   return is_defined_type(type) && contains_type(type, [](TypeId part) {
            if (!is_domain_type(part)) return false;

@@ -24,6 +24,10 @@ bool depends_on_type(TypeId type, uint32_t oid);
 TypeId replace_type_version(TypeId type, TypeId new_version);
 DataType replace_type_version(DataType type, TypeId new_version);
 
+// Returns `type` with base types for the fields of its anonymous records. A cast to the result
+// tests no constraint of those fields.
+TypeId remove_field_domains(TypeId type);
+
 // Returns whether `type` contains a domain with NOT NULL or CHECK.
 bool has_domain_constraints(TypeId type);
 

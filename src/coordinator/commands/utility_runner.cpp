@@ -273,8 +273,21 @@ Task<> UtilityRunner::bind_execute_statement(Portal& portal,
     plan = plan_execute_arguments(statement, types, context);
   };
   co_await run_binding(session_, make_plan, entries);
-  std::optional<Row> arguments =
-      co_await run_partial_plan(session_, plan, portal.argument_snapshot);
+  const uint64_t effect_count = session_.routine_effect_count;
+  session_.unfinished_command_id = 0;
+  std::optional<StatementSnapshot> snapshot;
+  std::optional<Row> arguments = co_await run_partial_plan(session_, plan, snapshot);
+  const bool has_effects = session_.routine_effect_count != effect_count;
+  // As in PostgreSQL, a query has the snapshot of its arguments, and a modification takes a new one
+  // after their volatile calls, which can have waited for a lock.
+  if (!is_modifying_plan(*target->compiled->plan) ||
+      (!plan->has_volatile_session_calls && !has_effects)) {
+    portal.argument_snapshot = snapshot;
+    portal.has_argument_effects = has_effects;
+  } else if (session_.unfinished_command_id + 1 ==
+             session_.transaction.get_distributed_transaction().get_savepoint_id()) {
+    portal.continued_command_id = session_.unfinished_command_id;
+  }
   portal.parameters = std::move(arguments).value_or(Row());
   portal.composite_parameters.clear();
   for (size_t index = 0; index < portal.parameters.size(); ++index) {

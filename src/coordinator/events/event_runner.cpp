@@ -3,7 +3,6 @@
 #include <optional>
 #include <utility>
 
-#include "coordinator/events/foreign_keys/key_statements.h"
 #include "coordinator/events/row_key_events.h"
 #include "coordinator/events/triggers/after_triggers.h"
 #include "coordinator/schema/access_control/query_authorization.h"
@@ -26,7 +25,7 @@ class EventRunner {
         own_verifier_(session),
         verifier_(pass != nullptr ? pass->unique_keys : own_verifier_),
         replaced_values_(pass != nullptr ? pass->replaced_values : own_replaced_values_) {
-    replaced_values_.row_identity.clear();
+    replaced_values_.row.clear();
     for (const TriggerEvents& modification : events_.trigger_events) {
       modifications_.emplace_back(session, modification,
                                   groups.empty() ? nullptr : groups[modifications_.size()].get());
@@ -103,10 +102,10 @@ class EventRunner {
       const RelationDescriptor& table = triggers.get_table();
       const std::span<const Value> row = triggers.get_row();
       co_await triggers.run_row_triggers(kForeignKeyTriggerName);
-      replaced_values_.row_identity.clear();
+      replaced_values_.row.clear();
       if (row_keys_) {
-        for (const uint32_t index : list_row_lookup_columns(table))
-          replaced_values_.row_identity.push_back(row[table.columns.size() + index]);
+        const auto new_values = row.subspan(table.columns.size(), table.columns.size());
+        replaced_values_.row.assign(new_values.begin(), new_values.end());
       }
       co_await enforce_foreign_keys(row_keys_ ? row_keys_->take_reference_changes(table, row)
                                               : std::exchange(events_.reference_changes, {}));

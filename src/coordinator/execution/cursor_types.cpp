@@ -44,8 +44,10 @@ TypeId replace_nested_version(TypeId type, TypeId new_version) {
     return get_array_type(replace_nested_version(get_element_type(type), new_version));
   const std::span<const RecordField> old_fields = get_record_fields(type);
   std::vector<RecordField> fields(old_fields.begin(), old_fields.end());
-  for (RecordField& field : fields)
+  for (RecordField& field : fields) {
+    field.type = field.type.get_base_type();
     field.type.id = replace_nested_version(field.type.id, new_version);
+  }
   return intern_record_type(std::move(fields));
 }
 

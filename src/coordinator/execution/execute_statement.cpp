@@ -36,11 +36,6 @@ bool writes_only_temporary_tables(const CompiledStatement& compiled) {
   return has_write;
 }
 
-bool is_modifying_plan(const StatementPlan& plan) {
-  return plan.command != CommandKind::kSelect ||
-         std::ranges::any_of(plan.ctes, &CtePlan::is_modifying);
-}
-
 // Such a tree is the same for any RowDemand.
 bool reads_only_values(const PlanNode& node) {
   return node.inputs.empty() ? std::holds_alternative<ValuesNode>(node.operation)
@@ -84,10 +79,16 @@ void start_execution(SessionContext& session, Portal& portal, bool is_last_state
     portal.execution = session.transaction.start_plan(plan, portal.parameters, is_last_statement);
   }
   StatementDriver& driver = session.transaction.get_distributed_transaction();
-  if (const auto snapshot = std::exchange(portal.argument_snapshot, std::nullopt)) {
-    // The undo of a write needs its own command id, with which it sees the writes of the arguments.
-    plan->takes_locks ? driver.adopt_snapshot_timestamp(*snapshot)
-                      : driver.adopt_statement_snapshot(*snapshot);
+  if (const std::optional<StatementSnapshot>& snapshot = portal.argument_snapshot) {
+    // The undo of a write needs its own command id.
+    is_modifying_plan(*plan) ? driver.adopt_snapshot_timestamp(*snapshot)
+                             : driver.adopt_statement_snapshot(*snapshot);
+  }
+  if (!portal.has_argument_effects) portal.argument_snapshot.reset();
+  if (portal.continued_command_id != 0) {
+    StatementRecord statement = driver.suspend_statement();
+    statement.command_id = portal.continued_command_id;
+    session.transaction.resume_statement(statement);
   }
   if (portal.snapshot) driver.adopt_statement_snapshot(*portal.snapshot);
   if (portal.statistics != nullptr) portal.execution->collect_statistics(*portal.statistics);
@@ -176,7 +177,8 @@ class PortalRun {
         session_.statement->depth == 0 ||
         (speculation_.is_non_interactive() && !session_.statement->is_within_order_dependent_plan);
     is_locked_write_ = starts_plan_ && is_user_statement() && allows_increments &&
-                       portal_.statistics == nullptr && plan != nullptr &&
+                       portal_.statistics == nullptr && portal_.continued_command_id == 0 &&
+                       plan != nullptr &&
                        plan->speculation.role != SpeculationRole::kOrderDependent;
   }
 
@@ -354,6 +356,11 @@ void decode_enum_parameters(const SessionContext& session, Portal& portal) {
   }
 }
 
+bool is_modifying_plan(const StatementPlan& plan) {
+  return plan.command != CommandKind::kSelect ||
+         std::ranges::any_of(plan.ctes, &CtePlan::is_modifying);
+}
+
 std::string_view format_command(CommandKind command) {
   constexpr std::string_view kNames[] = {"SELECT", "INSERT", "UPDATE", "DELETE", "COPY"};
   return kNames[static_cast<size_t>(command)];
@@ -379,7 +386,7 @@ Task<QueryProgress> execute_statement(SessionContext& session, StatementCompiler
     if (run.reads_dumped_table())
       sink.replace_columns(co_await resolve_dumped_columns(session, compiled));
     if (run.depends_on_increment_order()) co_await speculation.require_exclusive_locks();
-    if (run.starts_plan()) attempts.begin_attempt();
+    if (run.starts_plan() && portal.continued_command_id == 0) attempts.begin_attempt();
     run.begin_statement();
     if (run.needs_function_snapshot()) co_await acquire_function_snapshot(session, *compiled.plan);
     if (run.fixes_transaction_snapshot()) co_await transaction.acquire_snapshot({}, {});

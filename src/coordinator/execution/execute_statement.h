@@ -49,6 +49,9 @@ Task<QueryProgress> execute_statement(SessionContext& session, StatementCompiler
 // of the portal's statement.
 void decode_enum_parameters(const SessionContext& session, Portal& portal);
 
+// Whether `plan` or one of its WITH queries writes rows.
+bool is_modifying_plan(const StatementPlan& plan);
+
 // Returns "SELECT", "INSERT", "UPDATE", "DELETE" or "COPY".
 std::string_view format_command(CommandKind command);
 

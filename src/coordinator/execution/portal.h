@@ -56,8 +56,13 @@ struct Portal {
   std::unique_ptr<StatementExecution> execution;
   // For a query that reads or locks rows after other statements have run: what it saw at its start.
   std::optional<StatementSnapshot> snapshot = std::nullopt;
-  // For EXECUTE: what its arguments have seen, which the first attempt sees too.
+  // For EXECUTE: what its arguments have seen, which the first attempt sees too. All
+  // attempts do if the arguments can have written.
   std::optional<StatementSnapshot> argument_snapshot = std::nullopt;
+  bool has_argument_effects = false;
+  // For EXECUTE of a modification: SessionContext::unfinished_command_id after its arguments.
+  // Unless that is 0, the modification continues that command, and so has only one attempt.
+  uint32_t continued_command_id = 0;
   // Set if `snapshot` was acquired before the start: the session's settings at that time.
   std::unique_ptr<BindingSettings> binding_settings{};
   // Set for a plan with session calls once other statements can run before its end.

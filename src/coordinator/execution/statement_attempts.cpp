@@ -49,7 +49,7 @@ bool StatementAttempts::is_retryable(const SqlError& error) const {
       speculation.has_increments() && plan && plan->has_user_calls)
     return false;
   if (error.cause == ErrorCause::kChangedRow)
-    return !portal_.snapshot && !speculation.has_increments();
+    return !portal_.snapshot && !portal_.argument_snapshot && !speculation.has_increments();
   if (error.sqlstate == SqlState::kDeadlockDetected) return !session_.statement->is_within_plan;
   return error.sqlstate == SqlState::kStalePlan;
 }

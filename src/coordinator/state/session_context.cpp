@@ -34,7 +34,8 @@ BindingContext SessionContext::create_binding_context(
           .relation_uses = relation_uses,
           .transition_tables = statement->transition_tables != nullptr
                                    ? statement->transition_tables->get_descriptors()
-                                   : std::span<const DescriptorPtr>()};
+                                   : std::span<const DescriptorPtr>(),
+          .unreadable_index_ids = catalog.get_unreadable_index_ids()};
 }
 
 Task<Value> SessionContext::call_function(const SessionFunction& function,

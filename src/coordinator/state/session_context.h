@@ -64,6 +64,9 @@ struct SessionContext final : SessionServices {
   // Counts the commands and notices of routines, and their writes and row locks outside a locking
   // plan.
   uint64_t routine_effect_count = 0;
+  // The id of the transaction's last command if that is a write of an SQL function, or else 0 or an
+  // earlier id. PostgreSQL makes such a write visible only when a routine starts another command.
+  uint32_t unfinished_command_id = 0;
   // All calls share these two, so that a recursion of short calls yields too.
   uint32_t routine_step_count = 0;
   TimeSlice routine_time_slice{loop.event_loop};

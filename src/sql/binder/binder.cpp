@@ -73,6 +73,7 @@ BoundStatement bind_statement(const ast::Statement& statement, const BindingCont
   const auto bind_with_markers = [&](bool adds_presence_markers) {
     StatementState state(context, declared_parameter_types, allows_undeclared_parameters);
     state.adds_presence_markers = adds_presence_markers;
+    state.builder.track_domain_calls();
     BoundStatement bound = bind_command(state, statement, nullptr);
     if (!state.early_subquery_accesses ||
         !depends_on_calls(*state.early_subquery_accesses, state.session_accesses)) {
@@ -80,6 +81,7 @@ BoundStatement bind_statement(const ast::Statement& statement, const BindingCont
     }
     StatementState second_state(context, declared_parameter_types, allows_undeclared_parameters);
     second_state.adds_presence_markers = adds_presence_markers;
+    second_state.builder.track_domain_calls();
     second_state.statement_accesses = state.session_accesses;
     return finish_statement(second_state, bind_command(second_state, statement, nullptr));
   };

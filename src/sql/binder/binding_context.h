@@ -60,6 +60,8 @@ struct BindingContext {
   bool is_restore = false;
   // Those of the running trigger. They hide tables, and are read like `virtual_tables`.
   std::span<const std::shared_ptr<const RelationDescriptor>> transition_tables{};
+  // The indexes whose entries are newer than the transaction's snapshot. Only writes use them.
+  std::span<const RelationId> unreadable_index_ids{};
 };
 
 }  // namespace tessera

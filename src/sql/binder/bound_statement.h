@@ -93,8 +93,8 @@ struct BoundSelect {
   bool has_ties = false;
   // The planner sets it if `source` has the order of this many leading keys of `order_by`.
   uint32_t presorted_key_count = 0;
-  // The planner sets it if `source` has the order that `grouping`, the only window or DISTINCT
-  // needs, and must be read no further than their next row requires.
+  // The planner sets it if `source` has the order that `grouping`, the windows and DISTINCT
+  // need, and must be read no further than their next row requires.
   bool streams_sorted_source = false;
 
   [[nodiscard]] bool needs_sort() const { return presorted_key_count < order_by.size(); }

@@ -1,6 +1,7 @@
 // Conversions to domains and composite types.
 
 #include "sql/binder/domains.h"
+#include "sql/binder/relation_uses.h"
 #include "sql/binder/stored_calls.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/functions/internal_functions.h"
@@ -186,11 +187,22 @@ ExpressionPtr ExpressionBuilder::check_domain(ExpressionPtr value, TypeId domain
     const ExpressionPtr body = check_domain(element, get_element_type(domain));
     return body == element ? value : build_let(ExpressionKind::kMapArray, type, value, body);
   }
-  if (!domain_tests_.contains(domain))
-    domain_tests_.emplace(domain, bind_domain_tests(get_domain_definition(domain)));
-  const ExpressionPtr tests = domain_tests_[domain];
-  if (tests) record_domain_calls(context_, domain);
-  return tests ? build_let(ExpressionKind::kLet, type, value, tests) : value;
+  // The test of a constant can run during planning, and then leaves no trace in the plan.
+  const bool has_column = value->contains_kind(ExpressionKind::kColumn);
+  const std::pair key(domain, has_column);
+  std::vector<RelationUse>* const uses = context_.relation_uses;
+  const size_t first_use_index = uses != nullptr ? uses->size() : 0;
+  if (!domain_tests_.contains(key))
+    domain_tests_.emplace(key, bind_domain_tests(get_domain_definition(domain)));
+  const ExpressionPtr tests = domain_tests_[key];
+  if (!tests) return value;
+  record_domain_calls(context_, domain);
+  if (uses != nullptr && has_column && tracks_domain_calls_) {
+    const Expression& first_rejection = *tests->children[1];
+    for (RelationUse& use : std::span(*uses).subspan(first_use_index))
+      use.call_leaf = first_rejection.children.back();
+  }
+  return build_let(ExpressionKind::kLet, type, value, tests);
 }
 
 ExpressionPtr ExpressionBuilder::bind_domain_tests(const DomainDefinition& domain) {

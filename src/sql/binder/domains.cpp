@@ -1,5 +1,6 @@
 #include "sql/binder/domains.h"
 
+#include "sql/binder/collation.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/plan/stored_text.h"
 
@@ -9,8 +10,11 @@ RelationDescriptor make_domain_table(const DomainDefinition& domain) {
   RelationDescriptor table;
   table.kind = RelationKind::kType;
   table.name = "value";
+  // As in PostgreSQL, VALUE has the collation of the base type, not the domain's own COLLATE.
+  DataType type = domain.base_type;
+  type.collation = apply_type_collation(resolve_domain(type.get_declared_type())).collation;
   table.columns = {
-      {.name = "value", .type = domain.base_type, .default_expression = domain.default_expression}};
+      {.name = "value", .type = type, .default_expression = domain.default_expression}};
   for (const DomainCheck& check : domain.checks)
     table.check_constraints.push_back({check.name, check.expression});
   for (const TypeId type : domain.expression_types) add_named_type_reference(type, table);

@@ -67,6 +67,9 @@ class ExpressionBuilder {
                                  std::string_view description = "expression");
   // Tests all constraints of the type of `value`, which an input function has produced.
   ExpressionPtr check_input(ExpressionPtr value);
+  // Sets RelationUse::call_leaf for later domain checks. Only the builder of a statement may,
+  // because the plan can have other copies of the expressions of any other builder.
+  void track_domain_calls() { tracks_domain_calls_ = true; }
   // Gives an operand of type kUnknown the type text.
   ExpressionPtr resolve_unknown(ExpressionPtr operand);
   // Coerces `operands` to their common type, and returns it.
@@ -130,7 +133,8 @@ class ExpressionBuilder {
   absl::flat_hash_map<uint32_t, int> text_parameter_counts_;
   // The arguments of build_row_constructor, by its result.
   absl::flat_hash_map<ExpressionPtr, ExpressionList> row_constructors_;
-  absl::flat_hash_map<TypeId, ExpressionPtr> domain_tests_;
+  // By domain, and by whether the tested value has a column.
+  absl::flat_hash_map<std::pair<TypeId, bool>, ExpressionPtr> domain_tests_;
   bool allows_undeclared_parameters_;
   // The positions of the string literals, and of the parameter references that have no type yet.
   absl::flat_hash_map<ExpressionPtr, int> untyped_leaves_;
@@ -138,6 +142,7 @@ class ExpressionBuilder {
   absl::btree_map<int, TypeId> catalog_literals_;
   int conditional_depth_ = 0;
   bool has_field_selection_ = false;
+  bool tracks_domain_calls_ = false;
   size_t repeated_node_count_ = 0;
   // Raised last, because PostgreSQL folds constants after it has checked the whole statement.
   std::optional<SqlError> folding_error_;

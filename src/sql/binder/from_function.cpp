@@ -5,6 +5,7 @@
 #include "sql/binder/select_binder.h"
 #include "sql/binder/select_list.h"
 #include "sql/binder/view_binder.h"
+#include "types/type_dependencies.h"
 
 // Function calls in FROM.
 namespace tessera {
@@ -80,8 +81,9 @@ BoundSource FromClause::bind_function(const ast::Expression& call, const ast::Fr
     defined_fields.push_back(
         {item.column_aliases[defined_fields.size()], bind_query_type(state_, type)});
   }
-  const TypeId record_type =
-      defined_fields.empty() ? TypeId::kRecord : intern_record_type(defined_fields);
+  const TypeId record_type = defined_fields.empty()
+                                 ? TypeId::kRecord
+                                 : remove_field_domains(intern_record_type(defined_fields));
   ExpressionBinder binder(
       state_, lateral_scope,
       {.name = kFromFunctionClause, .set_returning_calls = &calls, .record_type = record_type});
@@ -90,7 +92,7 @@ BoundSource FromClause::bind_function(const ast::Expression& call, const ast::Fr
                                                  : split_unnest(call);
   ExpressionList values =
       parts.empty() ? ExpressionList{binder.bind_expression(call)} : binder.bind_expressions(parts);
-  if (record_type != TypeId::kRecord && values[0]->type.id != record_type) {
+  if (record_type != TypeId::kRecord && remove_field_domains(values[0]->type.id) != record_type) {
     if (is_record_type(values[0]->type.id)) {
       throw SqlError(
           SqlState::kFeatureNotSupported,

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 
 #include "catalog/relation_descriptor.h"
 #include "sql/parser/ast.h"
@@ -9,6 +10,7 @@
 // Records in BindingContext::relation_uses which privileges a statement needs.
 namespace tessera {
 
+struct Expression;
 struct StatementState;
 
 // One use of a relation. The descriptors are those of the BindingContext.
@@ -24,10 +26,14 @@ struct RelationUse {
   const ast::TableName* syntax = nullptr;
   // For the source of a modified view: that view's `column_reads`. Without one, no row is read.
   std::shared_ptr<const std::deque<bool>> view_column_reads = nullptr;
-  // The use is in a WITH query without references, which is not planned and needs no privilege.
+  // The use is in a WITH query without references or in an unread column, which is not planned and
+  // needs no privilege.
   bool is_unread = false;
   // With kExecutePrivilege; see stored_calls.h.
   uint32_t function_oid = 0;
+  // If set, a leaf of the expression that calls the function. Rewritten expressions share their
+  // leaves, so it expires only if the planner removes the call.
+  std::optional<std::weak_ptr<const Expression>> call_leaf{};
 };
 
 void record_relation_read(StatementState& state, const ast::TableName& name,

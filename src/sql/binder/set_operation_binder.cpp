@@ -2,6 +2,7 @@
 
 #include "sql/binder/select_binder.h"
 #include "sql/binder/with_binder.h"
+#include "types/type_dependencies.h"
 
 namespace tessera {
 namespace {
@@ -47,6 +48,7 @@ void start_recursive_term(StatementState& state, CommonTableName& name,
                           std::vector<ResultColumn> columns) {
   for (ResultColumn& column : columns) {
     if (column.type.id == TypeId::kUnknown) column.type = TypeId::kText;
+    column.type.id = remove_field_domains(column.type.id);
   }
   set_common_table_columns(name, std::move(columns));
   name.state = CommonTableName::State::kInRecursiveTerm;
@@ -95,7 +97,8 @@ void validate_recursion(const CommonTableName& name, const ast::SelectStatement&
                    "aggregate functions are not allowed in a recursive query's recursive term");
   }
   for (size_t index = 0; index < columns.size(); ++index) {
-    if (columns[index].type == name.columns[index].type) continue;
+    const DataType type = columns[index].type;
+    if (DataType(remove_field_domains(type.id), type.typmod) == name.columns[index].type) continue;
     throw SqlError(SqlState::kDatatypeMismatch,
                    "recursive query \"{}\" column {} has type {} in non-recursive term but type {} "
                    "overall",

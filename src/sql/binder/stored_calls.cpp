@@ -80,6 +80,12 @@ void record_domain_calls(const BindingContext& context, TypeId domain) {
   if (context.relation_uses != nullptr) CallRecorder(context).add_type(domain);
 }
 
+void mark_removed_calls(const BindingContext& context) {
+  if (context.relation_uses == nullptr) return;
+  for (RelationUse& use : *context.relation_uses)
+    use.is_unread |= use.call_leaf && use.call_leaf->expired();
+}
+
 void record_default_calls(const BindingContext& context, const RelationDescriptor& owner,
                           const ColumnDescriptor& column) {
   record_site_calls(context, owner,

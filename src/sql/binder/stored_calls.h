@@ -13,6 +13,9 @@ void record_site_calls(const BindingContext& context, const RelationDescriptor& 
                        const ExpressionSite& site);
 // For the checks of `domain` and of its base domains. It can be any type.
 void record_domain_calls(const BindingContext& context, TypeId domain);
+// Sets RelationUse::is_unread for the calls that the planner has removed. Only the plan must remain
+// of the statement's expressions.
+void mark_removed_calls(const BindingContext& context);
 // For the default or the generation expression of `column`, and for its domain.
 void record_default_calls(const BindingContext& context, const RelationDescriptor& owner,
                           const ColumnDescriptor& column);

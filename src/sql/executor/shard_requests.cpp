@@ -36,6 +36,28 @@ bool record_fragment(const Fragment& fragment, ExecutionContext& context) {
   return false;
 }
 
+Task<> check_fragment_versions(const Fragment& fragment, ExecutionContext& context) {
+  const RelationDescriptor& relation = *fragment.relation;
+  context.allows_whole_statement = false;
+  const std::unique_ptr<ShardStream> stream =
+      context.dispatcher->start_request({.program = fragment.program,
+                                         .shards = {{.shard_id = get_first_shard(relation)}},
+                                         .relation = relation.get_relation_version(),
+                                         .joined_relations = list_joined_versions(fragment)});
+  // A request without arguments has no results, so one read reaches its end.
+  std::string batch;
+  co_await stream->read_batch(batch);
+}
+
+void collect_fragments(const PlanNodePtr& node, std::vector<const Fragment*>& fragments) {
+  if (!node) return;
+  if (const auto* gather = std::get_if<GatherNode>(&node->operation))
+    return fragments.push_back(&gather->fragment);
+  if (const auto* gather = std::get_if<KeyedGatherNode>(&node->operation))
+    fragments.push_back(&gather->fragment);
+  for (const PlanNodePtr& input : node->inputs) collect_fragments(input, fragments);
+}
+
 }  // namespace
 
 std::unique_ptr<ShardStream> send_fragment(const PlanNode& node, const Fragment& fragment,
@@ -99,16 +121,19 @@ Task<> check_relation_versions(const PlanNode& node, ExecutionContext& context) 
     for (const PlanNodePtr& input : node.inputs) co_await check_relation_versions(*input, context);
     co_return;
   }
-  const RelationDescriptor& relation = *gather->fragment.relation;
-  context.allows_whole_statement = false;
-  const std::unique_ptr<ShardStream> stream = context.dispatcher->start_request(
-      {.program = gather->fragment.program,
-       .shards = {{.shard_id = get_first_shard(relation)}},
-       .relation = relation.get_relation_version(),
-       .joined_relations = list_joined_versions(gather->fragment)});
-  // A request without arguments has no results, so one read reaches its end.
-  std::string batch;
-  co_await stream->read_batch(batch);
+  co_await check_fragment_versions(gather->fragment, context);
+}
+
+Task<> check_unsent_fragments(ExecutionContext& context) {
+  const StatementPlan& plan = *context.plan;
+  std::vector<const Fragment*> fragments;
+  collect_fragments(plan.root, fragments);
+  for (const Subquery& subquery : plan.subqueries) collect_fragments(subquery.root, fragments);
+  for (const CtePlan& cte : plan.ctes) collect_fragments(cte.root, fragments);
+  for (const auto& [key, fragment] : plan.global_entry_fragments) fragments.push_back(&fragment);
+  for (const Fragment* fragment : fragments) {
+    if (!record_fragment(*fragment, context)) co_await check_fragment_versions(*fragment, context);
+  }
 }
 
 void ResultDecoder::start_batch(ExecutionContext& context) {

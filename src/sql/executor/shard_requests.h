@@ -28,6 +28,10 @@ Task<> acquire_statement_snapshot(std::span<const ShardId> shards, ExecutionCont
 // For a tree that will not be read: throws kStalePlan if one of its relations has changed.
 Task<> check_relation_versions(const PlanNode& node, ExecutionContext& context);
 
+// For a query that can be suspended: checks the relation versions of the fragments that it has not
+// sent, so that it survives online DDL before their first requests. Throws kStalePlan.
+Task<> check_unsent_fragments(ExecutionContext& context);
+
 // Decodes the result batches of a fragment.
 class ResultDecoder {
  public:

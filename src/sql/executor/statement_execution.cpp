@@ -74,16 +74,14 @@ class PlanExecution final : public StatementExecution {
       co_return false;
     }
     bool withholds_rows = false;
-    if (!root_) {
+    const bool is_first_read = !root_;
+    if (is_first_read) {
       context_.has_row_limit =
           max_row_count != kNoRowLimit &&
           ((excludes_suspension_ && !plan_->takes_locks) || can_suspend_plan(*plan_));
       if (plan_->has_stable_user_calls || plan_->has_triggers)
         co_await context_.services->prepare_function_snapshot(*plan_);
-      if (plan_->has_several_cursors ||
-          (context_.has_row_limit && !excludes_suspension_ && !plan_->takes_locks &&
-           has_requests_after_suspension(*plan_)))
-        co_await acquire_snapshot();
+      if (plan_->has_several_cursors || can_read_after_suspension()) co_await acquire_snapshot();
       if (!plan_->subqueries.empty()) {
         subqueries_ = std::make_unique<SubqueryRunner>(context_);
         context_.subplan_runner = subqueries_.get();
@@ -115,6 +113,8 @@ class PlanExecution final : public StatementExecution {
     do {
       is_complete_ = !co_await root_->read_batch(batch, std::min(max_row_count, kBatchRowCount));
     } while (!is_complete_ && batch.get_row_count() == 0);
+    if (is_first_read && !is_complete_ && can_read_after_suspension())
+      co_await check_unsent_fragments(context_);
     if (withholds_rows && !is_complete_ && !context_.has_sent_whole_statement) {
       // Most results have one batch, and need no buffer.
       RowBatch next_batch;
@@ -149,6 +149,11 @@ class PlanExecution final : public StatementExecution {
   ExecutionContext& get_context() { return context_; }
 
  private:
+  [[nodiscard]] bool can_read_after_suspension() const {
+    return context_.has_row_limit && !excludes_suspension_ && !plan_->takes_locks &&
+           has_requests_after_suspension(*plan_);
+  }
+
   [[nodiscard]] bool writes_global_entries() const {
     return std::ranges::any_of(plan_->global_entry_fragments,
                                [](const auto& entry) { return entry.second.takes_locks; });

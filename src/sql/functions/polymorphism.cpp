@@ -3,6 +3,7 @@
 #include "common/sql_error.h"
 #include "sql/functions/casts.h"
 #include "sql/functions/resolution.h"
+#include "types/type_dependencies.h"
 
 namespace tessera {
 namespace {
@@ -13,6 +14,7 @@ using enum TypeId;
 bool unify_exactly(TypeId type, TypeId& actual_type) {
   if (actual_type == kUnknown) actual_type = type;
   if (type == actual_type) return true;
+  actual_type = remove_field_domains(actual_type);
   return is_defined_type(type) && is_defined_type(actual_type) &&
          find_cast(type, actual_type, CastContext::kImplicit);
 }
@@ -27,7 +29,7 @@ bool unify_with_casts(TypeId type, TypeId& actual_type) {
 TypeId remove_type_name(TypeId record_type) {
   if (!is_composite_type(record_type)) return record_type;
   const std::span<const RecordField> fields = get_record_fields(record_type);
-  return intern_record_type({fields.begin(), fields.end()});
+  return remove_field_domains(intern_record_type({fields.begin(), fields.end()}));
 }
 
 // Records of different types are compared without the modifiers and constraints of either.

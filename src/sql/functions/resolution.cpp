@@ -8,6 +8,7 @@
 #include "sql/functions/polymorphism.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/unsupported_functions.h"
+#include "types/type_dependencies.h"
 
 // The steps are those of the chapter "Type Conversion" of PostgreSQL's manual.
 namespace tessera {
@@ -297,6 +298,7 @@ DataType select_common_type(std::span<const DataType> types, std::string_view co
   }
   if (common == kUnknown) return kText;
   for (const DataType& type : types) {
+    if (type.id != common && type.id != kUnknown) common = remove_field_domains(common);
     if (!can_cast_implicitly(type.id, common)) {
       if (is_record_type(common) && !is_composite_type(common))
         throw SqlError(SqlState::kFeatureNotSupported,

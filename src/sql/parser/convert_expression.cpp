@@ -48,7 +48,7 @@ void attach_variable(ast::Expression& column, std::span<const ListCell> fields,
   for (const ListCell& field : fields)
     names.emplace_back(IsA(field.ptr_value, String) ? get_string(field) : "*");
   const std::optional<VariableMatch> match = resolver(names);
-  if (!match) return;
+  if (!match || match->is_positional_only) return;
   if (column.kind == Kind::kStar) names.back().clear();
   ast::Expression value{.kind = Kind::kParameter,
                         .position = column.position,

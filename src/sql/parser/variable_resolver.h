@@ -17,6 +17,8 @@ struct VariableMatch {
   // This many names identify the variable. The remaining ones select fields.
   size_t name_count = 1;
   VariableConflict conflict = VariableConflict::kError;
+  // Only $1 refers to the variable, and the quoted identifier "$1" does not.
+  bool is_positional_only = false;
 };
 
 // Returns the variable with which a dotted name starts. The last name can be "*", and $1 is the

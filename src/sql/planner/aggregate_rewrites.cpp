@@ -6,6 +6,7 @@
 #include "sql/planner/join_graph.h"
 #include "sql/planner/keyed_scan.h"
 #include "sql/planner/restrictions.h"
+#include "sql/planner/row_demand.h"
 
 namespace tessera {
 namespace {
@@ -84,7 +85,11 @@ void limit_grouped_table(BoundSelect& select) {
 
 void split_extreme_values(BoundSelect& select) {
   const auto* table = std::get_if<BoundTable>(&select.source);
-  if (table == nullptr || select.where || !select.grouping || !select.grouping->group_keys.empty())
+  if (table == nullptr || !select.grouping || !select.grouping->group_keys.empty()) return;
+  // As in PostgreSQL, each aggregate makes its own calls, until its first row. HAVING would change
+  // their order.
+  if (select.where && (select.having || !has_effectful_call(select.where) ||
+                       select.where->contains_kind(ExpressionKind::kSubplan)))
     return;
   const std::vector<AggregateCall>& calls = select.grouping->aggregates;
   if (calls.size() < 2 || calls.size() > kMaxExtremeValueCount ||
@@ -96,6 +101,7 @@ void split_extreme_values(BoundSelect& select) {
   for (uint32_t index = 0; index < calls.size(); ++index) {
     auto query = std::make_unique<BoundSelect>(
         project_source(*table, {make_column(0, calls[index].function->result_type)}));
+    query->where = select.where;
     query->grouping = AggregateNode{.aggregates = {calls[index]}};
     BoundFromItem item{.source = std::move(query), .first_column = index, .column_count = 1};
     values = index == 0 ? std::move(item) : join_items(std::move(values), std::move(item));

@@ -73,7 +73,7 @@ bool has_index_for_order(const std::shared_ptr<const RelationDescriptor>& table,
   while (!keys.empty() && has_one_value(filter, *keys[0].expression)) keys = keys.subspan(1);
   return keys.empty() ||
          absl::c_any_of(bind_table_indexes(table, context), [&](const BoundIndex& index) {
-           return can_scan_index(index, filter) &&
+           return can_scan_index(index, filter, context) &&
                   find_scan_order(*table, index, filter, keys).key_count > 0;
          });
 }
@@ -85,7 +85,7 @@ size_t count_indexed_keys(const std::shared_ptr<const RelationDescriptor>& table
   if (absl::c_all_of(keys, is_fixed)) return keys.size();
   size_t key_count = 0;
   for (const BoundIndex& index : bind_table_indexes(table, context)) {
-    if (!can_scan_index(index, filter)) continue;
+    if (!can_scan_index(index, filter, context)) continue;
     const auto sorted_keys = keys.first(find_scan_order(*table, index, filter, keys).key_count);
     const auto end = absl::c_find_if_not(sorted_keys, [&](const SortKey& key) {
       return is_fixed(key) ||
@@ -96,9 +96,32 @@ size_t count_indexed_keys(const std::shared_ptr<const RelationDescriptor>& table
   return key_count;
 }
 
-bool can_scan_index(const BoundIndex& index, const ExpressionPtr& filter) {
+bool can_scan_index(const BoundIndex& index, const ExpressionPtr& filter,
+                    const BindingContext& context) {
   return index.descriptor.state == IndexState::kValid && !index.descriptor.has_outdated_entries &&
+         !absl::c_linear_search(context.unreadable_index_ids, index.descriptor.id) &&
          implies_predicate(filter, index.predicate);
+}
+
+bool has_only_calls_in_index_bounds(const Expression& condition,
+                                    const std::shared_ptr<const RelationDescriptor>& table,
+                                    const ExpressionPtr& filter, const BindingContext& context) {
+  const ExpressionList& operands = condition.children;
+  if (!condition.can_suspend()) return true;
+  if (condition.kind == ExpressionKind::kAnd || condition.kind == ExpressionKind::kOr) {
+    return absl::c_all_of(operands, [&](const ExpressionPtr& operand) {
+      return has_only_calls_in_index_bounds(*operand, table, filter, context);
+    });
+  }
+  const bool is_array_test = condition.kind == ExpressionKind::kArrayComparison;
+  const std::optional<size_t> side = is_array_test ? 0 : find_tested_operand(condition);
+  if (!side || (condition.function != nullptr && condition.function->name == "<>")) return false;
+  const Expression* column = find_plain_column(*operands[*side]);
+  const Expression& tested = column != nullptr ? *column : *operands[*side];
+  return absl::c_any_of(bind_table_indexes(table, context), [&](const BoundIndex& index) {
+    return can_scan_index(index, filter, context) &&
+           find_equal_expression(index.keys, tested) < index.keys.size();
+  });
 }
 
 }  // namespace tessera

@@ -157,32 +157,41 @@ void limit_extreme_value_source(BoundSelect& select, PlanningContext& context) {
   select.source = std::make_unique<BoundSelect>(std::move(first_row));
 }
 
-// Returns the keys, over the source's columns, in whose order the grouping, the only window or
-// DISTINCT of `select` can produce the result without a sort. Returns none if there are none.
-std::vector<SortKey> list_streaming_keys(const BoundSelect& select) {
-  std::vector<SortKey> keys = list_sort_keys(select);
-  const int operation_count = int{select.grouping.has_value()} + int{select.is_distinct} +
-                              static_cast<int>(select.windows.size());
-  if (operation_count != 1 || !select.distinct_on.empty() || !select.set_returning_calls.empty())
-    return {};
-  if (!select.windows.empty()) {
-    std::vector<SortKey> window_keys = list_sort_keys(select.windows[0]);
-    return is_key_prefix(keys, window_keys) ? window_keys : std::vector<SortKey>();
-  }
-  const ExpressionList& values = select.grouping ? select.grouping->group_keys : select.outputs;
-  if (select.grouping) {
-    if (!select.grouping->omitted_keys.empty()) return {};
-    for (SortKey& key : keys) {
-      const Expression& output = *key.expression;
-      if (output.kind != ExpressionKind::kColumn || output.index >= values.size()) return {};
-      key.expression = values[output.index];
-    }
-  }
+void append_missing_keys(const ExpressionList& values, std::vector<SortKey>& keys) {
   for (const ExpressionPtr& value : values) {
     if (absl::c_none_of(keys, [&](const SortKey& key) {
           return are_expressions_equal(*key.expression, *value);
         }))
       keys.push_back({.expression = value});
+  }
+}
+
+// Returns the keys, over the source's columns, in whose order the grouping, the windows and
+// DISTINCT of `select` can produce the result without a sort. Returns none if there are none.
+std::vector<SortKey> list_streaming_keys(const BoundSelect& select) {
+  if (!select.distinct_on.empty() || !select.set_returning_calls.empty()) return {};
+  std::vector<SortKey> keys = list_sort_keys(select);
+  if (select.is_distinct) append_missing_keys(select.outputs, keys);
+  const std::optional<AggregateNode>& grouping = select.grouping;
+  if (grouping) {
+    if (!grouping->omitted_keys.empty()) return {};
+    for (uint32_t index = 0; index < grouping->group_keys.size(); ++index)
+      append_missing_keys({make_column(index, grouping->group_keys[index]->type)}, keys);
+  }
+  for (const WindowNode& window : select.windows) {
+    std::vector<SortKey> window_keys = list_sort_keys(window);
+    if (is_key_prefix(window_keys, keys)) continue;
+    // PostgreSQL does not adapt the order of the groups to a window.
+    if (grouping || !is_key_prefix(keys, window_keys)) return {};
+    keys = std::move(window_keys);
+  }
+  for (SortKey& key : keys) {
+    const Expression& output = *key.expression;
+    if (output.contains_kind(ExpressionKind::kWindowCall)) return {};
+    if (!grouping) continue;
+    if (output.kind != ExpressionKind::kColumn || output.index >= grouping->group_keys.size())
+      return {};
+    key.expression = grouping->group_keys[output.index];
   }
   return keys;
 }

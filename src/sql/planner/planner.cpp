@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "sql/binder/binder.h"
+#include "sql/binder/stored_calls.h"
 #include "sql/binder/table_definition.h"
 #include "sql/fragment/plan_finalizer.h"
 #include "sql/plan/plan_traversal.h"
@@ -277,6 +278,7 @@ std::shared_ptr<const StatementPlan> plan_bound_statement(
                           .variable_count = statement.variable_count,
                           .work_table_count = statement.work_table_count};
   context.session_accesses = std::move(statement.session_accesses);
+  context.can_be_suspended = demand != RowDemand::kAllRows;
   // A broadcast is computed before the statement's first set_config.
   context.allows_broadcasts = allows_broadcasts && !context.session_accesses.changes_format();
   context.cte_uses.resize(context.ctes.size());
@@ -353,6 +355,7 @@ PlannedStatement plan_statement(const ast::Statement& statement, const BindingCo
                                : RowDemand::kAllRows;
   auto plan = plan_bound_statement(std::move(bound), context, bind_syntax,
                                    /*allows_broadcasts=*/true, demand);
+  mark_removed_calls(context);
   return {attach_type_references(std::move(plan), record_types), is_cacheable, max_row_count};
 }
 

@@ -58,6 +58,8 @@ struct PlanningContext {
   SessionAccesses session_accesses{};
   // A trigger of one modification can run between two RETURNING rows of another one.
   bool has_trigger_between_rows = false;
+  // Other statements can change the role or a setting between two rows of the result.
+  bool can_be_suspended = false;
 
   uint32_t add_key_set() { return subqueries.size() + key_set_count++; }
 };

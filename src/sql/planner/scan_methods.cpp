@@ -55,7 +55,7 @@ ScanMethods::ScanMethods(std::shared_ptr<const RelationDescriptor> table, Expres
   }
   if (table_->primary_key.empty()) methods_.emplace_back();
   for (BoundIndex& index : bind_table_indexes(table_, estimator.get_context())) {
-    if (!can_scan_index(index, filter_)) continue;
+    if (!can_scan_index(index, filter_, estimator.get_context())) continue;
     const ScanOrder scan_order = find_scan_order(*table_, index, filter_, order.keys);
     Method& method = methods_.emplace_back();
     for (const ExpressionPtr& key : index.keys) method.keys.push_back(make_key(*key));

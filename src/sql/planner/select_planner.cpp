@@ -6,6 +6,7 @@
 #include "sql/planner/aggregate_rewrites.h"
 #include "sql/planner/correlated_lookups.h"
 #include "sql/planner/disjunctions.h"
+#include "sql/planner/index_order.h"
 #include "sql/planner/join_locking.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/limit_pushdown.h"
@@ -31,17 +32,19 @@ constexpr uint32_t kMinCursorPageRowCount = 128;
   throw SqlError(SqlState::kFeatureNotSupported, "FOR UPDATE with {} is not supported", construct);
 }
 
-// Removes the conjuncts that need the coordinator from `condition`, which can become null, and
-// returns their conjunction or null.
-ExpressionPtr split_coordinator_conjuncts(ExpressionPtr& condition) {
-  if (condition == nullptr || !needs_coordinator(*condition)) return nullptr;
+// Removes the conjuncts that `needs_rows` selects from `condition`, which can become null, and
+// returns their conjunction or null. Only a conjunct that can suspend is a candidate.
+ExpressionPtr split_coordinator_conjuncts(ExpressionPtr& condition,
+                                          absl::FunctionRef<bool(const Expression&)> needs_rows) {
+  if (condition == nullptr || !condition->can_suspend()) return nullptr;
   ExpressionList conjuncts;
   append_conjuncts(condition, conjuncts);
   ExpressionList worker_conjuncts;
   ExpressionList coordinator_conjuncts;
   for (const ExpressionPtr& conjunct : conjuncts) {
-    (needs_coordinator(*conjunct) ? coordinator_conjuncts : worker_conjuncts).push_back(conjunct);
+    (needs_rows(*conjunct) ? coordinator_conjuncts : worker_conjuncts).push_back(conjunct);
   }
+  if (coordinator_conjuncts.empty()) return nullptr;
   condition = make_conjunction(std::move(worker_conjuncts));
   return make_conjunction(std::move(coordinator_conjuncts));
 }
@@ -107,7 +110,7 @@ class SelectPlanner {
 
   // The result can still be on the workers, unless the query has an order that they cannot keep.
   Pipeline plan_clauses(bool is_root) {
-    if (select_.where) pipeline_.filter_rows(select_.where, list_source_uses(select_));
+    if (select_.where) plan_where();
     if (one_time_filter_)
       add_one_time_filter(one_time_filter_, list_source_uses(select_), pipeline_);
     if (select_.grouping) plan_grouping(*select_.grouping);
@@ -162,8 +165,16 @@ class SelectPlanner {
     if (is_join || has_subquery_test(select.where, context))
       return plan_query_joins(select, list_source_uses(select), context, demand);
     if (auto* table = std::get_if<BoundTable>(&select.source)) {
-      ExpressionPtr filter = std::move(select.where);
-      select.where = split_coordinator_conjuncts(filter);
+      ExpressionPtr filter = select.where;
+      // Workers get the result of a call without columns once, but a later FETCH can have another.
+      const bool repeats_calls =
+          context.can_be_suspended && source_demand != RowDemand::kAllRows && !select.lock_policy;
+      select.where = split_coordinator_conjuncts(filter, [&](const Expression& conjunct) {
+        return needs_coordinator(conjunct) ||
+               (repeats_calls && !conjunct.is_row_independent() &&
+                !has_only_calls_in_index_bounds(conjunct, table->relation, select.where,
+                                                context.estimator.get_context()));
+      });
       if (select.lock_policy && select.where)
         throw_unsupported_locking("a session function in WHERE");
       return Pipeline(build_scan(std::move(table->relation), std::move(filter)));
@@ -225,6 +236,17 @@ class SelectPlanner {
   [[nodiscard]] bool has_limit() const { return select_.limit || select_.offset; }
   [[nodiscard]] bool must_read_on_demand() const {
     return has_side_effects_ && derive_source_demand(select_, demand_) != RowDemand::kAllRows;
+  }
+
+  void plan_where() {
+    ExpressionUses uses = list_source_uses(select_);
+    if (context_.can_be_suspended && select_.where->can_suspend() &&
+        derive_source_demand(select_, demand_) != RowDemand::kAllRows && !select_.lock_policy) {
+      uses.push_back(&select_.where);
+      pipeline_.gather_columns(uses);
+      uses.pop_back();
+    }
+    pipeline_.filter_rows(select_.where, std::move(uses));
   }
 
   void plan_grouping(AggregateNode& grouping) {

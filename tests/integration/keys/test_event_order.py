@@ -1,7 +1,5 @@
 """Triggers, functions and key checks see the rows and index entries that PostgreSQL shows them."""
 
-from harness.promises import known_bug
-
 
 def test_deferred_trigger_commits_violations(check_sql_case):
     """CON-1, CON-3: COMMIT also runs the events that its deferred triggers add."""
@@ -138,7 +136,6 @@ def test_deleted_rows_with_same_missing_key_fail(check_sql_case):
     check_sql_case()
 
 
-@known_bug
 def test_repaired_rows_with_same_missing_key_fail(check_sql_case):
     """CON-3: the check of a key skips a row that an earlier trigger has repaired or deleted."""
     check_sql_case()

@@ -3,7 +3,7 @@
 import pytest
 
 from harness.concurrency import wait_until
-from harness.promises import check_equal, known_bug
+from harness.promises import check_equal
 from harness.statements import fetch_value, get_sqlstate
 
 FUNCTION = ("CREATE OR REPLACE FUNCTION get_bucket(int) RETURNS int LANGUAGE sql IMMUTABLE"
@@ -37,8 +37,24 @@ def test_single_statement_rebuilds_unique_index(database):
     check_equal(get_sqlstate(connection, "INSERT INTO items VALUES (2, 1)"), "23505")
 
 
-@known_bug
-def test_block_replaces_function_of_unique_index(database):
-    connection = database.open_connection()
-    connection.execute(f"{SCHEMA}; CREATE UNIQUE INDEX ON items (get_bucket(value))")
-    check_equal(get_sqlstate(connection, f"BEGIN; {FUNCTION.format(10)}; COMMIT"), "00000")
+@pytest.mark.parametrize("level", ["REPEATABLE READ", "SERIALIZABLE"])
+@pytest.mark.parametrize("is_distributed", [False, True])
+def test_block_replaces_function_of_unique_index(database, level, is_distributed):
+    connection, writer = database.open_connection(), database.open_connection()
+    connection.execute(SCHEMA)
+    if is_distributed:
+        writer.execute("SELECT create_distributed_table('items', 'id')")
+    connection.execute("CREATE UNIQUE INDEX ON items (get_bucket(value))")
+    connection.execute(f"BEGIN ISOLATION LEVEL {level}; SELECT 1")
+    writer.execute("UPDATE items SET value = 2; INSERT INTO items VALUES (2, 3)")
+    check_equal(get_sqlstate(connection, FUNCTION.format(10)), "00000")
+    # Reads keep the snapshot, and keys conflict with the latest rows.
+    if level == "REPEATABLE READ":
+        query = "SELECT array_agg(id) FROM items WHERE get_bucket(value) = 11"
+        check_equal(fetch_value(connection, query), [1])
+        connection.execute("SAVEPOINT insertion")
+        check_equal(get_sqlstate(connection, "INSERT INTO items VALUES (3, 3)"), "23505")
+        connection.execute("ROLLBACK TO insertion")
+    check_equal(get_sqlstate(connection, "INSERT INTO items VALUES (3, 1); COMMIT"), "00000")
+    check_equal(get_sqlstate(writer, "SELECT tessera_check_indexes('items')"), "00000")
+    check_equal(fetch_value(connection, "SELECT id FROM items WHERE get_bucket(value) = 13"), 2)

@@ -3,7 +3,7 @@
 import pytest
 
 from harness.promises import check_equal, known_bug
-from harness.statements import try_statement
+from harness.statements import run_statement, try_statement
 from harness.wire_client import (
     SYNC, SqlError, encode_bind, encode_execute, encode_message, encode_parse, encode_query,
     extract_rows,
@@ -143,7 +143,6 @@ def test_ordered_cursor_survives_concurrent_index_drop(database):
     check_equal(try_statement(reader, "MOVE ALL FROM codes"), None)
 
 
-@known_bug
 def test_cursor_with_calls_reads_table_after_own_ddl(database):
     """ISO-5: a later FETCH can be the first to read a table that has got a trigger."""
     connection = database.open_connection()
@@ -154,3 +153,21 @@ def test_cursor_with_calls_reads_table_after_own_ddl(database):
         FETCH names;
         CREATE TRIGGER skip AFTER INSERT ON events EXECUTE FUNCTION skip()""")
     check_equal(try_statement(connection, "FETCH names"), None)
+
+
+@pytest.mark.parametrize("query", [
+    "SELECT id FROM events",
+    "SELECT id FROM events WHERE code = 1",
+    "SELECT (SELECT id FROM events WHERE id = n) FROM generate_series(1, 1) n",
+    "SELECT events.id FROM generate_series(1, 1) n JOIN events ON code = n",
+])
+def test_cursor_with_calls_reads_table_after_online_ddl(database, query):
+    """ISO-5: a later FETCH can be the first to read a table that another session has indexed."""
+    reader, migration = database.open_connection(), database.open_connection()
+    reader.execute("""CREATE TABLE events (id int PRIMARY KEY, code int UNIQUE, note text);
+        SELECT create_distributed_table('events', 'id'); INSERT INTO events VALUES (1, 1)""")
+    reader.execute(f"""BEGIN;
+        DECLARE ids CURSOR FOR SELECT length(current_user) UNION ALL {query}; FETCH ids""")
+    migration.execute("CREATE INDEX ON events (note)")
+    migration.execute("INSERT INTO events VALUES (2, 2)")
+    check_equal(run_statement(reader, "FETCH ALL ids"), [(1,)])

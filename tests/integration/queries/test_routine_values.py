@@ -1,6 +1,6 @@
 """The domains and collations of the values in routines."""
 
-from harness.promises import check_equal, check_promise, known_bug
+from harness.promises import check_equal, known_bug
 
 
 def test_routine_values_keep_domain(check_sql_case):
@@ -48,34 +48,37 @@ def test_copied_type_keeps_own_collation(check_sql_case):
     check_sql_case()
 
 
-@known_bug
-def test_copied_record_loses_domain(database):
-    output = database.run_script("""
-        CREATE DOMAIN cents AS int CHECK (VALUE >= 0);
-        DO $$ DECLARE original record; copy record;
-        BEGIN SELECT 1::cents AS amount INTO original; copy := original; copy.amount := -1; END $$
-        """, check=False)
-    check_promise("violates check constraint" in output, f"the assignment gave {output!r}")
+def test_copied_record_loses_domain(check_sql_case):
+    """TYPE-1: the fields of an anonymous record keep their domains wherever it is copied."""
+    check_sql_case()
 
 
-@known_bug
-def test_cursor_keeps_setting_of_first_fetch_in_condition(database):
-    output = database.run_script("""
-        CREATE TABLE items AS SELECT generate_series(1, 3) AS id;
-        BEGIN; SET app.tenant = 1;
-        DECLARE ids CURSOR FOR SELECT 'row' FROM items
-            WHERE id >= current_setting('app.tenant')::int;
-        FETCH ids; SET app.tenant = 4; FETCH ALL ids; COMMIT""")
-    check_equal(output.split(), ["row"])
+def test_cursor_keeps_setting_of_first_fetch_in_condition(check_sql_case):
+    """ISO-5: a call without columns in WHERE has the settings of the FETCH that reads the row."""
+    check_sql_case()
 
 
-@known_bug
+def test_row_variable_follows_type_name(check_sql_case):
+    """DO-1: after DDL on the type of a row variable, its declaration is resolved again."""
+    check_sql_case()
+
+
 def test_domain_check_call_takes_domain_collation(check_sql_case):
     """TYPE-1: VALUE has the collation of the base type, and a call inherits that one."""
     check_sql_case()
 
 
-@known_bug
 def test_dynamic_query_reads_column_as_parameter(check_sql_case):
     """DO-1: a column with a name such as "$1" is no parameter of USING."""
     check_sql_case()
+
+
+@known_bug
+def test_locking_cursor_keeps_setting_of_first_fetch(database):
+    output = database.run_script("""
+        CREATE TABLE items AS SELECT generate_series(1, 3) AS id;
+        BEGIN; SET app.tenant = 1;
+        DECLARE ids CURSOR FOR SELECT 'row' FROM items
+            WHERE id >= current_setting('app.tenant')::int FOR UPDATE;
+        FETCH ids; SET app.tenant = 4; FETCH ALL ids; COMMIT""")
+    check_equal(output.split(), ["row"])

@@ -29,3 +29,8 @@ def test_returning_reads_setting_of_other_joined_row(check_sql_case):
 def test_set_config_refuses_deferred_subqueries(check_sql_case):
     """SQL-1: beside set_config of TimeZone, ON CONFLICT and GROUP BY accept any subquery."""
     check_sql_case()
+
+
+def test_calls_stop_below_combined_clauses(check_sql_case):
+    """SQL-1: an index order ends the calls in WHERE below several extremes, windows or DISTINCT."""
+    check_sql_case()

@@ -1,6 +1,6 @@
 """Privileges that one session can compare with those of PostgreSQL."""
 
-from harness.promises import check_equal, known_bug
+from harness.promises import check_equal
 
 
 def test_cascade_ignores_owner_privileges(check_sql_case):
@@ -71,7 +71,6 @@ def test_unevaluated_domain_check_needs_execute(check_sql_case):
     check_sql_case()
 
 
-@known_bug
 def test_unread_domain_cast_needs_execute(check_sql_case):
     """SEC-4: PostgreSQL needs no EXECUTE for the domain cast in an unread column of a view."""
     check_sql_case()

@@ -184,9 +184,7 @@ def test_rewrite_postpones_error_of_cursor(database):
     "statement",
     [
         "SELECT count(*)::int FROM report",
-        pytest.param(
-            "INSERT INTO report (id) SELECT count(*) FROM report RETURNING id", marks=known_bug
-        ),
+        "INSERT INTO report (id) SELECT count(*) FROM report RETURNING id",
     ],
     ids=["select", "insert"],
 )
@@ -197,3 +195,17 @@ def test_execute_ignores_writes_of_its_arguments(database, statement):
             'INSERT INTO report VALUES (1) RETURNING id';
         PREPARE count_rows(int) AS {statement}""")
     check_equal(fetch_value(connection, "EXECUTE count_rows(add_row())"), 0)
+
+
+def test_execute_follows_commands_of_its_arguments(check_sql_case):
+    """FN-5: a query sees no write of its arguments, and a modification the finished commands."""
+    check_sql_case()
+
+
+def test_executed_write_follows_lock_wait_of_arguments(database):
+    connection = database.open_connection()
+    connection.execute(SCHEMA + """ALTER FUNCTION read_balance VOLATILE;
+        PREPARE copy_balance(int) AS
+            INSERT INTO report SELECT id, balance FROM accounts WHERE id = 2 RETURNING total""")
+    statement = "EXECUTE copy_balance(read_balance(1))"
+    check_equal(run_beside_commit(database, lambda: fetch_value(connection, statement)), 130)

@@ -113,6 +113,11 @@ Task<> validate_columns(SessionContext& session, DescriptorPtr table,
   const std::string violation =
       condition.empty() ? "value IS NOT DISTINCT FROM NULL"
                         : fmt::format("({}) IS FALSE", expand_stored_text(domain_table, condition));
+  const DataType value_type = domain_table.columns[0].type;
+  const std::string_view collation = !is_collatable_type(value_type.id) ? ""
+                                     : has_ascii_letters(value_type.collation)
+                                         ? R"( COLLATE "C")"
+                                         : R"( COLLATE "default")";
   for (const ColumnDescriptor& column : table->columns) {
     if (!contains_type(column.type.get_declared_type(), domain.oid)) continue;
     TypeId ancestor = column.type.domain;
@@ -125,9 +130,10 @@ Task<> validate_columns(SessionContext& session, DescriptorPtr table,
                      table->name, column.name);
     }
     co_await lock_table_rows(session, *table, "validating the rows of");
-    const std::string query = fmt::format(
-        "SELECT FROM (SELECT {} AS value FROM {}.{}) AS source WHERE {} LIMIT 1",
-        format_name(column.name), format_name(table->schema), format_name(table->name), violation);
+    const std::string query =
+        fmt::format("SELECT FROM (SELECT {}{} AS value FROM {}.{}) AS source WHERE {} LIMIT 1",
+                    format_name(column.name), collation, format_name(table->schema),
+                    format_name(table->name), violation);
     std::vector<DescriptorPtr> entries = list_type_entries(domain_table);
     entries.push_back(table);
     const auto plan = co_await plan_definition_query(session, query, std::move(entries));

@@ -179,15 +179,20 @@ Task<> rebuild_changed_indexes(SessionContext& session, DescriptorPtr old_table,
                      index.name)
           .with_hint("Wait for the build. If it has failed, drop or reindex the index.");
     }
-    if (session.statement->depth == 0 && session.block != nullptr &&
-        session.block->has_single_statement())
-      session.transaction.lower_isolation_level();
-    if (!session.transaction.is_repeatable_read() || index.is_unique ||
-        session.catalog.has_created_relation(table->id)) {
+    const bool is_single_statement = session.statement->depth == 0 && session.block != nullptr &&
+                                     session.block->has_single_statement();
+    const bool has_old_snapshot = !is_single_statement &&
+                                  !session.catalog.has_created_relation(table->id) &&
+                                  session.settings.get_transaction_modes().isolation_level >=
+                                      ast::IsolationLevel::kRepeatableRead;
+    // The transaction's own writes need a unique index, so that one is built from the latest rows.
+    if (!has_old_snapshot || index.is_unique) {
+      if (is_single_statement || has_old_snapshot) session.transaction.lower_isolation_level();
       table = co_await rebuild_table_index(session, table, position);
+      if (has_old_snapshot) session.catalog.record_unreadable_index(table->indexes[position].id);
       continue;
     }
-    // The snapshot can lack rows, so upgrade_indexes builds it after the commit.
+    // upgrade_indexes builds it after the commit.
     RelationDescriptor changed = *table;
     changed.indexes[position].has_outdated_entries = true;
     table = co_await store_table_version(session, table, std::move(changed));

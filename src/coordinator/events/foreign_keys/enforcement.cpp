@@ -355,18 +355,29 @@ Task<> ForeignKeyEnforcer::run_check(const ReferenceChange& change) {
 
 Task<bool> ForeignKeyEnforcer::has_replaced_rows(const ReferenceChange& change,
                                                  std::span<const Row> values) {
-  if (replaced_values_ == nullptr || session_.catalog.has_changed_entry(*change.relation))
-    co_return false;
+  if (replaced_values_ == nullptr) co_return false;
+  const RelationDescriptor& table = *change.relation;
+  const std::vector<uint32_t> lookup_columns = list_row_lookup_columns(table, change.get_key());
+  if (session_.catalog.has_changed_entry(table)) {
+    // DDL after the write can have replaced the storage or the columns that identify a row.
+    const DescriptorPtr current = co_await session_.catalog.find_object(table.oid);
+    if (!current || current->id != table.id ||
+        list_row_lookup_columns(*current, change.get_key()) != lookup_columns)
+      co_return false;
+  }
   if (const uint32_t command_id = replaced_values_->command_id; command_id != 0) {
     KeyStatements statements = create_statements(session_, change);
     if (!co_await statements.has_unchanged_row(values, command_id)) co_return true;
   }
-  if (replaced_values_->row_identity.empty()) co_return false;
+  if (replaced_values_->row.empty()) co_return false;
   std::vector<DataType> types;
-  for (const uint32_t index : list_row_lookup_columns(*change.relation))
-    types.push_back(change.relation->columns[index].type);
-  KeyStatements row_statements(session_, change.relation->oid, change.get_key(), std::move(types));
-  if (co_await row_statements.has_row(replaced_values_->row_identity)) co_return false;
+  Row lookup_values;
+  for (const uint32_t index : lookup_columns) {
+    types.push_back(table.columns[index].type);
+    lookup_values.push_back(replaced_values_->row[index]);
+  }
+  KeyStatements row_statements(session_, table.oid, change.get_key(), std::move(types));
+  if (co_await row_statements.has_row(lookup_values)) co_return false;
   const uint32_t first_command_id = replaced_values_->first_event_command_id;
   if (first_command_id == 0) co_return true;
   // An UPDATE can have changed the row's identity. If it keeps the value, it has no check here,

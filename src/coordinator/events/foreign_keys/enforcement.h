@@ -25,10 +25,9 @@ bool is_key_check(const ReferenceChange& change);
 struct ReplacedValues {
   // For deferred checks, the first command after their statements. Otherwise 0.
   uint32_t command_id = 0;
-  // If the checks are those of one row among several, its values for list_row_lookup_columns.
-  // Otherwise empty.
-  Row row_identity;
-  // For immediate checks with a `row_identity`, the first command of any trigger. Otherwise 0.
+  // If the checks are those of one row among several, its new values. Otherwise empty.
+  Row row;
+  // For immediate checks with a `row`, the first command of any trigger. Otherwise 0.
   uint32_t first_event_command_id = 0;
   // The values without a referenced row that only such rows can have. The caller checks them later.
   std::vector<ReferenceChange> changes;

@@ -67,9 +67,13 @@ Task<PreparedStatementPtr> compile_text(SessionContext& session, const std::stri
 
 }  // namespace
 
-std::vector<uint32_t> list_row_lookup_columns(const RelationDescriptor& table) {
-  if (!table.primary_key.empty()) return table.primary_key;
-  std::vector<uint32_t> columns;
+std::vector<uint32_t> list_row_lookup_columns(const RelationDescriptor& table,
+                                              const ForeignKey& key) {
+  std::vector<uint32_t> columns = table.primary_key;
+  if (!columns.empty()) {
+    columns.insert(columns.end(), key.columns.begin(), key.columns.end());
+    return columns;
+  }
   for (uint32_t index = 0; index < table.columns.size(); ++index) {
     if (!table.columns[index].is_dropped) columns.push_back(index);
   }
@@ -172,8 +176,8 @@ Task<bool> KeyStatements::has_unchanged_row(std::span<const Row> values, uint32_
   co_return !found.empty();
 }
 
-Task<bool> KeyStatements::has_row(const Row& row_identity) {
-  const std::vector<Row> rows = co_await run_statement(Kind::kFindRow, Form::kSingle, row_identity,
+Task<bool> KeyStatements::has_row(const Row& lookup_values) {
+  const std::vector<Row> rows = co_await run_statement(Kind::kFindRow, Form::kSingle, lookup_values,
                                                        IsolationLevel::kReadCommitted);
   co_return !rows.empty();
 }
@@ -343,12 +347,13 @@ std::string KeyStatements::format_statement(Kind kind, Form form) const {
   if (kind == Kind::kValidate) return format_validation();
   if (kind == Kind::kFindRow) {
     std::vector<std::string> conditions;
-    for (const uint32_t index : list_row_lookup_columns(*table_)) {
+    for (const uint32_t index : list_row_lookup_columns(*table_, key_)) {
       const std::string column = quote_column(*table_, index);
       const std::string operand = format_operand(conditions.size(), form);
-      // A column outside of a key can be NULL, and its type can lack an equality operator.
+      // A column outside of the primary key can be NULL, and its type can lack an equality
+      // operator.
       conditions.push_back(
-          table_->primary_key.empty()
+          conditions.size() >= table_->primary_key.size()
               ? fmt::format("{}::text IS NOT DISTINCT FROM {}::text", column, operand)
               : fmt::format("{} = {}", column, operand));
     }

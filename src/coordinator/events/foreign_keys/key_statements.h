@@ -15,8 +15,10 @@ class TargetLocks;
 struct PreparedStatement;
 struct SessionContext;
 
-// Returns the columns of the primary key, or all columns if `table` has none.
-std::vector<uint32_t> list_row_lookup_columns(const RelationDescriptor& table);
+// Returns the columns of the primary key and then those of `key`, or all columns if `table` has no
+// primary key.
+std::vector<uint32_t> list_row_lookup_columns(const RelationDescriptor& table,
+                                              const ForeignKey& key);
 
 // The ordinary SQL statements that enforce one foreign key. Each handles thousands of values, which
 // start with the key's columns.
@@ -43,7 +45,7 @@ class KeyStatements {
   // Whether a row that `command_id` or a later command has written has `value`.
   Task<bool> has_row_written_since(const Row& value, uint32_t command_id);
   // Whether the table has such a row. The `value_types` are those of list_row_lookup_columns.
-  Task<bool> has_row(const Row& row_identity);
+  Task<bool> has_row(const Row& lookup_values);
   // Runs CASCADE, SET NULL or SET DEFAULT. For an update, each value ends with the new columns.
   // With `has_old_snapshot`, throws 40001 if the action would miss a newer row.
   Task<> run_action(std::span<const Row> values, bool is_update, bool has_old_snapshot);

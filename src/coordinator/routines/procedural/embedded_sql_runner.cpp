@@ -64,7 +64,7 @@ std::optional<VariableMatch> resolve_dynamic_parameter(std::span<const std::stri
   int number = 0;
   if (!names[0].starts_with('$') || !absl::SimpleAtoi(names[0].substr(1), &number))
     return std::nullopt;
-  return VariableMatch{number, /*name_count=*/1};
+  return VariableMatch{.parameter_number = number, .is_positional_only = true};
 }
 
 ast::Expression make_parameter_syntax(size_t number) {
@@ -470,7 +470,8 @@ Task<uint64_t> EmbeddedSqlRunner::run_portal(Portal& portal, RowSink& sink, size
   // The statement can be compiled again while it runs, so its text needs another owner.
   const std::shared_ptr<const ParsedText> source = portal.statement->compiled->source;
   if (!routine_.syntax.is_sql && !is_expression) session_.statement->routine_sql = source->text;
-  const absl::Cleanup cleanup = [this] {
+  const absl::Cleanup cleanup = [this, is_expression] {
+    if (!routine_.syntax.is_sql && !is_expression) session_.unfinished_command_id = 0;
     session_.statement->routine_sql = {};
     end_statement();
   };
@@ -515,6 +516,11 @@ Task<uint64_t> EmbeddedSqlRunner::dispatch_portal(Portal& portal, RowSink& sink,
   }
   const QueryProgress progress = co_await execute_statement(session_, compiler_, portal, sink,
                                                             {.max_row_count = max_row_count});
+  if (routine_.syntax.is_sql && compiled->plan && is_modifying_plan(*compiled->plan) &&
+      !compiled->plan->has_triggers) {
+    session_.unfinished_command_id =
+        session_.transaction.get_distributed_transaction().get_statement_snapshot().command_id;
+  }
   co_return progress.row_count;
 }
 

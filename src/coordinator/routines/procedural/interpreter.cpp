@@ -143,7 +143,10 @@ Task<Interpreter::Jump> Interpreter::run_with_handlers(const Block& block) {
   std::unique_ptr<SqlError> failure;
   try {
     ++protected_block_count_;
-    const absl::Cleanup leave_block = [this] { --protected_block_count_; };
+    const absl::Cleanup leave_block = [this] {
+      --protected_block_count_;
+      session_.unfinished_command_id = 0;
+    };
     const Jump jump = co_await run_statements(block.body);
     savepoints.release_savepoint(savepoint_name);
     co_return jump;

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_join.h>
 
+#include "catalog/entry_types.h"
 #include "coordinator/execution/statement_compiler.h"
 #include "coordinator/schema/access_control/query_authorization.h"
 #include "coordinator/schema/catalog/parameter_types.h"
@@ -30,31 +31,38 @@ std::string format_type_query(const TypeReference& reference) {
                      format_dotted_name(names.first(names.size() - 1)));
 }
 
+// Whether all versions of `type` represent a value alike, so that a new one needs no conversion.
+bool has_fixed_representation(TypeId type) {
+  return is_enum_type(type) || (is_domain_type(type) && !contains_type(type, is_composite_type));
+}
+
 // Like replace_type_version, but also within anonymous records and their arrays.
-DataType replace_enum_version(DataType type, TypeId enum_type) {
-  if (find_named_type(type) != TypeId::kNone) return replace_type_version(type, enum_type);
-  if (!contains_type(type.id, is_enum_type)) return type;
+DataType replace_field_version(DataType type, TypeId new_version) {
+  if (find_named_type(type) != TypeId::kNone) return replace_type_version(type, new_version);
+  if (!contains_type(type.id, get_type_oid(new_version))) return type;
   if (is_array_type(type.id))
-    return get_array_type(replace_enum_version(get_element_type(type.id), enum_type).id);
+    return get_array_type(replace_field_version(get_element_type(type.id), new_version).id);
   const std::span<const RecordField> old_fields = get_record_fields(type.id);
   std::vector<RecordField> fields(old_fields.begin(), old_fields.end());
-  for (RecordField& field : fields) field.type = replace_enum_version(field.type, enum_type);
+  for (RecordField& field : fields) field.type = replace_field_version(field.type, new_version);
   return intern_record_type(std::move(fields));
 }
 
-std::vector<DataType> list_enum_types(TypeId type) {
-  std::vector<DataType> enum_types;
+// Returns the parts of `type` for which has_fixed_representation holds.
+std::vector<DataType> list_replaceable_types(TypeId type) {
+  std::vector<DataType> types;
   contains_type(type, [&](TypeId part) {
-    if (is_enum_type(part)) enum_types.emplace_back(part);
+    if (has_fixed_representation(part)) types.push_back(resolve_domain(part));
     return false;
   });
-  return enum_types;
+  return types;
 }
 
 }  // namespace
 
 Task<> VariableStore::resolve_types(std::span<const DataType> parameter_types, DataType result_type,
                                     std::span<DataType> builtin_types) {
+  parameter_count_ = parameter_types.size();
   declared_types_.reserve(builtin_types.size());
   values_.reserve(builtin_types.size());
   const bool has_c_collation = std::ranges::any_of(
@@ -91,13 +99,18 @@ Task<> VariableStore::refresh_types() {
     DataType type = types[index];
     type.collation = declared_types_[index].collation;
     if (type.id == TypeId::kRecord) {
-      // The versions of an enum represent a value alike, so only the record's type changes.
       DataType& row_type = values_[index].type;
-      const std::vector<DataType> enum_types = co_await refresh_named_types(
-          session_.catalog, /*relations=*/{}, list_enum_types(row_type.id));
+      const std::vector<DataType> field_types = co_await refresh_named_types(
+          session_.catalog, /*relations=*/{}, list_replaceable_types(row_type.id));
       const RecordTypeScope scope(&record_types_);
-      for (const DataType enum_type : enum_types)
-        row_type = replace_enum_version(row_type, enum_type.id);
+      for (const DataType field_type : field_types)
+        row_type = replace_field_version(row_type, field_type.get_declared_type());
+    }
+    if (const std::optional<DataType> replacement = co_await find_replacing_type(index, type)) {
+      // As in PostgreSQL, a value keeps its type until the next assignment.
+      declared_types_[index] = *replacement;
+      if (values_[index].value.is_null()) reset_value(index);
+      continue;
     }
     if (is_same_type(type, declared_types_[index])) continue;
     add_type_reference(type.id, record_types_);
@@ -105,9 +118,32 @@ Task<> VariableStore::refresh_types() {
     set_value(index, {co_await evaluator_.convert_value(old, type.get_base_type()), type});
     declared_types_[index] = type;
   }
-  for (auto& [variable, domains] : field_domains_)
-    domains = co_await refresh_named_types(session_.catalog, /*relations=*/{}, domains);
   catalog_stamp_ = stamp;
+}
+
+Task<std::optional<DataType>> VariableStore::find_replacing_type(VariableIndex index,
+                                                                 DataType current_type) {
+  const Variable& variable = routine_.variables[index];
+  const TypeId type = current_type.get_declared_type();
+  if (!is_composite_type(type) || index < parameter_count_ ||
+      variable.origin == Variable::Origin::kResult ||
+      (variable.type.kind != TypeReference::Kind::kName &&
+       variable.type.kind != TypeReference::Kind::kRowType))
+    co_return std::nullopt;
+  if (unresolved_variables_.erase(index) == 0 && type == declared_types_[index].id &&
+      co_await session_.catalog.find_object(get_type_entry_oid(type)))
+    co_return std::nullopt;
+  try {
+    DataType builtin_type;
+    const DataType named_type = co_await resolve_type(variable, builtin_type);
+    if (is_composite_type(named_type.id) && get_type_oid(named_type.id) != get_type_oid(type))
+      co_return named_type;
+  } catch (const SqlError& error) {
+    // A later statement can create the type again.
+    if (!is_compilation_error(error)) throw;
+    unresolved_variables_.insert(index);
+  }
+  co_return std::nullopt;
 }
 
 Task<DataType> VariableStore::resolve_type(const Variable& variable, DataType& builtin_type) {
@@ -155,14 +191,6 @@ DataType VariableStore::get_type(const Target& target) const {
   return get_field_type(target.variable, find_field_index(target));
 }
 
-DataType VariableStore::get_field_type(VariableIndex variable, size_t field_index) const {
-  const DataType type = get_record_fields(values_[variable].type.id)[field_index].type;
-  const auto domains = field_domains_.find(variable);
-  if (domains == field_domains_.end()) return type;
-  const DataType domain = domains->second[field_index];
-  return domain.domain != TypeId::kNone && domain.id == type.id ? domain : type;
-}
-
 size_t VariableStore::find_field_index(const Target& target) const {
   const TypeId type = values_[target.variable].type.id;
   if (type == TypeId::kRecord) {
@@ -188,9 +216,8 @@ void VariableStore::set_value(VariableIndex variable, TypedValue value) {
   add_byte_count(value.value.get_memory_size(), old_byte_count);
   if (expanded != expanded_arrays_.end()) expanded_arrays_.erase(expanded);
   if (value.type.id != stored.type.id) {
-    field_domains_.erase(variable);
     add_type_reference(value.type.id, record_types_);
-    has_named_types_ |= contains_type(value.type.id, is_enum_type);
+    has_named_types_ |= contains_type(value.type.id, has_fixed_representation);
   }
   stored = std::move(value);
 }
@@ -273,7 +300,6 @@ Task<> VariableStore::assign_value(const Target& target, TypedValue value) {
                    variable.name);
   }
   set_value(target.variable, std::move(value));
-  if (target.field.empty()) field_domains_.erase(target.variable);
 }
 
 Task<> VariableStore::assign_row(const TargetList& targets, std::span<const Value> row,
@@ -289,27 +315,9 @@ Task<> VariableStore::assign_row(const TargetList& targets, std::span<const Valu
       co_return set_value(targets[0].variable,
                           {make_array(Row(get_record_fields(first_type).size())), type});
     }
-    const bool has_domain = std::ranges::any_of(
-        columns, [](const ResultColumn& column) { return column.type.domain != TypeId::kNone; });
-    // An anonymous record has no domains, so its conversion would repeat their checks.
-    if (has_domain && first_type != TypeId::kRecord && !row.empty()) {
-      std::vector<DataType> types;
-      types.reserve(columns.size());
-      for (const ResultColumn& column : columns) types.push_back(column.type);
-      Row fields(row.begin(), row.end());
-      const TypedValue converted{
-          co_await evaluator_.convert_fields(std::move(fields), types, first_type), first_type};
-      co_return co_await assign_value(targets[0], converted);
-    }
     const TypedValue record{row.empty() ? make_array(Row(columns.size())) : make_array(row),
                             intern_row_type(columns)};
-    co_await assign_value(targets[0], record);
-    if (has_domain && first_type == TypeId::kRecord) {
-      std::vector<DataType>& domains = field_domains_[targets[0].variable];
-      for (const ResultColumn& column : columns) domains.push_back(column.type);
-      has_named_types_ = true;
-    }
-    co_return;
+    co_return co_await assign_value(targets[0], record);
   }
   for (size_t index = 0; index < targets.size(); ++index) {
     const TypedValue value = index < row.size() ? TypedValue{row[index], columns[index].type}

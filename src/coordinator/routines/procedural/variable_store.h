@@ -1,12 +1,14 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <span>
 #include <vector>
 
 #include "coordinator/routines/procedural/scalar_evaluator.h"
 #include "sql/procedural/syntax_tree.h"
+#include "types/defined_types.h"
 
 namespace tessera::procedural {
 
@@ -60,9 +62,15 @@ class VariableStore {
   void add_byte_count(size_t added_count, size_t removed_count);
   TypeId intern_row_type(const std::vector<ResultColumn>& columns);
   Task<DataType> resolve_type(const Variable& variable, DataType& builtin_type);
+  // Returns the type that the declaration of a row variable names now, if DDL has changed or
+  // dropped its declared type and that is another one. `current_type` is the declared type's last
+  // version.
+  Task<std::optional<DataType>> find_replacing_type(VariableIndex index, DataType current_type);
   // Throws 42703 if the row has no such field, and 55000 for a `record` without a value.
   [[nodiscard]] size_t find_field_index(const Target& target) const;
-  [[nodiscard]] DataType get_field_type(VariableIndex variable, size_t field_index) const;
+  [[nodiscard]] DataType get_field_type(VariableIndex variable, size_t field_index) const {
+    return get_record_fields(values_[variable].type.id)[field_index].type;
+  }
 
   SessionContext& session_;
   const Routine& routine_;
@@ -73,9 +81,10 @@ class VariableStore {
   // The elements of the arrays that try_set_element has changed since they were last read, from
   // subscript 1. They replace `values_`.
   absl::flat_hash_map<VariableIndex, Row> expanded_arrays_;
-  // The domains of the fields of `record` variables, which an anonymous record type lacks.
-  absl::flat_hash_map<VariableIndex, std::vector<DataType>> field_domains_;
   RecordTypeReferences record_types_;
+  // The row variables whose declaration has named no type at the last refresh.
+  absl::flat_hash_set<VariableIndex> unresolved_variables_;
+  size_t parameter_count_ = 0;
   bool has_named_types_ = false;
   // Taken before the last lookup of `declared_types_`.
   SessionCatalog::Stamp catalog_stamp_ = session_.catalog.get_stamp();

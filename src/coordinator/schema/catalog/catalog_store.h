@@ -110,6 +110,11 @@ class CatalogStore {
   // The relations that this transaction has created on their shards.
   void record_created_relation(RelationId id) { created_ids_.insert(id); }
   [[nodiscard]] bool has_created_relation(RelationId id) const { return created_ids_.contains(id); }
+  // See BindingContext::unreadable_index_ids.
+  void record_unreadable_index(RelationId id) { unreadable_index_ids_.push_back(id); }
+  [[nodiscard]] std::span<const RelationId> get_unreadable_index_ids() const {
+    return unreadable_index_ids_;
+  }
   // Returns false if the transaction has recorded `id` before.
   bool record_locked_relation(RelationId id) { return locked_ids_.insert(id).second; }
   // Returns the names that relations and types have received since the last call.
@@ -130,6 +135,7 @@ class CatalogStore {
     has_revoked_locks_ = false;
     has_unchecked_changes_ = false;
     created_ids_.clear();
+    unreadable_index_ids_.clear();
     locked_ids_.clear();
     new_dependencies_.clear();
     temporary_oids_.clear();
@@ -189,6 +195,7 @@ class CatalogStore {
   uint64_t change_count_ = 0;
   TemporarySchema temporary_schema_;
   std::set<RelationId> created_ids_;
+  std::vector<RelationId> unreadable_index_ids_;
   std::set<RelationId> locked_ids_;
   // A superset of the dependency rows that the transaction has added: (referenced, dependent) OIDs.
   std::set<std::pair<uint32_t, uint32_t>> new_dependencies_;

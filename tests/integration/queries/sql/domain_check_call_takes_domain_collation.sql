@@ -6,3 +6,18 @@ CREATE DOMAIN control_code AS text CHECK (is_upper(VALUE));
 SELECT 'é'::code;
 SELECT 'é'::word;
 SELECT 'é'::control_code;
+CREATE DOMAIN direct_code AS text COLLATE "C" CHECK (upper(VALUE) = VALUE);
+SELECT 'é'::direct_code;
+CREATE DOMAIN ascii_text AS text COLLATE "C";
+CREATE DOMAIN derived_code AS ascii_text CHECK (is_upper(VALUE));
+CREATE DOMAIN unicode_code AS ascii_text COLLATE "default" CHECK (is_upper(VALUE));
+SELECT 'é'::derived_code, 'é'::unicode_code, upper('é'::derived_code), upper('é'::unicode_code);
+CREATE DOMAIN codes AS text[] COLLATE "C" CHECK (upper(VALUE[1]) = VALUE[1]);
+SELECT '{é}'::codes;
+-- The validation of stored values ignores the collation of their column.
+CREATE DOMAIN label AS text COLLATE "C";
+CREATE TABLE labels (first label, second derived_code COLLATE "default");
+INSERT INTO labels VALUES ('é', 'é');
+ALTER DOMAIN label ADD CHECK (is_upper(VALUE));
+ALTER DOMAIN derived_code ADD CHECK (upper(VALUE) = VALUE);
+SELECT upper(first), upper(second) FROM labels;

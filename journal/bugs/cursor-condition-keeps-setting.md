@@ -1,0 +1,13 @@
+# A cursor's condition kept the settings of its first FETCH
+
+**Found by:** an independent model run that tested cursors with calls.
+
+**Symptom:** After `SET` or `SET ROLE`, `WHERE tenant = current_setting(...)` still returned the earlier tenant's rows.
+
+**Cause:** A stable call without columns is evaluated once and sent to the workers. PostgreSQL evaluates it for each row, unless it bounds an index scan.
+
+**Fix:** In a plan that can be suspended, such a condition on a table runs on the coordinator for each fetched row. An index bound is still computed once. So is a condition below a sort, which PostgreSQL evaluates in the first `FETCH` too.
+
+**Cost:** A cursor or a query with a fetch size transfers the rows that such a condition removes, if no index has its column.
+
+**Tests:** `test_cursor_keeps_setting_of_first_fetch_in_condition`.
