@@ -18,4 +18,7 @@ It was undone: every ordinary `COPY` without a charge would have a single reques
 that decide which error it reports. That limit now applies only to a chunk whose last row has 64 KiB, which ends a group of text
 rows anyway. Lines of 250 and 500 KB peak at 199 to 245 MiB.
 
+Lines just below 512 KiB still peaked at about 250 MiB, and in some runs above the budget. Lines are now charged from 320 KiB on. Lines of 500 and 520 KB
+then peaked at 181 MiB, and those of 100 to 400 KB below 200 MiB. A `COPY` of 100 MB in lines of 120 or 400 KB was no slower on a loaded machine.
+
 **Tests:** `test_medium_copy_lines_exceed_budget`.

@@ -63,7 +63,7 @@ def test_long_copy_lines_exhaust_coordinator_memory(cluster, line_size, creates_
 
 
 @pytest.mark.exclusive
-@pytest.mark.parametrize("line_size", [1000, 250_000, 500_000, 1_000_000])
+@pytest.mark.parametrize("line_size", [1000, 250_000, 320_000, 500_000, 520_000, 1_000_000])
 def test_medium_copy_lines_exceed_budget(cluster, line_size):
     """MEM-1: 40 concurrent COPY statements with lines below 1 MiB stay within the budget."""
     peak_mib = measure_copy_memory(cluster, line_size, statement_count=40)

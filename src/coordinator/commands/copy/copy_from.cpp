@@ -23,7 +23,8 @@ namespace {
 // The blocks that are converted ahead of the executor.
 constexpr size_t kMaxQueuedBlockCount = 8;
 constexpr size_t kMaxQueuedByteCount = kMaxQueuedBlockCount * kBatchByteCount;
-constexpr size_t kMinLongLineSize = size_t{512} << 10;
+// It also applies to blocks, which reach it only if their last line has over 64 KiB.
+constexpr size_t kMinLongLineSize = kBatchByteCount + (size_t{64} << 10);
 // A line exists as input, as a record, unescaped and as values.
 constexpr size_t kCopyCountPerLine = 4;
 constexpr Duration kMaxLineMemoryDelay = 30s;
