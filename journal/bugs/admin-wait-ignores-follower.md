@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Tests:** `test_admin_wait_ignores_unreachable_follower` in tests/integration/failover/test_missing_replicas.py.
+**Tests:** `test_admin_wait_ignores_unreachable_follower` in tests/integration/failover/test_missing_replicas.py, and `ReplicaStatus.*` in CI.

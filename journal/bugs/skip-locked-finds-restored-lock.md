@@ -14,4 +14,4 @@ transaction has a conflicting lock too. They give 55P03 after `lock_timeout`, an
 **Cost:** While the locker of a queue's first row is in doubt, the consumers get errors instead of later rows. They
 already waited if that transaction had changed the row.
 
-**Tests:** `test_skip_locked_finds_restored_lock`.
+**Tests:** `test_skip_locked_finds_restored_lock`, and `LockProbe.DoesNotSkipARestoredLockOfAnAcknowledgedCommit`.

@@ -14,4 +14,4 @@ while it waits for a client's entry in a global index.
 **Cost:** A build whose batch is aborted again and again runs out of attempts, and leaves an invalid index.
 
 **Test:** `test_skip_locked_waits_for_blocked_index_build` in
-tests/integration/schema_changes/test_blocked_index_build.py.
+tests/integration/schema_changes/test_blocked_index_build.py, and `LockProbe.AbortsTheBatchOfABlockedIndexBuild`.

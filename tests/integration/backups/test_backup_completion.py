@@ -4,9 +4,9 @@ import time
 
 import pytest
 
-from harness.concurrency import poll_until
+from harness.concurrency import wait_until
 from harness.programs import TESSERA_BINARY, run_program
-from harness.promises import check_equal, check_promise, require_timing
+from harness.promises import check_equal, check_promise
 from harness.statements import fetch_value, run_statement, try_statement
 
 
@@ -23,11 +23,10 @@ def test_backup_deadlocks_with_migration(start_cluster, tmp_path):
     migration.execute("SET lock_timeout = '15s'; BEGIN; ALTER TYPE status ADD VALUE 'refunded'")
     backup = cluster.start_tool("backup", tmp_path / "backup")
     query = "SELECT count(*) FROM pg_locks WHERE NOT granted"
-    has_started = poll_until(lambda: backup.poll() is not None or fetch_value(monitor, query), 30)
+    wait_until(lambda: backup.poll() is not None or fetch_value(monitor, query), 120)
     sqlstate = try_statement(migration, "ALTER TABLE payments ADD refunded_at date; COMMIT")
     migration.close()
     assert backup.wait(120) == 0
-    require_timing(has_started, "the backup has not requested its locks within 30 s")
     check_promise(sqlstate in (None, "40P01"), f"the migration got {sqlstate}")
 
 

@@ -165,6 +165,29 @@ TEST(Scenario, IndexScanWaitsForAnAcknowledgedCommitAboveTheParticipantsClock) {
       "1");
 }
 
+// With one shard, tessera_check_replicas counts the rows of the catalog and of all sequence states.
+TEST(Scenario, OnlyRetiredSequenceStatesAreDeleted) {
+  ScenarioCluster cluster({.shard_count = 1});
+  SqlClient& client = open_client(cluster);
+  const auto count_rows = [&] {
+    cluster.simulator.run_for(90s);
+    return std::stoi(cluster.run_query(client, "SELECT tessera_check_replicas()"));
+  };
+  ASSERT_EQ(cluster.run_query(client, "CREATE SEQUENCE kept; SELECT nextval('kept')"), "1");
+  const int row_count = count_rows();
+  for (int index = 0; index < 10; ++index) {
+    ASSERT_EQ(cluster.run_query(client, "CREATE SEQUENCE ids; SELECT nextval('ids')"), "1");
+    ASSERT_EQ(cluster.run_query(client, "DROP SEQUENCE ids"), "");
+    ASSERT_EQ(
+        cluster.run_query(client, fmt::format("ALTER SEQUENCE kept MAXVALUE {}", 100 + index)), "");
+  }
+  ASSERT_EQ(cluster.run_query(
+                client, "BEGIN; SAVEPOINT early; DROP SEQUENCE kept; ROLLBACK TO early; COMMIT"),
+            "");
+  EXPECT_LT(count_rows() - row_count, 5);
+  EXPECT_EQ(cluster.run_query(client, "SELECT nextval('kept')"), "2");
+}
+
 // Two insertions are planned before the index is dropped, and wait for different rows.
 TEST(Scenario, OutdatedEntryOfADroppedIndexIsNoUniqueViolation) {
   ScenarioCluster cluster;
