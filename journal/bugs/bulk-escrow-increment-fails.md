@@ -14,8 +14,7 @@ spills like any other. Only another increment can replace it; other statements g
 can store the snapshot's value.
 
 **Cost:** Two more reads for each such row, and other increments wait for its lock. Rows with another transaction's
-pending increment still take memory. So do changed rows under `SERIALIZABLE`, for which this was not attempted.
+pending increment still take memory. So do changed rows under `SERIALIZABLE`, which [give 40001 at the limit](serializable-increment-exhausts-memory.md).
 
 **Tests:** `test_bulk_escrow_increment_fails_under_repeatable_read` and
-`test_increment_of_changed_rows_exceeds_memory`. `test_serializable_increment_of_changed_rows_exceeds_memory` is an
-expected failure: it gets 53200, although its scan of changed rows would give 40001 at the commit.
+`test_increment_of_changed_rows_exceeds_memory`.

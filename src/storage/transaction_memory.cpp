@@ -34,15 +34,20 @@ void MemoryCharge::release_unused_reservation() {
   memory_->on_change_();
 }
 
+bool MemoryCharge::is_near_limit() const {
+  if (byte_count_ <= kMaxSmallChargeSize) return false;
+  const SharedMemoryPool& pool = memory_->pool_;
+  return pool.get_unreserved_size() <
+         compute_headroom(pool, transaction_byte_count_) + pool.capacity / 16;
+}
+
 bool MemoryCharge::should_pause(const EventLoop& loop) const {
   if (byte_count_ <= kMaxSmallChargeSize) return false;
   const size_t unreserved_size = memory_->pool_.get_unreserved_size();
   const bool has_grown =
       unreserved_size > std::exchange(memory_->last_unreserved_size_, unreserved_size);
   std::optional<TimePoint>& deadline = memory_->wait_deadline_;
-  // The pause starts before set_size would refuse.
-  if (unreserved_size >=
-      compute_headroom(memory_->pool_, transaction_byte_count_) + memory_->pool_.capacity / 16) {
+  if (!is_near_limit()) {
     deadline.reset();
     return false;
   }

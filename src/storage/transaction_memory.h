@@ -51,6 +51,8 @@ class MemoryCharge {
   [[nodiscard]] bool should_pause(const EventLoop& loop) const;
   // True if the transaction, on all shards of the worker, has more than its share of the pool.
   [[nodiscard]] bool is_excessive() const;
+  // True if set_size is about to refuse this large transaction.
+  [[nodiscard]] bool is_near_limit() const;
 
  private:
   void release_unused_reservation();

@@ -70,7 +70,7 @@ class TypeTable {
     const auto found = entries_.find(encoding);
     Entry& entry =
         found != entries_.end() ? found->second : add_entry(std::move(encoding), initialize);
-    entry.is_permanent |= references == nullptr;
+    if (references == nullptr) pin_entry(entry);
     if (references != nullptr) references->insert(entry.type);
     return entry.type->infos[0].id;
   }
@@ -78,8 +78,10 @@ class TypeTable {
   void pin_type(TypeId id) {
     const std::string& encoding = get_type(id).encoding;
     const std::lock_guard lock(mutex_);
-    entries_.at(encoding).is_permanent = true;
+    pin_entry(entries_.at(encoding));
   }
+
+  [[nodiscard]] size_t get_pinned_size() const { return pinned_byte_count_; }
 
  private:
   using Block = std::array<std::atomic<const DefinedType*>, kBlockSize>;
@@ -89,6 +91,11 @@ class TypeTable {
     std::shared_ptr<const DefinedType> type;
     bool is_permanent = false;
   };
+
+  void pin_entry(Entry& entry) {
+    if (!std::exchange(entry.is_permanent, true))
+      pinned_byte_count_ += estimate_type_size(entry.type->encoding);
+  }
 
   [[nodiscard]] Block::value_type& get_slot(TypeId id) const {
     const size_t index = static_cast<uint32_t>(id) % kIdsPerGeneration / 2;
@@ -153,6 +160,7 @@ class TypeTable {
   size_t slot_count_ = 0;
   std::deque<TypeId> free_ids_;
   size_t byte_count_ = 0;
+  std::atomic<size_t> pinned_byte_count_ = 0;
   size_t collection_byte_count_ = kCollectionIntervalBytes;
 };
 
@@ -321,6 +329,8 @@ TypeId decode_definition(uint32_t oid, std::string_view input, int depth) {
 void pin_type(TypeId id) {
   if (is_defined_type(id)) get_table().pin_type(id);
 }
+
+size_t get_pinned_type_size() { return get_table().get_pinned_size(); }
 
 void add_type_reference(TypeId id, RecordTypeReferences& references) {
   if (is_defined_type(id)) references.insert(get_table().get_type(id).shared_from_this());

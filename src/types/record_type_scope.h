@@ -16,6 +16,8 @@ using RecordTypeReferences = absl::flat_hash_set<std::shared_ptr<const void>>;
 // These do nothing for a built-in type. A descriptor has no references, so its types are pinned.
 void pin_type(TypeId id);
 void add_type_reference(TypeId id, RecordTypeReferences& references);
+// Returns the estimated memory of the types that are never freed.
+size_t get_pinned_type_size();
 
 // While it is the innermost scope of its thread, each record type that the thread interns is added
 // to `references`, or is never freed if that is null. It must not span a suspension.

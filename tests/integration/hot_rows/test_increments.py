@@ -79,7 +79,6 @@ def test_increment_of_changed_rows_exceeds_memory(start_cluster, row_count):
     check_equal(count_balances(session), {11: row_count - 2, 111: 2})
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_serializable_increment_of_changed_rows_exceeds_memory(start_cluster):
     """MEM-2: a SERIALIZABLE increment of changed rows gets no 53200, which clients do not retry."""

@@ -110,6 +110,19 @@ def test_suspended_portals_are_charged(cluster):
     check_equal([value[0] for message_type, value in messages if message_type == "E"], ["53200"])
 
 
+def test_type_versions_have_a_limit(cluster):
+    cluster.create_role("client")
+    cluster.run_script("GRANT CREATE ON SCHEMA public TO client")
+    connection = cluster.open_role_connection("client")
+    labels = ", ".join(f"'{index:060}'" for index in range(1500))
+    statement = make_loop("", 300, f"""
+        BEGIN CREATE TYPE status AS ENUM ({labels}); RAISE 'undo';
+        EXCEPTION WHEN raise_exception THEN NULL; END;""")
+    check_equal(get_sqlstate(connection, statement), "54000")
+    check_coordinator_peak(cluster)
+    connection.execute("CREATE TABLE orders (id int); SELECT ROW(1, 2)")
+
+
 def test_array_is_charged_before_its_expansion(cluster):
     block = """DO $$DECLARE flags bool[] := array_fill(NULL::bool, ARRAY[20000000]);
                BEGIN flags[2] := true; END$$"""

@@ -73,6 +73,8 @@ Task<bool> IncrementWriter::increment_row(ShardId shard_id, RelationId relation_
               write_increment(target, locks.open_row(relation_id, key), *newest.value, *seen.value,
                               missing_values, decide_increment);
         }
+        // The lock then gives 40001, which a client retries, instead of 53200 for the increment.
+        if (transaction.memory_charge.is_near_limit()) co_return false;
         locks.release_row_lock(transaction, locks.open_row(relation_id, key));
       }
     }
