@@ -3,27 +3,21 @@
 import psycopg
 import pytest
 
+from harness.concurrency import wait_until
 from harness.promises import check_equal, known_bug
-from harness.statements import get_sqlstate, run_statement, send_statement
+from harness.statements import (
+    fetch_value, get_sqlstate, receive_sqlstate, run_statement, send_statement)
 
 
-@pytest.mark.parametrize(
-    "statement",
-    [
-        "ALTER ROLE CURRENT_USER SET work_mem = 100",
-        "CREATE TEMPORARY TABLE own (id int); COMMIT; BEGIN; GRANT SELECT ON own TO PUBLIC",
-    ],
-    ids=["setting", "grant"],
-)
-def test_open_transaction_blocks_revoke(start_cluster, statement):
-    """SEC-4: in PostgreSQL, none of these statements takes a lock for which REVOKE waits."""
+def test_open_transaction_blocks_revoke(start_cluster):
+    """SEC-4: in PostgreSQL, a role's setting takes no lock for which REVOKE waits."""
     cluster = start_cluster()
     cluster.create_role("client")
     superuser, client = cluster.open_connection(), cluster.open_role_connection("client")
-    superuser.execute("CREATE TABLE cards (id int); CREATE ROLE analyst")
-    superuser.execute("GRANT SELECT ON cards TO analyst; SET lock_timeout = '10s'")
-    client.execute(f"BEGIN; {statement}")
-    check_equal(run_statement(superuser, "REVOKE SELECT ON cards FROM analyst"), "ok")
+    superuser.execute("CREATE ROLE readers; CREATE ROLE analyst IN ROLE readers")
+    superuser.execute("SET lock_timeout = '10s'")
+    client.execute("BEGIN; ALTER ROLE CURRENT_USER SET work_mem = 100")
+    check_equal(run_statement(superuser, "REVOKE readers FROM analyst"), "ok")
     with pytest.raises(psycopg.OperationalError, match="aborted"):
         client.execute("COMMIT")
 
@@ -40,16 +34,58 @@ def test_revoke_waits_for_owner(start_cluster):
     check_equal(run_statement(client, "COMMIT"), "ok")
 
 
-@known_bug
 def test_open_grant_of_owner_blocks_revoke_on_other_table(database):
     """SEC-4: in PostgreSQL, the privileges of two tables have no common lock."""
-    superuser, owner = database.open_connection(), database.open_connection()
+    superuser, owner, reader = (database.open_connection() for _ in range(3))
     superuser.execute("""
         CREATE ROLE card_owner; CREATE TABLE cards (id int); ALTER TABLE cards OWNER TO card_owner;
-        CREATE TABLE salaries (id int); GRANT SELECT ON salaries TO PUBLIC""")
-    owner.execute("SET ROLE card_owner; BEGIN; GRANT SELECT ON cards TO PUBLIC")
-    superuser.execute("SET lock_timeout = 200")
+        CREATE ROLE card_reader; CREATE TABLE salaries (id int); GRANT SELECT ON salaries TO PUBLIC""")
+    reader.execute("SET ROLE card_reader; TABLE salaries")
+    owner.execute("""SET ROLE card_owner; BEGIN; GRANT SELECT ON cards TO card_reader;
+        CREATE TEMPORARY TABLE own (id int); GRANT SELECT ON own TO PUBLIC""")
+    superuser.execute("SET lock_timeout = '10s'")
     check_equal(run_statement(superuser, "REVOKE SELECT ON salaries FROM PUBLIC"), "ok")
+    check_equal(run_statement(superuser, "ALTER ROLE card_reader NOLOGIN"), "ok")
+    check_equal(get_sqlstate(reader, "TABLE salaries"), "42501")
+    check_equal(run_statement(owner, "COMMIT"), "ok")
+    check_equal(get_sqlstate(reader, "TABLE cards"), "00000")
+
+
+def test_open_role_change_blocks_revoke_on_table(database):
+    first, second = database.open_connection(), database.open_connection()
+    second.execute("CREATE TABLE salaries (id int); SET lock_timeout = '10s'")
+    first.execute("BEGIN; CREATE ROLE uncommitted_role")
+    check_equal(run_statement(second, "REVOKE SELECT ON salaries FROM PUBLIC"), "ok")
+    first.execute("ROLLBACK")
+
+
+@known_bug
+def test_open_role_change_blocks_other_role_change(database):
+    """SEC-4: in PostgreSQL, two roles have no common lock."""
+    first, second = database.open_connection(), database.open_connection()
+    second.execute("CREATE ROLE former_clerk; SET lock_timeout = 200")
+    first.execute("BEGIN; CREATE ROLE new_clerk")
+    result = run_statement(second, "ALTER ROLE former_clerk NOLOGIN")
+    first.execute("ROLLBACK")
+    check_equal(result, "ok")
+
+
+@pytest.mark.parametrize("role, statement", [
+    ("new_grantee", "GRANT SELECT ON cards TO new_grantee"),
+    ("new_owner", "ALTER TABLE cards OWNER TO new_owner")])
+def test_dropped_role_gets_no_privileges(database, role, statement):
+    """DROP ROLE and a statement that names the role wait for each other, in both orders."""
+    first, second, monitor = (database.open_connection() for _ in range(3))
+    first.execute(f"CREATE ROLE {role}; CREATE TABLE cards (id int)")
+    blocker_query = f"SELECT pg_blocking_pids({second.info.backend_pid})"
+    for first_statement, second_statement, sqlstate in (
+            (f"DROP ROLE {role}", statement, "42704"),
+            (f"CREATE ROLE {role}; COMMIT; BEGIN; {statement}", f"DROP ROLE {role}", "2BP01")):
+        first.execute(f"BEGIN; {first_statement}")
+        send_statement(second, second_statement)
+        wait_until(lambda: fetch_value(monitor, blocker_query))
+        first.execute("COMMIT")
+        check_equal(receive_sqlstate(second), sqlstate)
 
 
 def test_role_change_waits_for_database_creator(start_cluster):
@@ -78,11 +114,11 @@ def test_running_statement_blocks_revoke(start_cluster):
     cluster = start_cluster()
     cluster.create_role("client")
     superuser, client = cluster.open_connection(), cluster.open_role_connection("client")
-    superuser.execute("CREATE TABLE cards (id int); SET lock_timeout = '10s'")
+    superuser.execute("CREATE ROLE readers ROLE client; SET lock_timeout = '10s'")
     client.execute("BEGIN; SELECT pg_advisory_xact_lock(1)")
     client.execute("ALTER ROLE CURRENT_USER SET work_mem = 100")
     send_statement(client, "SELECT pg_sleep(60)")
-    check_equal(run_statement(superuser, "REVOKE SELECT ON cards FROM client"), "ok")
+    check_equal(run_statement(superuser, "REVOKE readers FROM client"), "ok")
     client.cancel()
 
 
@@ -92,9 +128,9 @@ def test_revoke_without_privileges_aborts_nothing(start_cluster):
     for role in ("client", "guest"):
         cluster.create_role(role)
     client, guest = (cluster.open_role_connection(role) for role in ("client", "guest"))
-    guest.execute("CREATE TEMPORARY TABLE own (id int); SET lock_timeout = '3s'")
+    guest.execute("SET lock_timeout = '3s'")
     client.execute("BEGIN; ALTER ROLE CURRENT_USER SET work_mem = 100")
-    run_statement(guest, "REVOKE SELECT ON own FROM client")
+    run_statement(guest, "DROP OWNED BY CURRENT_USER")
     check_equal(run_statement(client, "COMMIT"), "ok")
 
 

@@ -387,6 +387,33 @@ void expect_revocation_outlasts_outage(Duration outage_delay) {
   EXPECT_EQ(cluster.run_query(clerk, make_balance_query(healthy)), "error 40001");
 }
 
+// The partition begins before the announcement of the commit, between its steps, or after them.
+TEST(Failover, RevocationAppliesWithinOneSecondOfPartition) {
+  ScenarioCluster cluster({});
+  SqlClient& owner = open_client(cluster, 0);
+  SqlClient& clerk = open_client(cluster, 1);
+  const std::string query = make_balance_query(cluster.accounts.front());
+  ASSERT_EQ(cluster.run_query(owner, "CREATE ROLE clerk"), "");
+  ASSERT_EQ(cluster.run_query(clerk, "SET ROLE clerk"), "");
+  const auto get_time = [&] { return cluster.coordinators[0].process.get_loop(0).get_time(); };
+  constexpr int kStepCount = 16;
+  for (int step = 0; step <= kStepCount; ++step) {
+    const TimePoint start_time = get_time();
+    ASSERT_EQ(cluster.run_query(owner, "GRANT SELECT ON accounts TO clerk"), "");
+    const Duration duration = get_time() - start_time;
+    ASSERT_EQ(cluster.run_query(clerk, query), "0");
+    cluster.simulator.schedule_event(duration * step / kStepCount, [&] {
+      cluster.simulator.partition_processes(cluster.coordinators[0].process,
+                                            cluster.coordinators[1].process);
+    });
+    ASSERT_EQ(cluster.run_query(owner, "REVOKE SELECT ON accounts FROM clerk"), "");
+    cluster.simulator.run_for(1s);
+    EXPECT_EQ(cluster.run_query(clerk, query), "error 42501") << step;
+    cluster.simulator.heal_partitions();
+    cluster.simulator.run_for(5s);
+  }
+}
+
 TEST(Failover, CatalogOutageRevivesNoRevokedPrivilege) {
   expect_revocation_outlasts_outage(60s);
   expect_revocation_outlasts_outage(0s);

@@ -1,11 +1,13 @@
 #include "coordinator/commands/roles/command_authorization.h"
 
+#include "common/shared_memory_pool.h"
 #include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/introspection/system_catalogs/system_table.h"
 #include "coordinator/schema/access_control/query_authorization.h"
 #include "coordinator/schema/access_control/role_directory.h"
 #include "sql/parser/parser.h"
 #include "sql/plan/stored_text.h"
+#include "types/record_type_scope.h"
 
 namespace tessera {
 namespace {
@@ -71,6 +73,7 @@ class CommandAuthorizer {
   Task<DescriptorPtr> check_ownership(ast::ObjectName object) {
     DescriptorPtr entry = co_await lock_owned_entry(object);
     if (entry) rights_.require_ownership(*entry);
+    if (entry && entry->kind == RelationKind::kType) co_await check_type_memory();
     co_return entry;
   }
 
@@ -130,9 +133,11 @@ class CommandAuthorizer {
   Task<> operator()(const ast::CreateDatabaseStatement& /*statement*/) {
     return check_creation(ast::ObjectKind::kDatabase);
   }
-  Task<> operator()(const ast::CreateEnumStatement& /*statement*/) { co_return; }
-  Task<> operator()(const ast::CreateDomainStatement& /*statement*/) { co_return; }
-  Task<> operator()(const ast::CreateCompositeStatement& /*statement*/) { co_return; }
+  Task<> operator()(const ast::CreateEnumStatement& /*statement*/) { return check_type_memory(); }
+  Task<> operator()(const ast::CreateDomainStatement& /*statement*/) { return check_type_memory(); }
+  Task<> operator()(const ast::CreateCompositeStatement& /*statement*/) {
+    return check_type_memory();
+  }
   Task<> operator()(const ast::CreateRoutineStatement& /*statement*/) { co_return; }
   Task<> operator()(const ast::AlterRoutineStatement& statement) {
     co_await check_ownership(statement.object);
@@ -142,6 +147,18 @@ class CommandAuthorizer {
   Task<> operator()(const ast::AccessChangeStatement& /*statement*/) { co_return; }
 
  private:
+  // A new version of a type takes memory until the process ends, even if its statement fails.
+  Task<> check_type_memory() {
+    const SharedMemoryPool* pool = session_.loop.get_memory_pool();
+    if (pool == nullptr || session_.settings.get_login_role().is_superuser ||
+        get_pinned_type_size() <= pool->capacity / 2)
+      co_return;
+    throw SqlError(SqlState::kProgramLimitExceeded, "too many versions of types have been defined")
+        .with_detail(fmt::format("The versions that a coordinator has used can have {} bytes.",
+                                 pool->capacity / 2))
+        .with_hint("Restart the coordinator, or raise its --memory-mib.");
+  }
+
   Task<> check_schema_usage(const ast::TableName& name) {
     if (!name.schema.empty())
       co_await session_.access.require_schema_privilege(name.schema, kUsagePrivilege);
@@ -260,10 +277,8 @@ Task<uint32_t> resolve_new_owner(SessionContext& session, std::string role) {
     co_await session.access.retain_current_role();
     co_return current_oid;
   }
-  // The lock keeps the role from being dropped, which the bootstrap role never is.
-  const auto roles = co_await (role == session.loop.options.user ? session.access.load_roles()
-                                                                 : session.access.lock_roles());
-  const uint32_t oid = session.access.resolve_role(*roles, role);
+  const auto roles = co_await session.access.load_newest_roles();
+  const uint32_t oid = co_await session.access.retain_role(*roles, role);
   if (roles->get_role(current_oid).is_superuser() || roles->is_member(current_oid, oid))
     co_return oid;
   throw SqlError(SqlState::kInsufficientPrivilege, R"(must be member of role "{}")",

@@ -201,7 +201,7 @@ Task<> reassign_extensions(SessionContext& session, CatalogKey schema_key, uint3
 }  // namespace
 
 Task<> change_privileges(SessionContext& session, const ast::GrantStatement& statement) {
-  const auto roles = co_await session.access.lock_roles();
+  const auto roles = co_await session.access.load_newest_roles();
   const RoleRights rights = co_await session.access.load_rights();
   if (session.access.resolve_role(*roles, statement.grantor) != rights.get_role_oid()) {
     throw SqlError(SqlState::kFeatureNotSupported, "grantor must be current user");
@@ -209,8 +209,13 @@ Task<> change_privileges(SessionContext& session, const ast::GrantStatement& sta
   std::vector<uint32_t> grantee_oids;
   grantee_oids.reserve(statement.grantees.size());
   for (const std::string& name : statement.grantees) {
-    grantee_oids.push_back(name == "public" ? kPublicRoleOid
-                                            : session.access.resolve_role(*roles, name));
+    if (name == "public") {
+      grantee_oids.push_back(kPublicRoleOid);
+    } else if (statement.is_revoke) {
+      grantee_oids.push_back(session.access.resolve_role(*roles, name));
+    } else {
+      grantee_oids.push_back(co_await session.access.retain_role(*roles, name));
+    }
   }
   const std::vector<ast::ObjectName> objects = co_await list_granted_objects(session, statement);
   for (const ast::ObjectName& object : objects) {

@@ -8,9 +8,11 @@ namespace tessera {
 
 class RoleDirectory;
 
-// A transaction that changes roles or privileges announces a lock on this table, which is
-// pg_authid.
+// A transaction that changes roles or routines announces a lock on this table, which is pg_authid.
 inline constexpr uint32_t kRoleListOid = 1260;
+// One that changes an owner or an access control list announces this one, pg_shdepend, directly
+// before its commit.
+inline constexpr uint32_t kPrivilegeListOid = 1214;
 
 // What one event loop knows about the roles.
 struct RoleCache {
@@ -18,9 +20,10 @@ struct RoleCache {
   DescriptorPtr entry;
   std::shared_ptr<const RoleDirectory> roles;
 
-  // A loop can miss the invalidation after a REVOKE, so it also polls the revision of the roles,
-  // which every change of privileges replaces. From `refresh_time` one session does so while the
-  // others continue, and from `expiry_time` none continues without it.
+  // A loop can miss the invalidation after a REVOKE, so it also polls the revision of the roles. A
+  // change of privileges replaces it unless every loop has the announcement, which a poll treats
+  // like a new revision. From `refresh_time` one session polls while the others continue, and from
+  // `expiry_time` none continues without it.
   uint64_t verified_revision = 0;
   TimePoint refresh_time = TimePoint::min();
   TimePoint expiry_time = TimePoint::min();

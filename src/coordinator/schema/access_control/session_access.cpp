@@ -17,6 +17,10 @@ constexpr ShardId kRoleLockShardId = 0;
 
 CatalogKey make_roles_key() { return {kRoleListDatabaseOid, "pg_catalog", "roles"}; }
 
+bool can_change_be_announced(const LoopContext& loop) {
+  return can_be_announced(loop, kRoleListOid) || can_be_announced(loop, kPrivilegeListOid);
+}
+
 }  // namespace
 
 std::shared_ptr<const RoleDirectory> SessionAccess::decode_roles(const DescriptorPtr& entry) {
@@ -36,11 +40,13 @@ Task<> SessionAccess::verify_revision() {
   cache.refresh_time = cache.expiry_time;
   co_await fetch_lock_announcements(session_.loop, session_.transaction);
   std::optional<uint64_t> announcement_count;
-  if (!can_be_announced(session_.loop, kRoleListOid)) announcement_count = cache.announcement_count;
+  if (!can_change_be_announced(session_.loop)) announcement_count = cache.announcement_count;
   const DescriptorPtr entry =
       co_await session_.catalog.find_entry(make_roles_key(), CatalogStore::Source::kCatalog);
   const uint64_t revision = decode_roles(entry)->get_list().revision();
-  if (std::exchange(cache.verified_revision, revision) != revision)
+  // The end of an announcement invalidates by itself.
+  if (std::exchange(cache.verified_revision, revision) != revision ||
+      session_.loop.lock_announcements.contains(kPrivilegeListOid))
     session_.loop.descriptor_cache.invalidate_all_keys();
   cache.refresh_time = start_time + kRevisionLifetime / 2;
   cache.expiry_time = start_time + kRevisionLifetime;
@@ -80,7 +86,7 @@ Task<std::shared_ptr<const RoleDirectory>> SessionAccess::load_roles() {
   const RoleCache& cache = session_.loop.role_cache;
   const bool has_ended_announcement =
       cache.verified_announcement_count != cache.announcement_count &&
-      !can_be_announced(session_.loop, kRoleListOid);
+      !can_change_be_announced(session_.loop);
   if (session_.get_time() >= cache.refresh_time || has_ended_announcement) {
     // The outage of the catalog's shard can become known only during the verification.
     std::exception_ptr failure;
@@ -170,13 +176,25 @@ Task<> SessionAccess::lock_role(uint32_t role_oid, LockMode mode) {
   co_await stream->read_batch(batch);
 }
 
+Task<std::shared_ptr<const RoleDirectory>> SessionAccess::load_newest_roles() {
+  co_return decode_roles(
+      co_await session_.catalog.find_entry(make_roles_key(), CatalogStore::Source::kCatalog));
+}
+
 Task<> SessionAccess::retain_current_role() {
   const uint32_t role_oid = session_.settings.get_current_role().oid;
   if (role_oid == kBootstrapRoleOid) co_return;
   co_await lock_role(role_oid, LockMode::kRowShare);
-  const DescriptorPtr entry =
-      co_await session_.catalog.find_entry(make_roles_key(), CatalogStore::Source::kCatalog);
-  std::ignore = resolve_role(*decode_roles(entry), "");
+  std::ignore = resolve_role(*co_await load_newest_roles(), "");
+}
+
+Task<uint32_t> SessionAccess::retain_role(const RoleDirectory& roles, std::string name) {
+  const uint32_t role_oid = resolve_role(roles, name);
+  if (role_oid == kBootstrapRoleOid) co_return role_oid;
+  co_await lock_role(role_oid, LockMode::kRowShare);
+  if ((co_await load_newest_roles())->find_role(role_oid) == nullptr)
+    throw make_undefined_role_error(roles.get_role(role_oid).name());
+  co_return role_oid;
 }
 
 Task<> SessionAccess::lock_dropped_role(uint32_t role_oid) {
@@ -228,9 +246,25 @@ Task<> SessionAccess::announce_routine_changes() {
   if (result == AnnouncementResult::kIncomplete) co_await replace_revision();
 }
 
+bool SessionAccess::has_privilege_changes() const {
+  return std::ranges::any_of(privilege_keys_, [this](const CatalogKey& key) {
+    return session_.catalog.get_changes().contains(key);
+  });
+}
+
+Task<bool> SessionAccess::announce_privilege_changes() {
+  privilege_keys_.clear();
+  if (session_.catalog.get_changes().contains(make_roles_key())) co_return true;
+  co_return co_await session_.access_share_locks.announce_lock(kPrivilegeListOid) !=
+      AnnouncementResult::kIncomplete;
+}
+
 Task<> SessionAccess::replace_privileges(const RelationDescriptor& old_entry,
                                          RelationDescriptor entry) {
-  co_await replace_revision();
+  if (!session_.catalog.has_changes()) privilege_keys_.clear();
+  // Only this session uses its temporary relations.
+  if (entry.persistence != RelationPersistence::kTemporary)
+    privilege_keys_.push_back(get_oid_key(old_entry));
   co_await session_.catalog.replace_entry(old_entry, std::move(entry));
 }
 

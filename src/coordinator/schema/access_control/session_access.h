@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "common/lock_mode.h"
 #include "coordinator/schema/access_control/acl.h"
@@ -20,6 +21,8 @@ class SessionAccess {
   explicit SessionAccess(SessionContext& session) : session_(session) {}
 
   Task<std::shared_ptr<const RoleDirectory>> load_roles();
+  // Reads the catalog instead of the cache.
+  Task<std::shared_ptr<const RoleDirectory>> load_newest_roles();
   // Returns the rights of the current role. For the bootstrap role, that needs no shard.
   Task<RoleRights> load_rights();
   Task<RoleRights> load_rights(uint32_t role_oid);
@@ -37,15 +40,22 @@ class SessionAccess {
   // Keeps the current role from being dropped until the transaction ends, so that it can become an
   // owner. Throws 42704 if it has been dropped.
   Task<> retain_current_role();
+  // The same for a grantee or a new owner. Returns the result of resolve_role.
+  Task<uint32_t> retain_role(const RoleDirectory& roles, std::string name);
   // Waits for the transactions that retain `role_oid`, and makes later ones wait.
   Task<> lock_dropped_role(uint32_t role_oid);
-  // Keeps other transactions from changing roles and privileges, and returns the newest roles.
+  // Keeps other transactions from changing roles, and returns the newest roles.
   Task<std::shared_ptr<const RoleDirectory>> lock_roles();
   // Call lock_roles first.
   Task<> store_roles(proto::RoleList list);
   // Call it before committing a change of a routine. Each loop then either stops confirming its
   // cached routines, or finds a new revision of the roles.
   Task<> announce_routine_changes();
+  [[nodiscard]] bool has_privilege_changes() const;
+  // Call it before committing those. Returns false if a loop can have missed the announcement, and
+  // the caller must therefore call replace_revision.
+  Task<bool> announce_privilege_changes();
+  Task<> replace_revision();
   // Like CatalogStore::replace_entry, for a new owner or access control list.
   Task<> replace_privileges(const RelationDescriptor& old_entry, RelationDescriptor entry);
   // Returns the OID of a role of the syntax tree. Throws 42704, also for "public".
@@ -53,7 +63,6 @@ class SessionAccess {
 
  private:
   Task<> lock_role(uint32_t role_oid, LockMode mode);
-  Task<> replace_revision();
   // See RoleCache.
   Task<> verify_revision();
   // Returns false unless the verified revision is current, although the catalog is unavailable.
@@ -61,6 +70,8 @@ class SessionAccess {
   std::shared_ptr<const RoleDirectory> decode_roles(const DescriptorPtr& entry);
 
   SessionContext& session_;
+  // The entries of replace_privileges. Those of an aborted transaction can remain.
+  std::vector<CatalogKey> privilege_keys_;
 };
 
 }  // namespace tessera

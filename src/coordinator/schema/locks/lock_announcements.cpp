@@ -95,7 +95,7 @@ void record_announcement(LoopContext& loop, const LockAnnouncement& announcement
   bool is_new = false;
   for (const uint32_t oid : announcement.table_oids) {
     is_new |= loop.lock_announcements[oid].insert(announcement.transaction_id).second;
-    if (oid == kRoleListOid) ++loop.role_cache.announcement_count;
+    if (oid == kRoleListOid || oid == kPrivilegeListOid) ++loop.role_cache.announcement_count;
   }
   if (is_new) loop.event_loop.spawn_task(expire(loop, announcement));
 }
