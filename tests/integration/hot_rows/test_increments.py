@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.promises import check_equal, check_promise, known_bug
+from harness.promises import check_equal, check_promise
 from harness.statements import get_sqlstate, receive_sqlstate, send_statement
 
 

@@ -39,7 +39,8 @@ def test_open_grant_of_owner_blocks_revoke_on_other_table(database):
     superuser, owner, reader = (database.open_connection() for _ in range(3))
     superuser.execute("""
         CREATE ROLE card_owner; CREATE TABLE cards (id int); ALTER TABLE cards OWNER TO card_owner;
-        CREATE ROLE card_reader; CREATE TABLE salaries (id int); GRANT SELECT ON salaries TO PUBLIC""")
+        CREATE ROLE card_reader; CREATE TABLE salaries (id int);
+        GRANT SELECT ON salaries TO PUBLIC""")
     reader.execute("SET ROLE card_reader; TABLE salaries")
     owner.execute("""SET ROLE card_owner; BEGIN; GRANT SELECT ON cards TO card_reader;
         CREATE TEMPORARY TABLE own (id int); GRANT SELECT ON own TO PUBLIC""")
