@@ -7,6 +7,8 @@ from harness.programs import run_program
 from harness.promises import check_equal, check_promise
 from harness.statements import run_statement
 
+from .layouts import large_row_layouts
+
 SCRIPTS = {
     "computed_offset": """
         CREATE TABLE t AS SELECT timetz '12:00+00' AT TIME ZONE interval '20 hours' body""",
@@ -39,10 +41,10 @@ def check_restore(source, target, directory, query):
     check_equal(target.run_script(query), source.run_script(query))
 
 
-@pytest.mark.exclusive
-def test_restore_omits_row_enlarged_twice(start_cluster, tmp_path):
+@large_row_layouts
+def test_restore_omits_row_enlarged_twice(start_cluster, tmp_path, layout):
     """BAK-3: a row is restored although ADD COLUMN enlarged it before and after another restore."""
-    source, target = (start_cluster(workers=3, threads=1, memory_mib=2048) for _ in range(2))
+    source, target = (start_cluster(**layout, threads=1, memory_mib=2048) for _ in range(2))
     with source.open_connection() as connection:
         connection.execute("CREATE TABLE t (body text, header text)")
         with connection.cursor().copy("COPY t FROM STDIN (INCLUDE_GENERATED)") as copy:
@@ -57,10 +59,10 @@ def test_restore_omits_row_enlarged_twice(start_cluster, tmp_path):
     check_restore(source, target, tmp_path, "SELECT md5(header), md5(footer) FROM t ORDER BY 2")
 
 
-@pytest.mark.exclusive
-def test_restore_omits_long_enum_array(start_cluster, tmp_path):
+@large_row_layouts
+def test_restore_omits_long_enum_array(start_cluster, tmp_path, layout):
     """BAK-3: an enum array whose text exceeds the limit of a COPY line is restored."""
-    source, target = (start_cluster(workers=3, threads=1) for _ in range(2))
+    source, target = (start_cluster(**layout, threads=1) for _ in range(2))
     label = '"' * 63
     source.run_script(
         f"""
@@ -87,15 +89,14 @@ def test_restore_keeps_compact_enum_arrays(start_cluster, tmp_path):
         assert "22P02" in source.run_script("\\set VERBOSITY sqlstate\n" + script, check=False)
 
 
-@pytest.mark.exclusive
-def test_restore_omits_long_escaped_line(start_cluster, tmp_path):
+@large_row_layouts
+def test_restore_omits_long_escaped_line(start_cluster, tmp_path, layout):
     """BAK-3: a row is restored although escapes take its text beyond the limit of a COPY line."""
-    source, target = (start_cluster(workers=3, threads=1) for _ in range(2))
+    source, target = (start_cluster(**layout, threads=1) for _ in range(2))
     source.run_script("CREATE TABLE t AS SELECT to_jsonb(repeat(chr(1), 30000000)) body")
     check_restore(source, target, tmp_path, "SELECT md5(body #>> '{}') FROM t")
 
 
-@pytest.mark.exclusive
 def test_dump_of_enlarged_row_loses_primary_key(database):
     """BAK-6: a table keeps its primary key although ADD COLUMN has taken a row above 32 MiB."""
     database.run_script("""

@@ -1,9 +1,9 @@
 """Restores of large rows and tables."""
 
-import pytest
-
 from harness.concurrency import poll_until
 from harness.promises import check_equal
+
+from .layouts import large_row_layouts
 
 QUERY = (
     "SELECT (SELECT md5(contents #>> '{}') FROM attachments WHERE id = 1),"
@@ -11,10 +11,10 @@ QUERY = (
 )
 
 
-@pytest.mark.exclusive
-def test_restore_refuses_large_row(start_cluster, tmp_path):
+@large_row_layouts
+def test_restore_refuses_large_row(start_cluster, tmp_path, layout):
     """BAK-3: a row of 20 MiB whose text has 140 MiB is restored."""
-    source = start_cluster(workers=3, threads=1, memory_mib=3072, coordinators=1)
+    source = start_cluster(**layout, threads=1, memory_mib=3072, coordinators=1)
     value_size = 20 << 20
     with source.open_connection() as connection:
         connection.execute(
@@ -31,7 +31,7 @@ def test_restore_refuses_large_row(start_cluster, tmp_path):
     source.run_tool("restore", "--verify-only", backup_directory)
     source.stop_nodes()
 
-    target = start_cluster(workers=3, threads=1, memory_mib=3072, coordinators=1)
+    target = start_cluster(**layout, threads=1, memory_mib=3072, coordinators=1)
     restore = target.run_tool("restore", backup_directory, check=False)
     print(restore.stdout)
     check_equal((restore.returncode, target.run_script(QUERY, check=False)), (0, expected_rows))

@@ -114,9 +114,7 @@ def test_snapshot_sees_commit_after_abandonment(start_partitioned_cluster, tmp_p
     check_promise(result.rows != [(100,)], "the snapshot includes a later commit")
 
 
-@pytest.mark.parametrize(
-    "stops_controller", [False, pytest.param(True, marks=pytest.mark.exclusive)]
-)
+@pytest.mark.parametrize("stops_controller", [False, True])
 def test_restarted_follower_waits_after_etcd_restart(start_partitioned_cluster, stops_controller):
     """REP-1: a running primary and a restarted follower serve after etcd restarts with its data.
 

@@ -159,8 +159,8 @@ def test_record_types_exhaust_coordinator_memory(start_cluster):
     check_promise(peak_mib <= 320, f"expected about 256 MiB; got {name} at {peak_mib} MiB")
 
 
-@pytest.mark.exclusive
-def test_record_types_in_use_are_not_freed(start_cluster):
+@pytest.mark.parametrize("checks_peak", [False, pytest.param(True, marks=pytest.mark.exclusive)])
+def test_record_types_in_use_are_not_freed(start_cluster, checks_peak):
     """MEM-1: workers free record types too, and no node frees one that a session still uses."""
     cluster = start_cluster(memory_mib=256, coordinators=1)
     memory = MemoryMonitor(cluster)
@@ -178,7 +178,8 @@ def test_record_types_in_use_are_not_freed(start_cluster):
     assert session.execute("FETCH held").fetchall() == [(("1",),)]
     session.execute("UPDATE items SET id = 2")
     name, peak_mib = memory.get_peak_node()
-    check_promise(peak_mib <= 320, f"expected about 256 MiB; got {name} at {peak_mib} MiB")
+    if checks_peak:
+        check_promise(peak_mib <= 320, f"expected about 256 MiB; got {name} at {peak_mib} MiB")
 
 
 @pytest.mark.exclusive
