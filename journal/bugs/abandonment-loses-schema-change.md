@@ -16,9 +16,7 @@ The first version of this fix left a table without most of its rows after a lost
 never had. A rewrite now records both definitions and its conversions on shard 0 and up to 16 of the table's shards. The repair repeats it for the shards that lack it, and
 completes it in the catalog. Casting the rows back was rejected, because it cannot undo `USING`.
 
-**Left open:** A lost change of the distribution or of the distribution column's type has no complete source, because rows have changed their shard. A rewrite of an earlier release has no
-record, and one that needs a lost type or function cannot be repeated. The rows of the disagreeing shards are then neither read nor deleted. A row with an enum label that the catalog has lost
-gives 40001 when that value is read.
+That still [lost rows](lost-rewrite-loses-earlier-rows.md) after other rewrites, and [labels](lost-enum-label.md).
 
 **Cost:** One request per table and index at each start of a coordinator, only in a cluster that has had an abandonment. Each rewrite writes up to 16 rows of
 two descriptors, which are never deleted.

@@ -173,6 +173,7 @@ ForeignKey decode_foreign_key(const proto::StoredRelation::ForeignKey& stored) {
 // The fields that only DDL and the system catalogs use.
 void encode_access_fields(const RelationDescriptor& descriptor, proto::StoredRelation& stored) {
   stored.set_lock_revocation_count(descriptor.lock_revocation_count);
+  stored.set_verified_id_block(descriptor.verified_id_block);
   stored.set_owner_oid(descriptor.owner_oid);
   if (!descriptor.acl) return;
   stored.set_has_acl(true);
@@ -187,6 +188,7 @@ void encode_access_fields(const RelationDescriptor& descriptor, proto::StoredRel
 
 void decode_access_fields(const proto::StoredRelation& stored, RelationDescriptor& descriptor) {
   descriptor.lock_revocation_count = stored.lock_revocation_count();
+  descriptor.verified_id_block = stored.verified_id_block();
   descriptor.owner_oid = stored.owner_oid();
   if (!stored.has_acl()) return;
   Acl& acl = descriptor.acl.emplace();
@@ -363,6 +365,8 @@ void encode_entry_fields(const RelationDescriptor& descriptor, proto::StoredRela
   std::visit(DefinitionEncoder{stored}, descriptor.definition);
   stored.set_predecessor_id(descriptor.origin.predecessor_id);
   stored.set_is_rewrite(descriptor.origin.is_rewrite);
+  if (descriptor.origin.last_value) stored.set_origin_last_value(*descriptor.origin.last_value);
+  stored.set_origin_is_called(descriptor.origin.is_called);
   if (descriptor.replica_identity != ReplicaIdentity::kDefault)
     stored.set_replica_identity(static_cast<uint32_t>(descriptor.replica_identity));
   stored.set_replica_identity_index_oid(descriptor.replica_identity_index_oid);
@@ -403,6 +407,8 @@ void encode_entry_fields(const RelationDescriptor& descriptor, proto::StoredRela
 
 void decode_entry_fields(const proto::StoredRelation& stored, RelationDescriptor& descriptor) {
   descriptor.origin = {stored.predecessor_id(), stored.is_rewrite()};
+  if (stored.has_origin_last_value()) descriptor.origin.last_value = stored.origin_last_value();
+  descriptor.origin.is_called = stored.origin_is_called();
   if (stored.replica_identity() != 0)
     descriptor.replica_identity = static_cast<ReplicaIdentity>(stored.replica_identity());
   descriptor.replica_identity_index_oid = stored.replica_identity_index_oid();

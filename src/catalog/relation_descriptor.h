@@ -266,6 +266,10 @@ struct StorageOrigin {
   RelationId predecessor_id = 0;
   // The rows are copies of the predecessor's. Otherwise they are new, and the predecessor had none.
   bool is_rewrite = false;
+  // For a sequence, the position at which ALTER SEQUENCE has started its state. It applies if an
+  // abandonment has lost that state.
+  std::optional<int64_t> last_value{};
+  bool is_called = false;
 
   bool operator==(const StorageOrigin&) const = default;
 };
@@ -340,6 +344,8 @@ struct RelationDescriptor {
   std::vector<TriggerDescriptor> triggers{};
   // After DISABLE TRIGGER ALL, changes of this table's rows cause no check or action of these.
   std::vector<uint32_t> disabled_foreign_key_oids{};
+  // The ClusterMap::lost_id_block at which its global indexes were last compared with its rows.
+  uint64_t verified_id_block = 0;
 
   bool operator==(const RelationDescriptor&) const = default;
 

@@ -30,6 +30,22 @@ IndexDescriptor make_primary_key_index(const RelationDescriptor& table) {
   return index;
 }
 
+std::vector<IndexDescriptor> list_unverified_indexes(const RelationDescriptor& table,
+                                                     uint64_t lost_id_block) {
+  std::vector<IndexDescriptor> indexes;
+  if (table.verified_id_block >= lost_id_block) return indexes;
+  if (has_global_primary_key(table)) indexes.push_back(make_primary_key_index(table));
+  for (const IndexDescriptor& index : table.indexes) {
+    if (is_global_index(table, index) && index.state == IndexState::kValid)
+      indexes.push_back(index);
+  }
+  // An index with a later id was built after the abandonment.
+  std::erase_if(indexes, [&](const IndexDescriptor& index) {
+    return index.id >> kIdBlockBitCount > lost_id_block;
+  });
+  return indexes;
+}
+
 void assign_index_ids(RelationDescriptor& table, absl::FunctionRef<RelationId()> allocate_id) {
   table.primary_key_index_id = allocate_id();
   for (IndexDescriptor& index : table.indexes) {

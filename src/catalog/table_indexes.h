@@ -19,6 +19,10 @@ bool is_global_index(const RelationDescriptor& table, const IndexDescriptor& ind
 bool has_global_primary_key(const RelationDescriptor& table);
 // Describes the primary key of `table`, which must have one, as an index.
 IndexDescriptor make_primary_key_index(const RelationDescriptor& table);
+// Returns the valid global indexes, the primary key first, whose global entries an abandonment can
+// have separated from the rows. `lost_id_block` is that of the cluster map.
+std::vector<IndexDescriptor> list_unverified_indexes(const RelationDescriptor& table,
+                                                     uint64_t lost_id_block);
 
 // Gives every index of `table` new, empty storage.
 void assign_index_ids(RelationDescriptor& table, absl::FunctionRef<RelationId()> allocate_id);

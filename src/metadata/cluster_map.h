@@ -97,6 +97,8 @@ struct ClusterMap {
   std::map<NodeId, NodeInfo> nodes;
   // The highest NodeInfo::abandonment_version that this process has received.
   uint64_t abandonment_version = 0;
+  // The same for NodeInfo::lost_id_block.
+  uint64_t lost_id_block = 0;
   // The version of the last map that lost a coordinator's process, or 0 once the controller knows
   // that the membership lease of that process has expired.
   uint64_t departure_version = 0;

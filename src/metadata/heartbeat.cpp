@@ -35,6 +35,7 @@ void apply_map_delta(const proto::ClusterMapDelta& delta, ClusterMap& map) {
   map.skipped_id_block = delta.skipped_id_block();
   for (const proto::ClusterNodeRecord& node : delta.nodes()) {
     map.abandonment_version = std::max(map.abandonment_version, node.abandonment().map_version());
+    map.lost_id_block = std::max(map.lost_id_block, node.abandonment().max_id_block());
     if (node.is_removed()) {
       map.nodes.erase(node.id());
       continue;

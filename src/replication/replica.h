@@ -49,6 +49,8 @@ class Replica {
   virtual Duration reserve_write_slot() = 0;
   // The last entry that the state machine has applied, or that its restored state includes.
   [[nodiscard]] virtual LogIndex get_applied_index() const = 0;
+  // On a primary, the last entry that all replicas have synced, dead ones and learners included.
+  [[nodiscard]] virtual LogIndex get_replicated_index() const = 0;
 };
 
 // The replicated state of one shard. Its durable form is the result of save_state plus its writes

@@ -7,6 +7,7 @@
 
 #include "rpc/frame.h"
 #include "transaction/participant/access/advisory_locks.h"
+#include "transaction/participant/access/replica_wait.h"
 #include "transaction/participant/access/savepoints.h"
 #include "transaction/participant/bulk/change_requests.h"
 #include "transaction/participant/bulk/load_access.h"
@@ -226,6 +227,8 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
       co_return start_change_tracking(context);
     case proto::ExecuteRequest::kTakeChangedKeys:
       co_return response.set_batch(co_await take_changed_keys(context));
+    case proto::ExecuteRequest::kAwaitReplicas:
+      co_return co_await wait_for_all_replicas(context);
     // These are complete.
     case proto::ExecuteRequest::kOpenRelation:
     case proto::ExecuteRequest::kWaitForWriters:

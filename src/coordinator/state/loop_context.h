@@ -38,6 +38,8 @@ struct CatalogState {
   // The OIDs that the loop has reserved.
   uint32_t next_oid = 0;
   uint32_t end_oid = 0;
+  // ClusterMap::abandonment_version at that reservation.
+  uint64_t oid_abandonment_version = 0;
   // The entries of recent listings, by their encoding.
   absl::flat_hash_map<std::string, DescriptorPtr> listed_entries;
   // By role OID, the bytes that definitions have gained since their total size was last checked.
@@ -50,6 +52,17 @@ struct CatalogState {
   std::optional<TimePoint> expired_verification_time;
   TimePoint poll_deadline;
   WaitQueue poll_waiters;
+};
+
+// The work that an abandonment makes necessary, and that prepares for one.
+struct RecoveryState {
+  // The calls of start_index_verification and start_retired_relation_removal whose work has not
+  // ended.
+  uint64_t verification_request_count = 0;
+  uint64_t removal_request_count = 0;
+  // The last result of list_lost_source_ids, and the ClusterMap::abandonment_version before it.
+  std::set<RelationId> lost_source_ids;
+  uint64_t listed_abandonment_version = 0;
 };
 
 // The parsed bodies of stored routines, with the plans of their statements.
@@ -74,6 +87,7 @@ struct LoopContext {
   StatisticsCache& statistics_cache;
   CatalogPlans catalog_plans{};
   CatalogState catalog_state{};
+  RecoveryState recovery_state{};
   DescriptorCache descriptor_cache{};
   // By database OID: a result of CatalogStore::fetch_digest, and the snapshot of those entries.
   std::map<uint32_t, std::pair<Value, std::shared_ptr<const CatalogSnapshot>>> catalog_snapshots{};

@@ -113,6 +113,7 @@ class ShardReplica final : public Replica {
   [[nodiscard]] uint64_t get_request_count() const { return request_count_; }
   ShardLog& get_log() { return log_; }
   [[nodiscard]] LogIndex get_applied_index() const override { return log_.get_applied_index(); }
+  [[nodiscard]] LogIndex get_replicated_index() const override { return replicated_index_; }
   CatchUpTracker& get_catch_up_tracker() { return catch_up_tracker_; }
   ShardStateMachine& get_state_machine() { return *state_machine_; }
   ShardPrimary* get_primary() { return primary_.get(); }

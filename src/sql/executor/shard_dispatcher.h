@@ -36,6 +36,9 @@ enum class ShardOperation : uint8_t {
   // collected keys from the input on. A pass over all keys includes those that changed between the
   // snapshot of the previous pass and this statement's.
   kTakeChangedKeys,
+  // Waits until all replicas have synced the entries that the primary has applied. Throws 55P03
+  // after a second.
+  kAwaitReplicas,
 };
 
 // A program to run on some shards. Each worker event loop that owns any of them runs it once.
@@ -104,6 +107,8 @@ class ShardDispatcher {
   virtual ~ShardDispatcher() = default;
 
   [[nodiscard]] virtual uint32_t get_shard_count() const = 0;
+  // Returns ClusterMap::lost_id_block.
+  [[nodiscard]] virtual uint64_t get_lost_id_block() const { return 0; }
   // Fixes the statement's snapshot for reading `relations` on `shard_ids`. It must precede the
   // first request, unless the whole statement opens at most one cursor on one shard: that cursor
   // then takes the snapshot on the worker.

@@ -381,6 +381,8 @@ void RequestStream::fill_operation(proto::ExecuteRequest& request) const {
     request.mutable_track_changes();
   } else if (request_.operation == ShardOperation::kTakeChangedKeys) {
     request.mutable_take_changed_keys();
+  } else if (request_.operation == ShardOperation::kAwaitReplicas) {
+    request.mutable_await_replicas();
   } else {
     auto& open = *request.mutable_open_relation();
     open.set_is_tentative(request_.is_tentative);

@@ -51,6 +51,9 @@ class DriverTransaction final : public DistributedTransaction {
   [[nodiscard]] uint32_t get_shard_count() const override {
     return session_.context.cluster_view.get_shard_count();
   }
+  [[nodiscard]] uint64_t get_lost_id_block() const override {
+    return session_.context.cluster_view.get_map().lost_id_block;
+  }
 
   void begin_statement(const StatementOptions& options) override {
     // A loop in a routine can get here within hours. get_savepoint_id needs the next id too.

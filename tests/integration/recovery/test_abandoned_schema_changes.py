@@ -5,7 +5,7 @@ import pytest
 
 from harness.concurrency import poll_until
 from harness.placements import read_placements
-from harness.promises import check_equal, check_promise, known_bug
+from harness.promises import check_equal, check_promise
 
 ROW_COUNT = 100
 # By table: the lost statements, and whether the table keeps all rows on every shard.
@@ -23,12 +23,87 @@ CHANGES = {
         "ALTER TABLE migrated ALTER buyer_id TYPE bigint USING buyer_id::int + x",
         True,
     ),
-    "redistributed": ("SELECT undistribute_table('redistributed')", False),
+    "redistributed": ("SELECT undistribute_table('redistributed')", True),
+    "rekeyed": (
+        "SELECT undistribute_table('rekeyed'); UPDATE rekeyed SET buyer_id = id;"
+        "SELECT create_distributed_table('rekeyed', 'buyer_id')",
+        True,
+    ),
+    "shifted": ("ALTER TABLE shifted ALTER id TYPE bigint USING id + 1000", True),
+    "backfilled": (
+        "ALTER TABLE backfilled ALTER buyer_id TYPE bigint; ALTER TABLE backfilled ADD x int;"
+        "UPDATE backfilled SET x = 1; ALTER TABLE backfilled ALTER x SET NOT NULL",
+        True,
+    ),
+    "constrained": (
+        "UPDATE constrained SET buyer_id = 8; ALTER TABLE constrained ADD x int;"
+        "UPDATE constrained SET x = 1;"
+        "ALTER TABLE constrained ALTER x SET NOT NULL, ADD CHECK (buyer_id = 8);"
+        "ALTER TABLE constrained ALTER buyer_id TYPE bigint",
+        True,
+    ),
+    "referenced": (
+        "CREATE TABLE children (parent_id int REFERENCES referenced);"
+        "ALTER TABLE referenced ADD number serial",
+        True,
+    ),
+    "granted": (
+        "CREATE ROLE auditor; GRANT SELECT ON granted TO auditor;"
+        "ALTER TABLE granted ALTER buyer_id TYPE bigint",
+        True,
+    ),
     "truncated": ("TRUNCATE truncated", False),
 }
 
 
+# Some of these are on a shard that loses commits.
+SINGLE_TABLES = [f"single_{index}" for index in range(6)]
+SEQUENCES = [f"numbers_{index}" for index in range(16)]
+EARLIER_STATEMENTS = [
+    *(
+        f"CREATE TABLE {name} (id int PRIMARY KEY, buyer_id int);"
+        f"INSERT INTO {name} SELECT id, -id FROM generate_series(1, {ROW_COUNT}) id"
+        for name in SINGLE_TABLES
+    ),
+    *(f"CREATE SEQUENCE {name} AS int; SELECT setval('{name}', 20)" for name in SEQUENCES),
+    "CREATE TYPE color AS ENUM ('red')",
+    *(
+        f"CREATE TABLE {name} (id int PRIMARY KEY, {columns});"
+        f"SELECT create_distributed_table('{name}', 'id');"
+        f"INSERT INTO {name} SELECT id, {values} FROM generate_series(1, {ROW_COUNT}) id"
+        for name, columns, values in [
+            ("painted", "color color", "'red'"),
+            ("classified", "size text", "'small'"),
+            ("converted", "size int", "1"),
+            ("accounts", "email int UNIQUE, city int", "id, id"),
+        ]
+    ),
+    "CREATE INDEX ON accounts (city) WITH (global = true)",
+    "CREATE TABLE tickets (id int PRIMARY KEY, venue_id int)",
+    "SELECT create_distributed_table('tickets', 'venue_id')",
+]
+LATER_STATEMENTS = [
+    *(f"SELECT create_distributed_table('{name}', 'id')" for name in SINGLE_TABLES[:3]),
+    *(
+        f"SELECT create_distributed_table_concurrently('{name}', 'buyer_id')"
+        for name in SINGLE_TABLES[3:]
+    ),
+    *(f"ALTER SEQUENCE {name} AS bigint" for name in SEQUENCES),
+    "ALTER TYPE color ADD VALUE 'green'",
+    "UPDATE painted SET color = 'green'",
+    "CREATE TYPE size AS ENUM ('small')",
+    "ALTER TABLE classified ALTER size TYPE size USING size::size",
+    "CREATE FUNCTION double_size(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN $1 * 2; END'",
+    "ALTER TABLE converted ALTER size TYPE bigint USING double_size(size)",
+    "DROP FUNCTION double_size",
+    "UPDATE accounts SET email = email + 1000, city = city + 1000",
+    f"INSERT INTO tickets SELECT id, -id FROM generate_series(1, {ROW_COUNT}) id",
+]
+
+
 def create_tables(session):
+    for statements in EARLIER_STATEMENTS:
+        session.run_query(statements)
     for name in CHANGES:
         session.run_query(
             f"CREATE TABLE {name} (id int PRIMARY KEY, buyer_id int, note text);"
@@ -75,34 +150,89 @@ def lose_changes(cluster, catalog_loses_changes):
     run_until_success(session, "SELECT count(*) FROM indexed")
     for statements, _ in CHANGES.values():
         run_until_success(session, statements)
+    for statement in LATER_STATEMENTS:
+        run_until_success(session, statement)
     assert poll_until(lambda: try_create_slot(cluster, "old_feed"), 60)
     cluster.kill_nodes(*lost_workers)
     cluster.start_node(survivor)
     for name in lost_workers:
         cluster.run_admin("abandon", name, "--accept-data-loss")
+    # These commits follow the abandonment, and can precede the repairs.
+    for name in SINGLE_TABLES:
+        run_until_success(session, f"INSERT INTO {name} VALUES (0, 0) ON CONFLICT DO NOTHING")
     for name in lost_workers:
         cluster.wipe_node(name)
         cluster.start_node(name)
     assert cluster.wait_for_catch_up(120)
 
 
-@known_bug
-@pytest.mark.exclusive
-def test_lost_redistribution_loses_earlier_rows(start_cluster):
-    """REP-13: a lost change of the distribution keeps the rows from before it."""
-    cluster = start_cluster(workers=4, shards=16, threads=1)
-    lose_changes(cluster, catalog_loses_changes=True)
-    rows = run_until_success(cluster.open_session(), "SELECT count(*) FROM redistributed")
-    check_equal(rows, [(ROW_COUNT,)])
+def check_rows(session, query, expected_rows):
+    check_equal(run_until_success(session, query), expected_rows)
+
+
+def check_rewritten_tables(session, catalog_loses_changes):
+    for name in SINGLE_TABLES:
+        check_rows(session, f"SELECT count(*) FROM {name}", [(ROW_COUNT + 1,)])
+    for key in range(1, ROW_COUNT + 1, 7):
+        check_rows(session, f"SELECT count(*) FROM shifted WHERE id = {key + 1000}", [(1,)])
+        check_rows(session, f"SELECT count(*) FROM rekeyed WHERE id = {key}", [(1,)])
+    check_rows(session, "SELECT count(*) FROM classified WHERE size = 'small'", [(ROW_COUNT,)])
+    # Without its function, the rewrite is undone if the catalog has lost it.
+    saved_rows = "UNION ALL SELECT id::int FROM converted_unconverted"
+    if catalog_loses_changes:
+        saved_rows = ""
+    run_until_success(session, "SELECT count(*) FROM converted")
+    query = f"SELECT count(*), count(DISTINCT id) FROM (SELECT id FROM converted {saved_rows}) ids"
+    check_rows(session, query, [(ROW_COUNT, ROW_COUNT)])
+
+
+def check_enum_labels(session):
+    run_until_success(session, "ALTER TYPE color ADD VALUE 'blue'")
+    check_rows(session, "SELECT DISTINCT color FROM painted ORDER BY 1", [("red",), ("green",)])
+
+
+def check_global_indexes(session):
+    for table, column in (("accounts", "email"), ("accounts", "city"), ("tickets", "id")):
+        values = run_until_success(session, f"SELECT {column} FROM {table}")
+        check_promise(len(values) > 0, f"expected rows in {table}")
+        for (value,) in values:
+            check_rows(session, f"SELECT count(*) FROM {table} WHERE {column} = {value}", [(1,)])
+    # Exactly the keys of the lost rows are free.
+    statement = f"INSERT INTO tickets SELECT id, id FROM generate_series(1, {ROW_COUNT}) id"
+    run_until_success(session, statement + " ON CONFLICT DO NOTHING")
+    query = "SELECT count(*), count(DISTINCT id) FROM tickets"
+    check_rows(session, query, [(ROW_COUNT, ROW_COUNT)])
+    run_until_success(session, "INSERT INTO accounts VALUES (0, 0, 0) ON CONFLICT DO NOTHING")
+    check_rows(session, "SELECT tessera_check_indexes('accounts')", [(4 * (ROW_COUNT + 1),)])
+
+
+def check_new_oids(cluster):
+    """A new process has no reserved OIDs, and the counter can have lost reservations."""
+    cluster.kill_nodes("coordinator-1")
+    cluster.start_node("coordinator-1")
+    assert cluster.wait_for_catch_up()
+    session = cluster.open_session()
+    max_oid = run_until_success(session, "SELECT max(oid::bigint) FROM pg_class")[0][0]
+    run_until_success(session, "CREATE TABLE later_table ()")
+    check_rows(session, f"SELECT 'later_table'::regclass::oid::bigint > {max_oid}", [(True,)])
 
 
 @pytest.mark.slow
 @pytest.mark.parametrize("catalog_loses_changes", [False, True])
 def test_abandonment_makes_table_unusable(start_cluster, catalog_loses_changes):
-    """REP-13, FEED-10: tables and slots work after some shards have lost their changes."""
+    """REP-13, FEED-10: tables keep their rows, and indexes and slots work, after lost changes."""
     cluster = start_cluster(workers=4, shards=16, threads=1)
     lose_changes(cluster, catalog_loses_changes)
     session = cluster.open_session()
+    check_global_indexes(session)
+    check_rewritten_tables(session, catalog_loses_changes)
+    check_enum_labels(session)
+    for name in SEQUENCES:
+        ((value,),) = run_until_success(session, f"SELECT nextval('{name}')")
+        check_promise(value > 20, f"expected a new value of {name}; got {value}")
+    query = "SELECT relacl::text LIKE '%=r/%' IS TRUE FROM pg_class WHERE relname = 'granted'"
+    run_until_success(session, "SELECT count(*) FROM granted")
+    check_rows(session, query, [(not catalog_loses_changes,)])
     for name, (_, keeps_rows) in CHANGES.items():
         run_until_success(session, f"ALTER TABLE {name} ADD later_column int")
         query = f"SELECT count(*), count(later_column) FROM {name} WHERE note = 'text'"
@@ -114,9 +244,10 @@ def test_abandonment_makes_table_unusable(start_cluster, catalog_loses_changes):
     check_equal(run_until_success(session, query), [(ROW_COUNT,)])
     for name, value in (("retyped", 70), ("migrated", 10)):
         check_equal(run_until_success(session, f"SELECT DISTINCT buyer_id FROM {name}"), [(value,)])
-    run_until_success(session, f"DROP TABLE {', '.join(CHANGES)}")
+    run_until_success(session, f"DROP TABLE {', '.join(CHANGES)} CASCADE")
     check_promise(
         poll_until(lambda: try_create_slot(cluster, "new_feed"), 60), "expected a new slot"
     )
     query = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots"
     run_until_success(session, query)
+    check_new_oids(cluster)

@@ -11,6 +11,7 @@ class SingleShardDispatcher final : public ShardDispatcher {
       : inner_(inner), shard_id_(shard_id) {}
 
   [[nodiscard]] uint32_t get_shard_count() const override { return inner_.get_shard_count(); }
+  [[nodiscard]] uint64_t get_lost_id_block() const override { return inner_.get_lost_id_block(); }
   Task<> acquire_snapshot(std::span<const RelationId> relations,
                           std::span<const ShardId> /*shard_ids*/) override {
     return inner_.acquire_snapshot(relations, {&shard_id_, 1});

@@ -10,6 +10,13 @@ namespace {
 constexpr Duration kFirstRetryInterval = 1s;
 constexpr Duration kMaxRetryInterval = 60s;
 
+Task<> list_catalog_entries(SessionContext& session, std::vector<DescriptorPtr>& entries) {
+  for (const DescriptorPtr& database : co_await session.catalog.list_entries(0)) {
+    std::ranges::copy(co_await session.catalog.list_entries(database->oid),
+                      std::back_inserter(entries));
+  }
+}
+
 }  // namespace
 
 Task<std::unique_ptr<SqlError>> try_in_new_session(LoopContext& loop, uint32_t database_oid,
@@ -42,6 +49,21 @@ Task<> run_in_background(LoopContext& loop, uint32_t database_oid, std::string_v
     spdlog::info("will try again to {}: {}", action, failure->message);
     co_await loop.event_loop.sleep_for(interval);
   }
+}
+
+bool is_repeatable_failure(const SqlError& error) {
+  return error.sqlstate == SqlState::kSerializationFailure ||
+         error.sqlstate == SqlState::kDeadlockDetected || error.sqlstate == SqlState::kStalePlan ||
+         error.sqlstate == SqlState::kLockNotAvailable ||
+         error.sqlstate == SqlState::kOutOfMemory || error.sqlstate == SqlState::kDiskFull ||
+         error.sqlstate == SqlState::kSnapshotTooOld ||
+         error.sqlstate == SqlState::kTransactionResolutionUnknown;
+}
+
+Task<bool> try_list_all_entries(LoopContext& loop, std::vector<DescriptorPtr>& entries) {
+  co_return !co_await try_in_new_session(loop, /*database_oid=*/0, [&](SessionContext& session) {
+    return list_catalog_entries(session, entries);
+  });
 }
 
 }  // namespace tessera

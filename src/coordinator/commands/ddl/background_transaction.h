@@ -16,4 +16,10 @@ Task<std::unique_ptr<SqlError>> try_in_new_session(LoopContext& loop, uint32_t d
 Task<> run_in_background(LoopContext& loop, uint32_t database_oid, std::string_view action,
                          std::function<Task<>(SessionContext&)> work);
 
+// Whether a transaction that has failed with `error` can succeed without a change of any data.
+bool is_repeatable_failure(const SqlError& error);
+
+// Appends the entries of all databases to `entries`. Returns false if that has failed.
+Task<bool> try_list_all_entries(LoopContext& loop, std::vector<DescriptorPtr>& entries);
+
 }  // namespace tessera

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "coordinator/commands/ddl/rewrite_log.h"
 #include "coordinator/commands/ddl/table_loader.h"
 #include "coordinator/commands/ddl/table_storage.h"
 #include "coordinator/schema/access_control/query_authorization.h"
@@ -99,6 +100,8 @@ class TableCopy {
     co_return keys.size();
   }
 
+  [[nodiscard]] bool has_copied_rows() const { return has_copied_rows_; }
+
  private:
   // Starts a statement.
   Task<Timestamp> take_snapshot() {
@@ -164,7 +167,8 @@ class TableCopy {
     RoutedInsertNode insert{.relation = target_, .indexes = indexes_};
     const auto plan = create_internal_plan(make_plan_node(std::move(insert), std::move(rows)));
     begin_statement_at_snapshot();
-    co_await run_load(session_, target_->id, target_->indexes, plan);
+    if (co_await run_load(session_, target_->id, target_->indexes, plan) > 0)
+      has_copied_rows_ = true;
   }
 
   // The source's rows at `snapshot_` tell which keys the target has, and on which shards.
@@ -204,6 +208,7 @@ class TableCopy {
   const DescriptorPtr target_;
   IndexList indexes_;
   Timestamp snapshot_ = 0;
+  bool has_copied_rows_ = false;
 };
 
 }  // namespace
@@ -234,7 +239,8 @@ Task<> rewrite_table_concurrently(SessionContext& session, DescriptorPtr table,
   co_await lock_on_shards(session, *table);
   session.progress.start_phase("replacing table");
   co_await copy.copy_changed_rows();
-  co_await drop_from_shards(session, *table);
+  RewriteRecord record{*table, changed, {}};
+  co_await retire_rewritten_relation(session, std::move(record), copy.has_copied_rows());
   co_await session.catalog.replace_entry(*table, std::move(changed));
 }
 

@@ -5,6 +5,9 @@
 #include <memory>
 #include <vector>
 
+#include "catalog/table_indexes.h"
+#include "transaction/lock_revocation.h"
+#include "transaction/peer_groups.h"
 #include "transaction/request_shards.h"
 
 namespace tessera {
@@ -14,6 +17,25 @@ namespace {
 constexpr Duration kProbeLockTimeout = 1s;
 
 }  // namespace
+
+std::vector<StoredRelation> list_stored_relations(const LoopContext& loop,
+                                                  const RelationDescriptor& table) {
+  const std::vector<ShardId> shard_ids =
+      list_relation_shards(table, loop.cluster_view.get_shard_count());
+  std::vector<StoredRelation> relations{{table.get_relation_version(), shard_ids}};
+  for (const RelationVersion& index : list_index_storage(table))
+    relations.push_back({index, shard_ids});
+  relations.push_back({{make_revocation_relation_id(table.oid), table.lock_revocation_count},
+                       list_all_shards(loop.cluster_view)});
+  return relations;
+}
+
+RelationDescriptor select_relation_shard(RelationDescriptor relation, ShardId shard_id) {
+  relation.version = kAnyRelationVersion;
+  relation.placement = {.shard_id = shard_id};
+  relation.indexes.clear();
+  return relation;
+}
 
 Task<bool> has_relation_version(LoopContext& loop, RelationVersion relation,
                                 std::span<const ShardId> shard_ids) {
@@ -36,9 +58,22 @@ Task<bool> has_relation_version(LoopContext& loop, RelationVersion relation,
   co_return has_version;
 }
 
+Task<> wait_for_replicas(LoopContext& loop, const StoredRelation& relation) {
+  ShardRequest request{.relation = relation.version, .operation = ShardOperation::kAwaitReplicas};
+  for (const ShardId shard_id : relation.shard_ids)
+    request.shards.push_back({.shard_id = shard_id});
+  const auto transaction = loop.transaction_driver->create_transaction();
+  transaction->begin_statement({});
+  const std::unique_ptr<ShardStream> stream = transaction->start_request(std::move(request));
+  std::string batch;
+  co_await stream->read_batch(batch);
+}
+
 Task<std::vector<ShardId>> list_shards_without_relation(LoopContext& loop, RelationId relation_id,
                                                         std::span<const ShardId> shard_ids) {
   std::vector<ShardId> empty_shard_ids;
+  if (co_await has_relation_version(loop, {relation_id, kAnyRelationVersion}, shard_ids))
+    co_return empty_shard_ids;
   for (const ShardId& shard_id : shard_ids) {
     if (co_await has_relation_version(loop, {relation_id, 0}, {&shard_id, 1}))
       empty_shard_ids.push_back(shard_id);

@@ -9,10 +9,27 @@
 // commit on some of them. Lists of shards are ascending.
 namespace tessera {
 
+struct StoredRelation {
+  RelationVersion version;
+  std::vector<ShardId> shard_ids;
+};
+
+// Returns what the shards have if they agree with `table`. The table itself is first, and the last
+// one is on all shards.
+std::vector<StoredRelation> list_stored_relations(const LoopContext& loop,
+                                                  const RelationDescriptor& table);
+
+// Returns a descriptor for reading the rows that `relation` has on one shard, at any version.
+RelationDescriptor select_relation_shard(RelationDescriptor relation, ShardId shard_id);
+
 // Whether all of `shard_ids` have `relation`. Version 0 means that it does not exist. Uses a
 // transaction of its own, and throws 55P03 if a shard has locked the relation for a second.
 Task<bool> has_relation_version(LoopContext& loop, RelationVersion relation,
                                 std::span<const ShardId> shard_ids);
+
+// Returns once no abandonment can lose a commit that `relation.shard_ids` have now. Throws 55P03 if
+// a replica stays behind for a second, and kStalePlan if a shard lacks `relation.version`.
+Task<> wait_for_replicas(LoopContext& loop, const StoredRelation& relation);
 
 // Returns those of `shard_ids` on which the relation does not exist. Throws like that function.
 Task<std::vector<ShardId>> list_shards_without_relation(LoopContext& loop, RelationId relation_id,

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "coordinator/schema/catalog/catalog_plans.h"
+#include "transaction/index_versions.h"
 #include "types/row_codec.h"
 
 namespace tessera {
@@ -16,15 +17,19 @@ constexpr size_t kMaxRecordShardCount = 16;
 constexpr std::array kRecordedSettings = {"search_path",   "TimeZone",     "DateStyle",
                                           "IntervalStyle", "bytea_output", "extra_float_digits"};
 
-// The rewrite commits on all of these anyway.
-std::set<ShardId> list_record_shards(const SessionContext& session,
-                                     const RelationDescriptor& table) {
-  std::vector<ShardId> table_shard_ids =
-      list_relation_shards(table, session.loop.cluster_view.get_shard_count());
-  table_shard_ids.resize(std::min(table_shard_ids.size(), kMaxRecordShardCount));
-  std::set<ShardId> shard_ids(table_shard_ids.begin(), table_shard_ids.end());
-  shard_ids.insert(0);
-  return shard_ids;
+std::set<ShardId> list_first_shards(const LoopContext& loop) {
+  return list_record_shards(loop,
+                            {.placement = {.kind = RelationPlacement::Kind::kHashDistributed}});
+}
+
+std::set<ShardId> list_rewrite_shards(const LoopContext& loop, const RewriteRecord& record) {
+  return record.changes_shards() ? list_first_shards(loop)
+                                 : list_record_shards(loop, record.source);
+}
+
+Row make_record_key(const RewriteRecord& record) {
+  return {Value::from_integer(record.source.oid),
+          Value::from_integer(static_cast<int64_t>(record.target.id))};
 }
 
 std::shared_ptr<const StatementPlan> plan_on_shard(std::string_view text, ShardId shard_id) {
@@ -37,16 +42,13 @@ std::shared_ptr<const StatementPlan> plan_on_shard(std::string_view text, ShardI
 }
 
 // A row of the two descriptors and then pairs: a column index or a setting's name, and its text.
-std::string encode_record(const SessionContext& session, const RelationDescriptor& source,
-                          const RelationDescriptor& target, const ColumnValues& new_values) {
-  Row fields{Value::from_string(encode_relation_descriptor(source)),
-             Value::from_string(encode_relation_descriptor(target))};
-  for (const auto& [index, text] : new_values)
+std::string encode_record(const RewriteRecord& record) {
+  Row fields{Value::from_string(encode_relation_descriptor(record.source)),
+             Value::from_string(encode_relation_descriptor(record.target))};
+  for (const auto& [index, text] : record.new_values)
     fields.insert(fields.end(), {Value::from_integer(index), Value::from_string(text)});
-  for (const char* name : kRecordedSettings) {
-    fields.insert(fields.end(), {Value::from_string(name),
-                                 Value::from_string(session.settings.get_setting(name))});
-  }
+  for (const auto& [name, text] : record.settings)
+    fields.insert(fields.end(), {Value::from_string(name), Value::from_string(text)});
   std::string bytes;
   encode_row(fields, bytes);
   return bytes;
@@ -69,40 +71,118 @@ RewriteRecord decode_record(std::string_view bytes) {
   return record;
 }
 
-}  // namespace
-
-Task<> record_rewrite(SessionContext& session, const RelationDescriptor& source,
-                      const RelationDescriptor& target, const ColumnValues& new_values) {
-  if (source.placement != target.placement ||
-      (source.is_hash_distributed() && new_values.contains(source.placement.distribution_column)) ||
-      source.persistence == RelationPersistence::kTemporary ||
-      (session.catalog.has_created_relation(source.id) && !source.origin.is_rewrite)) {
-    co_return;
-  }
-  const Row parameters{Value::from_integer(source.oid),
-                       Value::from_integer(static_cast<int64_t>(target.id)),
-                       Value::from_string(encode_record(session, source, target, new_values))};
-  for (const ShardId shard_id : list_record_shards(session, source)) {
+Task<> insert_record(SessionContext& session, const RewriteRecord& record,
+                     std::set<ShardId> shard_ids) {
+  Row parameters = make_record_key(record);
+  parameters.push_back(Value::from_string(encode_record(record)));
+  for (const ShardId shard_id : shard_ids) {
     co_await session.transaction.run_plan(
-        plan_on_shard("INSERT INTO rewrites VALUES ($1, $2, $3)", shard_id), parameters,
-        IsolationLevel::kReadCommitted);
+        plan_on_shard("INSERT INTO rewrites VALUES ($1, $2, $3) ON CONFLICT DO NOTHING", shard_id),
+        parameters, IsolationLevel::kReadCommitted);
   }
 }
 
-Task<std::vector<RewriteRecord>> list_rewrites(SessionContext& session,
-                                               const RelationDescriptor& table) {
-  std::vector<RewriteRecord> records;
-  std::set<int64_t> target_ids;
-  const Row parameters{Value::from_integer(table.oid)};
-  for (const ShardId shard_id : list_record_shards(session, table)) {
-    const auto plan =
-        plan_on_shard("SELECT target_id, record FROM rewrites WHERE table_oid = $1", shard_id);
-    for (const Row& row : co_await session.transaction.read_rows_separately(plan, parameters)) {
-      if (target_ids.insert(row[0].get_integer()).second)
-        records.push_back(decode_record(row[1].get_string()));
-    }
+// Adds the shard's records to `records`, by their target's id. `table_oid` 0 selects all tables.
+Task<> read_records(SessionTransaction& transaction, ShardId shard_id, uint32_t table_oid,
+                    std::map<int64_t, RewriteRecord>& records) {
+  const std::string condition =
+      table_oid == 0 ? "" : fmt::format("WHERE table_oid = {}", table_oid);
+  const auto plan = plan_on_shard("SELECT target_id, record FROM rewrites " + condition, shard_id);
+  for (const Row& row : co_await transaction.read_rows_separately(plan, {})) {
+    if (!records.contains(row[0].get_integer()))
+      records.emplace(row[0].get_integer(), decode_record(row[1].get_string()));
   }
-  co_return records;
+}
+
+std::vector<RewriteRecord> list_values(std::map<int64_t, RewriteRecord> records) {
+  std::vector<RewriteRecord> values;
+  values.reserve(records.size());
+  for (auto& [target_id, record] : records) values.push_back(std::move(record));
+  return values;
+}
+
+}  // namespace
+
+bool RewriteRecord::changes_shards() const {
+  const uint32_t index = source.placement.distribution_column;
+  return source.placement != target.placement ||
+         (source.is_hash_distributed() &&
+          (new_values.contains(index) || source.columns[index].type != target.columns[index].type));
+}
+
+std::set<ShardId> list_record_shards(const LoopContext& loop, const RelationDescriptor& table) {
+  std::vector<ShardId> table_shard_ids =
+      list_relation_shards(table, loop.cluster_view.get_shard_count());
+  table_shard_ids.resize(std::min(table_shard_ids.size(), kMaxRecordShardCount));
+  std::set<ShardId> shard_ids(table_shard_ids.begin(), table_shard_ids.end());
+  shard_ids.insert(0);
+  return shard_ids;
+}
+
+Task<> retire_rewritten_relation(SessionContext& session, RewriteRecord record, bool has_rows) {
+  const RelationDescriptor& source = record.source;
+  if (source.persistence == RelationPersistence::kTemporary ||
+      (!has_rows && source.placement != record.target.placement) ||
+      (session.catalog.has_created_relation(source.id) && !source.origin.is_rewrite)) {
+    co_return co_await drop_from_shards(session, source);
+  }
+  co_await drop_from_shards(session, source, kRetiredRelationVersion);
+  for (const char* name : kRecordedSettings)
+    record.settings[name] = session.settings.get_setting(name);
+  co_await insert_record(session, record, list_rewrite_shards(session.loop, record));
+}
+
+Task<std::vector<RewriteRecord>> list_table_rewrites(SessionContext& session,
+                                                     const RelationDescriptor& table) {
+  std::set<ShardId> shard_ids = list_first_shards(session.loop);
+  shard_ids.merge(list_record_shards(session.loop, table));
+  std::map<int64_t, RewriteRecord> records;
+  for (const ShardId shard_id : shard_ids)
+    co_await read_records(session.transaction, shard_id, table.oid, records);
+  co_return list_values(std::move(records));
+}
+
+Task<std::vector<RewriteRecord>> list_catalog_rewrites(SessionContext& session) {
+  std::map<int64_t, RewriteRecord> records;
+  co_await read_records(session.transaction, /*shard_id=*/0, /*table_oid=*/0, records);
+  co_return list_values(std::move(records));
+}
+
+Task<std::set<RelationId>> list_lost_source_ids(LoopContext& loop,
+                                                SessionTransaction& transaction) {
+  const uint64_t abandonment_version = loop.cluster_view.get_map().abandonment_version;
+  std::map<int64_t, RewriteRecord> records;
+  for (const ShardId shard_id : list_first_shards(loop)) {
+    if (shard_id != 0 && has_live_majority(loop.cluster_view.get_map(), shard_id))
+      co_await read_records(transaction, shard_id, /*table_oid=*/0, records);
+  }
+  // This read is last, so it has each record that a concurrent rewrite has written.
+  const auto plan = plan_on_shard("SELECT target_id FROM rewrites", /*shard_id=*/0);
+  for (const Row& row : co_await transaction.read_rows_separately(plan, {}))
+    records.erase(row[0].get_integer());
+  std::set<RelationId> source_ids;
+  for (const auto& [target_id, record] : records) source_ids.insert(record.source.id);
+  loop.recovery_state.lost_source_ids = source_ids;
+  loop.recovery_state.listed_abandonment_version = abandonment_version;
+  co_return source_ids;
+}
+
+Task<> add_rewrite_to_catalog(SessionContext& session, const RewriteRecord& record) {
+  return insert_record(session, record, {0});
+}
+
+Task<bool> lock_rewrite(SessionContext& session, const RewriteRecord& record) {
+  const auto plan = plan_on_shard(
+      "SELECT FROM rewrites WHERE table_oid = $1 AND target_id = $2 FOR UPDATE", /*shard_id=*/0);
+  co_return (co_await session.transaction.run_plan(plan, make_record_key(record))).has_value();
+}
+
+Task<> delete_rewrite(SessionContext& session, const RewriteRecord& record) {
+  for (const ShardId shard_id : list_rewrite_shards(session.loop, record)) {
+    co_await session.transaction.run_plan(
+        plan_on_shard("DELETE FROM rewrites WHERE table_oid = $1 AND target_id = $2", shard_id),
+        make_record_key(record));
+  }
 }
 
 }  // namespace tessera

@@ -1,10 +1,19 @@
 #include "coordinator/commands/ddl/rewrite_replay.h"
 
-#include <algorithm>
-#include <optional>
+#include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <iterator>
+#include <memory>
+
+#include "catalog/entry_types.h"
+#include "catalog/object_dependencies.h"
 #include "catalog/table_indexes.h"
+#include "coordinator/commands/ddl/dependencies.h"
 #include "coordinator/commands/ddl/relation_versions.h"
+#include "coordinator/commands/ddl/table_loader.h"
+#include "coordinator/commands/ddl/unconverted_rows.h"
+#include "transaction/index_versions.h"
 #include "transaction/request_shards.h"
 
 namespace tessera {
@@ -19,86 +28,200 @@ bool has_same_links(const RelationDescriptor& left, const RelationDescriptor& ri
          left.triggers.size() == right.triggers.size();
 }
 
+// Whether the catalog's other entries stay valid if `changed` replaces `table`.
+Task<bool> fits_catalog(SessionContext& session, const RelationDescriptor& table,
+                        const RelationDescriptor& changed) {
+  if (!has_same_links(table, changed)) co_return false;
+  const auto find_object = [&](uint32_t oid) {
+    return session.catalog.find_object(oid, SessionCatalog::Source::kCatalog);
+  };
+  for (const uint32_t oid : list_dependencies(changed)) {
+    if (!co_await find_object(oid)) co_return false;
+  }
+  for (const TypeId type : list_used_types(changed)) {
+    const DescriptorPtr entry = co_await find_object(get_type_entry_oid(type));
+    if (!entry || find_entry_type(*entry) != type) co_return false;
+  }
+  for (uint32_t index = 0; index < table.columns.size(); ++index) {
+    const ColumnDescriptor& column = changed.columns[index];
+    if (column.type == table.columns[index].type && !column.is_dropped) continue;
+    if (!(co_await lock_column_views(session, table, index)).empty()) co_return false;
+  }
+  if (changed.columns == table.columns) co_return true;
+  co_return std::ranges::none_of(
+      co_await find_dependents(session, table),
+      [&](const DescriptorPtr& user) { return uses_entry_type(*user, table); });
+}
+
+class EmptyStream final : public ShardStream {
+ public:
+  Task<bool> read_batch(std::string& /*batch*/) override { co_return false; }
+};
+
+// Discards the rows that a statement inserts into one table on other shards than `shard_ids`.
+class InsertFilter final : public ShardDispatcher {
+ public:
+  // `shard_ids` are ascending, and outlive this object.
+  InsertFilter(ShardDispatcher& inner, RelationId table_id, std::span<const ShardId> shard_ids)
+      : inner_(inner), table_id_(table_id), shard_ids_(shard_ids) {}
+
+  [[nodiscard]] uint32_t get_shard_count() const override { return inner_.get_shard_count(); }
+  Task<> acquire_snapshot(std::span<const RelationId> relations,
+                          std::span<const ShardId> shard_ids) override {
+    return inner_.acquire_snapshot(relations, shard_ids);
+  }
+  std::unique_ptr<ShardStream> start_request(ShardRequest request) override {
+    if (request.relation.relation_id == table_id_) {
+      std::erase_if(request.shards, [this](const ShardInput& input) {
+        return !std::ranges::binary_search(shard_ids_, input.shard_id);
+      });
+    }
+    if (request.shards.empty()) return std::make_unique<EmptyStream>();
+    return inner_.start_request(std::move(request));
+  }
+  Task<> yield_if_needed() override { return inner_.yield_if_needed(); }
+
+ private:
+  ShardDispatcher& inner_;
+  RelationId table_id_;
+  std::span<const ShardId> shard_ids_;
+};
+
+std::vector<ShardId> subtract_shards(std::span<const ShardId> left,
+                                     std::span<const ShardId> right) {
+  std::vector<ShardId> shard_ids;
+  std::ranges::set_difference(left, right, std::back_inserter(shard_ids));
+  return shard_ids;
+}
+
+Task<> change_on_shards(SessionContext& session, RelationChange change,
+                        std::span<const ShardId> shard_ids) {
+  session.transaction.begin_statement();
+  return session.transaction.get_distributed_transaction().change_relation(change, shard_ids);
+}
+
 }  // namespace
 
-Task<> RewriteReplay::find_steps() {
-  const std::vector<RewriteRecord> records = co_await list_rewrites(session_, table_);
-  const auto find_record = [&](RelationDescriptor RewriteRecord::* side, RelationId id) {
-    return std::ranges::find(records, id,
-                             [&](const RewriteRecord& record) { return (record.*side).id; });
-  };
-  for (auto record = find_record(&RewriteRecord::source, table_.id);
-       record != records.end() && has_same_links(table_, record->target);
-       record = find_record(&RewriteRecord::source, table_.id)) {
+bool Violations::add_violation(const SqlError& error) {
+  const bool is_new = (error.sqlstate == SqlState::kNotNullViolation &&
+                       column_names_.insert(error.column_name).second) ||
+                      (error.sqlstate == SqlState::kCheckViolation &&
+                       check_names_.insert(error.constraint_name).second);
+  if (is_new) spdlog::warn("repairing again without a constraint: {}", error.message);
+  return is_new;
+}
+
+void Violations::relax_constraints(RelationDescriptor& table) const {
+  for (uint32_t index = 0; index < table.columns.size(); ++index) {
+    ColumnDescriptor& column = table.columns[index];
+    if (column_names_.contains(column.name) && column.identity == ColumnIdentity::kNone &&
+        std::ranges::count(table.primary_key, index) == 0) {
+      column.is_not_null = false;
+    }
+  }
+  for (CheckConstraint& check : table.check_constraints) {
+    if (check_names_.contains(check.name)) check.is_validated = false;
+  }
+}
+
+const RewriteRecord* RewriteReplay::find_record(RelationDescriptor RewriteRecord::* side,
+                                                RelationId id) const {
+  const auto found = std::ranges::find(
+      records_, id, [&](const RewriteRecord& record) { return (record.*side).id; });
+  return found == records_.end() ? nullptr : &*found;
+}
+
+Task<> RewriteReplay::adopt_later_definition() {
+  const RelationDescriptor stored = table_;
+  while (const RewriteRecord* record = find_record(&RewriteRecord::source, table_.id)) {
+    if (!co_await fits_catalog(session_, stored, record->target)) break;
     table_ = record->target;
+    // The catalog can have lost the roles that the later privileges name.
+    table_.owner_oid = stored.owner_oid;
+    table_.acl = stored.acl;
   }
-  std::vector<ShardId> shard_ids = co_await list_shards_without_relation(
-      session_.loop, table_.id,
-      list_relation_shards(table_, session_.loop.cluster_view.get_shard_count()));
-  for (auto record = find_record(&RewriteRecord::target, table_.id);
-       record != records.end() && !shard_ids.empty();
+}
+
+Task<> RewriteReplay::find_steps() {
+  LoopContext& loop = session_.loop;
+  const uint32_t shard_count = loop.cluster_view.get_shard_count();
+  for (const RewriteRecord* record = find_record(&RewriteRecord::source, table_.id);
+       record != nullptr; record = find_record(&RewriteRecord::source, record->target.id)) {
+    const std::vector<ShardId> shard_ids = list_relation_shards(record->target, shard_count);
+    const std::vector<ShardId> missing_ids =
+        co_await list_shards_without_relation(loop, record->target.id, shard_ids);
+    later_relations_.push_back({&record->target, subtract_shards(shard_ids, missing_ids)});
+  }
+  std::vector<ShardId> missing_ids = co_await list_shards_without_relation(
+      loop, table_.id, list_relation_shards(table_, shard_count));
+  for (const RewriteRecord* record = find_record(&RewriteRecord::target, table_.id);
+       record != nullptr && !missing_ids.empty();
        record = find_record(&RewriteRecord::target, record->source.id)) {
-    Step step{*record, {}};
-    std::vector<ShardId> remaining_ids =
-        co_await list_shards_without_relation(session_.loop, record->source.id, shard_ids);
-    std::ranges::set_difference(shard_ids, remaining_ids, std::back_inserter(step.shard_ids));
+    const std::vector<ShardId> shard_ids =
+        record->changes_shards() ? list_relation_shards(record->source, shard_count) : missing_ids;
+    Step step{.record = record, .target_shard_ids = std::move(missing_ids)};
+    missing_ids = co_await list_shards_without_relation(loop, record->source.id, shard_ids);
+    step.source_shard_ids = subtract_shards(shard_ids, missing_ids);
+    step.missing_source_shard_ids = missing_ids;
     steps_.insert(steps_.begin(), std::move(step));
-    shard_ids = std::move(remaining_ids);
   }
-  while (!steps_.empty() && steps_.front().shard_ids.empty()) steps_.erase(steps_.begin());
+  has_complete_source_ = missing_ids.empty();
 }
 
-size_t RewriteReplay::count_lagging_shards() const {
-  size_t count = 0;
-  for (const Step& step : steps_) count += step.shard_ids.size();
-  return count;
-}
-
-Task<> RewriteReplay::run_copy(const RewriteRecord& record, RelationDescriptor source,
-                               const RelationDescriptor& target) {
+Task<> RewriteReplay::run_step(const Step& step, const Violations& violations) {
+  const RewriteRecord& record = *step.record;
+  RelationDescriptor target = record.target;
+  violations.relax_constraints(target);
+  target.indexes.clear();
+  target.version = table_.version;
+  if (target.id != table_.id) {
+    target.version = kRetiredRelationVersion;
+    co_await change_on_shards(session_, {target.id, 0, target.version}, step.target_shard_ids);
+  }
+  // InsertFilter discards global entries too. The repair builds all of them afterwards.
+  target.primary_key_index_id = session_.loop.id_allocator.allocate_unique_id();
+  for (const auto& [id, version] : list_index_storage(target))
+    co_await change_table_storage(session_, target, {id, 0, version});
   for (const auto& [name, value] : record.settings)
     session_.settings.change_setting(name, value, /*is_local=*/true);
-  source.indexes.clear();
-  co_await session_.transaction.run_plan(
-      co_await plan_row_copy(session_, std::move(source), target, record.new_values));
+
+  // A stale plan could still write to the source on a shard that has lost the rewrite.
+  co_await change_on_shards(session_,
+                            {record.source.id, kAnyRelationVersion, kRetiredRelationVersion},
+                            step.source_shard_ids);
+  std::vector<ShardId> shard_ids = step.source_shard_ids;
+  if (&step != &steps_.front())
+    std::ranges::copy(step.missing_source_shard_ids, std::back_inserter(shard_ids));
+  InsertFilter filter(session_.transaction.get_distributed_transaction(), target.id,
+                      step.target_shard_ids);
+  for (const ShardId shard_id : shard_ids) {
+    const auto plan = co_await plan_row_copy(
+        session_, select_relation_shard(record.source, shard_id), target, record.new_values);
+    session_.transaction.begin_statement();
+    co_await count_affected_rows(session_.transaction.start_execution(plan, {}, filter));
+  }
+  for (const auto& [id, version] : list_index_storage(target))
+    co_await change_table_storage(session_, target, {id, version, 0});
 }
 
-Task<> RewriteReplay::copy_rows() {
-  std::optional<RelationDescriptor> previous_target;
-  for (const Step& step : steps_) {
-    RelationDescriptor target = step.record.target;
-    target.indexes.clear();
-    // The global entries of a primary key go to a new relation, because some of them exist.
-    assign_relation_id(session_, target);
-    if (&step == &steps_.back()) {
-      target.id = table_.id;
-      target.version = table_.version;
-      for (const auto& [id, version] : list_index_storage(target))
-        co_await change_table_storage(session_, target, {id, 0, version});
-    } else {
-      co_await create_on_shards(session_, target);
-    }
-    RelationDescriptor source = step.record.source;
-    source.version = kAnyRelationVersion;
-    for (const ShardId shard_id : step.shard_ids) {
-      source.placement = {.shard_id = shard_id};
-      co_await run_copy(step.record, source, target);
-    }
-    source = step.record.source;
-    co_await force_relation_version(session_, {source.id, 0}, step.shard_ids);
-    for (const RelationVersion& index : list_index_storage(source))
-      co_await force_relation_version(session_, {index.relation_id, 0}, step.shard_ids);
-    if (previous_target) {
-      source.id = previous_target->id;
-      source.version = previous_target->version;
-      co_await run_copy(step.record, source, target);
-      co_await drop_from_shards(session_, *previous_target);
-    }
-    previous_target = std::move(target);
+Task<> RewriteReplay::copy_rows(const Violations& violations) {
+  for (const Step& step : steps_) co_await run_step(step, violations);
+}
+
+Task<> RewriteReplay::save_earlier_rows() {
+  for (const Step& step : steps_)
+    co_await save_unconverted_rows(session_, table_, step.record->source, step.source_shard_ids);
+}
+
+Task<> RewriteReplay::save_later_rows() {
+  if (later_relations_.empty()) co_return;
+  co_await save_unconverted_rows(session_, table_, *later_relations_.back().relation,
+                                 later_relations_.back().shard_ids);
+  for (const auto& [relation, shard_ids] : later_relations_) {
+    co_await change_on_shards(session_, {relation->id, kAnyRelationVersion, 0}, shard_ids);
+    for (const RelationVersion& index : list_index_storage(*relation))
+      co_await force_relation_version(session_, {index.relation_id, 0}, shard_ids);
   }
-  if (!previous_target) co_return;
-  for (const auto& [id, version] : list_index_storage(*previous_target))
-    co_await change_table_storage(session_, *previous_target, {id, version, 0});
 }
 
 }  // namespace tessera

@@ -1,42 +1,82 @@
 #pragma once
 
+#include <set>
+#include <span>
+#include <string>
 #include <vector>
 
 #include "coordinator/commands/ddl/rewrite_log.h"
 
 namespace tessera {
 
+// The constraints that a table's rows violate, because an abandonment has lost the updates that
+// preceded them.
+class Violations {
+ public:
+  // Returns false unless `error` is the first violation of a NOT NULL or CHECK constraint.
+  bool add_violation(const SqlError& error);
+  // Drops those NOT NULL constraints, and makes the checks NOT VALID.
+  void relax_constraints(RelationDescriptor& table) const;
+
+ private:
+  std::set<std::string> column_names_;
+  std::set<std::string> check_names_;
+};
+
 // Completes the rewrites of one table that an abandonment has lost on some shards.
 class RewriteReplay {
  public:
-  // `table` is the locked entry of the catalog.
-  RewriteReplay(SessionContext& session, const RelationDescriptor& table)
-      : session_(session), table_(table) {}
+  // `table` is the locked entry of the catalog. `records` are its rewrites, and outlive this
+  // object.
+  RewriteReplay(SessionContext& session, const RelationDescriptor& table,
+                std::span<const RewriteRecord> records)
+      : session_(session), table_(table), records_(records) {}
 
-  // Finds the lost rewrites, and changes nothing. Call it before locking the table on its shards.
+  // Makes get_table the definition after the rewrites that the catalog has lost, as far as the
+  // catalog's other entries allow.
+  Task<> adopt_later_definition();
+  // Finds the shards that lack the rows of get_table, and where those are. Changes nothing. Call it
+  // before locking the table on its shards.
   Task<> find_steps();
-  // Returns the definition after the last rewrite, which the catalog can have lost.
   [[nodiscard]] const RelationDescriptor& get_table() const { return table_; }
-  // Returns the number of shards that have their rows in an earlier relation.
-  [[nodiscard]] size_t count_lagging_shards() const;
-  // Converts those rows, and moves them to get_table, which must exist on all of its shards. Writes
+  // Whether earlier relations have all of those rows.
+  [[nodiscard]] bool has_complete_source() const { return has_complete_source_; }
+
+  // Converts those rows, and adds them to get_table, which must exist on all of its shards. Writes
   // no index entries.
-  Task<> copy_rows();
+  Task<> copy_rows(const Violations& violations);
+  // The alternative if the conversions fail: calls save_unconverted_rows for them.
+  Task<> save_earlier_rows();
+  // Calls that for the last target of the rewrites that follow get_table, and drops their targets.
+  Task<> save_later_rows();
 
  private:
   struct Step {
-    RewriteRecord record;
-    // The shards that still have its source.
+    const RewriteRecord* record = nullptr;
+    // The shards that lack its target.
+    std::vector<ShardId> target_shard_ids;
+    // The shards from which their rows come, by whether the source exists there.
+    std::vector<ShardId> source_shard_ids;
+    std::vector<ShardId> missing_source_shard_ids;
+  };
+  struct LaterRelation {
+    const RelationDescriptor* relation = nullptr;
+    // Those on which it exists.
     std::vector<ShardId> shard_ids;
   };
 
-  Task<> run_copy(const RewriteRecord& record, RelationDescriptor source,
-                  const RelationDescriptor& target);
+  // Returns null if no record has the relation `id` on that side.
+  [[nodiscard]] const RewriteRecord* find_record(RelationDescriptor RewriteRecord::* side,
+                                                 RelationId id) const;
+  Task<> run_step(const Step& step, const Violations& violations);
 
   SessionContext& session_;
   RelationDescriptor table_;
-  // Oldest first.
+  std::span<const RewriteRecord> records_;
+  // Both are oldest first.
   std::vector<Step> steps_;
+  std::vector<LaterRelation> later_relations_;
+  bool has_complete_source_ = false;
 };
 
 }  // namespace tessera

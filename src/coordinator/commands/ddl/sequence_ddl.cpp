@@ -59,9 +59,10 @@ Task<> change_owner(SessionContext& session, RelationDescriptor& entry,
   sequence.owner_column_index = *column_index;
 }
 
-// Sets the position of `entry`, whose id is new.
-Task<> set_position(SessionContext& session, const RelationDescriptor& entry,
-                    std::span<const ast::Option> options, SequencePosition position) {
+// Sets the position of `entry`, whose id is new, and returns it.
+Task<SequencePosition> set_position(SessionContext& session, const RelationDescriptor& entry,
+                                    std::span<const ast::Option> options,
+                                    SequencePosition position) {
   const SequenceDefinition& sequence = get_sequence(entry);
   if (const ast::Option* restart = find_option(options, "restart")) {
     position = {restart->value ? parse_option_number(*restart->value) : sequence.start_value,
@@ -72,8 +73,9 @@ Task<> set_position(SessionContext& session, const RelationDescriptor& entry,
                    "RESTART value ({}) must be between MINVALUE ({}) and MAXVALUE ({})",
                    position.last_value, sequence.min_value, sequence.max_value);
   }
-  if (position.last_value == sequence.start_value && !position.is_called) co_return;
-  co_await store_sequence_position(session, entry.id, position);
+  if (position.last_value != sequence.start_value || position.is_called)
+    co_await store_sequence_position(session, entry.id, position);
+  co_return position;
 }
 
 Task<> change_sequence(SessionContext& session, DescriptorPtr entry,
@@ -82,10 +84,11 @@ Task<> change_sequence(SessionContext& session, DescriptorPtr entry,
   changed.definition = resolve_sequence_options(options, std::nullopt, &get_sequence(*entry));
   if (changed.definition != entry->definition || find_option(options, "restart") != nullptr) {
     // The new definition has a state of its own, so that a rollback returns to the old one.
-    const SequencePosition position = co_await retire_sequence_state(session, *entry);
+    SequencePosition position = co_await retire_sequence_state(session, *entry);
     changed.id = session.loop.id_allocator.allocate_unique_id();
     record_new_sequence_id(session, changed.id);
-    co_await set_position(session, changed, options, position);
+    position = co_await set_position(session, changed, options, position);
+    changed.origin = {.last_value = position.last_value, .is_called = position.is_called};
   }
   if (const ast::Option* owner = find_option(options, "owned_by")) {
     co_await change_owner(session, changed, owner->list);

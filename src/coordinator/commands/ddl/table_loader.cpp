@@ -16,6 +16,9 @@ class LoadDispatcher final : public ShardDispatcher {
     return table_id == table_id_;
   }
   [[nodiscard]] uint32_t get_shard_count() const override { return transaction_.get_shard_count(); }
+  [[nodiscard]] uint64_t get_lost_id_block() const override {
+    return transaction_.get_lost_id_block();
+  }
   Task<> acquire_snapshot(std::span<const RelationId> relations,
                           std::span<const ShardId> shard_ids) override {
     return transaction_.acquire_snapshot(relations, shard_ids);

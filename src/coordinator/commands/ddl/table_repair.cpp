@@ -9,42 +9,25 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <span>
 #include <vector>
 
-#include "catalog/table_indexes.h"
 #include "coordinator/commands/ddl/background_transaction.h"
+#include "coordinator/commands/ddl/enum_label_log.h"
 #include "coordinator/commands/ddl/relation_versions.h"
 #include "coordinator/commands/ddl/rewrite_replay.h"
 #include "coordinator/commands/ddl/table_storage.h"
 #include "coordinator/commands/indexes/index_upgrade.h"
+#include "coordinator/commands/indexes/index_verification.h"
+#include "coordinator/routines/sequences/retired_states.h"
 #include "coordinator/schema/catalog/lost_invalidations.h"
 #include "coordinator/state/session_identity.h"
-#include "transaction/lock_revocation.h"
-#include "transaction/peer_groups.h"
 
 namespace tessera {
 namespace {
 
 constexpr Duration kRepairRetryInterval = 500ms;
-constexpr int kMaxReplayFailureCount = 20;
-
-struct StoredRelation {
-  RelationVersion version;
-  std::vector<ShardId> shard_ids;
-};
-
-// The table itself is first.
-std::vector<StoredRelation> list_stored_relations(const LoopContext& loop,
-                                                  const RelationDescriptor& table) {
-  const std::vector<ShardId> shard_ids =
-      list_relation_shards(table, loop.cluster_view.get_shard_count());
-  std::vector<StoredRelation> relations{{table.get_relation_version(), shard_ids}};
-  for (const RelationVersion& index : list_index_storage(table))
-    relations.push_back({index, shard_ids});
-  relations.push_back({{make_revocation_relation_id(table.oid), table.lock_revocation_count},
-                       list_all_shards(loop.cluster_view)});
-  return relations;
-}
+constexpr size_t kMaxSerializationFailureCount = 20;
 
 Task<bool> matches_shards(LoopContext& loop, const RelationDescriptor& table) {
   for (const StoredRelation& relation : list_stored_relations(loop, table)) {
@@ -53,10 +36,21 @@ Task<bool> matches_shards(LoopContext& loop, const RelationDescriptor& table) {
   co_return true;
 }
 
-// In the order in which they are tried.
-enum class RepairMethod : uint8_t {
-  // Repeats the lost rewrites, and then continues like kRewrite.
+// A table that is only on shards which have lost its rewrite matches them.
+Task<bool> needs_repair(SessionContext& session, const RelationDescriptor& table) {
+  if (!co_await matches_shards(session.loop, table)) co_return true;
+  co_return (co_await list_lost_source_ids(session.loop, session.transaction)).contains(table.id);
+}
+
+// What becomes of the rows that are in another relation than the one that the catalog names.
+enum class RowRepair : uint8_t {
+  // The lost rewrites are repeated.
   kReplay,
+  // The rows are copied to a new table.
+  kSave,
+};
+
+enum class IndexRepair : uint8_t {
   // Builds all indexes again, and removes the values of columns that the catalog has lost, which a
   // later ADD COLUMN would reveal.
   kRewrite,
@@ -64,61 +58,75 @@ enum class RepairMethod : uint8_t {
   kMarkIndexes,
 };
 
-Task<> repair_locked_table(SessionContext& session, DescriptorPtr table, RepairMethod method) {
-  RewriteReplay replay(session, *table);
-  if (method == RepairMethod::kReplay) co_await replay.find_steps();
+struct RepairMethod {
+  RowRepair rows;
+  IndexRepair indexes;
+};
+
+// In the order in which they are tried. None discards a row, so the table is refused until one
+// succeeds.
+constexpr std::array<RepairMethod, 4> kRepairMethods{{
+    {RowRepair::kReplay, IndexRepair::kRewrite},
+    {RowRepair::kReplay, IndexRepair::kMarkIndexes},
+    {RowRepair::kSave, IndexRepair::kRewrite},
+    {RowRepair::kSave, IndexRepair::kMarkIndexes},
+}};
+
+Task<> repair_locked_table(SessionContext& session, DescriptorPtr table, RepairMethod method,
+                           const Violations& violations) {
+  const std::vector<RewriteRecord> records = co_await list_table_rewrites(session, *table);
+  RewriteReplay replay(session, *table, records);
+  if (method.rows == RowRepair::kReplay) co_await replay.adopt_later_definition();
+  co_await replay.find_steps();
   for (const StoredRelation& relation : list_stored_relations(session.loop, replay.get_table())) {
     const size_t empty_count =
         co_await force_relation_version(session, relation.version, relation.shard_ids);
-    if (relation.version.relation_id == replay.get_table().id &&
-        empty_count > replay.count_lagging_shards()) {
-      spdlog::warn(R"(table "{}" has no rows on {} shards, because a replacement of its storage )"
-                   "was lost there or in the catalog",
-                   table->name, empty_count - replay.count_lagging_shards());
+    if (relation.version.relation_id == replay.get_table().id && empty_count > 0 &&
+        !replay.has_complete_source()) {
+      spdlog::warn(R"(table "{}" lacks rows on up to {} shards, because a replacement of its )"
+                   "storage was lost there or in the catalog",
+                   table->name, empty_count);
     }
   }
   if (replay.get_table().id != table->id)
     table = co_await session.catalog.replace_entry(*table, replay.get_table());
-  co_await replay.copy_rows();
-  if (method != RepairMethod::kMarkIndexes) {
-    co_await rewrite_table(session, table, *table, "repairing");
+  co_await (method.rows == RowRepair::kReplay ? replay.copy_rows(violations)
+                                              : replay.save_earlier_rows());
+  co_await replay.save_later_rows();
+  // remove_retired_relations drops the relations of the records that the catalog's shard has.
+  for (const RewriteRecord& record : records) co_await add_rewrite_to_catalog(session, record);
+  RelationDescriptor changed = *table;
+  violations.relax_constraints(changed);
+  if (method.indexes == IndexRepair::kRewrite) {
+    co_await rewrite_table(session, table, std::move(changed), "repairing");
     co_return;
   }
-  RelationDescriptor changed = *table;
   for (IndexDescriptor& index : changed.indexes) index.has_outdated_entries = true;
+  // The global entries of the primary key can be missing.
+  changed.verified_id_block = 0;
   co_await store_table_version(session, table, std::move(changed));
 }
 
-Task<> repair_table(SessionContext& session, CatalogKey key, RepairMethod method) {
+Task<> repair_table(SessionContext& session, CatalogKey key, RepairMethod method,
+                    const Violations& violations) {
+  session.access_share_locks.allow_replaced_tables();
   const DescriptorPtr table = co_await session.catalog.lock_entry(std::move(key));
-  if (!table || co_await matches_shards(session.loop, *table)) co_return;
+  if (!table) co_return;
+  if (!co_await needs_repair(session, *table)) co_return;
   spdlog::warn(R"(repairing table "{}", of which an abandonment has lost a schema change)",
                table->name);
   session.transaction.update_timestamps();
-  co_await run_as_owner(session, table->oid, repair_locked_table(session, table, method));
-}
-
-Task<> list_catalog_entries(SessionContext& session, std::vector<DescriptorPtr>& entries) {
-  for (const DescriptorPtr& database : co_await session.catalog.list_entries(0)) {
-    std::ranges::copy(co_await session.catalog.list_entries(database->oid),
-                      std::back_inserter(entries));
-  }
+  co_await run_as_owner(session, table->oid,
+                        repair_locked_table(session, table, method, violations));
 }
 
 Task<> check_table(SessionContext& session, DescriptorPtr table, bool& is_consistent) {
-  is_consistent = co_await matches_shards(session.loop, *table);
-}
-
-bool is_repeatable_failure(const SqlError& error) {
-  return error.sqlstate == SqlState::kSerializationFailure ||
-         error.sqlstate == SqlState::kDeadlockDetected || error.sqlstate == SqlState::kStalePlan ||
-         error.sqlstate == SqlState::kLockNotAvailable ||
-         error.sqlstate == SqlState::kTransactionResolutionUnknown;
+  is_consistent = !co_await needs_repair(session, *table);
 }
 
 // Returns false if it must be called again, as while a shard is unavailable. `failure_count` counts
-// the replays that have failed although all shards had just answered.
-Task<bool> try_repair_table(LoopContext& loop, DescriptorPtr table, int& failure_count) {
+// the attempts that have given 40001 although all shards had just answered.
+Task<bool> try_repair_table(LoopContext& loop, DescriptorPtr table, size_t& failure_count) {
   const auto run_transaction = [&](std::function<Task<>(SessionContext&)> work) {
     return try_in_new_session(loop, table->database_oid, std::move(work));
   };
@@ -128,22 +136,25 @@ Task<bool> try_repair_table(LoopContext& loop, DescriptorPtr table, int& failure
     co_return false;
   }
   if (is_consistent) co_return true;
-  using enum RepairMethod;
-  for (const RepairMethod method : std::array{kReplay, kRewrite, kMarkIndexes}) {
-    const std::unique_ptr<SqlError> error = co_await run_transaction([&](SessionContext& session) {
-      return repair_table(session, get_oid_key(*table), method);
-    });
+  // A value with a label or field that its definition lacks gives 40001 in every attempt.
+  const size_t first_index =
+      std::min(failure_count / kMaxSerializationFailureCount, kRepairMethods.size() - 1);
+  for (const RepairMethod method : std::span(kRepairMethods).subspan(first_index)) {
+    Violations violations;
+    std::unique_ptr<SqlError> error;
+    do {
+      error = co_await run_transaction([&](SessionContext& session) {
+        return repair_table(session, get_oid_key(*table), method, violations);
+      });
+    } while (error && violations.add_violation(*error));
     if (!error) {
-      if (method == kMarkIndexes)
+      if (method.indexes == IndexRepair::kMarkIndexes)
         loop.event_loop.spawn_task(upgrade_indexes(loop, table->database_oid));
       co_return true;
     }
     spdlog::warn(R"(could not repair table "{}": {})", table->name, error->message);
-    // A definition that names a lost version of a type gives 40001 in every replay.
-    if (is_repeatable_failure(*error) &&
-        (method != kReplay || ++failure_count < kMaxReplayFailureCount)) {
-      break;
-    }
+    if (error->sqlstate == SqlState::kSerializationFailure) ++failure_count;
+    if (is_repeatable_failure(*error)) break;
   }
   co_return false;
 }
@@ -151,14 +162,13 @@ Task<bool> try_repair_table(LoopContext& loop, DescriptorPtr table, int& failure
 // Ends early if another abandonment starts another repair.
 Task<> repair_tables(LoopContext& loop, uint64_t abandonment_version) {
   std::set<uint32_t> finished_oids;
-  std::map<uint32_t, int> failure_counts;
+  std::map<uint32_t, size_t> failure_counts;
   for (bool is_finished = false; !is_finished;) {
     co_await loop.event_loop.sleep_for(kRepairRetryInterval);
     if (loop.cluster_view.get_map().abandonment_version != abandonment_version) co_return;
     std::vector<DescriptorPtr> entries;
-    is_finished = !co_await try_in_new_session(
-        loop, /*database_oid=*/0,
-        [&](SessionContext& session) { return list_catalog_entries(session, entries); });
+    is_finished = co_await try_list_all_entries(loop, entries);
+    if (!co_await try_revive_sequence_states(loop)) is_finished = false;
     for (const DescriptorPtr& entry : entries) {
       if (entry->kind != RelationKind::kTable ||
           entry->persistence == RelationPersistence::kTemporary ||
@@ -171,6 +181,7 @@ Task<> repair_tables(LoopContext& loop, uint64_t abandonment_version) {
         is_finished = false;
       }
     }
+    if (!co_await try_restore_enum_labels(loop)) is_finished = false;
   }
 }
 
@@ -184,6 +195,7 @@ void repair_tables_after_abandonments(LoopContext& loop) {
     // The cached definitions can be ones that the catalog has lost.
     if (previous_version) report_lost_invalidation(loop);
     loop.event_loop.spawn_task(repair_tables(loop, version));
+    start_index_verification(loop);
   });
 }
 

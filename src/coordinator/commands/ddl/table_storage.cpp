@@ -177,8 +177,9 @@ Task<> create_on_shards(SessionContext& session, const RelationDescriptor& relat
   }
 }
 
-Task<> drop_from_shards(SessionContext& session, const RelationDescriptor& relation) {
-  co_await change_version(session, relation, relation.version, kNoVersion);
+Task<> drop_from_shards(SessionContext& session, const RelationDescriptor& relation,
+                        uint64_t final_version) {
+  co_await change_version(session, relation, relation.version, final_version);
   for (const auto& [id, version] : list_index_storage(relation)) {
     co_await change_table_storage(session, relation, {id, version, kNoVersion});
   }
@@ -294,9 +295,9 @@ Task<DescriptorPtr> rewrite_table(SessionContext& session, DescriptorPtr table,
   changed.missing_values.clear();
   co_await bind_table_expressions(session, changed, table.get());
   const auto plan = co_await plan_row_copy(session, *table, changed, new_values);
-  co_await load_new_table(session, changed, plan);
-  co_await drop_from_shards(session, *table);
-  co_await record_rewrite(session, *table, changed, new_values);
+  const bool has_rows = co_await load_new_table(session, changed, plan) > 0;
+  RewriteRecord record{*table, changed, std::move(new_values)};
+  co_await retire_rewritten_relation(session, std::move(record), has_rows);
   co_return co_await session.catalog.replace_entry(*table, std::move(changed));
 }
 

@@ -24,7 +24,9 @@ void assign_relation_id(SessionContext& session, RelationDescriptor& relation);
 Task<> change_table_storage(SessionContext& session, const RelationDescriptor& table,
                             RelationChange change);
 Task<> create_on_shards(SessionContext& session, const RelationDescriptor& relation);
-Task<> drop_from_shards(SessionContext& session, const RelationDescriptor& relation);
+// With another `final_version` than 0, the table's rows are kept under that version.
+Task<> drop_from_shards(SessionContext& session, const RelationDescriptor& relation,
+                        uint64_t final_version = 0);
 // Throws 0A000, naming `action`, if the transaction's snapshot could miss rows of `table`.
 void require_latest_rows(const SessionContext& session, const RelationDescriptor& table,
                          std::string_view action);

@@ -157,6 +157,8 @@ class ConcurrentIndexChange {
     IndexDescriptor& new_index = table.indexes[get_position(table, index)];
     if (new_index.state != IndexState::kBuilding) throw make_dropped_index_error(index);
     new_index.state = IndexState::kValid;
+    // A worker was abandoned during the build, and the verification has skipped this index.
+    if (index.id >> kIdBlockBitCount <= table.verified_id_block) table.verified_id_block = 0;
     if (replaced_index != nullptr) {
       IndexDescriptor& original = table.indexes[get_position(table, *replaced_index)];
       // The original keeps its name and OID, and the copy gets the old entries.

@@ -124,6 +124,16 @@ Task<> drop_index_storage(SessionContext& session, const RelationDescriptor& tab
   return change_table_storage(session, table, {storage.relation_id, storage.version, 0});
 }
 
+// Adds and builds `index`, which has its name.
+Task<DescriptorPtr> add_table_index(SessionContext& session, DescriptorPtr table, NewIndex index) {
+  check_index_count(*table);
+  RelationDescriptor changed = *table;
+  append_new_index(index, changed);
+  co_return co_await store_built_index(session, table, std::move(changed), table->indexes.size());
+}
+
+}  // namespace
+
 // The rows are the local entries of a primary key, so only global ones can be rebuilt.
 Task<DescriptorPtr> rebuild_primary_key(SessionContext& session, DescriptorPtr table) {
   if (!has_global_primary_key(*table)) co_return table;
@@ -138,16 +148,6 @@ Task<DescriptorPtr> rebuild_primary_key(SessionContext& session, DescriptorPtr t
   co_await build_index(session, table, BoundIndex::kPrimaryKey);
   co_return table;
 }
-
-// Adds and builds `index`, which has its name.
-Task<DescriptorPtr> add_table_index(SessionContext& session, DescriptorPtr table, NewIndex index) {
-  check_index_count(*table);
-  RelationDescriptor changed = *table;
-  append_new_index(index, changed);
-  co_return co_await store_built_index(session, table, std::move(changed), table->indexes.size());
-}
-
-}  // namespace
 
 Task<DescriptorPtr> rebuild_table_index(SessionContext& session, DescriptorPtr table,
                                         uint32_t position) {

@@ -21,6 +21,7 @@ Task<> rebuild_indexes(SessionContext& session, TransactionBlock& block,
 Task<DescriptorPtr> add_unique_constraints(SessionContext& session, DescriptorPtr table,
                                            std::span<const ast::IndexDefinition> constraints,
                                            bool has_new_primary_key);
+Task<DescriptorPtr> rebuild_primary_key(SessionContext& session, DescriptorPtr table);
 Task<DescriptorPtr> rebuild_table_index(SessionContext& session, DescriptorPtr table,
                                         uint32_t position);
 // `table` is the next version of `old_table`, with another body of a function. Rebuilds the indexes

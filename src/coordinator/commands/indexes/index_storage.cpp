@@ -58,6 +58,32 @@ Task<BoundIndex> bind_built_index(SessionContext& session, const RelationDescrip
   co_return std::move(index).value();
 }
 
+Task<int64_t> compare_entries(SessionContext& session, DescriptorPtr table, IndexList indexes) {
+  const std::vector<Row> rows = co_await read_task_results(
+      session, plan_whole_table_task({TaskKind::kCheck, indexes}, table));
+  int64_t total_count = 0;
+  for (size_t number = 0; number < indexes.size(); ++number) {
+    int64_t expected_count = 0;
+    int64_t stored_count = 0;
+    int64_t checksum = 0;
+    for (const Row& row : rows) {
+      if (row[0].get_integer() != static_cast<int64_t>(number)) continue;
+      expected_count += row[1].get_integer();
+      stored_count += row[2].get_integer();
+      checksum ^= row[3].get_integer();
+    }
+    if (expected_count != stored_count || checksum != 0) {
+      throw SqlError(SqlState::kIndexCorrupted, R"(index "{}" does not match table "{}")",
+                     indexes[number].descriptor.name, table->name)
+          .with_detail(fmt::format("It has {} entries; the rows imply {}{} entries.", stored_count,
+                                   expected_count, expected_count == stored_count ? " other" : ""))
+          .with_hint("Rebuild it with REINDEX.");
+    }
+    total_count += stored_count;
+  }
+  co_return total_count;
+}
+
 class Backfill {
  public:
   Backfill(SessionContext& session, DescriptorPtr table, BoundIndex index)
@@ -183,29 +209,13 @@ Task<int64_t> check_indexes(SessionContext& session, DescriptorPtr table) {
     return index.descriptor.state != IndexState::kValid ||
            (index.is_primary_key() && !index.is_global);
   });
-  const std::vector<Row> rows = co_await read_task_results(
-      session, plan_whole_table_task({TaskKind::kCheck, indexes}, table));
-  int64_t total_count = 0;
-  for (size_t number = 0; number < indexes.size(); ++number) {
-    int64_t expected_count = 0;
-    int64_t stored_count = 0;
-    int64_t checksum = 0;
-    for (const Row& row : rows) {
-      if (row[0].get_integer() != static_cast<int64_t>(number)) continue;
-      expected_count += row[1].get_integer();
-      stored_count += row[2].get_integer();
-      checksum ^= row[3].get_integer();
-    }
-    if (expected_count != stored_count || checksum != 0) {
-      throw SqlError(SqlState::kIndexCorrupted, R"(index "{}" does not match table "{}")",
-                     indexes[number].descriptor.name, table->name)
-          .with_detail(fmt::format("It has {} entries; the rows imply {}{} entries.", stored_count,
-                                   expected_count, expected_count == stored_count ? " other" : ""))
-          .with_hint("Rebuild it with REINDEX.");
-    }
-    total_count += stored_count;
-  }
-  co_return total_count;
+  co_return co_await compare_entries(session, table, std::move(indexes));
+}
+
+Task<> check_index(SessionContext& session, DescriptorPtr table, uint32_t position) {
+  IndexList indexes;
+  indexes.push_back(co_await bind_built_index(session, *table, position));
+  co_await compare_entries(session, table, std::move(indexes));
 }
 
 }  // namespace tessera

@@ -19,5 +19,7 @@ Task<> backfill_index(SessionContext& session, DescriptorPtr table, uint32_t pos
 // Compares the valid indexes of `table` with its rows at one snapshot. Returns the number of
 // entries, or throws XX002.
 Task<int64_t> check_indexes(SessionContext& session, DescriptorPtr table);
+// The same for one index.
+Task<> check_index(SessionContext& session, DescriptorPtr table, uint32_t position);
 
 }  // namespace tessera

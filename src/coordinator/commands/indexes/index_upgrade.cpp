@@ -12,12 +12,6 @@ bool needs_rebuild(const IndexDescriptor& index) {
   return index.has_outdated_entries && index.state == IndexState::kValid;
 }
 
-bool is_transient(const SqlError& error) {
-  return error.sqlstate == SqlState::kSerializationFailure ||
-         error.sqlstate == SqlState::kDeadlockDetected || error.sqlstate == SqlState::kStalePlan ||
-         error.sqlstate == SqlState::kOutOfMemory || error.sqlstate == SqlState::kDiskFull;
-}
-
 class IndexUpgrade {
  public:
   explicit IndexUpgrade(bool is_unique) : is_unique_(is_unique) {}
@@ -42,7 +36,7 @@ class IndexUpgrade {
     try {
       co_await rebuild_table_index(session, table, *position);
     } catch (const SqlError& error) {
-      if (is_transient(error)) throw;
+      if (is_repeatable_failure(error)) throw;
       failed_ids_.insert(index.id);
       has_failed_ = true;
       spdlog::warn(R"(index "{}" is unusable until REINDEX succeeds: {})", index.name,

@@ -14,6 +14,10 @@ inline constexpr Duration kMaxSequenceLookupAge = 20s;
 // Call it after a commit that has retired a state. It also deletes the rows of earlier ones.
 void start_retired_state_removal(LoopContext& loop);
 
+// Makes the retired states usable again whose sequences the catalog has, because an abandonment has
+// lost their replacement or drop there. Returns false if that has failed.
+Task<bool> try_revive_sequence_states(LoopContext& loop);
+
 // Call it for the new `id` of a locked or inserted sequence, before its state is used.
 void record_new_sequence_id(SessionContext& session, RelationId id);
 // Call it before the transaction commits or aborts. Deletes the rows of the new ids that it leaves

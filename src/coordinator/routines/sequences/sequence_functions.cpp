@@ -123,10 +123,16 @@ int64_t choose_reservation_size(const SequenceDefinition& definition, SequenceRa
                   static_cast<int64_t>(std::min<absl::int128>(range.reservation_size, limit)));
 }
 
+// Returns the position of a sequence without a state row.
+SequencePosition get_initial_position(const Sequence& sequence) {
+  const StorageOrigin& origin = sequence.relation->origin;
+  return {origin.last_value.value_or(sequence.definition->start_value), origin.is_called};
+}
+
 // `state` is a row of the state table, or empty.
 SequencePosition compute_position(const Sequence& sequence, const Row& state) {
   const SequenceDefinition& definition = *sequence.definition;
-  if (state.empty()) return {definition.start_value, false};
+  if (state.empty()) return get_initial_position(sequence);
   const int64_t base = state[1].get_integer();
   absl::int128 count = state[2].get_integer();
   if (!definition.is_cyclic) count = std::min(count, count_values_from(definition, base));
@@ -177,7 +183,8 @@ Task<std::optional<SequencePosition>> read_dumped_position(SessionContext& sessi
 // Returns false if the state can have been retired.
 Task<bool> reserve_values(SessionContext& session, const Sequence& sequence, SequenceRange& range) {
   const int64_t size = choose_reservation_size(*sequence.definition, range, session.get_time());
-  std::vector<int64_t> numbers{sequence.definition->start_value, size};
+  const SequencePosition initial = get_initial_position(sequence);
+  std::vector<int64_t> numbers{initial.last_value, size, initial.is_called ? 1 : 0};
   const Row state =
       co_await run_state_plan(session, session.loop.catalog_plans.reserve_sequence_values,
                               sequence.relation->id, std::move(numbers));
@@ -377,8 +384,10 @@ Task<bool> store_sequence_position(SessionContext& session, RelationId id,
 Task<SequencePosition> retire_sequence_state(SessionContext& session,
                                              const RelationDescriptor& relation) {
   const Sequence sequence{std::make_shared<RelationDescriptor>(relation), &get_sequence(relation)};
+  const SequencePosition initial = get_initial_position(sequence);
   Row parameters{Value::from_integer(static_cast<int64_t>(relation.id)),
-                 Value::from_integer(sequence.definition->start_value)};
+                 Value::from_integer(initial.last_value),
+                 Value::from_integer(initial.is_called ? 1 : 0)};
   session.sequence_values.has_retired_state = true;
   // Reservations commit separately, so the transaction's snapshot can miss them.
   const std::optional<Row> state =

@@ -1,6 +1,10 @@
 #include "coordinator/schema/catalog/cache_prefetch.h"
 
+#include "catalog/table_indexes.h"
+#include "coordinator/commands/ddl/retired_relations.h"
+#include "coordinator/commands/ddl/rewrite_log.h"
 #include "coordinator/commands/indexes/index_upgrade.h"
+#include "coordinator/commands/indexes/index_verification.h"
 #include "coordinator/state/session_context.h"
 #include "pgwire/null_client.h"
 #include "transaction/time_slice.h"
@@ -39,6 +43,8 @@ Task<> prefetch_database(SessionContext& session, uint32_t database_oid, uint64_
           upgraded_ids.insert(index.id).second && !std::exchange(has_started_upgrade, true))
         session.loop.event_loop.spawn_task(upgrade_indexes(session.loop, database_oid));
     }
+    if (!list_unverified_indexes(*entry, session.loop.cluster_view.get_map().lost_id_block).empty())
+      start_index_verification(session.loop);
     session.loop.descriptor_cache.export_entry(get_oid_key(*entry), {entry, read_time, load_time},
                                                generation);
   }
@@ -58,6 +64,7 @@ Task<bool> try_prefetch_databases(LoopContext& loop, uint64_t generation,
             loop.catalog_plans.select_legacy_databases, {})) {
       if ((co_await read_catalog_rows(session, 0)).empty()) co_return true;
     }
+    if (!(co_await list_catalog_rewrites(session)).empty()) start_retired_relation_removal(loop);
     const std::vector<DescriptorPtr> databases = co_await session.catalog.list_entries(0);
     for (const DescriptorPtr& database : databases)
       co_await prefetch_database(session, database->oid, generation, upgraded_ids);

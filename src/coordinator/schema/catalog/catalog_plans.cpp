@@ -62,6 +62,7 @@ CatalogPlans::CatalogPlans() {
   update_object = plan_text("UPDATE tessera_objects SET descriptor = $3" + object_key);
   delete_object = plan_text("DELETE FROM tessera_objects" + object_key);
   select_objects = plan_text("SELECT descriptor FROM tessera_objects WHERE database_oid = $1");
+  select_max_oid = plan_text("SELECT coalesce(max(oid), 0) FROM tessera_objects");
   select_digest = plan_text(
       "SELECT sum(tessera_hash(descriptor)) FROM tessera_objects WHERE database_oid = $1");
   select_large_entry_size = plan_text(
@@ -132,8 +133,11 @@ CatalogPlans::CatalogPlans() {
     sequences.columns.push_back({.name = name, .type = TypeId::kInt8, .is_not_null = true});
   }
   reserve_sequence_values = plan_internal_statement(
-      "INSERT INTO tessera_sequences AS stored VALUES ($1, 0, $2, $3) ON CONFLICT (id) DO UPDATE "
-      "SET reserved_count = stored.reserved_count + $3 RETURNING reset_count, base, reserved_count",
+      "INSERT INTO tessera_sequences AS stored VALUES ($1, 0, $2, $3::int8 + $4) "
+      "ON CONFLICT (id) DO UPDATE "
+      "SET reserved_count = stored.reserved_count + "
+      "CASE WHEN stored.reset_count < 0 THEN 0 ELSE $3 END "
+      "RETURNING reset_count, base, reserved_count",
       {sequences});
   reset_sequence = plan_internal_statement(
       "INSERT INTO tessera_sequences AS stored VALUES ($1, 1, $2, $3) ON CONFLICT (id) DO UPDATE "
@@ -146,8 +150,11 @@ CatalogPlans::CatalogPlans() {
       plan_internal_statement("DELETE FROM tessera_sequences WHERE id = $1", {sequences});
   select_retired_sequences = plan_internal_statement(
       "SELECT id FROM tessera_sequences WHERE reset_count < 0", {sequences});
+  revive_sequence = plan_internal_statement(
+      "UPDATE tessera_sequences SET reset_count = 0 WHERE id = $1 AND reset_count < 0",
+      {sequences});
   retire_sequence = plan_internal_statement(
-      "INSERT INTO tessera_sequences VALUES ($1, -1e18, $2, 0) ON CONFLICT (id) DO UPDATE "
+      "INSERT INTO tessera_sequences VALUES ($1, -1e18, $2, $3) ON CONFLICT (id) DO UPDATE "
       "SET reset_count = -1e18 RETURNING reset_count, base, reserved_count",
       {sequences});
 }

@@ -35,6 +35,8 @@ struct CatalogPlans {
   std::shared_ptr<const StatementPlan> update_object;
   std::shared_ptr<const StatementPlan> delete_object;
   std::shared_ptr<const StatementPlan> select_objects;
+  // Has no parameters, and reads all databases.
+  std::shared_ptr<const StatementPlan> select_max_oid;
   // Returns a value that changes whenever the result of `select_objects` does.
   std::shared_ptr<const StatementPlan> select_digest;
   // Returns the total size of the entries that have more than $1 bytes, in all databases.
@@ -77,14 +79,17 @@ struct CatalogPlans {
 
   // A distributed built-in table has the state of each sequence that has been used, by its id ($1):
   // the number of setval calls, a base value, and how many values from there on have been reserved.
-  // Reserves $3 values, initially from base $2, and returns the three columns.
+  // Reserves $3 values, initially from base $2 with $4 reserved ones, and returns the three
+  // columns.
   std::shared_ptr<const StatementPlan> reserve_sequence_values;
   // Sets the base to $2 and the reserved count to $3, and returns the number of setval calls.
   std::shared_ptr<const StatementPlan> reset_sequence;
   std::shared_ptr<const StatementPlan> select_sequence_state;
   // Makes the number of setval calls negative for good, and returns the three columns. $2 is the
-  // initial base.
+  // initial base, and $3 the initial count.
   std::shared_ptr<const StatementPlan> retire_sequence;
+  // Undoes that after an abandonment.
+  std::shared_ptr<const StatementPlan> revive_sequence;
   // Returns the ids of the retired states.
   std::shared_ptr<const StatementPlan> select_retired_sequences;
   std::shared_ptr<const StatementPlan> delete_sequence_state;

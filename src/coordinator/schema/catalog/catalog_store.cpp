@@ -17,6 +17,8 @@ namespace {
 
 // OIDs come from the sequence state with this id, which no sequence has.
 constexpr int64_t kOidCounterId = 1;
+// Covers the OIDs of constraints, triggers and roles, which are not the keys of entries.
+constexpr int64_t kLostOidMargin = 65536;
 // The system catalogs derive higher OIDs for objects that have none.
 constexpr int64_t kMaxOid = int64_t{1} << 30;
 // Each event loop can hold several copies of an entry. Those above this size can together have
@@ -531,10 +533,20 @@ Task<> CatalogStore::assign_oids(RelationDescriptor& entry) {
 
 Task<uint32_t> CatalogStore::allocate_oid(uint32_t min_oid) {
   CatalogState& state = loop_.catalog_state;
-  if (state.next_oid == state.end_oid || state.next_oid <= min_oid) {
+  int64_t reservation_size = kOidReservationSize;
+  // An abandonment can lose reservations of OIDs that the catalog has kept.
+  const uint64_t abandonment_version = loop_.cluster_view.get_map().abandonment_version;
+  int64_t min_end_oid = 0;
+  if (state.oid_abandonment_version != abandonment_version) {
+    const auto rows =
+        co_await transaction_.read_rows_separately(loop_.catalog_plans.select_max_oid, {});
+    min_end_oid = rows.at(0)[0].get_integer() + kLostOidMargin;
+    state.next_oid = state.end_oid;
+  }
+  while (state.next_oid == state.end_oid || state.next_oid <= min_oid) {
     Row parameters{Value::from_integer(kOidCounterId),
                    Value::from_integer(kInitialDatabaseOid + kOidStride),
-                   Value::from_integer(kOidReservationSize)};
+                   Value::from_integer(reservation_size), Value::from_integer(0)};
     const std::vector<Row> rows = co_await transaction_.read_rows_separately(
         loop_.catalog_plans.reserve_sequence_values, std::move(parameters));
     const int64_t end_oid = rows.at(0)[1].get_integer() + rows.at(0)[2].get_integer();
@@ -542,8 +554,13 @@ Task<uint32_t> CatalogStore::allocate_oid(uint32_t min_oid) {
       throw SqlError(SqlState::kProgramLimitExceeded, "the cluster has used all OIDs up to {}",
                      kMaxOid);
     }
+    if (end_oid < min_end_oid) {
+      reservation_size = std::max(kOidReservationSize, min_end_oid - end_oid);
+      continue;
+    }
     state.end_oid = end_oid;
     state.next_oid = end_oid - kOidReservationSize;
+    state.oid_abandonment_version = abandonment_version;
   }
   co_return std::exchange(state.next_oid, state.next_oid + kOidStride);
 }

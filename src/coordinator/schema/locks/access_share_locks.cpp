@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "coordinator/commands/ddl/rewrite_log.h"
 #include "coordinator/routines/advisory_locks.h"
 #include "coordinator/schema/locks/lock_announcements.h"
 
@@ -38,8 +39,9 @@ SqlError make_table_lock_error(const RelationDescriptor& table) {
 }
 
 bool AccessShareLocks::try_lock_tables(std::span<const DescriptorPtr> tables) {
-  return std::ranges::all_of(tables,
-                             [this](const DescriptorPtr& table) { return try_lock_table(*table); });
+  return std::ranges::all_of(tables, [this](const DescriptorPtr& table) {
+    return !can_be_replaced(*table) && try_lock_table(*table);
+  });
 }
 
 Task<> AccessShareLocks::lock_tables(std::span<const DescriptorPtr> tables) {
@@ -53,6 +55,13 @@ Task<> AccessShareLocks::lock_table(const RelationDescriptor& table, LockWaitPol
 Task<bool> AccessShareLocks::request_lock(const RelationDescriptor& table,
                                           LockWaitPolicy wait_policy) {
   co_await fetch_lock_announcements(loop_, transaction_);
+  if (can_be_replaced(table)) {
+    if ((co_await list_lost_source_ids(loop_, transaction_)).contains(table.id)) {
+      throw SqlError(SqlState::kSerializationFailure,
+                     R"(table "{}" has not been repaired since a worker was abandoned)",
+                     table.name);
+    }
+  }
   if (try_lock_table(table)) co_return true;
   // Only a started transaction can be canceled. nextval calls this within a running statement.
   if (!transaction_.has_started()) transaction_.begin_statement();
@@ -197,6 +206,17 @@ Task<> AccessShareLocks::transfer_lock(uint32_t table_oid, Duration lock_timeout
   if (*holder) co_return;
   Holder new_holder = co_await acquire_shared_lock(table_oid, lock_timeout, /*waits=*/true);
   if (!*holder) *holder = std::move(new_holder);
+}
+
+bool AccessShareLocks::can_be_replaced(const RelationDescriptor& table) const {
+  const ClusterMap& map = loop_.cluster_view.get_map();
+  if (map.abandonment_version == 0 || allows_replaced_tables_ ||
+      table.kind != RelationKind::kTable || table.id < kFirstUserRelationId)
+    return false;
+  const RecoveryState& state = loop_.recovery_state;
+  // Only the catalog's shard can have returned the definition from before a rewrite.
+  return state.lost_source_ids.contains(table.id) ||
+         (state.listed_abandonment_version != map.abandonment_version && has_live_majority(map, 0));
 }
 
 bool AccessShareLocks::try_lock_table(const RelationDescriptor& table) {

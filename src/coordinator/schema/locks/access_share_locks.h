@@ -74,6 +74,10 @@ class AccessShareLocks {
   // imported a snapshot would otherwise deadlock with DDL that waits for its exporting transaction.
   void allow_overtaking() { overtakes_ = true; }
 
+  // For the repair of tables. Other sessions get 40001 for a result of list_lost_source_ids,
+  // because the repair discards what they would write to it.
+  void allow_replaced_tables() { allows_replaced_tables_ = true; }
+
   // Runs beside the session's statements. After its first suspension it can outlive this object.
   Task<> transfer_lock(uint32_t table_oid, Duration lock_timeout);
 
@@ -115,6 +119,7 @@ class AccessShareLocks {
     LockModes shard_modes = 0;
   };
 
+  [[nodiscard]] bool can_be_replaced(const RelationDescriptor& table) const;
   bool try_lock_table(const RelationDescriptor& table);
   void set_revocation_count(TableLock& lock, uint32_t revocation_count);
   TableLock* find_lock(uint32_t table_oid);
@@ -134,6 +139,7 @@ class AccessShareLocks {
   std::map<uint32_t, AnnouncementResult> announcement_results_;
   TransactionId announcing_id_ = 0;
   bool overtakes_ = false;
+  bool allows_replaced_tables_ = false;
   TimePoint min_read_time_ = TimePoint::min();
   uint64_t wait_count_ = 0;
   uint64_t transaction_number_ = 1;

@@ -37,6 +37,7 @@ class GroupMember final : public StatementExecution, private ShardDispatcher {
   class WithheldStream;
 
   [[nodiscard]] uint32_t get_shard_count() const override { return inner_.get_shard_count(); }
+  [[nodiscard]] uint64_t get_lost_id_block() const override { return inner_.get_lost_id_block(); }
   // The group takes one snapshot for all of its reads.
   Task<> acquire_snapshot(std::span<const RelationId> /*relations*/,
                           std::span<const ShardId> /*shard_ids*/) override {

@@ -10,6 +10,7 @@
 #include <tuple>
 #include <utility>
 
+#include "catalog/table_indexes.h"
 #include "sql/executor/dml/pending_keys.h"
 #include "sql/executor/dml/row_errors.h"
 #include "sql/executor/index/unique_key_changes.h"
@@ -32,12 +33,36 @@ constexpr size_t kMaxVerifiedSize = size_t{1} << 20;
 // A batch ends with its changes and their size.
 constexpr size_t kTrailerSize = sizeof(uint32_t);
 
+std::optional<IndexDescriptor> find_unverified_index(const RelationDescriptor& table,
+                                                     RelationId index_id,
+                                                     const ExecutionContext& context) {
+  for (IndexDescriptor& index :
+       list_unverified_indexes(table, context.dispatcher->get_lost_id_block())) {
+    if (index.id == index_id) return std::move(index);
+  }
+  return std::nullopt;
+}
+
+// Whether the result of `operation` depends on the entries that exist.
+bool reads_entries(const GlobalEntryOperation::Encoded& operation) {
+  return operation.kind == Kind::kInsert
+             ? operation.has_values
+             : operation.kind == Kind::kTryInsert || operation.kind == Kind::kProbe ||
+                   operation.kind == Kind::kLookUp || operation.kind == Kind::kVerify;
+}
+
 // `operations` are of one index, and either all or none of them take locks. With
 // `reports_conflicts`, the insertions of unique entries are sent as kTryInsert.
 std::unique_ptr<ShardStream> send_operations(EncodedOperations operations, bool is_concurrent,
                                              bool reports_conflicts, ExecutionContext& context) {
   const Fragment& fragment = context.plan->global_entry_fragments.at(
       {operations[0].index_id, /*takes_locks=*/operations[0].kind < Kind::kLookUp});
+  if (const auto index = find_unverified_index(*fragment.relation, operations[0].index_id, context);
+      index && std::ranges::any_of(operations, reads_entries)) {
+    throw SqlError(SqlState::kSerializationFailure,
+                   R"(index "{}" has not been verified since a worker was abandoned)", index->name)
+        .with_detail("The coordinators verify and repair it. Their logs name any duplicate key.");
+  }
   // A row can take a key that another row of the statement has left.
   std::ranges::sort(operations, {}, [](const GlobalEntryOperation::Encoded& operation) {
     return std::tuple(operation.entry_shard, operation.kind,
@@ -289,6 +314,9 @@ Task<> verify_unique_keys(GlobalEntriesNode node, std::string_view operations,
 
 std::optional<std::vector<GlobalEntryOperation>> list_shard_lookups(const ScanNode& scan,
                                                                     ExecutionContext& context) {
+  // The local entries are on the shards of their rows, and are lost only together with those.
+  if (find_unverified_index(*scan.relation, scan.shard_lookup->index.descriptor.id, context))
+    return std::nullopt;
   KeyRangeSelection selection(scan, *scan.shard_lookup, kGlobalEntryTag, context);
   if (!selection.has_all_key_values()) return std::nullopt;
   std::vector<GlobalEntryOperation> lookups;

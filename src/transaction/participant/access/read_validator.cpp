@@ -20,7 +20,8 @@ SqlError make_dependency_error(ShardId shard_id, std::string_view reason) {
 
 bool drops_relation(ShardTransaction& transaction, RelationId relation_id) {
   const auto* lock = transaction.locks.find_relation_lock(relation_id);
-  return lock != nullptr && lock->new_version == 0;
+  return lock != nullptr &&
+         (lock->new_version == 0 || lock->new_version == kRetiredRelationVersion);
 }
 
 // Returns true if `writer` has an uncommitted change in `reads`.
@@ -187,6 +188,7 @@ Task<bool> ReadValidator::is_range_unchanged(const RequestTarget& target, Relati
   const auto is_dropped = [&] {
     context_.check_target(target);
     const uint64_t version = target.primary->get_relation(relation_id).version;
+    if (version == kRetiredRelationVersion) return true;
     if (version == kDroppingIndexVersion) return !allows_dropping_index;
     if (relation_id < kFirstUserRelationId || version != 0) return false;
     const auto creates_relation = [&](const ShardTransactionPointer& transaction) {

@@ -74,6 +74,7 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   // Notified when a drain starts.
   WaitQueue& get_drain_queue() { return drain_started_; }
   bool has_disk_space(DiskWriteKind kind) { return replica_.has_disk_space(kind); }
+  [[nodiscard]] const Replica& get_replica() const { return replica_; }
   Duration get_write_delay() { return replica_.get_write_delay(); }
   Duration reserve_write_slot() { return replica_.reserve_write_slot(); }
 

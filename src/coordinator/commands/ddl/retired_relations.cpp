@@ -1,0 +1,81 @@
+#include "coordinator/commands/ddl/retired_relations.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <memory>
+#include <vector>
+
+#include "catalog/table_indexes.h"
+#include "coordinator/commands/ddl/background_transaction.h"
+#include "coordinator/commands/ddl/relation_versions.h"
+#include "coordinator/commands/ddl/rewrite_log.h"
+
+namespace tessera {
+namespace {
+
+constexpr Duration kRemovalRetryInterval = 2s;
+
+Task<> drop_unused_relation(SessionContext& session, const RelationDescriptor& relation,
+                            const DescriptorPtr& table) {
+  if (table && table->id == relation.id) co_return;
+  const std::vector<ShardId> shard_ids =
+      list_relation_shards(relation, session.loop.cluster_view.get_shard_count());
+  co_await force_relation_version(session, {relation.id, 0}, shard_ids);
+  // They exist on the shards that have lost the rewrite.
+  for (const RelationVersion& index : list_index_storage(relation))
+    co_await force_relation_version(session, {index.relation_id, 0}, shard_ids);
+}
+
+// The table's definition is read after `record`, so it is the target or a successor of that, unless
+// a repair has returned to the source.
+Task<> remove_rewrite(SessionContext& session, const RewriteRecord& record) {
+  const DescriptorPtr table =
+      co_await session.catalog.find_object(record.source.oid, SessionCatalog::Source::kCatalog);
+  // Any shard can be the home shard of the rewrite, and these include all of them.
+  std::vector<StoredRelation> relations{{.shard_ids = {0}}};
+  if (table) relations = list_stored_relations(session.loop, *table);
+  for (const StoredRelation& relation : relations)
+    co_await wait_for_replicas(session.loop, relation);
+  if (!co_await lock_rewrite(session, record)) co_return;
+  co_await drop_unused_relation(session, record.source, table);
+  co_await delete_rewrite(session, record);
+}
+
+Task<> read_rewrites(SessionContext& session, std::vector<RewriteRecord>& records) {
+  records = co_await list_catalog_rewrites(session);
+}
+
+Task<> remove_retired_relations(LoopContext& loop) {
+  while (const uint64_t request_count = loop.recovery_state.removal_request_count) {
+    std::vector<RewriteRecord> records;
+    bool is_finished = !co_await try_in_new_session(
+        loop, /*database_oid=*/0,
+        [&](SessionContext& session) { return read_rewrites(session, records); });
+    for (const RewriteRecord& record : records) {
+      const std::unique_ptr<SqlError> error = co_await try_in_new_session(
+          loop, record.source.database_oid,
+          [&](SessionContext& session) { return remove_rewrite(session, record); });
+      if (!error) continue;
+      spdlog::debug(R"(keeping the former rows of table "{}": {})", record.source.name,
+                    error->message);
+      is_finished = false;
+      // A replica that is behind delays the other records too.
+      if (error->sqlstate == SqlState::kLockNotAvailable) break;
+    }
+    if (is_finished) {
+      loop.recovery_state.removal_request_count -= request_count;
+    } else {
+      co_await loop.event_loop.sleep_for(kRemovalRetryInterval);
+    }
+  }
+}
+
+}  // namespace
+
+void start_retired_relation_removal(LoopContext& loop) {
+  if (++loop.recovery_state.removal_request_count == 1)
+    loop.event_loop.spawn_task(remove_retired_relations(loop));
+}
+
+}  // namespace tessera
