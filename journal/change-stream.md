@@ -64,7 +64,7 @@ The last version took 297 and 274 µs with the stream, against 245 and 259 µs w
 
 ## Limits
 
-- Each slot reads the workers by itself, on one coordinator loop, and a batch is charged to the memory budget only once it has arrived.
+- Each slot reads the workers by itself, on one coordinator loop.
 
 ## Subsets of actions
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "common/shared_memory_pool.h"
 #include "runtime/task_group.h"
 #include "transaction/peer_groups.h"
 
@@ -10,6 +11,9 @@ namespace tessera {
 namespace {
 
 constexpr size_t kMinLoopBatchSize = size_t{32} << 10;
+// A response is held as a message, as parsed changes and as the consumer's output.
+constexpr size_t kResponseCopyCount = 3;
+constexpr size_t kPageReservationSize = kResponseCopyCount << 20;
 constexpr Duration kChangeRequestTimeout = 10s;
 constexpr Duration kChangeRetryInterval = 50ms;
 
@@ -48,11 +52,18 @@ Task<ChangeReader::Batch> ChangeReader::read_batch(Timestamp first, Timestamp la
   request.set_last_timestamp(last);
   *request.mutable_filter() = filter;
   Timestamp end_timestamp = last + 1;
+  auto charge = std::make_unique<PoolCharge>(memory_pool_);
+  // Many streams can read at once. Together, they leave half of the pool to statements.
+  size_t batch_size = batch_size_;
+  while (memory_pool_ != nullptr &&
+         !charge->try_grow_to(kResponseCopyCount * batch_size, memory_pool_->capacity / 2)) {
+    batch_size = batch_size > kMinLoopBatchSize ? batch_size / 4 : 0;
+  }
   std::vector<proto::ChangeBatch> responses;
   for (std::vector<ShardId> missing_ids = list_all_shards(view_); !missing_ids.empty();) {
     auto groups = std::move(group_by_primary(view_, std::exchange(missing_ids, {})).get_groups());
     if (responses.empty())
-      request.set_max_byte_count(std::max(batch_size_ / groups.size(), kMinLoopBatchSize));
+      request.set_max_byte_count(std::max(batch_size / groups.size(), kMinLoopBatchSize));
     std::vector<RpcResult<proto::ChangeBatch>> results(groups.size());
     TaskGroup calls(loop_);
     for (size_t index = 0; index < groups.size(); ++index) {
@@ -82,9 +93,8 @@ Task<ChangeReader::Batch> ChangeReader::read_batch(Timestamp first, Timestamp la
       if (change.commit_timestamp() < end_timestamp) changes.push_back(&change);
     }
   }
-  auto charge = std::make_unique<PoolCharge>(memory_pool_);
   try {
-    charge->grow_to(byte_count);
+    charge->set_size(byte_count);
   } catch (const SqlError&) {
     batch_size_ = std::max(batch_size_ / 4, kMinLoopBatchSize);
     co_return Batch{{}, first};
@@ -128,14 +138,19 @@ Task<> ChangeReader::read_pages(proto::ChangePageRequest request, ShardId shard_
                                 Consumer consume) {
   request.set_shard_id(shard_id);
   while (true) {
+    PoolCharge charge(memory_pool_);
+    while (memory_pool_ != nullptr &&
+           !charge.try_grow_to(kPageReservationSize, memory_pool_->capacity / 8)) {
+      co_await loop_.sleep_for(kChangeRetryInterval);
+      co_await handle_wait_();
+    }
     auto result = co_await view_.get_primary_peer(shard_id).call_method<proto::ChangePage>(
         request, kChangeRequestTimeout);
     if (result.error) {
       co_await wait_before_retry(*result.error);
       continue;
     }
-    PoolCharge charge(memory_pool_);
-    charge.grow_to(estimate_response_memory(result.response));
+    charge.set_size(estimate_response_memory(result.response));
     auto& changes = *result.response.mutable_changes();
     const std::vector<proto::RowChange> sorted =
         sort_changes({changes.pointer_begin(), changes.pointer_end()});

@@ -26,7 +26,8 @@ class ChangeReader {
   };
 
   // `handle_wait` is awaited between two requests of one call, and can throw to end that call.
-  // A call throws 53200 if `memory_pool`, which can be null, has no space for one page of changes.
+  // Each request waits for its usual space in `memory_pool`, which can be null. A call throws 53200
+  // if a page with a large row does not fit.
   ChangeReader(EventLoop& loop, ClusterView& view, SharedMemoryPool* memory_pool,
                std::function<Task<>()> handle_wait)
       : loop_(loop), view_(view), memory_pool_(memory_pool), handle_wait_(std::move(handle_wait)) {}

@@ -29,6 +29,8 @@ constexpr size_t kMaxPartCount = 32;
 // tables.
 constexpr int kMaxStartCount = 10;
 constexpr const char* kBeginCommand = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+constexpr std::string_view kOutOfMemoryState = "53200";
+constexpr std::string_view kUnsupportedFeatureState = "0A000";
 
 struct TableChangeError : std::runtime_error {
   explicit TableChangeError(std::string_view table)
@@ -157,8 +159,7 @@ class DatabaseSnapshot {
   DatabaseBackup save_tables(const Manifest& base, size_t thread_count, ProgressMeter& progress) {
     std::vector<Part> parts;
     read_with_retries([&](SqlConnection& reader) { parts = divide_tables(reader); });
-    run_parallel_jobs(parts.size(), thread_count, [&](size_t index, size_t /*thread_index*/) {
-      const Part& part = parts[index];
+    const auto save_part = [&](const Part& part) {
       read_with_retries([&](SqlConnection& reader) {
         RowFileWriter writer(
             directory_, find_base_files(base, database_.name, part.table, part.index), progress);
@@ -168,7 +169,27 @@ class DatabaseSnapshot {
         }
         part.table.parts[part.index] = writer.finish_files();
       });
+    };
+    // Large rows can exhaust the memory of a node while several jobs read them.
+    std::vector<uint8_t> is_postponed(parts.size());
+    run_parallel_jobs(parts.size(), thread_count, [&](size_t index, size_t /*thread_index*/) {
+      try {
+        save_part(parts[index]);
+      } catch (const QueryError& error) {
+        // COPY refuses SHARD if the table is no longer distributed. A query tells that it changed.
+        if (error.sqlstate == kUnsupportedFeatureState) {
+          const std::string& name = table_names_[&parts[index].table - database_.tables.data()];
+          read_with_retries([&](SqlConnection& reader) {
+            reader.run_query(fmt::format("SELECT FROM {} LIMIT 1", name));
+          });
+        }
+        if (error.sqlstate != kOutOfMemoryState) throw;
+        is_postponed[index] = 1;
+      }
     });
+    for (size_t index = 0; index < parts.size(); ++index) {
+      if (is_postponed[index] != 0) save_part(parts[index]);
+    }
     read_with_retries([&](SqlConnection& /*reader*/) { check_table_identities(); });
     return database_;
   }

@@ -49,6 +49,8 @@ struct Manifest {
   uint64_t transaction_id = 0;
   // The scripts are from release 0.2, and need upgrade_statement.
   bool has_old_scripts = false;
+  // The scripts are from release 0.4 or earlier, which dumped bodies and calls as users wrote them.
+  bool has_users_text = false;
 
   [[nodiscard]] std::vector<BackupFile> list_files() const;
 };

@@ -110,6 +110,19 @@ std::string dump_database(SqlConnection& connection, const std::string& snapshot
   script += run_client_program(
       {"pg_dump", "--no-password", "--schema-only", "--encoding=UTF8", "--snapshot=" + snapshot_id,
        make_connection_string(connection.fetch_value("SELECT current_database()"))});
+  // pg_dump does not give the columns of a view that reads itself.
+  script += fetch_script(
+      connection,
+      fmt::format("SELECT format('CREATE VIEW %s AS SELECT %s', attrelid::regclass, string_agg("
+                  "format('NULL::%s%s AS %I', format_type(atttypid, atttypmod), "
+                  "' COLLATE ' || quote_ident(collname), attname), ', ' ORDER BY attnum)) "
+                  "FROM pg_attribute JOIN pg_class ON pg_class.oid = attrelid "
+                  "LEFT JOIN pg_collation ON pg_collation.oid = attcollation AND collname <> "
+                  "'default' WHERE attnum > 0 AND {} AND attrelid IN (SELECT ev_class "
+                  "FROM pg_rewrite JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND "
+                  "objid = pg_rewrite.oid WHERE refobjid = ev_class AND refobjsubid > 0) "
+                  "GROUP BY attrelid",
+                  kUserRelationCondition));
   // A restored domain would inherit a default that its base domain got later.
   script += fetch_script(
       connection,

@@ -1,7 +1,10 @@
 #include "cli/backup/definition_loader.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
+#include <map>
+#include <ranges>
 #include <utility>
 
 #include "sql/functions/quoting.h"
@@ -42,21 +45,73 @@ void enable_dump_syntax(SqlConnection& connection) {
   connection.run_query("SET LOCAL check_function_bodies = off");
 }
 
-void create_routine(SqlConnection& connection, const ScriptStatement& statement,
-                    bool sets_search_path) {
-  enable_dump_syntax(connection);
-  for (const std::string& setting : list_body_settings(statement, sets_search_path))
-    connection.run_single_statement("SET LOCAL " + setting);
-  connection.run_single_statement(statement.text);
+// As in an upgrade, the settings of a routine's owner represent those of its callers.
+// `search_path` follows the owner's, which applies only if it is not empty.
+void apply_owner_settings(SqlConnection& connection, const std::string& owner,
+                          const std::string& search_path) {
+  for (const auto& row : connection.run_query(fmt::format(
+           "SELECT lower(split_part(setting, '=', 1)), substr(setting, strpos(setting, '=') + 1) "
+           "FROM pg_roles, unnest(rolconfig) setting WHERE oid = {}::regrole::oid",
+           quote_literal(owner)))) {
+    const std::string& name = row[0];
+    std::string value = row[1];
+    if (name == "search_path" && !search_path.empty()) {
+      value = absl::StrReplaceAll(value, {{R"("$user")", owner}}) + ", " + search_path;
+    } else if (name != "timezone" && name != "datestyle" && name != "intervalstyle") {
+      continue;
+    }
+    connection.run_query(
+        fmt::format("SELECT pg_catalog.set_config('{}', {}, true)", name, quote_literal(value)));
+  }
 }
 
-// The query can name its own view in a regclass constant.
-void create_view_in_two_steps(SqlConnection& connection, const ScriptStatement& statement) {
+// With `replaces_stub`, the result of make_routine_stub has run.
+void create_routine(SqlConnection& connection, const ScriptStatement& statement,
+                    bool sets_search_path, bool replaces_stub = false) {
   enable_dump_syntax(connection);
   const TokenList tokens(statement.text);
-  connection.run_single_statement(
-      tokens.get_text(0, tokens.find_token(0, tokens.get_count(), {"AS"})) + " AS SELECT");
-  connection.run_single_statement("CREATE OR REPLACE " + tokens.get_text(1, tokens.get_count()));
+  const std::string search_path =
+      sets_search_path ? fmt::format("{}, public", tokens.get_token(2)) : "";
+  if (sets_search_path) connection.run_single_statement("SET LOCAL search_path TO " + search_path);
+  if (!statement.body_owner.empty())
+    apply_owner_settings(connection, statement.body_owner, search_path);
+  for (const std::string& setting : list_body_settings(statement, sets_search_path))
+    connection.run_single_statement("SET LOCAL " + setting);
+  connection.run_single_statement((replaces_stub ? "CREATE OR REPLACE " : "CREATE ") +
+                                  tokens.get_text(1, tokens.get_count()));
+}
+
+// Each routine starts from the settings of the session.
+void replace_routine_stub(SqlConnection& connection, const ScriptStatement& statement) {
+  const std::string reset_sql = connection.fetch_value(
+      "SELECT string_agg(format('SELECT pg_catalog.set_config(%L, %L, true)', name, setting), ';') "
+      "FROM pg_settings WHERE lower(name) IN "
+      "('search_path', 'timezone', 'datestyle', 'intervalstyle')");
+  connection.run_query("SAVEPOINT body");
+  try {
+    create_routine(connection, statement, /*sets_search_path=*/false, /*replaces_stub=*/true);
+  } catch (const QueryError& error) {
+    if (error.kind != bench::ErrorKind::kUnexpected) throw;
+    connection.run_query("ROLLBACK TO body");
+    create_routine(connection, statement, /*sets_search_path=*/true, /*replaces_stub=*/true);
+  }
+  connection.run_query("RELEASE body;" + reset_sql);
+}
+
+// The query can name its own view in a regclass constant. If it also reads that view, the script
+// creates one with the same columns, which only a call with `can_replace` replaces.
+void create_view_in_two_steps(SqlConnection& connection, const ScriptStatement& statement,
+                              bool can_replace) {
+  enable_dump_syntax(connection);
+  const TokenList tokens(statement.text);
+  const size_t end = tokens.get_count();
+  const std::string name = tokens.get_text(2, tokens.find_token(0, end, {"WITH", "AS", "("}));
+  if (!can_replace ||
+      connection.fetch_value("SELECT to_regclass(" + quote_literal(name) + ") IS NULL") == "t") {
+    connection.run_single_statement(tokens.get_text(0, tokens.find_token(0, end, {"AS"})) +
+                                    " AS SELECT");
+  }
+  connection.run_single_statement("CREATE OR REPLACE " + tokens.get_text(1, end));
 }
 
 }  // namespace
@@ -88,8 +143,9 @@ std::optional<QueryError> DefinitionLoader::try_statement(const ScriptStatement&
     });
   }
   if (!statement.text.starts_with("CREATE VIEW ")) return error;
-  return session_.try_transaction(
-      [&](SqlConnection& connection) { create_view_in_two_steps(connection, statement); });
+  return session_.try_transaction([&](SqlConnection& connection) {
+    create_view_in_two_steps(connection, statement, is_finishing_);
+  });
 }
 
 void DefinitionLoader::run_statement(ScriptStatement statement) {
@@ -106,8 +162,35 @@ void DefinitionLoader::retry_statements() {
   const auto try_definition = [&](const PendingStatement& pending) {
     return !must_follow_rows(pending.statement) && !try_statement(pending.statement);
   };
-  while (std::erase_if(pending_, try_definition) > 0) {
+  while (std::erase_if(pending_, try_definition) > 0 || create_recursive_routines()) {
   }
+}
+
+bool DefinitionLoader::create_recursive_routines() {
+  // By index in `pending_`.
+  std::map<size_t, ScriptStatement> stubs;
+  for (size_t index = 0; index < pending_.size(); ++index) {
+    if (auto stub = make_routine_stub(pending_[index].statement)) stubs[index] = std::move(*stub);
+  }
+  while (!stubs.empty()) {
+    size_t last_index = 0;
+    const auto error = session_.try_transaction([&](SqlConnection& connection) {
+      enable_dump_syntax(connection);
+      for (const auto& [index, stub] : stubs) {
+        last_index = index;
+        connection.run_single_statement(stub.text);
+      }
+      for (const auto& [index, stub] : stubs) {
+        last_index = index;
+        replace_routine_stub(connection, pending_[index].statement);
+      }
+    });
+    if (!error) break;
+    stubs.erase(last_index);
+  }
+  for (const auto& [index, stub] : std::views::reverse(stubs))
+    pending_.erase(pending_.begin() + static_cast<ptrdiff_t>(index));
+  return !stubs.empty();
 }
 
 bool DefinitionLoader::create_in_parts(std::vector<ScriptStatement> parts) {
@@ -159,6 +242,7 @@ void DefinitionLoader::postpone_constraints(const std::string& table) {
 }
 
 void DefinitionLoader::finish_statements() {
+  is_finishing_ = true;
   for (size_t old_count = 0; std::exchange(old_count, pending_.size()) != pending_.size();) {
     for (PendingStatement& pending : std::exchange(pending_, {})) {
       const ScriptStatement& statement = pending.statement;

@@ -35,6 +35,9 @@ class DefinitionLoader {
   // Returns false unless `statement`, which has failed with `error`, is a CREATE TABLE whose
   // columns now exist.
   bool create_table_in_parts(const ScriptStatement& statement, const QueryError& error);
+  // Creates the pending routines whose unquoted bodies call each other, in one transaction. Returns
+  // false if there are none.
+  bool create_recursive_routines();
   // Drops the view with one row of NULLs that `statement`, which was refused, should replace.
   void drop_placeholder_view(const ScriptStatement& statement);
   void log_failure(const ScriptStatement& statement, std::string_view cause);
@@ -43,6 +46,8 @@ class DefinitionLoader {
   RestoreSession session_;
   FailureLog& failures_;
   std::vector<PendingStatement> pending_;
+  // A view may now read itself, after which nothing else can be defined on it.
+  bool is_finishing_ = false;
 };
 
 }  // namespace tessera::backup

@@ -78,6 +78,21 @@ void upgrade_script(std::vector<ScriptStatement>& statements, FailureLog& failur
   }
 }
 
+// The scripts of release 0.4 do not tell which overload a view has called.
+void report_overloaded_calls(const std::string& database_name) {
+  for (const auto& row : RestoreSession(database_name).fetch_rows(R"(
+      SELECT DISTINCT ev_class::regclass::text, called.oid::regprocedure::text
+      FROM pg_rewrite JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = pg_rewrite.oid
+        JOIN pg_proc called ON refclassid = 'pg_proc'::regclass AND refobjid = called.oid
+        JOIN pg_proc other USING (proname, pronamespace)
+      WHERE other.oid <> called.oid ORDER BY 1, 2)")) {
+    fmt::print(
+        stderr,
+        "VERIFY {}: view {} calls {}; in release 0.4, it can have called an older overload\n",
+        database_name, row[0], row[1]);
+  }
+}
+
 }  // namespace
 
 void verify_backup(const BackupOptions& options) {
@@ -104,6 +119,7 @@ void restore_backup(const BackupOptions& options) {
     try {
       std::vector<ScriptStatement> statements = parse_script(script);
       if (manifest.has_old_scripts) upgrade_script(statements, failures);
+      if (manifest.has_users_text) assign_body_owners(statements);
       return statements;
     } catch (const std::runtime_error& error) {
       failures.add_failure("script " + file.name, error.what());
@@ -131,6 +147,7 @@ void restore_backup(const BackupOptions& options) {
       for (ScriptStatement& statement : read_script(database.completion))
         definitions.postpone_statement(std::move(statement));
       definitions.finish_statements();
+      if (manifest.has_users_text) report_overloaded_calls(database.name);
     }
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(

@@ -40,6 +40,12 @@ std::vector<std::pair<size_t, size_t>> list_elements(const TokenList& tokens, si
   return ranges;
 }
 
+// Returns the index of the token that starts the body in the definition of a routine.
+size_t find_routine_body(const TokenList& tokens) {
+  return tokens.find_token(tokens.find_token(0, tokens.get_count(), {"("}), tokens.get_count(),
+                           {"AS", "BEGIN", "RETURN"});
+}
+
 }  // namespace
 
 TokenList::TokenList(std::string_view text) {
@@ -132,12 +138,9 @@ std::vector<std::string> list_ambiguous_defaults(const ScriptStatement& statemen
 std::vector<std::string> list_body_settings(const ScriptStatement& statement,
                                             bool includes_search_path) {
   const TokenList tokens(statement.text);
-  const size_t end = tokens.find_token(tokens.find_token(0, tokens.get_count(), {"("}),
-                                       tokens.get_count(), {"AS", "BEGIN", "RETURN"});
+  const size_t end = find_routine_body(tokens);
   std::vector<std::string> settings;
   if (tokens.get_token(end) == "AS") return settings;
-  if (includes_search_path)
-    settings.push_back(fmt::format("search_path TO {}, public", tokens.get_token(2)));
   for (size_t start = tokens.find_token(0, end, {"SET"}); start < end;) {
     const std::string_view name = tokens.get_token(++start);
     const size_t value_end = tokens.find_token(start, end, {"SET"});
@@ -147,6 +150,24 @@ std::vector<std::string> list_body_settings(const ScriptStatement& statement,
     start = value_end;
   }
   return settings;
+}
+
+// pg_dump prints ALTER ... OWNER TO directly after each definition.
+void assign_body_owners(std::span<ScriptStatement> statements) {
+  for (size_t index = 1; index < statements.size(); ++index) {
+    if (!make_routine_stub(statements[index - 1])) continue;
+    const TokenList tokens(statements[index].text);
+    if (tokens.has_tokens(tokens.get_count() - 3, {"OWNER", "TO"}))
+      statements[index - 1].body_owner = tokens.get_token(tokens.get_count() - 1);
+  }
+}
+
+std::optional<ScriptStatement> make_routine_stub(const ScriptStatement& statement) {
+  if (!is_routine_definition(statement)) return std::nullopt;
+  const TokenList tokens(statement.text);
+  const size_t body_start = find_routine_body(tokens);
+  if (tokens.get_token(body_start) == "AS") return std::nullopt;
+  return ScriptStatement{tokens.get_text(0, body_start) + " AS ''"};
 }
 
 bool is_routine_definition(const ScriptStatement& statement) {

@@ -2,6 +2,7 @@
 
 #include <initializer_list>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -14,6 +15,8 @@ struct ScriptStatement {
   std::string text;
   // For a GRANT or REVOKE under SET SESSION AUTHORIZATION: that role, as SQL text.
   std::string grantor{};
+  // For a routine of release 0.4: its owner, as SQL text. See list_body_settings.
+  std::string body_owner{};
 };
 
 // The tokens of SQL text, without its comments and psql's backslash commands. They are substrings
@@ -54,6 +57,11 @@ std::vector<std::string> list_ambiguous_defaults(const ScriptStatement& statemen
 // routine's SET clauses. Returns the arguments of SET that give them this meaning at the creation.
 std::vector<std::string> list_body_settings(const ScriptStatement& statement,
                                             bool includes_search_path);
+// Sets ScriptStatement::body_owner for the routines with unquoted bodies.
+void assign_body_owners(std::span<ScriptStatement> statements);
+// Returns `statement` with an empty string body, or nothing unless it creates a routine with an
+// unquoted body.
+std::optional<ScriptStatement> make_routine_stub(const ScriptStatement& statement);
 
 bool is_routine_definition(const ScriptStatement& statement);
 bool is_view_definition(const ScriptStatement& statement);

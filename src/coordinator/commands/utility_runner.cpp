@@ -9,6 +9,7 @@
 
 #include "catalog/entry_types.h"
 #include "common/check.h"
+#include "coordinator/commands/copy/restore_mode.h"
 #include "coordinator/commands/ddl/definition_runner.h"
 #include "coordinator/commands/ddl/temporary_tables.h"
 #include "coordinator/commands/explain_runner.h"
@@ -32,8 +33,45 @@
 #include "types/type_dependencies.h"
 
 namespace tessera {
+namespace {
 
+constexpr int kMaxRestoreAttemptCount = 1000;
+constexpr Duration kRestoreRetryDelay = 10ms;
+
+}  // namespace
+
+// pg_restore --jobs orders its statements by the locks of PostgreSQL, which are fewer, and skips
+// one that fails.
 Task<std::string_view> UtilityRunner::run_command(const CompiledStatement& compiled,
+                                                  const Row& parameters) {
+  const bool is_definition = compiled.find_node<ast::SchemaChangeStatement>() != nullptr ||
+                             compiled.find_node<ast::CreateIndexStatement>() != nullptr;
+  return is_definition && block_.has_single_statement() && is_restore_session(session_.settings)
+             ? run_with_deadlock_retries(compiled, parameters)
+             : run_attempt(compiled, parameters);
+}
+
+Task<std::string_view> UtilityRunner::run_with_deadlock_retries(const CompiledStatement& compiled,
+                                                                const Row& parameters) {
+  const int64_t statement_timestamp = session_.transaction.get_statement_timestamp();
+  for (int attempt_count = 1;; ++attempt_count) {
+    try {
+      co_return co_await run_attempt(compiled, parameters);
+    } catch (const SqlError& error) {
+      if (error.sqlstate != SqlState::kDeadlockDetected ||
+          attempt_count == kMaxRestoreAttemptCount ||
+          session_.transaction.get_id_reservation().is_active())
+        throw;
+    }
+    co_await block_.restart_transaction(/*is_commit=*/false, /*is_chained=*/false);
+    block_.unmark_several_statements();
+    session_.transaction.set_statement_timestamp(statement_timestamp);
+    // The statements that have won continue meanwhile.
+    co_await session_.transaction.sleep_for(attempt_count * kRestoreRetryDelay);
+  }
+}
+
+Task<std::string_view> UtilityRunner::run_attempt(const CompiledStatement& compiled,
                                                   const Row& parameters) {
   if (const auto* set = compiled.find_node<ast::SetStatement>())
     co_return co_await change_settings(*set);

@@ -25,6 +25,10 @@ class UtilityRunner final : public CommandRunner {
   Task<> fill_holdable_cursors() override;
 
  private:
+  Task<std::string_view> run_attempt(const CompiledStatement& compiled, const Row& parameters);
+  // The statement is alone in its transaction.
+  Task<std::string_view> run_with_deadlock_retries(const CompiledStatement& compiled,
+                                                   const Row& parameters);
   // Reads `row_count` more rows of the cursor's query, or all that remain.
   Task<> fill_cursor(Cursor& cursor, size_t row_count);
   // Runs MOVE on a portal of the protocol, and returns the number of rows that it passes.

@@ -120,7 +120,14 @@ class ChangeSender final : public TableChangeConsumer {
 
   Task<> write_change(const DescriptorPtr& table, const proto::RowChange& change) override {
     check_slot_is_valid(session_, slot_);
+    if (session_.client.is_output_full()) return write_change_after_flush(table, change);
     return writer_.write_change(table, change);
+  }
+
+  // The output buffer keeps its capacity, and is not charged.
+  Task<> write_change_after_flush(const DescriptorPtr& table, const proto::RowChange& change) {
+    co_await flush_changes();
+    co_await writer_.write_change(table, change);
   }
 
   void write_truncation(Timestamp commit_timestamp,

@@ -1,6 +1,6 @@
 #include "coordinator/session/client_row_sink.h"
 
-#include "coordinator/commands/copy/compact_enum_array.h"
+#include "coordinator/commands/copy/compact_value.h"
 #include "coordinator/state/session_computation.h"
 #include "runtime/computation.h"
 #include "sql/parser/copy_statement.h"
@@ -152,8 +152,8 @@ std::span<const WireValue> ClientRowSink::encode_backup_row(RowEncoder& encoder,
   std::vector<ResultColumn> columns(columns_.begin(), columns_.end());
   for (size_t index = 0; index < row.size(); ++index) {
     DataType& type = columns[index].type;
-    if (row[index].is_null() || !is_enum_array_type(type.id)) continue;
-    values[index] = Value::from_string(format_compact_enum_array(row[index], type.id));
+    if (row[index].is_null() || !has_compact_form(type.id)) continue;
+    values[index] = Value::from_string(format_compact_value(row[index], type.id, context));
     type = TypeId::kText;
   }
   return encoder.encode_values(values, columns, formats_, context);

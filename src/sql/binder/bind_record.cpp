@@ -27,19 +27,22 @@ std::vector<std::string> ExpressionBinder::list_operand_fields(const ast::Expres
                                                                const Expression& record) {
   std::vector<std::string> names = list_field_names(state_, node, record.type.id);
   // (alias).* has the column aliases. A new view stores it as a list of columns, because in stored
-  // text it has the declared names.
+  // text it has the declared names of a table or view.
   ViewRecorder* recorder = state_.view_recorder;
-  if (is_field_expansion(node) && state_.expanding_views.empty() &&
-      (recorder == nullptr || recorder->expands_aliased_rows)) {
-    if (const std::string* row_name = find_row_name(scope_, node.arguments[0])) {
-      const Scope::WholeRow row = scope_.resolve_whole_row(*row_name);
-      if (!row.is_scalar && !std::ranges::equal(row.columns, names, {}, &Scope::Column::name)) {
-        std::ranges::transform(row.columns, names.begin(), &Scope::Column::name);
-        if (recorder != nullptr) {
-          recorder->star_texts[&node] = format_name(*row_name) + ".*";
-          recorder->record_star(scope_, node, row.columns);
-        }
-      }
+  const bool is_stored =
+      !state_.expanding_views.empty() || (recorder != nullptr && !recorder->expands_aliased_rows);
+  const std::string* expanded_name =
+      is_field_expansion(node) ? find_row_name(scope_, node.arguments[0]) : nullptr;
+  bool has_aliases = false;
+  if (expanded_name != nullptr) {
+    const Scope::WholeRow row = scope_.resolve_whole_row(*expanded_name);
+    const auto columns = std::span(row.columns).first(std::min(names.size(), row.columns.size()));
+    has_aliases = !row.is_scalar && !std::ranges::equal(columns, names, {}, &Scope::Column::name) &&
+                  (!is_stored || (!columns.empty() && columns.front().relation_oid == 0));
+    if (has_aliases) std::ranges::transform(columns, names.begin(), &Scope::Column::name);
+    if (has_aliases && !is_stored && recorder != nullptr) {
+      recorder->star_texts[&node] = format_name(*expanded_name) + ".*";
+      recorder->record_star(scope_, node, row.columns);
     }
   }
   if (BodyRecorder* body = find_body_recorder(state_); body != nullptr && is_field_expansion(node))
@@ -47,6 +50,7 @@ std::vector<std::string> ExpressionBinder::list_operand_fields(const ast::Expres
   RecordUse* use = find_recorded_use(state_, node);
   if (use == nullptr) return names;
   use->has_record_operand = true;
+  if (has_aliases) use->original_names = names;
   if (const std::string* row_name = find_row_name(scope_, node.arguments[0])) {
     for (const Scope::Column& column : scope_.resolve_whole_row(*row_name).columns)
       use->column_names.emplace_back(column.name);

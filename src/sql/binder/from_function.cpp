@@ -139,6 +139,15 @@ BoundSource FromClause::bind_function(const ast::Expression& call, const ast::Fr
       names.push_back({.name = std::move(alias)});
     if (RecordUse* use = find_recorded_use(state_, call)) use->function_name = function_name;
   }
+  // As for a table, aliases do not rename the fields of a whole row of a named type.
+  std::span<const std::string> field_aliases = item.column_aliases;
+  if (values.size() == 1 && is_composite_type(values[0]->type.id) && !item.has_ordinality &&
+      !field_aliases.empty() && field_aliases.size() <= columns.size()) {
+    if (names.empty()) names = columns;
+    for (size_t index = 0; index < field_aliases.size(); ++index)
+      names[index].name = field_aliases[index];
+    field_aliases = {};
+  }
   BoundSource source = build_function_source(std::move(values), std::move(calls));
   if (item.has_ordinality) {
     columns.push_back({"ordinality", TypeId::kInt8});
@@ -154,7 +163,7 @@ BoundSource FromClause::bind_function(const ast::Expression& call, const ast::Fr
   }
   // The scope borrows the relation's name too.
   scope_.add_derived_table(store_columns({{.name = relation_name}})[0].name,
-                           store_columns(std::move(columns)), item.column_aliases);
+                           store_columns(std::move(columns)), field_aliases);
   scope_.rename_last_columns(store_columns(std::move(names)));
   scope_.get_last_relation().is_scalar = is_scalar;
   return source;

@@ -1,6 +1,10 @@
 """The schema and the rows of a backup come from one snapshot."""
 
+from pathlib import Path
+
 from harness.concurrency import poll_until
+from harness.preload import build_preload_library
+from harness.programs import run_tessera
 from harness.promises import check_equal, check_promise
 
 ATTEMPT_COUNT = 3
@@ -93,3 +97,18 @@ def test_backup_has_enum_labels_newer_than_schema(start_cluster, tmp_path):
         restore.returncode == 0 and result in valid_results,
         f"expected exit status 0 and one of {valid_results}; got {restore.returncode} and {result}",
     )
+
+
+def test_backup_fails_after_undistribution(start_cluster, tmp_path):
+    """BAK-1: a backup starts again if a table that it reads by shard is undistributed meanwhile."""
+    cluster = start_cluster(workers=3, threads=1)
+    cluster.run_script("""
+        CREATE TABLE a AS SELECT 'hook' AS body;
+        CREATE TABLE b AS SELECT generate_series(1, 17000) AS id;
+        SELECT create_distributed_table('b', 'id')""")
+    environment = cluster.get_tool_environment() | {
+        "LD_PRELOAD": build_preload_library(Path(__file__).with_name("copy_hook.c"), tmp_path),
+        "COPY_HOOK_COMMAND": """psql -Xc "SELECT undistribute_table('b')" """,
+    }
+    backup = run_tessera("backup", "--jobs=1", tmp_path / "backup", env=environment, check=False)
+    check_equal((backup.returncode, "Starting again" in backup.stderr), (0, True))

@@ -7,7 +7,7 @@ import psycopg
 
 from harness.postgres_server import run_postgres_server
 from harness.programs import run_program, run_psql
-from harness.promises import check_equal
+from harness.promises import check_equal, known_bug
 
 SCHEMA = """
     CREATE TYPE level AS ENUM ('low', 'high');
@@ -216,9 +216,28 @@ def test_dumped_view_keeps_later_json_key(database):
         CREATE FUNCTION list_items() RETURNS SETOF items LANGUAGE sql AS 'SELECT * FROM items';
         CREATE VIEW documents AS SELECT to_jsonb(r) FROM list_items() r;
         CREATE VIEW labeled AS SELECT id, label FROM list_items(), labels;
+        CREATE VIEW labeled_documents AS SELECT to_jsonb(r), label FROM list_items() r, labels;
+        CREATE VIEW aliased AS SELECT to_jsonb(r), (r).* FROM list_items() r (number);
         ALTER TABLE items ADD label text DEFAULT 'b';"""
     )
     target = database.create_database()
     target.run_script(run_program("pg_dump", environment=database.get_tool_environment()).stdout)
-    output = target.run_script("TABLE documents; TABLE labeled")
-    check_equal(output.splitlines(), ['{"id": 1, "label": "b"}', "1|a"])
+    output = target.run_script("""
+        TABLE documents; TABLE labeled; TABLE labeled_documents;
+        SELECT to_jsonb, number FROM aliased; SELECT to_jsonb(r) FROM list_items() r (number)""")
+    document = '{"id": 1, "label": "b"}'
+    check_equal(output.splitlines(), [document, "1|a", f"{document}|a", f"{document}|1", document])
+
+
+@known_bug
+def test_row_with_ordinality_has_later_field(database):
+    """DDL-6: the whole row of a function WITH ORDINALITY gains no later field in a view."""
+    output = database.run_script(
+        """
+        CREATE TABLE items AS SELECT 1 AS id;
+        CREATE FUNCTION list_items() RETURNS SETOF items LANGUAGE sql AS 'SELECT * FROM items';
+        CREATE VIEW documents AS SELECT to_jsonb(r) FROM list_items() WITH ORDINALITY r;
+        ALTER TABLE items ADD label text DEFAULT 'b';
+        TABLE documents"""
+    )
+    check_equal(output, '{"id": 1, "ordinality": 1}')

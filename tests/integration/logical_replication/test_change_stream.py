@@ -3,10 +3,11 @@
 import psycopg2
 import pytest
 
-from harness.concurrency import wait_until
+from harness.concurrency import start_thread, wait_until
+from harness.monitors import MemoryMonitor
 from harness.postgres_server import POSTGRES_BINARY_DIRECTORY
 from harness.programs import run_program
-from harness.promises import check_equal
+from harness.promises import check_equal, check_promise
 from integration.logical_replication.consumer import SCHEMA, Consumer, fetch_slot_column, format_lsn
 
 
@@ -293,3 +294,30 @@ def test_pg_recvlogical(database, session, tmp_path):
         output = path.read_bytes()
         check_equal([value for value in (123456, 654321) if b"%d" % value in output], [amount])
     run_client("--drop-slot")
+
+
+@pytest.mark.exclusive
+def test_many_streams_catch_up_within_budget(start_cluster):
+    """MEM-6: streams that read a backlog at once stay within the budget, and omit nothing."""
+    cluster = start_cluster(workers=3, coordinators=1, shards=4, threads=1, memory_mib=256)
+    connection = cluster.open_connection()
+    connection.execute("CREATE TABLE notes (id int PRIMARY KEY, body text)")
+    connection.execute("SELECT create_distributed_table('notes', 'id')")
+    connection.execute("CREATE PUBLICATION changes FOR ALL TABLES")
+    consumers = [Consumer(cluster) for _ in range(100)]
+    for index, consumer in enumerate(consumers):
+        consumer.slot_name = f"slot_{index}"
+    for future in [start_thread(consumer.create_slot) for consumer in consumers]:
+        future.result(120)
+    for key in range(200):
+        connection.execute(f"INSERT INTO notes VALUES ({key}, repeat('x', 50000))")
+    monitor = MemoryMonitor(cluster)
+
+    def count_rows(consumer):
+        consumer.start_stream()
+        return sum(len(consumer.read_transaction()) for _ in range(200))
+
+    futures = [start_thread(count_rows, consumer) for consumer in consumers]
+    check_equal({future.result(200) for future in futures}, {200})
+    print(monitor.peak_mib)
+    check_promise(monitor.peak_mib["coordinator-1"] <= 256, str(monitor.peak_mib))

@@ -3,6 +3,7 @@
 released_data/stale_definitions/create_archive makes the archives.
 """
 
+import re
 import subprocess
 
 import pytest
@@ -43,10 +44,10 @@ def check_literals(cluster):
         """
         SET timezone = 'UTC';
         SELECT shop.is_expired('2020-01-01'), shop.get_cutoff(), shop.get_utc_cutoff(),
-            shop.take_plan_number();""",
+            shop.take_plan_number(), shop.is_even(4);""",
         check=False,
     )
-    check_equal(output.splitlines(), ["t|2026-01-31 18:00:00+00|2026-02-01 03:00:00+00|500"])
+    check_equal(output.splitlines(), ["t|2026-01-31 18:00:00+00|2026-02-01 03:00:00+00|500|t"])
 
 
 def test_stale_definitions_are_bound_again(create_cluster, tmp_path):
@@ -66,6 +67,14 @@ def test_stale_definitions_are_bound_again(create_cluster, tmp_path):
         output.splitlines(), ["2", "(5,high)", "EUR", "RETURN (SELECT fee FROM shop.rates)"])
     check_bodies(cluster)
     check_literals(cluster)
+    output = cluster.run_script(
+        "INSERT INTO shop.open_orders VALUES (3); SELECT min(id) FROM shop.refunds", check=False)
+    check_equal(output, "0")
+    logs = "".join(cluster.read_log(name) for name in cluster.list_nodes("coordinator"))
+    check_equal(
+        set(re.findall(r"shop\.(\w+)\S* has a literal that no longer follows", logs)),
+        {"get_cutoff", "get_opening", "get_utc_cutoff", "is_even", "take_number",
+         "take_plan_number"})
     cluster.run_tool("backup", tmp_path / "backup")
 
 
@@ -76,4 +85,6 @@ def test_backup_with_raw_bodies_restores(cluster, tmp_path):
     restore = cluster.run_tool("restore", tmp_path / "full", check=False)
     print(restore.stdout)
     check_bodies(cluster)
+    check_literals(cluster)
     check_equal(restore.returncode, 0)
+    check_equal(re.findall(r"VERIFY tessera: view (\S+)", restore.stdout), ["shop.hold_ids"])

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "common/allocation_tracking.h"
-#include "coordinator/commands/copy/compact_enum_array.h"
+#include "coordinator/commands/copy/compact_value.h"
 #include "coordinator/commands/copy/copy_parser.h"
 #include "runtime/computation.h"
 #include "sql/executor/dml/row_errors.h"
@@ -19,8 +19,8 @@ Value decode_field(const CopyInputFormat& format, const WireValue& field, size_t
   const DataType type = format.relation->columns[format.column_indexes[index]].type;
   const WireFormat field_format = format.get_field_format();
   if (format.format_context.is_restore && field_format == WireFormat::kText && field &&
-      is_compact_enum_array(*field, type.id))
-    return parse_compact_enum_array(*field, type.id);
+      is_compact_value(*field, type.id))
+    return parse_compact_value(*field, type.id, format.format_context);
   return decode_wire_value(field, field_format, type, format.format_context);
 }
 

@@ -261,6 +261,19 @@ std::vector<ResultColumn> bind_result_columns(const BindingContext& context,
   return bind_select(state, query, nullptr).columns;
 }
 
+// Whether `expression` is valid over the FROM clause of `query`.
+bool can_select_expression(const BindingContext& context, ast::SelectStatement query,
+                           const ast::Expression& expression) {
+  query.items = {{expression, ""}};
+  query.order_by.clear();
+  try {
+    bind_result_columns(context, query);
+    return true;
+  } catch (const SqlError&) {
+    return false;
+  }
+}
+
 // Returns `text`, the query of `view`, with the names of the view's columns as output aliases,
 // which keep it updatable. Returns nothing unless it selects from one relation, without grouping,
 // and has one item for each column.
@@ -290,10 +303,14 @@ std::optional<std::string> add_output_aliases(const BindingContext& context,
       if (output != outputs.end()) {
         key.text = view.columns[output - outputs.begin()].name;
       } else if (view.find_column(key.text)) {
-        key.qualifier = query.from[0].alias.empty() ? table->name : query.from[0].alias;
+        const std::string& row_name =
+            query.from[0].alias.empty() ? table->name : query.from[0].alias;
+        const ast::Expression column{.kind = kColumn, .text = key.text, .qualifier = row_name};
+        key = can_select_expression(context, query, column)
+                  ? column
+                  : ast::Expression{.kind = kStar, .qualifier = row_name};
       }
     }
-    // This fails if a key that got a qualifier was a whole-row reference.
     bind_result_columns(context, query);
   } catch (const SqlError&) {
     return std::nullopt;

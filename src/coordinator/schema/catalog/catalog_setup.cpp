@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/entry_types.h"
 #include "coordinator/commands/ddl/background_transaction.h"
 #include "coordinator/commands/ddl/table_options.h"
 #include "coordinator/commands/ddl/table_storage.h"
@@ -61,6 +62,29 @@ Task<std::string> read_encoded_roles(SessionContext& session) {
   co_return "";
 }
 
+// In release 0.4, CREATE OR REPLACE VIEW removed the references of the conditions of the view's
+// triggers. `entries` are those of its database.
+void restore_trigger_references(std::span<const DescriptorPtr> entries, RelationDescriptor& view) {
+  for (const TriggerDescriptor& trigger : view.triggers) {
+    for (const Placeholder& placeholder : list_placeholders(trigger.condition)) {
+      if (!placeholder.has_oid() ||
+          std::ranges::count(view.references, placeholder.id, &ObjectReference::oid) > 0)
+        continue;
+      for (const DescriptorPtr& entry : entries) {
+        if (entry->kind == RelationKind::kRoutine) {
+          if (entry->oid == placeholder.id) add_function_reference(*entry, view);
+        } else if (placeholder.is_relation()) {
+          if (entry->oid == placeholder.id)
+            add_relation_reference(make_relation_reference(*entry), view);
+        } else if (const TypeId type = find_entry_type(*entry);
+                   type != TypeId::kNone && get_type_oid(type) == placeholder.id) {
+          add_named_type_reference(type, view);
+        }
+      }
+    }
+  }
+}
+
 // Binds the unquoted bodies of release 0.4. `initial_database` then gets the present format
 // version, which records the upgrade and keeps that release from starting.
 Task<> upgrade_bodies(SessionContext& session, DescriptorPtr initial_database) {
@@ -72,22 +96,25 @@ Task<> upgrade_bodies(SessionContext& session, DescriptorPtr initial_database) {
     const std::vector<DescriptorPtr> entries = co_await read_entries(session, database->oid);
     std::map<uint32_t, DescriptorPtr> bound_routines;
     for (const DescriptorPtr& entry : entries) {
-      if (entry->get_routine().body_form == RoutineDefinition::BodyForm::kString) continue;
+      if (entry->get_routine().body_form == RoutineDefinition::BodyForm::kString ||
+          entry->get_routine().has_bound_body)
+        continue;
       const proto::Role& owner = roles.get_role(get_owner_oid(*entry));
       if (const DescriptorPtr bound = bind_legacy_body(session, entries, *entry, owner))
         bound_routines[entry->oid] = bound;
       co_await session.transaction.yield_thread();
     }
-    if (bound_routines.empty()) continue;
     for (const DescriptorPtr& entry : entries) {
       const auto bound = bound_routines.find(entry->oid);
       RelationDescriptor upgraded = bound != bound_routines.end() ? *bound->second : *entry;
+      if (upgraded.kind == RelationKind::kView) restore_trigger_references(entries, upgraded);
       // An index that calls a function has outdated entries, so its bound form can change too.
-      for (const ObjectReference& reference : entry->references) {
+      for (const ObjectReference& reference : std::vector(upgraded.references)) {
         if (const auto function = bound_routines.find(reference.oid);
             function != bound_routines.end())
           add_function_reference(*function->second, upgraded);
       }
+      co_await session.transaction.yield_thread();
       if (upgraded == *entry) continue;
       if (upgraded.kind == RelationKind::kTable) co_await bind_table_expressions(session, upgraded);
       const DescriptorPtr stored = std::make_shared<RelationDescriptor>(std::move(upgraded));

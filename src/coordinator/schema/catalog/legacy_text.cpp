@@ -146,6 +146,32 @@ void bind_view(BindingContext context, std::span<const DescriptorPtr> entries,
   view.references = std::move(bound.references);
 }
 
+// Whether a caller with another TimeZone, DateStyle or search_path could have given the unquoted
+// body of `routine` another meaning than `context` has given it in `bound`.
+bool depends_on_settings(BindingContext context, std::span<const DescriptorPtr> entries,
+                         RelationDescriptor routine, const RelationDescriptor& bound) {
+  for (const Placeholder& placeholder : list_placeholders(bound.get_routine().body)) {
+    const auto used = std::ranges::find(entries, placeholder.id, &RelationDescriptor::oid);
+    if (!placeholder.is_relation() || used == entries.end() ||
+        routine.get_routine().body.find((*used)->schema + '.' + (*used)->name) != std::string::npos)
+      continue;
+    if (std::ranges::count(entries, (*used)->name, &RelationDescriptor::name) > 1) return true;
+  }
+  RelationDescriptor expected = routine;
+  bind_routine_body(context, expected);
+  FormatContext& format = context.format_context;
+  format.time_zone = absl::FixedTimeZone(/*seconds=*/1);
+  format.styles.date_order = format.styles.date_order == DateOrder::kDayFirst
+                                 ? DateOrder::kMonthFirst
+                                 : DateOrder::kDayFirst;
+  try {
+    bind_routine_body(context, routine);
+  } catch (const SqlError&) {
+    return false;
+  }
+  return routine.get_routine().body != expected.get_routine().body;
+}
+
 // Binds the entries of one database.
 class TextBinder {
  public:
@@ -227,6 +253,12 @@ DescriptorPtr bind_legacy_body(SessionContext& session, std::span<const Descript
     context.search_path = schemas;
     bind_routine_body(context, bound);
     resolve_literals(entries, bound, schemas);
+    if (depends_on_settings(context, entries, routine, bound)) {
+      spdlog::warn(
+          "the body of {}.{} has a literal that no longer follows the settings of its "
+          "caller; verify the result of pg_get_function_sqlbody",
+          routine.schema, format_routine_signature(routine));
+    }
   } catch (const SqlError& error) {
     spdlog::warn("the body of {}.{} does not bind, and keeps its text: {}", routine.schema,
                  format_routine_signature(routine), error.message);

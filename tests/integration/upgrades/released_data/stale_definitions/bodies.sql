@@ -19,3 +19,26 @@ DO $$BEGIN EXECUTE $body$CREATE FUNCTION get_note() RETURNS text RETURN E'a'
 DO $$BEGIN EXECUTE $body$CREATE FUNCTION get_label() RETURNS text BEGIN ATOMIC
     SELECT 1 AS end; SELECT E'a'
     '\'; END; ALTER ROLE clerk SUPERUSER; SELECT \''; END$body$; END$$;
+RESET ROLE;
+CREATE FUNCTION is_expired(due date) RETURNS boolean RETURN due < 'today';
+CREATE ROLE planner;
+CREATE SCHEMA planner AUTHORIZATION planner;
+CREATE SEQUENCE planner.numbers START 500;
+ALTER ROLE planner SET timezone = 'Asia/Tokyo';
+ALTER ROLE planner SET datestyle = 'ISO, DMY';
+ALTER ROLE planner SET search_path = "$user";
+CREATE FUNCTION get_cutoff() RETURNS timestamptz RETURN '01/02/2026 03:00'::timestamptz;
+CREATE FUNCTION get_utc_cutoff() RETURNS timestamptz SET timezone = 'UTC'
+    RETURN '01/02/2026 03:00'::timestamptz;
+CREATE FUNCTION take_plan_number() RETURNS bigint RETURN nextval('numbers');
+ALTER FUNCTION get_cutoff OWNER TO planner;
+ALTER FUNCTION get_utc_cutoff OWNER TO planner;
+ALTER FUNCTION take_plan_number OWNER TO planner;
+CREATE FUNCTION is_odd(number int) RETURNS boolean RETURN true;
+CREATE FUNCTION is_even(number int) RETURNS boolean
+    RETURN CASE number WHEN 0 THEN nextval('numbers') > 0 ELSE is_odd(number - 1) END;
+CREATE OR REPLACE FUNCTION is_odd(number int) RETURNS boolean
+    RETURN CASE number WHEN 0 THEN false ELSE is_even(number - 1) END;
+CREATE FUNCTION format_id(id numeric) RETURNS text RETURN 'numeric';
+CREATE VIEW hold_ids AS SELECT format_id(id) FROM holds;
+CREATE FUNCTION format_id(id int) RETURNS text RETURN 'int';

@@ -19,17 +19,13 @@ CREATE TABLE payouts (currency payout_currency);
 CREATE TABLE rates (fee int);
 CREATE FUNCTION get_fee() RETURNS int RETURN (SELECT fee FROM rates);
 ALTER TABLE rates DROP fee;
-CREATE FUNCTION is_expired(due date) RETURNS boolean RETURN due < 'today';
-CREATE ROLE planner;
-CREATE SCHEMA planner AUTHORIZATION planner;
-CREATE SEQUENCE planner.numbers START 500;
-ALTER ROLE planner SET timezone = 'Asia/Tokyo';
-ALTER ROLE planner SET datestyle = 'ISO, DMY';
-ALTER ROLE planner SET search_path = "$user";
-CREATE FUNCTION get_cutoff() RETURNS timestamptz RETURN '01/02/2026 03:00'::timestamptz;
-CREATE FUNCTION get_utc_cutoff() RETURNS timestamptz SET timezone = 'UTC'
-    RETURN '01/02/2026 03:00'::timestamptz;
-CREATE FUNCTION take_plan_number() RETURNS bigint RETURN nextval('numbers');
-ALTER FUNCTION get_cutoff OWNER TO planner;
-ALTER FUNCTION get_utc_cutoff OWNER TO planner;
-ALTER FUNCTION take_plan_number OWNER TO planner;
+CREATE VIEW open_orders AS SELECT id FROM orders;
+CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+CREATE FUNCTION record_attempt() RETURNS trigger LANGUAGE plpgsql
+    AS 'BEGIN INSERT INTO shop.refunds VALUES (0); RETURN NULL; END';
+CREATE SEQUENCE attempts;
+CREATE TRIGGER skip_row INSTEAD OF INSERT ON open_orders FOR EACH ROW EXECUTE FUNCTION skip_row();
+CREATE TRIGGER record_attempt BEFORE INSERT ON open_orders
+    WHEN (get_currency() = 'EUR' AND 'low' < 'high'::level AND nextval('attempts') > 0)
+    EXECUTE FUNCTION record_attempt();
+CREATE OR REPLACE VIEW open_orders AS SELECT id, cents FROM orders;
