@@ -247,6 +247,35 @@ TEST_F(TimeLeases, SuspendedTimeServerStartsANewTerm) {
   EXPECT_EQ(read_balance(first_), "1");
 }
 
+class LateTimeClient : public TimeLeaseFixture {
+ protected:
+  LateTimeClient() : TimeLeaseFixture({.coordinator_count = 3, .replica_count = 1}) {}
+};
+
+// The third coordinator has no sample from before the suspension, so it detects no rate change.
+TEST_F(LateTimeClient, GetsNoSnapshotFromBeforeASuspensionOfTheServer) {
+  SqlClient& late_reader = open_client(cluster_, 2);
+  ASSERT_EQ(cluster_.run_query(late_reader, make_balance_query(first_)), "0");
+  ASSERT_EQ(cluster_.run_query(writer_, "BEGIN;" + make_deposit(first_)), "");
+  wait_for_time_leases();
+  for (SimulatedProcess* controller : cluster_.controllers) controller->crash_process();
+  for (auto& worker : cluster_.workers) simulator_.block_link(worker.process, time_server_);
+  time_server_.shift_wall_clock(-1h);
+  time_server_.pause_process();
+  time_server_.set_raw_clock_rate(0);
+  // These rounds start the polling for windows, and time out before they return a timestamp.
+  const std::string begin = "ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ;";
+  for (int count = 0; count < 50; ++count)
+    cluster_.run_query(late_reader, begin + "SET LOCAL statement_timeout = 1; SELECT 1");
+  simulator_.run_for(1s);
+  ASSERT_EQ(cluster_.run_query(writer_, "COMMIT"), "");
+  time_server_.set_raw_clock_rate(1);
+  time_server_.resume_process();
+  simulator_.run_for(150ms);
+  ASSERT_EQ(cluster_.run_query(late_reader, begin + "SELECT 1"), "1");
+  EXPECT_EQ(cluster_.run_query(late_reader, make_balance_query(first_)), "1");
+}
+
 TEST_F(TimeLeases, NonmemberWithAFastClockWaitsBeforeItsTakeover) {
   wait_for_time_leases();
   move_to_nonmember(1h);
