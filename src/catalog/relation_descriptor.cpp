@@ -12,12 +12,27 @@ namespace {
 
 // Increase it in each release that changes the result of an immutable function, operator or cast.
 // See IndexDescriptor::has_outdated_entries.
-constexpr uint32_t kFunctionRevision = 2;
-// This revision differs from the current one only in the collations of stored functions.
+constexpr uint32_t kFunctionRevision = 3;
+// This revision differs from the current one only in the character classes of regular expressions.
+constexpr uint32_t kCharacterClassRevision = 2;
+// This one also differs in the collations of stored functions.
 constexpr uint32_t kStoredFunctionRevision = 1;
 
 bool calls_stored_function(std::string_view text) {
   return text.find("{function ") != std::string_view::npos;
+}
+
+// Whether the stored `text` of `table`, or a function that it calls, can match a character class.
+bool can_match_character_class(std::string_view text, const RelationDescriptor& table) {
+  const auto has_pattern = [](std::string_view source) {
+    // The last three find the patterns that are not literals.
+    constexpr std::string_view kParts[] = {"\\w", "\\W", "[:", "regexp_", " ~ {", " ~* {"};
+    return std::ranges::any_of(kParts, [&](std::string_view part) {
+      return source.find(part) != std::string_view::npos;
+    });
+  };
+  return has_pattern(text) || (calls_stored_function(text) &&
+          std::ranges::any_of(table.references, has_pattern, &ObjectReference::encoded_routine));
 }
 
 // False if the stored `text` only compares columns and constants.
@@ -113,10 +128,14 @@ IndexDescriptor decode_index(const proto::StoredRelation::Index& stored,
                         .has_global_option = stored.has_global_option(),
                         .state = static_cast<IndexState>(stored.state()),
                         .timing = static_cast<ConstraintTiming>(stored.timing())};
-  if (stored.function_revision() == kStoredFunctionRevision) {
-    index.has_outdated_entries = calls_stored_function(index.predicate) ||
-                                 std::ranges::any_of(stored.keys(), calls_stored_function,
-                                                     &proto::StoredRelation::IndexKey::expression);
+  if (const uint32_t revision = stored.function_revision();
+      revision == kStoredFunctionRevision || revision == kCharacterClassRevision) {
+    const auto is_outdated = [&](std::string_view text) {
+      return can_match_character_class(text, table) ||
+             (revision == kStoredFunctionRevision && calls_stored_function(text));
+    };
+    index.has_outdated_entries = is_outdated(index.predicate) ||
+        std::ranges::any_of(stored.keys(), is_outdated, &proto::StoredRelation::IndexKey::expression);
   } else if (stored.function_revision() != kFunctionRevision) {
     index.has_outdated_entries =
         can_call_function(index.predicate) || calls_stored_function(index.predicate) ||

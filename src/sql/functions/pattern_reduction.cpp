@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "sql/functions/character_classes.h"
 #include "types/utf8.h"
 
 namespace tessera {
@@ -44,10 +45,12 @@ std::string restrict_unicode_classes(const std::string& pattern, std::string_vie
       {"\\pL", "A-Za-z"}, {"\\p{Nd}", "0-9"}, {"\\p{Lu}", "A-Z"}, {"\\p{Ll}", "a-z"}};
   // These occur only beside an ASCII class.
   for (const char* name :
-       {"\\pM", "\\pN", "\\pP", "\\pS", "\\p{Cf}", "\\p{Co}", "\\p{No}", "\\p{Zs}"})
+       {"\\pM", "\\pN", "\\pP", "\\pS", "\\p{Cf}", "\\p{Co}", "\\p{No}", "\\p{Sc}", "\\p{Sk}", "\\p{Sm}", "\\p{Zs}"})
     replacements.emplace_back(name, "");
+  for (const SupplementaryClass& supplement : get_supplementary_classes())
+    replacements.emplace_back(supplement.name, "");
   for (auto& [name, members] : replacements) {
-    const RE2 unicode_class(name);
+    const RE2 unicode_class(expand_supplementary_classes("[" + name + "]"));
     for (const std::string_view character : characters) {
       if (character.size() > 1 &&
           RE2::FullMatch({character.data(), character.size()}, unicode_class))

@@ -2,6 +2,7 @@
 
 #include "common/allocation_tracking.h"
 #include "common/sql_error.h"
+#include "sql/functions/character_classes.h"
 #include "sql/functions/internal_functions.h"
 #include "sql/functions/pattern_alternatives.h"
 #include "sql/functions/pattern_reduction.h"
@@ -38,8 +39,8 @@ struct Translation {
 
 constexpr string_view kSpaces = "\u1680\u2000-\u2006\u2008-\u200A\u2028\u2029\u205F\u3000[:space:]";
 constexpr Translation kTranslations[] = {
-    {"\\w", R"([\pL\p{Nd}_])", R"(\pL\p{Nd}_)"},
-    {"\\W", R"([^\pL\p{Nd}_])", ""},
+    {"\\w", R"([\pL\p{Nd}\p{OtherAlpha}_])", R"(\pL\p{Nd}\p{OtherAlpha}_)"},
+    {"\\W", R"([^\pL\p{Nd}\p{OtherAlpha}_])", ""},
     // The no-break spaces are not white space.
     {"\\s", "[\t-\r \u1680\u2000-\u2006\u2008-\u200A\u2028\u2029\u205F\u3000]", kSpaces, true},
     {"\\S", "[^\t-\r \u1680\u2000-\u2006\u2008-\u200A\u2028\u2029\u205F\u3000]",
@@ -54,17 +55,17 @@ constexpr Translation kTranslations[] = {
      R"(\pM\pN\pP\pS\p{Cf}\p{Co}[:graph:])"},
     {"[:punct:]", "",
      "\\pP\u00A0\u2007\u202F"
-     R"(\pS\p{No}\p{Cf}\p{Co}[:punct:])"},
+     R"(\p{Sc}\p{Sk}\p{Sm}\p{OtherPunct}\p{No}\p{Cf}\p{Co}[:punct:])"},
     {"\\s", "[[:space:]]", "[:space:]"},
     {"\\S", "[^[:space:]]", "[:^space:]"},
     {"\\b", "\\x08", "\\x08"},
     {"\\B", "\\\\", "\\\\"},
     {"\\e", "\\x1B", "\\x1B"},
     {"\\Z", "\\z", ""},
-    {"[:alpha:]", "", "\\pL"},
-    {"[:alnum:]", "", R"(\pL\p{Nd})"},
-    {"[:upper:]", "", "\\p{Lu}"},
-    {"[:lower:]", "", "\\p{Ll}"},
+    {"[:alpha:]", "", R"(\pL\p{OtherAlpha})"},
+    {"[:alnum:]", "", R"(\pL\p{Nd}\p{OtherAlpha})"},
+    {"[:upper:]", "", R"(\p{Lu}\p{OtherUpper})"},
+    {"[:lower:]", "", R"(\p{Ll}\p{OtherLower})"},
 };
 
 // Consumes an escape sequence that is not in kTranslations.
@@ -213,15 +214,18 @@ const FunctionContext::CompiledPattern& compile_pattern(const Value& pattern, ui
   // RE2 limits the memory of a program, but not that of its syntax tree.
   constexpr size_t kMaxTreeBytesPerPatternByte = 128;
   check_allocations(kMaxTreeBytesPerPatternByte * source.size());
-  auto expression = std::make_shared<const RE2>(
-      is_literal ? std::string(source) : translate_pattern(source, flags), options);
-  if (expression->error_code() == RE2::ErrorRepeatSize)
-    expression =
-        std::make_shared<const RE2>(expand_character_repetitions(expression->pattern()), options);
+  std::string translation = is_literal ? std::string(source) : translate_pattern(source, flags);
+  const auto compile_translation = [&] {
+    return std::make_shared<const RE2>(is_literal ? translation : expand_supplementary_classes(translation), options);
+  };
+  std::shared_ptr<const RE2> expression = compile_translation();
+  if (expression->error_code() == RE2::ErrorRepeatSize) {
+    translation = expand_character_repetitions(translation);
+    expression = compile_translation();
+  }
   const bool depends_on_text = !is_literal && expression->error_code() == RE2::ErrorPatternTooLarge;
   if (depends_on_text)
-    expression =
-        std::make_shared<const RE2>(restrict_unicode_classes(expression->pattern(), text), options);
+    expression = std::make_shared<const RE2>(restrict_unicode_classes(translation, text), options);
   if (!expression->ok()) {
     // RE2's message continues with a fragment of the translated pattern.
     throw_invalid_pattern(expression->error().substr(0, expression->error().find(": ")));
