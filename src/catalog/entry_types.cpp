@@ -36,6 +36,15 @@ std::vector<TypeId> list_used_types(const RelationDescriptor& entry) {
   return types;
 }
 
+void replace_used_type(TypeId type, RelationDescriptor& entry) {
+  for (ColumnDescriptor& column : entry.columns)
+    column.type = replace_type_version(column.type, type);
+  for (ObjectReference& reference : entry.references)
+    reference.named_type = replace_type_version(reference.named_type, type);
+  if (entry.kind == RelationKind::kType)
+    entry.definition = TypeEntry{replace_type_version(entry.get_defined_type(), type)};
+}
+
 bool uses_entry_type(const RelationDescriptor& user, const RelationDescriptor& entry) {
   return std::ranges::count(list_used_types(user), entry.oid, get_type_entry_oid) > 0;
 }

@@ -27,11 +27,11 @@ bool can_match_character_class(std::string_view text, const RelationDescriptor& 
   const auto has_pattern = [](std::string_view source) {
     // The last three find the patterns that are not literals.
     constexpr std::string_view kParts[] = {"\\w", "\\W", "[:", "regexp_", " ~ {", " ~* {"};
-    return std::ranges::any_of(kParts, [&](std::string_view part) {
-      return source.find(part) != std::string_view::npos;
-    });
+    return std::ranges::any_of(
+        kParts, [&](std::string_view part) { return source.find(part) != std::string_view::npos; });
   };
-  return has_pattern(text) || (calls_stored_function(text) &&
+  return has_pattern(text) ||
+         (calls_stored_function(text) &&
           std::ranges::any_of(table.references, has_pattern, &ObjectReference::encoded_routine));
 }
 
@@ -135,7 +135,8 @@ IndexDescriptor decode_index(const proto::StoredRelation::Index& stored,
              (revision == kStoredFunctionRevision && calls_stored_function(text));
     };
     index.has_outdated_entries = is_outdated(index.predicate) ||
-        std::ranges::any_of(stored.keys(), is_outdated, &proto::StoredRelation::IndexKey::expression);
+                                 std::ranges::any_of(stored.keys(), is_outdated,
+                                                     &proto::StoredRelation::IndexKey::expression);
   } else if (stored.function_revision() != kFunctionRevision) {
     index.has_outdated_entries =
         can_call_function(index.predicate) || calls_stored_function(index.predicate) ||

@@ -22,6 +22,26 @@ def test_character_class_matches_unicode(shared_cluster, pattern, expected_match
     assert "".join(groups[0] for (groups,) in rows) == expected_matches
 
 
+# A vowel sign, a virama, an Arabic digit, Roman numerals, a circled letter and a symbol.
+RARE_TEXT = "\u093f\u094d\u0663\u2163\u2173\u24b6\u00a9"
+
+
+@pytest.mark.parametrize(("pattern", "expected_matches"), [
+    (r"\w", "\u093f\u0663\u2163\u2173\u24b6"),
+    (r"\w{1,255}\w{0,255}", "\u093f\u0663\u2163\u2173\u24b6"),
+    (r"[[:alpha:]]", "\u093f\u0663\u2163\u2173\u24b6"),
+    (r"\W", "\u094d\u00a9"),
+    (r"[[:punct:]]", "\u094d\u00a9"),
+    (r"[[:upper:]]", "\u2163\u24b6"),
+    (r"[[:lower:]]", "\u2173"),
+])
+def test_character_class_extends_category(shared_cluster, pattern, expected_matches):
+    with shared_cluster.open_connection() as connection:
+        query = "SELECT regexp_matches(%s, %s, 'g')"
+        rows = connection.execute(query, [RARE_TEXT, pattern]).fetchall()
+    assert "".join(groups[0] for (groups,) in rows) == expected_matches
+
+
 @pytest.mark.parametrize(("query", "expected_values"), [
     ("SELECT upper(to_json(a)::name) FROM (VALUES ('é')) v (a)", ['"é"']),
     ("SELECT upper(a::name) FROM (VALUES ('é')) v (a)", ["É"]),

@@ -62,6 +62,8 @@ struct CompiledStatement {
   RetainedMemory plan_memory{};
   // Set if `source` or `plan` is charged: the context in which the literals were interpreted.
   std::shared_ptr<const FormatContext> literal_context{};
+  // As in BindingContext.
+  std::vector<TypeId> literal_enum_types{};
   // Set for CALL, which has no `plan`.
   std::shared_ptr<const CompiledCall> call{};
   // The last successful check of `relation_uses`, which holds while the DescriptorCache is

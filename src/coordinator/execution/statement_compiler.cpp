@@ -6,6 +6,7 @@
 #include "coordinator/commands/ddl/enums.h"
 #include "coordinator/commands/explain_runner.h"
 #include "coordinator/execution/compiled_call.h"
+#include "coordinator/execution/enum_literals.h"
 #include "coordinator/schema/catalog/parameter_types.h"
 #include "coordinator/schema/statistics/planning_statistics.h"
 #include "coordinator/session/portal_names.h"
@@ -109,6 +110,7 @@ std::shared_ptr<const CompiledStatement> discard_plan(
   evicted->result_columns = original->result_columns;
   evicted->record_types = original->record_types;
   evicted->literal_context = original->literal_context;
+  evicted->literal_enum_types = original->literal_enum_types;
   original.reset();
   if (const size_t size = source->text.size(); size > kMaxSmallChargeSize) {
     const auto charge = std::make_shared<PoolCharge>(pool);
@@ -179,12 +181,14 @@ Task<PreparedStatementPtr> StatementCompiler::compile_text(std::string_view text
 Task<PreparedStatementPtr> StatementCompiler::compile_statement(
     std::shared_ptr<const ParsedText> source, const ast::Statement* syntax,
     std::vector<DataType> declared_types, ParameterPolicy policy, const PlanCache::Key* cache_key,
-    bool locks_on_demand, std::shared_ptr<const FormatContext> literal_context) {
+    bool locks_on_demand, std::shared_ptr<const FormatContext> literal_context,
+    std::vector<TypeId> literal_enum_types) {
   const uint64_t generation = session_.catalog.get_generation();
   auto compiled = std::make_shared<CompiledStatement>(std::move(source), syntax);
   compiled->locks_on_demand = locks_on_demand;
   compiled->declared_types = declared_types;
   compiled->literal_context = std::move(literal_context);
+  compiled->literal_enum_types = std::move(literal_enum_types);
   if (const auto* rejected = compiled->find_node<ast::RejectedStatement>()) {
     throw SqlError(rejected->error);
   }
@@ -246,7 +250,9 @@ Task<PreparedStatementPtr> StatementCompiler::compile_on_demand_variant(
   const std::shared_ptr<const CompiledStatement> original = statement.compiled;
   const PreparedStatementPtr variant = co_await compile_statement(
       original->source, original->syntax, original->parameter_types, ParameterPolicy::kDeclaredOnly,
-      /*cache_key=*/nullptr, /*locks_on_demand=*/true, original->literal_context);
+      /*cache_key=*/nullptr, /*locks_on_demand=*/true, original->literal_context,
+      original->literal_enum_types);
+  variant->analysis_count = statement.analysis_count;
   check_result_unchanged(*original, *variant->compiled);
   statement.on_demand_variant = variant;
   co_return variant;
@@ -264,6 +270,7 @@ Task<std::shared_ptr<const CompiledStatement>> StatementCompiler::compile_with_r
       session_.create_binding_context(compiled->relations, &compiled->relation_uses);
   context.search_path = settings.search_path;
   context.format_context = settings.format_context;
+  context.literal_enum_types = compiled->literal_enum_types = original.literal_enum_types;
   context.stored_expression_cache = nullptr;
   PlanningStatistics statistics(session_.loop);
   context.statistics = &statistics;
@@ -349,6 +356,7 @@ Task<PlannedStatement> StatementCompiler::plan_resolved_query(
   BindingContext context =
       session_.create_binding_context(compiled.relations, &compiled.relation_uses);
   if (compiled.literal_context) context.format_context = *compiled.literal_context;
+  context.literal_enum_types = compiled.literal_enum_types;
   // The cache belongs to the loop's thread.
   if (query.source_length > kMaxInlineTextSize) context.stored_expression_cache = nullptr;
   PlanningStatistics statistics(session_.loop);
@@ -436,6 +444,10 @@ void StatementCompiler::describe_result(CompiledStatement& compiled) const {
     add_type_reference(type.id, compiled.record_types);
 }
 
+bool StatementCompiler::has_analysis_since(const PreparedStatement& statement) const {
+  return statement.analysis_count != session_.loop.statistics_cache.get_analysis_count();
+}
+
 Task<> StatementCompiler::refresh_statement(PreparedStatement& statement) {
   const std::shared_ptr<const CompiledStatement> old = statement.compiled;
   uint64_t generation = session_.catalog.get_generation();
@@ -451,19 +463,24 @@ Task<> StatementCompiler::refresh_statement(PreparedStatement& statement) {
   }
   const bool has_changed_table = !std::ranges::equal(tables, old->relations, is_same_version);
   if (has_changed_table) co_await verify_parsed_types(statement, tables);
-  if (has_changed_table || statement.is_evicted || has_outdated_statistics(*old) ||
+  const bool keeps_literals = !has_analysis_since(statement);
+  if (has_changed_table || statement.is_evicted ||
+      (!keeps_literals && !old->literal_enum_types.empty()) || has_outdated_statistics(*old) ||
       !std::ranges::equal(parameter_types, old->parameter_types, {}, &DataType::get_declared_type,
                           &DataType::get_declared_type)) {
     const auto literal_context = has_changed_table ? nullptr : old->literal_context;
     Task<PreparedStatementPtr> compilation =
         statement.literal_text.empty()
-            ? compile_statement(old->source, old->syntax, parameter_types,
-                                ParameterPolicy::kDeclaredOnly, /*cache_key=*/nullptr,
-                                old->locks_on_demand, literal_context)
+            ? compile_statement(
+                  old->source, old->syntax, parameter_types, ParameterPolicy::kDeclaredOnly,
+                  /*cache_key=*/nullptr, old->locks_on_demand, literal_context,
+                  keeps_literals ? list_literal_enum_types(*old, tables) : std::vector<TypeId>())
             : compile_text(statement.literal_text);
     const PreparedStatementPtr replanned = co_await compilation;
     if (statement.has_fixed_result) check_result_unchanged(*old, *replanned->compiled);
     statement.compiled = replanned->compiled;
+    if (statement.analysis_count)
+      statement.analysis_count = session_.loop.statistics_cache.get_analysis_count();
   } else if (unchecked_count != session_.catalog.get_unchecked_lookup_count() &&
              !old->has_unchecked_names) {
     // Another search_path has led to the same tables.
@@ -519,6 +536,7 @@ void StatementCompiler::add_statement(std::string_view name, PreparedStatementPt
     unnamed_statement_ = std::move(statement);
     return;
   }
+  statement->analysis_count = session_.loop.statistics_cache.get_analysis_count();
   // Thousands of sessions can share a plan of the cache.
   const size_t plan_size =
       statement->compiled.use_count() == 1 ? get_uncharged_size(*statement->compiled) : 0;

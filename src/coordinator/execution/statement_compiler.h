@@ -36,6 +36,8 @@ struct PreparedStatement {
   bool has_unverified_types = false;
   // `compiled` has the text and the description, but no plan, and an empty query as its syntax.
   bool is_evicted = false;
+  // For a named statement: StatisticsCache::get_analysis_count when its literals were read.
+  std::optional<uint64_t> analysis_count{};
   // In LoopContext::idle_statement_pool.
   std::shared_ptr<PoolCharge> idle_charge{};
   // Set for a named statement that has a plan of its own.
@@ -85,7 +87,8 @@ class StatementCompiler {
       std::shared_ptr<const ParsedText> source, const ast::Statement* syntax,
       std::vector<DataType> declared_types, ParameterPolicy policy,
       const PlanCache::Key* cache_key = nullptr, bool locks_on_demand = false,
-      std::shared_ptr<const FormatContext> literal_context = {});
+      std::shared_ptr<const FormatContext> literal_context = {},
+      std::vector<TypeId> literal_enum_types = {});
   // Returns the query of `statement` with a plan that locks only the rows that have been read.
   Task<PreparedStatementPtr> compile_on_demand_variant(PreparedStatement& statement);
   // Plans the query of `original` over `relations`, without a lookup or a lock. They need not be
@@ -98,6 +101,7 @@ class StatementCompiler {
   [[nodiscard]] bool is_current(const PreparedStatement& statement) const {
     return statement.catalog_generation != 0 && !statement.compiled->has_unchecked_names &&
            statement.catalog_generation == session_.catalog.get_generation() &&
+           (statement.compiled->literal_enum_types.empty() || !has_analysis_since(statement)) &&
            std::ranges::all_of(statement.compiled->statistics_uses, [&](const StatisticsUse& use) {
              return use.is_current(session_.get_time());
            });
@@ -121,6 +125,8 @@ class StatementCompiler {
   void remove_named_statements() { named_statements_.clear(); }
 
  private:
+  // In PostgreSQL, ANALYZE makes a prepared statement read its literals again.
+  [[nodiscard]] bool has_analysis_since(const PreparedStatement& statement) const;
   // Records in `compiled` the relations and the statistics that the plan is made from.
   Task<PlannedStatement> plan_query(const ast::Statement& query,
                                     std::span<const DataType> declared_types,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include <absl/strings/ascii.h>
+#include "catalog/entry_types.h"
 #include "sql/binder/binder.h"
 #include "sql/binder/errors.h"
 #include "sql/binder/expression_binder.h"
@@ -15,6 +16,20 @@
 
 namespace tessera {
 namespace {
+
+// Returns the OID of the row type or its array that the anonymous `type` replaces, or 0.
+uint32_t find_row_type_oid(const StatementState& state, TypeId type) {
+  if (!replaces_row_type(type)) return 0;
+  const auto entry =
+      state.row_relation_oids.find(is_array_type(type) ? get_element_type(type) : type);
+  if (entry == state.row_relation_oids.end() || entry->second == 0) return 0;
+  for (const auto& relation : state.context.tables) {
+    if (!relation || relation->oid != entry->second) continue;
+    const TypeIdentity identity = make_type_identity(*relation);
+    return is_array_type(type) ? identity.array_oid : identity.oid;
+  }
+  return 0;
+}
 
 using Syntax = ast::ExpressionKind;
 
@@ -175,6 +190,14 @@ ExpressionPtr ExpressionBinder::bind_builtin_function(const ast::Expression& cal
   reject_aggregate_clauses(call);
   const TypeId described_type =
       call.text == "pg_typeof" ? arguments[0]->type.get_declared_type() : TypeId::kNone;
+  // Workers, which evaluate stored expressions and ON CONFLICT, cannot look up the name of a type.
+  const bool can_resolve_type = rules_.allows_subqueries && state_.conflict_clause == nullptr;
+  if (const uint32_t oid = can_resolve_type ? find_row_type_oid(state_, described_type) : 0) {
+    const ExpressionPtr constant = make_constant(Value::from_integer(oid), TypeId::kOid);
+    return builder_.coerce(
+        make_expression(ExpressionKind::kLet, constant->type, {arguments[0], constant}),
+        TypeId::kRegtype);
+  }
   const TypeId domain = derive_result_domain(*function.scalar, arguments);
   ExpressionPtr result = builder_.build_call(function, std::move(arguments));
   if (is_domain_type(find_named_type(described_type))) {
@@ -188,10 +211,8 @@ ExpressionPtr ExpressionBinder::bind_builtin_function(const ast::Expression& cal
   if (domain != TypeId::kNone)
     result = set_domain(std::move(result), returns_set ? get_array_type(domain) : domain);
   if (function.scalar->parses_result) result = builder_.check_input(std::move(result));
-  // The cast from oid qualifies a name outside the search path. Workers, which evaluate stored
-  // expressions and ON CONFLICT, have no search path.
-  if (find_named_type(described_type) != TypeId::kNone && rules_.allows_subqueries &&
-      state_.conflict_clause == nullptr)
+  // The cast from oid qualifies a name outside the search path.
+  if (find_named_type(described_type) != TypeId::kNone && can_resolve_type)
     return builder_.coerce(builder_.coerce(std::move(result), TypeId::kOid), TypeId::kRegtype);
   if (!returns_set) return result;
   return set_domain(add_set_returning_call({call.text, {std::move(result)}}, function.result_type),

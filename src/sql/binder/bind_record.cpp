@@ -115,6 +115,12 @@ ExpressionPtr ExpressionBinder::bind_whole_row(std::string_view relation_name) {
                              ? builder_.build_internal_call(
                                    kMakeRecord, find_entry_type(*row.table), std::move(values))
                              : builder_.build_record(std::move(values), names, is_relation_row);
+  if (replaces_row_type(record->type.id) && !row.columns.empty()) {
+    const uint32_t oid = row.columns[0].relation_oid;
+    uint32_t& recorded_oid =
+        state_.row_relation_oids.try_emplace(record->type.id, oid).first->second;
+    if (recorded_oid != oid) recorded_oid = 0;
+  }
   if (row.presence_marker == nullptr) return record;
   const DataType type = record->type;
   return make_expression(

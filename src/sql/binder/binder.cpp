@@ -71,17 +71,20 @@ BoundStatement bind_statement(const ast::Statement& statement, const BindingCont
                               std::span<const DataType> declared_parameter_types,
                               bool allows_undeclared_parameters) {
   const auto bind_with_markers = [&](bool adds_presence_markers) {
+    const auto configure_state = [&](StatementState& state) {
+      state.adds_presence_markers = adds_presence_markers;
+      state.builder.track_domain_calls();
+      state.builder.exchange_literal_enum_types(context.literal_enum_types);
+    };
     StatementState state(context, declared_parameter_types, allows_undeclared_parameters);
-    state.adds_presence_markers = adds_presence_markers;
-    state.builder.track_domain_calls();
+    configure_state(state);
     BoundStatement bound = bind_command(state, statement, nullptr);
     if (!state.early_subquery_accesses ||
         !depends_on_calls(*state.early_subquery_accesses, state.session_accesses)) {
       return finish_statement(state, std::move(bound));
     }
     StatementState second_state(context, declared_parameter_types, allows_undeclared_parameters);
-    second_state.adds_presence_markers = adds_presence_markers;
-    second_state.builder.track_domain_calls();
+    configure_state(second_state);
     second_state.statement_accesses = state.session_accesses;
     return finish_statement(second_state, bind_command(second_state, statement, nullptr));
   };

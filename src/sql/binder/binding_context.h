@@ -62,6 +62,8 @@ struct BindingContext {
   std::span<const std::shared_ptr<const RelationDescriptor>> transition_tables{};
   // The indexes whose entries are newer than the transaction's snapshot. Only writes use them.
   std::span<const RelationId> unreadable_index_ids{};
+  // Earlier versions of enums, whose labels the literals in the statement's own text have.
+  std::span<const TypeId> literal_enum_types{};
 };
 
 }  // namespace tessera

@@ -4,6 +4,7 @@
 #include "sql/binder/errors.h"
 #include "sql/functions/internal_functions.h"
 #include "sql/functions/registry.h"
+#include "types/type_dependencies.h"
 
 namespace tessera {
 namespace {
@@ -102,8 +103,12 @@ ExpressionPtr ExpressionBuilder::assign_leaf_type(const ExpressionPtr& leaf, Dat
   // The modifier is applied by a cast, except that it selects the unit of INTERVAL '1' HOUR.
   const TypeId scalar_type = is_array_type(target.id) ? get_element_type(target.id) : target.id;
   const DataType type = scalar_type == TypeId::kInterval ? target : DataType(target.id);
+  // The versions of an enum represent a value alike.
+  DataType input_type = type;
+  for (const TypeId version : literal_enum_types_)
+    input_type = replace_type_version(input_type, version);
   Value value = run_at_position(position, [&] {
-    return parse_text_value(leaf->value.get_string(), type, function_context_);
+    return parse_text_value(leaf->value.get_string(), input_type, function_context_);
   });
   if (is_defined_type(scalar_type) || is_oid_alias_type(scalar_type))
     catalog_literals_[position] = type.id;

@@ -70,6 +70,10 @@ class ExpressionBuilder {
   // Sets RelationUse::call_leaf for later domain checks. Only the builder of a statement may,
   // because the plan can have other copies of the expressions of any other builder.
   void track_domain_calls() { tracks_domain_calls_ = true; }
+  // Sets BindingContext::literal_enum_types for the later literals, and returns the previous ones.
+  std::span<const TypeId> exchange_literal_enum_types(std::span<const TypeId> types) {
+    return std::exchange(literal_enum_types_, types);
+  }
   // Gives an operand of type kUnknown the type text.
   ExpressionPtr resolve_unknown(ExpressionPtr operand);
   // Coerces `operands` to their common type, and returns it.
@@ -140,6 +144,7 @@ class ExpressionBuilder {
   absl::flat_hash_map<ExpressionPtr, int> untyped_leaves_;
   LiteralTypes literal_types_;
   absl::btree_map<int, TypeId> catalog_literals_;
+  std::span<const TypeId> literal_enum_types_;
   int conditional_depth_ = 0;
   bool has_field_selection_ = false;
   bool tracks_domain_calls_ = false;

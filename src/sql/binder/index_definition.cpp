@@ -74,6 +74,8 @@ void validate_key_type(DataType type, const IndexKey& key) {
                    R"(operator class "{}" for data type {} is not supported)", operator_class,
                    format_type_name(type.id));
   }
+  const auto is_address = [](TypeId id) { return id == TypeId::kInet || id == TypeId::kCidr; };
+  if (is_address(type.id) && is_address(*class_type)) return;
   const auto cast = find_cast(type.id, *class_type, CastContext::kImplicit);
   if (*class_type != type.id && !(is_string(type.id) && cast && cast->is_identity())) {
     throw SqlError(SqlState::kDatatypeMismatch,

@@ -93,6 +93,8 @@ struct StatementState {
 
   // The named types that type names have meant so far, by the name as it is written.
   std::map<QualifiedName, TypeId> named_types;
+  // The OID of the relation whose whole rows have an anonymous type, or 0 if several have it.
+  std::map<TypeId, uint32_t> row_relation_oids;
   // The stored functions in the statement's own text, by the position of the call.
   std::map<int, std::shared_ptr<const RelationDescriptor>> called_functions;
   // Null if the call that was bound last is that of a built-in function.

@@ -240,6 +240,7 @@ BoundSelect expand_view(StatementState& state, const RelationDescriptor& view) {
   // The positions and literals of the view's text are not those of the statement.
   auto outer_literals = std::exchange(state.builder.get_literal_types(), {});
   auto outer_catalog_literals = std::exchange(state.builder.get_catalog_literals(), {});
+  const auto outer_enum_types = state.builder.exchange_literal_enum_types({});
   auto outer_subqueries = std::exchange(state.subquery_indexes, {});
   state.expanding_views.push_back(&view);
   ViewExpansion expansion{query};
@@ -259,6 +260,7 @@ BoundSelect expand_view(StatementState& state, const RelationDescriptor& view) {
   state.subquery_indexes = std::move(outer_subqueries);
   state.builder.get_literal_types() = std::move(outer_literals);
   state.builder.get_catalog_literals() = std::move(outer_catalog_literals);
+  state.builder.exchange_literal_enum_types(outer_enum_types);
   if (select.columns.size() != view.columns.size()) {
     throw SqlError(SqlState::kStalePlan, R"(the columns of view "{}" have changed)", view.name);
   }

@@ -44,8 +44,8 @@ std::string restrict_unicode_classes(const std::string& pattern, std::string_vie
   std::vector<std::pair<std::string, std::string>> replacements = {
       {"\\pL", "A-Za-z"}, {"\\p{Nd}", "0-9"}, {"\\p{Lu}", "A-Z"}, {"\\p{Ll}", "a-z"}};
   // These occur only beside an ASCII class.
-  for (const char* name :
-       {"\\pM", "\\pN", "\\pP", "\\pS", "\\p{Cf}", "\\p{Co}", "\\p{No}", "\\p{Sc}", "\\p{Sk}", "\\p{Sm}", "\\p{Zs}"})
+  for (const char* name : {"\\pM", "\\pN", "\\pP", "\\pS", "\\p{Cf}", "\\p{Co}", "\\p{No}",
+                           "\\p{Sc}", "\\p{Sk}", "\\p{Sm}", "\\p{Zs}"})
     replacements.emplace_back(name, "");
   for (const SupplementaryClass& supplement : get_supplementary_classes())
     replacements.emplace_back(supplement.name, "");

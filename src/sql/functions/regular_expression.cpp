@@ -216,7 +216,8 @@ const FunctionContext::CompiledPattern& compile_pattern(const Value& pattern, ui
   check_allocations(kMaxTreeBytesPerPatternByte * source.size());
   std::string translation = is_literal ? std::string(source) : translate_pattern(source, flags);
   const auto compile_translation = [&] {
-    return std::make_shared<const RE2>(is_literal ? translation : expand_supplementary_classes(translation), options);
+    return std::make_shared<const RE2>(
+        is_literal ? translation : expand_supplementary_classes(translation), options);
   };
   std::shared_ptr<const RE2> expression = compile_translation();
   if (expression->error_code() == RE2::ErrorRepeatSize) {

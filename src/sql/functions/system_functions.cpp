@@ -37,9 +37,9 @@ void register_system_functions(RegistryBuilder& builder) {
             "pg_typeof", {type}, kRegtype,
             [](FunctionContext& context) {
               if (replaces_row_type(context.argument_types[0])) {
-                throw SqlError(SqlState::kFeatureNotSupported,
-                               "pg_typeof is not supported for a whole row of a view or system "
-                               "catalog, or for one within a view or a table's definition");
+                throw SqlError(
+                    SqlState::kFeatureNotSupported,
+                    "pg_typeof is not supported for this whole row, which lacks its row type");
               }
               return make_oid_alias(get_type_oid(context.argument_types[0]),
                                     format_type_name(context.argument_types[0]));

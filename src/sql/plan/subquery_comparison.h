@@ -4,6 +4,11 @@
 
 namespace tessera {
 
+// Whether `conjunct` is an IN that a concurrently updated row fails if its operand has changed.
+inline bool is_joined_test(const Expression& conjunct) {
+  return conjunct.kind == ExpressionKind::kInSubquery && conjunct.value.is_true();
+}
+
 // Whether `condition` compares an operand with the rows of an uncorrelated subquery, through IN or
 // ANY, and that operand has a column for whose index `is_selected` returns true. Ignores ALL and
 // the tests below NOT or OR, which cannot be joins and always use all rows of the subquery.

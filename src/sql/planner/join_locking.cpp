@@ -11,6 +11,7 @@
 #include "sql/planner/keyed_scan.h"
 #include "sql/planner/paging.h"
 #include "sql/planner/restrictions.h"
+#include "sql/planner/rewrites.h"
 #include "sql/planner/row_demand.h"
 
 namespace tessera {
@@ -111,7 +112,35 @@ void evaluate_calls_before_lock(ExpressionList& outputs, const ExpressionList& l
   pipeline.project_rows(std::move(values));
 }
 
+// PostgreSQL rechecks one row of each such table. With UNION ALL, it can find another one.
+bool has_only_tables(const BoundSource& source) {
+  if (const auto* join = std::get_if<std::unique_ptr<BoundJoin>>(&source))
+    return has_only_tables((*join)->left.source) && has_only_tables((*join)->right.source);
+  if (const auto* select = std::get_if<std::unique_ptr<BoundSelect>>(&source))
+    return only_filters_and_projects(**select) && has_only_tables((*select)->source);
+  return std::holds_alternative<BoundTable>(source);
+}
+
 }  // namespace
+
+void mark_joined_tests(ExpressionPtr& condition, const PlanningContext& context) {
+  if (!condition || !condition->contains_kind(ExpressionKind::kInSubquery)) return;
+  ExpressionList conjuncts;
+  append_conjuncts(condition, conjuncts);
+  for (ExpressionPtr& conjunct : conjuncts) {
+    if (conjunct->kind != ExpressionKind::kInSubquery ||
+        conjunct->index >= context.subqueries.size() || !is_movable(*conjunct))
+      continue;
+    const BoundSubquery& subquery = context.subqueries[conjunct->index];
+    if (!subquery.is_joinable || !only_filters_and_projects(subquery.select) ||
+        !has_only_tables(subquery.select.source))
+      continue;
+    Expression marked = *conjunct;
+    marked.value = Value::from_bool(true);
+    conjunct = make_expression(std::move(marked));
+  }
+  condition = make_conjunction(std::move(conjuncts));
+}
 
 bool has_calls_before_lock(const BoundSelect& select) {
   const auto is_movable_key = [&](const BoundSortKey& key) {

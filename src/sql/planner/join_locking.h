@@ -9,6 +9,11 @@ namespace tessera {
 // precede a row's lock, because a call can wait for the row's holder.
 bool has_calls_before_lock(const BoundSelect& select);
 
+// For a locking query that cannot run again. Marks each conjunct `x IN (SELECT ...)` that every
+// plan of PostgreSQL evaluates as a join, which skips a row whose `x` has changed: see
+// is_joined_test.
+void mark_joined_tests(ExpressionPtr& condition, const PlanningContext& context);
+
 // Plans the source, WHERE, ORDER BY and FOR UPDATE of `select`, whose source is a join, whose
 // condition has correlated subqueries, or which has_calls_before_lock. `select.outputs` are changed
 // to be over the result's columns, and `select.lock_policy` is reset. Throws SqlError.

@@ -110,7 +110,7 @@ class SelectPlanner {
 
   // The result can still be on the workers, unless the query has an order that they cannot keep.
   Pipeline plan_clauses(bool is_root) {
-    if (select_.where) plan_where();
+    if (select_.where && !select_.lock_policy) plan_where();
     if (one_time_filter_)
       add_one_time_filter(one_time_filter_, list_source_uses(select_), pipeline_);
     if (select_.grouping) plan_grouping(*select_.grouping);
@@ -150,6 +150,7 @@ class SelectPlanner {
     const bool is_join = std::holds_alternative<std::unique_ptr<BoundJoin>>(select.source);
     const bool has_subplan = select.where && select.where->contains_kind(ExpressionKind::kSubplan);
     const bool is_table = std::holds_alternative<BoundTable>(select.source);
+    if (select.lock_policy && context.can_be_suspended) mark_joined_tests(select.where, context);
     if (select.lock_policy &&
         (is_join || has_subplan || (is_table && has_calls_before_lock(select)))) {
       for (const BoundSortKey& key : select.order_by) {
@@ -167,15 +168,14 @@ class SelectPlanner {
     if (auto* table = std::get_if<BoundTable>(&select.source)) {
       ExpressionPtr filter = select.where;
       // Workers get the result of a call without columns once, but a later FETCH can have another.
-      const bool repeats_calls =
-          context.can_be_suspended && source_demand != RowDemand::kAllRows && !select.lock_policy;
+      const bool repeats_calls = context.can_be_suspended && source_demand != RowDemand::kAllRows;
       select.where = split_coordinator_conjuncts(filter, [&](const Expression& conjunct) {
         return needs_coordinator(conjunct) ||
                (repeats_calls && !conjunct.is_row_independent() &&
                 !has_only_calls_in_index_bounds(conjunct, table->relation, select.where,
                                                 context.estimator.get_context()));
       });
-      if (select.lock_policy && select.where)
+      if (select.lock_policy && select.where && needs_coordinator(*select.where))
         throw_unsupported_locking("a session function in WHERE");
       return Pipeline(build_scan(std::move(table->relation), std::move(filter)));
     }
@@ -241,7 +241,7 @@ class SelectPlanner {
   void plan_where() {
     ExpressionUses uses = list_source_uses(select_);
     if (context_.can_be_suspended && select_.where->can_suspend() &&
-        derive_source_demand(select_, demand_) != RowDemand::kAllRows && !select_.lock_policy) {
+        derive_source_demand(select_, demand_) != RowDemand::kAllRows) {
       uses.push_back(&select_.where);
       pipeline_.gather_columns(uses);
       uses.pop_back();
@@ -477,7 +477,8 @@ class SelectPlanner {
     sort_result();
   }
 
-  // Rows are sorted first, and then locked one by one as LIMIT requests them.
+  // Rows are sorted first, and then locked one by one as LIMIT requests them. Only a cursor without
+  // ORDER BY can have a remaining condition, which a row must pass before and after its lock.
   void plan_locking(RowLockPolicy policy) {
     for (const BoundSortKey& key : select_.order_by) {
       if (key.output_index < select_.columns.size() && needs_projection(key)) {
@@ -499,11 +500,15 @@ class SelectPlanner {
     ExpressionUses uses = {&shard_column, &key_column};
     // Rows can be skipped or stop matching, so the workers cannot apply LIMIT itself.
     const bool is_paged =
-        derive_limit_demand(select_, demand_) == RowDemand::kFewRows &&
+        derive_limit_demand(select_, demand_) == RowDemand::kFewRows && !select_.where &&
         (!scan.filter || is_movable(*scan.filter)) &&
         absl::c_all_of(keys, [](const SortKey& key) { return is_movable(*key.expression); });
     if (is_paged) {
       read_in_pages(pipeline_, std::move(keys), uses, kMinLockedPageRowCount, context_);
+    } else if (ExpressionPtr condition = select_.where) {
+      uses.push_back(&condition);
+      pipeline_.gather_columns(uses);
+      pipeline_.add_operator(FilterNode{std::move(condition)});
     } else {
       for (SortKey& key : keys) uses.push_back(&key.expression);
       pipeline_.compute_uses(uses);
@@ -515,6 +520,7 @@ class SelectPlanner {
                                           .shard_column = shard_column->index,
                                           .key_column = key_column->index,
                                           .policy = policy});
+    if (select_.where) pipeline_.add_operator(FilterNode{select_.where});
   }
 
   BoundSelect& select_;

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.concurrency import wait_until
-from harness.promises import check_equal
+from harness.promises import check_equal, known_bug
 from harness.statements import get_sqlstate
 
 SCHEMA = """
@@ -195,6 +195,35 @@ def test_cursor_rechecks_subquery_that_cannot_be_a_join(database, postgres, cond
             rows = reader.execute("FETCH ALL c").fetchall()
             reader.execute("COMMIT; DROP TABLE orders, payments, fees")
             check_equal(sorted(rows), [(key, 70 if key == 6 else 100) for key in range(1, 9)])
+
+
+@pytest.mark.parametrize("query", [
+    f"SELECT * FROM orders WHERE cents {IN_FEES}",
+    f"SELECT * FROM orders WHERE id > 2 AND cents + 0 {IN_FEES} ORDER BY id",
+    "SELECT * FROM orders WHERE cents IN (SELECT f.cents FROM fees f JOIN payments ON id < fee)",
+    f"SELECT o.* FROM orders o JOIN payments p USING (id) WHERE o.cents {IN_FEES}",
+], ids=["table", "sorted", "joined_subquery", "join"])
+def test_cursor_skips_row_with_changed_join_operand(database, postgres, query):
+    """ISO-1: the row no longer matches the subquery's row, and the cursor gets no 40001."""
+    results = []
+    for server, setup in (postgres, ""), (database, ""), (database, DISTRIBUTE):
+        with server.open_connection() as writer, server.open_connection() as reader:
+            writer.execute(f"{SCHEMA}; {setup}")
+            reader.execute(f"BEGIN; DECLARE c CURSOR FOR {query} FOR UPDATE")
+            writer.execute(f"{CHANGE_ORDER}; UPDATE orders SET cents = 100 WHERE id = 7")
+            results.append(sorted(reader.execute("FETCH ALL c").fetchall()))
+            reader.execute("COMMIT; DROP TABLE orders, payments, fees")
+    check_equal(results[1:], [results[0]] * 2)
+
+
+@known_bug
+def test_cursor_rechecks_operand_of_union(database):
+    writer, reader = database.open_connection(), database.open_connection()
+    writer.execute(SCHEMA)
+    reader.execute("""BEGIN; DECLARE c CURSOR FOR SELECT * FROM orders
+        WHERE cents IN (SELECT cents FROM fees UNION ALL SELECT 5) FOR UPDATE""")
+    writer.execute(CHANGE_ORDER)
+    check_equal(get_sqlstate(reader, "FETCH ALL c"), "00000")
 
 
 def test_unrepeatable_statement_gets_40001(database):

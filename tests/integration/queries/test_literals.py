@@ -21,3 +21,8 @@ def test_stored_literal_keeps_first_type(check_sql_case):
 def test_interval_default_changes_after_alter_type(check_sql_case):
     """An interval default keeps its value after ALTER COLUMN TYPE removes the field unit."""
     check_sql_case()
+
+
+def test_prepared_enum_literal_keeps_value(check_sql_case):
+    """SQL-5: RENAME VALUE does not change what the literal of a prepared statement means."""
+    check_sql_case()

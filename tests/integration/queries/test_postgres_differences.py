@@ -249,7 +249,6 @@ def test_replanned_enum_literal_follows_label(check_last_result):
         *RENAME_PREPARED_LABEL, "ANALYZE items", "EXECUTE get_state", expected="22P02")
 
 
-@known_bug
 def test_cached_enum_literal_ignores_label(check_last_result):
     check_last_result(*RENAME_PREPARED_LABEL, "EXECUTE get_state", expected=[("new",)])
 
@@ -378,21 +377,43 @@ def test_held_cursor_survives_compatible_changes(check_last_result):
 
 
 @pytest.mark.parametrize(
-    "query",
+    ("query", "expected"),
     [
-        "SELECT pg_typeof(stock) FROM stock",
-        "SELECT pg_typeof(renamed) FROM stock renamed (item_id)",
-        "SELECT pg_typeof(ARRAY[stock]) FROM (SELECT stock FROM stock LIMIT 1) nested",
-        "SELECT pg_typeof(pg_class) FROM pg_class",
-        "SELECT type_name FROM item_types",
+        ("SELECT pg_typeof(stock)::text FROM stock", "stock"),
+        ("SELECT pg_typeof(renamed)::text FROM stock renamed (item_id)", "stock"),
+        ("SELECT pg_typeof(ARRAY[stock])::text FROM (SELECT stock FROM stock) nested", "stock[]"),
+        ("SELECT type_name FROM item_types", "items"),
     ],
 )
-def test_type_of_whole_view_row_is_refused(database, query):
+def test_type_of_whole_view_row(check_last_result, query, expected):
     definitions = (
         "CREATE VIEW stock AS SELECT * FROM items;"
         "CREATE VIEW item_types AS SELECT pg_typeof(items)::text AS type_name FROM items"
     )
-    check_equal(run_statements(database.open_connection, [definitions, query]), "0A000")
+    check_last_result(definitions, f"{query} LIMIT 1", expected=[(expected,)])
+
+
+def test_address_types_share_operator_classes(check_last_result):
+    check_last_result(
+        "CREATE TABLE hosts AS SELECT '10.0.0.1/8'::inet AS address, '10.0.0.0/8'::cidr AS network",
+        "CREATE INDEX ON hosts (address cidr_ops, network inet_ops)",
+        "SELECT count(*) FROM hosts WHERE address = '10.0.0.1/8' AND network = '10.0.0.0/8'",
+        expected=[(1,)],
+    )
+
+
+@known_bug
+def test_index_keeps_storage_options(check_last_result):
+    check_last_result(
+        "CREATE INDEX by_id ON items (id) WITH (fillfactor = 50)",
+        "SELECT reloptions FROM pg_class WHERE relname = 'by_id'",
+        expected=[(["fillfactor=50"],)],
+    )
+
+
+def test_type_of_whole_catalog_row_is_refused(database):
+    query = "SELECT pg_typeof(pg_class) FROM pg_class"
+    check_equal(run_statements(database.open_connection, [query]), "0A000")
 
 
 def test_type_of_whole_table_or_subquery_row(check_last_result):

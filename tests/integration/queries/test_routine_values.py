@@ -1,6 +1,7 @@
 """The domains and collations of the values in routines."""
 
-from harness.promises import check_equal, known_bug
+from harness.promises import check_equal
+from harness.statements import run_statement
 
 
 def test_routine_values_keep_domain(check_sql_case):
@@ -73,12 +74,16 @@ def test_dynamic_query_reads_column_as_parameter(check_sql_case):
     check_sql_case()
 
 
-@known_bug
-def test_locking_cursor_keeps_setting_of_first_fetch(database):
-    output = database.run_script("""
-        CREATE TABLE items AS SELECT generate_series(1, 3) AS id;
-        BEGIN; SET app.tenant = 1;
-        DECLARE ids CURSOR FOR SELECT 'row' FROM items
-            WHERE id >= current_setting('app.tenant')::int FOR UPDATE;
-        FETCH ids; SET app.tenant = 4; FETCH ALL ids; COMMIT""")
-    check_equal(output.split(), ["row"])
+def test_locking_cursor_uses_setting_of_each_fetch(database):
+    reader, writer = database.open_connection(), database.open_connection()
+    reader.execute("""CREATE TABLE items (id int PRIMARY KEY, tenant int);
+        INSERT INTO items SELECT id, id % 2 FROM generate_series(1, 8) id""")
+    reader.execute("""BEGIN; SET app.tenant = 1;
+        DECLARE ids CURSOR FOR SELECT id FROM items
+            WHERE tenant = current_setting('app.tenant')::int LIMIT 7 FOR UPDATE""")
+    writer.execute("UPDATE items SET tenant = 3 WHERE id = 4")
+    check_equal(run_statement(reader, "FETCH ids"), [(1,)])
+    reader.execute("SET app.tenant = 0")
+    check_equal(run_statement(reader, "FETCH 2 ids"), [(2,), (6,)])
+    query = "SELECT id FROM items WHERE id <> 4 ORDER BY id FOR UPDATE SKIP LOCKED"
+    check_equal(run_statement(writer, query), [(3,), (5,), (7,), (8,)])

@@ -87,6 +87,20 @@ TEST(RelationDescriptor, AddsUnitsToOldIntervalArrayDefaults) {
   }
 }
 
+TEST(RelationDescriptor, OutdatesEarlierIndexesWithCharacterClasses) {
+  RelationDescriptor descriptor = make_orders_descriptor();
+  descriptor.indexes = {{.keys = {{.expression = "lower({1})"}}},
+                        {.keys = {{.expression = R"(substring({1}, '\w+'))"}}}};
+  proto::StoredRelation stored;
+  ASSERT_TRUE(stored.ParseFromString(encode_relation_descriptor(descriptor)));
+  EXPECT_FALSE(
+      decode_relation_descriptor(stored.SerializeAsString()).indexes[1].has_outdated_entries);
+  for (auto& index : *stored.mutable_indexes()) index.set_function_revision(2);
+  const RelationDescriptor decoded = decode_relation_descriptor(stored.SerializeAsString());
+  EXPECT_FALSE(decoded.indexes[0].has_outdated_entries);
+  EXPECT_TRUE(decoded.indexes[1].has_outdated_entries);
+}
+
 TEST(RelationDescriptor, RejectsInvalidRecords) {
   using Mutation = void (*)(proto::StoredRelation&);
   const std::pair<Mutation, std::string> test_cases[] = {

@@ -107,12 +107,7 @@ class TypeUserUpdate {
     if (user->kind == RelationKind::kTable && !is_enum_type(type_))
       user = co_await exclude_table_readers(session_, user);
     RelationDescriptor changed = *user;
-    for (ColumnDescriptor& column : changed.columns)
-      column.type = replace_type_version(column.type, type_);
-    for (ObjectReference& reference : changed.references)
-      reference.named_type = replace_type_version(reference.named_type, type_);
-    if (user->kind == RelationKind::kType)
-      changed.definition = TypeEntry{replace_type_version(user->get_defined_type(), type_)};
+    replace_used_type(type_, changed);
     if (change_ != AttributeChange::kNone) co_await validate_expressions(changed);
     if (user->kind != RelationKind::kTable)
       co_return co_await session_.catalog.replace_entry(*user, std::move(changed));

@@ -57,6 +57,7 @@ void StatisticsCache::finish_sample(RelationId table_id, TableStatisticsPtr stat
   const std::scoped_lock lock(mutex_);
   Entry& entry = open_entry(table_id);
   entry.lifetime *= 2;
+  if (replans) ++analysis_count_;
   if (statistics) {
     if (replans || !entry.planned_statistics ||
         have_changed_much(*entry.planned_statistics, *statistics)) {

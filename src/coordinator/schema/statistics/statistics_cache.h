@@ -30,6 +30,8 @@ class StatisticsCache {
   [[nodiscard]] TableStatisticsPtr find_statistics(RelationId table_id) const;
   // Changes whenever find_statistics does.
   [[nodiscard]] uint64_t get_sample_count() const { return sample_count_; }
+  // Counts the samples of ANALYZE.
+  [[nodiscard]] uint64_t get_analysis_count() const { return analysis_count_; }
 
   enum class SampleNeed : uint8_t { kNone, kBackground, kUrgent };
   // Unless the result is kNone, the caller must sample the table and call finish_sample. kUrgent
@@ -53,6 +55,7 @@ class StatisticsCache {
   mutable std::mutex mutex_;
   absl::btree_map<RelationId, Entry> entries_;
   std::atomic<uint64_t> sample_count_ = 0;
+  std::atomic<uint64_t> analysis_count_ = 0;
 };
 
 }  // namespace tessera

@@ -15,6 +15,7 @@
 #include "sql/executor/operators/update_lock_operator.h"
 #include "sql/plan/reference_changes.h"
 #include "sql/plan/subquery_comparison.h"
+#include "types/comparison.h"
 #include "types/row_codec.h"
 
 namespace tessera {
@@ -184,6 +185,21 @@ void resolve_key_share(const ScanNode& scan, LockedRow& row) {
   row.state = is_key_changed ? kUpdated : kUnchanged;
 }
 
+// Whether a conjunct of `condition` for which is_joined_test holds has another operand in
+// `new_row`. `old_row` can be empty if no such operand has a column.
+bool has_changed_join_operand(const Expression& condition, std::span<const Value> old_row,
+                              std::span<const Value> new_row, ExecutionContext& context) {
+  if (condition.kind == ExpressionKind::kAnd) {
+    return std::ranges::any_of(condition.children, [&](const ExpressionPtr& conjunct) {
+      return has_changed_join_operand(*conjunct, old_row, new_row, context);
+    });
+  }
+  if (!is_joined_test(condition)) return false;
+  const Expression& operand = *condition.children[0];
+  return !are_rows_equal(Row{evaluate_expression(operand, old_row, context)},
+                         Row{evaluate_expression(operand, new_row, context)});
+}
+
 // Replaces the scanned version in `row` with `stored_row`. Returns whether that still matches.
 // Throws a recheck error where PostgreSQL's answer depends on its plan: as a join, `x IN (SELECT
 // ...)` compares a changed `x` only with the subquery row that matched before, and as a subplan
@@ -191,6 +207,8 @@ void resolve_key_share(const ScanNode& scan, LockedRow& row) {
 bool recheck_updated_row(const ScanNode& scan, std::string_view stored_row, std::span<Value> row,
                          std::span<const Value> scanned_row, ExecutionContext& context) {
   if (!decode_matching_row(scan, scan.filter, stored_row, row, context)) return false;
+  if (scan.filter && has_changed_join_operand(*scan.filter, scanned_row, row, context))
+    return false;
   const auto is_changed = [&](uint32_t index) { return row[index] != scanned_row[index]; };
   if (!evaluate_condition(scan.recheck_guard, row, context) ||
       (!scanned_row.empty() && has_subquery_operand_column(*scan.filter, is_changed))) {

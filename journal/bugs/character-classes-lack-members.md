@@ -1,0 +1,13 @@
+# Character classes lacked marks and other letters
+
+**Found by:** an independent model run that compared query results with PostgreSQL 15.
+
+**Symptom:** `\w` and `[:alpha:]` missed 1,640 and 2,290 characters, among them the vowel signs of Indic scripts, so removing `\W` damaged words. `[:punct:]`, `[:upper:]` and `[:lower:]` differed too.
+
+**Cause:** The classes were Unicode's general categories. The locale C.UTF-8 uses the properties Alphabetic, Uppercase and Lowercase, which RE2 lacks.
+
+**Fix:** Fixed tables supply the other members, so that all nodes agree whatever their C library is. These classes then equaled PostgreSQL's for the characters of Unicode 14 up to U+30D40. Characters of Unicode 15 are still classified, where glibc 2.36 has them in no class.
+
+**Cost:** The function revision is 3. An upgrade rebuilds each index whose expressions have such a class or a `regexp_` function. A stored row can violate a check with such a class.
+
+**Tests:** `test_character_class_extends_category`, `RelationDescriptor.OutdatesEarlierIndexesWithCharacterClasses`.

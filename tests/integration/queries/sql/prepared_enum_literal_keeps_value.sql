@@ -1,0 +1,24 @@
+CREATE TYPE state AS ENUM ('open', 'closed');
+CREATE TABLE orders (id int PRIMARY KEY, state state, history state[]);
+INSERT INTO orders VALUES (1, 'open', '{open}'), (2, 'closed', '{open,closed}');
+CREATE VIEW open_orders AS SELECT * FROM orders WHERE state = 'open';
+PREPARE find_open AS SELECT id, state FROM orders WHERE state = 'open';
+PREPARE find_reopened AS SELECT id FROM orders WHERE history = '{open,closed}';
+PREPARE read_view AS SELECT id, 'closed'::state FROM open_orders;
+PREPARE add_order(int, state) AS INSERT INTO orders VALUES ($1, 'open', ARRAY[$2]) RETURNING *;
+ALTER TYPE state RENAME VALUE 'open' TO 'new';
+EXECUTE find_open;
+ALTER TYPE state RENAME VALUE 'closed' TO 'open';
+ALTER TYPE state ADD VALUE 'closed';
+EXECUTE find_open;
+EXECUTE find_reopened;
+EXECUTE read_view;
+EXECUTE add_order(3, 'open');
+-- A new statement, and any other change of the table, read the current labels.
+SELECT id, state FROM orders WHERE state = 'open';
+ALTER TABLE orders ALTER id SET DEFAULT 0;
+EXECUTE find_open;
+ALTER TYPE state RENAME VALUE 'open' TO 'done';
+EXECUTE find_open;
+ANALYZE orders;
+EXECUTE find_open;
