@@ -12,6 +12,8 @@ Each of these failed in some run of `.ci/run` without a bug in the change that i
 | `test_reruns.py` | It needed 16 commits of other clients within a sleep of 50 ms | The test's sessions make those commits |
 | `test_escrow.py`, `test_workload.py` | pgbench's logins could take its whole `--time` | Fixed numbers of transactions |
 | `start_speculative_transactions`, `test_statement_overtakes_queued_handshakes` | Sleeps ordered the waiters, and a response raced 400 handshakes | Lock waits, and the order of epoll events |
+| `test_compaction_without_space_is_canceled`, and probably `test_large_delete_fails_on_full_disks` | `fill_disk` required 0 free blocks after its write had failed, and a worker freed 152 in between. The second test's output was lost, but it has the same set-up | It requires ENOSPC from the write |
+| `triggers-distributed-0` | Unknown. [A 40001 from a failover](triggers.md) fits its symptom. It passed 100 more runs, 40 of them beside 5 busy loops per core | None. A recurrence keeps its output and the nodes' logs |
 | `test_survivor_readmits_abandoned_majority` | Unknown: a paused worker was gone, without a log line | See below |
 
 The other fixtures take their ports from `harness/ports.py`, which locks them, or keep the listening socket. `tessera cluster start` uses
@@ -37,3 +39,29 @@ happens on every thread within its first 16 commits, no lock is ever shared. 327
 
 The other two workloads have their first form again: their readers delay speculation by only 16 commits. The mutex test runs in both forms, and requires a shared
 lock in the one with late readers. `test_speculation_starts_despite_mutex_readers` checks with lock waits what the first form showed only by chance.
+
+## The tests outside CI
+
+On 0714b008, an optimized build ran the 118 `exclusive` tests at a load of 50 to 150 on 32 cores. 102 passed, and 13 failed as expected.
+
+| Failure | Cause |
+|---|---|
+| `test_medium_copy_lines_exceed_budget[500000]` | [A bug](bugs/medium-copy-lines-exceed-budget.md), now fixed |
+| `test_compaction_without_space_is_canceled` | The set-up, as above |
+| `test_ten_thousand_logins_beside_transactions` | The logins exceeded their 60 s, which is a known issue. They progress together, so none of the 10,000 succeeded |
+
+Those that guard against lost data or a wrong result now have a form in CI. The exclusive forms remain.
+
+| Guards | In CI |
+|---|---|
+| Four restores of large rows | The same tests with one replica, which cannot fail over |
+| The primary key of an enlarged row, and the refusal after a restart of etcd | The same tests |
+| Record types that are in use | The same test without its memory threshold |
+| A `SHARE` lock beside a failover | `TableLock.ShareWaitsForAWriteWhoseStatementLockIsLost` |
+| Lock probes beside speculating commits in doubt | `SpeculationInDoubt.*` |
+| `NOWAIT` and `ANALYZE` after a large commit | `LargeCommit.IsAwaitedBy*` |
+| `admin wait` beside an unreachable follower | `ReplicaStatus.*` |
+| The state of a sequence that is kept | `Scenario.OnlyRetiredSequenceStatesAreDeleted` |
+
+A directed scenario is deterministic for one commit, but another commit is like another seed. So each of these ran with 40 other seeds.
+The first form of `LockProbe.AbortsTheBatchOfABlockedIndexBuild` failed for 7 of them, because it looked for a lock wait only once.

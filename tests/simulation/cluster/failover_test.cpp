@@ -366,7 +366,9 @@ TEST(Failover, ShardWithoutAMajorityRefusesAtOnceAndDelaysNoOther) {
   }
 }
 
-void expect_revocation_outlasts_outage(Duration outage_delay) {
+// With `verification_delay`, the clerk's coordinator verifies its roles that long after REVOKE
+// starts.
+void expect_revocation_outlasts_outage(Duration outage_delay, Duration verification_delay = 0s) {
   ScenarioCluster cluster({.worker_count = 5});
   const Account& lost = *std::ranges::find(cluster.accounts, 0, &Account::shard_id);
   const Account& healthy = *std::ranges::find_if(cluster.accounts, [&](const Account& account) {
@@ -380,7 +382,13 @@ void expect_revocation_outlasts_outage(Duration outage_delay) {
   ASSERT_EQ(cluster.run_query(clerk, "SET ROLE clerk;" + make_balance_query(healthy)), "0");
   cluster.simulator.partition_processes(cluster.coordinators[0].process,
                                         cluster.coordinators[1].process);
-  ASSERT_EQ(cluster.run_query(owner, "REVOKE SELECT ON accounts FROM clerk"), "");
+  const auto revocation =
+      ScenarioCluster::start_query(owner, "REVOKE SELECT ON accounts FROM clerk");
+  if (verification_delay > 0s) {
+    cluster.simulator.run_for(verification_delay);
+    cluster.run_query(clerk, make_balance_query(healthy));
+  }
+  ASSERT_EQ(cluster.wait_for_reply(revocation), "");
   cluster.simulator.run_for(outage_delay);
   for (SimulatedProcess* worker : lost.followers) worker->crash_process({.is_silent = true});
   cluster.simulator.run_for(7s);
@@ -417,6 +425,8 @@ TEST(Failover, RevocationAppliesWithinOneSecondOfPartition) {
 TEST(Failover, CatalogOutageRevivesNoRevokedPrivilege) {
   expect_revocation_outlasts_outage(60s);
   expect_revocation_outlasts_outage(0s);
+  for (const Duration verification_delay : {1500ms, 2500ms})
+    expect_revocation_outlasts_outage(0s, verification_delay);
 }
 
 }  // namespace

@@ -189,5 +189,18 @@ TEST_F(Spills, DeadlockThatOutlastsAnUndoIsReported) {
   ASSERT_EQ(run_owner("COMMIT"), "");
 }
 
+// The ordered retries reach the owner's row last, so each of their undos wakes the owner.
+TEST_F(Spills, DeadlockThatOutlastsEveryUndoIsReported) {
+  const auto& last = cluster_.accounts.back();
+  const auto& shared = cluster_.find_remote_account(last);
+  ASSERT_EQ(run_owner("BEGIN;" + make_deposit(last)), "");
+  ASSERT_EQ(run_other("BEGIN;" + make_deposit(shared)), "");
+  const auto owner_reply = ScenarioCluster::start_query(owner_, make_deposit(shared));
+  EXPECT_EQ(run_other(kUpdateAll), "error 40P01");
+  ASSERT_EQ(run_other("ROLLBACK"), "");
+  EXPECT_EQ(cluster_.wait_for_reply(owner_reply), "");
+  ASSERT_EQ(run_owner("COMMIT"), "");
+}
+
 }  // namespace
 }  // namespace tessera
