@@ -5,7 +5,7 @@ Entries describe the code as it was when they were written. The [manual](../docs
 
 [status](status.md) lists the open work. [bugs/](bugs) has one entry for each bug found since release 0.2. [known-bugs](known-bugs.md) has the state of the
 earlier ones, and [promises](promises.md) what that release promised. [cost-of-fixes](cost-of-fixes.md) has the measurements.
-[flaky-tests](flaky-tests.md) has the tests that failed now and then.
+[fleet-time](fleet-time.md) shows where the time goes on 102 workers. [flaky-tests](flaky-tests.md) has the tests that failed now and then.
 [leads-storage](leads-storage.md) and [leads-sql](leads-sql.md) say what became of each suspicion.
 
 ## Transactions
@@ -26,6 +26,7 @@ earlier ones, and [promises](promises.md) what that release promised. [cost-of-f
 | [hot-rows](hot-rows.md) | A row's lock is released before its commit is durable. |
 | [escrow](escrow.md) | Increments of declared columns share the row's lock. |
 | [speculative-increments](speculative-increments.md) | Increments of hot rows share it without a declaration. |
+| [hot-row-convoys](hot-row-convoys.md) | Non-interactive increments speculate from their first run. |
 | [staged-rewrites](staged-rewrites.md) | Rewrites and index builds load an unpublished relation without row locks. |
 | [spilled-transactions](spilled-transactions.md) | Large transactions page their locks and writes to a private relation, which is merged after the commit. |
 | [large-statements](large-statements.md) | Pending keys wait in a temporary file, and COPY converts its fields on a thread pool. |
