@@ -11,6 +11,8 @@ from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
 import psycopg
 import pytest
 
+from harness.promises import check_promise, known_bug
+
 CLIENT_COUNT = 12
 TRANSACTION_COUNT_PER_CLIENT = 150
 READER_FRACTION = 0.02
@@ -132,6 +134,23 @@ def start_speculative_transactions(cluster, increment, preceding_statement=""):
     holder.run_query("COMMIT")
     assert {future.result(timeout=30).sqlstate for future in futures} == {None}
     return sessions
+
+
+@known_bug
+@pytest.mark.cluster_options(threads=1)
+def test_first_increment_of_a_coordinator_queues_for_hot_row(cluster):
+    """With hundreds of coordinator threads, these requests stall the row for many seconds."""
+    increment = "UPDATE items SET counter = counter + 1 WHERE id = 1"
+    observer = HotRowWorkload(cluster, "int", 0).session
+    session = cluster.open_session(1)
+    session.run_query("BEGIN")
+    holders = start_speculative_transactions(cluster, increment)
+    future = session.start_waiting_query(increment, observer)
+    has_waited = not future.done()
+    for holder in holders:
+        holder.run_query("COMMIT")
+    assert future.result().sqlstate is None
+    check_promise(not has_waited, "the increment waited for the exclusive lock")
 
 
 @pytest.mark.cluster_options(threads=1)

@@ -88,6 +88,26 @@ TEST_F(HiddenSpeculation, EachFormSharesTheLock) {
   }
 }
 
+TEST_F(HiddenSpeculation, FirstCallOnACoordinatorSharesTheLock) {
+  create_routines(blocked_step_);
+  warm_up("CALL sell(false)");
+  const Reply reply = start_blocked_sale("CALL sell(true)");
+  EXPECT_EQ(*start_and_settle(open_client(cluster_, 1), "CALL sell(false)"), "");
+  cluster_.run_query(blocker_, "ROLLBACK");
+  EXPECT_EQ(cluster_.wait_for_reply(reply), "");
+  EXPECT_EQ(count_sales(), "2");
+}
+
+TEST_F(HiddenSpeculation, WrongFirstGuessCausesOneRerun) {
+  create_routines("PERFORM count(*) FROM bookings");
+  warm_up("CALL sell(false)");
+  SqlClient& client = open_client(cluster_, 1);
+  for (int index = 0; index < 3; ++index)
+    EXPECT_EQ(cluster_.run_query(client, "CALL sell(true)"), "");
+  EXPECT_EQ(client.get_rerun_count(), 1);
+  EXPECT_EQ(count_sales(), "3");
+}
+
 TEST_F(HiddenSpeculation, StepThatCanObserveTheOrderCausesOneRerun) {
   for (const char* step :
        {"PERFORM count(*) FROM bookings", "INSERT INTO bookings DEFAULT VALUES",

@@ -12,32 +12,39 @@ constexpr size_t kMaxStatementCount = 16'384;
 
 }  // namespace
 
-bool SpeculationPolicy::allows_speculation(uint64_t statement_hash) const {
-  const auto entry = required_commit_counts_.find(statement_hash);
-  return entry != required_commit_counts_.end() && entry->second == 0;
+bool SpeculationPolicy::allows_speculation(uint64_t statement_hash, bool is_hidden) const {
+  const auto entry = statements_.find(statement_hash);
+  if (entry == statements_.end()) return is_hidden;
+  return entry->second.required_commit_count == 0 || (is_hidden && !entry->second.has_penalty);
 }
 
 void SpeculationPolicy::record_commit(uint64_t statement_hash) {
-  if (uint64_t& count = open_required_count(statement_hash); count > 0) --count;
+  if (uint64_t& count = open_statement(statement_hash).required_commit_count; count > 0) --count;
 }
 
 void SpeculationPolicy::record_revalidation(uint64_t statement_hash) {
-  uint64_t& count = open_required_count(statement_hash);
+  uint64_t& count = open_penalty(statement_hash);
   count = std::max(count, kInitialCommitCount);
 }
 
 void SpeculationPolicy::record_error_risk(uint64_t statement_hash) {
-  uint64_t& count = open_required_count(statement_hash);
+  uint64_t& count = open_penalty(statement_hash);
   count = std::max(count, kCommitCountPerError);
 }
 
 void SpeculationPolicy::record_error(uint64_t statement_hash) {
-  open_required_count(statement_hash) += kCommitCountPerError;
+  open_penalty(statement_hash) += kCommitCountPerError;
 }
 
-uint64_t& SpeculationPolicy::open_required_count(uint64_t statement_hash) {
-  if (required_commit_counts_.size() > kMaxStatementCount) required_commit_counts_.clear();
-  return required_commit_counts_.try_emplace(statement_hash, kInitialCommitCount).first->second;
+SpeculationPolicy::Statement& SpeculationPolicy::open_statement(uint64_t statement_hash) {
+  if (statements_.size() > kMaxStatementCount) statements_.clear();
+  return statements_.try_emplace(statement_hash, Statement{kInitialCommitCount}).first->second;
+}
+
+uint64_t& SpeculationPolicy::open_penalty(uint64_t statement_hash) {
+  Statement& statement = open_statement(statement_hash);
+  statement.has_penalty = true;
+  return statement.required_commit_count;
 }
 
 }  // namespace tessera

@@ -11,7 +11,9 @@ namespace tessera {
 // depends on it. There is one for each coordinator event loop.
 class SpeculationPolicy {
  public:
-  [[nodiscard]] bool allows_speculation(uint64_t statement_hash) const;
+  // A hidden increment needs no earlier commits, since a wrong guess costs only a rerun. Otherwise
+  // each loop's first transactions would queue for the exclusive locks of the hottest rows.
+  [[nodiscard]] bool allows_speculation(uint64_t statement_hash, bool is_hidden) const;
 
   // A transaction has gone from the statement to its commit through locked writes only.
   void record_commit(uint64_t statement_hash);
@@ -23,10 +25,18 @@ class SpeculationPolicy {
   void record_error(uint64_t statement_hash);
 
  private:
-  uint64_t& open_required_count(uint64_t statement_hash);
+  struct Statement {
+    // The calls of record_commit that it needs before it may speculate.
+    uint64_t required_commit_count = 0;
+    // One of its transactions could not have speculated.
+    bool has_penalty = false;
+  };
 
-  // The calls of record_commit that each statement needs before it may speculate.
-  absl::flat_hash_map<uint64_t, uint64_t> required_commit_counts_;
+  Statement& open_statement(uint64_t statement_hash);
+  // Returns the statement's required_commit_count.
+  uint64_t& open_penalty(uint64_t statement_hash);
+
+  absl::flat_hash_map<uint64_t, Statement> statements_;
 };
 
 }  // namespace tessera

@@ -68,12 +68,13 @@ void TransactionSpeculation::forbid_rerun() {
 
 bool TransactionSpeculation::try_speculate(const StatementPlan& plan, bool is_nested,
                                            bool is_last_statement) {
+  const bool is_hidden = is_cycle_held_ || !plan.speculation.has_table_option || is_nested;
   if (plan.speculation.role != SpeculationRole::kIncrement || transaction_.is_repeatable_read() ||
       transaction_.has_savepoint() ||
-      !policy_.allows_speculation(plan.speculation.statement_hash)) {
+      !policy_.allows_speculation(plan.speculation.statement_hash, is_hidden)) {
     return false;
   }
-  if (is_cycle_held_ || (plan.speculation.has_table_option && !is_nested)) return true;
+  if (is_cycle_held_ || !is_hidden) return true;
   // An UPDATE that commits in its own request releases its lock early anyway. A rerun could not
   // have the reserved id.
   is_cycle_held_ =

@@ -1,0 +1,13 @@
+# Hot rows collapse at the start of a load
+
+**Found by:** a model run that measured the main job on 102 workers.
+
+**Symptom:** the skewed mix as procedures committed 74,000 of the offered 250,000 transactions/s, and calls waited for over 30 s.
+
+**Cause:** each of 288 coordinator threads ran a statement's first 16 transactions under exclusive locks. [The analysis](../hot-row-convoys.md) has the options.
+
+**Fix:** non-interactive transactions speculate from their first run. Interactive ones with `speculative_increments` are still open.
+
+**Cost:** one rerun for each thread and statement that turns out to read after its increment of a hot row.
+
+**Tests:** `HiddenSpeculation.FirstCallOnACoordinatorSharesTheLock` and `WrongFirstGuessCausesOneRerun`. `test_first_increment_of_a_coordinator_queues_for_hot_row` is the expected failure.
