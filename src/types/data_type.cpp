@@ -8,6 +8,7 @@
 #include "common/sql_error.h"
 #include "types/defined_types.h"
 #include "types/io_types.h"
+#include "types/lsn_io.h"
 #include "types/typmod.h"
 
 namespace tessera {
@@ -78,6 +79,7 @@ constexpr TypeInfo kBaseTypes[] = {
     make_type(kOid, 1028, "oid", "oid", 4, Category::kNumeric, Kind::kInteger, true),
     make_type(kXid8, 271, "xid8", "xid8", 8, Category::kUser, Kind::kInteger),
     make_type(kXid, 1011, "xid", "xid", 4, Category::kUser, Kind::kInteger),
+    make_type(kLsnType, 3221, "pg_lsn", "pg_lsn", 8, Category::kUser, Kind::kString),
     make_type(kChar, 1002, "char", "\"char\"", 1, Category::kInternal, Kind::kString),
     make_type(kPgNodeTree, 0, "pg_node_tree", "pg_node_tree", -1, Category::kInternal,
               Kind::kString),
@@ -153,7 +155,7 @@ const BuiltinTypes& get_builtin_types() {
 // Each name is surrounded by spaces.
 constexpr std::string_view kUnsupportedTypeNames =
     " bit box cid circle daterange int4range int8range line lseg "
-    "macaddr macaddr8 money numrange path pg_lsn pg_snapshot point polygon serial serial2 serial4 "
+    "macaddr macaddr8 money numrange path pg_snapshot point polygon serial serial2 serial4 "
     "serial8 smallserial bigserial tid tsquery tsrange tstzrange tsvector "
     "txid_snapshot varbit xml anycompatiblemultirange anycompatiblenonarray anycompatiblerange "
     "anymultirange anyrange datemultirange gtsvector int4multirange int8multirange nummultirange "

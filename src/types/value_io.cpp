@@ -14,6 +14,7 @@
 #include "types/interval.h"
 #include "types/json_path.h"
 #include "types/json_text.h"
+#include "types/lsn_io.h"
 #include "types/network_address.h"
 #include "types/numeric.h"
 #include "types/oid_alias.h"
@@ -113,6 +114,7 @@ Value parse_text_by_category(std::string_view text, DataType type, const FormatC
   if (is_enum_type(type.id)) return Value::from_integer(parse_enum_label(text, type.id));
   if (is_composite_type(type.id)) return parse_record_text(text, type.id, context);
   if (is_record_type(type.id)) throw_record_input();
+  if (type.id == kLsnType) return parse_lsn_text(text);
   if (!is_oid_alias_type(type.id)) return Value::from_string(text);
   if (text == "-") return make_oid_alias(0);
   if (text.empty() || !std::ranges::all_of(text, absl::ascii_isdigit))
@@ -126,6 +128,8 @@ void append_text_by_category(const Value& value, TypeId type_id, const FormatCon
   if (is_record_type(type_id)) return append_record_text(value, type_id, context, output);
   if (is_enum_type(type_id)) {
     output += get_enum_label(value.get_integer(), type_id);
+  } else if (type_id == kLsnType) {
+    output += format_lsn(read_big_endian(value.get_string()));
   } else if (is_oid_alias_type(type_id)) {
     const uint32_t oid = get_alias_oid(value);
     const std::string_view name = get_alias_name(value);
@@ -294,6 +298,7 @@ Value parse_binary_without_typmod(std::string_view bytes, TypeId type_id) {
     default:
       if (is_array_type(type_id)) return parse_array_binary(bytes, type_id);
       if (is_composite_type(type_id)) return parse_record_binary(bytes, type_id);
+      if (type_id == kLsnType) return make_lsn_value(parse_binary_integer<uint64_t>(bytes));
       if (is_oid_alias_type(type_id)) return make_oid_alias(parse_binary_integer<uint32_t>(bytes));
       return parse_text_value(bytes, type_id, {});
   }

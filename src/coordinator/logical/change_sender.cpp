@@ -8,6 +8,7 @@
 #include "coordinator/logical/publication_ddl.h"
 #include "coordinator/logical/slot_commands.h"
 #include "coordinator/logical/table_change_stream.h"
+#include "coordinator/state/membership_lease.h"
 #include "pgwire/message_reader.h"
 
 namespace tessera {
@@ -17,6 +18,8 @@ constexpr Duration kKeepaliveInterval = 100ms;
 constexpr Duration kSlotSaveInterval = 1s;
 // PostgreSQL's default wal_sender_timeout.
 constexpr Duration kReplyTimeout = 60s;
+// A stream ends after this time on a coordinator that is cut off, so that its client reconnects.
+constexpr Duration kIsolationTimeout = 20s;
 
 struct PgoutputOptions {
   std::vector<std::string> publication_names;
@@ -192,9 +195,12 @@ class ChangeSender final : public TableChangeConsumer {
     saved_lsn_ = slot_.confirmed_lsn;
     try {
       is_owned = co_await update_slot(session_.loop, slot_, slot_.owner_id);
+      last_save_time_ = session_.get_time();
     } catch (const SqlError& error) {
       spdlog::debug(R"(could not save replication slot "{}": {})", slot_.name, error.message);
     }
+    if (session_.get_time() - last_save_time_ > kIsolationTimeout)
+      co_await acquire_membership_lease(session_);
     save_time_ = session_.get_time() + kSlotSaveInterval;
     if (is_owned) co_return;
     check_slot_is_valid(session_, co_await fetch_slot(session_.loop, slot_.name));
@@ -211,6 +217,8 @@ class ChangeSender final : public TableChangeConsumer {
   TimePoint reply_time_ = session_.get_time();
   TimePoint keepalive_time_ = reply_time_;
   TimePoint save_time_ = reply_time_ + kSlotSaveInterval;
+  // Of the last attempt that shard 0 has answered.
+  TimePoint last_save_time_ = reply_time_;
   // The LSN of the last attempt to save the slot.
   Lsn saved_lsn_ = slot_.confirmed_lsn;
 };

@@ -73,9 +73,9 @@ Task<> write_slots(SessionContext& session, SystemRows& rows) {
     if (database != databases.end()) rows.set_fields({{"database", (*database)->name}});
     if (is_active) rows.set_fields({{"active_pid", slot.owner_id}});
     if (slot.confirmed_lsn == 0) continue;
-    rows.set_fields({{"confirmed_flush_lsn", format_lsn(slot.confirmed_lsn)},
+    rows.set_fields({{"confirmed_flush_lsn", make_lsn_value(slot.confirmed_lsn)},
                      {"confirmed_flush_time", convert_to_timestamptz(slot.get_position())}});
-    if (reason.empty()) rows.set_fields({{"restart_lsn", format_lsn(slot.confirmed_lsn)}});
+    if (reason.empty()) rows.set_fields({{"restart_lsn", make_lsn_value(slot.confirmed_lsn)}});
   }
 }
 
@@ -131,7 +131,7 @@ void add_replication_catalogs(SystemTableList& list) {
       "pg_replication_slots",
       "slot_name name, plugin name=pgoutput, slot_type text=logical, datoid oid, database name, "
       "temporary bool=f, active bool, active_pid int4, xmin xid, catalog_xmin xid, "
-      "restart_lsn text, confirmed_flush_lsn text, wal_status text, safe_wal_size int8, "
+      "restart_lsn pg_lsn, confirmed_flush_lsn pg_lsn, wal_status text, safe_wal_size int8, "
       "two_phase bool=f, invalidation_reason text, confirmed_flush_time timestamptz",
       write_slots);
 }

@@ -137,8 +137,6 @@ class ReplicationCommandParser {
 
 }  // namespace
 
-std::string format_lsn(Lsn lsn) { return fmt::format("{:X}/{:X}", lsn >> 32, lsn & UINT32_MAX); }
-
 std::optional<ReplicationCommand> parse_replication_command(std::string_view text) {
   return ReplicationCommandParser(text).parse_command();
 }

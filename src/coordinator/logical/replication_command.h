@@ -7,10 +7,9 @@
 #include <vector>
 
 #include "coordinator/logical/lsn.h"
+#include "types/lsn_io.h"
 
 namespace tessera {
-
-std::string format_lsn(Lsn lsn);
 
 struct ReplicationCommand {
   enum class Kind : uint8_t { kIdentifySystem, kCreateSlot, kDropSlot, kStartReplication };

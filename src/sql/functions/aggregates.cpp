@@ -2,6 +2,7 @@
 #include "sql/functions/registry_builder.h"
 #include "types/comparison.h"
 #include "types/interval.h"
+#include "types/lsn_io.h"
 #include "types/numeric.h"
 #include "types/unbounded_numeric.h"
 
@@ -285,9 +286,10 @@ void register_aggregates(RegistryBuilder& builder) {
   add_aggregate<Count>(builder, "count", {}, kInt8, {kInt8});
   add_aggregate<Count>(builder, "count", {kAny}, kInt8, {kInt8});
   add_sums_and_averages(builder);
-  for (const TypeId type : {kInt2,   kInt4,   kInt8,      kNumeric,     kFloat4,   kFloat8, kText,
-                            kBpchar, kDate,   kTimestamp, kTimestamptz, kInterval, kOid,    kXid8,
-                            kTime,   kTimetz, kInet,      kCitext,      kAnyArray, kAnyEnum}) {
+  for (const TypeId type :
+       {kInt2,   kInt4,   kInt8,      kNumeric,     kFloat4,   kFloat8,  kText,
+        kBpchar, kDate,   kTimestamp, kTimestamptz, kInterval, kOid,     kXid8,
+        kTime,   kTimetz, kInet,      kCitext,      kAnyArray, kAnyEnum, kLsnType}) {
     add_reduction<select_extreme<std::less<>>>(builder, "min", type);
     add_reduction<select_extreme<std::greater<>>>(builder, "max", type);
   }

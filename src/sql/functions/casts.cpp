@@ -6,6 +6,7 @@
 #include "sql/functions/range_checks.h"
 #include "types/array.h"
 #include "types/jsonb.h"
+#include "types/lsn_io.h"
 #include "types/network_address.h"
 #include "types/numeric.h"
 #include "types/oid_alias.h"
@@ -300,7 +301,8 @@ std::optional<Conversion> find_catalog_conversion(TypeId source, TypeId target) 
     return Conversion{target == kOid ? kImplicit : kAssignment, convert_oid_alias};
   }
   if (source == kXid8 && target == kXid) return Conversion{kExplicit, truncate_transaction_id};
-  if ((source == kChar || source == kPgNodeTree) && target == kText)
+  // Up to release 0.5, the LSNs of pg_replication_slots were text.
+  if ((source == kChar || source == kPgNodeTree || source == kLsnType) && target == kText)
     return make_text_conversion(source, target, kImplicit);
   if (target == kChar && is_string_type(source))
     return make_text_conversion(source, target, kAssignment);

@@ -319,6 +319,7 @@ constexpr const char* kOverloads =
     "json_populate_record(anyelement,json,bool) json_populate_recordset(anyelement,json,bool) "
     "&(inet,inet) *<(record,record) *<=(record,record) *<>(record,record) *=(record,record) "
     "*>(record,record) *>=(record,record) +(_aclitem,aclitem) -(_aclitem,aclitem) "
+    "+(numeric,pg_lsn) +(pg_lsn,numeric) -(pg_lsn,numeric) -(pg_lsn,pg_lsn) "
     "@>(_aclitem,aclitem) @@(text,text) age(xid) bpchar(bpchar,int4,bool) btrim(bytea,bytea) "
     "gcd(numeric,numeric) interval(interval,int4) lcm(numeric,numeric) length(bytea,name) "
     "like_escape(bytea,bytea) ltrim(bytea,bytea) numeric(numeric,int4) overlay(bytea,bytea,int4) "

@@ -38,3 +38,12 @@ def test_blocked_stream_saves_confirmation(session, consumer):
     first_lsn = consumer.read_message().data_start
     for lsn in range(first_lsn - 2, first_lsn + 1):
         confirm_lsn(session, consumer, lsn)
+
+
+def test_slot_lsn_is_compared_as_text(session, consumer):
+    """FEED-4: a slot's LSNs are compared as numbers, and text functions still accept them."""
+    comparisons = session.run_query("""
+        SELECT confirmed_flush_lsn > 'F/0', restart_lsn > 'F/0',
+            length(split_part(confirmed_flush_lsn, '/', 1))
+        FROM pg_replication_slots WHERE database = current_database()""")
+    check_equal(comparisons, [(True, True, 8)])

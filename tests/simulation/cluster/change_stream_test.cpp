@@ -367,6 +367,20 @@ TEST_F(ChangeStream, FullDiskInvalidatesALaggingSlotAndReleasesTheHorizon) {
             R"(the stream failed: cannot read from logical replication slot "accounts")");
 }
 
+TEST_F(ChangeStream, StreamOfAnIsolatedCoordinatorEnds) {
+  const auto sender = std::make_shared<SimulatedProcess*>();
+  cluster_.tap.add_listener([sender](const TappedFrame& frame) {
+    if (frame.is_request<proto::ChangeBatchRequest>()) *sender = &frame.source;
+  });
+  ASSERT_TRUE(simulator_.run_until([&] { return *sender != nullptr; }));
+  SqlClient client(cluster_.coordinators[*sender == &cluster_.coordinators[0].process ? 1 : 0]);
+  simulator_.isolate_process(**sender);
+  simulator_.run_for(10s);
+  simulator_.run_task(client.get_loop(), client.execute_with_retries(make_deposit(first_)));
+  EXPECT_TRUE(simulator_.run_until([&] { return subscriber_.transaction_count == 1; }, 120s));
+  EXPECT_EQ(subscriber_.violations, std::vector<std::string>());
+}
+
 TEST_F(ChangeStream, RoundsStopWithoutAWaitingConsumer) {
   subscriber_.is_paused = true;
   simulator_.run_for(2s);
