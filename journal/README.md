@@ -4,7 +4,7 @@ Each entry records one design decision: the problem, the options with their numb
 Entries describe the code as it was when they were written. The [manual](../docs) describes it today.
 
 [status](status.md) lists the open work. [bugs/](bugs) has one entry for each bug found since release 0.2. [known-bugs](known-bugs.md) has the state of the
-earlier ones, and [promises](promises.md) what that release promised. [cost-of-fixes](cost-of-fixes.md) has the measurements.
+earlier ones, and [promises](promises.md) what release 0.4 promised. [cost-of-fixes](cost-of-fixes.md) has the measurements.
 [fleet-time](fleet-time.md) shows where the time goes on 102 workers. [flaky-tests](flaky-tests.md) has the tests that failed now and then.
 [leads-storage](leads-storage.md) and [leads-sql](leads-sql.md) say what became of each suspicion.
 
