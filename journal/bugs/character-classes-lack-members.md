@@ -8,6 +8,8 @@
 
 **Fix:** Fixed tables supply the other members, so that all nodes agree whatever their C library is. These classes then equaled PostgreSQL's for the characters of Unicode 14 up to U+30D40. Characters of Unicode 15 are still classified, where glibc 2.36 has them in no class.
 
+The first version of the upgrade missed the indexes that call a stored function, because it decoded them before the functions. An upgrade of data of 0.5 showed it.
+
 **Cost:** The function revision is 3. An upgrade rebuilds each index whose expressions have such a class or a `regexp_` function. A stored row can violate a check with such a class.
 
 **Tests:** `test_character_class_extends_category`, `RelationDescriptor.OutdatesEarlierIndexesWithCharacterClasses`.

@@ -8,6 +8,6 @@
 
 **Fix:** The type keeps them. `remove_field_domains` strips them where two different record types are unified, and from a column definition list.
 
-**Cost:** Requests that contain such a record type carry the domains' definitions.
+**Cost:** Requests that contain such a record type carry the domains' definitions. An existing view over such a function keeps the base type, so `CREATE OR REPLACE VIEW` accepts that difference.
 
 **Tests:** `test_copied_record_loses_domain`.

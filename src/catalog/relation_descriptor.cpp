@@ -578,6 +578,8 @@ RelationDescriptor decode_relation_descriptor(std::string_view bytes) {
     descriptor.check_constraints.push_back(
         {check.name(), check.expression(), check.oid(), check.is_validated()});
   }
+  // decode_index reads the references.
+  decode_entry_fields(stored, descriptor);
   descriptor.primary_key_index_id = stored.primary_key_index_id();
   for (const auto& index : stored.indexes()) {
     descriptor.indexes.push_back(decode_index(index, descriptor));
@@ -591,7 +593,6 @@ RelationDescriptor decode_relation_descriptor(std::string_view bytes) {
   }
   if (!stored.missing_values().empty())
     descriptor.missing_values = decode_row(stored.missing_values());
-  decode_entry_fields(stored, descriptor);
   decode_access_fields(stored, descriptor);
   switch (stored.placement_case()) {
     case proto::StoredRelation::kShardId:

@@ -90,7 +90,9 @@ TEST(RelationDescriptor, AddsUnitsToOldIntervalArrayDefaults) {
 TEST(RelationDescriptor, OutdatesEarlierIndexesWithCharacterClasses) {
   RelationDescriptor descriptor = make_orders_descriptor();
   descriptor.indexes = {{.keys = {{.expression = "lower({1})"}}},
-                        {.keys = {{.expression = R"(substring({1}, '\w+'))"}}}};
+                        {.keys = {{.expression = R"(substring({1}, '\w+'))"}}},
+                        {.keys = {{.expression = "{function 20000}({1})"}}}};
+  descriptor.references = {{.oid = 20000, .encoded_routine = R"(SELECT $1 ~ '\w')"}};
   proto::StoredRelation stored;
   ASSERT_TRUE(stored.ParseFromString(encode_relation_descriptor(descriptor)));
   EXPECT_FALSE(
@@ -99,6 +101,7 @@ TEST(RelationDescriptor, OutdatesEarlierIndexesWithCharacterClasses) {
   const RelationDescriptor decoded = decode_relation_descriptor(stored.SerializeAsString());
   EXPECT_FALSE(decoded.indexes[0].has_outdated_entries);
   EXPECT_TRUE(decoded.indexes[1].has_outdated_entries);
+  EXPECT_TRUE(decoded.indexes[2].has_outdated_entries);
 }
 
 TEST(RelationDescriptor, RejectsInvalidRecords) {

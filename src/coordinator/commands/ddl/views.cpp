@@ -1,5 +1,6 @@
 #include "coordinator/commands/ddl/views.h"
 
+#include "catalog/routines.h"
 #include "coordinator/commands/copy/restore_mode.h"
 #include "coordinator/commands/ddl/create_table.h"
 #include "coordinator/commands/ddl/dependencies.h"
@@ -12,6 +13,16 @@
 
 namespace tessera {
 namespace {
+
+// Up to release 0.5, a column had the base type of such a domain.
+bool is_output_domain(const RelationDescriptor& view, TypeId domain) {
+  return std::ranges::any_of(view.references, [&](const ObjectReference& reference) {
+    return !reference.encoded_routine.empty() &&
+           std::ranges::any_of(
+               list_output_fields(decode_relation_descriptor(reference.encoded_routine)),
+               [&](const RecordField& field) { return field.type.domain == domain; });
+  });
+}
 
 void check_replacement(const RelationDescriptor& old_view, const RelationDescriptor& view) {
   if (old_view.kind != RelationKind::kView) {
@@ -33,7 +44,10 @@ void check_replacement(const RelationDescriptor& old_view, const RelationDescrip
       throw SqlError(SqlState::kInvalidTableDefinition,
                      R"(cannot change collation of view column "{}")", column.name);
     }
-    if (column.type != old_column.type || column.type.domain != old_column.type.domain) {
+    const bool keeps_domain =
+        column.type.domain == old_column.type.domain ||
+        (old_column.type.domain == TypeId::kNone && is_output_domain(view, column.type.domain));
+    if (column.type != old_column.type || !keeps_domain) {
       throw SqlError(SqlState::kInvalidTableDefinition,
                      R"(cannot change data type of view column "{}" from {} to {})", column.name,
                      format_type_name(old_column.type), format_type_name(column.type));
