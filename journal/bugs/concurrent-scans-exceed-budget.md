@@ -15,6 +15,14 @@ three runs, against 555 MiB in one run of 0.3. A reservation of 1.5 MiB gave 244
 **Cost:** With little free memory, a scan needs up to 32 times as many round trips.
 
 **Still open:** Small batches are not charged. A scan's buffer of stored rows still grows to 256 KiB as the client fetches more.
-Scans that lock, sort or join keep their large batches. The coordinator's case was not examined, and has no test.
+Scans that lock, sort or join keep their large batches. With budgets of 256 MiB and 850 to 900 sessions, joins took a worker to 756 MiB,
+sorts took the coordinator to 342 to 431 MiB, and an ordered `SKIP LOCKED` took it to 344 MiB. Two attempts were measured once each and removed:
 
-**Tests:** `test_concurrent_scans_exceed_worker_budget` and `test_small_batches_return_all_rows`.
+| Attempt | The worker's peak for joins |
+|---|---|
+| Scans fetch 64 rows while less than a quarter of the pool is free | 759 MiB, probably because the first fetches precede every charge |
+| Each scan with a large fetch also reserves 768 KiB | 406 MiB, and no gain on the coordinator. It makes other statements spill earlier |
+
+The rest is probably the uncharged first 256 KiB of each hash table and batch. A fix needs a limit on the fragments that run at once.
+
+**Tests:** `test_concurrent_scans_exceed_worker_budget`, whose case `join` is an expected failure, and `test_small_batches_return_all_rows`.

@@ -15,7 +15,7 @@ it has found the sequence in the catalog starts again. A dump whose row is retir
 A transaction records the sequence ids that it allocates. At its end, the rows of those that a rollback has undone are deleted in
 the background.
 
-**Still open, not attempted:** the row of a definition whose commit failed or whose session ended before it, and the revocation count that a relation
+**Still open, not attempted:** the row of a definition whose commit failed or whose coordinator died before it, and the revocation count that a relation
 leaves on every shard if it is changed while a coordinator is unreachable. Without that count, shards would accept a revoked lock.
 
 **Cost:** Dropping a sequence writes to the shard of its row.

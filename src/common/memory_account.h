@@ -17,6 +17,7 @@ class MemoryAccount {
   // Throws 53200 unless a quarter of the pool stays free, or the sum is small.
   void add_bytes(size_t byte_count);
   void remove_bytes(size_t byte_count);
+  [[nodiscard]] size_t get_size() const { return byte_count_; }
 
  private:
   SharedMemoryPool* const pool_;

@@ -21,6 +21,9 @@ inline size_t get_unauthenticated_connection_limit() { return get_descriptor_lim
 // Returns how many descriptors a worker's table files may keep.
 inline size_t get_table_descriptor_limit() { return get_descriptor_limit() / 2; }
 
+// The same for the temporary files of statements and cursors.
+inline size_t get_spill_descriptor_limit() { return get_descriptor_limit() / 16; }
+
 inline size_t get_http_connection_limit() { return get_descriptor_limit() / 16; }
 
 // Includes the connections that stay open only until they get 53300 or cancel a statement.

@@ -94,6 +94,7 @@ void CursorTable::check_name_is_unused(std::string_view name) const {
 
 void CursorTable::add_cursor(const ast::DeclareCursorStatement& declaration,
                              std::shared_ptr<Cursor> cursor, uint64_t savepoint_number) {
+  cursor->row_charge.emplace(row_account_, cursor->get_rows().get_memory_size());
   entries_[declaration.name] = {std::move(cursor), savepoint_number, declaration.is_holdable};
 }
 
@@ -121,13 +122,13 @@ Cursor& CursorTable::get_cursor(std::string_view name) const {
   throw SqlError(SqlState::kInvalidCursorName, R"(cursor "{}" does not exist)", name);
 }
 
-Task<> CursorTable::enforce_budget(const Cursor& cursor, size_t work_memory) const {
-  size_t byte_count = cursor.get_rows().get_memory_size();
-  for (const auto& [name, entry] : entries_) {
-    if (entry.cursor.get() != &cursor) byte_count += entry.cursor->get_rows().get_memory_size();
-  }
-  if (byte_count > std::min(work_memory, kMaxCursorMemorySize))
-    co_await cursor.get_rows().write_blocks();
+Task<> CursorTable::enforce_budget(Cursor& cursor, size_t work_memory) const {
+  if (cursor.row_charge) cursor.row_charge->set_size(0);
+  RowSpool& rows = cursor.get_rows();
+  if (row_account_->get_size() + rows.get_memory_size() >
+      std::min(work_memory, kMaxCursorMemorySize))
+    co_await rows.write_blocks();
+  if (cursor.row_charge) cursor.row_charge->set_size(rows.get_memory_size());
 }
 
 void CursorTable::close_cursor(std::string_view name) {

@@ -46,6 +46,8 @@ class Cursor {
   bool uses_snapshot_types = false;
   // A function in its query can name the cursor.
   bool is_running = false;
+  // The memory of the rows, once a CursorTable has the cursor.
+  std::optional<AccountCharge> row_charge;
 
  private:
   bool can_scroll_;
@@ -79,7 +81,7 @@ class CursorTable {
   [[nodiscard]] Cursor& get_cursor(std::string_view name) const;
   // Moves the rows of `cursor` to its file if it and the others hold more than `work_memory` or
   // 1 MiB.
-  Task<> enforce_budget(const Cursor& cursor, size_t work_memory) const;
+  Task<> enforce_budget(Cursor& cursor, size_t work_memory) const;
 
   void remove_cursor(std::string_view name) { entries_.erase(std::string(name)); }
   // Both throw 24000 for a cursor that is running, and the first 34000 like get_cursor.
@@ -100,6 +102,8 @@ class CursorTable {
   };
 
   std::map<std::string, Entry, std::less<>> entries_;
+  // Only adds up the rows of `entries_`.
+  std::shared_ptr<MemoryAccount> row_account_ = std::make_shared<MemoryAccount>(nullptr);
 };
 
 }  // namespace tessera

@@ -12,6 +12,7 @@
 #include "coordinator/execution/speculation/command_speculation.h"
 #include "coordinator/execution/statement_locks.h"
 #include "coordinator/logical/replication_session.h"
+#include "coordinator/routines/sequences/retired_states.h"
 #include "coordinator/schema/catalog/lost_invalidations.h"
 #include "coordinator/schema/locks/target_locks.h"
 #include "coordinator/session/client_row_sink.h"
@@ -153,6 +154,7 @@ class SqlSession final : public Session {
   }
   ~SqlSession() override {
     cancel_idle_timer();
+    start_undone_state_removal(context_, /*is_commit=*/false);
     if (termination_error_) context_.client.set_interruption(nullptr);
   }
 

@@ -5,12 +5,16 @@ from pathlib import Path
 
 import pytest
 
-from harness.promises import check_promise
+from harness.promises import check_promise, intermittent_bug
 from harness.wire_client import SYNC, encode_statement
 
 
 @pytest.mark.exclusive
-def test_concurrent_scans_exceed_worker_budget(start_cluster):
+@pytest.mark.parametrize("query", [
+    pytest.param("TABLE orders", id="plain"),
+    pytest.param("SELECT * FROM orders a JOIN orders b USING (id)", id="join",
+                 marks=intermittent_bug)])
+def test_concurrent_scans_exceed_worker_budget(start_cluster, query):
     """MEM-1: 600 partly fetched scans keep each worker within its budget."""
     cluster = start_cluster(workers=3, shards=16, memory_mib=256)
     cluster.open_connection().execute(
@@ -19,7 +23,7 @@ def test_concurrent_scans_exceed_worker_budget(start_cluster):
         INSERT INTO orders SELECT generate_series(1, 30000), repeat('x', 200)"""
     )
     connections = [cluster.open_wire_connection(timeout_seconds=80) for _ in range(600)]
-    scan = encode_statement("TABLE orders", portal="scan", row_limit=10)
+    scan = encode_statement(query, portal="scan", row_limit=10)
     for connection in connections:
         connection.send_messages(scan, SYNC)
     for connection in connections:

@@ -178,6 +178,23 @@ def test_stalled_handshakes_refuse_logins(cluster, session):
         check_equal(count_login_outcomes(cluster.port, 1), {"ok": 1})
 
 
+def test_spilled_cursors_leave_descriptors(cluster, session):
+    """Each of these cursors has a temporary file."""
+    coordinator = cluster.get_node("coordinator-1")
+    resource.prlimit(coordinator["pid"], resource.RLIMIT_NOFILE, (DESCRIPTOR_LIMIT,) * 2)
+    session.execute("SET work_mem = 64")
+    names = [f"cursor_{index}" for index in range(DESCRIPTOR_LIMIT)]
+    for name in names:
+        session.execute(f"DECLARE {name} CURSOR WITH HOLD FOR SELECT repeat('{name}', 10000)")
+    assert count_login_outcomes(cluster.port, 1) == {"ok": 1}
+    for name in reversed(names):
+        assert session.execute(f"FETCH {name}").fetchall() == [(name * 10000,)]
+    spill_directory = Path(cluster.directory) / "coordinator-1" / "spill"
+    assert any(spill_directory.iterdir())
+    session.execute("CLOSE ALL")
+    wait_until(lambda: not any(spill_directory.iterdir()))
+
+
 def test_epoll_limit_closes_only_new_connections(create_cluster, tmp_path, monkeypatch):
     source_path, limit_path = Path(__file__).with_name("epoll_limit.c"), tmp_path / "limit"
     monkeypatch.setenv("EPOLL_LIMIT_PATH", str(limit_path))

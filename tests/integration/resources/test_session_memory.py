@@ -1,6 +1,7 @@
 """MEM-1: what a session accumulates spills or gives an error, and is released afterwards."""
 
 import re
+import timeit
 from pathlib import Path
 
 import pytest
@@ -164,3 +165,14 @@ def test_small_definitions_have_a_total_limit(cluster):
         EXECUTE format('CREATE FUNCTION pg_temp.get_value_%s() RETURNS int LANGUAGE sql AS %L',
                        number, 'SELECT 1 --' || repeat('x', 60000));""")), "54000")
     connection.execute("CREATE TEMPORARY TABLE staging (id int)")
+
+
+@pytest.mark.exclusive
+def test_open_cursors_take_linear_time(start_cluster):
+    """Opening a cursor takes no longer beside 30,000 others."""
+    connection = start_cluster(memory_mib=4000, cache_mib=None).open_connection()
+    block = make_loop("handle refcursor;", 1000, "handle := NULL; OPEN handle FOR SELECT 1;")
+    # Nearly every cursor then writes its row to a temporary file.
+    connection.execute("SET work_mem = 64; BEGIN")
+    seconds = timeit.repeat(lambda: connection.execute(block), number=1, repeat=40)
+    check_promise(min(seconds[-8:]) < 3 * min(seconds[1:5]), f"the blocks took {seconds} s")

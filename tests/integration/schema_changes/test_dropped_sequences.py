@@ -64,6 +64,22 @@ def test_rolled_back_sequence_leaves_no_row(start_cluster):
     assert session.fetch_value("SELECT nextval('items_id_seq') = 2 AND nextval('kept') = 2")
 
 
+def test_sequence_of_ended_session_leaves_no_row(start_cluster):
+    cluster = start_cluster(workers=3, shards=1, coordinators=1)
+    session = cluster.open_session()
+    session.run_query("CREATE SEQUENCE kept; SELECT nextval('kept')")
+    row_count = session.fetch_value(ROW_COUNT_QUERY)
+    for _ in range(10):
+        connection = cluster.open_connection()
+        connection.execute("BEGIN; CREATE SEQUENCE ids; SELECT nextval('ids')")
+        connection.close()
+    check_promise(
+        poll_until(lambda: session.fetch_value(ROW_COUNT_QUERY) - row_count < 5, 60),
+        "the rows remain",
+    )
+    assert session.fetch_value("SELECT nextval('kept')") == 2
+
+
 def test_sequence_removal_appears_as_client(start_cluster):
     """MON-2: pg_stat_activity lists no session while the removal of a sequence's row is delayed."""
     session = start_cluster(workers=3, shards=1, coordinators=1).open_session()

@@ -1,12 +1,15 @@
 #include "sql/executor/spill/spill_storage.h"
 
+#include <spdlog/spdlog.h>
 #include <xxhash.h>
 
+#include <atomic>
 #include <system_error>
 #include <utility>
 
 #include "common/corruption_error.h"
 #include "common/sql_error.h"
+#include "runtime/descriptor_limit.h"
 
 namespace tessera {
 
@@ -16,6 +19,9 @@ constexpr const char* kDirectory = "spill";
 // A worker's log shares the disk, and must never find it full because of a query.
 constexpr uint64_t kMinFreeByteCount = uint64_t{1} << 30;
 
+std::atomic<size_t> open_file_count = 0;
+
+// Beyond get_spill_descriptor_limit, a file keeps its name, and is opened for each operation.
 class DiskSpillFile final : public SpillFile {
  public:
   DiskSpillFile(EventLoop& loop, FileSystem& file_system, std::string path,
@@ -26,7 +32,11 @@ class DiskSpillFile final : public SpillFile {
   // Closing the file frees its blocks, which can take seconds.
   ~DiskSpillFile() override {
     if (quota_) quota_->used_byte_count -= byte_count_;
-    if (file_) loop_.spawn_task(close_file(loop_, std::move(file_)));
+    if (file_) {
+      --open_file_count;
+      loop_.spawn_task(close_file(loop_, std::move(file_)));
+    }
+    if (has_name_) loop_.spawn_task(remove_file(loop_, file_system_, path_));
   }
 
   Task<uint64_t> append_data(std::string data) override {
@@ -37,11 +47,7 @@ class DiskSpillFile final : public SpillFile {
         throw std::system_error(std::make_error_code(std::errc::no_space_on_device),
                                 fmt::format("fewer than {} bytes are free", kMinFreeByteCount));
       }
-      if (!file_) {
-        file_ = file_system_.open_file(path_);
-        file_system_.remove_file(path_);
-      }
-      file_->write_at(offset, data);
+      open_file()->write_at(offset, data);
     });
     co_return offset;
   }
@@ -49,14 +55,33 @@ class DiskSpillFile final : public SpillFile {
   Task<std::string> read_data(uint64_t offset, size_t byte_count) override {
     std::string data(byte_count, '\0');
     co_await access_disk([&] {
-      if (file_->read_at(offset, data) == byte_count) return;
+      if (open_file()->read_at(offset, data) == byte_count) return;
       throw std::system_error(std::make_error_code(std::errc::io_error), "the file is too short");
     });
     co_return data;
   }
 
  private:
-  static Task<> close_file(EventLoop& loop, std::unique_ptr<File> file) {
+  std::shared_ptr<File> open_file() {
+    if (file_) return file_;
+    std::shared_ptr<File> file = file_system_.open_file(path_);
+    has_name_ = true;
+    if (open_file_count >= get_spill_descriptor_limit()) return file;
+    file_system_.remove_file(path_);
+    has_name_ = false;
+    ++open_file_count;
+    return file_ = file;
+  }
+
+  static Task<> remove_file(EventLoop& loop, FileSystem& file_system, std::string path) {
+    try {
+      co_await loop.run_blocking(BlockingPool::kRead, [&] { file_system.remove_file(path); });
+    } catch (const std::system_error& error) {
+      spdlog::warn("could not remove a temporary file: {}", error.what());
+    }
+  }
+
+  static Task<> close_file(EventLoop& loop, std::shared_ptr<File> file) {
     co_await loop.run_blocking(BlockingPool::kRead, [&] { file.reset(); });
   }
 
@@ -84,7 +109,8 @@ class DiskSpillFile final : public SpillFile {
   FileSystem& file_system_;
   const std::string path_;
   const std::shared_ptr<SpillQuota> quota_;
-  std::unique_ptr<File> file_;
+  std::shared_ptr<File> file_;
+  bool has_name_ = false;
   uint64_t byte_count_ = 0;
 };
 
@@ -96,7 +122,6 @@ class DiskSpillStorage final : public SpillStorage {
         memory_pool_(memory_pool),
         name_prefix_(fmt::format("{}-", loop_index)) {
     file_system_.create_directory(kDirectory);
-    // A file has a name only between its creation and its first write.
     for (const std::string& name : file_system_.list_directory(kDirectory)) {
       file_system_.remove_file(fmt::format("{}/{}", kDirectory, name));
     }
