@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import re
 
 import psycopg
 
@@ -256,6 +257,8 @@ def describe_database(cluster, database_name):
     """Returns the dumped definitions, and the results of reads, calls and insertions."""
     environment = cluster.get_tool_environment() | {"PGDATABASE": database_name}
     dump = run_program("pg_dump", "--schema-only", environment=environment).stdout
+    # An index key that casts a column to its own type is restored as that column.
+    dump = re.sub(r'btree \(\((\w+|"(?:[^"]|"")*")\)\)', r"btree (\1)", dump)
     # A view's or body's text can name the same columns and types differently after a restore.
     markers = ["restrict ", "pg_dump:", "VIEW", "BEGIN ATOMIC", "    RETURN "]
     definitions = [

@@ -4,8 +4,9 @@ import itertools
 
 import pytest
 
+from harness.placements import find_keys, read_replica_roles
 from harness.preload import build_clock_environment
-from harness.promises import check_equal
+from harness.promises import check_equal, intermittent_bug
 from harness.session import Session, retry_query
 from integration.logical_replication.consumer import SCHEMA, Consumer
 
@@ -29,3 +30,35 @@ def test_acknowledged_commits_keep_their_order(start_cluster, tmp_path, killed_n
         assert not retry_query(session, statement, 60).sqlstate
     consumer.start_stream()
     check_equal([consumer.read_transaction()[0][2][0] for _ in keys], keys)
+
+
+@intermittent_bug
+@pytest.mark.exclusive
+@pytest.mark.namespaces
+def test_isolated_majority_inverts_commits(start_partitioned_cluster, tmp_path, monkeypatch):
+    """FEED-2: a commit beyond a partition follows an earlier one from a faster clock."""
+    for name, value in build_clock_environment(tmp_path, "worker-1", 600_000).items():
+        monkeypatch.setenv(name, value)
+    cluster = start_partitioned_cluster(workers=6, shards=6)
+    cluster.session_type = Session
+    first, second = (cluster.open_session(index) for index in range(2))
+    first.run_query(SCHEMA + "; TRUNCATE items")
+    roles = [read_replica_roles(first.connection, shard_id) for shard_id in range(6)]
+    replicas = [{primary, *followers} for primary, followers in roles]
+    assert roles[0][0] == "worker-1"
+    isolated_shard = next(index for index in range(6) if not replicas[index] & replicas[0])
+    [first_key, early_key], [second_key, other_key] = (
+        find_keys(first.connection, "items", shard_id, 2) for shard_id in (0, isolated_shard))
+    first.run_query(f"INSERT INTO items VALUES ({early_key})")
+    second.run_query(f"INSERT INTO items VALUES ({other_key})")
+    consumer = Consumer(cluster)
+    consumer.create_slot()
+    isolated_names = [*replicas[isolated_shard], "coordinator-2"]
+    cluster.block_links(
+        isolated_names, [name for name in cluster.list_nodes() if name not in isolated_names])
+    for session, key in ((first, first_key), (second, second_key)):
+        assert not retry_query(session, f"INSERT INTO items VALUES ({key})", 60).sqlstate
+    cluster.heal_network()
+    consumer.start_stream()
+    check_equal([int(consumer.read_transaction()[0][2][0]) for _ in range(2)],
+                [first_key, second_key])
