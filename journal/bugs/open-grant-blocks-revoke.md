@@ -10,15 +10,19 @@ that a coordinator polls in case it misses an invalidation.
 **Fix:** A grantee or new owner gets the shared lock of that one role. The commit announces the change to all loops, and a loop's poll discards its cache
 while it has such an announcement. Only if a loop does not acknowledge it does the commit lock the role list and replace the revision.
 
+A stress test of the first version dropped tables: one changed its owner between the `REASSIGN OWNED` and the `DROP OWNED` of another transaction.
+Those two commands therefore also exclude new ownerships of their roles.
+
 | Rejected option | Reason |
 |---|---|
 | Always replacing the revision at the commit | It would still wait for an open `CREATE ROLE`, and could deadlock there |
 | A separate row for the revision | A new stored format, and a second read in each poll |
 
 **Cost:** With an unreachable coordinator, the commit announces twice. Two transactions that grant on the same objects in opposite orders can
-now deadlock, as in PostgreSQL.
+now deadlock, as in PostgreSQL. A `GRANT` to a role can also overtake its `DROP OWNED`, so that the `DROP ROLE` which follows gets 2BP01 or 40P01.
 
 **Still open:** Changes of roles and memberships wait for each other, because all roles are one catalog entry.
 
 **Tests:** `test_open_grant_of_owner_blocks_revoke_on_other_table`, `test_open_role_change_blocks_revoke_on_table`,
-`test_dropped_role_gets_no_privileges`, `Failover.RevocationAppliesWithinOneSecondOfPartition`.
+`test_dropped_role_gets_no_privileges`, `test_drop_owned_spares_object_received_after_reassign`,
+`Failover.RevocationAppliesWithinOneSecondOfPartition`.

@@ -89,6 +89,17 @@ def test_dropped_role_gets_no_privileges(database, role, statement):
         check_equal(receive_sqlstate(second), sqlstate)
 
 
+def test_drop_owned_spares_object_received_after_reassign(database):
+    first, second, monitor = (database.open_connection() for _ in range(3))
+    first.execute("CREATE ROLE leaving_owner; CREATE TABLE cards (id int)")
+    first.execute("BEGIN; REASSIGN OWNED BY leaving_owner TO CURRENT_USER")
+    send_statement(second, "ALTER TABLE cards OWNER TO leaving_owner")
+    wait_until(lambda: fetch_value(monitor, f"SELECT pg_blocking_pids({second.info.backend_pid})"))
+    first.execute("DROP OWNED BY leaving_owner; DROP ROLE leaving_owner; COMMIT")
+    check_equal(receive_sqlstate(second), "42704")
+    check_equal(get_sqlstate(monitor, "TABLE cards"), "00000")
+
+
 def test_role_change_waits_for_database_creator(start_cluster):
     cluster = start_cluster()
     cluster.create_role("client")

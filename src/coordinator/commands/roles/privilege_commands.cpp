@@ -154,7 +154,7 @@ Task<> store_owner(SessionContext& session, DescriptorPtr entry, uint32_t owner_
 // Throws unless the current role has the rights of all `names`.
 Task<std::set<uint32_t>> resolve_old_owners(SessionContext& session,
                                             std::span<const std::string> names) {
-  const auto roles = co_await session.access.lock_roles();
+  const auto roles = co_await session.access.load_newest_roles();
   const RoleRights rights = co_await session.access.load_rights();
   std::set<uint32_t> oids;
   for (const std::string& name : names) {
@@ -165,6 +165,13 @@ Task<std::set<uint32_t>> resolve_old_owners(SessionContext& session,
     }
     reject_system_role(role);
     oids.insert(role.oid());
+  }
+  // DROP ROLE takes these locks in the same order.
+  for (const uint32_t oid : oids) co_await session.access.lock_old_owner(oid);
+  const auto locked_roles = co_await session.access.lock_roles();
+  for (const uint32_t oid : oids) {
+    if (locked_roles->find_role(oid) == nullptr)
+      throw make_undefined_role_error(roles->get_role(oid).name());
   }
   co_return oids;
 }
@@ -214,7 +221,8 @@ Task<> change_privileges(SessionContext& session, const ast::GrantStatement& sta
     } else if (statement.is_revoke) {
       grantee_oids.push_back(session.access.resolve_role(*roles, name));
     } else {
-      grantee_oids.push_back(co_await session.access.retain_role(*roles, name));
+      grantee_oids.push_back(
+          co_await session.access.retain_role(*roles, name, /*is_new_owner=*/false));
     }
   }
   const std::vector<ast::ObjectName> objects = co_await list_granted_objects(session, statement);
