@@ -139,13 +139,20 @@ BoundSource FromClause::bind_function(const ast::Expression& call, const ast::Fr
       names.push_back({.name = std::move(alias)});
     if (RecordUse* use = find_recorded_use(state_, call)) use->function_name = function_name;
   }
-  // As for a table, aliases do not rename the fields of a whole row of a named type.
+  // As for a table, aliases do not rename the fields of a whole row of a named type. A user's
+  // aliases do in a view or an unquoted body, because the stored texts of earlier releases rely on
+  // it.
   std::span<const std::string> field_aliases = item.column_aliases;
   if (values.size() == 1 && is_composite_type(values[0]->type.id) && !item.has_ordinality &&
       !field_aliases.empty() && field_aliases.size() <= columns.size()) {
     if (names.empty()) names = columns;
-    for (size_t index = 0; index < field_aliases.size(); ++index)
+    const bool is_stored = state_.view_recorder != nullptr || state_.query_owner != nullptr ||
+                           state_.find_text_owner() != nullptr;
+    for (size_t index = 0; index < field_aliases.size(); ++index) {
       names[index].name = field_aliases[index];
+      if (is_stored && !field_aliases[index].starts_with(kUnusedColumnPrefix))
+        columns[index].name = field_aliases[index];
+    }
     field_aliases = {};
   }
   BoundSource source = build_function_source(std::move(values), std::move(calls));

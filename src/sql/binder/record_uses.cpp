@@ -109,7 +109,8 @@ std::vector<std::string> list_function_aliases(const ast::FromItem& item,
   std::ranges::copy(item.column_aliases, aliases.begin());
   const int position = std::get<ast::Expression>(item.source).position;
   for (auto index = original_count; std::cmp_less(index, field_count); ++index)
-    aliases.insert(aliases.begin() + index, fmt::format("unused_column_{}_{}", position, index));
+    aliases.insert(aliases.begin() + index,
+                   fmt::format("{}{}_{}", kUnusedColumnPrefix, position, index));
   return aliases;
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "sql/binder/statement_state.h"
@@ -60,6 +61,8 @@ std::vector<std::string> list_field_names(StatementState& state, const ast::Expr
 // Binds `query`, which is that of `view`. Throws SqlError.
 RecordUses list_record_uses(BindingContext context, const RelationDescriptor& view,
                             const ast::SelectStatement& query, bool uses_original_rows);
+
+inline constexpr std::string_view kUnusedColumnPrefix = "unused_column_";
 
 // Returns an alias for each column of the function `item`, whose records have `field_count` fields.
 // Those after `original_names` get names that the query does not use.

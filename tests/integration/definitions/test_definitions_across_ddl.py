@@ -217,16 +217,19 @@ def test_dumped_view_keeps_later_json_key(database):
         CREATE VIEW documents AS SELECT to_jsonb(r) FROM list_items() r;
         CREATE VIEW labeled AS SELECT id, label FROM list_items(), labels;
         CREATE VIEW labeled_documents AS SELECT to_jsonb(r), label FROM list_items() r, labels;
-        CREATE VIEW aliased AS SELECT to_jsonb(r), (r).* FROM list_items() r (number);
+        CREATE VIEW aliased AS SELECT (r).* FROM list_items() r (number);
+        CREATE VIEW alias_field AS
+            SELECT (s.r).number FROM (SELECT r FROM list_items() r (number)) s;
         ALTER TABLE items ADD label text DEFAULT 'b';"""
     )
     target = database.create_database()
     target.run_script(run_program("pg_dump", environment=database.get_tool_environment()).stdout)
     output = target.run_script("""
         TABLE documents; TABLE labeled; TABLE labeled_documents;
-        SELECT to_jsonb, number FROM aliased; SELECT to_jsonb(r) FROM list_items() r (number)""")
+        SELECT number FROM aliased; TABLE alias_field;
+        SELECT to_jsonb(r) FROM list_items() r (number)""")
     document = '{"id": 1, "label": "b"}'
-    check_equal(output.splitlines(), [document, "1|a", f"{document}|a", f"{document}|1", document])
+    check_equal(output.splitlines(), [document, "1|a", f"{document}|a", "1", "1", document])
 
 
 @known_bug
@@ -241,3 +244,30 @@ def test_row_with_ordinality_has_later_field(database):
         TABLE documents"""
     )
     check_equal(output, '{"id": 1, "ordinality": 1}')
+
+
+@known_bug
+def test_alias_renames_field_in_view(database):
+    """SQL-1: the whole row of a function has the field names of its result type, also in a view."""
+    output = database.run_script(
+        """
+        CREATE TABLE items AS SELECT 1 AS id;
+        CREATE FUNCTION list_items() RETURNS SETOF items LANGUAGE sql AS 'SELECT * FROM items';
+        CREATE VIEW documents AS SELECT to_jsonb(r) FROM list_items() r (number);
+        TABLE documents"""
+    )
+    check_equal(output, '{"id": 1}')
+
+
+def test_body_selects_field_by_alias(database):
+    """UPG-4: the text of a body that release 0.5 has stored or dumped keeps its meaning."""
+    output = database.run_script(
+        """
+        CREATE TABLE items AS SELECT 1 AS id, 5 AS price;
+        CREATE FUNCTION list_items() RETURNS SETOF items LANGUAGE sql AS 'SELECT * FROM items';
+        CREATE FUNCTION get_number() RETURNS int
+            RETURN (SELECT (s.r).number FROM (SELECT r FROM list_items() r (number)) s);
+        SELECT get_number()""",
+        check=False,
+    )
+    check_equal(output, "1")
