@@ -145,6 +145,11 @@ class MovePlanner {
       if (change_.monitor.is_persistently_suspected(node)) {
         return fmt::format(R"(worker "{}" is slow or unreachable)", node.name());
       }
+      const proto::ClusterNodeRecord& primary = change_.get_node(shard.primary());
+      if (const auto* progress = change_.monitor.find_progress(primary, shard);
+          progress != nullptr && progress->unreachable_target() == id) {
+        return fmt::format(R"(worker "{}" cannot reach worker "{}")", primary.name(), node.name());
+      }
       if (is_copy_target && node.is_draining()) {
         return fmt::format(R"(worker "{}" is draining)", node.name());
       }

@@ -68,6 +68,7 @@ void merge_report(const LoopReport& report, proto::NodeHeartbeatRequest& request
     entry.set_lag_entry_count(progress.lag_entry_count);
     entry.set_is_drained(progress.is_drained);
     entry.set_is_blocked(progress.is_blocked);
+    entry.set_unreachable_target(progress.unreachable_target);
   }
 }
 
@@ -360,6 +361,7 @@ class HeartbeatClient final : public ClusterClient {
 
   proto::MembershipResponse report_membership(const proto::MembershipRequest& request) {
     proto::MembershipResponse response;
+    if (request.receiver_id() != node_.id()) return response;
     const auto node = map_->nodes.find(request.node_id());
     response.set_map_version(map_->version);
     response.set_is_member(node != map_->nodes.end() &&

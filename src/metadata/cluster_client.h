@@ -40,6 +40,8 @@ struct ShardProgress {
   bool is_drained = false;
   // The transfer waits for a long transaction, and meanwhile costs nothing.
   bool is_blocked = false;
+  // A learner or transfer target that has not responded for 30 s, or 0.
+  NodeId unreachable_target = 0;
 };
 
 // A serving primary's report of a member that lacks committed entries and acknowledges none.

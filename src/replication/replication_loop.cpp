@@ -114,7 +114,8 @@ void ReplicationLoop::handle_map_change() {
       shared_log_.fill_report(log);
       const auto node = map.nodes.find(view_.get_local_node_id());
       proof->adopt_record(log.first_segment_id, log.recovered_frame_count,
-                          node != map.nodes.end() && node->second.has_restart_proof);
+                          node != map.nodes.end() && node->second.has_restart_proof,
+                          node != map.nodes.end() && node->second.has_verified_log);
     }
     recovery_task_count_ = kRecoveryTaskCount;
     for (size_t index = 0; index < kRecoveryTaskCount; ++index) {

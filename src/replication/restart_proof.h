@@ -13,6 +13,10 @@ namespace tessera {
 // It starts as zeros. A virtual machine's snapshot can return it to an earlier state together with
 // the disk, so the controller also compares it with the frame counts of the witnesses.
 struct RestartRecord {
+  // The process has started with the complete log of a clean stop, and has yet to recover the
+  // replica. Its stop record therefore still tells whether it is current.
+  static constexpr uint64_t kStopRecordSequence = UINT64_MAX;
+
   // The LogPosition of the last synced frame, stored before that frame is acknowledged.
   std::atomic<uint64_t> first_segment_id;
   std::atomic<uint64_t> frame_count;
@@ -32,10 +36,12 @@ class RestartProof {
 
   // Makes the record that of this process, which has been registered and has written no frame.
   // Until then, a failed start leaves the record to the next one. Later calls have no effect.
-  void adopt_record(uint64_t first_segment_id, uint64_t frame_count, bool is_verified) {
+  void adopt_record(uint64_t first_segment_id, uint64_t frame_count, bool has_restart_proof,
+                    bool has_verified_log) {
     std::call_once(adoption_flag_, [&] {
-      if (!is_verified) {
-        for (auto& sequence : record_.record_sequences) sequence = 0;
+      if (!has_restart_proof) {
+        for (auto& sequence : record_.record_sequences)
+          sequence = has_verified_log ? RestartRecord::kStopRecordSequence : 0;
       }
       record_synced_frame(first_segment_id, frame_count);
     });
@@ -45,6 +51,9 @@ class RestartProof {
     return previous_first_segment_id_;
   }
   [[nodiscard]] uint64_t get_previous_frame_count() const { return previous_frame_count_; }
+  [[nodiscard]] bool is_stop_record_valid(ShardId shard_id) const {
+    return previous_sequences_[shard_id] == RestartRecord::kStopRecordSequence;
+  }
   // The log alone is no proof: the records of released segments exist only in the store, which can
   // be older than the log.
   [[nodiscard]] bool was_replica_current(ShardId shard_id, uint64_t recovered_sequence) const {

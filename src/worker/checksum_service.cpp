@@ -72,9 +72,14 @@ Task<> send_checksum(RpcNode& rpc_node, ShardSet& shards, proto::ReplicaChecksum
 
 }  // namespace
 
-void register_checksum_service(RpcNode& rpc_node, ShardSet& shards) {
+void register_checksum_service(RpcNode& rpc_node, const ClusterView& cluster_view,
+                               ShardSet& shards) {
   rpc_node.register_handler<proto::ReplicaChecksumRequest>(
       [&](proto::ReplicaChecksumRequest request, RpcCaller caller) {
+        if (request.receiver_id() != cluster_view.get_local_node_id()) {
+          return rpc_node.send_error(
+              caller, SqlError(SqlState::kSerializationFailure, "another worker has its address"));
+        }
         // As after any read, the primary prepares later transactions above the snapshot.
         shards.get_environment().clock.observe_timestamp(request.snapshot());
         rpc_node.get_loop().spawn_task(send_checksum(rpc_node, shards, std::move(request), caller));

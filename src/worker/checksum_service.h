@@ -1,11 +1,13 @@
 #pragma once
 
+#include "metadata/cluster_view.h"
 #include "rpc/rpc_node.h"
 #include "transaction/participant/shard_set.h"
 
 namespace tessera {
 
 // Handles the ReplicaChecksumRequests of one event loop. The arguments must outlive the loop's run.
-void register_checksum_service(RpcNode& rpc_node, ShardSet& shards);
+void register_checksum_service(RpcNode& rpc_node, const ClusterView& cluster_view,
+                               ShardSet& shards);
 
 }  // namespace tessera

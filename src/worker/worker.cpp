@@ -85,7 +85,7 @@ Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOpt
         create_spill_storage(runtime, index, store.get_transaction_memory().get_pool()));
     register_change_service(rpc_node, cluster_view, loop.participant.get_shards());
     register_announcement_handler(rpc_node, parts.timestamp_floor);
-    register_checksum_service(rpc_node, loop.participant.get_shards());
+    register_checksum_service(rpc_node, cluster_view, loop.participant.get_shards());
     DiskWatchdog& watchdog = parts.disk_watchdogs.emplace_back(
         rpc_node, [&parts, index] { return parts.replication->get_log_stall_duration(index); });
     register_sample_service(rpc_node, watchdog, loop.participant.get_shards());

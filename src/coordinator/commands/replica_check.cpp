@@ -118,13 +118,15 @@ class ReplicaComparison {
     const ShardPlacement& placement = view.get_map().shards[shard_id];
     // The replicas that an unfinished move has added are still being copied.
     std::vector<ReplicaResult> results(placement.replicas.size() - placement.added_replica_count);
+    std::vector<proto::ReplicaChecksumRequest> requests(results.size(), request);
     TaskGroup calls(session_.loop.event_loop);
     for (size_t index = 0; index < results.size(); ++index) {
       const NodeId node_id = placement.replicas[index];
       results[index].worker_name = view.get_map().nodes.at(node_id).name;
-      calls.start_task(
-          view.get_shard_peer(node_id, shard_id).call_method<proto::ReplicaChecksum>(request),
-          results[index].checksum);
+      requests[index].set_receiver_id(node_id);
+      calls.start_task(view.get_shard_peer(node_id, shard_id)
+                           .call_method<proto::ReplicaChecksum>(requests[index]),
+                       results[index].checksum);
     }
     co_await calls.wait_for_tasks();
     co_return results;

@@ -23,6 +23,7 @@ void ask_worker(LoopContext& loop, NodeId worker_id, ShardId shard_id, uint32_t 
   request.set_node_id(view.get_local_node_id());
   request.set_incarnation(view.get_local_incarnation());
   request.set_shard_id(shard_id);
+  request.set_receiver_id(worker_id);
   loop.rpc_node.get_peer(view.get_map().nodes.at(worker_id).rpc_address, peer_loop_index)
       .start_call<proto::MembershipResponse>(
           request, kMembershipLeaseDuration,

@@ -100,6 +100,8 @@ class ShardPrimary final : public SharedLease::Member {
     std::optional<TimePoint> stall_start_time{};
     // Since when it has rejected every append because it is copying.
     std::optional<TimePoint> copy_start_time{};
+    // Since when it has been a move's target without contact.
+    std::optional<TimePoint> silence_start_time{};
     bool is_member = false;
     MemberSets member_sets = 0;
     // It is a member, and ShardPlacement::counts_toward_majority is true.

@@ -6,6 +6,12 @@
 #include "replication/consensus/shard_replica.h"
 
 namespace tessera {
+namespace {
+
+// It outlasts the retries of a copy, and a busy target.
+constexpr Duration kUnreachableTargetTimeout = 30s;
+
+}  // namespace
 
 void ShardPrimary::update_transfer_target() {
   const ShardPlacement& placement = replica_.get_placement();
@@ -62,7 +68,13 @@ void ShardPrimary::advance_move() {
 }
 
 void ShardPrimary::record_catch_up_progress(TimePoint now) {
-  for (const Follower& follower : followers_) {
+  for (Follower& follower : followers_) {
+    if (follower.link == nullptr || follower.link->has_contact(now) ||
+        !is_move_target(follower.node_id)) {
+      follower.silence_start_time.reset();
+    } else if (!follower.silence_start_time) {
+      follower.silence_start_time = now;
+    }
     if (!follower.is_streaming()) continue;
     replica_.get_catch_up_tracker().record_match(follower.node_id, follower.match_index,
                                                  is_move_target(follower.node_id),
@@ -98,6 +110,11 @@ std::optional<ShardProgress> ShardPrimary::create_progress_report() const {
                          .is_blocked = cutover_ && cutover_->is_blocked()};
   const CatchUpTracker& tracker = replica_.get_catch_up_tracker();
   for (const Follower& follower : followers_) {
+    if (follower.silence_start_time &&
+        context_.event_loop.get_time() - *follower.silence_start_time >=
+            kUnreachableTargetTimeout) {
+      progress.unreachable_target = follower.node_id;
+    }
     const LogIndex lag =
         log_.get_last_index() - std::max(follower.match_index, tracker.get_base_index());
     if (!is_move_target(follower.node_id) || lag < progress.lag_entry_count) continue;

@@ -155,7 +155,8 @@ Task<> ShardReplica::recover_state(std::optional<std::string> encoded_checkpoint
                                       record_sequence_ + 1, last_sequence));
   }
   // After a crash, the last record can be the stop record of an earlier process.
-  if (has_local_flag(context_.view, &NodeInfo::has_restart_proof)) {
+  if (has_local_flag(context_.view, &NodeInfo::has_restart_proof) &&
+      !context_.restart_proof->is_stop_record_valid(shard_id_)) {
     log_status_ = context_.restart_proof->was_replica_current(shard_id_, record_sequence_)
                       ? LogStatus::kCurrentAtStop
                       : LogStatus::kUnverified;

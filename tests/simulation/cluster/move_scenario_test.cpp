@@ -148,6 +148,16 @@ TEST_F(MoveScenario, RollsBackWhenTheTargetStaysDown) {
   expect_intact_cluster("0");
 }
 
+TEST_F(MoveScenario, RollsBackWhenThePrimaryCannotReachTheTarget) {
+  const auto reply = start_blocked_move();
+  simulator_.run_for(35s);
+  EXPECT_EQ(reply->value_or("timeout"), "error 55000");
+  EXPECT_EQ(get_last_phase(), "failed");
+  EXPECT_EQ(count_replicas_on(get_spare()), "0");
+  cluster_.heal_cluster();
+  expect_intact_cluster("0");
+}
+
 TEST_F(MoveScenario, CompletesWhenTheSourceStaysDown) {
   const auto reply = start_blocked_move();
   account_.primary->crash_process();

@@ -106,6 +106,18 @@ TEST_F(CrashDuringOutage, CrashesDuringTheStartKeepTheProof) {
   EXPECT_EQ(read_balance_once(), "1");
 }
 
+TEST_F(CrashDuringOutage, CrashDuringTheRecoveryAfterACleanStopKeepsTheProof) {
+  run_deposit();
+  second.process.crash_process();
+  simulator.run_for(3s);
+  stop_cleanly(first);
+  first.process.restart_process();
+  ASSERT_TRUE(
+      simulator.run_until([&] { return restart_records.at(&first)->first_segment_id != 0; }));
+  first.process.restart_process();
+  EXPECT_EQ(read_balance_once(), "1");
+}
+
 TEST_F(CrashDuringOutage, EmptyDiskIsRefused) {
   commit_deposit_without_survivor();
   restart_with_disk(first, {});
