@@ -16,4 +16,9 @@ If the catalog has lost the rewrite, the repair can go either way. Undoing it wo
 write to the source between the abandonment and the repair. So it is completed, and a coordinator refuses a table whose rewrite another shard has and shard 0 lacks.
 It is undone only if the new definition does not fit the rest of the catalog. The later rows then go to a table of their own, as do earlier rows whose conversion fails.
 
+A replay copies the rows that belong to the lagging shards. That is wrong if the distribution column's value can differ from the rewrite's, after a lost update or
+with a volatile conversion: the first version then omitted some rows and duplicated others, as an independent model run found. Such rows are now compared by their
+primary keys, which can bring back one that was deleted later. If the key itself is volatile, all rows are converted again and the target's are saved. A table without a key gets
+a saved copy of the uncertain rows, and can still lack or repeat those whose distribution column had a lost update.
+
 The distribution of an empty table is not recorded. It is in nearly every schema script, and losing it is like losing `CREATE TABLE`.

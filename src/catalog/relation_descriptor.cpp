@@ -110,6 +110,7 @@ void encode_index(const IndexDescriptor& index, proto::StoredRelation::Index& st
   stored.set_is_hash(index.is_hash);
   stored.set_has_global_option(index.has_global_option);
   if (!index.has_outdated_entries) stored.set_function_revision(kFunctionRevision);
+  stored.set_has_outdated_entries(index.has_outdated_entries);
   stored.set_state(static_cast<uint32_t>(index.state));
   stored.set_timing(static_cast<uint32_t>(index.timing));
   for (const uint32_t column : index.included_columns) stored.add_included_columns(column);
@@ -128,8 +129,10 @@ IndexDescriptor decode_index(const proto::StoredRelation::Index& stored,
                         .has_global_option = stored.has_global_option(),
                         .state = static_cast<IndexState>(stored.state()),
                         .timing = static_cast<ConstraintTiming>(stored.timing())};
-  if (const uint32_t revision = stored.function_revision();
-      revision == kStoredFunctionRevision || revision == kCharacterClassRevision) {
+  if (stored.has_outdated_entries()) {
+    index.has_outdated_entries = true;
+  } else if (const uint32_t revision = stored.function_revision();
+             revision == kStoredFunctionRevision || revision == kCharacterClassRevision) {
     const auto is_outdated = [&](std::string_view text) {
       return can_match_character_class(text, table) ||
              (revision == kStoredFunctionRevision && calls_stored_function(text));

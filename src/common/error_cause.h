@@ -31,6 +31,8 @@ enum class ErrorCause : uint8_t {
   // 40P01: another member of the cycle revalidates a row that this transaction has incremented
   // speculatively. Revalidating too ends that wait.
   kBlockedRevalidation,
+  // 40001: a value has a label or a number of fields that the plan's version of its type lacks.
+  kOtherTypeVersion,
 };
 
 // The routine field of the ErrorResponse for ErrorCause::kOutdatedSnapshot.

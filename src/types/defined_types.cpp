@@ -479,7 +479,8 @@ std::string_view get_enum_label(int64_t position, TypeId id) {
   if (label != definition.labels.end() && label->position == position) return label->name;
   throw SqlError(SqlState::kSerializationFailure,
                  "could not serialize access due to a concurrent change of enum {}",
-                 definition.name);
+                 definition.name)
+      .with_cause(ErrorCause::kOtherTypeVersion);
 }
 
 std::string encode_type_definition(TypeId id) {

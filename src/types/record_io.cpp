@@ -68,7 +68,8 @@ ArrayView read_record(const Value& record, TypeId type_id) {
   if (fields.get_size() == get_record_fields(type_id).size()) return fields;
   throw SqlError(SqlState::kSerializationFailure,
                  "could not serialize access due to a concurrent change of type {}",
-                 format_type_name(type_id));
+                 format_type_name(type_id))
+      .with_cause(ErrorCause::kOtherTypeVersion);
 }
 
 Value parse_record_text(std::string_view text, TypeId type_id, const FormatContext& context) {

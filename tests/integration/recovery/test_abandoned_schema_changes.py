@@ -42,6 +42,11 @@ CHANGES = {
         "ALTER TABLE constrained ALTER buyer_id TYPE bigint",
         True,
     ),
+    "randomized": ("ALTER TABLE randomized ALTER id TYPE uuid USING gen_random_uuid()", True),
+    "enlarged": (
+        "ALTER TABLE enlarged ALTER buyer_id TYPE bigint; UPDATE enlarged SET buyer_id = 5e9",
+        True,
+    ),
     "referenced": (
         "CREATE TABLE children (parent_id int REFERENCES referenced);"
         "ALTER TABLE referenced ADD number serial",
@@ -57,7 +62,7 @@ CHANGES = {
 
 
 # Some of these are on a shard that loses commits.
-SINGLE_TABLES = [f"single_{index}" for index in range(6)]
+SINGLE_TABLES = [f"single_{index}" for index in range(10)]
 SEQUENCES = [f"numbers_{index}" for index in range(16)]
 EARLIER_STATEMENTS = [
     *(
@@ -75,24 +80,40 @@ EARLIER_STATEMENTS = [
             ("painted", "color color", "'red'"),
             ("classified", "size text", "'small'"),
             ("converted", "size int", "1"),
+            ("labeled", "code varchar(2), price numeric(3, 1)", "'a', 1"),
+            ("priced", "price int", "1"),
+            ("swapped", "code int UNIQUE", "id"),
             ("accounts", "email int UNIQUE, city int", "id, id"),
         ]
     ),
+    "CREATE FUNCTION to_cents(int) RETURNS numeric IMMUTABLE LANGUAGE sql AS 'SELECT $1 * 100'",
+    "CREATE ROLE application; ALTER TABLE priced OWNER TO application",
+    "CREATE UNIQUE INDEX ON priced (to_cents(id))",
     "CREATE INDEX ON accounts (city) WITH (global = true)",
     "CREATE TABLE tickets (id int PRIMARY KEY, venue_id int)",
     "SELECT create_distributed_table('tickets', 'venue_id')",
 ]
 LATER_STATEMENTS = [
-    *(f"SELECT create_distributed_table('{name}', 'id')" for name in SINGLE_TABLES[:3]),
+    *(f"SELECT create_distributed_table('{name}', 'id')" for name in SINGLE_TABLES[::2]),
+    *(f"UPDATE {name} SET buyer_id = id" for name in SINGLE_TABLES[1::2]),
     *(
         f"SELECT create_distributed_table_concurrently('{name}', 'buyer_id')"
-        for name in SINGLE_TABLES[3:]
+        for name in SINGLE_TABLES[1::2]
     ),
     *(f"ALTER SEQUENCE {name} AS bigint" for name in SEQUENCES),
     "ALTER TYPE color ADD VALUE 'green'",
     "UPDATE painted SET color = 'green'",
     "CREATE TYPE size AS ENUM ('small')",
     "ALTER TABLE classified ALTER size TYPE size USING size::size",
+    "ALTER TYPE size ADD VALUE 'large'",
+    "INSERT INTO classified SELECT generate_series(-20, -1), 'large'",
+    "ALTER TABLE labeled ALTER code TYPE varchar(9), ALTER price TYPE numeric",
+    "UPDATE labeled SET code = 'long', price = 1.25",
+    "ALTER TABLE priced ALTER price TYPE numeric USING to_cents(price)",
+    "ALTER TABLE priced " + ", ".join(f"ADD number_{index} serial UNIQUE" for index in range(8)),
+    "ALTER TABLE swapped ADD fee int",
+    "UPDATE swapped SET code = -code, fee = 1",
+    f"UPDATE swapped SET code = {ROW_COUNT + 1} + code",
     "CREATE FUNCTION double_size(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN $1 * 2; END'",
     "ALTER TABLE converted ALTER size TYPE bigint USING double_size(size)",
     "DROP FUNCTION double_size",
@@ -177,6 +198,8 @@ def check_rewritten_tables(session, catalog_loses_changes):
         check_rows(session, f"SELECT count(*) FROM shifted WHERE id = {key + 1000}", [(1,)])
         check_rows(session, f"SELECT count(*) FROM rekeyed WHERE id = {key}", [(1,)])
     check_rows(session, "SELECT count(*) FROM classified WHERE size = 'small'", [(ROW_COUNT,)])
+    run_until_success(session, "INSERT INTO priced VALUES (0, 100)")
+    check_rows(session, "SELECT count(*) FROM priced", [(ROW_COUNT + 1,)])
     # Without its function, the rewrite is undone if the catalog has lost it.
     saved_rows = "UNION ALL SELECT id::int FROM converted_unconverted"
     if catalog_loses_changes:
@@ -184,6 +207,24 @@ def check_rewritten_tables(session, catalog_loses_changes):
     run_until_success(session, "SELECT count(*) FROM converted")
     query = f"SELECT count(*), count(DISTINCT id) FROM (SELECT id FROM converted {saved_rows}) ids"
     check_rows(session, query, [(ROW_COUNT, ROW_COUNT)])
+
+
+def check_column_values(session, catalog_loses_changes):
+    """No value exceeds its column's type, or belongs to another column."""
+    for table, column, type_name in (
+        ("enlarged", "buyer_id", "bigint"),
+        ("labeled", "code", "character varying" + ("" if catalog_loses_changes else "(9)")),
+        ("labeled", "price", "numeric"),
+    ):
+        run_until_success(session, f"SELECT count(*) FROM {table}")
+        query = (
+            "SELECT format_type(atttypid, atttypmod) FROM pg_attribute"
+            f" WHERE attrelid = '{table}'::regclass AND attname = '{column}'"
+        )
+        check_rows(session, query, [(type_name,)])
+    # Its unique index has duplicates, and cannot be built.
+    run_until_success(session, "ALTER TABLE swapped ADD discount int")
+    check_rows(session, "SELECT count(*), count(discount) FROM swapped", [(ROW_COUNT, 0)])
 
 
 def check_enum_labels(session):
@@ -226,6 +267,7 @@ def test_abandonment_makes_table_unusable(start_cluster, catalog_loses_changes):
     session = cluster.open_session()
     check_global_indexes(session)
     check_rewritten_tables(session, catalog_loses_changes)
+    check_column_values(session, catalog_loses_changes)
     check_enum_labels(session)
     for name in SEQUENCES:
         ((value,),) = run_until_success(session, f"SELECT nextval('{name}')")

@@ -60,6 +60,21 @@ bool is_repeatable_failure(const SqlError& error) {
          error.sqlstate == SqlState::kTransactionResolutionUnknown;
 }
 
+Task<DescriptorPtr> lock_table_for_repair(SessionContext& session,
+                                          const RelationDescriptor& table) {
+  // The privileges of a role are looked up by the database's name.
+  CatalogKey database_key{.database_oid = 0, .oid = table.database_oid};
+  const DescriptorPtr database = co_await session.catalog.find_entry(
+      std::move(database_key), SessionCatalog::Source::kCatalog);
+  if (!database) co_return nullptr;
+  session.catalog.select_database(database->oid, database->name);
+  session.settings.change_setting("lock_timeout", "100ms", /*is_local=*/true);
+  DescriptorPtr locked = co_await session.catalog.lock_entry(get_oid_key(table));
+  session.settings.change_setting("lock_timeout", "0", /*is_local=*/true);
+  session.transaction.update_timestamps();
+  co_return locked;
+}
+
 Task<bool> try_list_all_entries(LoopContext& loop, std::vector<DescriptorPtr>& entries) {
   co_return !co_await try_in_new_session(loop, /*database_oid=*/0, [&](SessionContext& session) {
     return list_catalog_entries(session, entries);

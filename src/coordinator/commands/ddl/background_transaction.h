@@ -19,6 +19,10 @@ Task<> run_in_background(LoopContext& loop, uint32_t database_oid, std::string_v
 // Whether a transaction that has failed with `error` can succeed without a change of any data.
 bool is_repeatable_failure(const SqlError& error);
 
+// Locks `table` for a session of try_in_new_session that will act as its owner, and returns its
+// current definition or null. Throws 55P03 soon, so that open DDL does not delay other tables.
+Task<DescriptorPtr> lock_table_for_repair(SessionContext& session, const RelationDescriptor& table);
+
 // Appends the entries of all databases to `entries`. Returns false if that has failed.
 Task<bool> try_list_all_entries(LoopContext& loop, std::vector<DescriptorPtr>& entries);
 

@@ -39,10 +39,12 @@ Task<> read_enum_keys(SessionContext& session, std::vector<Row>& keys) {
       plan_label_statement("SELECT DISTINCT database_oid, oid FROM labels"), {});
 }
 
-Task<> restore_labels(SessionContext& session, Row key) {
+Task<> restore_labels(SessionContext& session, Row key, bool are_tables_repaired) {
   const DescriptorPtr entry = co_await session.catalog.lock_entry(
       session.catalog.make_oid_key(static_cast<uint32_t>(key[1].get_integer())));
   if (!entry || !is_enum_type(entry->get_defined_type())) {
+    // save_unconverted_rows can need them.
+    if (!are_tables_repaired) co_return;
     // If the abandonment has lost the allocation of the OID, another enum can get it.
     co_await session.transaction.run_plan(
         plan_label_statement("DELETE FROM labels WHERE database_oid = $1 AND oid = $2"), key);
@@ -99,7 +101,7 @@ Task<> add_recorded_labels(SessionContext& session, const RelationDescriptor& en
   }
 }
 
-Task<bool> try_restore_enum_labels(LoopContext& loop) {
+Task<bool> try_restore_enum_labels(LoopContext& loop, bool are_tables_repaired) {
   std::vector<Row> keys;
   bool is_finished = !co_await try_in_new_session(
       loop, /*database_oid=*/0,
@@ -107,7 +109,7 @@ Task<bool> try_restore_enum_labels(LoopContext& loop) {
   for (const Row& key : keys) {
     const std::unique_ptr<SqlError> error = co_await try_in_new_session(
         loop, static_cast<uint32_t>(key[0].get_integer()),
-        [&](SessionContext& session) { return restore_labels(session, key); });
+        [&](SessionContext& session) { return restore_labels(session, key, are_tables_repaired); });
     if (!error) continue;
     spdlog::warn("could not restore the labels of the enum with OID {}: {}", key[1].get_integer(),
                  error->message);

@@ -20,6 +20,7 @@ Task<> add_recorded_labels(SessionContext& session, const RelationDescriptor& en
 
 // Stores the results of that for all enums, whose tables must agree with their shards. Returns
 // false if it must be called again.
-Task<bool> try_restore_enum_labels(LoopContext& loop);
+// With `are_tables_repaired`, it also deletes the labels of enums that do not exist.
+Task<bool> try_restore_enum_labels(LoopContext& loop, bool are_tables_repaired);
 
 }  // namespace tessera

@@ -2,10 +2,13 @@
 
 #include <algorithm>
 #include <array>
+#include <iterator>
 #include <memory>
 #include <set>
+#include <span>
 
 #include "coordinator/schema/catalog/catalog_plans.h"
+#include "transaction/id_block.pb.h"
 #include "transaction/index_versions.h"
 #include "types/row_codec.h"
 
@@ -94,6 +97,21 @@ Task<> read_records(SessionTransaction& transaction, ShardId shard_id, uint32_t 
   }
 }
 
+// Whether one of `shard_ids` responds that it has never continued without abandoned replicas.
+Task<bool> has_intact_shard(LoopContext& loop, std::span<const ShardId> shard_ids) {
+  constexpr Duration kRequestTimeout = 1s;
+  proto::IdAssignmentRequest request;
+  // Every loss includes the first block.
+  request.set_unique_id(uint64_t{1} << kIdBlockBitCount);
+  for (const ShardId shard_id : shard_ids) {
+    request.set_shard_id(shard_id);
+    const auto result = co_await loop.cluster_view.get_primary_peer(shard_id)
+                            .call_method<proto::IdAssignmentResponse>(request, kRequestTimeout);
+    if (result.status == RpcStatus::kOk && !result.response.is_lost()) co_return true;
+  }
+  co_return false;
+}
+
 std::vector<RewriteRecord> list_values(std::map<int64_t, RewriteRecord> records) {
   std::vector<RewriteRecord> values;
   values.reserve(records.size());
@@ -152,9 +170,18 @@ Task<std::set<RelationId>> list_lost_source_ids(LoopContext& loop,
                                                 SessionTransaction& transaction) {
   const uint64_t abandonment_version = loop.cluster_view.get_map().abandonment_version;
   std::map<int64_t, RewriteRecord> records;
-  for (const ShardId shard_id : list_first_shards(loop)) {
-    if (shard_id != 0 && has_live_majority(loop.cluster_view.get_map(), shard_id))
-      co_await read_records(transaction, shard_id, /*table_oid=*/0, records);
+  std::vector<ShardId> shard_ids;
+  std::ranges::copy(list_first_shards(loop), std::back_inserter(shard_ids));
+  // A shard that has lost no commit has the record of every rewrite that changes shards.
+  const auto unavailable_ids = std::ranges::partition(shard_ids, [&](ShardId shard_id) {
+    return has_live_majority(loop.cluster_view.get_map(), shard_id);
+  });
+  if (!unavailable_ids.empty()) {
+    const std::span<const ShardId> available_ids(shard_ids.begin(), unavailable_ids.begin());
+    if (co_await has_intact_shard(loop, available_ids)) shard_ids.resize(available_ids.size());
+  }
+  for (const ShardId shard_id : shard_ids) {
+    if (shard_id != 0) co_await read_records(transaction, shard_id, /*table_oid=*/0, records);
   }
   // This read is last, so it has each record that a concurrent rewrite has written.
   const auto plan = plan_on_shard("SELECT target_id FROM rewrites", /*shard_id=*/0);

@@ -34,8 +34,8 @@ Task<std::vector<RewriteRecord>> list_table_rewrites(SessionContext& session,
                                                      const RelationDescriptor& table);
 // Returns the rewrites of all tables that the catalog's shard has recorded.
 Task<std::vector<RewriteRecord>> list_catalog_rewrites(SessionContext& session);
-// Returns the sources of the rewrites that the catalog's shard has lost and another available shard
-// has. Also stores them in `loop.recovery_state`.
+// Returns the sources of the rewrites that the catalog's shard has lost, and stores them in
+// `loop.recovery_state`. Throws 40001 if only unavailable shards can have their records.
 Task<std::set<RelationId>> list_lost_source_ids(LoopContext& loop, SessionTransaction& transaction);
 
 // Does nothing if the catalog's shard has `record`.

@@ -11,8 +11,12 @@
 #include "catalog/table_indexes.h"
 #include "coordinator/commands/ddl/dependencies.h"
 #include "coordinator/commands/ddl/relation_versions.h"
+#include "coordinator/commands/ddl/sequence_ddl.h"
 #include "coordinator/commands/ddl/table_loader.h"
 #include "coordinator/commands/ddl/unconverted_rows.h"
+#include "coordinator/routines/sequences/sequence_functions.h"
+#include "sql/parser/parser.h"
+#include "sql/plan/plan_traversal.h"
 #include "transaction/index_versions.h"
 #include "transaction/request_shards.h"
 
@@ -51,6 +55,17 @@ Task<bool> fits_catalog(SessionContext& session, const RelationDescriptor& table
   co_return std::ranges::none_of(
       co_await find_dependents(session, table),
       [&](const DescriptorPtr& user) { return uses_entry_type(*user, table); });
+}
+
+bool has_volatile_expression(const PlanNode& node) {
+  bool is_volatile = false;
+  PlanOperation operation = node.operation;
+  for_each_expression(operation, [&](const ExpressionPtr& expression) {
+    is_volatile |= expression->volatility == Volatility::kVolatile;
+  });
+  return is_volatile || std::ranges::any_of(node.inputs, [](const PlanNodePtr& input) {
+           return has_volatile_expression(*input);
+         });
 }
 
 class EmptyStream final : public ShardStream {
@@ -136,9 +151,10 @@ Task<> RewriteReplay::adopt_later_definition() {
   while (const RewriteRecord* record = find_record(&RewriteRecord::source, table_.id)) {
     if (!co_await fits_catalog(session_, stored, record->target)) break;
     table_ = record->target;
-    // The catalog can have lost the roles that the later privileges name.
+    // The catalog can have lost the later roles, and these can have changed since the abandonment.
     table_.owner_oid = stored.owner_oid;
     table_.acl = stored.acl;
+    table_.comments = stored.comments;
   }
 }
 
@@ -163,9 +179,93 @@ Task<> RewriteReplay::find_steps() {
     missing_ids = co_await list_shards_without_relation(loop, record->source.id, shard_ids);
     step.source_shard_ids = subtract_shards(shard_ids, missing_ids);
     step.missing_source_shard_ids = missing_ids;
+    for (const ShardId& shard_id : step.source_shard_ids) {
+      if (!co_await has_relation_version(loop, {record->source.id, kRetiredRelationVersion},
+                                         {&shard_id, 1}))
+        step.stale_source_shard_ids.push_back(shard_id);
+    }
     steps_.insert(steps_.begin(), std::move(step));
   }
   has_complete_source_ = missing_ids.empty();
+}
+
+Task<> RewriteReplay::skip_used_values(uint32_t column_index) {
+  const ColumnDescriptor& column = table_.columns[column_index];
+  if (column.is_dropped || !is_integer_type(column.type.id)) co_return;
+  for (const DescriptorPtr& sequence :
+       co_await lock_owned_sequences(session_, table_, column_index)) {
+    const SequenceDefinition& definition = get_sequence(*sequence);
+    const bool is_ascending = definition.increment > 0;
+    const auto table = std::make_shared<RelationDescriptor>(table_);
+    table->indexes.clear();
+    std::vector<DescriptorPtr> tables{table};
+    std::string text = fmt::format("SELECT {0}({1}) FROM {2} WHERE {1} BETWEEN {3} AND {4}",
+                                   is_ascending ? "max" : "min", format_name(column.name),
+                                   format_qualified_name(table_.get_qualified_name()),
+                                   definition.min_value, definition.max_value);
+    const auto plan = co_await plan_definition_query(session_, std::move(text), std::move(tables));
+    const Value limit = (co_await session_.transaction.run_plan(plan)).value()[0];
+    if (limit.is_null()) continue;
+    const SequenceArgument argument{.oid = sequence->oid};
+    const int64_t last_value =
+        (co_await read_sequence_position(session_, argument, /*follows_name=*/false)).last_value;
+    if (is_ascending ? limit.get_integer() >= last_value : limit.get_integer() <= last_value)
+      co_await set_sequence_value(session_, argument, limit.get_integer(), /*is_called=*/true);
+  }
+}
+
+Task<> RewriteReplay::prepare_conversions(const RewriteRecord& record) {
+  for (size_t index = record.source.columns.size(); index < record.target.columns.size(); ++index) {
+    unstable_columns_.insert(index);
+    co_await skip_used_values(index);
+  }
+  for (const auto& [index, text] : record.new_values) {
+    const std::vector<ast::Statement> statements = parse_statements("SELECT " + text);
+    co_await session_.catalog.lock_definition_types(statements.front().referenced_tables);
+    std::vector<DescriptorPtr> tables{std::make_shared<RelationDescriptor>(record.source)};
+    const auto plan = co_await plan_definition_query(
+        session_,
+        fmt::format("SELECT {} FROM {}", text,
+                    format_qualified_name(record.source.get_qualified_name())),
+        std::move(tables));
+    if (has_volatile_expression(*plan->root)) unstable_columns_.insert(index);
+  }
+}
+
+std::vector<ShardId> RewriteReplay::list_uncertain_shards(const Step& step) const {
+  const RelationDescriptor& target = step.record->target;
+  if (!step.record->changes_shards() || !target.is_hash_distributed()) return {};
+  const bool is_unstable = unstable_columns_.contains(target.placement.distribution_column);
+  // A lost update of the primary key is a lost deletion and insertion.
+  if (!is_unstable && !target.primary_key.empty() && !has_global_primary_key(target)) return {};
+  std::vector<ShardId> shard_ids =
+      is_unstable ? step.source_shard_ids : step.stale_source_shard_ids;
+  if (&step != &steps_.front())
+    std::ranges::copy(step.missing_source_shard_ids, std::back_inserter(shard_ids));
+  return shard_ids;
+}
+
+bool RewriteReplay::keeps_primary_key(const RewriteRecord& record) const {
+  return !record.target.primary_key.empty() &&
+         std::ranges::none_of(record.target.primary_key, [&](uint32_t index) {
+           return unstable_columns_.contains(index) || record.new_values.contains(index);
+         });
+}
+
+Task<> RewriteReplay::set_rows_aside() {
+  co_await lock_on_shards(session_, table_);
+  co_await save_unconverted_rows(
+      session_, table_, table_,
+      list_relation_shards(table_, session_.loop.cluster_view.get_shard_count()));
+  const auto table = std::make_shared<RelationDescriptor>(table_);
+  table->indexes.clear();
+  table->triggers.clear();
+  table->foreign_keys.clear();
+  table->referencing_keys.clear();
+  std::vector<DescriptorPtr> tables{table};
+  co_await session_.transaction.run_plan(co_await plan_definition_query(
+      session_, "DELETE FROM " + format_qualified_name(table_.get_qualified_name()),
+      std::move(tables)));
 }
 
 Task<> RewriteReplay::run_step(const Step& step, const Violations& violations) {
@@ -192,13 +292,31 @@ Task<> RewriteReplay::run_step(const Step& step, const Violations& violations) {
   std::vector<ShardId> shard_ids = step.source_shard_ids;
   if (&step != &steps_.front())
     std::ranges::copy(step.missing_source_shard_ids, std::back_inserter(shard_ids));
-  InsertFilter filter(session_.transaction.get_distributed_transaction(), target.id,
-                      step.target_shard_ids);
+
+  // The shard to which a row belongs normally shows whether the target has it. Otherwise its
+  // primary key does. Without either, the target starts again, or the rows are saved as well.
+  co_await prepare_conversions(record);
+  const std::vector<ShardId> uncertain_ids = list_uncertain_shards(step);
+  const bool is_uncertain = !uncertain_ids.empty() && &step == &steps_.back();
+  const bool compares_keys = is_uncertain && keeps_primary_key(record);
+  const bool starts_again = is_uncertain && !compares_keys &&
+                            unstable_columns_.contains(target.placement.distribution_column);
+  if (starts_again) {
+    co_await set_rows_aside();
+  } else if (!compares_keys) {
+    co_await save_unconverted_rows(session_, table_, record.source, uncertain_ids);
+  }
+  ShardDispatcher& transaction = session_.transaction.get_distributed_transaction();
+  InsertFilter filter(transaction, target.id, step.target_shard_ids);
   for (const ShardId shard_id : shard_ids) {
-    const auto plan = co_await plan_row_copy(
-        session_, select_relation_shard(record.source, shard_id), target, record.new_values);
+    const bool skips_existing_keys =
+        compares_keys && std::ranges::count(uncertain_ids, shard_id) > 0;
+    const auto plan =
+        co_await plan_row_copy(session_, select_relation_shard(record.source, shard_id), target,
+                               record.new_values, skips_existing_keys);
     session_.transaction.begin_statement();
-    co_await count_affected_rows(session_.transaction.start_execution(plan, {}, filter));
+    co_await count_affected_rows(session_.transaction.start_execution(
+        plan, {}, starts_again || skips_existing_keys ? transaction : filter));
   }
   for (const auto& [id, version] : list_index_storage(target))
     co_await change_table_storage(session_, target, {id, version, 0});

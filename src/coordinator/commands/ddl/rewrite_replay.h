@@ -58,6 +58,8 @@ class RewriteReplay {
     // The shards from which their rows come, by whether the source exists there.
     std::vector<ShardId> source_shard_ids;
     std::vector<ShardId> missing_source_shard_ids;
+    // Those of the former that have lost the commit, and so can have lost updates before it.
+    std::vector<ShardId> stale_source_shard_ids{};
   };
   struct LaterRelation {
     const RelationDescriptor* relation = nullptr;
@@ -68,6 +70,19 @@ class RewriteReplay {
   // Returns null if no record has the relation `id` on that side.
   [[nodiscard]] const RewriteRecord* find_record(RelationDescriptor RewriteRecord::* side,
                                                  RelationId id) const;
+  // Moves the sequences of an added column past the values that get_table has, because those can
+  // have been drawn in lost commits.
+  Task<> skip_used_values(uint32_t column_index);
+  // Locks the types and functions that `record` names, and adds the columns to which its replay can
+  // give other values than the rewrite did to `unstable_columns_`.
+  Task<> prepare_conversions(const RewriteRecord& record);
+  // Returns the source shards of `step` whose rows the rewrite can have sent to other shards than
+  // its replay does.
+  [[nodiscard]] std::vector<ShardId> list_uncertain_shards(const Step& step) const;
+  // Whether the primary key of a row is the same in the source and in the target of `record`.
+  [[nodiscard]] bool keeps_primary_key(const RewriteRecord& record) const;
+  // Calls save_unconverted_rows for the rows that get_table has, and deletes them.
+  Task<> set_rows_aside();
   Task<> run_step(const Step& step, const Violations& violations);
 
   SessionContext& session_;
@@ -76,6 +91,7 @@ class RewriteReplay {
   // Both are oldest first.
   std::vector<Step> steps_;
   std::vector<LaterRelation> later_relations_;
+  std::set<uint32_t> unstable_columns_;
   bool has_complete_source_ = false;
 };
 

@@ -5,15 +5,15 @@
 #include <algorithm>
 #include <array>
 #include <functional>
-#include <map>
 #include <memory>
 #include <optional>
 #include <set>
-#include <span>
 #include <vector>
 
+#include "catalog/table_indexes.h"
 #include "coordinator/commands/ddl/background_transaction.h"
 #include "coordinator/commands/ddl/enum_label_log.h"
+#include "coordinator/commands/ddl/exceeded_columns.h"
 #include "coordinator/commands/ddl/relation_versions.h"
 #include "coordinator/commands/ddl/rewrite_replay.h"
 #include "coordinator/commands/ddl/table_storage.h"
@@ -27,7 +27,6 @@ namespace tessera {
 namespace {
 
 constexpr Duration kRepairRetryInterval = 500ms;
-constexpr size_t kMaxSerializationFailureCount = 20;
 
 Task<bool> matches_shards(LoopContext& loop, const RelationDescriptor& table) {
   for (const StoredRelation& relation : list_stored_relations(loop, table)) {
@@ -54,6 +53,8 @@ enum class IndexRepair : uint8_t {
   // Builds all indexes again, and removes the values of columns that the catalog has lost, which a
   // later ADD COLUMN would reveal.
   kRewrite,
+  // Removes those values too, but leaves the secondary indexes to upgrade_indexes.
+  kRewriteRows,
   // Only marks the indexes as outdated.
   kMarkIndexes,
 };
@@ -65,12 +66,29 @@ struct RepairMethod {
 
 // In the order in which they are tried. None discards a row, so the table is refused until one
 // succeeds.
-constexpr std::array<RepairMethod, 4> kRepairMethods{{
+constexpr std::array<RepairMethod, 6> kRepairMethods{{
     {RowRepair::kReplay, IndexRepair::kRewrite},
+    {RowRepair::kReplay, IndexRepair::kRewriteRows},
     {RowRepair::kReplay, IndexRepair::kMarkIndexes},
     {RowRepair::kSave, IndexRepair::kRewrite},
+    {RowRepair::kSave, IndexRepair::kRewriteRows},
     {RowRepair::kSave, IndexRepair::kMarkIndexes},
 }};
+
+// The caller must mark the indexes of the result as outdated.
+Task<DescriptorPtr> rewrite_without_index_entries(SessionContext& session, DescriptorPtr table,
+                                                  RelationDescriptor changed) {
+  const std::vector<IndexDescriptor> indexes = changed.indexes;
+  for (IndexDescriptor& index : changed.indexes) index.state = IndexState::kDeleteOnly;
+  table = co_await rewrite_table(session, table, std::move(changed), "repairing");
+  changed = *table;
+  for (size_t position = 0; position < indexes.size(); ++position) {
+    changed.indexes[position].state = indexes[position].state;
+    const auto [id, version] = get_index_storage(changed.indexes[position]);
+    co_await change_table_storage(session, *table, {id, 0, version});
+  }
+  co_return co_await store_table_version(session, table, std::move(changed));
+}
 
 Task<> repair_locked_table(SessionContext& session, DescriptorPtr table, RepairMethod method,
                            const Violations& violations) {
@@ -97,9 +115,14 @@ Task<> repair_locked_table(SessionContext& session, DescriptorPtr table, RepairM
   for (const RewriteRecord& record : records) co_await add_rewrite_to_catalog(session, record);
   RelationDescriptor changed = *table;
   violations.relax_constraints(changed);
+  co_await widen_exceeded_columns(session, table, changed);
   if (method.indexes == IndexRepair::kRewrite) {
     co_await rewrite_table(session, table, std::move(changed), "repairing");
     co_return;
+  }
+  if (method.indexes == IndexRepair::kRewriteRows) {
+    table = co_await rewrite_without_index_entries(session, table, std::move(changed));
+    changed = *table;
   }
   for (IndexDescriptor& index : changed.indexes) index.has_outdated_entries = true;
   // The global entries of the primary key can be missing.
@@ -107,15 +130,14 @@ Task<> repair_locked_table(SessionContext& session, DescriptorPtr table, RepairM
   co_await store_table_version(session, table, std::move(changed));
 }
 
-Task<> repair_table(SessionContext& session, CatalogKey key, RepairMethod method,
+Task<> repair_table(SessionContext& session, DescriptorPtr listed, RepairMethod method,
                     const Violations& violations) {
   session.access_share_locks.allow_replaced_tables();
-  const DescriptorPtr table = co_await session.catalog.lock_entry(std::move(key));
+  const DescriptorPtr table = co_await lock_table_for_repair(session, *listed);
   if (!table) co_return;
   if (!co_await needs_repair(session, *table)) co_return;
   spdlog::warn(R"(repairing table "{}", of which an abandonment has lost a schema change)",
                table->name);
-  session.transaction.update_timestamps();
   co_await run_as_owner(session, table->oid,
                         repair_locked_table(session, table, method, violations));
 }
@@ -124,9 +146,8 @@ Task<> check_table(SessionContext& session, DescriptorPtr table, bool& is_consis
   is_consistent = !co_await needs_repair(session, *table);
 }
 
-// Returns false if it must be called again, as while a shard is unavailable. `failure_count` counts
-// the attempts that have given 40001 although all shards had just answered.
-Task<bool> try_repair_table(LoopContext& loop, DescriptorPtr table, size_t& failure_count) {
+// Returns false if it must be called again, as while a shard is unavailable.
+Task<bool> try_repair_table(LoopContext& loop, DescriptorPtr table) {
   const auto run_transaction = [&](std::function<Task<>(SessionContext&)> work) {
     return try_in_new_session(loop, table->database_oid, std::move(work));
   };
@@ -136,25 +157,24 @@ Task<bool> try_repair_table(LoopContext& loop, DescriptorPtr table, size_t& fail
     co_return false;
   }
   if (is_consistent) co_return true;
-  // A value with a label or field that its definition lacks gives 40001 in every attempt.
-  const size_t first_index =
-      std::min(failure_count / kMaxSerializationFailureCount, kRepairMethods.size() - 1);
-  for (const RepairMethod method : std::span(kRepairMethods).subspan(first_index)) {
+  for (const RepairMethod method : kRepairMethods) {
     Violations violations;
     std::unique_ptr<SqlError> error;
     do {
       error = co_await run_transaction([&](SessionContext& session) {
-        return repair_table(session, get_oid_key(*table), method, violations);
+        return repair_table(session, table, method, violations);
       });
     } while (error && violations.add_violation(*error));
     if (!error) {
-      if (method.indexes == IndexRepair::kMarkIndexes)
+      if (method.indexes != IndexRepair::kRewrite)
         loop.event_loop.spawn_task(upgrade_indexes(loop, table->database_oid));
       co_return true;
     }
+    // Normally, another coordinator is repairing it.
+    if (error->sqlstate == SqlState::kLockNotAvailable) break;
     spdlog::warn(R"(could not repair table "{}": {})", table->name, error->message);
-    if (error->sqlstate == SqlState::kSerializationFailure) ++failure_count;
-    if (is_repeatable_failure(*error)) break;
+    // An abandonment can have lost the type's version for good.
+    if (is_repeatable_failure(*error) && error->cause != ErrorCause::kOtherTypeVersion) break;
   }
   co_return false;
 }
@@ -162,7 +182,6 @@ Task<bool> try_repair_table(LoopContext& loop, DescriptorPtr table, size_t& fail
 // Ends early if another abandonment starts another repair.
 Task<> repair_tables(LoopContext& loop, uint64_t abandonment_version) {
   std::set<uint32_t> finished_oids;
-  std::map<uint32_t, size_t> failure_counts;
   for (bool is_finished = false; !is_finished;) {
     co_await loop.event_loop.sleep_for(kRepairRetryInterval);
     if (loop.cluster_view.get_map().abandonment_version != abandonment_version) co_return;
@@ -175,13 +194,14 @@ Task<> repair_tables(LoopContext& loop, uint64_t abandonment_version) {
           finished_oids.contains(entry->oid)) {
         continue;
       }
-      if (co_await try_repair_table(loop, entry, failure_counts[entry->oid])) {
+      if (co_await try_repair_table(loop, entry)) {
         finished_oids.insert(entry->oid);
       } else {
         is_finished = false;
       }
     }
-    if (!co_await try_restore_enum_labels(loop)) is_finished = false;
+    if (!co_await try_restore_enum_labels(loop, /*are_tables_repaired=*/is_finished))
+      is_finished = false;
   }
 }
 

@@ -74,7 +74,8 @@ LockMode choose_lock_mode(const RelationDescriptor& table, const RelationDescrip
 Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session,
                                                          RelationDescriptor source,
                                                          RelationDescriptor target,
-                                                         const ColumnValues& new_values) {
+                                                         const ColumnValues& new_values,
+                                                         bool skips_existing_keys) {
   // Both keep their name, which errors show.
   source.schema = "source";
   target.schema = "target";
@@ -108,8 +109,25 @@ Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session
       fmt::format("INSERT INTO target.{} {} SELECT {} FROM source.{}", format_name(target.name),
                   names.empty() ? "" : "(" + absl::StrJoin(names, ", ") + ")",
                   absl::StrJoin(values, ", "), format_name(source.name));
-  std::vector<DescriptorPtr> tables{std::make_shared<RelationDescriptor>(std::move(source)),
-                                    std::make_shared<RelationDescriptor>(std::move(target))};
+  std::vector<DescriptorPtr> tables;
+  if (skips_existing_keys) {
+    // It has no key, because the global entries of `target` can be incomplete.
+    const auto existing = std::make_shared<RelationDescriptor>(target);
+    existing->schema = "existing";
+    existing->name = source.name == "old" ? "older" : "old";
+    existing->primary_key.clear();
+    std::vector<std::string> conditions;
+    for (const uint32_t index : target.primary_key) {
+      conditions.push_back(fmt::format(
+          "{}.{} = {}.{}", format_name(existing->name), format_name(target.columns[index].name),
+          format_name(source.name), format_name(source.columns[index].name)));
+    }
+    text += fmt::format(" WHERE NOT EXISTS (SELECT FROM existing.{} WHERE {})",
+                        format_name(existing->name), absl::StrJoin(conditions, " AND "));
+    tables.push_back(existing);
+  }
+  tables.push_back(std::make_shared<RelationDescriptor>(std::move(source)));
+  tables.push_back(std::make_shared<RelationDescriptor>(std::move(target)));
   return plan_definition_query(session, std::move(text), std::move(tables));
 }
 

@@ -61,10 +61,13 @@ Task<> invalidate_table_plans(SessionContext& session, DescriptorPtr table);
 // By column index, SQL expressions over the old row.
 using ColumnValues = std::map<uint32_t, std::string>;
 // Plans the insertion of all rows of `source` into `target`, without triggers and foreign keys.
+// With `skips_existing_keys`, it omits the rows whose primary key `target` has; both must have
+// those columns.
 Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session,
                                                          RelationDescriptor source,
                                                          RelationDescriptor target,
-                                                         const ColumnValues& new_values);
+                                                         const ColumnValues& new_values,
+                                                         bool skips_existing_keys = false);
 // Replaces `table` by a new relation with the definition `changed` and the same rows, and returns
 // it. Columns that `table` lacks get their defaults. `action` is for errors.
 Task<DescriptorPtr> rewrite_table(SessionContext& session, DescriptorPtr table,

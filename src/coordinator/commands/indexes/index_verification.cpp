@@ -55,10 +55,9 @@ Task<> verify_locked_table(SessionContext& session, DescriptorPtr table) {
   co_await invalidate_table_plans(session, verified);
 }
 
-Task<> verify_table(SessionContext& session, CatalogKey key) {
-  const DescriptorPtr table = co_await session.catalog.lock_entry(std::move(key));
+Task<> verify_table(SessionContext& session, DescriptorPtr listed) {
+  const DescriptorPtr table = co_await lock_table_for_repair(session, *listed);
   if (!table) co_return;
-  session.transaction.update_timestamps();
   co_await run_as_owner(session, table->oid, verify_locked_table(session, table));
 }
 
@@ -77,7 +76,7 @@ Task<> verify_tables(LoopContext& loop) {
       if (retry_times.contains(entry->oid) && start_time < retry_times[entry->oid]) continue;
       const std::unique_ptr<SqlError> error = co_await try_in_new_session(
           loop, entry->database_oid,
-          [&](SessionContext& session) { return verify_table(session, get_oid_key(*entry)); });
+          [&](SessionContext& session) { return verify_table(session, entry); });
       if (!error || is_repeatable_failure(*error)) continue;
       spdlog::warn(R"(could not repair the global indexes of table "{}": {}. {})", entry->name,
                    error->message, error->detail);

@@ -6,7 +6,7 @@ namespace tessera {
 
 // Starts a task, unless it runs, that compares each result of list_unverified_indexes with its
 // table, and rebuilds it if they differ. An index with duplicate keys is tried again until one of
-// their rows has been deleted or changed.
+// their rows has been deleted.
 void start_index_verification(LoopContext& loop);
 
 }  // namespace tessera
