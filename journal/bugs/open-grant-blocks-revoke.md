@@ -11,7 +11,7 @@ that a coordinator polls in case it misses an invalidation.
 while it has such an announcement. Only if a loop does not acknowledge it does the commit lock the role list and replace the revision.
 
 A stress test of the first version dropped tables: one changed its owner between the `REASSIGN OWNED` and the `DROP OWNED` of another transaction.
-Those two commands therefore also exclude new ownerships of their roles.
+Those two commands therefore also exclude new ownerships and privileges of their roles.
 
 | Rejected option | Reason |
 |---|---|
@@ -19,7 +19,7 @@ Those two commands therefore also exclude new ownerships of their roles.
 | A separate row for the revision | A new stored format, and a second read in each poll |
 
 **Cost:** With an unreachable coordinator, the commit announces twice. Two transactions that grant on the same objects in opposite orders can
-now deadlock, as in PostgreSQL. A `GRANT` to a role can also overtake its `DROP OWNED`, so that the `DROP ROLE` which follows gets 2BP01 or 40P01.
+now deadlock, as in PostgreSQL.
 
 **Still open:** Changes of roles and memberships wait for each other, because all roles are one catalog entry.
 

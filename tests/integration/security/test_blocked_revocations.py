@@ -22,6 +22,22 @@ def test_open_transaction_blocks_revoke(start_cluster):
         client.execute("COMMIT")
 
 
+def test_unprivileged_grant_blocks_drop_role(start_cluster):
+    """SEC-4: a role that administers nothing cannot keep a grantee from being dropped."""
+    cluster = start_cluster()
+    cluster.create_role("client")
+    superuser, client = cluster.open_connection(), cluster.open_role_connection("client")
+    superuser.execute("CREATE ROLE analyst; CREATE ROLE clerk; SET lock_timeout = '30s'")
+    for grant, removal in (
+            ("GRANT CONNECT ON DATABASE tessera TO analyst", "DROP ROLE analyst"),
+            ("CREATE TEMPORARY TABLE own (id int); GRANT SELECT ON own TO clerk",
+             "DROP OWNED BY clerk")):
+        client.execute(f"BEGIN; {grant}")
+        check_equal(run_statement(superuser, removal), "ok")
+        with pytest.raises(psycopg.OperationalError, match="aborted"):
+            client.execute("COMMIT")
+
+
 def test_revoke_waits_for_owner(start_cluster):
     """A REVOKE does not terminate the open transaction of a role that owns a table."""
     cluster = start_cluster()

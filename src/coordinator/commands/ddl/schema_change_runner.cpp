@@ -117,7 +117,8 @@ class ChangeRunner {
     return run_command("DROP ROLE", drop_roles(session_, statement), /*can_revoke=*/true);
   }
   Task<std::string> operator()(const ast::ReassignOwnedStatement& statement) {
-    return run_command("REASSIGN OWNED", reassign_owned_objects(session_, statement));
+    return run_command("REASSIGN OWNED", reassign_owned_objects(session_, statement),
+                       /*can_revoke=*/true);
   }
   Task<std::string> operator()(const ast::DropOwnedStatement& statement) {
     return run_command("DROP OWNED", drop_owned_objects(session_, statement), /*can_revoke=*/true);

@@ -278,7 +278,7 @@ Task<uint32_t> resolve_new_owner(SessionContext& session, std::string role) {
     co_return current_oid;
   }
   const auto roles = co_await session.access.load_newest_roles();
-  const uint32_t oid = co_await session.access.retain_role(*roles, role, /*is_new_owner=*/true);
+  const uint32_t oid = co_await session.access.retain_role(*roles, role);
   if (roles->get_role(current_oid).is_superuser() || roles->is_member(current_oid, oid))
     co_return oid;
   throw SqlError(SqlState::kInsufficientPrivilege, R"(must be member of role "{}")",

@@ -221,8 +221,7 @@ Task<> change_privileges(SessionContext& session, const ast::GrantStatement& sta
     } else if (statement.is_revoke) {
       grantee_oids.push_back(session.access.resolve_role(*roles, name));
     } else {
-      grantee_oids.push_back(
-          co_await session.access.retain_role(*roles, name, /*is_new_owner=*/false));
+      grantee_oids.push_back(co_await session.access.retain_role(*roles, name));
     }
   }
   const std::vector<ast::ObjectName> objects = co_await list_granted_objects(session, statement);

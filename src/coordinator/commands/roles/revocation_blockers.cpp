@@ -9,6 +9,7 @@
 #include "coordinator/schema/access_control/role_directory.h"
 #include "coordinator/state/session_context.h"
 #include "runtime/wait_queue.h"
+#include "transaction/lock_revocation.h"
 #include "transaction/monitoring.pb.h"
 
 namespace tessera {
@@ -17,8 +18,16 @@ namespace {
 // A transaction is aborted once two consecutive checks have found it.
 constexpr Duration kCheckInterval = 1s;
 
-// Returns the transactions for whose catalog rows those of `session` wait, also indirectly.
-Task<std::set<TransactionId>> fetch_catalog_blockers(SessionContext& session) {
+// Includes the locks of SessionAccess on single roles.
+bool is_catalog_lock(RelationId id, const RoleDirectory& roles) {
+  const auto oid = static_cast<uint32_t>(id);
+  return std::ranges::count(kCatalogRelationIds, id) > 0 ||
+         (id == make_revocation_relation_id(oid) && roles.find_role(oid) != nullptr);
+}
+
+// Returns the transactions for whose catalog locks those of `session` wait, also indirectly.
+Task<std::set<TransactionId>> fetch_catalog_blockers(SessionContext& session,
+                                                     const RoleDirectory& roles) {
   const auto workers = co_await query_workers<proto::LockListResponse>(
       session.loop, proto::LockListRequest(), kCheckInterval);
   std::vector<TransactionId> waiter_ids =
@@ -26,8 +35,7 @@ Task<std::set<TransactionId>> fetch_catalog_blockers(SessionContext& session) {
   std::set<TransactionId> blocker_ids;
   for (size_t index = 0; index < waiter_ids.size(); ++index) {
     for (const auto& lock : workers.response.locks()) {
-      if (lock.transaction_id() != waiter_ids[index] ||
-          std::ranges::count(kCatalogRelationIds, lock.relation_id()) == 0)
+      if (lock.transaction_id() != waiter_ids[index] || !is_catalog_lock(lock.relation_id(), roles))
         continue;
       for (const TransactionId id : lock.blocking_transaction_ids()) {
         if (blocker_ids.insert(id).second) waiter_ids.push_back(id);
@@ -116,7 +124,7 @@ Task<> watch_blockers(SessionContext& session, const RoleDirectory& roles, const
   std::set<TransactionId> previous_ids;
   while (!has_ended && !co_await command_ended.wait_for_notification(
                            session.loop.event_loop, session.get_time() + kCheckInterval)) {
-    std::set<TransactionId> blocker_ids = co_await fetch_catalog_blockers(session);
+    std::set<TransactionId> blocker_ids = co_await fetch_catalog_blockers(session, roles);
     std::erase_if(previous_ids, [&](TransactionId id) { return !blocker_ids.contains(id); });
     try {
       if (!previous_ids.empty()) co_await abort_blockers(session, roles, rights, previous_ids);

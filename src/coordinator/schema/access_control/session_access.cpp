@@ -188,11 +188,10 @@ Task<> SessionAccess::retain_current_role() {
   std::ignore = resolve_role(*co_await load_newest_roles(), "");
 }
 
-Task<uint32_t> SessionAccess::retain_role(const RoleDirectory& roles, std::string name,
-                                          bool is_new_owner) {
+Task<uint32_t> SessionAccess::retain_role(const RoleDirectory& roles, std::string name) {
   const uint32_t role_oid = resolve_role(roles, name);
   if (role_oid == kBootstrapRoleOid) co_return role_oid;
-  co_await lock_role(role_oid, is_new_owner ? LockMode::kRowExclusive : LockMode::kRowShare);
+  co_await lock_role(role_oid, LockMode::kRowExclusive);
   if ((co_await load_newest_roles())->find_role(role_oid) == nullptr)
     throw make_undefined_role_error(roles.get_role(role_oid).name());
   co_return role_oid;

@@ -41,8 +41,8 @@ class SessionAccess {
   // owner. Throws 42704 if it has been dropped.
   Task<> retain_current_role();
   // The same for a grantee or a new owner. Returns the result of resolve_role.
-  Task<uint32_t> retain_role(const RoleDirectory& roles, std::string name, bool is_new_owner);
-  // Waits for the transactions that retain `role_oid` as a new owner, and makes later ones wait.
+  Task<uint32_t> retain_role(const RoleDirectory& roles, std::string name);
+  // Waits for the transactions that have called retain_role, and makes later ones wait.
   // Otherwise DROP OWNED could drop an object that the role has received since REASSIGN OWNED.
   Task<> lock_old_owner(uint32_t role_oid);
   // Waits for the transactions that retain `role_oid`, and makes later ones wait.
