@@ -7,9 +7,11 @@
 #include <set>
 #include <span>
 
+#include "coordinator/commands/ddl/relation_versions.h"
 #include "coordinator/schema/catalog/catalog_plans.h"
 #include "transaction/id_block.pb.h"
 #include "transaction/index_versions.h"
+#include "transaction/request_shards.h"
 #include "types/row_codec.h"
 
 namespace tessera {
@@ -45,6 +47,7 @@ std::shared_ptr<const StatementPlan> plan_on_shard(std::string_view text, ShardI
 }
 
 // A row of the two descriptors and then pairs: a column index or a setting's name, and its text.
+// A single last field stands for `has_retired_source`.
 std::string encode_record(const RewriteRecord& record) {
   Row fields{Value::from_string(encode_relation_descriptor(record.source)),
              Value::from_string(encode_relation_descriptor(record.target))};
@@ -52,6 +55,7 @@ std::string encode_record(const RewriteRecord& record) {
     fields.insert(fields.end(), {Value::from_integer(index), Value::from_string(text)});
   for (const auto& [name, text] : record.settings)
     fields.insert(fields.end(), {Value::from_string(name), Value::from_string(text)});
+  if (record.has_retired_source) fields.emplace_back();
   std::string bytes;
   encode_row(fields, bytes);
   return bytes;
@@ -63,6 +67,7 @@ RewriteRecord decode_record(std::string_view bytes) {
                        decode_relation_descriptor(fields[1].get_string()),
                        {},
                        {}};
+  record.has_retired_source = fields.size() % 2 == 1;
   for (size_t index = 2; index + 1 < fields.size(); index += 2) {
     const std::string_view text = fields[index + 1].get_string();
     if (fields[index].get_kind() == ValueKind::kInteger) {
@@ -95,6 +100,14 @@ Task<> read_records(SessionTransaction& transaction, ShardId shard_id, uint32_t 
     if (!records.contains(row[0].get_integer()))
       records.emplace(row[0].get_integer(), decode_record(row[1].get_string()));
   }
+}
+
+// The repair of that release could create the dropped source again, and kept the record.
+Task<bool> was_undone_by_release_0_5(LoopContext& loop, const RewriteRecord& record,
+                                     ShardId shard_id) {
+  if (record.has_retired_source || shard_id == 0) co_return false;
+  co_return co_await has_relation_version(loop, {record.source.id, kAnyRelationVersion},
+                                          {&shard_id, 1});
 }
 
 // Whether one of `shard_ids` responds that it has never continued without abandoned replicas.
@@ -155,8 +168,18 @@ Task<std::vector<RewriteRecord>> list_table_rewrites(SessionContext& session,
   std::set<ShardId> shard_ids = list_first_shards(session.loop);
   shard_ids.merge(list_record_shards(session.loop, table));
   std::map<int64_t, RewriteRecord> records;
-  for (const ShardId shard_id : shard_ids)
-    co_await read_records(session.transaction, shard_id, table.oid, records);
+  for (std::set<ShardId> read_ids; !shard_ids.empty();) {
+    const ShardId shard_id = shard_ids.extract(shard_ids.begin()).value();
+    if (!read_ids.insert(shard_id).second) continue;
+    std::map<int64_t, RewriteRecord> shard_records;
+    co_await read_records(session.transaction, shard_id, table.oid, shard_records);
+    for (auto& [target_id, record] : shard_records) {
+      if (co_await was_undone_by_release_0_5(session.loop, record, shard_id)) continue;
+      // The next rewrite can be recorded only there.
+      shard_ids.merge(list_record_shards(session.loop, record.target));
+      records.try_emplace(target_id, std::move(record));
+    }
+  }
   co_return list_values(std::move(records));
 }
 
@@ -188,7 +211,10 @@ Task<std::set<RelationId>> list_lost_source_ids(LoopContext& loop,
   for (const Row& row : co_await transaction.read_rows_separately(plan, {}))
     records.erase(row[0].get_integer());
   std::set<RelationId> source_ids;
-  for (const auto& [target_id, record] : records) source_ids.insert(record.source.id);
+  for (const auto& [target_id, record] : records) {
+    // Otherwise the source is in use again, or is missing on some shards.
+    if (record.has_retired_source) source_ids.insert(record.source.id);
+  }
   loop.recovery_state.lost_source_ids = source_ids;
   loop.recovery_state.listed_abandonment_version = abandonment_version;
   co_return source_ids;

@@ -22,6 +22,8 @@ struct RewriteRecord {
   ColumnValues new_values;
   // The session's settings on which the conversions can depend.
   std::map<std::string, std::string> settings{};
+  // False for a rewrite of release 0.5.
+  bool has_retired_source = true;
 };
 
 // Ends a rewrite in the session's transaction. Stores `record` with the session's settings, drops
