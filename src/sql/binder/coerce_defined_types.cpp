@@ -179,6 +179,45 @@ ExpressionPtr ExpressionBuilder::check_input(ExpressionPtr value) {
   return check_domain(check_fields(std::move(value)), domain);
 }
 
+ExpressionPtr ExpressionBuilder::check_parsed_result(ExpressionPtr call) {
+  const DataType type = call->type;
+  if (call->kind != ExpressionKind::kCall || call->children.size() != 2 ||
+      call->free_let_depth > 0 || !is_record_type(call->children[0]->type.id) ||
+      !has_domain_constraints(type.id))
+    return check_input(std::move(call));
+  Expression body = *call;
+  const ExpressionPtr base =
+      std::exchange(body.children[0], make_let_value(body.children[0]->type));
+  const ExpressionPtr checked =
+      check_changed_fields(make_expression(std::move(body)), /*base_depth=*/0);
+  return check_domain(build_let(ExpressionKind::kLet, type, base, checked), type.domain);
+}
+
+ExpressionPtr ExpressionBuilder::check_changed_fields(const ExpressionPtr& value,
+                                                      uint32_t base_depth) {
+  const DataType type = value->type;
+  if (is_array_type(type.id)) {
+    return build_let(
+        ExpressionKind::kMapArray, type, value,
+        check_changed_fields(make_let_value(get_element_type(type.id)), base_depth + 1));
+  }
+  return transform_record(value, [&](ExpressionList fields) {
+    const ExpressionPtr base = make_let_value(type, base_depth + 1);
+    const ExpressionPtr is_base_null =
+        make_expression(ExpressionKind::kIsNull, TypeId::kBool, {base});
+    for (size_t index = 0; index < fields.size(); ++index) {
+      ExpressionPtr& field = fields[index];
+      const ExpressionPtr checked = check_input(field);
+      if (checked == field) continue;
+      const ExpressionPtr is_unchanged = make_conjunction(
+          {negate_if(/*is_negated=*/true, is_base_null),
+           build_internal_call(kTestIdentity, TypeId::kBool, {field, build_field(base, index)})});
+      field = make_expression(ExpressionKind::kCase, field->type, {is_unchanged, field, checked});
+    }
+    return build_internal_call(kMakeRecord, type, std::move(fields));
+  });
+}
+
 ExpressionPtr ExpressionBuilder::check_domain(ExpressionPtr value, TypeId domain) {
   if (!is_defined_type(domain)) return value;
   const DataType type = value->type;

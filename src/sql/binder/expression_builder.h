@@ -67,6 +67,9 @@ class ExpressionBuilder {
                                  std::string_view description = "expression");
   // Tests all constraints of the type of `value`, which an input function has produced.
   ExpressionPtr check_input(ExpressionPtr value);
+  // The same for the result of a `call` with ScalarFunction::parses_result. It skips the fields
+  // that keep their value in the call's base record.
+  ExpressionPtr check_parsed_result(ExpressionPtr call);
   // Sets RelationUse::call_leaf for later domain checks. Only the builder of a statement may,
   // because the plan can have other copies of the expressions of any other builder.
   void track_domain_calls() { tracks_domain_calls_ = true; }
@@ -125,6 +128,8 @@ class ExpressionBuilder {
                           ExpressionPtr body);
   // Tests the fields of a composite value or of the elements of an array.
   ExpressionPtr check_fields(ExpressionPtr value);
+  // The same for the fields that differ from those of the kLetValue with the index `base_depth`.
+  ExpressionPtr check_changed_fields(const ExpressionPtr& value, uint32_t base_depth);
   // `domain` is as in DataType.
   ExpressionPtr check_domain(ExpressionPtr value, TypeId domain);
   // Returns the body of a kLet that checks the constraints of `domain`, or null if it has none.

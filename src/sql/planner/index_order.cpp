@@ -103,15 +103,20 @@ bool can_scan_index(const BoundIndex& index, const ExpressionPtr& filter,
          implies_predicate(filter, index.predicate);
 }
 
-bool has_only_calls_in_index_bounds(const Expression& condition,
-                                    const std::shared_ptr<const RelationDescriptor>& table,
-                                    const ExpressionPtr& filter, const BindingContext& context) {
+bool is_index_bound(const Expression& condition,
+                    const std::shared_ptr<const RelationDescriptor>& table,
+                    const ExpressionPtr& filter, const BindingContext& context) {
   const ExpressionList& operands = condition.children;
-  if (!condition.can_suspend()) return true;
   if (condition.kind == ExpressionKind::kAnd || condition.kind == ExpressionKind::kOr) {
-    return absl::c_all_of(operands, [&](const ExpressionPtr& operand) {
-      return has_only_calls_in_index_bounds(*operand, table, filter, context);
-    });
+    const auto is_bound = [&](const ExpressionPtr& operand) {
+      return is_index_bound(*operand, table, filter, context);
+    };
+    // The other operands of an AND remain as a filter.
+    if (condition.kind == ExpressionKind::kOr) return absl::c_all_of(operands, is_bound);
+    return absl::c_any_of(operands, is_bound) &&
+           absl::c_all_of(operands, [&](const ExpressionPtr& operand) {
+             return !operand->can_suspend() || is_bound(operand);
+           });
   }
   const bool is_array_test = condition.kind == ExpressionKind::kArrayComparison;
   const std::optional<size_t> side = is_array_test ? 0 : find_tested_operand(condition);

@@ -34,10 +34,10 @@ size_t count_indexed_keys(const std::shared_ptr<const RelationDescriptor>& table
 bool can_scan_index(const BoundIndex& index, const ExpressionPtr& filter,
                     const BindingContext& context);
 
-// Whether PostgreSQL can use each part of `condition` that has a session call as a bound of an
-// index of `table`, which it computes once for the scan. `filter` is the scan's whole condition.
-bool has_only_calls_in_index_bounds(const Expression& condition,
-                                    const std::shared_ptr<const RelationDescriptor>& table,
-                                    const ExpressionPtr& filter, const BindingContext& context);
+// Whether PostgreSQL can use `condition`, with all of its session calls, as a bound of an index of
+// `table`, which it computes once for the scan. `filter` is the scan's whole condition.
+bool is_index_bound(const Expression& condition,
+                    const std::shared_ptr<const RelationDescriptor>& table,
+                    const ExpressionPtr& filter, const BindingContext& context);
 
 }  // namespace tessera

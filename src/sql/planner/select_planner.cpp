@@ -33,16 +33,16 @@ constexpr uint32_t kMinCursorPageRowCount = 128;
 }
 
 // Removes the conjuncts that `needs_rows` selects from `condition`, which can become null, and
-// returns their conjunction or null. Only a conjunct that can suspend is a candidate.
-ExpressionPtr split_coordinator_conjuncts(ExpressionPtr& condition,
-                                          absl::FunctionRef<bool(const Expression&)> needs_rows) {
+// returns their conjunction or null. It is called in their order, unless none can suspend.
+ExpressionPtr split_coordinator_conjuncts(
+    ExpressionPtr& condition, absl::FunctionRef<bool(const ExpressionPtr&)> needs_rows) {
   if (condition == nullptr || !condition->can_suspend()) return nullptr;
   ExpressionList conjuncts;
   append_conjuncts(condition, conjuncts);
   ExpressionList worker_conjuncts;
   ExpressionList coordinator_conjuncts;
   for (const ExpressionPtr& conjunct : conjuncts) {
-    (needs_rows(*conjunct) ? coordinator_conjuncts : worker_conjuncts).push_back(conjunct);
+    (needs_rows(conjunct) ? coordinator_conjuncts : worker_conjuncts).push_back(conjunct);
   }
   if (coordinator_conjuncts.empty()) return nullptr;
   condition = make_conjunction(std::move(worker_conjuncts));
@@ -169,11 +169,19 @@ class SelectPlanner {
       ExpressionPtr filter = select.where;
       // Workers get the result of a call without columns once, but a later FETCH can have another.
       const bool repeats_calls = context.can_be_suspended && source_demand != RowDemand::kAllRows;
-      select.where = split_coordinator_conjuncts(filter, [&](const Expression& conjunct) {
-        return needs_coordinator(conjunct) ||
-               (repeats_calls && !conjunct.is_row_independent() &&
-                !has_only_calls_in_index_bounds(conjunct, table->relation, select.where,
-                                                context.estimator.get_context()));
+      bool follows_repeated_call = false;
+      select.where = split_coordinator_conjuncts(filter, [&](const ExpressionPtr& conjunct) {
+        if (needs_coordinator(*conjunct)) return true;
+        if (!repeats_calls || conjunct->is_row_independent()) return false;
+        // A later conjunct must not fail for a row that such a call removes.
+        if (!conjunct->can_suspend() &&
+            (!follows_repeated_call || is_safe_filter(conjunct) || find_key_operand(*conjunct)))
+          return false;
+        if (is_index_bound(*conjunct, table->relation, select.where,
+                           context.estimator.get_context()))
+          return false;
+        follows_repeated_call = true;
+        return true;
       });
       if (select.lock_policy && select.where && needs_coordinator(*select.where))
         throw_unsupported_locking("a session function in WHERE");

@@ -1,6 +1,6 @@
 """The domains and collations of the values in routines."""
 
-from harness.promises import check_equal
+from harness.promises import check_equal, known_bug
 from harness.statements import run_statement
 
 
@@ -87,3 +87,29 @@ def test_locking_cursor_uses_setting_of_each_fetch(database):
     check_equal(run_statement(reader, "FETCH 2 ids"), [(2,), (6,)])
     query = "SELECT id FROM items WHERE id <> 4 ORDER BY id FOR UPDATE SKIP LOCKED"
     check_equal(run_statement(writer, query), [(3,), (5,), (7,), (8,)])
+
+
+def test_cursor_evaluates_rows_of_other_tenant(check_sql_case):
+    """ISO-5: a later condition raises no error for a row that a call in WHERE removes."""
+    check_sql_case()
+
+
+def test_field_assignment_converts_row_to_replacing_type(check_sql_case):
+    """DO-1: a row keeps its type until it is assigned as a whole."""
+    check_sql_case()
+
+
+def test_record_field_keeps_old_domain_over_composite(check_sql_case):
+    """TYPE-1: the field of a record follows ALTER DOMAIN, whatever the base type is."""
+    check_sql_case()
+
+
+def test_populate_record_checks_unchanged_fields(check_sql_case):
+    """TYPE-1: only the fields that the document sets are tested against their domains."""
+    check_sql_case()
+
+
+@known_bug
+def test_ordered_cursor_keeps_setting_of_first_fetch(check_sql_case):
+    """ISO-5: with an index scan, PostgreSQL evaluates WHERE in each FETCH."""
+    check_sql_case()

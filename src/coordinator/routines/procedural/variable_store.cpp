@@ -31,10 +31,7 @@ std::string format_type_query(const TypeReference& reference) {
                      format_dotted_name(names.first(names.size() - 1)));
 }
 
-// Whether all versions of `type` represent a value alike, so that a new one needs no conversion.
-bool has_fixed_representation(TypeId type) {
-  return is_enum_type(type) || (is_domain_type(type) && !contains_type(type, is_composite_type));
-}
+bool is_enum_or_domain(TypeId type) { return is_enum_type(type) || is_domain_type(type); }
 
 // Like replace_type_version, but also within anonymous records and their arrays.
 DataType replace_field_version(DataType type, TypeId new_version) {
@@ -48,11 +45,11 @@ DataType replace_field_version(DataType type, TypeId new_version) {
   return intern_record_type(std::move(fields));
 }
 
-// Returns the parts of `type` for which has_fixed_representation holds.
+// Returns the enums and domains within `type`.
 std::vector<DataType> list_replaceable_types(TypeId type) {
   std::vector<DataType> types;
   contains_type(type, [&](TypeId part) {
-    if (has_fixed_representation(part)) types.push_back(resolve_domain(part));
+    if (is_enum_or_domain(part)) types.push_back(resolve_domain(part));
     return false;
   });
   return types;
@@ -100,16 +97,29 @@ Task<> VariableStore::refresh_types() {
     type.collation = declared_types_[index].collation;
     if (type.id == TypeId::kRecord) {
       DataType& row_type = values_[index].type;
-      const std::vector<DataType> field_types = co_await refresh_named_types(
-          session_.catalog, /*relations=*/{}, list_replaceable_types(row_type.id));
+      const std::vector<DataType> old_types = list_replaceable_types(row_type.id);
+      const std::vector<DataType> new_types =
+          co_await refresh_named_types(session_.catalog, /*relations=*/{}, old_types);
       const RecordTypeScope scope(&record_types_);
-      for (const DataType field_type : field_types)
-        row_type = replace_field_version(row_type, field_type.get_declared_type());
+      for (size_t type_index = 0; type_index < new_types.size(); ++type_index) {
+        // Only the versions of a composite type represent a value differently.
+        const DataType new_type = new_types[type_index];
+        if (new_type.id == old_types[type_index].id ||
+            !contains_type(new_type.id, is_composite_type))
+          row_type = replace_field_version(row_type, new_type.get_declared_type());
+      }
     }
     if (const std::optional<DataType> replacement = co_await find_replacing_type(index, type)) {
-      // As in PostgreSQL, a value keeps its type until the next assignment.
-      declared_types_[index] = *replacement;
+      type = declared_types_[index] = *replacement;
       if (values_[index].value.is_null()) reset_value(index);
+    }
+    if (has_replaced_type(index)) {
+      declared_types_[index] = type;
+      const TypedValue old = values_[index];
+      const std::vector<DataType> old_types{old.type};
+      const DataType own_type =
+          (co_await refresh_named_types(session_.catalog, /*relations=*/{}, old_types))[0];
+      set_value(index, {co_await evaluator_.convert_value(old, own_type), own_type});
       continue;
     }
     if (is_same_type(type, declared_types_[index])) continue;
@@ -217,7 +227,7 @@ void VariableStore::set_value(VariableIndex variable, TypedValue value) {
   if (expanded != expanded_arrays_.end()) expanded_arrays_.erase(expanded);
   if (value.type.id != stored.type.id) {
     add_type_reference(value.type.id, record_types_);
-    has_named_types_ |= contains_type(value.type.id, has_fixed_representation);
+    has_named_types_ |= contains_type(value.type.id, is_enum_or_domain);
   }
   stored = std::move(value);
 }
@@ -283,6 +293,7 @@ Task<> VariableStore::assign_value(const Target& target, TypedValue value) {
     values[index] =
         co_await evaluator_.convert_value(value, get_field_type(target.variable, index));
     value = {make_array(values), row.type.get_base_type()};
+    if (has_replaced_type(target.variable)) co_return set_value(target.variable, std::move(value));
   }
   if (declared_type.id != TypeId::kRecord) {
     if (ScalarEvaluator::needs_conversion(value, declared_type))

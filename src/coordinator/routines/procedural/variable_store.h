@@ -66,6 +66,13 @@ class VariableStore {
   // dropped its declared type and that is another one. `current_type` is the declared type's last
   // version.
   Task<std::optional<DataType>> find_replacing_type(VariableIndex index, DataType current_type);
+  // As in PostgreSQL, a row keeps its type after such a replacement, until it is assigned as a
+  // whole.
+  [[nodiscard]] bool has_replaced_type(VariableIndex index) const {
+    const TypeId type = declared_types_[index].id;
+    return is_composite_type(type) && is_composite_type(values_[index].type.id) &&
+           get_type_oid(type) != get_type_oid(values_[index].type.id);
+  }
   // Throws 42703 if the row has no such field, and 55000 for a `record` without a value.
   [[nodiscard]] size_t find_field_index(const Target& target) const;
   [[nodiscard]] DataType get_field_type(VariableIndex variable, size_t field_index) const {
