@@ -10,6 +10,7 @@ after a shorter timeout.
 **Fix:** The lookup runs as a separate task, and the statement stops waiting for it when it is canceled.
 
 **Cost:** Copies of [the recipe of 0.2](recipe-raises-timeout-after-commit.md) report the 57014 as a failed transaction, whereas they
-retried the 40001. With a `statement_timeout` below 3 s, that can now happen in a failover, so they must be updated first.
+retried the 40001. With a `statement_timeout` below 3 s, that can now happen in a failover, so they had to be updated first.
+That cost is [removed](interrupted-resolution-looks-like-abort.md).
 
 **Tests:** `test_lookup_ignores_statement_timeout`.

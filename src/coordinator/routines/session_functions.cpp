@@ -17,7 +17,6 @@
 #include "coordinator/schema/access_control/query_authorization.h"
 #include "coordinator/schema/access_control/role_directory.h"
 #include "coordinator/session/portal_names.h"
-#include "coordinator/state/membership_lease.h"
 #include "coordinator/state/session_computation.h"
 #include "coordinator/state/session_identity.h"
 #include "metadata/admin_client.h"
@@ -177,8 +176,6 @@ Task<Value> resolve_transaction_status(Call call) {
     throw SqlError(SqlState::kInvalidParameterValue,
                    "transaction ID {} was not assigned by this cluster", id);
   }
-  // Without the lease, the map can name abandoned replicas of the home shard.
-  co_await acquire_membership_lease(call.session);
   switch (co_await look_up_status(call.session, id, kForcesAbort)) {
     case TransactionStatus::kInProgress:
       co_return Value::from_string("in progress");

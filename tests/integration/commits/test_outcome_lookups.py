@@ -78,3 +78,18 @@ def test_lookup_ignores_statement_timeout(start_cluster):
     connection.execute("SET statement_timeout = 300")
     cluster.signal_nodes(signal.SIGSTOP, *(node["name"] for node in cluster.get_nodes("worker")))
     check_equal(get_sqlstate(connection, f"SELECT txid_status({transaction_id})"), "57014")
+
+
+def test_interrupted_resolution_is_retryable(start_cluster):
+    """TX-7: the recipe of 0.2 repeats a lookup after 40001, but reports 57014 as an abort."""
+    cluster = start_cluster()
+    connection = cluster.open_connection()
+    (transaction_id,) = connection.execute("SELECT txid_current()").fetchone()
+    query = f"SELECT tessera_resolve_xact({transaction_id})"
+    # Caches the role's rights, which need a worker.
+    connection.execute(query)
+    connection.execute("SET statement_timeout = 1000")
+    workers = cluster.list_nodes("worker")
+    cluster.pause_nodes(*workers)
+    check_equal(get_sqlstate(connection, query), "40001")
+    cluster.signal_nodes(signal.SIGCONT, *workers)
