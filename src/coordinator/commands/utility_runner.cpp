@@ -64,7 +64,7 @@ Task<std::string_view> UtilityRunner::run_with_deadlock_retries(const CompiledSt
         throw;
     }
     co_await block_.restart_transaction(/*is_commit=*/false, /*is_chained=*/false);
-    block_.unmark_several_statements();
+    block_.set_other_statements(TransactionBlock::OtherStatements::kNone);
     session_.transaction.set_statement_timestamp(statement_timestamp);
     // The statements that have won continue meanwhile.
     co_await session_.transaction.sleep_for(attempt_count * kRestoreRetryDelay);

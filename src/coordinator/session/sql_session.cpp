@@ -647,7 +647,8 @@ Task<> SqlSession::execute_portal(std::string_view name, uint32_t max_row_count,
     prepare_client_error(error, text);
     throw;
   }
-  if (block_.has_implicit_transaction()) block_.mark_several_statements();
+  if (block_.has_implicit_transaction())
+    block_.set_other_statements(TransactionBlock::OtherStatements::kEarlierInPipeline);
 }
 
 Task<> SqlSession::run_portal(Portal& portal, size_t max_row_count,

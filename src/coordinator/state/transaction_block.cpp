@@ -37,17 +37,17 @@ void TransactionBlock::admit_statement(const ast::Statement* syntax) {
 }
 
 void TransactionBlock::warn_outside_block(std::string_view command) {
-  if (status_ == BlockStatus::kIdle && !has_several_statements_) {
+  if (has_single_statement()) {
     session_.send_notice(NoticeSeverity::kWarning, make_no_block_error(command));
   }
 }
 
 void TransactionBlock::reject_outside_block(std::string_view command) const {
-  if (status_ == BlockStatus::kIdle && !has_several_statements_) throw make_no_block_error(command);
+  if (has_single_statement()) throw make_no_block_error(command);
 }
 
 void TransactionBlock::reject_inside_block(std::string_view command) {
-  if (status_ != BlockStatus::kIdle || has_several_statements_) {
+  if (!has_single_statement()) {
     throw SqlError(SqlState::kActiveSqlTransaction, "{} cannot run inside a transaction block",
                    command);
   }
@@ -284,7 +284,7 @@ void TransactionBlock::abort_transaction(bool keeps_modes) {
 void TransactionBlock::reset_state(BlockStatus status) {
   status_ = status;
   is_open_ = status != BlockStatus::kIdle;
-  has_several_statements_ = false;
+  other_statements_ = OtherStatements::kNone;
   needs_immediate_commit_ = false;
 }
 

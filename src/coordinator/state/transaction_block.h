@@ -13,6 +13,9 @@ namespace tessera {
 // transaction, which lasts until the end of the Query message or until Sync.
 class TransactionBlock {
  public:
+  // The other statements of an implicit transaction, from the view of the next one.
+  enum class OtherStatements : uint8_t { kNone, kEarlierInPipeline, kSameQueryOrRoutine };
+
   TransactionBlock(SessionContext& session, PortalTable& portals)
       : session_(session), portals_(portals), savepoints_(session, portals) {}
 
@@ -25,10 +28,16 @@ class TransactionBlock {
   // or ends the block or rolls back to a savepoint.
   void admit_statement(const ast::Statement* syntax);
   // Records that the transaction has other statements than the next one.
-  void mark_several_statements() { has_several_statements_ = true; }
-  void unmark_several_statements() { has_several_statements_ = false; }
+  void mark_several_statements() { other_statements_ = OtherStatements::kSameQueryOrRoutine; }
+  [[nodiscard]] OtherStatements get_other_statements() const { return other_statements_; }
+  void set_other_statements(OtherStatements statements) { other_statements_ = statements; }
   [[nodiscard]] bool has_single_statement() const {
-    return status_ == BlockStatus::kIdle && !has_several_statements_;
+    return status_ == BlockStatus::kIdle && other_statements_ == OtherStatements::kNone;
+  }
+  // As in PostgreSQL, COMMIT or ROLLBACK in a routine also ends a pipeline's earlier statements.
+  [[nodiscard]] bool can_end_in_routine() const {
+    return status_ == BlockStatus::kIdle &&
+           other_statements_ != OtherStatements::kSameQueryOrRoutine;
   }
   // For a statement that has no effect outside a block.
   void warn_outside_block(std::string_view command);
@@ -73,7 +82,7 @@ class TransactionBlock {
   SavepointStack savepoints_;
   BlockStatus status_ = BlockStatus::kIdle;
   bool is_open_ = false;
-  bool has_several_statements_ = false;
+  OtherStatements other_statements_ = OtherStatements::kNone;
   bool needs_immediate_commit_ = false;
   // The block has failed, and its transaction is still open for a rollback to a savepoint.
   bool is_recoverable_ = false;

@@ -45,7 +45,7 @@ Interpreter::Interpreter(SessionContext& session, CompiledRoutine& routine, cons
       compiled_(routine),
       nonatomic_caller_(session.statement->nonatomic_caller),
       can_end_transaction_(!call.is_atomic &&
-                           (block_.has_single_statement() || nonatomic_caller_ != nullptr)),
+                           (block_.can_end_in_routine() || nonatomic_caller_ != nullptr)),
       scope_(session, call.caller),
       evaluator_(session),
       variables_(session, routine_, evaluator_),
@@ -69,9 +69,8 @@ Task<> Interpreter::prepare_variables(std::span<const Value> arguments) {
 
 Task<TypedValue> Interpreter::run_body() {
   // A function in the arguments of CALL must not make the procedure atomic.
-  const absl::Cleanup restore_block = [this, had_single_statement = block_.has_single_statement()] {
-    if (had_single_statement && call_.caller == StatementCaller::kPlan)
-      block_.unmark_several_statements();
+  const absl::Cleanup restore_block = [this, other_statements = block_.get_other_statements()] {
+    if (call_.caller == StatementCaller::kPlan) block_.set_other_statements(other_statements);
   };
   block_.mark_several_statements();
   statement_ = &routine_.body;
