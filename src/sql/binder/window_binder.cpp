@@ -140,7 +140,7 @@ FrameBound WindowBinder::bind_frame_bound(const ast::FrameBound& syntax, const W
   FrameBound bound{.kind = static_cast<FrameBound::Kind>(syntax.kind)};
   if (!syntax.offset) return bound;
   ExpressionBuilder& builder = state_.builder;
-  const ExpressionPtr offset =
+  ExpressionPtr offset =
       ExpressionBinder(state_, scope_, {"window frames"}).bind_expression(*syntax.offset);
   if (offset->contains_kind(ExpressionKind::kColumn)) {
     throw SqlError(SqlState::kInvalidColumnReference, "frame offset must not contain variables");
@@ -155,6 +155,10 @@ FrameBound WindowBinder::bind_frame_bound(const ast::FrameBound& syntax, const W
   }
   const SortKey& key = window.order_keys[0];
   const auto [offset_type, sum_type] = select_range_types(key.expression->type.id);
+  // As in PostgreSQL, a parameter without a type gets that of an integer key.
+  if (offset->kind == ExpressionKind::kParameter && offset->type.id == TypeId::kUnknown &&
+      is_integer_type(key.expression->type.id))
+    offset = builder.coerce(std::move(offset), key.expression->type.id);
   bound.offset = builder.try_coerce(offset, offset_type, CastContext::kImplicit);
   if (bound.offset == nullptr || offset->volatility == Volatility::kVolatile) {
     throw SqlError(SqlState::kFeatureNotSupported,

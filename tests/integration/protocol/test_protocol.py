@@ -87,9 +87,8 @@ def test_binary_timetz_accepts_large_offset(database):
     check_equal([value[0] for kind, value in responses if kind in "DE"], ["22009"])
 
 
-@known_bug
 @pytest.mark.parametrize("query, expected_type", [
-    ("SELECT nextval($1)", "regclass"),
+    pytest.param("SELECT nextval($1)", "regclass", marks=known_bug),
     ("SELECT sum(n) OVER (ORDER BY n RANGE $1 PRECEDING) FROM generate_series(1, 3) n", "int4"),
 ], ids=["nextval", "range"])
 def test_described_parameter_has_other_type(database, query, expected_type):
