@@ -17,3 +17,10 @@ gets the new map within one heartbeat, unless it is cut off from the controllers
 
 An abandonment of two replicas loses the commits that only they had, and no other process has those bytes. Another cluster's transaction id can get a verdict, because
 an id is a 64-bit number that clients keep as such, so two clusters that never communicate can only make a collision [unlikely](id-ranges.md).
+
+## Two holders of an advisory lock
+
+A paused coordinator and a dead one send the same messages: none. The lock of a dead coordinator's session must be released, or its key is blocked forever. So the lock of a
+paused one is released too, and its client cannot be told, because its only connection ends at the paused process. `test_advisory_lock_has_two_holders_during_pause` in
+tests/integration/locks shows this. Replicating the locks would keep them in a failover or a move, which was not built, but would not change this case. The former holder reads and commits
+nothing (LOCK-10), so a value of `nextval` that it fetches under the lock can serve as a fencing token.

@@ -6,6 +6,7 @@ from contextlib import ExitStack, contextmanager
 import pytest
 
 from harness.placements import locate_keys
+from harness.promises import check_equal, intermittent_bug
 
 pytestmark = pytest.mark.cluster_options(shards=16, memory_mib=1024, cache_mib=None)
 
@@ -64,6 +65,17 @@ def test_nowait_does_not_wait_for_row_in_doubt(cluster):
     assert {result.sqlstate for result in results} == {"55P03"}
     # The minimum tolerates scheduling delays.
     assert min(result.elapsed_seconds for result in results) < 0.5
+
+
+@intermittent_bug
+def test_nowait_join_waits_for_row_in_doubt(cluster):
+    """A join needs a snapshot, which must not make NOWAIT wait for a COMMIT that is in doubt."""
+    session = cluster.open_session()
+    with hold_row_in_doubt(cluster, session) as (row_id, _, _):
+        result = session.try_query(f"""SET statement_timeout = '1s';
+            SELECT FROM products JOIN products AS other USING (id) WHERE id = {row_id}
+            FOR UPDATE NOWAIT""")
+    check_equal(result.sqlstate, "55P03")
 
 
 def test_waiting_delete_skips_reinserted_row(server):

@@ -85,6 +85,14 @@ def test_interrupted_index_drop_fails_undone_insert(interrupted_drop_sessions):
     check_promise("ERROR" not in result, f"expected a commit; got {result}")
 
 
+def test_interrupted_index_drop_fails_handled_duplicate(interrupted_drop_sessions):
+    """CON-1: a transaction that continues after a unique violation commits if no other one runs."""
+    _, writer = interrupted_drop_sessions
+    assert "23505" in writer.try_query("BEGIN; SAVEPOINT early; INSERT INTO tickets VALUES (1, 1)")
+    result = writer.try_query("ROLLBACK TO early; INSERT INTO tickets VALUES (1, 3); COMMIT")
+    check_promise("ERROR" not in result, f"expected a commit; got {result}")
+
+
 @pytest.mark.parametrize("conflict_clause", ["", "ON CONFLICT DO NOTHING"])
 def test_undone_insert_allows_write_skew(interrupted_drop_sessions, conflict_clause):
     """ISO-3: an undone insert has read that its key is absent from the invalid index."""
