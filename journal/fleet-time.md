@@ -47,7 +47,8 @@ in all, and two had been suspected in earlier runs. At the peak of 129,600 conne
 
 ## What stands in the way
 
-1. **Hot rows collapse.** Both skewed forms serve the offered rate for one to three seconds, and then fall to about a seventh of it. [hot-row-convoys](hot-row-convoys.md) has the cause.
+1. **Hot rows collapse.** Both skewed forms serve the offered rate for one to three seconds, and then fall to about a seventh of it. [hot-row-convoys](hot-row-convoys.md) has one cause, whose
+   fix is not enough at this size: see below.
 2. **One slow machine delays every commit beside a snapshot.** Rounds ask all workers, and the delay of acknowledgements is twice their time. The median worker lost 5% of its
    time to the host, and the worst 53%. Clock snapshots avoid the rounds, but are [off for correctness](cost-of-fixes.md).
 3. **A slot's announcements double the packets.** That costs 15% on loopback, and a third here.
@@ -55,5 +56,15 @@ in all, and two had been suspected in earlier runs. At the peak of 129,600 conne
    mostly in the kernel's threads. At 250,000/s it takes 1,377 µs, because it needs 8.3 packets instead of 1.0.
 5. **The p99 of 20 ms cannot be judged on these machines.** Even at 50,000/s, a round trip has a p99 of 28 ms, and a tenth of the workers lose over a fifth of their time.
 6. **Overload is taken for failure.** A worker with a slow host is suspected again and again, and each failover and failback aborts transactions.
+
+## After that fix
+
+13700875 ran on another set of such machines, with the same data. During its load, one worker was suspected, and each session's statement had to be repeated once; it took 12.6 s on the first coordinator.
+
+| Phase | Result | Request, ms: median, p99 | Seconds until half, 90%, last | Workers, % | Coordinators | They waited for | Why the last was last |
+|---|---|---|---|---|---|---|---|
+| Skewed procedures, 250,000/s offered | **47,000/s** | 16,300, 36,400 | 30.1, 34.1, 40.0 | 7 / 23 / 7 / 8 / 54 | 5 / 13 / 0 / 8 / 73 | Row locks | Its host withheld 49% |
+| Uniform, 250,000/s offered | 253,000/s | 14, 227 | 5.7, 5.7, 12.0 | 14 / 41 / 8 / 9 / 28 | 11 / 29 / 0 / 16 / 44 | Round trips of 5.7 ms, and 62 at p99 | Its host withheld 61% |
+| Skewed procedures again | **81,000/s** | 9,400, 16,500 | 16.0, 16.6, 20.0 | 9 / 30 / 9 / 9 / 43 | 7 / 18 / 0 / 12 / 62 | Row locks | Its host withheld 60% |
 
 Not run: data beyond memory, the spike on one listing, moves, and 1,000 machines.

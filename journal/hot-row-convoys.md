@@ -11,7 +11,7 @@ the number of threads and with the rate. Transfers are 2% of the mix, so they le
 
 ## Wrong guesses
 
-- **Reruns after the window of 500 ms feed the queue.** The interactive form had no rerun, and the procedures only 392.
+- **Reruns after the window of 500 ms start the queue.** The interactive form had no rerun, and the procedures only 392.
 - **Exclusive and shared requests alternate, and each exclusive one waits for a whole group.** Granting all queued increments together did not end the collapse, in the simulation or below.
 
 Counters in a simulation with 64 threads showed that a tenth of the requests for hot rows still came from threads that had not learned, seconds after the start.
@@ -34,6 +34,11 @@ share of its offered rate that it committed, and its p99. All checks were exact.
 
 A hidden increment speculates from its first run, because a wrong guess costs one rerun and no client sees an error. After that it needs the 16 commits, as before.
 The changes of the queue are not kept: their gain is within the noise of one run, and they would change the order that deadlock detection and revalidation rely on.
+
+**That is not enough on 102 workers.** With it, 13700875 committed 47,000 of the offered 250,000 transactions/s on another set of machines, and 81,000 in a second run on the same
+coordinators. Uniform keys ran at the full rate in between. So the first commits are one cause, and there is another. The hot rows' workers were as idle as the others. Both runs had about
+40 reruns per second, from their third and tenth second on. My guess is a feedback: slow hosts let windows expire, each rerun and the 16 commits after it take exclusive locks, and each of
+those waits for the slowest of a hundred holders, which lets more windows expire. The next experiment is to count the exclusive requests for hot rows by their cause, at that size.
 
 **Interactive increments with `speculative_increments` still stall.** Their 16 commits protect an application that reads after its `UPDATE` from 40001 and 40P01, and the first burst is
 when all of its clients are exposed. Untried: sharing the evidence among a coordinator's threads, which divides the queue by their number, and delaying a thread's requests for hot rows until it has learned.
