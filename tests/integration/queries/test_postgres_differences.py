@@ -159,6 +159,26 @@ def test_repeatable_read_locks_reinserted_key(check_last_result):
     )
 
 
+@known_bug
+def test_two_open_transactions_create_indexes(check_last_result):
+    check_last_result(
+        InOtherSession("BEGIN; CREATE INDEX by_quantity ON items (quantity)"),
+        "SET lock_timeout = '1s'",
+        "CREATE INDEX by_quantity_and_id ON items (quantity, id)",
+        expected=[],
+    )
+
+
+@known_bug
+def test_locking_cursor_continues_after_own_ddl(check_last_result):
+    check_last_result(
+        "BEGIN; DECLARE ids CURSOR FOR SELECT id FROM items ORDER BY id FOR UPDATE; FETCH ids",
+        "ALTER TABLE items RENAME quantity TO amount",
+        "FETCH ids",
+        expected=[(2,)],
+    )
+
+
 def test_duplicate_insert_ignores_row_lock(check_last_result):
     check_last_result(
         InOtherSession(LOCK_ROW),
