@@ -12,8 +12,42 @@ that must serve, and that is equal to the faulty run for every process that coul
 | All replicas must return after a reboot of all workers | One of the two that have returned has an older disk, and the third has the only copy of a commit | Acknowledged commits (REP-22) | The refusal is tested |
 | An abandonment waits for 20 s | The worker still holds its registration lease | Failover within 16 s of an outage of the controllers | The wait is tested |
 
-The third has a fix in principle: every read asks a majority. That adds a round trip to each point read, and was not built. A coordinator whose clocks kept running
-gets the new map within one heartbeat, unless it is cut off from the controllers and from all other workers.
+## Block images
+
+Let run A lose power at time t, and restart. In run B, the cluster continues after t and commits on two replicas while the third is down; then all processes die, and those
+two disks return to their images from t. If no other disk was written after t, every disk has the same bits in both runs, so the same processes do the same. A must serve (REP-19).
+
+So a fix must write to a third disk before it acknowledges a commit that only two replicas have, such as a durable witness. The controller's record of the frame counts, every
+2 s while a replica is down, already bounds the loss if etcd keeps running. Waiting for it would make each commit of a degraded shard depend on etcd, against REP-6, and B can include
+that disk in the images too. Against images of any two disks, and no more, it would work. It was not built.
+
+## Abandoned workers that keep running
+
+Let run A lose the third worker, etcd and the controllers to crashes. In run B they are only cut off from the other two workers and a coordinator, and the operator abandons those two.
+These three receive the same messages in both runs, so they commit in both or in neither. In B, the third worker continues alone, and their commits are lost.
+
+Refusing in both is simple: a primary without a registration lease would need all of its replicas. But A includes the loss of a single machine that runs a worker and the only
+controller, after which all of that worker's shards would stop within 16 s, against REP-6. B needs an operator to state, wrongly, that two machines are off. Making `abandon`
+wait for all coordinators only moves that statement to their removal.
+
+## Stopped clocks
+
+A primary whose clocks have stopped, and which has received no message, is in the same state as one that was never paused. So it can refuse only if every read waits for a message
+that a follower has sent after the read arrived. No bound on a lease helps, because no process on that side sees time pass. This fault is therefore detectable, but only at that cost.
+
+A prototype made each response to a statement wait for a heartbeat to one follower, shared by concurrent requests. It passed the test in its one run. With development builds, three workers and
+four loaded cores, prepared point reads gave these rates in alternating runs of 3 s:
+
+| Clients | With leases | With a round trip | Ratio of the medians |
+|---|---|---|---|
+| 1 | 11,094, 10,308, 9,935 | 6,913, 7,028, 7,331 | 0.68 |
+| 32 | 40,870, 39,797, 41,143 | 31,076, 30,369, 26,173 | 0.74 |
+
+Those round trips stayed on one machine. With replicas in several zones, each statement would wait for one between zones. A whole fix would also add it to snapshots, status lookups
+and the resolved timestamp, and a coordinator could no longer use a cached view, role or sequence range without asking. It was rejected for that cost. A coordinator whose clocks kept
+running gets the new map within one heartbeat, unless it is cut off from the controllers and from all other workers.
+
+## Other limits
 
 An abandonment of two replicas loses the commits that only they had, and no other process has those bytes. Another cluster's transaction id can get a verdict, because
 an id is a 64-bit number that clients keep as such, so two clusters that never communicate can only make a collision [unlikely](id-ranges.md).

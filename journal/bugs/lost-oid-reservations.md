@@ -6,8 +6,8 @@
 
 **Cause:** The OID counter is on another shard than the catalog.
 
-**Fix:** An event loop's first reservation after an abandonment, or after its start in a cluster that has had one, raises the counter 65,536 above the catalog's highest OID.
+**Fix:** The first reservation after an abandonment raises the counter 65,536 above the catalog's highest OID.
 
-**Cost:** One scan of the catalog's keys, and up to 65,536 of 2^32 OIDs, for that reservation.
+**Cost:** One scan of the catalog's keys, and about 65,536 of 2^30 OIDs, per abandonment.
 
 **Tests:** `test_abandonment_makes_table_unusable` in tests/integration/recovery/test_abandoned_schema_changes.py.

@@ -5,7 +5,7 @@ import pytest
 
 from harness.concurrency import poll_until
 from harness.placements import read_placements
-from harness.promises import check_equal, check_promise
+from harness.promises import check_equal, check_promise, known_bug
 
 ROW_COUNT = 100
 # By table: the lost statements, and whether the table keeps all rows on every shard.
@@ -256,6 +256,15 @@ def check_new_oids(cluster):
     max_oid = run_until_success(session, "SELECT max(oid::bigint) FROM pg_class")[0][0]
     run_until_success(session, "CREATE TABLE later_table ()")
     check_rows(session, f"SELECT 'later_table'::regclass::oid::bigint > {max_oid}", [(True,)])
+
+
+@known_bug
+@pytest.mark.exclusive
+def test_unrepeatable_rewrite_sets_rows_aside(start_cluster):
+    """REP-13: a table keeps its rows after a lost rewrite whose function has been dropped."""
+    cluster = start_cluster(workers=4, shards=16, threads=1)
+    lose_changes(cluster, catalog_loses_changes=False)
+    check_rows(cluster.open_session(), "SELECT count(*) FROM converted", [(ROW_COUNT,)])
 
 
 @pytest.mark.slow

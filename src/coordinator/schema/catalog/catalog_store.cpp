@@ -17,6 +17,8 @@ namespace {
 
 // OIDs come from the sequence state with this id, which no sequence has.
 constexpr int64_t kOidCounterId = 1;
+// The base of this state is the last ClusterMap::abandonment_version that has raised the counter.
+constexpr int64_t kOidAbandonmentId = 2;
 // Covers the OIDs of constraints, triggers and roles, which are not the keys of entries.
 constexpr int64_t kLostOidMargin = 65536;
 // The system catalogs derive higher OIDs for objects that have none.
@@ -537,10 +539,15 @@ Task<uint32_t> CatalogStore::allocate_oid(uint32_t min_oid) {
   // An abandonment can lose reservations of OIDs that the catalog has kept.
   const uint64_t abandonment_version = loop_.cluster_view.get_map().abandonment_version;
   int64_t min_end_oid = 0;
+  Row marker{Value::from_integer(kOidAbandonmentId)};
   if (state.oid_abandonment_version != abandonment_version) {
-    const auto rows =
-        co_await transaction_.read_rows_separately(loop_.catalog_plans.select_max_oid, {});
-    min_end_oid = rows.at(0)[0].get_integer() + kLostOidMargin;
+    const CatalogPlans& plans = loop_.catalog_plans;
+    const std::optional<Row> stored =
+        co_await transaction_.run_plan_separately(plans.select_sequence_state, marker);
+    if (!stored || (*stored)[1].get_integer() != static_cast<int64_t>(abandonment_version)) {
+      const auto rows = co_await transaction_.read_rows_separately(plans.select_max_oid, {});
+      min_end_oid = rows.at(0)[0].get_integer() + kLostOidMargin;
+    }
     state.next_oid = state.end_oid;
   }
   while (state.next_oid == state.end_oid || state.next_oid <= min_oid) {
@@ -557,6 +564,11 @@ Task<uint32_t> CatalogStore::allocate_oid(uint32_t min_oid) {
     if (end_oid < min_end_oid) {
       reservation_size = std::max(kOidReservationSize, min_end_oid - end_oid);
       continue;
+    }
+    if (std::exchange(min_end_oid, 0) != 0) {
+      marker.insert(marker.end(), {Value::from_integer(static_cast<int64_t>(abandonment_version)),
+                                   Value::from_integer(0)});
+      co_await transaction_.run_plan_separately(loop_.catalog_plans.reset_sequence, marker);
     }
     state.end_oid = end_oid;
     state.next_oid = end_oid - kOidReservationSize;
