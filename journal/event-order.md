@@ -22,3 +22,8 @@ one here would give every `UPDATE` an event. Instead, a failing deferred check r
 the value have been written since, it moves to the end of the pass. That can accept a transaction that PostgreSQL refuses, but no orphan.
 The check of one row among several moves likewise if the row is gone, which is looked up by its primary key or else by all columns.
 An immediate check keeps its position if a trigger has written a row with the value, which can be the same row with another key.
+
+## Evidence
+
+The seeds 10001 to 15000 of tests/sql/test_random_events.py had one difference on eb1e760c. In 11064, a cascade rewrites a new row with a duplicate key, so PostgreSQL
+moves its unique check behind a trigger that defers it. Here the check keeps its position and gives 23505 (`test_rewritten_duplicate_is_checked_early`).

@@ -101,6 +101,44 @@ Four constructs that PostgreSQL refuses stay accepted (K17): a new enum label be
 `trunc('1.5')`, and `1 / 0` in an untaken `CASE` branch. The manual has described each as working, so a refusal would break
 programs that follow it, and restores of stored definitions that contain one of the last three.
 
+## The regression files for routines
+
+We ran `plpgsql`, `triggers`, `create_function_sql`, `create_procedure`, `rangefuncs`, `polymorphism`, `rowtypes`, `domain` and the 13 files of
+`src/pl/plpgsql` by the same method, and also compared notices and the names and types of columns. Each file had a new database with small
+substitutes for the shared tables. Aggregates with `BASETYPE` were rewritten to the current syntax. We omitted the statements about
+`rngfunct2`, whose creation crashes Debian's server. That leaves 4,570 statements.
+
+| Version | Tables | Equal result | Equal error | 0A000 | Other rows | Other notices or columns | Only Tessera fails | Only PostgreSQL fails | Other SQLSTATE |
+|---|---|---|---|---|---|---|---|---|---|
+| eb1e760c | Plain | 3,138 | 885 | 413 | 22 | 20 | 27 | 45 | 20 |
+| Fixed | Plain | 3,146 | 887 | 423 | 19 | 19 | 12 | 45 | 19 |
+| eb1e760c | Distributed | 3,135 | 883 | 421 | 21 | 20 | 26 | 44 | 20 |
+| Fixed | Distributed | 3,138 | 885 | 430 | 21 | 21 | 12 | 44 | 19 |
+
+Tessera had no crash and no internal error. The fixes concern [unread arguments](bugs/inlined-function-evaluates-unread-argument.md),
+[the row of a function](bugs/function-row-loses-result-type.md), [a procedure's row](bugs/procedure-misreads-row-constructor.md),
+[transition tables](bugs/modification-ignores-transition-table.md) and [system columns](bugs/system-column-of-record-is-undefined.md).
+These differences remain with plain tables. Distributed ones add only other orders of rows, and refusals for a distribution column.
+
+| Statements | Difference | Verdict |
+|---|---|---|
+| 12 | Printed definitions | Other spelling and layout |
+| 12 | An `UPDATE` whose function alters the column's type gives 55006, and the next query shows the old row | A refusal |
+| 13 | `plpgsql.extra_warnings` gives no warning | Documented |
+| 3 | Notices with the output of `EXPLAIN` | Other plans |
+| 2 | A variable stays readable after `ALTER TYPE` | PostgreSQL fails to read it |
+| 2 | The order of `BEFORE` triggers' rows, and the rows after a `DELETE` that gives 27000 only in PostgreSQL's order | SQL leaves the order open |
+| 3 | A constant `1 / 0` in a new SQL body or for an `OUT` parameter, and a body's row with too many fields | Tessera fails earlier, or for an unused value |
+| 1 | `f.longname` for the call `longname(f)` | 42703; not implemented |
+| 2 | An array function on `pg_stats`, and a column that only Tessera had already added | Other catalog types; a consequence |
+| 45 | Mostly polymorphic aggregates whose functions do not fit, and records that Tessera converts | Only PostgreSQL refuses them |
+| 19 | Other SQLSTATEs, including a handler for `query_canceled` | Both fail |
+
+About 490 statements of our own, with calls that report each evaluation, found [calls beside a deciding constant](bugs/call-runs-beside-deciding-constant.md)
+and the rare results in the [known issues](../docs/known-issues.md#wrong-results). PostgreSQL's folding also differs for a volatile call in `IN`, `ANY`, `BETWEEN`, `NULLIF`,
+a simple `CASE` or a row comparison beside a NULL literal, after a match in an `IN` list, under `LEFT JOIN ... ON false`, and for a set that a constant makes unused.
+Those were not changed.
+
 ## Collations
 
 A column with `COLLATE "C"` folded letters beyond ASCII. Refusing such columns would have broken schemas

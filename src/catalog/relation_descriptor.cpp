@@ -114,6 +114,11 @@ void encode_index(const IndexDescriptor& index, proto::StoredRelation::Index& st
   stored.set_state(static_cast<uint32_t>(index.state));
   stored.set_timing(static_cast<uint32_t>(index.timing));
   for (const uint32_t column : index.included_columns) stored.add_included_columns(column);
+  for (const auto& [name, value] : index.storage_options) {
+    auto& stored_option = *stored.add_storage_options();
+    stored_option.set_name(name);
+    stored_option.set_value(value);
+  }
 }
 
 IndexDescriptor decode_index(const proto::StoredRelation::Index& stored,
@@ -145,6 +150,8 @@ IndexDescriptor decode_index(const proto::StoredRelation::Index& stored,
         can_call_function(index.predicate) || calls_stored_function(index.predicate) ||
         std::ranges::any_of(stored.keys(), &proto::StoredRelation::IndexKey::has_expression);
   }
+  for (const auto& option : stored.storage_options())
+    index.storage_options.emplace_back(option.name(), option.value());
   for (const uint32_t column : stored.included_columns()) {
     index.included_columns.push_back(check_column_index(column, table));
   }

@@ -116,6 +116,8 @@ struct IndexDescriptor {
   // An earlier release has computed its entries, with functions whose results can have changed.
   // Until it is rebuilt, no query reads it, and writers maintain it only if it is unique.
   bool has_outdated_entries = false;
+  // The names and values of PostgreSQL's storage parameters, which have no effect.
+  std::vector<std::pair<std::string, std::string>> storage_options{};
 
   bool operator==(const IndexDescriptor&) const = default;
 

@@ -216,14 +216,16 @@ void DefinitionLoader::postpone_constraints(const std::string& table) {
   // properties. Those are empty if the object lacks the property.
   constexpr std::string_view kQuery = R"(
       WITH indexes AS (
-        SELECT indexrelid,
+        SELECT indexrelid, ' WITH (' || array_to_string(reloptions, ', ') || ')' AS options,
           'COMMENT ON INDEX ' || indexrelid::regclass::text || ' IS ' ||
             quote_literal(obj_description(indexrelid, 'pg_class')) AS index_comment,
           CASE WHEN indisreplident THEN
             format('ALTER TABLE %s REPLICA IDENTITY USING INDEX %I', {0}, relname) END AS identity
         FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = {0}::regclass)
       SELECT format('ALTER TABLE %s DROP CONSTRAINT %I', {0}, conname),
-        format('ALTER TABLE %s ADD CONSTRAINT %I %s', {0}, conname, pg_get_constraintdef(oid)),
+        format('ALTER TABLE %s ADD CONSTRAINT %I %s', {0}, conname,
+          CASE WHEN options IS NULL THEN pg_get_constraintdef(oid) ELSE regexp_replace(
+            pg_get_constraintdef(oid), '( DEFERRABLE[A-Z ]*)?$', options || '\1') END),
         format('COMMENT ON CONSTRAINT %I ON %s IS ', conname, {0}) ||
           quote_literal(obj_description(oid, 'pg_constraint')),
         index_comment, identity

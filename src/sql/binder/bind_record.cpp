@@ -107,14 +107,18 @@ ExpressionPtr ExpressionBinder::bind_whole_row(std::string_view relation_name) {
   }
   // A row in a view or expression has no type name, so that its owner does not depend on the row
   // type.
-  const bool has_row_type = row.table != nullptr && row.table->version != 0 &&
-                            rules_.allows_subqueries &&
-                            (state_.view_recorder == nullptr || state_.view_recorder->body) &&
-                            state_.find_text_owner() == nullptr;
-  ExpressionPtr record = has_row_type
-                             ? builder_.build_internal_call(
-                                   kMakeRecord, find_entry_type(*row.table), std::move(values))
-                             : builder_.build_record(std::move(values), names, is_relation_row);
+  std::optional<DataType> row_type;
+  if (rules_.allows_subqueries && (state_.view_recorder == nullptr || state_.view_recorder->body) &&
+      state_.find_text_owner() == nullptr) {
+    row_type = row.table != nullptr && row.table->version != 0
+                   ? DataType(find_entry_type(*row.table))
+                   : row.function_row_type;
+  }
+  ExpressionPtr record =
+      row_type
+          ? set_domain(builder_.build_internal_call(kMakeRecord, row_type->id, std::move(values)),
+                       row_type->domain)
+          : builder_.build_record(std::move(values), names, is_relation_row);
   if (replaces_row_type(record->type.id) && !row.columns.empty()) {
     const uint32_t oid = row.columns[0].relation_oid;
     uint32_t& recorded_oid =

@@ -143,11 +143,13 @@ BoundSource FromClause::bind_function(const ast::Expression& call, const ast::Fr
   // aliases do in a view or an unquoted body, because the stored texts of earlier releases rely on
   // it.
   std::span<const std::string> field_aliases = item.column_aliases;
-  if (values.size() == 1 && is_composite_type(values[0]->type.id) && !item.has_ordinality &&
-      !field_aliases.empty() && field_aliases.size() <= columns.size()) {
+  const bool is_stored = state_.view_recorder != nullptr || state_.query_owner != nullptr ||
+                         state_.find_text_owner() != nullptr;
+  const DataType result_type = values[0]->type;
+  const bool has_named_row =
+      values.size() == 1 && is_composite_type(result_type.id) && !item.has_ordinality;
+  if (has_named_row && !field_aliases.empty() && field_aliases.size() <= columns.size()) {
     if (names.empty()) names = columns;
-    const bool is_stored = state_.view_recorder != nullptr || state_.query_owner != nullptr ||
-                           state_.find_text_owner() != nullptr;
     for (size_t index = 0; index < field_aliases.size(); ++index) {
       names[index].name = field_aliases[index];
       if (is_stored && !field_aliases[index].starts_with(kUnusedColumnPrefix))
@@ -173,6 +175,7 @@ BoundSource FromClause::bind_function(const ast::Expression& call, const ast::Fr
                            store_columns(std::move(columns)), field_aliases);
   scope_.rename_last_columns(store_columns(std::move(names)));
   scope_.get_last_relation().is_scalar = is_scalar;
+  if (has_named_row && !is_stored) scope_.get_last_relation().function_row_type = result_type;
   return source;
 }
 

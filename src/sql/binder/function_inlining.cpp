@@ -1,5 +1,6 @@
 #include "sql/binder/function_inlining.h"
 
+#include "catalog/routines.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/routine_body.h"
 #include "sql/binder/type_binder.h"
@@ -33,8 +34,10 @@ class FunctionInliner {
     }
   }
 
-  ExpressionPtr inline_call(const ExpressionList& inputs) {
+  // With `substitutes_inputs`, an input is evaluated only where and when the body reads it.
+  ExpressionPtr inline_call(const ExpressionList& inputs, bool substitutes_inputs) {
     statement_count_ = 0;
+    read_counts_.assign(types_.size(), 0);
     Frame frame{.slots = std::vector<Slot>(types_.size())};
     ExpressionList let_values;
     std::vector<size_t> input_indexes;
@@ -46,9 +49,7 @@ class FunctionInliner {
       // PL/pgSQL reports the error of an argument that the body does not read.
       const bool must_evaluate = !routine_.is_sql && !input->children.empty() &&
                                  input->contains_kind(ExpressionKind::kColumn);
-      if (must_evaluate || input->volatility == Volatility::kVolatile || input->can_suspend() ||
-          input->contains_kind(ExpressionKind::kSetReturningCall) ||
-          input->node_count > kMaxRepeatedArgumentNodeCount) {
+      if (must_evaluate || (!substitutes_inputs && !can_repeat_input(*input))) {
         store_value(index, input, frame, let_values);
       } else {
         frame.slots[index].value = input;
@@ -66,6 +67,25 @@ class FunctionInliner {
                                 make_constant({}, function_.value_type), result});
     }
     return wrap_in_lets(std::move(let_values), std::move(result));
+  }
+
+  // Whether PostgreSQL replaces the parameters in `body`, the last result of inline_call, by
+  // `inputs`. Otherwise it evaluates all of them before the call.
+  [[nodiscard]] bool can_substitute_inputs(const Expression& body,
+                                           const ExpressionList& inputs) const {
+    const RoutineDefinition& definition = function_.routine->get_routine();
+    if (!routine_.is_sql || function_.is_strict || !definition.settings.empty() ||
+        body.volatility > function_.volatility ||
+        get_result_type(*function_.routine).id == TypeId::kRecord)
+      return false;
+    for (size_t index = 0, input_index = 0; input_index < inputs.size(); ++index) {
+      if (!definition.is_input(index)) continue;
+      const Expression& input = *inputs[input_index++];
+      if (input.contains_kind(ExpressionKind::kSetReturningCall) ||
+          (read_counts_[index] > 1 && !can_repeat_input(input)))
+        return false;
+    }
+    return true;
   }
 
   [[nodiscard]] bool has_session_dependent_literal() const {
@@ -87,6 +107,12 @@ class FunctionInliner {
 
   [[noreturn]] static void reject_body() {
     throw SqlError(SqlState::kFeatureNotSupported, "the body of the function is no expression");
+  }
+
+  static bool can_repeat_input(const Expression& input) {
+    return input.volatility != Volatility::kVolatile && !input.can_suspend() &&
+           !input.contains_kind(ExpressionKind::kSetReturningCall) &&
+           input.node_count <= kMaxRepeatedArgumentNodeCount;
   }
 
   static void store_value(size_t variable, ExpressionPtr value, Frame& frame,
@@ -116,10 +142,12 @@ class FunctionInliner {
                            let_depth - *slot.let_level - 1);
   }
 
-  [[nodiscard]] ExpressionPtr replace_parameters(const ExpressionPtr& node, const Frame& frame,
-                                                 uint32_t let_depth) const {
-    if (node->kind == ExpressionKind::kParameter)
+  ExpressionPtr replace_parameters(const ExpressionPtr& node, const Frame& frame,
+                                   uint32_t let_depth) {
+    if (node->kind == ExpressionKind::kParameter) {
+      ++read_counts_[node->index];
       return read_variable(node->index, frame, let_depth);
+    }
     if (!node->contains_kind(ExpressionKind::kParameter)) return node;
     Expression copy = *node;
     for (size_t index = 0; index < copy.children.size(); ++index) {
@@ -199,6 +227,8 @@ class FunctionInliner {
   const procedural::Routine routine_;
   // Parallel to Routine::variables.
   std::vector<DataType> types_;
+  // Parallel to `types_`: the number of references in the last result of inline_call.
+  std::vector<size_t> read_counts_;
   size_t statement_count_ = 0;
   bool has_session_dependent_literal_ = false;
 };
@@ -228,12 +258,13 @@ ExpressionPtr try_inline_function(const BindingContext& context, const BoundRout
     FunctionInliner inliner(body_context, function);
     ExpressionList columns;
     for (const ExpressionPtr& input : call.inputs) columns.push_back(make_column(0, input->type));
-    const ExpressionPtr body = inliner.inline_call(columns);
+    const ExpressionPtr body = inliner.inline_call(columns, /*substitutes_inputs=*/true);
     if (body->volatility > std::max(function.volatility, Volatility::kStable) ||
         (body->can_suspend() && (is_immutable || is_required || !definition.settings.empty())) ||
         (inliner.has_session_dependent_literal() && !is_immutable))
       return nullptr;
-    ExpressionPtr value = inliner.inline_call(call.inputs);
+    ExpressionPtr value =
+        inliner.inline_call(call.inputs, inliner.can_substitute_inputs(*body, call.inputs));
     if (value->type != function.value_type) {
       value = ExpressionBuilder(body_context, {}, /*allows_undeclared_parameters=*/false)
                   .coerce(std::move(value), function.value_type, CastContext::kExplicit);

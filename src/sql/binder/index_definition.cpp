@@ -147,7 +147,8 @@ NewIndex bind_index_definition(const ast::IndexDefinition& definition,
                         .has_global_option = definition.has_global_option,
                         .timing = definition.is_initially_deferred ? ConstraintTiming::kDeferred
                                   : definition.is_deferrable       ? ConstraintTiming::kImmediate
-                                                             : ConstraintTiming::kNotDeferrable};
+                                                             : ConstraintTiming::kNotDeferrable,
+                        .storage_options = definition.storage_options};
   StatementState state(context);
   // Collects the references.
   RelationDescriptor user;

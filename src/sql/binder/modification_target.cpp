@@ -57,6 +57,11 @@ ExpressionPtr substitute_columns(const ExpressionPtr& expression, const Expressi
 
 ModificationTarget::ModificationTarget(StatementState& state, const ast::TableName& name,
                                        Privileges privileges) {
+  for (const auto& transition_table : state.context.transition_tables) {
+    if (!name.schema.empty() || name.name != transition_table->name) continue;
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   R"(relation "{}" cannot be the target of a modifying statement)", name.name);
+  }
   const ResolvedTable resolved = resolve_table(state.context, name);
   named_relation_ = table_ = resolved.relation;
   if (resolved.is_virtual) {

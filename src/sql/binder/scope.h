@@ -110,6 +110,8 @@ class Scope {
     ExpressionPtr presence_marker = nullptr;
     // The table or view whose columns all follow `first_column`, or null.
     const RelationDescriptor* row_source = nullptr;
+    // The result type of a function, if it is a composite type with exactly these columns.
+    std::optional<DataType> function_row_type{};
   };
   struct WholeRow {
     std::vector<Column> columns;
@@ -118,6 +120,8 @@ class Scope {
     ExpressionPtr presence_marker = nullptr;
     // Null unless it is a table.
     const RelationDescriptor* table = nullptr;
+    // That of Relation.
+    std::optional<DataType> function_row_type{};
   };
   // For the tables that a view names.
   struct ColumnAccess {

@@ -31,6 +31,8 @@ struct IndexDefinition {
   bool is_deferrable = false;
   bool is_initially_deferred = false;
   int position = 0;
+  // The names and values in WITH, except for `global`.
+  std::vector<std::pair<std::string, std::string>> storage_options{};
 };
 
 // ALTER TABLE ... ADD UNIQUE or PRIMARY KEY with USING INDEX.

@@ -7,8 +7,12 @@
 namespace tessera::raw_tree {
 namespace {
 
+std::string get_option_text(const ast::Option& option) {
+  return option.value.value_or(option.list.empty() ? "true" : option.list[0]);
+}
+
 bool parse_boolean_option(const ast::Option& option) {
-  const std::string text = option.value.value_or(option.list.empty() ? "true" : option.list[0]);
+  const std::string text = get_option_text(option);
   bool is_enabled = text == "on";
   if (!is_enabled && text != "off" && !absl::SimpleAtob(text, &is_enabled)) {
     throw SqlError(SqlState::kInvalidParameterValue, R"(invalid value for boolean option "{}": {})",
@@ -23,7 +27,9 @@ void apply_index_options(const List* options, ast::IndexDefinition& index) {
     int percentage = 0;
     if (option.name == "global") {
       index.has_global_option = parse_boolean_option(option);
-    } else if (option.name == "deduplicate_items") {
+      continue;
+    }
+    if (option.name == "deduplicate_items") {
       parse_boolean_option(option);
     } else if (option.name != "fillfactor") {
       throw SqlError(SqlState::kInvalidParameterValue, R"(unrecognized parameter "{}")",
@@ -33,6 +39,11 @@ void apply_index_options(const List* options, ast::IndexDefinition& index) {
       throw SqlError(SqlState::kInvalidParameterValue,
                      R"(option "fillfactor" must be an integer from 10 to 100)");
     }
+    // PostgreSQL would refuse a dump with a repeated option, or with this one for a hash index.
+    std::erase_if(index.storage_options,
+                  [&](const auto& earlier) { return earlier.first == option.name; });
+    if (index.is_hash && option.name == "deduplicate_items") continue;
+    index.storage_options.emplace_back(option.name, get_option_text(option));
   }
 }
 

@@ -30,6 +30,8 @@ CREATE TABLE orders (id int GENERATED ALWAYS AS IDENTITY (UNLOGGED) PRIMARY KEY,
     WITH (fillfactor = 50);
 ALTER SEQUENCE orders_id_seq AS bigint;
 CREATE INDEX notes ON orders (note);
+CREATE INDEX tuned ON orders (id, note) WITH (fillfactor = 60, global) WHERE id > 0;
+ALTER TABLE orders ADD UNIQUE (note) WITH (fillfactor = 70, deduplicate_items = off) DEFERRABLE;
 ALTER TABLE orders ALTER position SET DEFAULT 'notes'::regclass;
 CREATE VIEW note_index AS SELECT 'notes'::regclass;
 INSERT INTO orders (position) VALUES (1);
@@ -55,6 +57,7 @@ SELECT datname, datdba::regrole, shobj_description(oid, 'pg_database'),
 SELECT nspname FROM pg_namespace ORDER BY 1;
 SELECT seqtypid::regtype, seqmax, relpersistence FROM pg_sequence JOIN pg_class ON oid = seqrelid;
 TABLE shop.orders;
+SELECT relname, reloptions FROM pg_class WHERE reloptions IS NOT NULL ORDER BY 1;
 SELECT table_name::text, command FROM tessera_tables ORDER BY 1;
 TABLE shop.orders_id_seq;
 \d+ shop.*

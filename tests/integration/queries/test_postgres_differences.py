@@ -422,7 +422,6 @@ def test_address_types_share_operator_classes(check_last_result):
     )
 
 
-@known_bug
 def test_index_keeps_storage_options(check_last_result):
     check_last_result(
         "CREATE INDEX by_id ON items (id) WITH (fillfactor = 50)",

@@ -1,5 +1,10 @@
 """Stored functions, aggregates and types give the results of PostgreSQL."""
 
+import psycopg
+import pytest
+
+from harness.promises import known_bug
+
 
 def test_grouping_sets_separate_call_from_body(check_sql_case):
     """FN-2: a call and the expression of its body are different keys of grouping sets."""
@@ -18,4 +23,62 @@ def test_context_lists_all_routines(check_sql_case):
 
 def test_fetch_converts_nested_types(check_sql_case):
     """SQL-1: FETCH returns the current labels and attributes within arrays and records."""
+    check_sql_case()
+
+
+def test_inlined_function_skips_unread_argument(check_sql_case):
+    """An argument of a simple SQL function is evaluated only where the body reads it."""
+    check_sql_case()
+
+
+def test_deciding_constant_removes_call(check_sql_case):
+    """No call runs beside `AND false`, `OR true` or a NULL argument of a strict function."""
+    check_sql_case()
+
+
+@known_bug
+def test_unneeded_calls_remain(check_sql_case):
+    """An SQL function's set stops at a LIMIT, and privileges do not affect its arguments."""
+    check_sql_case()
+
+
+def test_function_row_has_result_type(check_sql_case):
+    """The whole row of a function in FROM has the function's composite type or domain."""
+    check_sql_case()
+
+
+def test_procedure_returns_one_row_value(check_sql_case):
+    """ROW() in an SQL procedure is the value of its only output parameter."""
+    check_sql_case()
+
+
+def test_transition_table_hides_modified_table(check_sql_case):
+    """A modification of a transition table fails, even if a table has the same name."""
+    check_sql_case()
+
+
+def test_catalogs_show_index_options_and_interval_fields(check_sql_case):
+    """An index keeps its storage options, and information_schema has an interval's fields."""
+    check_sql_case()
+
+
+def test_system_column_of_record_is_refused(database):
+    """A system column gives 0A000, which WHEN OTHERS does not catch."""
+    connection = database.open_connection()
+    connection.execute("CREATE TABLE items AS SELECT 1 AS id")
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        connection.execute("""DO $$ DECLARE item items; BEGIN
+            SELECT * INTO item FROM items; PERFORM item.tableoid;
+            EXCEPTION WHEN OTHERS THEN NULL; END $$""")
+
+
+@known_bug
+def test_rewritten_duplicate_is_checked_early(check_sql_case):
+    """A unique check follows the events of the statement if a cascade has rewritten its row."""
+    check_sql_case()
+
+
+@known_bug
+def test_rare_row_and_setting_results(check_sql_case):
+    """A function's row in a body, IN with a cast row, and SET DateStyle match PostgreSQL."""
     check_sql_case()

@@ -18,7 +18,7 @@ void validate_result_columns(const RelationDescriptor& routine,
       type.id == TypeId::kRecord && !outputs.empty())
     type = intern_record_type(std::move(outputs));
   if (type.id != TypeId::kVoid && type.id != TypeId::kRecord)
-    procedural::match_result_columns(columns, type, /*is_sql=*/true);
+    procedural::match_result_columns(columns, type, routine.get_routine());
 }
 
 Task<> validate_string_body(SessionContext& session, const RelationDescriptor& entry,

@@ -1,5 +1,7 @@
 #include "coordinator/introspection/system_catalogs/data_type_columns.h"
 
+#include <absl/strings/ascii.h>
+
 #include "sql/binder/collation.h"
 #include "types/typmod.h"
 
@@ -61,6 +63,10 @@ void set_data_type(const CatalogReader& catalog, DataType type, SystemRows& rows
   } else if (type.id == TypeId::kInterval) {
     const int precision = has_typmod ? get_interval_precision(type.typmod) : kMaxSecondsPrecision;
     rows.set_fields({{"datetime_precision", std::min(precision, kMaxSecondsPrecision)}});
+    // The fields follow the first word, as in "interval day to second(3)".
+    const std::string name = format_type_name(type);
+    if (const size_t offset = name.find(' '); offset != std::string::npos)
+      rows.set_fields({{"interval_type", absl::AsciiStrToUpper(name.substr(offset + 1))}});
   }
 }
 

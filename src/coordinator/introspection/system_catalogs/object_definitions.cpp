@@ -246,11 +246,21 @@ std::string format_index(const CatalogReader& catalog, const RelationObject& ind
       is_pretty ? catalog.format_relation(table) : format_with_schema(*table.schema, table.name),
       definition.is_hash ? "hash" : "btree", fmt::join(keys, ", "), format_included_columns(index));
   if (definition.has_equal_nulls) text += " NULLS NOT DISTINCT";
+  std::vector<std::string> options;
+  options.reserve(definition.storage_options.size() + 1);
+  for (const auto& [name, value] : definition.storage_options) {
+    options.push_back(
+        fmt::format("{}={}", name, quote_identifier(value) == value ? value : '\'' + value + '\''));
+  }
   if (definition.has_global_option) {
     // pg_dump sets an empty search path.
-    const bool is_dump = catalog.list_schemas(/*includes_implicit=*/false).empty();
-    text.append(" ").append(is_dump ? kGlobalOptionComment : "WITH (global='true')");
+    if (catalog.list_schemas(/*includes_implicit=*/false).empty()) {
+      text.append(" ").append(kGlobalOptionComment);
+    } else {
+      options.emplace_back("global='true'");
+    }
   }
+  if (!options.empty()) text += fmt::format(" WITH ({})", fmt::join(options, ", "));
   if (definition.predicate.empty()) return text;
   return text + " WHERE " +
          deparse_text(catalog, *index.descriptor, definition.predicate, is_pretty).text;

@@ -29,9 +29,9 @@ void write_access_methods(const CatalogReader& /*catalog*/, SystemRows& rows) {
   rows.add_row({{"oid", kHashMethodOid}, {"amname", "hash"}, {"amtype", 'i'}});
 }
 
-Value format_options(const RelationDescriptor& descriptor) {
+Value format_options(const auto& named_values) {
   Row options;
-  for (const auto& [name, value] : descriptor.options) {
+  for (const auto& [name, value] : named_values) {
     // PostgreSQL would refuse it in a dump, so it is shown as a security label.
     if (name == kSpeculationOptionName) continue;
     options.push_back(Value::from_string(fmt::format("{}={}", name, value)));
@@ -52,7 +52,8 @@ void write_relations(const CatalogReader& catalog, SystemRows& rows) {
                   {"relhasrules", relation.kind == Kind::kView}});
     if (const IndexDescriptor* index = relation.index) {
       rows.set_fields({{"relam", index->is_hash ? kHashMethodOid : kBtreeMethodOid},
-                       {"relnatts", index->keys.size() + index->included_columns.size()}});
+                       {"relnatts", index->keys.size() + index->included_columns.size()},
+                       {"reloptions", format_options(index->storage_options)}});
       continue;
     }
     rows.set_fields(
@@ -62,7 +63,7 @@ void write_relations(const CatalogReader& catalog, SystemRows& rows) {
     if (relation.kind == Kind::kCompositeType) continue;
     rows.set_fields({{"relacl", format_acl(descriptor, catalog.get_roles())},
                      {"relhastriggers", relation.index == nullptr && relation.has_triggers()},
-                     {"reloptions", format_options(descriptor)}});
+                     {"reloptions", format_options(descriptor.options)}});
     if (relation.kind != Kind::kTable) continue;
     if (const auto statistics = catalog.find_statistics(descriptor))
       rows.set_fields({{"reltuples", double{static_cast<float>(statistics->row_count)}}});

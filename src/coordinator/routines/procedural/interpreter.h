@@ -125,7 +125,7 @@ class Interpreter {
   VariableStore variables_;
   EmbeddedSqlRunner sql_;
   std::optional<TypedValue> result_;
-  ResultSet result_set_{session_, evaluator_, call_.result_type, routine_.is_sql};
+  ResultSet result_set_{session_, evaluator_, call_.result_type, call_.definition};
   // For GET DIAGNOSTICS.
   uint64_t row_count_ = 0;
   std::vector<LoopQuery*> loop_queries_;

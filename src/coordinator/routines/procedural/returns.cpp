@@ -49,7 +49,7 @@ Task<Interpreter::Jump> Interpreter::run_statement(const Return& statement) {
 Task<Interpreter::Jump> Interpreter::run_statement(const ReturnQuery& statement) {
   Portal portal = co_await sql_.create_portal(statement.query);
   if (!portal.statement->compiled->returns_rows)
-    match_result_columns({}, call_.result_type, routine_.is_sql);
+    match_result_columns({}, call_.result_type, *call_.definition);
   const size_t max_row_count =
       call_.definition->returns_set ? kNoRowLimit : choose_row_limit(portal, 1);
   if (const CompiledStatement& query = *portal.statement->compiled;

@@ -6,7 +6,8 @@
 namespace tessera::procedural {
 
 std::vector<DataType> match_result_columns(std::span<const ResultColumn> columns, DataType type,
-                                           bool is_sql) {
+                                           const RoutineDefinition& routine) {
+  const bool is_sql = routine.language == RoutineDefinition::Language::kSql;
   const auto is_convertible = [&](const ResultColumn& column, DataType target) {
     if (is_record_type(column.type.id) && is_record_type(target.id))
       return get_record_fields(column.type.id).size() == get_record_fields(target.id).size();
@@ -17,8 +18,10 @@ std::vector<DataType> match_result_columns(std::span<const ResultColumn> columns
   if (is_record) {
     std::vector<DataType> types;
     for (const RecordField& field : get_record_fields(type.id)) types.push_back(field.type);
-    const bool is_whole_row =
-        is_sql && columns.size() == 1 && get_type_oid(columns[0].type.id) == get_type_oid(type.id);
+    // The only column of a procedure's query is its only output parameter.
+    const bool is_whole_row = is_sql && (routine.is_function() || types.size() > 1) &&
+                              columns.size() == 1 &&
+                              get_type_oid(columns[0].type.id) == get_type_oid(type.id);
     if (!is_whole_row && std::ranges::equal(columns, types, is_convertible)) return types;
   }
   if ((is_sql || !is_record) && columns.size() == 1 && is_convertible(columns[0], type))
@@ -44,7 +47,7 @@ void ResultSet::append_value(Value value) {
 
 void ResultSet::start_attempt(const CompiledStatement& compiled) {
   columns_ = compiled.result_columns;
-  target_types_ = match_result_columns(columns_, type_, is_sql_);
+  target_types_ = match_result_columns(columns_, type_, *routine_);
   earlier_value_count_ = values_.size();
 }
 

@@ -8,15 +8,16 @@ namespace tessera::procedural {
 // Returns the type of each of `columns` within a result of `type`. Throws 42P13 for SQL and 42804
 // for PL/pgSQL if they do not fit.
 std::vector<DataType> match_result_columns(std::span<const ResultColumn> columns, DataType type,
-                                           bool is_sql);
+                                           const RoutineDefinition& routine);
 
 // Collects the values of RETURN NEXT and the rows of RETURN QUERY, within the memory budget.
 class ResultSet final : public RowSink {
  public:
-  ResultSet(SessionContext& session, ScalarEvaluator& evaluator, DataType type, bool is_sql)
+  ResultSet(SessionContext& session, ScalarEvaluator& evaluator, DataType type,
+            const RoutineDefinition* routine)
       : evaluator_(evaluator),
         type_(type),
-        is_sql_(is_sql),
+        routine_(routine),
         charge_(session.loop.get_memory_pool()) {}
 
   void append_value(Value value);
@@ -32,7 +33,8 @@ class ResultSet final : public RowSink {
  private:
   ScalarEvaluator& evaluator_;
   const DataType type_;
-  const bool is_sql_;
+  // Null for a DO block, which returns no rows.
+  const RoutineDefinition* const routine_;
   Row values_;
   size_t byte_count_ = 0;
   PoolCharge charge_;

@@ -6,6 +6,7 @@
 #include "coordinator/execution/statement_compiler.h"
 #include "coordinator/schema/access_control/query_authorization.h"
 #include "coordinator/schema/catalog/parameter_types.h"
+#include "sql/binder/scope.h"
 #include "sql/binder/type_binder.h"
 #include "sql/parser/parser.h"
 #include "types/array.h"
@@ -211,6 +212,10 @@ size_t VariableStore::find_field_index(const Target& target) const {
   const std::span<const RecordField> fields =
       is_record_type(type) ? get_record_fields(type) : std::span<const RecordField>();
   const auto field = std::ranges::find(fields, target.field, &RecordField::name);
+  if (field == fields.end() && is_system_column_name(target.field)) {
+    throw SqlError(SqlState::kFeatureNotSupported, R"(system column "{}" is not supported)",
+                   target.field);
+  }
   if (field == fields.end()) {
     throw SqlError(SqlState::kUndefinedColumn, R"(record "{}" has no field "{}")",
                    routine_.variables[target.variable].name, target.field);

@@ -1,0 +1,20 @@
+CREATE TYPE pair AS (id int, label text);
+CREATE DOMAIN positive_pair AS pair CHECK ((VALUE).id > 0);
+CREATE TABLE items (id int PRIMARY KEY, label text);
+INSERT INTO items VALUES (1, 'a'), (2, 'b');
+CREATE FUNCTION make_pair(id int) RETURNS pair LANGUAGE plpgsql AS 'BEGIN RETURN (id, ''x''::text); END';
+CREATE FUNCTION make_positive_pair() RETURNS positive_pair RETURN (1, 'y')::positive_pair;
+CREATE FUNCTION list_items() RETURNS SETOF items LANGUAGE sql AS 'SELECT * FROM items';
+CREATE FUNCTION name_type(pair) RETURNS text RETURN 'pair';
+CREATE FUNCTION name_type(positive_pair) RETURNS text RETURN 'positive_pair';
+CREATE FUNCTION name_type(items) RETURNS text RETURN 'items';
+
+SELECT pg_typeof(p), name_type(p), (SELECT pg_typeof(p)) FROM make_pair(1) p;
+SELECT pg_typeof(p), name_type(p) FROM make_positive_pair() p;
+SELECT pg_typeof(array_agg(i)), min(name_type(i)) FROM list_items() i;
+SELECT pg_typeof(p), to_json(p), renamed FROM unnest(ARRAY[make_pair(1), NULL]) p (renamed);
+SELECT pg_typeof(i) FROM json_populate_record(NULL::items, '{}') i;
+SELECT items.id, p, pg_typeof(p) FROM items LEFT JOIN make_pair(1) p ON p.id = items.id ORDER BY 1;
+CREATE TABLE pairs AS SELECT p FROM make_pair(3) p;
+SELECT p, pg_typeof(p) FROM pairs;
+SELECT 'control', pg_typeof(p) FROM make_pair(1) WITH ORDINALITY p;

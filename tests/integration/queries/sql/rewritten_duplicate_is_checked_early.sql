@@ -1,0 +1,12 @@
+CREATE TABLE parents (id int PRIMARY KEY);
+CREATE TABLE children (id int PRIMARY KEY, parent_id int REFERENCES parents ON DELETE SET NULL, code int UNIQUE DEFERRABLE);
+CREATE INDEX ON children (parent_id);
+INSERT INTO parents VALUES (1);
+INSERT INTO children VALUES (1, NULL, 1);
+CREATE FUNCTION defer_checks() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN SET CONSTRAINTS ALL DEFERRED; RETURN NULL; END';
+CREATE TRIGGER defer_checks AFTER INSERT ON children FOR EACH ROW EXECUTE FUNCTION defer_checks();
+BEGIN;
+WITH inserted AS (INSERT INTO children VALUES (2, 1, 1)) DELETE FROM parents;
+DELETE FROM children WHERE id = 1;
+COMMIT;
+TABLE children;
