@@ -20,9 +20,10 @@ static_assert(std::endian::native == std::endian::little, "headers are stored li
 
 constexpr uint32_t kFrameMagic = 0x474F4C54;  // "TLOG"
 // Releases 0.1 and 0.2 have version 1, and releases 0.3 and 0.4 version 2, with the same layout.
-// They must not write upgraded data, and would misread a joint membership.
+// They must not write upgraded data, and would misread a joint membership. Release 0.5 has version
+// 3, and would ignore the descriptors' marks for the repair after an abandonment.
 constexpr uint32_t kMinLogFormatVersion = 1;
-constexpr uint32_t kLogFormatVersion = 3;
+constexpr uint32_t kLogFormatVersion = 4;
 
 struct FrameHeader {
   uint32_t magic = kFrameMagic;

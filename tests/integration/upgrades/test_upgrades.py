@@ -144,7 +144,7 @@ def test_old_release_refuses_current_data(start_cluster):
     cluster = upgrade_archived_cluster(start_cluster, "jsonpath_index")
     cluster.run_command("stop")
     for node in cluster.get_nodes("worker"):
-        command = ["grep", "-rqaP", r"TLOG\x03\x00", cluster.directory / node["name"]]
+        command = ["grep", "-rqaP", r"TLOG\x04\x00", cluster.directory / node["name"]]
         check_equal(subprocess.run(command).returncode, 0)
 
 
