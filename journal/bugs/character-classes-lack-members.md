@@ -10,6 +10,6 @@
 
 The first version of the upgrade missed the indexes that call a stored function, because it decoded them before the functions. An upgrade of data of 0.5 showed it.
 
-**Cost:** The function revision is 3. An upgrade rebuilds each index whose expressions have such a class or a `regexp_` function. A stored row can violate a check with such a class.
+**Cost:** The function revision is 3. An upgrade rebuilds each index that [can use a regular expression](upgrade-misses-computed-patterns.md). A stored row can violate a check with such a class.
 
 **Tests:** `test_character_class_extends_category`, `RelationDescriptor.OutdatesEarlierIndexesWithCharacterClasses`.

@@ -1,6 +1,7 @@
 #include "catalog/relation_descriptor.h"
 
 #include <numeric>
+#include <span>
 
 #include "catalog/relation_descriptor.pb.h"
 #include "common/sql_error.h"
@@ -13,43 +14,81 @@ namespace {
 // Increase it in each release that changes the result of an immutable function, operator or cast.
 // See IndexDescriptor::has_outdated_entries.
 constexpr uint32_t kFunctionRevision = 3;
-// This revision differs from the current one only in the character classes of regular expressions.
-constexpr uint32_t kCharacterClassRevision = 2;
-// This one also differs in the collations of stored functions.
-constexpr uint32_t kStoredFunctionRevision = 1;
+// Revisions from this one differ from the current one only in the character classes of regular
+// expressions and in the collations of stored functions.
+constexpr uint32_t kFirstPartlyCompatibleRevision = 1;
+static_assert(kFunctionRevision == 3, "update kFirstPartlyCompatibleRevision for the new revision");
 
-bool calls_stored_function(std::string_view text) {
-  return text.find("{function ") != std::string_view::npos;
-}
+constexpr std::string_view kComparisonWords[] = {
+    "=",   "<>", "<",  "<=",   ">",    ">=",    "AND",  "OR",
+    "NOT", "IS", "IN", "NULL", "TRUE", "FALSE", "CAST", "AS"};
+// Common syntax, operators and functions of indexes that use no regular expression for any type of
+// argument. An omission only causes a needless rebuild.
+constexpr std::string_view kWordsWithoutPatterns[] = {"ANY",
+                                                      "ALL",
+                                                      "BETWEEN",
+                                                      "CASE",
+                                                      "WHEN",
+                                                      "THEN",
+                                                      "ELSE",
+                                                      "END",
+                                                      "COALESCE",
+                                                      "NULLIF",
+                                                      "GREATEST",
+                                                      "LEAST",
+                                                      "DISTINCT",
+                                                      "FROM",
+                                                      "+",
+                                                      "-",
+                                                      "*",
+                                                      "/",
+                                                      "%",
+                                                      "||",
+                                                      "->",
+                                                      "->>",
+                                                      "#>",
+                                                      "#>>",
+                                                      "~~",
+                                                      "!~~",
+                                                      R"("lower")",
+                                                      R"("upper")",
+                                                      R"("btrim")",
+                                                      R"("ltrim")",
+                                                      R"("rtrim")",
+                                                      R"("left")",
+                                                      R"("right")",
+                                                      R"("length")",
+                                                      R"("md5")",
+                                                      R"("abs")",
+                                                      R"("date")",
+                                                      R"("date_trunc")",
+                                                      R"("extract")",
+                                                      R"("timezone")"};
 
-// Whether the stored `text` of `table`, or a function that it calls, can match a character class.
-bool can_match_character_class(std::string_view text, const RelationDescriptor& table) {
-  const auto has_pattern = [](std::string_view source) {
-    // The last three find the patterns that are not literals.
-    constexpr std::string_view kParts[] = {"\\w", "\\W", "[:", "regexp_", " ~ {", " ~* {"};
-    return std::ranges::any_of(
-        kParts, [&](std::string_view part) { return source.find(part) != std::string_view::npos; });
-  };
-  return has_pattern(text) ||
-         (calls_stored_function(text) &&
-          std::ranges::any_of(table.references, has_pattern, &ObjectReference::encoded_routine));
-}
-
-// False if the stored `text` only compares columns and constants.
-bool can_call_function(std::string_view text) {
-  constexpr std::string_view kComparisonWords[] = {
-      "=",   "<>", "<",  "<=",   ">",    ">=",    "AND",  "OR",
-      "NOT", "IS", "IN", "NULL", "TRUE", "FALSE", "CAST", "AS"};
+// False if the stored `text` has only columns, constants, comparisons, the `allowed_words` and,
+// with `allows_casts`, the type names of casts.
+bool can_call_function(std::string_view text, std::span<const std::string_view> allowed_words = {},
+                       bool allows_casts = false) {
+  if (text.find("{function ") != std::string_view::npos) return true;
   for (size_t start = 0; (start = text.find_first_not_of(" (),0123456789", start)) < text.size();) {
     if (text[start] == '\'' || text[start] == '{') {
       start = std::min(text.find(text[start] == '{' ? '}' : '\'', start + 1), text.size()) + 1;
       continue;
     }
     const std::string_view word = text.substr(start, text.find_first_of(" (),", start) - start);
-    if (std::ranges::count(kComparisonWords, word) == 0) return true;
+    const bool is_allowed = std::ranges::count(kComparisonWords, word) > 0 ||
+                            std::ranges::count(allowed_words, word) > 0 ||
+                            (allows_casts && text.substr(0, start).ends_with(" AS "));
+    if (!is_allowed) return true;
     start += word.size();
   }
   return false;
+}
+
+// False only if the stored `text` provably matches no regular expression and calls no stored
+// function.
+bool can_match_character_class(std::string_view text) {
+  return can_call_function(text, kWordsWithoutPatterns, /*allows_casts=*/true);
 }
 
 SqlError make_corruption_error(std::string_view cause) {
@@ -137,17 +176,13 @@ IndexDescriptor decode_index(const proto::StoredRelation::Index& stored,
   if (stored.has_outdated_entries()) {
     index.has_outdated_entries = true;
   } else if (const uint32_t revision = stored.function_revision();
-             revision == kStoredFunctionRevision || revision == kCharacterClassRevision) {
-    const auto is_outdated = [&](std::string_view text) {
-      return can_match_character_class(text, table) ||
-             (revision == kStoredFunctionRevision && calls_stored_function(text));
-    };
-    index.has_outdated_entries = is_outdated(index.predicate) ||
-                                 std::ranges::any_of(stored.keys(), is_outdated,
+             revision >= kFirstPartlyCompatibleRevision && revision < kFunctionRevision) {
+    index.has_outdated_entries = can_match_character_class(index.predicate) ||
+                                 std::ranges::any_of(stored.keys(), can_match_character_class,
                                                      &proto::StoredRelation::IndexKey::expression);
   } else if (stored.function_revision() != kFunctionRevision) {
     index.has_outdated_entries =
-        can_call_function(index.predicate) || calls_stored_function(index.predicate) ||
+        can_call_function(index.predicate) ||
         std::ranges::any_of(stored.keys(), &proto::StoredRelation::IndexKey::has_expression);
   }
   for (const auto& option : stored.storage_options())
@@ -588,7 +623,6 @@ RelationDescriptor decode_relation_descriptor(std::string_view bytes) {
     descriptor.check_constraints.push_back(
         {check.name(), check.expression(), check.oid(), check.is_validated()});
   }
-  // decode_index reads the references.
   decode_entry_fields(stored, descriptor);
   descriptor.primary_key_index_id = stored.primary_key_index_id();
   for (const auto& index : stored.indexes()) {

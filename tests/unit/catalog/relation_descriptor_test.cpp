@@ -87,21 +87,33 @@ TEST(RelationDescriptor, AddsUnitsToOldIntervalArrayDefaults) {
   }
 }
 
-TEST(RelationDescriptor, OutdatesEarlierIndexesWithCharacterClasses) {
+// Returns whether an index of `function_revision` with the key `expression` needs a rebuild.
+bool is_index_outdated(const std::string& expression, uint32_t function_revision) {
   RelationDescriptor descriptor = make_orders_descriptor();
-  descriptor.indexes = {{.keys = {{.expression = "lower({1})"}}},
-                        {.keys = {{.expression = R"(substring({1}, '\w+'))"}}},
-                        {.keys = {{.expression = "{function 20000}({1})"}}}};
-  descriptor.references = {{.oid = 20000, .encoded_routine = R"(SELECT $1 ~ '\w')"}};
+  descriptor.indexes = {{.keys = {{.expression = expression}}}};
   proto::StoredRelation stored;
-  ASSERT_TRUE(stored.ParseFromString(encode_relation_descriptor(descriptor)));
-  EXPECT_FALSE(
-      decode_relation_descriptor(stored.SerializeAsString()).indexes[1].has_outdated_entries);
-  for (auto& index : *stored.mutable_indexes()) index.set_function_revision(2);
-  const RelationDescriptor decoded = decode_relation_descriptor(stored.SerializeAsString());
-  EXPECT_FALSE(decoded.indexes[0].has_outdated_entries);
-  EXPECT_TRUE(decoded.indexes[1].has_outdated_entries);
-  EXPECT_TRUE(decoded.indexes[2].has_outdated_entries);
+  EXPECT_TRUE(stored.ParseFromString(encode_relation_descriptor(descriptor)));
+  stored.mutable_indexes(0)->set_function_revision(function_revision);
+  return decode_relation_descriptor(stored.SerializeAsString()).indexes[0].has_outdated_entries;
+}
+
+TEST(RelationDescriptor, OutdatesEarlierIndexesWithCharacterClasses) {
+  for (const char* expression :
+       {R"("substring"({column 1}, '\w+'))", R"("substring"({column 1}, {column 2}))",
+        "{function 20000}({column 1})", "({column 1} !~ {column 2})",
+        R"(({column 1} ~ "btrim"({column 2})))", "({column 1} ~* ANY (ARRAY[{column 2}]))",
+        R"((CAST({column 1} AS "jsonb") @? CAST({column 2} AS "jsonpath")))",
+        R"("unlisted_function"({column 1}))"}) {
+    EXPECT_TRUE(is_index_outdated(expression, 1)) << expression;
+    EXPECT_TRUE(is_index_outdated(expression, 2)) << expression;
+    EXPECT_FALSE(is_index_outdated(expression, 3)) << expression;
+  }
+  for (const char* expression :
+       {R"("lower"({column 1}))", R"(CAST(({column 1} ->> 'a ~ ''b') AS "int4"))",
+        "COALESCE(({column 1} + 1), 0)"}) {
+    EXPECT_FALSE(is_index_outdated(expression, 2)) << expression;
+    EXPECT_TRUE(is_index_outdated(expression, 0)) << expression;
+  }
 }
 
 TEST(RelationDescriptor, RejectsInvalidRecords) {
