@@ -49,7 +49,9 @@ class StreamRpcNode::Peer : public RpcPeer {
  private:
   void send_raw(MethodId method_id, const RpcMessage& request, Duration timeout,
                 RawCallback callback) override {
-    if (!node_.blocked_addresses_.empty() && node_.blocked_addresses_.contains(address_)) {
+    // An RpcIdleQuery changes no state, and is the probe that finds whether the node responds.
+    if (!node_.blocked_addresses_.empty() && node_.blocked_addresses_.contains(address_) &&
+        method_id != get_method_id<proto::RpcIdleQuery>()) {
       return refuse_request(std::move(callback));
     }
     if (connection_ != nullptr && connection_->is_closed()) release_connection(*connection_);

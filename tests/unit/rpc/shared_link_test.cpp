@@ -132,6 +132,20 @@ TEST(SharedLink, LargeMessageDoesNotBlockOtherChannels) {
   EXPECT_TRUE(fixture.simulator.run_until([&] { return fixture.large_message_count == 1; }));
 }
 
+TEST(SharedLink, BlockedAddressReceivesOnlyProbes) {
+  LinkFixture fixture;
+  fixture.warm_link();
+  fixture.client_rpc.get_node(0).set_address_blocked("server:1", true);
+  fixture.simulator.run_for(1s);
+  RpcPeer& peer = fixture.get_peer(0);
+  const auto send_request = [&]<typename Request>(const Request& request) {
+    return fixture.simulator.run_task(peer.get_loop(), peer.call_method<Request>(request)).status;
+  };
+  // The server has no handler for RpcIdleQuery, so its response is an error.
+  EXPECT_EQ(send_request(proto::RpcIdleQuery()), RpcStatus::kRemoteError);
+  EXPECT_EQ(send_request(NumberedMessage()), RpcStatus::kNotDelivered);
+}
+
 TEST(SharedLink, ClosesOneLoopsChannelsAloneAndAllWithTheLink) {
   LinkFixture fixture;
   fixture.warm_link();
