@@ -97,14 +97,15 @@ def test_restore_omits_long_escaped_line(start_cluster, tmp_path, layout):
     check_restore(source, target, tmp_path, "SELECT md5(body #>> '{}') FROM t")
 
 
-def test_dump_of_enlarged_row_loses_primary_key(database):
+@large_row_layouts
+def test_dump_of_enlarged_row_loses_primary_key(start_cluster, layout):
     """BAK-6: a table keeps its primary key although ADD COLUMN has taken a row above 32 MiB."""
+    database, target = (start_cluster(**layout, threads=1) for _ in range(2))
     database.run_script("""
         CREATE TABLE t (id int PRIMARY KEY, body text);
         INSERT INTO t VALUES (1, repeat('x', 33500000));
         ALTER TABLE t ADD footer text DEFAULT repeat('y', 100000)""")
     dump = run_program("pg_dump", environment=database.get_tool_environment())
-    target = database.create_database()
     target.run_script(dump.stdout, check=False)
     query = "SELECT conname FROM pg_constraint WHERE conrelid = 't'::regclass"
     check_equal(target.run_script(query), database.run_script(query))

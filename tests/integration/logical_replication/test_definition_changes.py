@@ -76,6 +76,11 @@ def test_writes_between_definition_changes(session, consumer, name):
 INCREMENT = "UPDATE items SET amount = amount + 1 WHERE id = 1"
 STEPS_AFTER_INCREMENT = {
     "hidden_update": (f"{HIDE}; UPDATE items SET amount = amount + 100; {PUBLISH}", []),
+    "hidden_update_and_insertion": (
+        f"""{HIDE}; UPDATE items SET amount = amount + 100; {PUBLISH};
+            INSERT INTO items VALUES (3, 30)""",
+        [("I", "items", ("3", "30"))],
+    ),
     "hidden_deletion": (f"{HIDE}; DELETE FROM items; {PUBLISH}", []),
     "hidden_key_change": (f"{HIDE}; UPDATE items SET id = 5 WHERE id = 1; {PUBLISH}", []),
     "hidden_upsert": (

@@ -402,6 +402,8 @@ def test_held_cursor_survives_compatible_changes(check_last_result):
         ("SELECT pg_typeof(stock)::text FROM stock", "stock"),
         ("SELECT pg_typeof(renamed)::text FROM stock renamed (item_id)", "stock"),
         ("SELECT pg_typeof(ARRAY[stock])::text FROM (SELECT stock FROM stock) nested", "stock[]"),
+        ("SELECT pg_typeof(ARRAY[stock])::text FROM (SELECT stock FROM stock LIMIT 1) nested",
+         "stock[]"),
         ("SELECT type_name FROM item_types", "items"),
     ],
 )

@@ -295,7 +295,8 @@ def test_abandonment_makes_table_unusable(start_cluster, catalog_loses_changes):
     check_equal(run_until_success(session, query), [(ROW_COUNT,)])
     for name, value in (("retyped", 70), ("migrated", 10)):
         check_equal(run_until_success(session, f"SELECT DISTINCT buyer_id FROM {name}"), [(value,)])
-    run_until_success(session, f"DROP TABLE {', '.join(CHANGES)} CASCADE")
+    run_until_success(session, "DROP TABLE IF EXISTS children")
+    run_until_success(session, f"DROP TABLE {', '.join(CHANGES)}")
     check_promise(
         poll_until(lambda: try_create_slot(cluster, "new_feed"), 60), "expected a new slot"
     )

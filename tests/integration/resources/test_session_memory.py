@@ -8,7 +8,7 @@ import pytest
 
 from harness.promises import check_equal, check_promise
 from harness.statements import fetch_value, get_sqlstate
-from harness.wire_client import SYNC, encode_bind, encode_execute, encode_parse
+from harness.wire_client import SYNC, encode_bind, encode_execute, encode_parse, encode_statement
 
 MEMORY_MIB = 256
 WIDE_QUERY = "SELECT * INTO item FROM measurements; "
@@ -88,6 +88,14 @@ def test_named_portals_are_charged(cluster):
     binds = [encode_bind([document], portal=f"portal_{index}") for index in range(600)]
     messages = connection.exchange_messages(encode_parse("SHOW work_mem", "", [25]), *binds, SYNC)
     check_equal([value[0] for message_type, value in messages if message_type == "E"], ["53200"])
+
+
+def test_completed_portals_of_separate_statements_exhaust_memory(cluster):
+    connection = cluster.open_wire_connection()
+    connection.run_query("BEGIN")
+    queries = [encode_statement("SELECT 1", portal=f"portal_{index}") for index in range(600)]
+    messages = connection.exchange_messages(*queries, SYNC)
+    check_equal([value[0] for message_type, value in messages if message_type == "E"], [])
 
 
 @pytest.mark.parametrize("row_limit", [0, 50])

@@ -22,6 +22,20 @@ def test_open_transaction_blocks_revoke(start_cluster):
         client.execute("COMMIT")
 
 
+def test_unprivileged_grant_blocks_revoke_on_table(start_cluster):
+    """SEC-4: a grantee cannot keep its privilege on a table from being revoked."""
+    cluster = start_cluster()
+    cluster.create_role("client")
+    superuser, client = cluster.open_connection(), cluster.open_role_connection("client")
+    superuser.execute("""CREATE ROLE guest; CREATE TABLE cards (id int);
+        GRANT SELECT ON cards TO client; SET lock_timeout = '30s'""")
+    client.execute("BEGIN; GRANT SELECT ON cards TO guest")
+    check_equal(run_statement(superuser, "REVOKE SELECT ON cards FROM client"), "ok")
+    with pytest.raises(psycopg.OperationalError, match="aborted"):
+        client.execute("COMMIT")
+    check_equal(get_sqlstate(client, "TABLE cards"), "42501")
+
+
 def test_unprivileged_grant_blocks_drop_role(start_cluster):
     """SEC-4: a role that administers nothing cannot keep a grantee from being dropped."""
     cluster = start_cluster()
@@ -60,8 +74,9 @@ def test_open_grant_of_owner_blocks_revoke_on_other_table(database):
     reader.execute("SET ROLE card_reader; TABLE salaries")
     owner.execute("""SET ROLE card_owner; BEGIN; GRANT SELECT ON cards TO card_reader;
         CREATE TEMPORARY TABLE own (id int); GRANT SELECT ON own TO PUBLIC""")
-    superuser.execute("SET lock_timeout = '10s'")
+    superuser.execute("SET lock_timeout = '200ms'")
     check_equal(run_statement(superuser, "REVOKE SELECT ON salaries FROM PUBLIC"), "ok")
+    superuser.execute("SET lock_timeout = '10s'")
     check_equal(run_statement(superuser, "ALTER ROLE card_reader NOLOGIN"), "ok")
     check_equal(get_sqlstate(reader, "TABLE salaries"), "42501")
     check_equal(run_statement(owner, "COMMIT"), "ok")
