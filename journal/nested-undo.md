@@ -24,4 +24,5 @@ because PostgreSQL lets them read tables.
 ## Evidence
 
 tests/sql/test_random_nested_statements.py fails on 0.4 in 10 of its first 16 seeds. Its first 260 seeds then found only
-[53200 for wide rows](bugs/wide-spilled-rows-exhaust-memory.md), and 200 further seeds found nothing. Nor did the seeds 10001 to 10400 on eb1e760c.
+[53200 for wide rows](bugs/wide-spilled-rows-exhaust-memory.md), and 200 further seeds found nothing. Nor did the seeds 10001 to 10400 on eb1e760c,
+or 20001 to 20500 on a43a8fc1.
