@@ -6,8 +6,8 @@
 
 **Cause:** All fields of the result were tested against their domains.
 
-**Fix:** A field is tested only if the base record is NULL or has another value. The statement still needs `EXECUTE` on the functions of all checks.
+**Fix:** A field is tested only if the base record is NULL or has another value. A field that a constant document lacks gets no check if the base is a row that cannot be NULL. In the other cases the statement still needs `EXECUTE` on the functions of all checks.
 
 **Cost:** None.
 
-**Tests:** `test_populate_record_checks_unchanged_fields`.
+**Tests:** `test_populate_record_checks_unchanged_fields`, `test_kept_field_needs_no_execute`.

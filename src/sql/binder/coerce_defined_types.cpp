@@ -6,6 +6,8 @@
 #include "sql/binder/stored_expressions.h"
 #include "sql/functions/internal_functions.h"
 #include "sql/plan/stored_text.h"
+#include "types/json_text.h"
+#include "types/jsonb.h"
 #include "types/type_dependencies.h"
 
 namespace tessera {
@@ -13,6 +15,31 @@ namespace {
 
 ExpressionPtr make_let_value(DataType type, uint32_t depth = 0) {
   return make_expression(ExpressionKind::kLetValue, type, {}, depth);
+}
+
+// Whether `document` is an object without the member `name`, or an array of such objects.
+template <typename View>
+bool lacks_member(View document, std::string_view name) {
+  const auto is_object_without_member = [&](View item) {
+    return item.get_type() == JsonType::kObject && !item.find_member(name);
+  };
+  if (document.get_type() != JsonType::kArray) return is_object_without_member(document);
+  bool result = true;
+  document.visit_items(
+      [&](std::string_view, View item) { result = result && is_object_without_member(item); });
+  return result;
+}
+
+// Whether each result of `call`, which populates a record, provably has the field `name` of a base
+// record that is not NULL.
+bool keeps_base_field(const Expression& call, std::string_view name) {
+  const Expression& base = *call.children[0];
+  const Expression& document = *call.children[1];
+  const bool has_base = base.kind == ExpressionKind::kCall && base.function->name == kMakeRecord;
+  if (!has_base || document.kind != ExpressionKind::kConstant || document.value.is_null())
+    return false;
+  return document.type.id == TypeId::kJsonb ? lacks_member(JsonbView(document.value), name)
+                                            : lacks_member(JsonTextView(document.value), name);
 }
 
 ExpressionPtr make_text(std::string_view text) {
@@ -189,23 +216,25 @@ ExpressionPtr ExpressionBuilder::check_parsed_result(ExpressionPtr call) {
   const ExpressionPtr base =
       std::exchange(body.children[0], make_let_value(body.children[0]->type));
   const ExpressionPtr checked =
-      check_changed_fields(make_expression(std::move(body)), /*base_depth=*/0);
+      check_changed_fields(make_expression(std::move(body)), *call, /*base_depth=*/0);
   return check_domain(build_let(ExpressionKind::kLet, type, base, checked), type.domain);
 }
 
 ExpressionPtr ExpressionBuilder::check_changed_fields(const ExpressionPtr& value,
-                                                      uint32_t base_depth) {
+                                                      const Expression& call, uint32_t base_depth) {
   const DataType type = value->type;
   if (is_array_type(type.id)) {
     return build_let(
         ExpressionKind::kMapArray, type, value,
-        check_changed_fields(make_let_value(get_element_type(type.id)), base_depth + 1));
+        check_changed_fields(make_let_value(get_element_type(type.id)), call, base_depth + 1));
   }
   return transform_record(value, [&](ExpressionList fields) {
     const ExpressionPtr base = make_let_value(type, base_depth + 1);
     const ExpressionPtr is_base_null =
         make_expression(ExpressionKind::kIsNull, TypeId::kBool, {base});
     for (size_t index = 0; index < fields.size(); ++index) {
+      // A bound check needs EXECUTE on its functions, even if no row runs it.
+      if (keeps_base_field(call, get_record_fields(type.id)[index].name)) continue;
       ExpressionPtr& field = fields[index];
       const ExpressionPtr checked = check_input(field);
       if (checked == field) continue;

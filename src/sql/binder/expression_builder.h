@@ -129,7 +129,9 @@ class ExpressionBuilder {
   // Tests the fields of a composite value or of the elements of an array.
   ExpressionPtr check_fields(ExpressionPtr value);
   // The same for the fields that differ from those of the kLetValue with the index `base_depth`.
-  ExpressionPtr check_changed_fields(const ExpressionPtr& value, uint32_t base_depth);
+  // `value` is the result of `call`, or an element of it.
+  ExpressionPtr check_changed_fields(const ExpressionPtr& value, const Expression& call,
+                                     uint32_t base_depth);
   // `domain` is as in DataType.
   ExpressionPtr check_domain(ExpressionPtr value, TypeId domain);
   // Returns the body of a kLet that checks the constraints of `domain`, or null if it has none.

@@ -109,6 +109,17 @@ def test_populate_record_checks_unchanged_fields(check_sql_case):
     check_sql_case()
 
 
+def test_kept_field_needs_no_execute(check_sql_case):
+    """SEC-4: populate_record needs no EXECUTE for a field that a constant document lacks."""
+    check_sql_case()
+
+
+@known_bug
+def test_computed_document_needs_execute(check_sql_case):
+    """SEC-4: populate_record needs no EXECUTE for a field that a computed document lacks."""
+    check_sql_case()
+
+
 @known_bug
 def test_ordered_cursor_keeps_setting_of_first_fetch(check_sql_case):
     """ISO-5: with an index scan, PostgreSQL evaluates WHERE in each FETCH."""

@@ -1,0 +1,12 @@
+CREATE ROLE computed_document_reader;
+CREATE FUNCTION is_positive(x int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN x > 0; END';
+CREATE DOMAIN positive AS int CHECK (is_positive(VALUE));
+CREATE TABLE items (id int PRIMARY KEY, amount positive);
+INSERT INTO items VALUES (1, 1);
+GRANT SELECT ON items TO computed_document_reader;
+REVOKE EXECUTE ON FUNCTION is_positive FROM PUBLIC;
+SET ROLE computed_document_reader;
+SELECT jsonb_populate_record(items, jsonb_build_object('id', id + 1)) FROM items;
+RESET ROLE;
+DROP OWNED BY computed_document_reader;
+DROP ROLE computed_document_reader;
