@@ -72,6 +72,39 @@ TEST_F(AbandonmentRepair, KeepsTheInsertsDuringALongOutage) {
   }
 }
 
+TEST_F(AbandonmentRepair, KeepsTheDeletesThatPrecedeTheReplay) {
+  run_for_each_table(
+      "CREATE TABLE {0} (id int PRIMARY KEY, tenant int);"
+      "INSERT INTO {0} SELECT id, id + 5000 FROM generate_series(1, 100) id");
+  // Shard 0 keeps its commits if `other` is the worker that lags.
+  std::swap(lagging, other);
+  stop_lagging_worker();
+  run_for_each_table("SELECT create_distributed_table('{0}', 'tenant')");
+  const std::string key = run_with_retries(fmt::format(
+      "SELECT min(id) FROM t0 WHERE NOT EXISTS (SELECT FROM tessera_shards WHERE replica_workers "
+      "NOT LIKE '%{}%' AND shard_id IN (get_shard_id_for_distribution_column('t0', id), "
+      "get_shard_id_for_distribution_column('t0', tenant)))",
+      other->process.get_name()));
+  lose_workers();
+  abandon_lost_workers();
+  std::vector<bool> is_deleted(kTableCount);
+  auto& client = open_client(*this);
+  for (int round = 0; round < 10; ++round) {
+    for (int index = 0; index < kTableCount; ++index) {
+      if (is_deleted[index]) continue;
+      const std::string text =
+          fmt::format("DELETE FROM t{} WHERE tenant = {} + 5000 RETURNING id", index, key);
+      is_deleted[index] = run_query(client, text) == key;
+    }
+    simulator.run_for(100ms);
+  }
+  simulator.run_for(30s);
+  for (int index = 0; index < kTableCount; ++index) {
+    EXPECT_EQ(run_with_retries(fmt::format("SELECT count(*) FROM t{}", index)),
+              is_deleted[index] ? "99" : "100");
+  }
+}
+
 TEST_F(AbandonmentRepair, FindsARecordOnAnyShard) {
   run_for_each_table(
       "CREATE TABLE {0} (id int PRIMARY KEY); INSERT INTO {0} VALUES (0);"

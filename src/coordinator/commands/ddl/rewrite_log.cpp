@@ -207,17 +207,49 @@ Task<std::set<RelationId>> list_lost_source_ids(LoopContext& loop,
     if (shard_id != 0) co_await read_records(transaction, shard_id, /*table_oid=*/0, records);
   }
   // This read is last, so it has each record that a concurrent rewrite has written.
-  const auto plan = plan_on_shard("SELECT target_id FROM rewrites", /*shard_id=*/0);
-  for (const Row& row : co_await transaction.read_rows_separately(plan, {}))
-    records.erase(row[0].get_integer());
+  std::map<int64_t, RewriteRecord> catalog_records;
+  co_await read_records(transaction, /*shard_id=*/0, /*table_oid=*/0, catalog_records);
+  auto& state = loop.recovery_state;
+  std::set<RelationId> stored_ids;
+  for (const auto& [target_id, record] : catalog_records) {
+    records.erase(target_id);
+    // One successful probe per abandonment is enough.
+    const bool needs_probe = state.listed_abandonment_version != abandonment_version ||
+                             state.lost_source_ids.contains(record.target.id);
+    if (needs_probe && record.has_retired_source && record.changes_shards() &&
+        record.target.is_hash_distributed())
+      stored_ids.insert(record.target.id);
+  }
   std::set<RelationId> source_ids;
   for (const auto& [target_id, record] : records) {
     // Otherwise the source is in use again, or is missing on some shards.
     if (record.has_retired_source) source_ids.insert(record.source.id);
   }
-  loop.recovery_state.lost_source_ids = source_ids;
-  loop.recovery_state.listed_abandonment_version = abandonment_version;
+  stored_ids.insert(source_ids.begin(), source_ids.end());
+  state.lost_source_ids = std::move(stored_ids);
+  state.listed_abandonment_version = abandonment_version;
   co_return source_ids;
+}
+
+Task<bool> is_awaiting_replay(LoopContext& loop, SessionTransaction& transaction,
+                              const RelationDescriptor& table) {
+  if ((co_await list_lost_source_ids(loop, transaction)).contains(table.id)) co_return true;
+  auto& state = loop.recovery_state;
+  if (!state.lost_source_ids.contains(table.id)) co_return false;
+  const uint64_t abandonment_version = state.listed_abandonment_version;
+  const std::vector<ShardId> shard_ids =
+      list_relation_shards(table, loop.cluster_view.get_shard_count());
+  try {
+    if (!co_await has_relation_version(loop, {table.id, kAnyRelationVersion}, shard_ids))
+      co_return true;
+  } catch (const SqlError& error) {
+    // Normally, the repair has the lock.
+    if (error.sqlstate != SqlState::kLockNotAvailable) throw;
+    co_return true;
+  }
+  if (state.listed_abandonment_version == abandonment_version)
+    state.lost_source_ids.erase(table.id);
+  co_return false;
 }
 
 Task<> add_rewrite_to_catalog(SessionContext& session, const RewriteRecord& record) {

@@ -36,9 +36,14 @@ Task<std::vector<RewriteRecord>> list_table_rewrites(SessionContext& session,
                                                      const RelationDescriptor& table);
 // Returns the rewrites of all tables that the catalog's shard has recorded.
 Task<std::vector<RewriteRecord>> list_catalog_rewrites(SessionContext& session);
-// Returns the sources of the rewrites that the catalog's shard has lost, and stores them in
-// `loop.recovery_state`. Throws 40001 if only unavailable shards can have their records.
+// Returns the sources of the rewrites that the catalog's shard has lost. Stores them in
+// `loop.recovery_state`, together with the targets that is_awaiting_replay has yet to probe. Throws
+// 40001 if only unavailable shards can have their records.
 Task<std::set<RelationId>> list_lost_source_ids(LoopContext& loop, SessionTransaction& transaction);
+// Whether the repair can discard or undo writes to `table`: it is such a source, or some shards
+// lack it and the replay can write to the others. Throws 40001 if that is unknown.
+Task<bool> is_awaiting_replay(LoopContext& loop, SessionTransaction& transaction,
+                              const RelationDescriptor& table);
 
 // Does nothing if the catalog's shard has `record`.
 Task<> add_rewrite_to_catalog(SessionContext& session, const RewriteRecord& record);

@@ -56,7 +56,7 @@ Task<bool> AccessShareLocks::request_lock(const RelationDescriptor& table,
                                           LockWaitPolicy wait_policy) {
   co_await fetch_lock_announcements(loop_, transaction_);
   if (can_be_replaced(table)) {
-    if ((co_await list_lost_source_ids(loop_, transaction_)).contains(table.id)) {
+    if (co_await is_awaiting_replay(loop_, transaction_, table)) {
       throw SqlError(SqlState::kSerializationFailure,
                      R"(table "{}" has not been repaired since a worker was abandoned)",
                      table.name);
