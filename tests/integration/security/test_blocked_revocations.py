@@ -131,6 +131,18 @@ def test_drop_owned_spares_object_received_after_reassign(database):
     check_equal(get_sqlstate(monitor, "TABLE cards"), "00000")
 
 
+@pytest.mark.parametrize("command", ["DROP OWNED BY {}", "REASSIGN OWNED BY {} TO CURRENT_USER"])
+def test_drop_owned_does_not_wait_for_new_role(database, command):
+    """A wait for the role list would deadlock if its holder then granted to the old owner."""
+    first, second = database.open_connection(), database.open_connection()
+    first.execute("CREATE ROLE retiring_owner")
+    first.execute("BEGIN; CREATE ROLE succeeding_owner")
+    second.execute("SET lock_timeout = '20s'")
+    sqlstate = get_sqlstate(second, command.format("retiring_owner"))
+    first.execute("ROLLBACK; DROP ROLE retiring_owner")
+    check_equal(sqlstate, "00000")
+
+
 def test_role_change_waits_for_database_creator(start_cluster):
     cluster = start_cluster()
     cluster.create_role("client")

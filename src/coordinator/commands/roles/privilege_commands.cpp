@@ -166,11 +166,12 @@ Task<std::set<uint32_t>> resolve_old_owners(SessionContext& session,
     reject_system_role(role);
     oids.insert(role.oid());
   }
-  // DROP ROLE takes these locks in the same order.
   for (const uint32_t oid : oids) co_await session.access.lock_old_owner(oid);
-  const auto locked_roles = co_await session.access.lock_roles();
+  // Those locks exclude DROP ROLE. A wait for the role list could deadlock with a transaction that
+  // has changed a role and then grants to one of `oids`.
+  const auto newest_roles = co_await session.access.load_newest_roles();
   for (const uint32_t oid : oids) {
-    if (locked_roles->find_role(oid) == nullptr)
+    if (newest_roles->find_role(oid) == nullptr)
       throw make_undefined_role_error(roles->get_role(oid).name());
   }
   co_return oids;
