@@ -8,6 +8,6 @@
 
 **Fix:** The later conjuncts that can fail move too, unless they select keys.
 
-**Cost:** None.
+**Cost:** The workers and the coordinator [both evaluate them](cursor-transfers-whole-table.md).
 
 **Tests:** `test_cursor_evaluates_rows_of_other_tenant`.

@@ -5,6 +5,7 @@
 #include "sql/binder/stored_calls.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/functions/internal_functions.h"
+#include "sql/functions/registry.h"
 #include "sql/plan/stored_text.h"
 #include "types/json_text.h"
 #include "types/jsonb.h"
@@ -56,6 +57,15 @@ ExpressionPtr replace_value_column(const ExpressionPtr& node, uint32_t depth) {
         replace_value_column(node->children[index], depth + (node->is_let_body(index) ? 1 : 0));
   }
   return make_expression(std::move(*copy));
+}
+
+// Returns a test of whether the json or jsonb object `document` lacks the member `name`.
+ExpressionPtr make_absence_test(const ExpressionPtr& document, std::string_view name) {
+  const std::vector<TypeId> types{document->type.id, TypeId::kText};
+  const auto overloads = get_function_overloads("->");
+  const auto function = std::ranges::find(overloads, types, &ScalarFunction::argument_types);
+  return make_expression(ExpressionKind::kIsNull, TypeId::kBool,
+                         {make_call(*function, {document, make_text(name)})});
 }
 
 }  // namespace
@@ -215,9 +225,13 @@ ExpressionPtr ExpressionBuilder::check_parsed_result(ExpressionPtr call) {
   Expression body = *call;
   const ExpressionPtr base =
       std::exchange(body.children[0], make_let_value(body.children[0]->type));
-  const ExpressionPtr checked =
+  // The kLet of the document encloses that of the base.
+  const ExpressionPtr document =
+      std::exchange(body.children[1], make_let_value(body.children[1]->type, 1));
+  ExpressionPtr checked =
       check_changed_fields(make_expression(std::move(body)), *call, /*base_depth=*/0);
-  return check_domain(build_let(ExpressionKind::kLet, type, base, checked), type.domain);
+  checked = build_let(ExpressionKind::kLet, type, base, checked);
+  return check_domain(build_let(ExpressionKind::kLet, type, document, checked), type.domain);
 }
 
 ExpressionPtr ExpressionBuilder::check_changed_fields(const ExpressionPtr& value,
@@ -234,13 +248,19 @@ ExpressionPtr ExpressionBuilder::check_changed_fields(const ExpressionPtr& value
         make_expression(ExpressionKind::kIsNull, TypeId::kBool, {base});
     for (size_t index = 0; index < fields.size(); ++index) {
       // A bound check needs EXECUTE on its functions, even if no row runs it.
-      if (keeps_base_field(call, get_record_fields(type.id)[index].name)) continue;
+      const std::string name = get_record_fields(type.id)[index].name;
+      if (keeps_base_field(call, name)) continue;
       ExpressionPtr& field = fields[index];
       const ExpressionPtr checked = check_input(field);
       if (checked == field) continue;
+      // The member is not known for an element of a set, and can set only a part of a record.
+      const bool compares_values = is_array_type(call.type.id) || is_record_type(field->type.id);
       const ExpressionPtr is_unchanged = make_conjunction(
           {negate_if(/*is_negated=*/true, is_base_null),
-           build_internal_call(kTestIdentity, TypeId::kBool, {field, build_field(base, index)})});
+           compares_values
+               ? build_internal_call(kTestIdentity, TypeId::kBool,
+                                     {field, build_field(base, index)})
+               : make_absence_test(make_let_value(call.children[1]->type, base_depth + 2), name)});
       field = make_expression(ExpressionKind::kCase, field->type, {is_unchanged, field, checked});
     }
     return build_internal_call(kMakeRecord, type, std::move(fields));

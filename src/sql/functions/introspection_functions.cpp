@@ -6,6 +6,7 @@
 #include "common/sql_error.h"
 #include "sql/functions/casts.h"
 #include "sql/functions/internal_functions.h"
+#include "sql/functions/prefilter.h"
 #include "sql/functions/quoting.h"
 #include "sql/functions/registry_builder.h"
 #include "types/array.h"
@@ -107,6 +108,9 @@ void register_introspection_functions(RegistryBuilder& builder) {
   builder
       .add_internal_function(kTestIdentity,
                              [](const Value& left, const Value& right) { return left == right; })
+      .is_strict = false;
+  // The evaluator catches the errors of the argument.
+  builder.add_internal_function(kPrefilterRow, [](const Value& condition) { return condition; })
       .is_strict = false;
   builder.add_function("tessera_hash", {kBytea}, kInt8, [](std::string_view bytes) {
     return XXH3_64bits(bytes.data(), bytes.size());

@@ -64,6 +64,7 @@ constexpr Translation kTranslations[] = {
     {"\\Z", "\\z", ""},
     {"[:alpha:]", "", R"(\pL\p{OtherAlpha})"},
     {"[:alnum:]", "", R"(\pL\p{Nd}\p{OtherAlpha})"},
+    {"[:word:]", "", R"(\pL\p{Nd}\p{OtherAlpha}_)"},
     {"[:upper:]", "", R"(\p{Lu}\p{OtherUpper})"},
     {"[:lower:]", "", R"(\p{Ll}\p{OtherLower})"},
 };
@@ -88,6 +89,7 @@ std::string translate_pattern(string_view pattern, uint32_t flags) {
   const bool is_ascii_text = (flags & kIsForAsciiText) != 0;
   std::string result = (flags & kAnchorsAtNewlines) != 0 ? "(?m)" : "";
   if (pattern.starts_with("***")) throw_unsupported_syntax("***");
+  const bool ignores_case = (flags & kIgnoresCase) != 0 || pattern.starts_with("(?i)");
   if (pattern.starts_with("(?i)")) {
     result += pattern.substr(0, 4);
     pattern.remove_prefix(4);
@@ -97,8 +99,12 @@ std::string translate_pattern(string_view pattern, uint32_t flags) {
     const auto get_target = [&](const Translation& entry) {
       return is_in_brackets ? entry.inside_brackets : entry.outside_brackets;
     };
+    // Without case, these include the letters that have no case. The names have equal lengths.
+    const bool means_alpha =
+        ignores_case && (pattern.starts_with("[:upper:]") || pattern.starts_with("[:lower:]"));
+    const string_view source = means_alpha ? "[:alpha:]" : pattern;
     const auto* translation = std::ranges::find_if(kTranslations, [&](const Translation& entry) {
-      return pattern.starts_with(entry.source) && !get_target(entry).empty();
+      return source.starts_with(entry.source) && !get_target(entry).empty();
     });
     if (translation != std::end(kTranslations)) {
       const string_view target = get_target(*translation);

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "runtime/computation.h"
+#include "sql/functions/prefilter.h"
 #include "sql/plan/session_accesses.h"
 #include "types/array.h"
 #include "types/comparison.h"
@@ -177,8 +178,21 @@ class Evaluator {
     return has_null;
   }
 
+  [[gnu::noinline]] Value evaluate_prefilter(const Expression& condition) {
+    const LetFrame* const frame = let_frame_;
+    try {
+      return evaluate_node(condition);
+    } catch (const SqlError&) {
+      Computation::throw_if_interrupted();
+      let_frame_ = frame;
+      return Value::from_bool(true);
+    }
+  }
+
   [[gnu::noinline]] Value evaluate_call(const Expression& node) {
     const ScalarFunction& function = *node.function;
+    if (!function.is_strict && function.name == kPrefilterRow)
+      return evaluate_prefilter(*node.children[0]);
     Arguments arguments;
     if (evaluate_arguments(node, arguments) && function.is_strict) return {};
     Computation::throw_if_interrupted();

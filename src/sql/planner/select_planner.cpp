@@ -3,6 +3,8 @@
 #include <absl/algorithm/container.h>
 
 #include "common/sql_error.h"
+#include "sql/functions/prefilter.h"
+#include "sql/functions/registry.h"
 #include "sql/planner/aggregate_rewrites.h"
 #include "sql/planner/correlated_lookups.h"
 #include "sql/planner/disjunctions.h"
@@ -170,6 +172,7 @@ class SelectPlanner {
       // Workers get the result of a call without columns once, but a later FETCH can have another.
       const bool repeats_calls = context.can_be_suspended && source_demand != RowDemand::kAllRows;
       bool follows_repeated_call = false;
+      ExpressionList prefilters;
       select.where = split_coordinator_conjuncts(filter, [&](const ExpressionPtr& conjunct) {
         if (needs_coordinator(*conjunct)) return true;
         if (!repeats_calls || conjunct->is_row_independent()) return false;
@@ -181,8 +184,18 @@ class SelectPlanner {
                            context.estimator.get_context()))
           return false;
         follows_repeated_call = true;
+        if (!conjunct->can_suspend() && conjunct->volatility != Volatility::kVolatile) {
+          prefilters.push_back(
+              make_call(get_function_overloads(kPrefilterRow).front(), {conjunct}, TypeId::kBool));
+        }
         return true;
       });
+      if (!prefilters.empty()) {
+        ExpressionList conjuncts;
+        if (filter) append_conjuncts(filter, conjuncts);
+        conjuncts.insert(conjuncts.end(), prefilters.begin(), prefilters.end());
+        filter = make_conjunction(std::move(conjuncts));
+      }
       if (select.lock_policy && select.where && needs_coordinator(*select.where))
         throw_unsupported_locking("a session function in WHERE");
       return Pipeline(build_scan(std::move(table->relation), std::move(filter)));

@@ -94,6 +94,24 @@ def test_cursor_evaluates_rows_of_other_tenant(check_sql_case):
     check_sql_case()
 
 
+def test_cursor_transfers_rows_that_later_condition_removes(database):
+    """With a call in WHERE, workers still remove the rows that fail a later condition."""
+    session = database.open_session()
+    session.run_query(
+        "CREATE TABLE items (id int PRIMARY KEY, value text);"
+        "INSERT INTO items VALUES (1, 'invalid'), (2, '0'), (3, '0'), (4, '7');"
+        "CREATE FUNCTION report_call() RETURNS int STABLE LANGUAGE plpgsql"
+        " AS $$BEGIN RAISE NOTICE 'called'; RETURN 1; END$$"
+    )
+    notices = []
+    session.connection.add_notice_handler(notices.append)
+    query = "SELECT id FROM items WHERE id + 0 > report_call() AND value::int = 7"
+    session.run_query(f"BEGIN; DECLARE matches CURSOR FOR {query}")
+    check_equal(session.run_query("FETCH ALL matches"), [(4,)])
+    # The coordinator receives the matching row, and the one whose cast fails.
+    check_equal(len(notices), 2)
+
+
 def test_field_assignment_converts_row_to_replacing_type(check_sql_case):
     """DO-1: a row keeps its type until it is assigned as a whole."""
     check_sql_case()
@@ -106,6 +124,34 @@ def test_record_field_keeps_old_domain_over_composite(check_sql_case):
 
 def test_populate_record_checks_unchanged_fields(check_sql_case):
     """TYPE-1: only the fields that the document sets are tested against their domains."""
+    check_sql_case()
+
+
+def test_populate_record_skips_check_of_equal_value(check_sql_case):
+    """TYPE-1: a field that the document sets is tested, also if the base has the same value."""
+    check_sql_case()
+
+
+@known_bug
+def test_populate_recordset_skips_check_of_equal_value(check_sql_case):
+    """TYPE-1: the same for the elements of a set."""
+    check_sql_case()
+
+
+def test_word_class_is_ascii_only(check_sql_case):
+    """SQL-1: [:word:], and [:upper:] and [:lower:] without case, have all letters."""
+    check_sql_case()
+
+
+@known_bug
+def test_prepared_enum_literal_changes_after_other_analyze(check_sql_case):
+    """SQL-1: ANALYZE of an unrelated table does not bind a prepared enum literal again."""
+    check_sql_case()
+
+
+@known_bug
+def test_record_misses_domain_check_after_type_change(check_sql_case):
+    """TYPE-1: a record's field follows ALTER DOMAIN after ALTER TYPE of the domain's base type."""
     check_sql_case()
 
 
