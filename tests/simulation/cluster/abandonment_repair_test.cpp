@@ -105,6 +105,44 @@ TEST_F(AbandonmentRepair, KeepsTheDeletesThatPrecedeTheReplay) {
   }
 }
 
+// Appends to `outcomes` whether the insertion was acknowledged.
+Task<> insert_item(SqlClient& client, size_t id, std::vector<bool>& outcomes) {
+  try {
+    co_await client.execute_query(fmt::format("EXECUTE add_item({})", id));
+    outcomes.push_back(true);
+  } catch (const SqlError& error) {
+    EXPECT_EQ(error.sqlstate, SqlState::kSerializationFailure) << error.message;
+    outcomes.push_back(false);
+  }
+}
+
+TEST_F(AbandonmentRepair, RefusesThePlansOfAPausedCoordinator) {
+  ASSERT_EQ(run_with_retries("CREATE TABLE items (id int PRIMARY KEY);"
+                             "SELECT create_distributed_table('items', 'id')"),
+            "");
+  stop_lagging_worker();
+  ASSERT_EQ(run_with_retries("TRUNCATE items"), "");
+  std::vector<SqlClient*> clients(20);
+  for (SqlClient*& client : clients) {
+    client = &open_client(*this, /*coordinator_index=*/1);
+    ASSERT_EQ(run_query(*client,
+                        "PREPARE add_item AS INSERT INTO items VALUES ($1);"
+                        "EXECUTE add_item(0); DELETE FROM items"),
+              "");
+  }
+  coordinators[1].process.pause_process();
+  lose_workers();
+  abandon_lost_workers();
+  simulator.run_for(10s);
+  std::vector<bool> outcomes;
+  for (size_t index = 0; index < clients.size(); ++index)
+    clients[index]->get_loop().spawn_task(insert_item(*clients[index], index + 1, outcomes));
+  coordinators[1].process.resume_process();
+  ASSERT_TRUE(simulator.run_until([&] { return outcomes.size() == clients.size(); }));
+  EXPECT_EQ(run_with_retries("SELECT count(*) FROM items WHERE id > 0"),
+            std::to_string(std::count(outcomes.begin(), outcomes.end(), true)));
+}
+
 TEST_F(AbandonmentRepair, FindsARecordOnAnyShard) {
   run_for_each_table(
       "CREATE TABLE {0} (id int PRIMARY KEY); INSERT INTO {0} VALUES (0);"

@@ -90,8 +90,8 @@ Task<DescriptorPtr> rewrite_without_index_entries(SessionContext& session, Descr
   co_return co_await store_table_version(session, table, std::move(changed));
 }
 
-Task<> repair_locked_table(SessionContext& session, DescriptorPtr table, RepairMethod method,
-                           const Violations& violations) {
+Task<DescriptorPtr> repair_table_storage(SessionContext& session, DescriptorPtr table,
+                                         RepairMethod method, const Violations& violations) {
   const std::vector<RewriteRecord> records = co_await list_table_rewrites(session, *table);
   RewriteReplay replay(session, *table, records);
   if (method.rows == RowRepair::kReplay) co_await replay.adopt_later_definition();
@@ -116,10 +116,8 @@ Task<> repair_locked_table(SessionContext& session, DescriptorPtr table, RepairM
   RelationDescriptor changed = *table;
   violations.relax_constraints(changed);
   co_await widen_exceeded_columns(session, table, changed);
-  if (method.indexes == IndexRepair::kRewrite) {
-    co_await rewrite_table(session, table, std::move(changed), "repairing");
-    co_return;
-  }
+  if (method.indexes == IndexRepair::kRewrite)
+    co_return co_await rewrite_table(session, table, std::move(changed), "repairing");
   if (method.indexes == IndexRepair::kRewriteRows) {
     table = co_await rewrite_without_index_entries(session, table, std::move(changed));
     changed = *table;
@@ -127,7 +125,18 @@ Task<> repair_locked_table(SessionContext& session, DescriptorPtr table, RepairM
   for (IndexDescriptor& index : changed.indexes) index.has_outdated_entries = true;
   // The global entries of the primary key can be missing.
   changed.verified_id_block = 0;
-  co_await store_table_version(session, table, std::move(changed));
+  co_return co_await store_table_version(session, table, std::move(changed));
+}
+
+Task<> repair_locked_table(SessionContext& session, DescriptorPtr table, RepairMethod method,
+                           const Violations& violations) {
+  table = co_await repair_table_storage(session, table, method, violations);
+  // A coordinator can have cached a relation that only the catalog has lost, such as that of a
+  // TRUNCATE. The shards that still have it must refuse its writes.
+  RelationDescriptor changed = *table;
+  changed.lock_revocation_count =
+      co_await session.access_share_locks.revoke_locks(table->oid, table->lock_revocation_count);
+  co_await session.catalog.replace_entry(*table, std::move(changed));
 }
 
 Task<> repair_table(SessionContext& session, DescriptorPtr listed, RepairMethod method,
