@@ -137,7 +137,7 @@ These differences remain with plain tables. Distributed ones add only other orde
 About 490 statements of our own, with calls that report each evaluation, found [calls beside a deciding constant](bugs/call-runs-beside-deciding-constant.md)
 and the rare results in the [known issues](../docs/known-issues.md#wrong-results). PostgreSQL's folding also differs for a volatile call in `IN`, `ANY`, `BETWEEN`, `NULLIF`,
 a simple `CASE` or a row comparison beside a NULL literal, after a match in an `IN` list, under `LEFT JOIN ... ON false`, and for a set that a constant makes unused.
-Those were not changed.
+Those were not changed, and the fix for deciding constants was undone.
 
 ## Collations
 

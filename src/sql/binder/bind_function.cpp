@@ -199,7 +199,7 @@ ExpressionPtr ExpressionBinder::bind_builtin_function(const ast::Expression& cal
         TypeId::kRegtype);
   }
   const TypeId domain = derive_result_domain(*function.scalar, arguments);
-  ExpressionPtr result = remove_unneeded_call(builder_.build_call(function, std::move(arguments)));
+  ExpressionPtr result = builder_.build_call(function, std::move(arguments));
   if (is_domain_type(find_named_type(described_type))) {
     // Functions see only base types.
     const Value name =

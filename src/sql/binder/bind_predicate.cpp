@@ -1,6 +1,5 @@
 #include "sql/binder/errors.h"
 #include "sql/binder/expression_binder.h"
-#include "sql/binder/side_effects.h"
 #include "sql/binder/view_binder.h"
 #include "sql/binder/window_binder.h"
 #include "sql/functions/internal_functions.h"
@@ -93,8 +92,7 @@ ExpressionPtr ExpressionBinder::bind_operator(const ast::Expression& expression)
   }
   if (arguments.size() == 1 || arguments[0].kind != Syntax::kRow ||
       arguments[1].kind != Syntax::kRow) {
-    return remove_unneeded_call(
-        builder_.build_operator(expression.text, bind_expressions(arguments)));
+    return builder_.build_operator(expression.text, bind_expressions(arguments));
   }
   const Operand left = bind_operand(arguments[0]);
   return compare_operands(expression.text, left, bind_operand(arguments[1]));

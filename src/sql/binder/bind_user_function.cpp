@@ -1,4 +1,3 @@
-#include "catalog/routines.h"
 #include "sql/binder/binder.h"
 #include "sql/binder/collation.h"
 #include "sql/binder/expression_binder.h"
@@ -181,11 +180,6 @@ ExpressionPtr ExpressionBinder::try_bind_user_function(const ast::Expression& ca
         .with_hint("Convert dates and times with AT TIME ZONE, to_char and to_date.");
   }
   const ExpressionList arguments = bound.inputs;
-  // PostgreSQL keeps every call that is declared to return `record`.
-  if (function.is_strict && !returns_set && !function.aggregation &&
-      get_result_type(*function.routine).id != TypeId::kRecord &&
-      has_unneeded_call(arguments, Value()))
-    return set_call_collation(make_constant({}, type), type, arguments);
   if (result) {
     // The copy of a function in stored text has no access control list.
     if (function.routine->acl || std::ranges::count(state_.context.tables, function.routine) == 0)

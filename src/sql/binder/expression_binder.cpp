@@ -196,9 +196,6 @@ ExpressionPtr ExpressionBinder::bind_connective(const ast::Expression& expressio
     if (!region && !is_neutral && operand.is_row_independent()) region.emplace(builder_);
   }
   is_in_disjunction_ = was_in_disjunction;
-  if (Value result = Value::from_bool(kind == ExpressionKind::kOr);
-      has_unneeded_call(operands, result))
-    return make_constant(std::move(result), TypeId::kBool);
   return make_connective(kind, std::move(operands));
 }
 

@@ -75,7 +75,7 @@ class FunctionInliner {
                                            const ExpressionList& inputs) const {
     const RoutineDefinition& definition = function_.routine->get_routine();
     if (!routine_.is_sql || function_.is_strict || !definition.settings.empty() ||
-        body.volatility > function_.volatility ||
+        body.volatility > function_.volatility || can_omit_needed_input(body) ||
         get_result_type(*function_.routine).id == TypeId::kRecord)
       return false;
     for (size_t index = 0, input_index = 0; input_index < inputs.size(); ++index) {
@@ -83,6 +83,10 @@ class FunctionInliner {
       const Expression& input = *inputs[input_index++];
       if (input.contains_kind(ExpressionKind::kSetReturningCall) ||
           (read_counts_[index] > 1 && !can_repeat_input(input)))
+        return false;
+      // Its columns determine the level of an enclosing aggregate, and must be grouped.
+      if (read_counts_[index] == 0 && !can_repeat_input(input) &&
+          input.contains_kind(ExpressionKind::kColumn))
         return false;
     }
     return true;
@@ -107,6 +111,21 @@ class FunctionInliner {
 
   [[noreturn]] static void reject_body() {
     throw SqlError(SqlState::kFeatureNotSupported, "the body of the function is no expression");
+  }
+
+  // PostgreSQL evaluates all elements of a list before it compares them. It also does not inline an
+  // IMMUTABLE function whose body converts values to text, which is often STABLE there.
+  [[nodiscard]] bool can_omit_needed_input(const Expression& body) const {
+    if (body.contains_kind(ExpressionKind::kInList) ||
+        body.contains_kind(ExpressionKind::kArrayComparison))
+      return true;
+    bool converts_to_text = false;
+    visit_expression(body, [&](const Expression& node) {
+      if (node.kind != ExpressionKind::kCall) return;
+      const std::string& name = node.function->name;
+      converts_to_text |= name == "||" || name == "format" || name.starts_with("concat");
+    });
+    return converts_to_text && function_.volatility == Volatility::kImmutable;
   }
 
   static bool can_repeat_input(const Expression& input) {

@@ -120,26 +120,6 @@ bool has_side_effect(const Expression& node) {
          node.session_function->volatility == Volatility::kVolatile && !is_sequence_read(node);
 }
 
-bool has_unneeded_call(const ExpressionList& operands, const Value& deciding_value) {
-  bool has_deciding_value = false;
-  bool has_volatile_call = false;
-  for (const ExpressionPtr& operand : operands) {
-    // The query has already registered the call.
-    if (operand->contains_kind(ExpressionKind::kSetReturningCall)) return false;
-    has_deciding_value |=
-        operand->kind == ExpressionKind::kConstant && operand->value == deciding_value;
-    has_volatile_call |= operand->volatility == Volatility::kVolatile;
-  }
-  return has_deciding_value && has_volatile_call;
-}
-
-ExpressionPtr remove_unneeded_call(ExpressionPtr call) {
-  if (call->kind != ExpressionKind::kCall || !call->function->is_strict ||
-      call->function->returns_set || !has_unneeded_call(call->children, Value()))
-    return call;
-  return make_constant({}, call->type);
-}
-
 void record_session_calls(StatementState& state, const ExpressionPtr& expression) {
   if (!expression->contains_kind(ExpressionKind::kSessionCall)) return;
   state.session_calls.push_back(expression);

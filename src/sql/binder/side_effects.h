@@ -8,14 +8,6 @@ namespace tessera {
 // Whether `node` itself calls a session function that changes state, such as setval.
 bool has_side_effect(const Expression& node);
 
-// Whether `operands` have both the constant `deciding_value`, which determines their parent's
-// result, and a volatile call. PostgreSQL replaces that parent by a constant, and so omits the
-// call.
-bool has_unneeded_call(const ExpressionList& operands, const Value& deciding_value);
-// Returns NULL if `call` is a strict built-in call whose arguments have an unneeded call, or else
-// `call`.
-ExpressionPtr remove_unneeded_call(ExpressionPtr call);
-
 // Adds `expression` to StatementState::session_calls if it has a session call.
 void record_session_calls(StatementState& state, const ExpressionPtr& expression);
 // Whether `calls` can change the result of a subquery that has the accesses `subquery`.

@@ -31,6 +31,28 @@ def test_inlined_function_skips_unread_argument(check_sql_case):
     check_sql_case()
 
 
+def test_inlined_function_skips_read_argument(check_sql_case):
+    """An argument is evaluated in a list, and if PostgreSQL does not inline the function."""
+    check_sql_case()
+
+
+def test_stable_operand_removes_write(check_sql_case):
+    """A call runs beside an operand that PostgreSQL does not fold to a constant."""
+    check_sql_case()
+
+
+def test_folding_precedes_column_checks(check_sql_case):
+    """The columns of an unneeded operand count for grouping and for an aggregate's level."""
+    check_sql_case()
+
+
+@known_bug
+def test_primary_key_loses_index_options(check_sql_case):
+    """ADD PRIMARY KEY USING INDEX keeps the index's storage options."""
+    check_sql_case()
+
+
+@known_bug
 def test_deciding_constant_removes_call(check_sql_case):
     """No call runs beside `AND false`, `OR true` or a NULL argument of a strict function."""
     check_sql_case()

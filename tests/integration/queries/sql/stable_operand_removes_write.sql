@@ -1,0 +1,13 @@
+CREATE TABLE calls (id int);
+CREATE FUNCTION record_call(id int) RETURNS int LANGUAGE sql AS 'INSERT INTO calls VALUES (id) RETURNING id';
+CREATE FUNCTION is_enabled() RETURNS bool LANGUAGE sql STABLE SET search_path = public AS 'SELECT false';
+CREATE FUNCTION get_offset() RETURNS int LANGUAGE sql SET search_path = public AS 'SELECT NULL::int';
+CREATE DOMAIN positive AS int CHECK (VALUE > 0);
+SELECT record_call(1) > 0 AND is_enabled();
+SELECT record_call(2) + get_offset();
+SELECT record_call(3) > 0 AND pg_is_in_recovery();
+SELECT record_call(4) > 0 OR concat('a', 'b') = 'ab';
+SELECT record_call(5) > 0 OR format('%s', 1) = '1';
+SELECT record_call(6) + NULL::positive;
+SELECT record_call(7) > 0 OR pg_typeof(1) = 'int'::regtype;
+SELECT array_agg(id ORDER BY id) FROM calls;
