@@ -24,46 +24,12 @@ constexpr std::string_view kComparisonWords[] = {
     "NOT", "IS", "IN", "NULL", "TRUE", "FALSE", "CAST", "AS"};
 // Common syntax, operators and functions of indexes that use no regular expression for any type of
 // argument. An omission only causes a needless rebuild.
-constexpr std::string_view kWordsWithoutPatterns[] = {"ANY",
-                                                      "ALL",
-                                                      "BETWEEN",
-                                                      "CASE",
-                                                      "WHEN",
-                                                      "THEN",
-                                                      "ELSE",
-                                                      "END",
-                                                      "COALESCE",
-                                                      "NULLIF",
-                                                      "GREATEST",
-                                                      "LEAST",
-                                                      "DISTINCT",
-                                                      "FROM",
-                                                      "+",
-                                                      "-",
-                                                      "*",
-                                                      "/",
-                                                      "%",
-                                                      "||",
-                                                      "->",
-                                                      "->>",
-                                                      "#>",
-                                                      "#>>",
-                                                      "~~",
-                                                      "!~~",
-                                                      R"("lower")",
-                                                      R"("upper")",
-                                                      R"("btrim")",
-                                                      R"("ltrim")",
-                                                      R"("rtrim")",
-                                                      R"("left")",
-                                                      R"("right")",
-                                                      R"("length")",
-                                                      R"("md5")",
-                                                      R"("abs")",
-                                                      R"("date")",
-                                                      R"("date_trunc")",
-                                                      R"("extract")",
-                                                      R"("timezone")"};
+constexpr std::string_view kWordsWithoutPatterns[] = {
+    "ANY",      "ALL",    "BETWEEN",  "CASE",  "WHEN",     "THEN",       "ELSE",    "END",
+    "COALESCE", "NULLIF", "GREATEST", "LEAST", "DISTINCT", "FROM",       "+",       "-",
+    "*",        "/",      "%",        "||",    "->",       "->>",        "#>",      "#>>",
+    "~~",       "!~~",    "lower",    "upper", "btrim",    "ltrim",      "rtrim",   "left",
+    "right",    "length", "md5",      "abs",   "date",     "date_trunc", "extract", "timezone"};
 
 // False if the stored `text` has only columns, constants, comparisons, the `allowed_words` and,
 // with `allows_casts`, the type names of casts.
@@ -76,8 +42,11 @@ bool can_call_function(std::string_view text, std::span<const std::string_view> 
       continue;
     }
     const std::string_view word = text.substr(start, text.find_first_of(" (),", start) - start);
+    // A function's name can have quotes.
+    const bool is_quoted = word.size() > 2 && word.front() == '"' && word.back() == '"';
+    const std::string_view name = is_quoted ? word.substr(1, word.size() - 2) : word;
     const bool is_allowed = std::ranges::count(kComparisonWords, word) > 0 ||
-                            std::ranges::count(allowed_words, word) > 0 ||
+                            std::ranges::count(allowed_words, name) > 0 ||
                             (allows_casts && text.substr(0, start).ends_with(" AS "));
     if (!is_allowed) return true;
     start += word.size();

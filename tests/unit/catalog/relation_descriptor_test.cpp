@@ -103,14 +103,14 @@ TEST(RelationDescriptor, OutdatesEarlierIndexesWithCharacterClasses) {
         "{function 20000}({column 1})", "({column 1} !~ {column 2})",
         R"(({column 1} ~ "btrim"({column 2})))", "({column 1} ~* ANY (ARRAY[{column 2}]))",
         R"((CAST({column 1} AS "jsonb") @? CAST({column 2} AS "jsonpath")))",
-        R"("unlisted_function"({column 1}))"}) {
+        "unlisted_function({column 1})"}) {
     EXPECT_TRUE(is_index_outdated(expression, 1)) << expression;
     EXPECT_TRUE(is_index_outdated(expression, 2)) << expression;
     EXPECT_FALSE(is_index_outdated(expression, 3)) << expression;
   }
   for (const char* expression :
-       {R"("lower"({column 1}))", R"(CAST(({column 1} ->> 'a ~ ''b') AS "int4"))",
-        "COALESCE(({column 1} + 1), 0)"}) {
+       {"lower({column 1})", R"("left"({column 1}, 2))",
+        R"(CAST(({column 1} ->> 'a ~ ''b') AS "int4"))", "COALESCE(({column 1} + 1), 0)"}) {
     EXPECT_FALSE(is_index_outdated(expression, 2)) << expression;
     EXPECT_TRUE(is_index_outdated(expression, 0)) << expression;
   }
