@@ -325,6 +325,16 @@ class PortableFormatter {
         node.is_negated ? ast::Expression{.kind = Syntax::kNot, .arguments = {result}} : result);
   }
 
+  // A column that had the base `type` of a domain in release 0.5 can have the domain in a restore.
+  [[nodiscard]] bool has_domain_overload(std::string_view name, TypeId type) const {
+    const auto [first, last] = catalog_.get_objects().routines_by_name.equal_range(name);
+    return std::any_of(first, last, [&](const auto& entry) {
+      return std::ranges::any_of(entry.second->columns, [&](const ColumnDescriptor& parameter) {
+        return parameter.type.id == type && parameter.type.domain != TypeId::kNone;
+      });
+    });
+  }
+
   // With the exact types of its parameters, `call` selects no other overload.
   void plan_argument_casts(const ast::Expression& call) {
     const auto called = called_functions_.find(call.position);
@@ -335,7 +345,8 @@ class PortableFormatter {
     if (call.call && call.call->is_distinct && !call.call->order_by.empty()) return;
     for (const auto& [argument, type] : list_typed_arguments(call, called->second)) {
       const Expression* bound = find_bound_form(*argument);
-      if (bound == nullptr || bound->type.get_declared_type() != type)
+      if (bound == nullptr || bound->type.get_declared_type() != type ||
+          has_domain_overload(call.text, type))
         argument_types_[argument] = type;
     }
   }

@@ -1,0 +1,101 @@
+"""Open bugs of the repair after an abandonment, and of the rows that it retains."""
+
+import pytest
+
+from harness.concurrency import poll_until
+from harness.placements import read_placements
+from harness.promises import check_equal, check_promise, intermittent_bug, known_bug
+from integration.recovery.test_abandoned_schema_changes import run_until_success
+
+pytestmark = pytest.mark.exclusive
+
+CREATION = (
+    "CREATE TABLE orders (id int PRIMARY KEY, tenant int);"
+    "INSERT INTO orders SELECT id, id + 5000 FROM generate_series(1, 200) id"
+)
+DISTRIBUTION = "SELECT create_distributed_table('orders', 'tenant')"
+
+
+def lose_statements(cluster, session, statements, catalog_loses_commits):
+    """Runs `statements`, and returns the shards that have not lost them."""
+    assert cluster.wait_for_catch_up()
+    placements = read_placements(session.connection)
+    replicas = placements[0][1]
+    (other_worker,) = set(cluster.list_nodes("worker")) - set(replicas)
+    survivor = replicas[0] if catalog_loses_commits else other_worker
+    lost_workers = replicas[1:]
+    cluster.kill_nodes(survivor)
+    for statement in statements:
+        run_until_success(session, statement)
+    cluster.kill_nodes(*lost_workers)
+    cluster.start_node(survivor)
+    for name in lost_workers:
+        cluster.run_admin("abandon", name, "--accept-data-loss")
+    for name in lost_workers:
+        cluster.wipe_node(name)
+        cluster.start_node(name)
+    assert cluster.wait_for_catch_up(120)
+    affected_workers = {survivor, *lost_workers}
+    return [shard for shard, (_, names) in placements.items() if set(names) != affected_workers]
+
+
+@intermittent_bug
+def test_replay_restores_rows_deleted_on_intact_shards(start_cluster):
+    """REP-13: a shard that has lost no commit keeps its deletions."""
+    cluster = start_cluster(workers=4, shards=16, threads=1)
+    session = cluster.open_session()
+    # Some of these tables start on a shard that loses the distribution.
+    names = [f"orders_{index}" for index in range(16)]
+    for name in names:
+        session.run_query(CREATION.replace("orders", name))
+    statements = [
+        text.replace("orders", name)
+        for name in names
+        for text in (DISTRIBUTION, "DELETE FROM orders")
+    ]
+    intact_shards = lose_statements(cluster, session, statements, catalog_loses_commits=False)
+    query = (
+        "SELECT count(*) FROM {0} WHERE"
+        " get_shard_id_for_distribution_column('{0}', tenant) = ANY (ARRAY{1})"
+    )
+    row_counts = [run_until_success(session, query.format(name, intact_shards)) for name in names]
+    check_equal(row_counts, [[(0,)]] * len(names))
+
+
+@known_bug
+def test_duplicate_primary_key_keeps_lost_column(start_cluster):
+    """REP-13: a new column has no values of a column that the catalog has lost."""
+    cluster = start_cluster(workers=4, shards=16, threads=1)
+    session = cluster.open_session()
+    session.run_query(CREATION)
+    session.run_query(DISTRIBUTION)
+    statements = [
+        "ALTER TABLE orders ADD fee int",
+        "DELETE FROM orders",
+        "INSERT INTO orders SELECT id, id, 1 FROM generate_series(1, 200) id",
+    ]
+    lose_statements(cluster, session, statements, catalog_loses_commits=True)
+    assert run_until_success(session, "SELECT count(*) > count(DISTINCT id) FROM orders")[0][0]
+    run_until_success(session, "ALTER TABLE orders ADD discount int")
+    check_equal(run_until_success(session, "SELECT count(discount) FROM orders"), [(0,)])
+
+
+@known_bug
+def test_dropped_table_keeps_former_rows(start_cluster):
+    """DROP TABLE frees the rows from before a rewrite while a worker is dead."""
+    cluster = start_cluster(workers=3, shards=4, threads=1)
+    session = cluster.open_session()
+    session.run_query(
+        "CREATE TABLE events AS SELECT (SELECT string_agg(md5(id || ' ' || part), '')"
+        " FROM generate_series(1, 30) part) AS payload FROM generate_series(1, 20000) id"
+    )
+    cluster.kill_nodes("worker-3")
+    run_until_success(session, "ALTER TABLE events ALTER payload TYPE text USING payload || ''")
+    run_until_success(session, "DROP TABLE events")
+
+    def has_freed_space():
+        run_until_success(session, "VACUUM FULL")
+        query = "SELECT sum(size_bytes) < 2e6 FROM tessera_shards"
+        return run_until_success(session, query)[0][0]
+
+    check_promise(poll_until(has_freed_space, 20), "expected under 2 MB of table files")

@@ -1,0 +1,66 @@
+"""Views that release 0.5 has stored keep their results."""
+
+import os
+from unittest.mock import patch
+
+import pytest
+
+from harness.promises import check_equal, check_promise, known_bug
+
+RELEASE_0_5_BINARY = os.environ.get("TESSERA_0_5")
+needs_release = pytest.mark.skipif(
+    not RELEASE_0_5_BINARY, reason="TESSERA_0_5 names no binary of release 0.5"
+)
+OVERLOADS = """
+    CREATE DOMAIN positive AS int CHECK (VALUE > 0);
+    CREATE FUNCTION get_type_name(positive) RETURNS text LANGUAGE sql AS $$SELECT 'positive'$$;
+    CREATE FUNCTION get_type_name(int) RETURNS text LANGUAGE sql AS $$SELECT 'int'$$;"""
+
+
+def upgrade_cluster(start_cluster, script):
+    """Returns a cluster of the current binary, on which release 0.5 has run `script`."""
+    with patch("harness.programs.TESSERA_BINARY", RELEASE_0_5_BINARY):
+        cluster = start_cluster(workers=3, threads=1)
+    cluster.run_script(script)
+    cluster.stop_nodes()
+    cluster.start_nodes()
+    return cluster
+
+
+def test_definition_casts_argument_of_base_overload(database):
+    """BAK-2: the call keeps its overload if a restore gives the column a domain."""
+    database.run_script(OVERLOADS + """
+        CREATE TABLE items (price int);
+        CREATE VIEW type_names AS SELECT get_type_name(price) FROM items;""")
+    definition = database.run_script("SELECT pg_get_viewdef('type_names')")
+    restored = f"""
+        DROP VIEW type_names; ALTER TABLE items ALTER price TYPE positive;
+        INSERT INTO items VALUES (1); {definition}"""
+    check_equal(database.run_script(restored), "int")
+
+
+@pytest.mark.exclusive
+@needs_release
+def test_restored_view_calls_other_overload(start_cluster, tmp_path):
+    """BAK-2, UPG-1: in 0.5, the column of an OUT parameter had its domain's base type."""
+    source = upgrade_cluster(start_cluster, OVERLOADS + """
+        CREATE FUNCTION list_prices() RETURNS TABLE (price positive, id int)
+          LANGUAGE sql AS 'SELECT 1, 1';
+        CREATE VIEW prices AS SELECT * FROM list_prices();
+        CREATE VIEW type_names AS SELECT get_type_name(price) FROM prices;""")
+    source.run_tool("backup", tmp_path / "backup")
+    target = start_cluster(workers=3, threads=1)
+    target.run_tool("restore", tmp_path / "backup")
+    check_equal(target.run_script("TABLE type_names"), "int")
+
+
+@known_bug
+@pytest.mark.exclusive
+@needs_release
+def test_upgrade_breaks_view_over_slot_lsn(start_cluster):
+    """UPG-1: in 0.5, the LSNs of pg_replication_slots had the type text."""
+    cluster = upgrade_cluster(start_cluster, """
+        CREATE VIEW slots AS
+          SELECT coalesce(confirmed_flush_lsn, 'none') FROM pg_replication_slots""")
+    output = cluster.run_script("SELECT count(*) FROM slots", check=False)
+    check_promise(output == "0", f"expected no slot; got {output}")
