@@ -1,5 +1,29 @@
 # The cost of the correctness fixes
 
+## After 0.5
+
+| Fix | Speed | Availability and errors | Formats |
+|---|---|---|---|
+| Repair of lost rewrites | A rewrite's old rows stay for about a second, and as long as a replica is down. A redistribution writes 16 records | A table whose rewrite was lost gives 40001 until its repair | Log 4, heartbeats 5 |
+| Verification of global indexes | One scan of each after every abandonment | New unique keys get 40001 meanwhile, also after a lossless one | |
+| Commit order while two nodes are unreachable | | With a slot, a commit then waits for the worker's clock skew plus 20 ms, and at most 5 s | |
+| Settings in a cursor's `WHERE` | An unindexed `current_setting` condition runs on the coordinator, which then receives all rows. Not measured with a release build | | |
+| Character classes | | The first start rebuilds most expression indexes | |
+| Nested values in backups | | | Backups 4 |
+| Versions of types | | 54000 for other roles than superusers, until the coordinator restarts | |
+
+24bb7f74 and faabbc55 ran with the method of the next section. Every audit was exact, and no transaction failed. The fixes after faabbc55 were not measured.
+
+| Load | 24bb7f74, thousands/s | faabbc55, thousands/s | Ratio of medians |
+|---|---|---|---|
+| Uniform, 512 clients | 142, 155, 149 | 153, 158, 168 | 1.06 |
+| The same, beside a loop of `REPEATABLE READ` snapshots | 170, 169, 197 | 98, 101, 95 | 0.58 |
+| Skewed, 48 clients | 52, 50, 53 | 52, 52, 52 | 0.99 |
+| Skewed procedures, 384 clients | 171, 213, 200 | 159, 187, 176 | 0.88 |
+| Uniform, with a slot that nobody reads | 133, 148, 173 | 126, 122, 127 | 0.85 |
+
+The procedures were slower in each round, although the ranges overlap, and a1115524 had a ratio of 1.10. The cause was not examined.
+
 ## After 0.4
 
 Each file in [bugs](bugs) has the cost of its fix. These are the larger ones.

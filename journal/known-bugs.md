@@ -22,7 +22,7 @@ The testers' leads on [storage](leads-storage.md) and on [SQL](leads-sql.md) hav
 | K12 | Windows read ahead of `LIMIT` | Fixed |
 | K13, K14 | Key order decides about 23505 and 23503 | No bug: SQL leaves the order of rows open |
 | K15 | Casts to `name`, `trim_array` | Fixed or refuted |
-| K16 | citext order, regular expression classes, float sums | Fixed, but `[:punct:]` differs for about 400 characters, and two classes for 2. The order of float sums is no bug |
+| K16 | citext order, regular expression classes, float sums | Fixed. The order of float sums is no bug |
 | K17 | Input that PostgreSQL refuses | Open, not attempted: the manual accepts it, and a refusal would break programs and stored definitions |
 | K18 | PostgreSQL's regression tests | [Classified](postgresql-conformance.md): no difference in rows is a wrong value of user data |
 | K19 | `tessera check` and a lagging replica | Fixed |
@@ -51,11 +51,11 @@ The testers' leads on [storage](leads-storage.md) and on [SQL](leads-sql.md) hav
 | K49 | Gaps in monitoring | The console counts failures and notices missing controllers. The rest are missing features |
 | K50 | A failed load on 40 new workers | The load retries. The late probes did not recur on one machine |
 | K51 | Slow writes around a move | Reproduced without a move, and [fixed](bugs/writes-wait-for-throttled-commit.md) |
-| K52 | Stalls on new tables | Did not recur on one machine |
+| K52 | Stalls on new tables | [Reproduced and partly fixed](hot-row-convoys.md) |
 | K54, K55 | Stalls in early builds | K54 did not recur in 450 seeds. See the [leads](leads-storage.md) |
 | K53 | 3 of 82 backups failed | One cause that fits is fixed; the original messages were not kept |
 | K56 | Locks after `ROLLBACK TO` | No longer occurs |
-| K57 to K59 | Gaps in the tests | Partly open. The two undetected mutations have tests, but CI runs only a sample of the mutations |
+| K57 to K59 | Gaps in the tests | Partly open. CI runs only a sample of the mutations, and [six others are undetected](flaky-tests.md) |
 | K60 | A restarted coordinator's first statement | Fixed |
 
 ## Exceptions and contradictions

@@ -12,42 +12,39 @@ the tree of 0.4 above them. Revert a564a10a to bring them back. Its fixes for bu
 
 B and W ids are those of the list of known bugs and promises at 0.4.
 
-- **Regressions without a fix, found after the source was frozen:** the collation of a call in a domain's check (`make_domain_table` must give `VALUE` the base type's collation),
-  completed named portals (`SqlSession::add_portal` never returns their 256 KiB), columns such as `"$1"` (`resolve_dynamic_parameter` also sees column references), and 23503
-  for two repaired rows (`has_replaced_rows` does not compare the value). Each has an expected failure. Fix them before the rest.
-- **Next:** the lost data and wrong results of the [known issues](../docs/known-issues.md) that have had no attempt: the escrow increment that a feed omits, the global index after an
-  abandonment, `EXECUTE`'s arguments, a cursor's condition, the copied record, and the prepared enum literal. Rows with "None" there need an expected failure.
-- **Regressions that are refusals:** a cursor with calls that first reads a table after DDL, the replacement of a unique index's function under `REPEATABLE READ`,
-  and 42501 for an unread domain cast. They replace wrong results and a missing privilege check, so their fixes stay.
-- **No independent test yet:** the memory accounts of sessions beside a full pool, the repair after an abandonment with a real
-  loss, deleted files, reverted machines, cursors beside node failures, and row limits of the extended protocol.
+- **Regressions that stay,** because the old bugs were worse: `json_populate_recordset` skips a `NOT VALID` check of a repeated value, `json_populate_record` can give a needless 42501,
+  a view of 0.5 that combines a slot's LSN with other text gives 22P02, and a table that was rewritten beside a dead replica keeps its space after `DROP TABLE`.
+- **Fixes left to try** for lost data and wrong results of the [known issues](../docs/known-issues.md):
+  - Deleted rows that return after a lost redistribution, and the lost column beside duplicate global keys. By reading, a paused coordinator's lock token also outlasts lost DDL that had revoked locks.
+  - B16: a [prototype](undetectable-faults.md#stopped-clocks) with a round trip per read cost 26 to 32%, and covered only statements. B2 needs a third disk. B20's failovers and moves need replicated locks.
+  - The ordered cursor's condition, the enum literal after `ANALYZE`, the record after `ALTER TYPE`, the unneeded volatile calls, and the whole rows of functions in stored definitions.
+- **Hot rows collapse on 102 workers.** [One cause is fixed](hot-row-convoys.md), and that entry names the next experiment. [fleet-time](fleet-time.md) lists what else stands in the way.
+- The repair after an abandonment had lost data in each of four independent runs that tested it. It needs another, with full disks, a single replica and a second loss during a repair.
 - A locking statement can start again after its function has written, because the undo now covers those writes (B67). The architecture page of 0.4 excluded that (FN-5).
-- `run_binding` does not authorize by default. DDL that evaluates expressions must call `run_authorized_binding`.
-- `tessera.clock_snapshots = on` has no fault test on real processes.
-- The generators of nested statements and events ran 460 and 850 seeds. The simulation's model has no triggers or functions.
-- Not attempted, of transactions and locks: B19, B20, B28, B42 to B45, B65, B69 to B73, B79, and 55006 for `RENAME COLUMN` and `ALTER DOMAIN` in routines.
-- Not attempted, of replicas: W8, W9, B35, B38, B41, B47, B50 to B52 and B83. [Some faults cannot be detected](undetectable-faults.md).
-- Not attempted, of the rest: B6, B21, B56, B58, B61; B31 to B34, B39, B55, B59 to B63; W13; the console's faults without controllers; the contradictions E29 to E47 of the manual;
-  the gaps B87 to B92; libpg_query's node layouts and `max_open_files`. The exclusive tests have not run on the current source.
-- The simulator's log delay misses a job that has already started, so a change of timing can fail [one scenario](flaky-tests.md#the-log-delay-that-missed-a-started-job). The fix is known and not applied.
-- `test_large_delete_fails_on_full_disks` and the SQL case `triggers-distributed-0` each failed once under load, and their output was lost. [flaky-tests](flaky-tests.md) has the others.
+- Callers of `create_binding_context` bypass the authorization of `run_binding`. By reading, they only store, compare or print, or their statement authorizes them.
+- The generators of nested statements and events have run about 1,350 and 7,200 seeds, with one difference that is a known issue. The simulation's model has no triggers or functions.
+- Transactions and locks:
+  - Not reproduced: B28 in 226 index builds without moves, and B71 in eight forms.
+  - Reproduced, and no fix attempted: B45, B69, B72, B73, B76's 55006, B77's `nextval`, B79's two DDL statements, and B65 for `ANY` and `UNION`.
+  - Only read: B81 and B82. Not examined: B42, B43, B70, B78, the rest of B23, W13's calls with side effects, and 55006 for `RENAME COLUMN` and `ALTER DOMAIN` in routines.
+- Replicas, not attempted: W8, W9, B35, B38, B41, B47, B50 to B52 and B83. [Some faults cannot be detected](undetectable-faults.md).
+- Guards: two attempts at B62 failed, and B34 has only a limit. B46 and B60 did not reproduce. Not attempted: B32, B55, and the rest of B31, B33, B39 and B64.
+- Feeds and backups: no fix is possible for B21, for the overloads of a backup of 0.4, or for an LSN plus 1 of a commit of 0.4. B58 did not recur. Not attempted: B56.
+  A JDBC client that confirms no keepalives can lose a slot that has caught up.
+- Rows with "None" in the known issues need an expected failure. E45 and E47 of the [promises](promises.md) are open.
+- Tests ([flaky-tests](flaky-tests.md)): six mutations are undetected, and four remove two overlapping protections. B87 is not attempted. `triggers-distributed-0` failed once for an unknown reason.
+  Of the 118 exclusive tests, which last ran on 0714b008, `test_ten_thousand_logins_beside_transactions` failed on overloaded cores and has not run since its fix.
 
 Leads, from reading or seen once:
 
-- `EXECUTE` is not checked in the conditions of `TRUNCATE` triggers, or for a domain in the signature of a function that a table's expression inlines.
 - A query that DDL builds from a stored expression sees the overloads of the table's other expressions. A `WHEN` of 0.4 with `(NEW).x` fails after a rename of `x`.
-- After an upgrade, what 0.4 had already broken stays broken: views and bodies after `ADD COLUMN`, and a view trigger's `WHEN` after `CREATE OR REPLACE VIEW`, which fails backups.
-  A view in a backup of 0.4 can restore with a later overload. Mutually recursive unquoted functions do not restore.
-- A dump renames a later field of a function's row if the view's text has that name elsewhere. A restore of a backup of 0.4 ignores the owner's settings for a body's literals.
-- The upgrade binds a body with its owner's settings and logs nothing. If the callers had other settings, `nextval('s')` can name another schema, and `'01/02/2026'` another day.
-- Since 3271a361, a test of speculation starts no readers before the first speculation. An independent model run judged it slightly weaker.
+- After an upgrade, views and bodies that `ADD COLUMN` had already broken under 0.4 stay broken.
 - A trigger that deletes a new row without a parent, and updates an older row with the same key, may get a needless 23503.
-- A block that changes `search_path` keeps the types of its variables, which PostgreSQL resolves again.
-- For commits from before an upgrade, `START_REPLICATION` at an LSN plus 1 can skip a commit 1 ns later. Streams with many DDL transactions seem slower than in 0.4.
-- With one worker down, two workers were killed just after a clean restart, and a shard waited for the first.
-- `ReplicaChecksumRequest` and `MembershipRequest` do not name their receiver, so a worker at a dead one's address could answer for both.
-- A dead coordinator that is never removed stops the expiry of barriers.
+- Streams with many DDL transactions seem slower than in 0.4. Under `--memory-mib 512`, an update of a row of 30 MiB stopped a slot with 53200.
+- `maintain_slots` compares an earlier position with a later wall time, so a coordinator that is paused in between can invalidate a slot that has advanced.
+- `create_distributed_table` of a table with a definition of 7 MB took 23 s, against 3 s in 0.5.
 - `COPY` errors from a domain or a `BEFORE` trigger do not name the line.
+- [postgresql-conformance](postgresql-conformance.md) lists the remaining differences in PostgreSQL's regression files.
 
 ## Snapshots
 
@@ -56,7 +53,7 @@ because time leases depend on the clocks' rates.
 
 - The mix keeps far less than the target of 95% beside a reader. The reader's wait could overlap its first read.
 - One slow worker or unavailable shard returns the whole cluster to rounds, which matters on a large fleet.
-- Not measured: link delays, 300 workers, and the cost of a REPEATABLE READ lookup beside a READ COMMITTED one.
+- Rounds left the mix a quarter of its rate [on 102 workers](fleet-time.md). Not measured: 300 workers, and the cost of a REPEATABLE READ lookup beside a READ COMMITTED one.
 - Not started: follower reads, and a tree of workers for the resolved timestamp.
 
 ## Throughput
@@ -108,7 +105,7 @@ Built: the [change stream](change-stream.md), publications, durable slots and `p
 - Not started: subscriptions, slots that divide the shards, temporary slots, row filters, column lists, subsets of `publish`, `pg_lsn`,
   the slot functions that Debezium needs, and the lag in metrics and the console.
 - A stream cost the mix 6 to 30% more CPU time at 8,000 transactions/s. It is not measured at 100,000.
-- Stalled streams exceed the memory budget, and a lagging slot holds the horizon of all databases.
+- A lagging slot holds the horizon of all databases.
 - Untested: an abandonment that loses a streamed commit.
 
 ## Production
@@ -137,7 +134,7 @@ feature, the changelog of 0.3 and the page of known issues.
   `SessionContext` is partly split, and `ShardParticipant` is not. The four wide headers are unchanged.
 - The fields of tables are still in `RelationDescriptor`. Query compilation and two DDL paths do not use `resolve_and_lock`.
   The binder keeps two rules for views of 0.2, an old interval cast, and its tolerance of definitions that do not bind.
-- `.ci/run` probably exceeds 35 minutes without a compiler cache. The sanitizer build took 12 minutes and its simulations 20, because shards 3 and 17 of `simulation_test` run for over 18.
+- `.ci/run` with an empty compiler cache probably exceeds 35 minutes. Its longest parts are clang-tidy, and `IndexBackfill` and `StagedRewriteFaults` with sanitizers.
 - Unity builds hide missing includes, which broke the release build twice.
 - About 110 tests are `exclusive`, including five large restores. The new schedule of CI has not run on 2 cores.
 - locks.md, queries.md and sql.md are only partly rewritten around rules, and docs/console.png is outdated.
