@@ -14,12 +14,14 @@ B and W ids are those of the list of known bugs and promises at 0.4.
 
 - **Regressions that stay,** because the old bugs were worse: `json_populate_recordset` skips a `NOT VALID` check of a repeated value, `json_populate_record` can give a needless 42501,
   a view of 0.5 that combines a slot's LSN with other text gives 22P02, and a table that was rewritten beside a dead replica keeps its space after `DROP TABLE`.
+  Two more were found after the source was frozen, and have had no attempt: `DROP OWNED` with `DROP ROLE` can deadlock (it locks a table's entry before the role list), and a cursor's
+  prefilter throws for each row that its guard would remove (4.5 s for 400,000 rows with a development build, against 0.08 s in 0.5).
 - **Fixes left to try** for lost data and wrong results of the [known issues](../docs/known-issues.md):
   - Deleted rows that return after a lost redistribution, and the lost column beside duplicate global keys. By reading, a paused coordinator's lock token also outlasts lost DDL that had revoked locks.
   - B16: a [prototype](undetectable-faults.md#stopped-clocks) with a round trip per read cost 26 to 32%, and covered only statements. B2 needs a third disk. B20's failovers and moves need replicated locks.
-  - The ordered cursor's condition, the enum literal after `ANALYZE`, the record after `ALTER TYPE`, the unneeded volatile calls, and the whole rows of functions in stored definitions.
+  - A cursor's settings below a sort and its time zone, the enum literal after `ANALYZE`, the record after `ALTER TYPE`, the unneeded volatile calls, and the whole rows of functions in stored definitions.
 - **Hot rows collapse on 102 workers.** [One cause is fixed](hot-row-convoys.md), and that entry names the next experiment. [fleet-time](fleet-time.md) lists what else stands in the way.
-- The repair after an abandonment had lost data in each of four independent runs that tested it. It needs another, with full disks, a single replica and a second loss during a repair.
+- The repair after an abandonment had lost data in each of four independent runs that tested it. Its last two fixes have had none. It needs another, with full disks, a single replica and a second loss during a repair.
 - A locking statement can start again after its function has written, because the undo now covers those writes (B67). The architecture page of 0.4 excluded that (FN-5).
 - Callers of `create_binding_context` bypass the authorization of `run_binding`. By reading, they only store, compare or print, or their statement authorizes them.
 - The generators of nested statements and events have run about 1,350 and 7,200 seeds, with one difference that is a known issue. The simulation's model has no triggers or functions.

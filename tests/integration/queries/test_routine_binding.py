@@ -59,6 +59,12 @@ def test_deciding_constant_removes_call(check_sql_case):
 
 
 @known_bug
+def test_inlined_function_evaluates_unused_branch(check_sql_case):
+    """An argument runs only in a branch that is taken, also if the body has IN."""
+    check_sql_case()
+
+
+@known_bug
 def test_unneeded_calls_remain(check_sql_case):
     """An SQL function's set stops at a LIMIT, and privileges do not affect its arguments."""
     check_sql_case()

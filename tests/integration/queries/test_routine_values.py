@@ -167,6 +167,12 @@ def test_computed_document_needs_execute(check_sql_case):
 
 
 @known_bug
+def test_cursor_condition_keeps_time_zone(check_sql_case):
+    """ISO-5: a cast in WHERE has the time zone of the FETCH that reads the row."""
+    check_sql_case()
+
+
+@known_bug
 def test_ordered_cursor_keeps_setting_of_first_fetch(check_sql_case):
     """ISO-5: with an index scan, PostgreSQL evaluates WHERE in each FETCH."""
     check_sql_case()

@@ -120,6 +120,19 @@ def test_dropped_role_gets_no_privileges(database, role, statement):
         check_equal(receive_sqlstate(second), sqlstate)
 
 
+@known_bug
+def test_drop_role_deadlocks_with_grant_to_new_role(start_cluster):
+    cluster = start_cluster()
+    creator, remover, monitor = (cluster.open_connection() for _ in range(3))
+    creator.execute("CREATE TABLE cards (id int); CREATE ROLE clerk; GRANT ALL ON cards TO clerk")
+    creator.execute("BEGIN; CREATE ROLE analyst")
+    send_statement(remover, "BEGIN; DROP OWNED BY clerk; DROP ROLE clerk; COMMIT")
+    wait_until(lambda: fetch_value(monitor, f"SELECT pg_blocking_pids({remover.info.backend_pid})"))
+    sqlstate = get_sqlstate(creator, "GRANT SELECT ON cards TO analyst")
+    creator.execute("COMMIT")
+    check_equal([sqlstate, receive_sqlstate(remover)], ["00000", "00000"])
+
+
 def test_drop_owned_spares_object_received_after_reassign(database):
     first, second, monitor = (database.open_connection() for _ in range(3))
     first.execute("CREATE ROLE leaving_owner; CREATE TABLE cards (id int)")
