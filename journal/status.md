@@ -39,6 +39,9 @@ B and W ids are those of the list of known bugs and promises at 0.4.
 
 Leads, from reading or seen once:
 
+- **Possibly a wrong answer; take it first.** In 1 of 47 recorded histories of abdde9cc, `SKIP LOCKED` returned nothing for a row that only its client used, during a move and in a function that forces
+  a rerun of speculation. `MessageDispatcher` starts a rerun without `wait_for_releases`, so it may meet its first run's lock. About 13,000 targeted reruns did not repeat it. It needs a simulation
+  that aborts the first run within a cutover. The other histories had no violation.
 - A query that DDL builds from a stored expression sees the overloads of the table's other expressions. A `WHEN` of 0.4 with `(NEW).x` fails after a rename of `x`.
 - After an upgrade, views and bodies that `ADD COLUMN` had already broken under 0.4 stay broken.
 - A trigger that deletes a new row without a parent, and updates an older row with the same key, may get a needless 23503.

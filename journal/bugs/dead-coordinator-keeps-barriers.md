@@ -6,8 +6,7 @@
 
 **Cause:** A barrier's retention started only after every coordinator had answered that it will not assign its id.
 
-**Fix:** Only live coordinators are asked. The retention starts again if another one returns.
+**Open.** 99bc75f1 asked only the live coordinators, and was undone. A paused coordinator counts as dead too, so after a pause beyond the retention period, its ids below a
+looked-up one had expired. `test_fence_of_future_id_expires_no_live_ids` forbids that, and failed in a run of CI. Removing the dead coordinator ends the leak.
 
-**Cost:** A coordinator that resumes after a pause of over 24 h can get 40001 for ids below one that a client has guessed and looked up meanwhile.
-
-**Tests:** `DecisionExpiry.DeletesABarrierBesideADeadCoordinator`.
+**Test:** `test_dead_coordinator_keeps_fences`, an expected failure.

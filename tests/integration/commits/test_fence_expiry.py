@@ -6,7 +6,7 @@ import time
 import pytest
 
 from harness.concurrency import poll_until
-from harness.promises import check_promise
+from harness.promises import check_promise, known_bug
 from harness.statements import fetch_value
 
 SHARD_ID_BIT_COUNT = 13
@@ -27,6 +27,23 @@ def test_fences_of_invented_ids_never_expire(start_cluster):
         check_promise(
             poll_until(lambda: fetch_value(connection, query) is None, timeout_seconds=4),
             "expected NULL after four retention periods; the fence remains",
+        )
+
+
+@known_bug
+@pytest.mark.exclusive
+def test_dead_coordinator_keeps_fences(start_cluster):
+    """MEM-1: the fence of a transaction that has rolled back expires beside a dead coordinator."""
+    cluster = start_cluster(shards=1, coordinators=2, decision_retention=1)
+    cluster.kill_nodes("coordinator-2")
+    with cluster.open_connection() as connection:
+        connection.execute("BEGIN")
+        query = f"SELECT txid_status({fetch_value(connection, 'SELECT txid_current()')})"
+        connection.execute("ROLLBACK")
+        assert fetch_value(connection, query) in ("aborted", None)
+        check_promise(
+            poll_until(lambda: fetch_value(connection, query) is None, timeout_seconds=8),
+            "expected NULL after eight retention periods; the fence remains",
         )
 
 

@@ -161,20 +161,6 @@ TEST_F(DecisionRetention, IgnoresAStepOfTheWallClockBeforeAFailover) {
   expect_full_retention();
 }
 
-TEST(DecisionExpiry, DeletesABarrierBesideADeadCoordinator) {
-  ScenarioCluster cluster({.decision_retention = kRetention});
-  cluster.coordinators[0].process.crash_process();
-  SqlClient& client = open_client(cluster, 1);
-  const std::string id = cluster.run_query(
-      client, "BEGIN;" + make_deposit(cluster.accounts[0]) + "SELECT pg_current_xact_id()");
-  ASSERT_EQ(cluster.run_query(client, "ROLLBACK"), "");
-  ASSERT_EQ(cluster.run_with_retries(make_lookup(id)), "aborted");
-  cluster.simulator.run_for(kRetention / 2);
-  EXPECT_EQ(cluster.run_with_retries(make_lookup(id)), "aborted");
-  cluster.simulator.run_for(3 * kRetention);
-  EXPECT_EQ(cluster.run_with_retries(make_lookup(id)), "expired");
-}
-
 TEST(DecisionExpiry, WaitsForAParticipantsUnreplicatedCommitEntry) {
   ScenarioCluster cluster({.worker_count = 6, .shard_count = 12, .decision_retention = 32ms});
   // The primary of shard 0 runs the expiry rounds, and must still reach the participant.

@@ -2,7 +2,6 @@
 
 #include <map>
 #include <optional>
-#include <span>
 #include <vector>
 
 #include "metadata/cluster_view.h"
@@ -13,8 +12,7 @@ namespace tessera {
 // Deletes the commit barriers that no later commit of their id block would take along.
 //
 // All lower ids of the block expire too. So the retention period of a barrier starts only once
-// every live coordinator has answered that it will not assign the id, and starts again if a dead
-// one returns.
+// every coordinator has answered that it will not assign the id.
 class BarrierExpiry {
  public:
   BarrierExpiry(RpcNode& rpc_node, ClusterView& cluster_view, ShardSet& shards, Duration retention)
@@ -28,15 +26,12 @@ class BarrierExpiry {
   struct AgingBarriers {
     // The highest one of each block.
     std::vector<TransactionId> ids;
-    // The coordinators that were not asked.
-    std::vector<NodeId> dead_node_ids;
     TimePoint update_time;
     Duration age{};
   };
 
   // Returns nothing if a node has not responded.
-  Task<std::optional<bool>> is_future_id(TransactionId id, std::span<const NodeId> dead_node_ids);
-  [[nodiscard]] std::vector<NodeId> list_dead_coordinators() const;
+  Task<std::optional<bool>> is_future_id(TransactionId id);
 
   RpcNode& rpc_node_;
   ClusterView& cluster_view_;
