@@ -7,10 +7,15 @@ PostgreSQL omits.
 
 **Cause:** The binder folded an expression only if all its operands were constant.
 
-**Fix:** None. Replacing such an expression by its result was tried and undone. An independent model run showed that it omitted writes that PostgreSQL makes,
-because the binder's constants include the results of calls that PostgreSQL does not fold. It also dropped columns before the checks of grouping and of an aggregate's level,
-and did not apply to cached statements. A fix must know each constant's origin, and run after those checks.
+**Fix:** `remove_decided_calls` replaces such an expression by its result when the plan is finalized. A first attempt in the binder was undone: an independent model run showed that
+it omitted writes that PostgreSQL makes, dropped columns before the checks of grouping and of an aggregate's level, and did not apply to cached statements.
 
-**Cost:** None.
+- A constant records whether it is the result of something that PostgreSQL does not fold, such as `concat`, a domain check or a function with `SET`. Such a constant decides nothing.
+- The plan is finalized after all checks of the binder, and every statement passes that step.
+- A statement whose literals could decide a call gets no template.
 
-**Tests:** `test_deciding_constant_removes_call` is an expected failure. `test_stable_operand_removes_write` and `test_folding_precedes_column_checks` guard against those regressions.
+A parameter decides nothing, as in PostgreSQL's generic plans. Neither does an `IMMUTABLE` function that is not inlined, which PostgreSQL's planner would call.
+
+**Cost:** A recurring simple query with a volatile session call and a condition on literals alone is planned each time.
+
+**Tests:** `test_deciding_constant_removes_call`. `test_stable_operand_removes_write` and `test_folding_precedes_column_checks` guard against the first attempt's regressions.

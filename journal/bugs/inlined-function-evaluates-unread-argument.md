@@ -12,8 +12,16 @@ declaration, or reads such an argument twice. PostgreSQL then evaluates all argu
 where only their order differs. A function that only PostgreSQL inlines still evaluates all of them.
 
 An independent model run found that the first version omitted writes in an `IN` list and in functions that PostgreSQL does not inline, and broke a view of 0.5.
-All arguments are therefore still evaluated first if the body has `IN` or `ANY`, if an `IMMUTABLE` body has `||`, `concat` or `format`, or if an unread volatile argument has a column.
+Release 0.6 therefore made exceptions, whose causes are now removed:
 
-**Cost:** None.
+| Exception | Cause | Fix |
+|---|---|---|
+| The body has `IN` or `ANY` | A list stopped at its first match, also in `1 IN (f(), g())` outside a function. PostgreSQL evaluates all elements | A list with a volatile or session call does so too |
+| An `IMMUTABLE` body has `\|\|` | Only the overloads that convert an operand are `STABLE` in PostgreSQL | The test is that of [deciding constants](call-runs-beside-deciding-constant.md) |
+| An unread argument has a column | The column determines an aggregate's level, and must be grouped | The argument stays in a branch that is never taken |
+| The function has had a `GRANT` or `REVOKE` | An inlined call needs `EXECUTE` even if the plan omits it | It is inlined if an argument can have an effect |
 
-**Tests:** `test_inlined_function_skips_unread_argument`, `test_inlined_function_skips_read_argument`. `test_unneeded_calls_remain` is an expected failure.
+**Cost:** After a `REVOKE`, an unread output of a subquery needs `EXECUTE` on such a function if its argument has a stored function or a correlated subquery.
+
+**Tests:** `test_inlined_function_skips_unread_argument`, `test_inlined_function_skips_read_argument`, `test_inlined_function_evaluates_unused_branch`,
+`test_privileges_do_not_affect_inlining`. `test_unneeded_calls_remain` is an expected failure for a body that calls another stored function.

@@ -183,9 +183,9 @@ Task<> UtilityRunner::declare_cursor(Portal& portal, const ast::DeclareCursorSta
              .composite_parameters = portal.composite_parameters});
   charge_portal(*cursor->source, session_.memory_account, /*can_stay_open=*/true);
   portals_.attach_to_savepoint(*cursor->source);
-  if (plan.takes_locks || plan.has_session_calls) {
-    // FETCH makes the calls with its own role. It locks the rows, and skips those that the
-    // transaction has changed by then.
+  if (plan.takes_locks || plan.has_session_calls || plan.has_time_dependent_rows) {
+    // FETCH makes the calls with its own role and settings. It locks the rows, and skips those that
+    // the transaction has changed by then.
     co_await acquire_portal_snapshot(session_, compiler_, *cursor->source);
     cursor->set_columns(cursor->source->statement->compiled->plan->result_columns);
   } else {

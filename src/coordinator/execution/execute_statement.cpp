@@ -55,7 +55,7 @@ bool has_early_effects(const Portal& portal, size_t max_row_count) {
   const StatementPlan& plan = *compiled.plan;
   // The result of a stable call can change only while the portal is suspended.
   const bool has_ordered_calls = portal.use == PortalUse::kResumable
-                                     ? plan.has_session_calls
+                                     ? plan.has_session_calls || plan.has_time_dependent_rows
                                      : plan.has_volatile_session_calls;
   return plan.takes_locks || (has_ordered_calls && !reads_only_values(*plan.root)) ||
          (portal.use == PortalUse::kRowsUntilError && !plan.scans.empty());

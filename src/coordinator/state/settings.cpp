@@ -238,6 +238,8 @@ void SessionSettings::change_setting(std::string_view name, std::optional<std::s
                    R"(permission denied to raise parameter "temp_file_limit")");
   }
   current_ = std::move(changed);
+  // The omitted part of a value such as DateStyle comes from `current_`, not from `pending_`.
+  if (definition != nullptr) value = current_->texts[get_definition_index(*definition)];
   if (!is_local) pending_ = has_local_changes ? copy_with_change(*pending_) : current_;
 }
 

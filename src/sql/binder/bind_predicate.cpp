@@ -3,6 +3,7 @@
 #include "sql/binder/view_binder.h"
 #include "sql/binder/window_binder.h"
 #include "sql/functions/internal_functions.h"
+#include "sql/plan/constant_operands.h"
 
 // Operators and predicates. Those that accept row constructors are expanded field by field.
 namespace tessera {
@@ -65,6 +66,13 @@ bool uses_columns(const ClauseRules& rules, const Expression& root) {
       has_column = has_column || uses_columns(rules, *operand);
   });
   return has_column;
+}
+
+// Whether `syntax` is ROW(...), possibly with casts. PostgreSQL represents the cast of a row
+// constructor to a composite type as another row constructor.
+bool is_row_constructor(const ast::Expression& syntax) {
+  return syntax.kind == Syntax::kRow ||
+         (syntax.kind == Syntax::kCast && is_row_constructor(syntax.arguments[0]));
 }
 
 }  // namespace
@@ -134,7 +142,10 @@ ExpressionPtr ExpressionBinder::compare_operands(std::string_view symbol, const 
         make_connective(ExpressionKind::kAnd,
                         {compare_fields(symbol[0] == '<' ? "<=" : ">=", index), std::move(result)});
   }
-  return result;
+  // PostgreSQL does not fold the comparisons of single fields.
+  return left.fields.size() > 1 && result->volatility == Volatility::kVolatile
+             ? mark_runtime_result(result)
+             : result;
 }
 
 // A row IS NULL if all fields are NULL, and IS NOT NULL if none is.
@@ -213,6 +224,22 @@ ExpressionPtr ExpressionBinder::bind_in_list(const ast::Expression& expression) 
   std::vector<Operand> elements;
   elements.reserve(arguments.size());
   for (const ast::Expression& argument : arguments) elements.push_back(bind_operand(argument));
+  // Unlike `=`, IN compares two row constructors field by field even if they have casts.
+  const auto split_row = [&](const ast::Expression& syntax, const Operand& operand) {
+    const DataType type = operand.fields[0]->type;
+    return !operand.is_row && is_row_constructor(syntax) && is_record_type(type.id) &&
+                   type.domain == TypeId::kNone && !get_record_fields(type.id).empty()
+               ? Operand{builder_.expand_record(operand.fields[0]), /*is_row=*/true}
+               : operand;
+  };
+  const Operand value_row = split_row(expression.arguments[0], value);
+  const auto compare_with_element = [&](size_t index) {
+    if (value_row.is_row) {
+      const Operand element_row = split_row(arguments[index], elements[index]);
+      if (element_row.is_row) return compare_operands("=", value_row, element_row);
+    }
+    return compare_operands("=", value, elements[index]);
+  };
   bool has_separated_call = false;
   const auto build_test = [&](bool separates_calls) {
     ExpressionList constant_elements;
@@ -231,12 +258,11 @@ ExpressionPtr ExpressionBinder::bind_in_list(const ast::Expression& expression) 
     ExpressionList tests;
     if (ExpressionPtr list_test = try_build_in_list(value.fields[0], constant_elements)) {
       tests.push_back(std::move(list_test));
-      for (const size_t index : other_indexes)
-        tests.push_back(compare_operands("=", value, elements[index]));
+      for (const size_t index : other_indexes) tests.push_back(compare_with_element(index));
     } else {
       // The first match ends the evaluation, so the order of the text matters.
-      for (const Operand& element : elements)
-        tests.push_back(compare_operands("=", value, element));
+      for (size_t index = 0; index < elements.size(); ++index)
+        tests.push_back(compare_with_element(index));
     }
     if (state_.view_recorder != nullptr && state_.expanding_views.empty()) {
       for (const size_t index : other_indexes) {

@@ -8,8 +8,8 @@
 #include "sql/binder/stored_calls.h"
 #include "sql/binder/user_aggregates.h"
 #include "sql/parser/extension_list.h"
+#include "sql/plan/session_accesses.h"
 #include "sql/plan/stored_text.h"
-#include "types/type_dependencies.h"
 
 // Calls of stored functions.
 namespace tessera {
@@ -72,32 +72,6 @@ RoutineVector list_candidate_routines(const StatementState& state, const ast::Ex
       add_referenced_routines(context, *entry, call, routines);
   }
   return routines;
-}
-
-bool is_temporal_type(TypeId type) {
-  return get_type_info(type).category == TypeCategory::kDatetime || type == TypeId::kInterval;
-}
-
-// Whether the value of `node` can depend on TimeZone, DateStyle or IntervalStyle.
-bool depends_on_time_settings(const Expression& node) {
-  const bool is_call = node.kind == ExpressionKind::kCall;
-  if (is_call && node.function->name == "to_char") {
-    // It converts a date to timestamptz and back.
-    const Expression* value = node.children[0].get();
-    if (value->kind == ExpressionKind::kCast && value->children[0]->type.id == TypeId::kDate)
-      value = value->children[0].get();
-    return value->type.id == TypeId::kTimestamptz || depends_on_time_settings(*value) ||
-           depends_on_time_settings(*node.children[1]);
-  }
-  bool has_temporal_operand = false;
-  for (const ExpressionPtr& child : node.children) {
-    if (depends_on_time_settings(*child)) return true;
-    has_temporal_operand |= contains_type(child->type.id, is_temporal_type);
-  }
-  if (node.kind == ExpressionKind::kCast && node.cast.volatility != Volatility::kImmutable)
-    return has_temporal_operand || contains_type(node.type.id, is_temporal_type);
-  return is_call && node.function->volatility != Volatility::kImmutable &&
-         (has_temporal_operand || node.type.id == TypeId::kTimestamptz);
 }
 
 }  // namespace

@@ -204,6 +204,8 @@ struct BoundStatement {
   // A literal was interpreted with the session's time zone or transaction time.
   bool depends_on_session = false;
   SessionAccesses session_accesses{};
+  // As in StatementDefinition.
+  bool is_cursor = false;
 };
 
 }  // namespace tessera

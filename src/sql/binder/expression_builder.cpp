@@ -4,6 +4,7 @@
 #include "sql/binder/errors.h"
 #include "sql/functions/internal_functions.h"
 #include "sql/functions/registry.h"
+#include "sql/plan/constant_operands.h"
 #include "types/type_dependencies.h"
 
 namespace tessera {
@@ -158,7 +159,9 @@ ExpressionPtr ExpressionBuilder::apply_conversion(ExpressionPtr operand, DataTyp
   // Every expression of type kUnknown must be a leaf.
   if (!cast || target.id == TypeId::kUnknown) return nullptr;
   if (operand->kind == ExpressionKind::kConstant && cast->is_identity()) {
-    return make_constant(operand->value, inherit_collation(target, operand->type));
+    return make_expression({.type = inherit_collation(target, operand->type),
+                            .value = operand->value,
+                            .is_runtime_result = operand->is_runtime_result});
   }
   const bool has_collation = is_collatable_type(operand->type.id);
   return fold_constants(
@@ -317,7 +320,9 @@ ExpressionPtr ExpressionBuilder::fold_constants(ExpressionPtr expression) {
   try {
     Value value = evaluate_constant_expression(*expression, function_context_);
     if (value.get_memory_size() > kMaxFoldedValueSize) return expression;
-    return make_constant(std::move(value), expression->type);
+    return make_expression({.type = expression->type,
+                            .value = std::move(value),
+                            .is_runtime_result = has_runtime_result(*expression)});
   } catch (const SqlError& error) {
     if (conditional_depth_ == 0 && !folding_error_) folding_error_ = error;
     return expression;

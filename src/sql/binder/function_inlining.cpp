@@ -5,6 +5,7 @@
 #include "sql/binder/routine_body.h"
 #include "sql/binder/type_binder.h"
 #include "sql/parser/parser.h"
+#include "sql/plan/constant_operands.h"
 #include "sql/procedural/parser.h"
 
 namespace tessera {
@@ -56,6 +57,7 @@ class FunctionInliner {
       }
     }
     ExpressionPtr result = translate_statements({&routine_.body}, frame);
+    if (substitutes_inputs) result = attach_unread_inputs(std::move(result), inputs, input_indexes);
     if (function_.is_strict && !inputs.empty()) {
       ExpressionList tests;
       for (const size_t index : input_indexes) {
@@ -75,7 +77,8 @@ class FunctionInliner {
                                            const ExpressionList& inputs) const {
     const RoutineDefinition& definition = function_.routine->get_routine();
     if (!routine_.is_sql || function_.is_strict || !definition.settings.empty() ||
-        body.volatility > function_.volatility || can_omit_needed_input(body) ||
+        body.volatility > function_.volatility ||
+        (function_.volatility == Volatility::kImmutable && has_runtime_result(body)) ||
         get_result_type(*function_.routine).id == TypeId::kRecord)
       return false;
     for (size_t index = 0, input_index = 0; input_index < inputs.size(); ++index) {
@@ -83,10 +86,6 @@ class FunctionInliner {
       const Expression& input = *inputs[input_index++];
       if (input.contains_kind(ExpressionKind::kSetReturningCall) ||
           (read_counts_[index] > 1 && !can_repeat_input(input)))
-        return false;
-      // Its columns determine the level of an enclosing aggregate, and must be grouped.
-      if (read_counts_[index] == 0 && !can_repeat_input(input) &&
-          input.contains_kind(ExpressionKind::kColumn))
         return false;
     }
     return true;
@@ -113,19 +112,22 @@ class FunctionInliner {
     throw SqlError(SqlState::kFeatureNotSupported, "the body of the function is no expression");
   }
 
-  // PostgreSQL evaluates all elements of a list before it compares them. It also does not inline an
-  // IMMUTABLE function whose body converts values to text, which is often STABLE there.
-  [[nodiscard]] bool can_omit_needed_input(const Expression& body) const {
-    if (body.contains_kind(ExpressionKind::kInList) ||
-        body.contains_kind(ExpressionKind::kArrayComparison))
-      return true;
-    bool converts_to_text = false;
-    visit_expression(body, [&](const Expression& node) {
-      if (node.kind != ExpressionKind::kCall) return;
-      const std::string& name = node.function->name;
-      converts_to_text |= name == "||" || name == "format" || name.starts_with("concat");
-    });
-    return converts_to_text && function_.volatility == Volatility::kImmutable;
+  // Returns `result` with the unread `inputs` in a branch that is never taken. Their columns
+  // determine the level of an enclosing aggregate, and must be grouped.
+  [[nodiscard]] ExpressionPtr attach_unread_inputs(ExpressionPtr result,
+                                                   const ExpressionList& inputs,
+                                                   std::span<const size_t> input_indexes) const {
+    ExpressionList unread_inputs;
+    for (size_t index = 0; index < inputs.size(); ++index) {
+      if (read_counts_[input_indexes[index]] == 0 && !can_repeat_input(*inputs[index]) &&
+          inputs[index]->contains_kind(ExpressionKind::kColumn))
+        unread_inputs.push_back(inputs[index]);
+    }
+    if (unread_inputs.empty()) return result;
+    const DataType type = result->type;
+    return make_expression(ExpressionKind::kCase, type,
+                           {make_constant(Value::from_bool(true), TypeId::kBool), std::move(result),
+                            wrap_in_lets(std::move(unread_inputs), make_constant({}, type))});
   }
 
   static bool can_repeat_input(const Expression& input) {
@@ -267,8 +269,20 @@ ExpressionPtr try_inline_function(const BindingContext& context, const BoundRout
            (is_required || setting.find(", pg_catalog") == std::string::npos);
   };
   if (!std::ranges::all_of(definition.settings, is_search_path)) return nullptr;
-  if (!is_required && (function.routine->acl ||
-                       (definition.language != RoutineDefinition::Language::kSql && !is_immutable)))
+  if (!is_required && definition.language != RoutineDefinition::Language::kSql && !is_immutable)
+    return nullptr;
+  // An inlined call needs EXECUTE even if the plan omits it, so a function with privileges is
+  // inlined only if that can change which calls run.
+  const bool is_optional = !is_required && function.routine->acl;
+  const bool has_volatile_input =
+      std::ranges::count(call.inputs, Volatility::kVolatile, &Expression::volatility) > 0;
+  if (is_optional && !has_volatile_input &&
+      std::ranges::none_of(call.inputs, &Expression::can_suspend))
+    return nullptr;
+  // remove_decided_calls then removes the call together with its inputs.
+  const auto is_null = [](const ExpressionPtr& input) { return is_planned_null(*input); };
+  if (!is_required && function.is_strict && has_volatile_input &&
+      std::ranges::any_of(call.inputs, is_null))
     return nullptr;
   try {
     const BindingContext body_context{.session_functions = context.session_functions,
@@ -282,8 +296,10 @@ ExpressionPtr try_inline_function(const BindingContext& context, const BoundRout
         (body->can_suspend() && (is_immutable || is_required || !definition.settings.empty())) ||
         (inliner.has_session_dependent_literal() && !is_immutable))
       return nullptr;
-    ExpressionPtr value =
-        inliner.inline_call(call.inputs, inliner.can_substitute_inputs(*body, call.inputs));
+    const bool substitutes_inputs = inliner.can_substitute_inputs(*body, call.inputs);
+    if (is_optional && !substitutes_inputs) return nullptr;
+    ExpressionPtr value = inliner.inline_call(call.inputs, substitutes_inputs);
+    if (!substitutes_inputs && !is_immutable) value = mark_runtime_result(value);
     if (value->type != function.value_type) {
       value = ExpressionBuilder(body_context, {}, /*allows_undeclared_parameters=*/false)
                   .coerce(std::move(value), function.value_type, CastContext::kExplicit);

@@ -22,6 +22,12 @@ namespace {
 
 bool is_gather(const PlanNode& node) { return std::holds_alternative<GatherNode>(node.operation); }
 
+bool has_sort_keys(const PlanNode& node) {
+  const auto* sort = std::get_if<SortNode>(&node.operation);
+  return (sort != nullptr && !sort->keys.empty()) ||
+         (!node.inputs.empty() && has_sort_keys(*node.inputs[0]));
+}
+
 // Ends its input after `row_count` rows.
 class FirstRowsOperator final : public Operator {
  public:
@@ -109,6 +115,11 @@ class PlanExecution final : public StatementExecution {
         context_.allows_whole_statement &=
             std::ranges::all_of(plan_->subqueries, &Subquery::is_hoisted_call);
       }
+    } else if (plan_->has_time_dependent_rows && !has_sort_keys(*plan_->root)) {
+      // PostgreSQL computes sorted rows with the settings of the first FETCH.
+      context_.services->update_format_context(context_.functions);
+      context_.sorted_arrays.clear();
+      context_.membership_indexes.clear();
     }
     do {
       is_complete_ = !co_await root_->read_batch(batch, std::min(max_row_count, kBatchRowCount));
@@ -254,7 +265,8 @@ bool can_suspend_plan(const StatementPlan& plan) {
            std::ranges::none_of(plan.subqueries, has_locking_gather, &Subquery::root);
   }
   // A session call must not run for a row that is never fetched, or with an earlier role.
-  return plan.has_session_calls || sends_requests_before_first_row(plan) || is_paged_cursor(plan);
+  return plan.has_session_calls || plan.has_time_dependent_rows ||
+         sends_requests_before_first_row(plan) || is_paged_cursor(plan);
 }
 
 bool has_requests_after_suspension(const StatementPlan& plan) {

@@ -7,8 +7,10 @@
 #include "sql/fragment/evaluation_order.h"
 #include "sql/fragment/fragment_codec.h"
 #include "sql/fragment/point_plan.h"
+#include "sql/plan/constant_operands.h"
 #include "sql/plan/plan_traversal.h"
 #include "sql/plan/reference_changes.h"
+#include "sql/plan/session_accesses.h"
 #include "sql/plan/speculative_update.h"
 #include "sql/plan/update_strategy.h"
 #include "sql/plan/user_function.h"
@@ -109,6 +111,10 @@ class PlanFinalizer {
                       std::holds_alternative<RecursiveUnionNode>(operation) ||
                       std::holds_alternative<PagedReadNode>(operation);
     for_each_expression(operation, [&](ExpressionPtr& expression) {
+      const bool is_condition = std::holds_alternative<FilterNode>(operation) ||
+                                (join != nullptr && &expression == &join->condition);
+      expression = remove_decided_calls(expression, is_condition);
+      plan_.has_time_dependent_rows |= plan_.is_cursor && reads_time_settings(expression);
       if (!expression->can_suspend()) return;
       plan_.has_session_calls |= expression->contains_kind(ExpressionKind::kSessionCall);
       visit_expression(*expression, [this](const Expression& part) {

@@ -179,12 +179,19 @@ class Evaluator {
   }
 
   [[gnu::noinline]] Value evaluate_prefilter(const Expression& condition) {
+    // An exception costs more than the transfer of many rows, so few rows may raise one.
+    constexpr uint64_t kInitialFailureCount = 16;
+    constexpr uint64_t kRowsPerFailure = 256;
+    if (context_.prefilter_failure_count >=
+        kInitialFailureCount + ++context_.prefilter_row_count / kRowsPerFailure)
+      return Value::from_bool(true);
     const LetFrame* const frame = let_frame_;
     try {
       return evaluate_node(condition);
     } catch (const SqlError&) {
       Computation::throw_if_interrupted();
       let_frame_ = frame;
+      ++context_.prefilter_failure_count;
       return Value::from_bool(true);
     }
   }
@@ -333,18 +340,22 @@ class Evaluator {
       return search_sorted_values(operand, result.get_values());
     }
     if (!node.sorted_constants.empty()) return search_sorted_values(operand, node.sorted_constants);
-    if (operand.is_null()) return {};
+    // As in PostgreSQL, the calls of all elements run.
+    const bool evaluates_all = node.volatility == Volatility::kVolatile || node.can_suspend();
+    if (operand.is_null() && !evaluates_all) return {};
     if (MembershipIndex* index = find_membership_index(node)) {
-      return index->test_membership({&operand, 1});
+      return operand.is_null() ? Value() : index->test_membership({&operand, 1});
     }
-    bool has_null = false;
+    bool has_null = operand.is_null();
+    bool has_match = false;
     for (const ExpressionPtr& child : std::span(node.children).subspan(1)) {
       Value element_storage;
       const Value& element = evaluate_operand(*child, element_storage);
-      if (are_values_equal(operand, element)) return Value::from_bool(true);
+      has_match |= !operand.is_null() && are_values_equal(operand, element);
+      if (has_match && !evaluates_all) break;
       has_null |= element.is_null();
     }
-    return has_null ? Value() : Value::from_bool(false);
+    return has_null && !has_match ? Value() : Value::from_bool(has_match);
   }
 
   [[gnu::noinline]] Value evaluate_extremum(const Expression& node) {

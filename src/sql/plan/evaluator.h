@@ -68,6 +68,9 @@ struct EvaluationContext {
   std::vector<SortedArray> sorted_arrays = {};
   // Must be cleared when `parameters` change.
   std::map<const Expression*, MembershipIndex> membership_indexes = {};
+  // The calls of kPrefilterRow, and those whose condition has raised an error.
+  uint64_t prefilter_row_count = 0;
+  uint64_t prefilter_failure_count = 0;
 };
 
 // `expression` has no session calls. Throws SqlError.

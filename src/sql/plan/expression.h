@@ -125,6 +125,9 @@ struct Expression {
   // Owns `session_function` if that is a stored function: see user_function.h.
   std::shared_ptr<const UserFunction> user_function{};
   Cast cast;
+  // The binder has folded or expanded a construct that PostgreSQL keeps until the execution; see
+  // constant_operands.h.
+  bool is_runtime_result = false;
 
   // make_expression derives the rest from the whole subtree.
   // Bit k is set if a node has ExpressionKind k.

@@ -513,6 +513,8 @@ struct StatementDefinition {
   uint32_t variable_count = 0;
   // The plan for when a broadcast or the value set of an IN is too large.
   std::shared_ptr<const StatementPlan> fallback = nullptr;
+  // The statement is DECLARE CURSOR.
+  bool is_cursor = false;
 };
 
 // What a statement means for a transaction with speculative increments (docs/guide/hot-rows.md).
@@ -562,6 +564,8 @@ struct StatementPlan : StatementDefinition {
   // It calls a stored function that reads at the statement's snapshot, possibly in a trigger's
   // WHEN.
   bool has_stable_user_calls = false;
+  // It is a cursor with an expression for which reads_time_settings holds.
+  bool has_time_dependent_rows = false;
   // It has a TriggerNode, which implies `has_session_calls`.
   bool has_triggers = false;
   // The statement can change values on either side of a foreign key.

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "types/type_dependencies.h"
+
 namespace tessera {
 namespace {
 
@@ -20,7 +22,41 @@ bool has_state_access(const Expression& node, StateAccess access) {
   return node.kind == ExpressionKind::kSessionCall && node.session_function->state_access == access;
 }
 
+bool is_temporal_type(TypeId type) {
+  return get_type_info(type).category == TypeCategory::kDatetime || type == TypeId::kInterval;
+}
+
 }  // namespace
+
+bool depends_on_time_settings(const Expression& node) {
+  const bool is_call = node.kind == ExpressionKind::kCall;
+  if (is_call && node.function->name == "to_char") {
+    // It converts a date to timestamptz and back.
+    const Expression* value = node.children[0].get();
+    if (value->kind == ExpressionKind::kCast && value->children[0]->type.id == TypeId::kDate)
+      value = value->children[0].get();
+    return value->type.id == TypeId::kTimestamptz || depends_on_time_settings(*value) ||
+           depends_on_time_settings(*node.children[1]);
+  }
+  bool has_temporal_operand = false;
+  for (const ExpressionPtr& child : node.children) {
+    if (depends_on_time_settings(*child)) return true;
+    has_temporal_operand |= contains_type(child->type.id, is_temporal_type);
+  }
+  if (node.kind == ExpressionKind::kCast && node.cast.volatility != Volatility::kImmutable)
+    return has_temporal_operand || contains_type(node.type.id, is_temporal_type);
+  return is_call && node.function->volatility != Volatility::kImmutable &&
+         (has_temporal_operand || node.type.id == TypeId::kTimestamptz);
+}
+
+bool reads_time_settings(const ExpressionPtr& root) {
+  if (root->volatility == Volatility::kImmutable) return false;
+  const auto replace_clock = [](const ExpressionPtr& node) {
+    const bool is_clock = node->kind == ExpressionKind::kCall && node->children.empty();
+    return is_clock ? make_constant({}, node->type) : nullptr;
+  };
+  return depends_on_time_settings(*rewrite_expression(root, replace_clock));
+}
 
 bool is_session_call(const Expression& node, std::string_view name) {
   return node.kind == ExpressionKind::kSessionCall && node.session_function->name == name;

@@ -16,6 +16,11 @@ bool is_sequence_read(const Expression& node);
 bool is_sequence_write(const Expression& node);
 bool can_change_settings(const Expression& node);
 
+// Whether the value of `node` can depend on TimeZone, DateStyle, IntervalStyle or the current time.
+bool depends_on_time_settings(const Expression& node);
+// The same without the current time.
+bool reads_time_settings(const ExpressionPtr& root);
+
 // The kinds of state that some session calls can read and change. It does not distinguish between
 // sequences or between settings, because the body of a function can use any of them.
 class SessionAccesses {

@@ -14,6 +14,8 @@ struct UserFunction : SessionFunction {
   std::vector<DataType> parameter_types;
   // That of the result, or of each element of a set. A call returns a set as an array.
   DataType value_type;
+  // The call has two more arguments: the LIMIT and the OFFSET of the reader of its set.
+  bool has_row_limit = false;
 
   // A call of an aggregate gets an array with one record of arguments for each row. The parameters
   // of these expressions are the state and the fields of a record.

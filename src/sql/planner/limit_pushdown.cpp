@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "sql/plan/user_function.h"
 #include "sql/planner/paging.h"
 
 namespace tessera {
@@ -49,6 +50,34 @@ void limit_union_operand(const BoundSelect& select, Pipeline& operand) {
   if (keys.empty()) return;
   operand.add_operator(SortNode{std::move(keys)});
   operand.add_operator(LimitNode{select.limit, select.offset, /*is_partial=*/true});
+}
+
+void limit_function_sets(BoundSelect& select) {
+  if (!can_push_limit(select) || !select.order_by.empty() || select.is_distinct ||
+      !select.distinct_on.empty() || select.has_ties) {
+    return;
+  }
+  // A strict function must not get NULL.
+  const auto replace_null = [](const ExpressionPtr& count, int64_t default_count) {
+    const ExpressionPtr constant = make_constant(Value::from_integer(default_count), TypeId::kInt8);
+    return count ? make_expression(ExpressionKind::kCoalesce, TypeId::kInt8, {count, constant})
+                 : constant;
+  };
+  for (FunctionScanNode& scan : select.set_returning_calls) {
+    const UserFunction* original = scan.arguments[0]->user_function.get();
+    if (original == nullptr || original->volatility != Volatility::kVolatile) continue;
+    const RoutineDefinition& definition = original->routine->get_routine();
+    if (!definition.returns_set || definition.language != RoutineDefinition::Language::kSql)
+      continue;
+    const auto function = std::make_shared<UserFunction>(*original);
+    function->has_row_limit = true;
+    Expression call = *scan.arguments[0];
+    call.session_function = function.get();
+    call.user_function = function;
+    call.children.push_back(replace_null(select.limit, INT64_MAX));
+    call.children.push_back(replace_null(select.offset, 0));
+    scan.arguments[0] = make_expression(std::move(call));
+  }
 }
 
 }  // namespace tessera

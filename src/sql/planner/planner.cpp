@@ -279,6 +279,7 @@ std::shared_ptr<const StatementPlan> plan_bound_statement(
                           .work_table_count = statement.work_table_count};
   context.session_accesses = std::move(statement.session_accesses);
   context.can_be_suspended = demand != RowDemand::kAllRows;
+  context.is_cursor = statement.is_cursor;
   // A broadcast is computed before the statement's first set_config.
   context.allows_broadcasts = allows_broadcasts && !context.session_accesses.changes_format();
   context.cte_uses.resize(context.ctes.size());
@@ -304,6 +305,7 @@ std::shared_ptr<const StatementPlan> plan_bound_statement(
         plan_semi_joins(bind_again, binding_context, statement.parameter_types, demand);
   }
   definition.variable_count = context.variable_count;
+  definition.is_cursor = statement.is_cursor;
   definition.result_columns = std::move(statement.result_columns);
   definition.parameter_types = std::move(statement.parameter_types);
   apply_indexes(definition, context.estimator);
@@ -337,8 +339,10 @@ PlannedStatement plan_statement(const ast::Statement& statement, const BindingCo
   const auto* cursor = std::get_if<ast::DeclareCursorStatement>(&statement.node);
   const ast::Statement& query = cursor != nullptr ? *cursor->query : statement;
   const auto bind_syntax = [&](const BindingContext& binding_context) {
-    return bind_statement(query, binding_context, declared_parameter_types,
-                          parameter_policy == ParameterPolicy::kInferUndeclared);
+    BoundStatement result = bind_statement(query, binding_context, declared_parameter_types,
+                                           parameter_policy == ParameterPolicy::kInferUndeclared);
+    result.is_cursor = cursor != nullptr;
+    return result;
   };
   BoundStatement bound = bind_syntax(context);
   const auto is_referenced = [&](const auto& table) {

@@ -60,6 +60,8 @@ struct PlanningContext {
   bool has_trigger_between_rows = false;
   // Other statements can change the role or a setting between two rows of the result.
   bool can_be_suspended = false;
+  // As in StatementDefinition.
+  bool is_cursor = false;
 
   uint32_t add_key_set() { return subqueries.size() + key_set_count++; }
 };

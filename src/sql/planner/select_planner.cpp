@@ -8,6 +8,7 @@
 #include "sql/planner/aggregate_rewrites.h"
 #include "sql/planner/correlated_lookups.h"
 #include "sql/planner/disjunctions.h"
+#include "sql/planner/fetch_conditions.h"
 #include "sql/planner/index_order.h"
 #include "sql/planner/join_locking.h"
 #include "sql/planner/join_planner.h"
@@ -38,7 +39,7 @@ constexpr uint32_t kMinCursorPageRowCount = 128;
 // returns their conjunction or null. It is called in their order, unless none can suspend.
 ExpressionPtr split_coordinator_conjuncts(
     ExpressionPtr& condition, absl::FunctionRef<bool(const ExpressionPtr&)> needs_rows) {
-  if (condition == nullptr || !condition->can_suspend()) return nullptr;
+  if (condition == nullptr || condition->volatility == Volatility::kImmutable) return nullptr;
   ExpressionList conjuncts;
   append_conjuncts(condition, conjuncts);
   ExpressionList worker_conjuncts;
@@ -137,7 +138,11 @@ class SelectPlanner {
     if (has_limit()) pipeline_.add_operator(make_limit(/*is_partial=*/false));
     select_.outputs.resize(select_.columns.size());
     // Workers compute rows ahead of the reader, and one that is never fetched must raise no error.
-    if (is_root && demand_ == RowDemand::kSomeRows && !absl::c_all_of(select_.outputs, cannot_fail))
+    const auto can_precede_fetch = [&](const ExpressionPtr& output) {
+      return cannot_fail(output) && !depends_on_fetch(output, select_, context_);
+    };
+    if (is_root && demand_ == RowDemand::kSomeRows &&
+        !absl::c_all_of(select_.outputs, can_precede_fetch))
       pipeline_.gather_columns(list_uses(select_.outputs));
     pipeline_.project_rows(std::move(select_.outputs));
     // An enclosing query must not run above the locks: its LIMIT would apply to each worker.
@@ -165,8 +170,19 @@ class SelectPlanner {
       select.order_by.clear();
       return pipeline;
     }
-    if (is_join || has_subquery_test(select.where, context))
-      return plan_query_joins(select, list_source_uses(select), context, demand);
+    if (is_join || has_subquery_test(select.where, context)) {
+      // A join can apply its row limit or an ordered call before the conditions that follow it.
+      const bool repeats_calls = context.can_be_suspended && select.order_by.empty() &&
+                                 source_demand != RowDemand::kAllRows &&
+                                 !context.session_accesses.has_side_effects();
+      ExpressionPtr later_condition =
+          repeats_calls ? take_fetch_conditions(select, context) : nullptr;
+      ExpressionUses uses = list_source_uses(select);
+      if (later_condition) uses.push_back(&later_condition);
+      Pipeline pipeline = plan_query_joins(select, uses, context, demand);
+      select.where = std::move(later_condition);
+      return pipeline;
+    }
     if (auto* table = std::get_if<BoundTable>(&select.source)) {
       ExpressionPtr filter = select.where;
       // Workers get the result of a call without columns once, but a later FETCH can have another.
@@ -176,15 +192,16 @@ class SelectPlanner {
       select.where = split_coordinator_conjuncts(filter, [&](const ExpressionPtr& conjunct) {
         if (needs_coordinator(*conjunct)) return true;
         if (!repeats_calls || conjunct->is_row_independent()) return false;
+        const bool is_repeated = depends_on_fetch(conjunct, select, context);
         // A later conjunct must not fail for a row that such a call removes.
-        if (!conjunct->can_suspend() &&
+        if (!is_repeated &&
             (!follows_repeated_call || is_safe_filter(conjunct) || find_key_operand(*conjunct)))
           return false;
         if (is_index_bound(*conjunct, table->relation, select.where,
                            context.estimator.get_context()))
           return false;
         follows_repeated_call = true;
-        if (!conjunct->can_suspend() && conjunct->volatility != Volatility::kVolatile) {
+        if (!is_repeated && conjunct->volatility != Volatility::kVolatile) {
           prefilters.push_back(
               make_call(get_function_overloads(kPrefilterRow).front(), {conjunct}, TypeId::kBool));
         }
@@ -261,7 +278,7 @@ class SelectPlanner {
 
   void plan_where() {
     ExpressionUses uses = list_source_uses(select_);
-    if (context_.can_be_suspended && select_.where->can_suspend() &&
+    if (context_.can_be_suspended && depends_on_fetch(select_.where, select_, context_) &&
         derive_source_demand(select_, demand_) != RowDemand::kAllRows) {
       uses.push_back(&select_.where);
       pipeline_.gather_columns(uses);
@@ -341,6 +358,7 @@ class SelectPlanner {
     if (select_.set_returning_calls.empty()) return;
     if (has_side_effects_ && select_.distinct_on.empty() && is_expanded_after_sort(select_))
       sort_all_rows();
+    limit_function_sets(select_);
     add_set_returning_calls(select_, must_read_on_demand(), pipeline_);
     plan_early_outputs();
   }

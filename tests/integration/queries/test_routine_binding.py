@@ -52,21 +52,39 @@ def test_primary_key_loses_index_options(check_sql_case):
     check_sql_case()
 
 
-@known_bug
 def test_deciding_constant_removes_call(check_sql_case):
     """No call runs beside `AND false`, `OR true` or a NULL argument of a strict function."""
     check_sql_case()
 
 
-@known_bug
 def test_inlined_function_evaluates_unused_branch(check_sql_case):
     """An argument runs only in a branch that is taken, also if the body has IN."""
     check_sql_case()
 
 
+def test_privileges_do_not_affect_inlining(check_sql_case):
+    """After GRANT or REVOKE, an SQL function still skips an unread argument, and needs EXECUTE."""
+    check_sql_case()
+
+
+def test_limit_stops_set_of_sql_function(check_sql_case):
+    """An SQL function in a select list computes only the rows that the LIMIT reads."""
+    check_sql_case()
+
+
+def test_in_compares_cast_rows_by_field(check_sql_case):
+    """IN gives NULL for two row constructors with a NULL field, also if they have casts."""
+    check_sql_case()
+
+
+def test_set_completes_date_style_from_local_value(check_sql_case):
+    """SET DateStyle takes an omitted part from the value of SET LOCAL or of a SET clause."""
+    check_sql_case()
+
+
 @known_bug
 def test_unneeded_calls_remain(check_sql_case):
-    """An SQL function's set stops at a LIMIT, and privileges do not affect its arguments."""
+    """An outer LIMIT stops an SQL function's set, and a body with a call skips an argument."""
     check_sql_case()
 
 
@@ -108,5 +126,5 @@ def test_rewritten_duplicate_is_checked_early(check_sql_case):
 
 @known_bug
 def test_rare_row_and_setting_results(check_sql_case):
-    """A function's row in a body, IN with a cast row, and SET DateStyle match PostgreSQL."""
+    """The whole row of a function in an unquoted body has the function's result type."""
     check_sql_case()

@@ -166,13 +166,22 @@ def test_computed_document_needs_execute(check_sql_case):
     check_sql_case()
 
 
-@known_bug
 def test_cursor_condition_keeps_time_zone(check_sql_case):
     """ISO-5: a cast in WHERE has the time zone of the FETCH that reads the row."""
     check_sql_case()
 
 
 @known_bug
+def test_routine_cursor_keeps_time_zone(check_sql_case):
+    """ISO-5: a cursor that PL/pgSQL has opened has the time zone of each FETCH."""
+    check_sql_case()
+
+
+def test_join_condition_has_setting_of_each_fetch(check_sql_case):
+    """ISO-5: no plan of PostgreSQL evaluates a condition over both tables ahead of FETCH."""
+    check_sql_case()
+
+
 def test_ordered_cursor_keeps_setting_of_first_fetch(check_sql_case):
-    """ISO-5: with an index scan, PostgreSQL evaluates WHERE in each FETCH."""
+    """ISO-5: below a sort, PostgreSQL too evaluates WHERE for all rows in the first FETCH."""
     check_sql_case()

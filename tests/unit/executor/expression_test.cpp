@@ -3,6 +3,9 @@
 #include "sql/executor/explain.h"
 #include "sql/fragment/fragment.pb.h"
 #include "sql/fragment/fragment_codec.h"
+#include "sql/functions/prefilter.h"
+#include "sql/functions/registry.h"
+#include "sql/plan/evaluator.h"
 #include "types/time_zone.h"
 #include "unit/executor/executor_fixture.h"
 
@@ -114,6 +117,30 @@ TEST_F(ExpressionTest, EvaluatesAStableSessionCallOfAFragmentOnce) {
   EXPECT_EQ(run_sql("UPDATE items SET quantity = 1 WHERE id = lookup(4) RETURNING id"), "4");
   EXPECT_THAT(recorded_arguments_, testing::Each(4));
   EXPECT_EQ(trace_.requests.at(0).shards.size(), 1);
+}
+
+TEST_F(ExpressionTest, PrefilterRaisesFewErrors) {
+  const ExpressionPtr number =
+      make_cast(*find_cast(TypeId::kText, TypeId::kInt4, CastContext::kExplicit),
+                make_column(0, TypeId::kText));
+  const ExpressionPtr prefilter =
+      make_call(get_function_overloads(kPrefilterRow).front(),
+                {make_expression(ExpressionKind::kIsNull, TypeId::kBool, {number})}, TypeId::kBool);
+  constexpr size_t kRowCount = 20'000;
+  EvaluationContext context;
+  const auto count_kept_rows = [&](std::string_view text) {
+    const Row row = {Value::from_string(text)};
+    size_t row_count = 0;
+    for (size_t index = 0; index < kRowCount; ++index)
+      row_count += evaluate_condition(prefilter, row, context) ? 1 : 0;
+    return row_count;
+  };
+  EXPECT_EQ(count_kept_rows("1"), 0);
+  EXPECT_EQ(count_kept_rows("no number"), kRowCount);
+  EXPECT_THAT(context.prefilter_failure_count,
+              testing::AllOf(testing::Gt(0), testing::Lt(kRowCount / 100)));
+  // It removes rows again once they stop failing.
+  EXPECT_LT(count_kept_rows("1"), kRowCount / 50);
 }
 
 TEST_F(ExpressionTest, RejectsMalformedPrograms) {

@@ -59,6 +59,16 @@ Task<Value> run_stored_routine(SessionContext& session, const RelationDescriptor
                                StatementSnapshot* snapshot) {
   const RoutineDefinition& definition = entry.get_routine();
   const bool has_environment = RoutineEnvironment::is_required(definition);
+  size_t max_row_count = kNoRowLimit;
+  if (call.has_row_limit) {
+    const std::span<const Value> counts = arguments.last(2);
+    arguments = arguments.first(arguments.size() - 2);
+    // The plan can be older than CREATE OR REPLACE.
+    if (definition.language == RoutineDefinition::Language::kSql &&
+        counts[0].get_integer() != INT64_MAX)
+      max_row_count = static_cast<size_t>(counts[0].get_integer()) +
+                      static_cast<size_t>(counts[1].get_integer());
+  }
   RoutineEnvironment environment(session, entry);
   if (has_environment) co_await environment.enter_routine();
   const auto routine = co_await procedural::load_routine(session, entry);
@@ -69,7 +79,8 @@ Task<Value> run_stored_routine(SessionContext& session, const RelationDescriptor
        .definition = &definition,
        .parameter_types = call.parameter_types,
        .result_type = call.value_type,
-       .snapshot = snapshot});
+       .snapshot = snapshot,
+       .max_row_count = max_row_count});
   co_await interpreter.prepare_variables(arguments);
   co_return (co_await interpreter.run_body()).value;
 }

@@ -20,6 +20,8 @@ struct RoutineCall {
   DataType result_type = TypeId::kVoid;
   // See StatementContext::inherited_snapshot.
   StatementSnapshot* snapshot = nullptr;
+  // The caller reads at most this many elements of the set of an SQL function.
+  size_t max_row_count = kNoRowLimit;
 };
 
 // One call of a routine, which has its own level of the session's statement stack.

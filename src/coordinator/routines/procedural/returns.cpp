@@ -51,7 +51,7 @@ Task<Interpreter::Jump> Interpreter::run_statement(const ReturnQuery& statement)
   if (!portal.statement->compiled->returns_rows)
     match_result_columns({}, call_.result_type, *call_.definition);
   const size_t max_row_count =
-      call_.definition->returns_set ? kNoRowLimit : choose_row_limit(portal, 1);
+      choose_row_limit(portal, call_.definition->returns_set ? call_.max_row_count : 1);
   if (const CompiledStatement& query = *portal.statement->compiled;
       query.find_node<ast::SelectStatement>() != nullptr) {
     const bool can_survive_error = protected_block_count_ > 0 && !query.plan->takes_locks;

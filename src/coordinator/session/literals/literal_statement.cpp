@@ -4,6 +4,7 @@
 
 #include "runtime/computation.h"
 #include "sql/binder/binder.h"
+#include "sql/plan/constant_operands.h"
 #include "sql/plan/evaluator.h"
 #include "sql/plan/plan_traversal.h"
 #include "types/record_type_scope.h"
@@ -29,10 +30,24 @@ bool is_foldable(const ExpressionPtr& expression) {
          rewrite_expression(expression, replace_parameter)->volatility == Volatility::kImmutable;
 }
 
-void append_foldable_expressions(const PlanNodePtr& node, ExpressionList& expressions) {
+using ExpressionVisitor = absl::FunctionRef<void(ExpressionPtr&)>;
+
+void visit_tree_expressions(const PlanNodePtr& node, ExpressionVisitor visitor) {
   if (!node) return;
   PlanOperation operation = node->operation;
-  for_each_expression(operation, [&](const ExpressionPtr& root) {
+  for_each_expression(operation, visitor);
+  for (const PlanNodePtr& input : node->inputs) visit_tree_expressions(input, visitor);
+}
+
+void visit_plan_expressions(const StatementPlan& plan, ExpressionVisitor visitor) {
+  visit_tree_expressions(plan.root, visitor);
+  for (const Subquery& query : plan.subqueries) visit_tree_expressions(query.root, visitor);
+  for (const CtePlan& query : plan.ctes) visit_tree_expressions(query.root, visitor);
+}
+
+ExpressionList list_foldable_expressions(const StatementPlan& plan) {
+  ExpressionList expressions;
+  visit_plan_expressions(plan, [&](const ExpressionPtr& root) {
     rewrite_expression(root, [&](const ExpressionPtr& part) -> ExpressionPtr {
       if (part->children.empty() || !part->contains_kind(ExpressionKind::kParameter)) return part;
       if (!is_foldable(part)) return nullptr;
@@ -40,16 +55,15 @@ void append_foldable_expressions(const PlanNodePtr& node, ExpressionList& expres
       return part;
     });
   });
-  for (const PlanNodePtr& input : node->inputs) append_foldable_expressions(input, expressions);
+  return expressions;
 }
 
-ExpressionList list_foldable_expressions(const StatementPlan& plan) {
-  ExpressionList expressions;
-  append_foldable_expressions(plan.root, expressions);
-  for (const Subquery& query : plan.subqueries)
-    append_foldable_expressions(query.root, expressions);
-  for (const CtePlan& query : plan.ctes) append_foldable_expressions(query.root, expressions);
-  return expressions;
+// Whether the values of the literals can determine which calls the plan has.
+bool has_literal_dependent_calls(const StatementPlan& plan) {
+  bool is_found = false;
+  visit_plan_expressions(
+      plan, [&](const ExpressionPtr& root) { is_found |= can_parameters_decide_calls(*root); });
+  return is_found;
 }
 
 // Only a constant can match the definition of a partial or expression index.
@@ -68,6 +82,7 @@ bool differs_from_literal(DataType parameter_type) {
 
 bool is_equivalent(const CompiledStatement& generic, const CompiledStatement& specific) {
   return generic.is_cacheable && !generic.has_parameter_dependent_plan &&
+         !has_literal_dependent_calls(*generic.plan) &&
          generic.result_columns == specific.result_columns &&
          generic.plan->scans.size() == specific.plan->scans.size() &&
          absl::c_none_of(generic.parameter_types, differs_from_literal) &&

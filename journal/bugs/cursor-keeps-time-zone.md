@@ -1,0 +1,22 @@
+# A cursor keeps the time zone of DECLARE, and a join's condition that of the first FETCH
+
+**Found by:** an independent model run that tested the fixes of cursors, and variants of its case.
+
+**Symptom:** After `SET timezone`, a cursor's conditions and outputs kept the earlier zone, even before the first `FETCH`. A condition over two joined tables,
+such as `d.owner = current_setting(...) OR s.is_public`, kept the setting of the first `FETCH`.
+
+**Cause:** An execution copied the settings once, and workers compute rows ahead of the reader. Only the session calls in the conditions of a single table ran on the coordinator.
+
+**Fix:** In `DECLARE`, an expression that depends on `TimeZone`, `DateStyle` or `IntervalStyle` counts like such a call: the query starts with the first `FETCH`, the coordinator
+evaluates the expression, and each `FETCH` copies the settings again. Conditions over several tables follow the join.
+
+Rows below a sort keep the settings of the first `FETCH`. That is no wrong answer: PostgreSQL gave other rows for the reported case only while the table had no statistics,
+and after `ANALYZE` it sorts and returns the same rows. Its hash and merge joins likewise filter single tables ahead of `FETCH`.
+
+A query with a fetch size and PL/pgSQL's `OPEN` share their plan with the plain query, and are unchanged. So are cursors with `FOR UPDATE`.
+
+**Cost:** The coordinator of such a cursor reads all rows that the other conditions select, unless an index bounds the scan. It was not measured.
+The errors of such a cursor come with `FETCH` instead of `DECLARE`, as in PostgreSQL.
+
+**Tests:** `test_cursor_condition_keeps_time_zone`, `test_join_condition_has_setting_of_each_fetch`, `test_ordered_cursor_keeps_setting_of_first_fetch`.
+`test_routine_cursor_keeps_time_zone` is an expected failure.
