@@ -6,7 +6,7 @@
 
 **Cause:** All fields of the result were tested against their domains.
 
-**Fix:** A field is tested only if the base record is NULL or has another value. A field that a constant document lacks gets no check if the base is a row that cannot be NULL. In the other cases the statement still needs `EXECUTE` on the functions of all checks.
+**Fix:** A field is tested only if the base record is NULL or has another value. A field that a constant document lacks gets no check if the base is a row that cannot be NULL. The other cases have [their own fix](populate-record-needs-execute.md).
 
 **Cost:** None.
 

@@ -6,7 +6,7 @@
 
 **Cause:** An unreleased fix took an equal value for an absent member.
 
-**Fix:** The test asks whether the document has the member. The elements of `json_populate_recordset` and fields of a composite type still compare values, because the plan has no expression for their part of the document.
+**Fix:** The test asks whether the document has the member. Sets and composite fields have [their own fix](populate-recordset-compares-values.md).
 
 **Cost:** One more lookup of a member for each field with a check.
 

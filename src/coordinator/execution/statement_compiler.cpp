@@ -445,7 +445,12 @@ void StatementCompiler::describe_result(CompiledStatement& compiled) const {
 }
 
 bool StatementCompiler::has_analysis_since(const PreparedStatement& statement) const {
-  return statement.analysis_count != session_.loop.statistics_cache.get_analysis_count();
+  if (!statement.analysis_count) return true;
+  const StatisticsCache& cache = session_.loop.statistics_cache;
+  return statement.analysis_count != cache.get_analysis_count() &&
+         std::ranges::any_of(statement.compiled->relations, [&](const DescriptorPtr& relation) {
+           return relation && cache.get_last_analysis(relation->id) > statement.analysis_count;
+         });
 }
 
 Task<> StatementCompiler::refresh_statement(PreparedStatement& statement) {

@@ -20,6 +20,7 @@
 #include "coordinator/state/session_computation.h"
 #include "coordinator/state/session_identity.h"
 #include "metadata/admin_client.h"
+#include "sql/binder/expression_builder.h"
 #include "sql/functions/casts.h"
 #include "types/distribution.h"
 
@@ -329,6 +330,16 @@ Task<Value> get_trigger_depth(Call call) {
   co_return Value::from_integer(call.session.statement->trigger_depth);
 }
 
+Task<Value> find_denied_function(Call call) {
+  const RoleRights rights = co_await call.session.access.load_rights();
+  if (rights.is_superuser()) co_return Value();
+  const DescriptorPtr entry =
+      co_await call.session.catalog.find_object(call.arguments[0].get_integer());
+  const bool is_denied = entry && entry->kind == RelationKind::kRoutine &&
+                         (rights.get_privileges(*entry) & kExecutePrivilege) == 0;
+  co_return is_denied ? Value::from_string(entry->name) : Value();
+}
+
 Task<Value> get_process_id(Call call) { co_return Value::from_integer(call.session.process_id); }
 
 template <bool kIsTermination>
@@ -537,6 +548,7 @@ FunctionTable::FunctionTable() {
   add_advisory_functions</*kIsShared=*/true>();
   add_function("pg_advisory_unlock_all", {}, kVoid, kVolatile, release_advisory_locks);
   add_function("pg_trigger_depth", {}, kInt4, kStable, get_trigger_depth);
+  add_function(std::string(kDenialFinderName), {kOid}, kText, kStable, find_denied_function);
   add_function("pg_backend_pid", {}, kInt4, kStable, get_process_id);
   add_function("pg_cancel_backend", {kInt4}, kBool, kVolatile, signal_backend<false>);
   add_function("pg_terminate_backend", {kInt4}, kBool, kVolatile, signal_backend<true>);

@@ -45,8 +45,9 @@ std::vector<std::string> ExpressionBinder::list_operand_fields(const ast::Expres
       recorder->record_star(scope_, node, row.columns);
     }
   }
-  if (BodyRecorder* body = find_body_recorder(state_); body != nullptr && is_field_expansion(node))
-    body->expanded_fields[&node] = names;
+  if (recorder != nullptr && !is_stored && is_field_expansion(node) &&
+      (recorder->body || state_.function_row_aliases.contains(record.type.id)))
+    recorder->expanded_fields[&node] = names;
   RecordUse* use = find_recorded_use(state_, node);
   if (use == nullptr) return names;
   use->has_record_operand = true;
@@ -119,6 +120,14 @@ ExpressionPtr ExpressionBinder::bind_whole_row(std::string_view relation_name) {
           ? set_domain(builder_.build_internal_call(kMakeRecord, row_type->id, std::move(values)),
                        row_type->domain)
           : builder_.build_record(std::move(values), names, is_relation_row);
+  if (BodyRecorder* body = find_body_recorder(state_))
+    body->has_aliased_fields |= row.has_numbered_rows;
+  if (row.function_row_type && !std::ranges::equal(row.columns, names, {}, &Scope::Column::name) &&
+      (state_.view_recorder != nullptr || state_.query_owner != nullptr ||
+       state_.find_text_owner() != nullptr)) {
+    auto& aliases = state_.function_row_aliases.insert({record->type.id, {}})->second;
+    for (const Scope::Column& column : row.columns) aliases.emplace_back(column.name);
+  }
   if (replaces_row_type(record->type.id) && !row.columns.empty()) {
     const uint32_t oid = row.columns[0].relation_oid;
     uint32_t& recorded_oid =

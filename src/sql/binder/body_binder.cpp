@@ -111,7 +111,8 @@ void validate_bound_body(const BindingContext& context, const RelationDescriptor
                          std::span<const std::string> changed_names) {
   if (bind_stored_body(context, routine).has_aliased_fields) {
     throw SqlError(SqlState::kFeatureNotSupported,
-                   "its body has column aliases for the result of a function");
+                   "its body has column aliases, or a whole row WITH ORDINALITY, for the result "
+                   "of a function");
   }
   for (const std::string& name : changed_names) {
     if (routine.get_routine().body.find('.' + format_name(name)) != std::string::npos)

@@ -5,43 +5,11 @@
 #include "sql/binder/stored_calls.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/functions/internal_functions.h"
-#include "sql/functions/registry.h"
 #include "sql/plan/stored_text.h"
-#include "types/json_text.h"
-#include "types/jsonb.h"
 #include "types/type_dependencies.h"
 
 namespace tessera {
 namespace {
-
-ExpressionPtr make_let_value(DataType type, uint32_t depth = 0) {
-  return make_expression(ExpressionKind::kLetValue, type, {}, depth);
-}
-
-// Whether `document` is an object without the member `name`, or an array of such objects.
-template <typename View>
-bool lacks_member(View document, std::string_view name) {
-  const auto is_object_without_member = [&](View item) {
-    return item.get_type() == JsonType::kObject && !item.find_member(name);
-  };
-  if (document.get_type() != JsonType::kArray) return is_object_without_member(document);
-  bool result = true;
-  document.visit_items(
-      [&](std::string_view, View item) { result = result && is_object_without_member(item); });
-  return result;
-}
-
-// Whether each result of `call`, which populates a record, provably has the field `name` of a base
-// record that is not NULL.
-bool keeps_base_field(const Expression& call, std::string_view name) {
-  const Expression& base = *call.children[0];
-  const Expression& document = *call.children[1];
-  const bool has_base = base.kind == ExpressionKind::kCall && base.function->name == kMakeRecord;
-  if (!has_base || document.kind != ExpressionKind::kConstant || document.value.is_null())
-    return false;
-  return document.type.id == TypeId::kJsonb ? lacks_member(JsonbView(document.value), name)
-                                            : lacks_member(JsonTextView(document.value), name);
-}
 
 ExpressionPtr make_text(std::string_view text) {
   return make_constant(Value::from_string(text), TypeId::kText);
@@ -57,15 +25,6 @@ ExpressionPtr replace_value_column(const ExpressionPtr& node, uint32_t depth) {
         replace_value_column(node->children[index], depth + (node->is_let_body(index) ? 1 : 0));
   }
   return make_expression(std::move(*copy));
-}
-
-// Returns a test of whether the json or jsonb object `document` lacks the member `name`.
-ExpressionPtr make_absence_test(const ExpressionPtr& document, std::string_view name) {
-  const std::vector<TypeId> types{document->type.id, TypeId::kText};
-  const auto overloads = get_function_overloads("->");
-  const auto function = std::ranges::find(overloads, types, &ScalarFunction::argument_types);
-  return make_expression(ExpressionKind::kIsNull, TypeId::kBool,
-                         {make_call(*function, {document, make_text(name)})});
 }
 
 }  // namespace
@@ -214,57 +173,6 @@ ExpressionPtr ExpressionBuilder::check_fields(ExpressionPtr value) {
 ExpressionPtr ExpressionBuilder::check_input(ExpressionPtr value) {
   const TypeId domain = value->type.domain;
   return check_domain(check_fields(std::move(value)), domain);
-}
-
-ExpressionPtr ExpressionBuilder::check_parsed_result(ExpressionPtr call) {
-  const DataType type = call->type;
-  if (call->kind != ExpressionKind::kCall || call->children.size() != 2 ||
-      call->free_let_depth > 0 || !is_record_type(call->children[0]->type.id) ||
-      !has_domain_constraints(type.id))
-    return check_input(std::move(call));
-  Expression body = *call;
-  const ExpressionPtr base =
-      std::exchange(body.children[0], make_let_value(body.children[0]->type));
-  // The kLet of the document encloses that of the base.
-  const ExpressionPtr document =
-      std::exchange(body.children[1], make_let_value(body.children[1]->type, 1));
-  ExpressionPtr checked =
-      check_changed_fields(make_expression(std::move(body)), *call, /*base_depth=*/0);
-  checked = build_let(ExpressionKind::kLet, type, base, checked);
-  return check_domain(build_let(ExpressionKind::kLet, type, document, checked), type.domain);
-}
-
-ExpressionPtr ExpressionBuilder::check_changed_fields(const ExpressionPtr& value,
-                                                      const Expression& call, uint32_t base_depth) {
-  const DataType type = value->type;
-  if (is_array_type(type.id)) {
-    return build_let(
-        ExpressionKind::kMapArray, type, value,
-        check_changed_fields(make_let_value(get_element_type(type.id)), call, base_depth + 1));
-  }
-  return transform_record(value, [&](ExpressionList fields) {
-    const ExpressionPtr base = make_let_value(type, base_depth + 1);
-    const ExpressionPtr is_base_null =
-        make_expression(ExpressionKind::kIsNull, TypeId::kBool, {base});
-    for (size_t index = 0; index < fields.size(); ++index) {
-      // A bound check needs EXECUTE on its functions, even if no row runs it.
-      const std::string name = get_record_fields(type.id)[index].name;
-      if (keeps_base_field(call, name)) continue;
-      ExpressionPtr& field = fields[index];
-      const ExpressionPtr checked = check_input(field);
-      if (checked == field) continue;
-      // The member is not known for an element of a set, and can set only a part of a record.
-      const bool compares_values = is_array_type(call.type.id) || is_record_type(field->type.id);
-      const ExpressionPtr is_unchanged = make_conjunction(
-          {negate_if(/*is_negated=*/true, is_base_null),
-           compares_values
-               ? build_internal_call(kTestIdentity, TypeId::kBool,
-                                     {field, build_field(base, index)})
-               : make_absence_test(make_let_value(call.children[1]->type, base_depth + 2), name)});
-      field = make_expression(ExpressionKind::kCase, field->type, {is_unchanged, field, checked});
-    }
-    return build_internal_call(kMakeRecord, type, std::move(fields));
-  });
 }
 
 ExpressionPtr ExpressionBuilder::check_domain(ExpressionPtr value, TypeId domain) {

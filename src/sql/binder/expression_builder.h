@@ -69,7 +69,7 @@ class ExpressionBuilder {
   ExpressionPtr check_input(ExpressionPtr value);
   // The same for the result of a `call` with ScalarFunction::parses_result. It skips the fields
   // that keep their value in the call's base record.
-  ExpressionPtr check_parsed_result(ExpressionPtr call);
+  ExpressionPtr check_parsed_result(ExpressionPtr call, bool allows_session_calls);
   // Sets RelationUse::call_leaf for later domain checks. Only the builder of a statement may,
   // because the plan can have other copies of the expressions of any other builder.
   void track_domain_calls() { tracks_domain_calls_ = true; }
@@ -109,6 +109,8 @@ class ExpressionBuilder {
   [[nodiscard]] bool has_field_selection() const { return has_field_selection_; }
 
  private:
+  class PopulatedRecordChecker;
+
   ExpressionPtr assign_leaf_type(const ExpressionPtr& leaf, DataType target);
   ExpressionPtr apply_conversion(ExpressionPtr operand, DataType target, CastContext context);
   // Returns `value` unless it has an OID alias type.
@@ -128,10 +130,6 @@ class ExpressionBuilder {
                           ExpressionPtr body);
   // Tests the fields of a composite value or of the elements of an array.
   ExpressionPtr check_fields(ExpressionPtr value);
-  // The same for the fields that differ from those of the kLetValue with the index `base_depth`.
-  // `value` is the result of `call`, or an element of it.
-  ExpressionPtr check_changed_fields(const ExpressionPtr& value, const Expression& call,
-                                     uint32_t base_depth);
   // `domain` is as in DataType.
   ExpressionPtr check_domain(ExpressionPtr value, TypeId domain);
   // Returns the body of a kLet that checks the constraints of `domain`, or null if it has none.
@@ -159,6 +157,14 @@ class ExpressionBuilder {
   // Raised last, because PostgreSQL folds constants after it has checked the whole statement.
   std::optional<SqlError> folding_error_;
 };
+
+// The session function that returns the name of the function with the OID of its argument if the
+// current role lacks EXECUTE on it, and otherwise NULL.
+inline constexpr std::string_view kDenialFinderName = "tessera_find_denied_function";
+
+inline ExpressionPtr make_let_value(DataType type, uint32_t depth = 0) {
+  return make_expression(ExpressionKind::kLetValue, type, {}, depth);
+}
 
 // Returns `value` with another DataType::domain, without testing any constraint.
 ExpressionPtr set_domain(ExpressionPtr value, TypeId domain);

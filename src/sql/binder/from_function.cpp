@@ -37,6 +37,15 @@ std::string_view find_output_name(const StatementState& state, const ast::Expres
   return {};
 }
 
+// Whether `call`, which has just been bound to `type`, returns a composite type. With original
+// rows, `type` can be a record of its first fields.
+bool returns_composite(const StatementState& state, const ast::Expression& call, TypeId type) {
+  return is_composite_type(type) ||
+         (state.uses_original_rows && call.kind == ast::ExpressionKind::kFunction &&
+          state.last_called_function &&
+          is_composite_type(get_result_type(*state.last_called_function).id));
+}
+
 // A set-returning function cannot read the catalog, so this one expands the result of another.
 ast::Expression add_publication_lookup(ast::Expression call) {
   call.text = "tessera_describe_published_tables";
@@ -139,28 +148,35 @@ BoundSource FromClause::bind_function(const ast::Expression& call, const ast::Fr
       names.push_back({.name = std::move(alias)});
     if (RecordUse* use = find_recorded_use(state_, call)) use->function_name = function_name;
   }
-  // As for a table, aliases do not rename the fields of a whole row of a named type. A user's
-  // aliases do in a view or an unquoted body, because the stored texts of earlier releases rely on
-  // it.
+  // As for a table, aliases do not rename the fields of a whole row of a named type.
   std::span<const std::string> field_aliases = item.column_aliases;
-  const bool is_stored = state_.view_recorder != nullptr || state_.query_owner != nullptr ||
-                         state_.find_text_owner() != nullptr;
   const DataType result_type = values[0]->type;
-  const bool has_named_row =
-      values.size() == 1 && is_composite_type(result_type.id) && !item.has_ordinality;
+  const bool has_composite_result =
+      values.size() == 1 && returns_composite(state_, call, result_type.id);
+  const bool has_named_row = has_composite_result && !item.has_ordinality;
   if (has_named_row && !field_aliases.empty() && field_aliases.size() <= columns.size()) {
     if (names.empty()) names = columns;
-    for (size_t index = 0; index < field_aliases.size(); ++index) {
+    for (size_t index = 0; index < field_aliases.size(); ++index)
       names[index].name = field_aliases[index];
-      if (is_stored && !field_aliases[index].starts_with(kUnusedColumnPrefix))
-        columns[index].name = field_aliases[index];
-    }
     field_aliases = {};
   }
   BoundSource source = build_function_source(std::move(values), std::move(calls));
   if (item.has_ordinality) {
     columns.push_back({"ordinality", TypeId::kInt8});
     outputs.push_back(make_expression(ExpressionKind::kWindowCall, TypeId::kInt8));
+    if (has_composite_result && field_aliases.size() <= columns.size()) {
+      // The row has no named type, so it has the aliases and none of the type's later fields.
+      for (size_t index = columns.size(); index-- > 0;) {
+        std::string& name = columns[index].name;
+        if (index < std::max(names.size(), field_aliases.size()))
+          name = names.empty() ? field_aliases[index] : names[index].name;
+        if (!name.starts_with(kUnusedColumnPrefix)) continue;
+        columns.erase(columns.begin() + static_cast<ptrdiff_t>(index));
+        outputs.erase(outputs.begin() + static_cast<ptrdiff_t>(index));
+      }
+      names.clear();
+      field_aliases = {};
+    }
   }
   if (!is_scalar) {
     auto select =
@@ -175,7 +191,8 @@ BoundSource FromClause::bind_function(const ast::Expression& call, const ast::Fr
                            store_columns(std::move(columns)), field_aliases);
   scope_.rename_last_columns(store_columns(std::move(names)));
   scope_.get_last_relation().is_scalar = is_scalar;
-  if (has_named_row && !is_stored) scope_.get_last_relation().function_row_type = result_type;
+  if (has_named_row) scope_.get_last_relation().function_row_type = result_type;
+  scope_.get_last_relation().has_numbered_rows = has_composite_result && item.has_ordinality;
   return source;
 }
 

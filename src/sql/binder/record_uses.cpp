@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "sql/binder/expression_binder.h"
 #include "sql/binder/select_binder.h"
+#include "sql/binder/view_binder.h"
 #include "sql/parser/parser.h"
 
 namespace tessera {
@@ -30,6 +32,27 @@ const RecordUse* find_original_use(StatementState& state, const ast::Expression&
                : RecordUses();
   }
   return uses->find_use(node);
+}
+
+// Up to release 0.6, the column aliases of a function renamed the fields of its whole row in stored
+// text. Returns the aliases that `node` of such a text means, or else `names`.
+const std::vector<std::string>& find_legacy_names(const StatementState& state,
+                                                  const ast::Expression& node, TypeId record_type,
+                                                  const std::vector<std::string>& names) {
+  const auto [first, last] = state.function_row_aliases.equal_range(record_type);
+  if (first == last) return names;
+  if (is_field_expansion(node)) {
+    // A new definition stores the fields of such a row instead of `*`.
+    const bool is_new = state.expanding_views.empty() && state.view_recorder != nullptr &&
+                        state.view_recorder->expands_aliased_rows;
+    return is_new ? names : first->second;
+  }
+  const bool selects_field = node.kind == ast::ExpressionKind::kField;
+  if (!selects_field || std::ranges::count(names, node.text) > 0) return names;
+  for (auto entry = first; entry != last; ++entry) {
+    if (std::ranges::count(entry->second, node.text) > 0) return entry->second;
+  }
+  return names;
 }
 
 }  // namespace
@@ -79,7 +102,7 @@ std::vector<std::string> list_field_names(StatementState& state, const ast::Expr
   const std::vector<std::string>& original_names =
       original != nullptr && original->original_names.size() <= names.size()
           ? original->original_names
-          : names;
+          : find_legacy_names(state, node, record_type, names);
   if (RecordUse* use = find_recorded_use(state, node)) *use = {original_names, names};
   return original_names;
 }

@@ -270,6 +270,7 @@ Scope::WholeRow Scope::resolve_whole_row(std::string_view relation_name) const {
   WholeRow row{expand_star({.qualifier = std::string(relation_name)}), relation->is_scalar};
   row.table = relation->table;
   row.function_row_type = relation->function_row_type;
+  row.has_numbered_rows = relation->has_numbered_rows;
   // In a view, columns added after its definition have no names, but belong to the table's row.
   if (const RelationDescriptor* table = relation->row_source;
       table != nullptr && table->version != 0) {

@@ -112,6 +112,8 @@ class Scope {
     const RelationDescriptor* row_source = nullptr;
     // The result type of a function, if it is a composite type with exactly these columns.
     std::optional<DataType> function_row_type{};
+    // It is a function with a composite result type and WITH ORDINALITY.
+    bool has_numbered_rows = false;
   };
   struct WholeRow {
     std::vector<Column> columns;
@@ -120,8 +122,9 @@ class Scope {
     ExpressionPtr presence_marker = nullptr;
     // Null unless it is a table.
     const RelationDescriptor* table = nullptr;
-    // That of Relation.
+    // Those of Relation.
     std::optional<DataType> function_row_type{};
+    bool has_numbered_rows = false;
   };
   // For the tables that a view names.
   struct ColumnAccess {

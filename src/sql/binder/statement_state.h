@@ -95,6 +95,9 @@ struct StatementState {
   std::map<QualifiedName, TypeId> named_types;
   // The OID of the relation whose whole rows have an anonymous type, or 0 if several have it.
   std::map<TypeId, uint32_t> row_relation_oids;
+  // The column aliases of the functions whose whole rows the current stored text has, by the type
+  // of the row. See list_field_names.
+  std::multimap<TypeId, std::vector<std::string>> function_row_aliases;
   // The stored functions in the statement's own text, by the position of the call.
   std::map<int, std::shared_ptr<const RelationDescriptor>> called_functions;
   // Null if the call that was bound last is that of a built-in function.

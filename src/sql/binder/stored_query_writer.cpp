@@ -62,9 +62,9 @@ class StoredQueryWriter {
 
   // Returns an empty string unless `node` is a recorded expansion of distinct names.
   [[nodiscard]] std::string expand_fields(const ast::Expression& node) const {
-    if (body_ == nullptr) return "";
-    const auto expansion = body_->expanded_fields.find(&node);
-    if (expansion == body_->expanded_fields.end()) return "";
+    const auto& expansions = state_.view_recorder->expanded_fields;
+    const auto expansion = expansions.find(&node);
+    if (expansion == expansions.end()) return "";
     const std::vector<std::string>& names = expansion->second;
     if (std::set(names.begin(), names.end()).size() < names.size()) return "";
     const std::string record = format_expression(node.arguments[0], hooks_);

@@ -242,6 +242,7 @@ BoundSelect expand_view(StatementState& state, const RelationDescriptor& view) {
   auto outer_catalog_literals = std::exchange(state.builder.get_catalog_literals(), {});
   const auto outer_enum_types = state.builder.exchange_literal_enum_types({});
   auto outer_subqueries = std::exchange(state.subquery_indexes, {});
+  auto outer_aliases = std::exchange(state.function_row_aliases, {});
   state.expanding_views.push_back(&view);
   ViewExpansion expansion{query};
   const absl::Cleanup restore_expansion =
@@ -258,6 +259,7 @@ BoundSelect expand_view(StatementState& state, const RelationDescriptor& view) {
   state.expanding_views.pop_back();
   state.view_nesting_depth -= nesting_depth;
   state.subquery_indexes = std::move(outer_subqueries);
+  state.function_row_aliases = std::move(outer_aliases);
   state.builder.get_literal_types() = std::move(outer_literals);
   state.builder.get_catalog_literals() = std::move(outer_catalog_literals);
   state.builder.exchange_literal_enum_types(outer_enum_types);

@@ -16,12 +16,10 @@ namespace tessera {
 struct BodyRecorder {
   // A parameter or a qualified column for each unqualified name, by its position.
   std::map<int, ast::Expression> references;
-  // The names that each (record).* stands for.
-  absl::flat_hash_map<const ast::Expression*, std::vector<std::string>> expanded_fields;
   absl::flat_hash_map<const ast::Join*, std::vector<std::string>> join_columns;
   // See RoutineDefinition.
   std::set<uint32_t> key_oids;
-  // Column aliases name the fields of a composite type by their position.
+  // Column aliases, or a whole row WITH ORDINALITY, fix the positions of a composite type's fields.
   bool has_aliased_fields = false;
 
   void record_reference(const Scope& scope, const ast::Expression& reference);
@@ -46,6 +44,8 @@ struct ViewRecorder {
   bool expands_aliased_rows = false;
   // The SQL text that each `*` stands for.
   absl::flat_hash_map<const ast::Expression*, std::string> star_texts;
+  // The names that a (record).* stands for: each one in a body, and some in a view.
+  absl::flat_hash_map<const ast::Expression*, std::vector<std::string>> expanded_fields;
   // The bound form of each expression, by its position and kind.
   std::map<std::pair<int, ast::ExpressionKind>, ExpressionPtr> expressions;
   // The positions and kinds of the elements of IN lists that are not converted to a common type.

@@ -30,6 +30,8 @@ inline constexpr std::string_view kTestRecordFields = "test fields";
 inline constexpr std::string_view kTestIdentity = "test identity";
 // (value, schema, domain, the constraint or an empty string for NOT NULL): raises the violation.
 inline constexpr std::string_view kRejectDomainValue = "reject domain value";
+// (the name of a function): raises 42501, unless the name is NULL.
+inline constexpr std::string_view kRejectFunctionCall = "reject function call";
 // (whether a view has the row that ON CONFLICT would update, the view's name): true, or an error.
 inline constexpr std::string_view kCheckViewRow = "check view row";
 // (whether the parameters in a conflict target select its arbiters): true, or an error.

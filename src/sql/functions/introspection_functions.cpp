@@ -101,6 +101,9 @@ void register_introspection_functions(RegistryBuilder& builder) {
       });
   builder.add_internal_function(kRejectDomainValue, kFunction<reject_domain_value>).is_strict =
       false;
+  builder.add_internal_function(kRejectFunctionCall, [](std::string_view name) -> Value {
+    throw SqlError(SqlState::kInsufficientPrivilege, "permission denied for function {}", name);
+  });
   builder.add_function(kCheckArbiter, {kBool}, kBool, [](bool is_selected) {
     if (is_selected) return true;
     throw SqlError(SqlState::kInvalidColumnReference, "{}", kMissingArbiterMessage);

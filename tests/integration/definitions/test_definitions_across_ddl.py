@@ -7,7 +7,7 @@ import psycopg
 
 from harness.postgres_server import run_postgres_server
 from harness.programs import run_program, run_psql
-from harness.promises import check_equal, known_bug
+from harness.promises import check_equal
 
 SCHEMA = """
     CREATE TYPE level AS ENUM ('low', 'high');
@@ -232,7 +232,6 @@ def test_dumped_view_keeps_later_json_key(database):
     check_equal(output.splitlines(), [document, "1|a", f"{document}|a", "1", "1", document])
 
 
-@known_bug
 def test_row_with_ordinality_has_later_field(database):
     """DDL-6: the whole row of a function WITH ORDINALITY gains no later field in a view."""
     output = database.run_script(
@@ -244,9 +243,24 @@ def test_row_with_ordinality_has_later_field(database):
         TABLE documents"""
     )
     check_equal(output, '{"id": 1, "ordinality": 1}')
+    target = database.create_database()
+    target.run_script(run_program("pg_dump", environment=database.get_tool_environment()).stdout)
+    check_equal(target.run_script("TABLE documents"), output)
 
 
-@known_bug
+def test_body_with_numbered_row_prevents_new_field(database):
+    """DDL-6: a body cannot hide a later field from such a row, so ADD COLUMN is refused."""
+    database.run_script(
+        """
+        CREATE TABLE items AS SELECT 1 AS id;
+        CREATE FUNCTION list_items() RETURNS SETOF items LANGUAGE sql AS 'SELECT * FROM items';
+        CREATE FUNCTION get_document() RETURNS jsonb
+            RETURN (SELECT to_jsonb(r) FROM list_items() WITH ORDINALITY r)"""
+    )
+    database.run_script("ALTER TABLE items ADD label text", check=False)
+    check_equal(database.run_script("SELECT get_document()"), '{"id": 1, "ordinality": 1}')
+
+
 def test_alias_renames_field_in_view(database):
     """SQL-1: the whole row of a function has the field names of its result type, also in a view."""
     output = database.run_script(

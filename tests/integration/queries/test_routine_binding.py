@@ -93,6 +93,11 @@ def test_function_row_has_result_type(check_sql_case):
     check_sql_case()
 
 
+def test_function_row_in_stored_definition(check_sql_case):
+    """SQL-1: in a view or an unquoted body, that row has the fields that it has in a query."""
+    check_sql_case()
+
+
 def test_procedure_returns_one_row_value(check_sql_case):
     """ROW() in an SQL procedure is the value of its only output parameter."""
     check_sql_case()
@@ -124,7 +129,6 @@ def test_rewritten_duplicate_is_checked_early(check_sql_case):
     check_sql_case()
 
 
-@known_bug
 def test_rare_row_and_setting_results(check_sql_case):
     """The whole row of a function in an unquoted body has the function's result type."""
     check_sql_case()

@@ -132,9 +132,8 @@ def test_populate_record_skips_check_of_equal_value(check_sql_case):
     check_sql_case()
 
 
-@known_bug
 def test_populate_recordset_skips_check_of_equal_value(check_sql_case):
-    """TYPE-1: the same for the elements of a set."""
+    """TYPE-1: the same for the elements of a set, and for the fields of a composite field."""
     check_sql_case()
 
 
@@ -143,13 +142,11 @@ def test_word_class_is_ascii_only(check_sql_case):
     check_sql_case()
 
 
-@known_bug
 def test_prepared_enum_literal_changes_after_other_analyze(check_sql_case):
     """SQL-1: ANALYZE of an unrelated table does not bind a prepared enum literal again."""
     check_sql_case()
 
 
-@known_bug
 def test_record_misses_domain_check_after_type_change(check_sql_case):
     """TYPE-1: a record's field follows ALTER DOMAIN after ALTER TYPE of the domain's base type."""
     check_sql_case()
@@ -160,7 +157,6 @@ def test_kept_field_needs_no_execute(check_sql_case):
     check_sql_case()
 
 
-@known_bug
 def test_computed_document_needs_execute(check_sql_case):
     """SEC-4: populate_record needs no EXECUTE for a field that a computed document lacks."""
     check_sql_case()

@@ -62,8 +62,10 @@ void RecordUsePrinter::change_function(ast::FromItem& item) const {
   const RecordUse* use = find_changed_use(call);
   if (use == nullptr) return;
   item.column_aliases = list_function_aliases(item, use->original_names, use->current_names.size());
-  // An alias also renames the field of a whole row, so a later field keeps a name that the query
-  // cannot refer to.
+  if (item.alias.empty()) item.alias = use->function_name;
+  // WITH ORDINALITY, the generated aliases keep the later fields out of the whole row. Otherwise,
+  // such a field has its name unless the query could refer to that.
+  if (item.has_ordinality) return;
   const bool has_natural_join = query_text_.find("NATURAL") != std::string::npos;
   for (size_t index = use->original_names.size(); index < use->current_names.size(); ++index) {
     const std::string& name = use->current_names[index];
@@ -71,7 +73,6 @@ void RecordUsePrinter::change_function(ast::FromItem& item) const {
         std::ranges::count(item.column_aliases, name) == 0)
       item.column_aliases[index] = name;
   }
-  if (item.alias.empty()) item.alias = use->function_name;
 }
 
 }  // namespace tessera

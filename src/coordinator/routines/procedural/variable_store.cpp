@@ -8,6 +8,7 @@
 #include "coordinator/schema/catalog/parameter_types.h"
 #include "sql/binder/scope.h"
 #include "sql/binder/type_binder.h"
+#include "sql/functions/casts.h"
 #include "sql/parser/parser.h"
 #include "types/array.h"
 #include "types/defined_types.h"
@@ -44,6 +45,15 @@ DataType replace_field_version(DataType type, TypeId new_version) {
   std::vector<RecordField> fields(old_fields.begin(), old_fields.end());
   for (RecordField& field : fields) field.type = replace_field_version(field.type, new_version);
   return intern_record_type(std::move(fields));
+}
+
+// Returns `row` with that type. A domain's version can have another version of a composite type,
+// which represents a value differently. If no cast leads to that, `row` stays as it is.
+TypedValue adopt_field_version(const TypedValue& row, TypeId new_version,
+                               const FormatContext& context) {
+  const DataType type = replace_field_version(row.type, new_version);
+  const std::optional<Cast> cast = find_cast(row.type.id, type.id, CastContext::kImplicit);
+  return cast ? TypedValue{apply_cast(*cast, row.value, context), type} : row;
 }
 
 // Returns the enums and domains within `type`.
@@ -97,18 +107,14 @@ Task<> VariableStore::refresh_types() {
     DataType type = types[index];
     type.collation = declared_types_[index].collation;
     if (type.id == TypeId::kRecord) {
-      DataType& row_type = values_[index].type;
-      const std::vector<DataType> old_types = list_replaceable_types(row_type.id);
+      const std::vector<DataType> part_types = list_replaceable_types(values_[index].type.id);
       const std::vector<DataType> new_types =
-          co_await refresh_named_types(session_.catalog, /*relations=*/{}, old_types);
+          co_await refresh_named_types(session_.catalog, /*relations=*/{}, part_types);
       const RecordTypeScope scope(&record_types_);
-      for (size_t type_index = 0; type_index < new_types.size(); ++type_index) {
-        // Only the versions of a composite type represent a value differently.
-        const DataType new_type = new_types[type_index];
-        if (new_type.id == old_types[type_index].id ||
-            !contains_type(new_type.id, is_composite_type))
-          row_type = replace_field_version(row_type, new_type.get_declared_type());
-      }
+      const FormatContext context = session_.transaction.get_format_context();
+      for (const DataType new_type : new_types)
+        set_value(index,
+                  adopt_field_version(values_[index], new_type.get_declared_type(), context));
     }
     if (const std::optional<DataType> replacement = co_await find_replacing_type(index, type)) {
       type = declared_types_[index] = *replacement;

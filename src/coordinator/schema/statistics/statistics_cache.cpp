@@ -39,6 +39,12 @@ TableStatisticsPtr StatisticsCache::find_statistics(RelationId table_id) const {
   return entry == entries_.end() ? nullptr : entry->second.statistics;
 }
 
+uint64_t StatisticsCache::get_last_analysis(RelationId table_id) const {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = entries_.find(table_id);
+  return entry == entries_.end() ? 0 : entry->second.last_analysis;
+}
+
 StatisticsCache::SampleNeed StatisticsCache::claim_sample(RelationId table_id, TimePoint now) {
   const std::scoped_lock lock(mutex_);
   const Entry& entry = open_entry(table_id);
@@ -57,7 +63,7 @@ void StatisticsCache::finish_sample(RelationId table_id, TableStatisticsPtr stat
   const std::scoped_lock lock(mutex_);
   Entry& entry = open_entry(table_id);
   entry.lifetime *= 2;
-  if (replans) ++analysis_count_;
+  if (replans) entry.last_analysis = ++analysis_count_;
   if (statistics) {
     if (replans || !entry.planned_statistics ||
         have_changed_much(*entry.planned_statistics, *statistics)) {

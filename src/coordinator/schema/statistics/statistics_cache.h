@@ -32,6 +32,8 @@ class StatisticsCache {
   [[nodiscard]] uint64_t get_sample_count() const { return sample_count_; }
   // Counts the samples of ANALYZE.
   [[nodiscard]] uint64_t get_analysis_count() const { return analysis_count_; }
+  // Returns get_analysis_count as it was after the last ANALYZE of the table, or 0.
+  [[nodiscard]] uint64_t get_last_analysis(RelationId table_id) const;
 
   enum class SampleNeed : uint8_t { kNone, kBackground, kUrgent };
   // Unless the result is kNone, the caller must sample the table and call finish_sample. kUrgent
@@ -48,6 +50,7 @@ class StatisticsCache {
     // The first statistics of the current version.
     TableStatisticsPtr planned_statistics;
     Duration lifetime{};
+    uint64_t last_analysis = 0;
   };
 
   Entry& open_entry(RelationId table_id);

@@ -3,10 +3,41 @@ CREATE FUNCTION is_positive(x int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'B
 CREATE DOMAIN positive AS int CHECK (is_positive(VALUE));
 CREATE TABLE items (id int PRIMARY KEY, amount positive);
 INSERT INTO items VALUES (1, 1);
-GRANT SELECT ON items TO computed_document_reader;
+CREATE TABLE boxes (id int PRIMARY KEY, item items);
+INSERT INTO boxes VALUES (1, '(1,1)');
+SELECT FROM create_distributed_table('items', 'id');
+CREATE VIEW copies AS SELECT (jsonb_populate_record(item, jsonb_build_object('id', 9))).id FROM boxes;
+GRANT ALL ON items, boxes, copies TO computed_document_reader;
 REVOKE EXECUTE ON FUNCTION is_positive FROM PUBLIC;
 SET ROLE computed_document_reader;
 SELECT jsonb_populate_record(items, jsonb_build_object('id', id + 1)) FROM items;
+SELECT jsonb_populate_record(items, jsonb_build_object('amount', id + 1)) FROM items;
+SELECT json_populate_recordset(items, json_build_array(json_build_object('id', 3), '{}'::json)) FROM items;
+SELECT json_populate_recordset(items, json_build_array(json_build_object('amount', 3))) FROM items;
+SELECT jsonb_populate_record(other, '{"id": 7}') FROM items LEFT JOIN items other USING (id);
+SELECT jsonb_populate_record(boxes, jsonb_build_object('item', jsonb_build_object('id', 4))) FROM boxes;
+SELECT jsonb_populate_record(boxes, jsonb_build_object('item', jsonb_build_object('amount', 4))) FROM boxes;
+SELECT id FROM items WHERE (jsonb_populate_record(items, jsonb_build_object('id', id + 1))).id = 2;
+SELECT sum((jsonb_populate_record(items, jsonb_build_object('id', id + 1))).id) FROM items;
+UPDATE boxes SET id = (jsonb_populate_record(item, jsonb_build_object('id', id + 1))).id RETURNING id;
+INSERT INTO boxes (id) VALUES (2) ON CONFLICT (id)
+  DO UPDATE SET id = (jsonb_populate_record(boxes.item, jsonb_build_object('id', 2))).id RETURNING id;
+TABLE copies;
+-- A cast in the same statement always needs the privilege.
+SELECT jsonb_populate_record(items, jsonb_build_object('id', id + 1)), id::positive FROM items;
+DO $$DECLARE item items; BEGIN
+  SELECT * INTO item FROM items;
+  RAISE WARNING '%', jsonb_populate_record(item, jsonb_build_object('id', 5));
+END$$;
+PREPARE fill (jsonb) AS SELECT jsonb_populate_record(items, $1) FROM items;
+EXECUTE fill('{"id": 2}');
+EXECUTE fill('{"amount": 2}');
+RESET ROLE;
+EXECUTE fill('{"amount": 2}');
+EXECUTE fill('{"amount": -2}');
+GRANT EXECUTE ON FUNCTION is_positive TO computed_document_reader;
+SET ROLE computed_document_reader;
+EXECUTE fill('{"amount": 2}');
 RESET ROLE;
 DROP OWNED BY computed_document_reader;
 DROP ROLE computed_document_reader;
