@@ -181,6 +181,7 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
         message->type == kSync || message->type == kQuery || message->type == kFunctionCall;
     is_skipping_until_sync = false;
     bool has_failed = false;
+    bool is_rewound = false;
     try {
       if (refusal) {
         // As after any other error, a later Bind must not find the previous unnamed statement.
@@ -197,27 +198,36 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
       if (channel_.is_output_full()) co_await session_.acquire_deferred_snapshots();
     } catch (const SqlError& error) {
       // The undo releases the channel's own mark.
-      if (const auto mark = channel_.get_cycle_mark();
-          mark.is_held && session_.try_undo_cycle(error)) {
+      const auto mark = channel_.get_cycle_mark();
+      is_rewound = mark.is_held && session_.try_undo_cycle(error);
+      if (is_rewound) {
         channel_.rewind_cycle(mark);
-        continue;
+      } else {
+        report_error(error);
+        is_skipping_until_sync = !ends_cycle;
       }
-      get_counter("errors_total", "Errors sent to clients.",
-                  {{"sqlstate", format_sqlstate(error.sqlstate)}})
-          .Increment();
-      session_.fail_transaction();
-      write_error_message(output_, 'E', "ERROR", error);
-      // A Flush that the client is waiting for would be skipped.
-      channel_.request_flush();
-      is_skipping_until_sync = !ends_cycle;
       has_failed = true;
     }
     if (has_failed) co_await session_.wait_for_releases();
+    if (is_rewound) {
+      channel_.mark_cycle();
+      continue;
+    }
     if (!ends_cycle) continue;
     status = session_.enter_idle_state();
     needs_admission = is_idle_ = status == BlockStatus::kIdle;
     send_ready_for_query(status);
   }
+}
+
+void MessageDispatcher::report_error(const SqlError& error) {
+  get_counter("errors_total", "Errors sent to clients.",
+              {{"sqlstate", format_sqlstate(error.sqlstate)}})
+      .Increment();
+  session_.fail_transaction();
+  write_error_message(output_, 'E', "ERROR", error);
+  // A Flush that the client is waiting for would be skipped.
+  channel_.request_flush();
 }
 
 Task<> MessageDispatcher::wait_for_admission() {

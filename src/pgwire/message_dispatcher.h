@@ -30,6 +30,7 @@ class MessageDispatcher {
 
  private:
   std::optional<FrontendMessage> take_message();
+  void report_error(const SqlError& error);
   Task<> wait_for_admission();
   // Returns the remaining work, if the message has any that can suspend.
   std::optional<Task<>> handle_message(FrontendMessage message);

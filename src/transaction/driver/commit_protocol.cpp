@@ -226,21 +226,27 @@ Task<> commit_sequentially(DriverSession& session) {
 void send_abort(DriverSession& session) {
   auto requests =
       group_participants<proto::FinishRequest>(session.transaction, /*includes_home=*/true);
-  ClusterView& view = session.context.cluster_view;
+  DriverContext& context = session.context;
+  const TransactionId id = session.transaction.id;
   for (const auto& [peer, request] : requests.get_groups()) {
-    // A client that retries after a failover must not wait for the former primary.
-    const ShardId shard_id = request.shard_ids(0);
-    const bool is_awaited =
-        has_live_primary(view, shard_id) && peer == &view.get_primary_peer(shard_id);
-    const auto aborts =
-        is_awaited ? session.open_pending_aborts() : std::make_shared<PendingAborts>();
-    ++aborts->call_count;
+    const std::shared_ptr<PendingAborts>& aborts = session.open_pending_aborts();
+    // A client that retries after a failover must not wait for the former primary. Its successor
+    // has the locks if they have migrated.
+    bool is_awaited = false;
+    for (const ShardId shard_id : request.shard_ids()) {
+      if (!has_live_primary(context.cluster_view, shard_id)) continue;
+      if (peer == &context.cluster_view.get_primary_peer(shard_id)) {
+        is_awaited = true;
+      } else {
+        context.loop.spawn_task(forward_abort(context, id, shard_id, aborts));
+      }
+    }
+    if (is_awaited) ++aborts->call_count;
     peer->start_call<proto::FinishResponse>(
-        request, kReleaseTimeout,
-        [&context = session.context, id = session.transaction.id, aborts](const auto& result) {
-          for (const ShardId migrating_id : result.response.migrating_shard_ids())
-            context.loop.spawn_task(forward_abort(context, id, migrating_id, aborts));
-          if (--aborts->call_count == 0) aborts->answered.notify_all();
+        request, kReleaseTimeout, [&context, id, aborts, is_awaited](const auto& result) {
+          for (const ShardId shard_id : result.response.migrating_shard_ids())
+            context.loop.spawn_task(abort_migrating_transaction(context, id, shard_id, aborts));
+          if (is_awaited) aborts->finish_call();
         });
   }
 }

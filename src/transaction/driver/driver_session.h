@@ -27,7 +27,13 @@ struct LockGroup {
 
 // The unanswered aborts of one SQL session's transactions. Their calls can outlive the session.
 struct PendingAborts {
+  void finish_call() {
+    if (--call_count == 0) answered.notify_all();
+  }
+
   size_t call_count = 0;
+  // The calls for transactions whose locks are known to outlive their shard's primary.
+  size_t migrating_count = 0;
   WaitQueue answered;
 };
 

@@ -69,7 +69,14 @@ Task<> forward_abort(DriverContext& context, TransactionId id, ShardId shard_id,
             request);
     if (result.status == RpcStatus::kOk) break;
   } while (co_await retry_pacer.wait_for_shard(shard_id));
-  if (--aborts->call_count == 0) aborts->answered.notify_all();
+  aborts->finish_call();
+}
+
+Task<> abort_migrating_transaction(DriverContext& context, TransactionId id, ShardId shard_id,
+                                   std::shared_ptr<PendingAborts> aborts) {
+  ++aborts->migrating_count;
+  co_await forward_abort(context, id, shard_id, aborts);
+  --aborts->migrating_count;
 }
 
 }  // namespace tessera

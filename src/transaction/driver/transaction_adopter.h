@@ -29,9 +29,12 @@ class TransactionAdopter {
   absl::flat_hash_map<ShardId, Epoch> requested_epochs_;
 };
 
-// Aborts the migrating transaction `id` on the primary of `shard_id` that continues it. It counts
-// in `aborts` meanwhile.
+// Aborts transaction `id` on the current primary of `shard_id`, to which it can have migrated. It
+// counts in `aborts` meanwhile.
 Task<> forward_abort(DriverContext& context, TransactionId id, ShardId shard_id,
                      std::shared_ptr<PendingAborts> aborts);
+// The same after the former primary has reported the migration.
+Task<> abort_migrating_transaction(DriverContext& context, TransactionId id, ShardId shard_id,
+                                   std::shared_ptr<PendingAborts> aborts);
 
 }  // namespace tessera

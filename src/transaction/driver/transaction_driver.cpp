@@ -312,8 +312,14 @@ class DriverTransaction final : public DistributedTransaction {
     while (rollback_request_ && rollback_request_->has_call_without_response()) {
       if (!co_await session_.wakeup.wait_for_notification(loop, deadline)) co_return;
     }
-    if (session_.pending_aborts && session_.pending_aborts->call_count > 0)
-      co_await session_.pending_aborts->answered.wait_for_notification(loop, deadline);
+    PendingAborts* aborts = session_.pending_aborts.get();
+    if (aborts == nullptr || aborts->call_count == 0) co_return;
+    co_await aborts->answered.wait_for_notification(loop, deadline);
+    // The new primary would serve other requests before the abort, and SKIP LOCKED would omit rows.
+    if (aborts->call_count > 0 && aborts->migrating_count > 0) {
+      co_await aborts->answered.wait_for_notification(
+          loop, deadline - kReleaseTimeout + kUnavailableTimeout);
+    }
   }
 
   std::unique_ptr<DistributedTransaction> create_lock_holder() override {

@@ -9,6 +9,7 @@
 #include "metadata/heartbeat.pb.h"
 #include "simulation/cluster/scenario_cluster.h"
 #include "simulation/environment.h"
+#include "transaction/messages.pb.h"
 
 namespace tessera {
 namespace {
@@ -77,6 +78,38 @@ TEST_F(Migration, KeepsWritesLocksAndSavepoints) {
   EXPECT_EQ(try_lock(2, "UPDATE"), "0");
   EXPECT_EQ(run_query(client, "COMMIT"), "");
   EXPECT_EQ(run_query(other_client, totals_query), "1 64");
+}
+
+TEST(MigrationAbort, NextTransactionDoesNotSkipTheRow) {
+  const std::string claim_query = "SELECT id FROM accounts WHERE id = 0 FOR UPDATE SKIP LOCKED";
+  for (const uint64_t seed : list_seeds(12)) {
+    SCOPED_TRACE(fmt::format("TESSERA_FIRST_SEED={} TESSERA_SEED_COUNT=1", seed));
+    FailbackCluster cluster(/*shard_count=*/1, seed);
+    Simulator& simulator = cluster.simulator;
+    SqlClient& client = open_client(cluster);
+    ASSERT_EQ(cluster.run_query(client, "BEGIN;" + claim_query), "0");
+    SqlClient* next_client = &client;
+    cluster.run_until_drained();
+    if (seed % 2 == 0) {
+      // The appointment takes longer than kReleaseTimeout.
+      for (SimulatedProcess* controller : cluster.controllers) controller->pause_process();
+      simulator.schedule_event(simulator.generate_duration(200ms, 400ms), [&cluster] {
+        for (SimulatedProcess* controller : cluster.controllers) controller->resume_process();
+      });
+    } else {
+      // The coordinator knows the new primary, and has not bound the transaction to it.
+      cluster.coordinators[0].process.pause_process();
+      simulator.run_for(200ms);
+      next_client = &open_client(cluster, 1);
+      ASSERT_EQ(cluster.run_query(*next_client, claim_query), "");
+      cluster.coordinators[0].process.resume_process();
+      bool is_adopting = false;
+      cluster.intercept_request<proto::AdoptRequest>([&] { is_adopting = true; });
+      ASSERT_TRUE(simulator.run_until([&] { return is_adopting; }));
+    }
+    ASSERT_EQ(cluster.run_query(client, "ROLLBACK"), "");
+    EXPECT_EQ(cluster.run_query(*next_client, claim_query), "0");
+  }
 }
 
 TEST_F(Migration, KeepsGeneratedKeysAndKeyChanges) {

@@ -32,11 +32,11 @@ Task<> SqlClient::run_request(std::function<Task<>()> start_request) {
         rows_.clear();
       } else {
         error = std::current_exception();
+        session_->fail_transaction();
       }
     }
+    co_await session_->wait_for_releases();
   }
-  session_->fail_transaction();
-  co_await session_->wait_for_releases();
   std::rethrow_exception(error);
 }
 
