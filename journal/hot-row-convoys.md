@@ -37,8 +37,28 @@ The changes of the queue are not kept: their gain is within the noise of one run
 
 **That is not enough on 102 workers.** With it, 13700875 committed 47,000 of the offered 250,000 transactions/s on another set of machines, and 81,000 in a second run on the same
 coordinators. Uniform keys ran at the full rate in between. So the first commits are one cause, and there is another. The hot rows' workers were as idle as the others. Both runs had about
-40 reruns per second, from their third and tenth second on. My guess is a feedback: slow hosts let windows expire, each rerun and the 16 commits after it take exclusive locks, and each of
-those waits for the slowest of a hundred holders, which lets more windows expire. The next experiment is to count the exclusive requests for hot rows by their cause, at that size.
+40 reruns per second, from their third and tenth second on.
+
+## The second cause: expired windows
+
+A transaction whose window lasted 500 ms ran again under exclusive locks, and so did the next 16 on its thread. One slow machine expires many windows at once. Each exclusive request then waits for the
+slowest of the row's holders, and the increments behind it let further windows expire. The state sustains itself.
+
+A simulation showed that: 18 workers, 24 coordinators, 2,000 clients that offer about 7,000 procedure calls per second on 100 listings, and round trips of 2.4 to 7.2 ms. Each node pauses about every 1.5 s,
+for 5 to 50 ms, and one time in ten for 50 to 650 ms. Without the long pauses there was no rerun and no collapse. Cells are the commits in the last second of 14 or 16, for two seeds.
+
+| Runs that may speculate | The thread's next 16 transactions are exclusive | Commits |
+|---|---|---|
+| 1, as before | After the expiry | 1,273 and 1,178 |
+| 1 | Never | 683, after 10 s with one seed |
+| 2 | After the last expiry | 924 and 1,413 |
+| 2 | Never | 6,948 and 3,198 |
+| **3** | **After the last expiry** | **5,421 and 6,850** |
+| 3 | Never | 6,550 and 5,733 |
+| 6 | After the last expiry | The same history as the row above |
+
+So the reruns matter more than the 16 commits. Three runs outlast the pause after which a worker is replaced. A transaction that is always slow now wastes 1.5 s instead of 0.5 s,
+once in 17 calls. `statement_timeout` therefore spans the runs, which it did not before.
 
 **Interactive increments with `speculative_increments` still stall.** Their 16 commits protect an application that reads after its `UPDATE` from 40001 and 40P01, and the first burst is
 when all of its clients are exposed. Untried: sharing the evidence among a coordinator's threads, which divides the queue by their number, and delaying a thread's requests for hot rows until it has learned.

@@ -808,13 +808,14 @@ Task<> SqlSession::commit_pipeline() {
 }
 
 bool SqlSession::try_undo_cycle(const SqlError& error) {
-  if (termination_error_ || !context_.transaction.get_speculation().allows_rerun(error))
-    return false;
-  get_counter("speculation_reruns_total", "Transactions that ran again without speculation.")
-      .Increment();
+  TransactionSpeculation& speculation = context_.transaction.get_speculation();
+  if (termination_error_ || !speculation.allows_rerun(error)) return false;
+  get_counter("speculation_reruns_total", "Runs that followed an aborted speculation.").Increment();
   group_executions_.clear();
   ungrouped_count_ = 0;
+  const bool is_hidden_rerun = speculation.allows_hidden_rerun();
   block_.abort_transaction(/*keeps_modes=*/false);
+  speculation.begin_rerun(is_hidden_rerun);
   context_.sequence_values.current_values = initial_sequence_values_;
   context_.sequence_values.last_oid = initial_sequence_oid_;
   return true;

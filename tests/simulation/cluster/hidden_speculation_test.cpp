@@ -146,6 +146,43 @@ TEST_F(HiddenSpeculation, LockProbeGetsItsAnswerAfterARerun) {
   EXPECT_EQ(count_sales(), "1");
 }
 
+TEST_F(HiddenSpeculation, OneExpiredWindowCausesNoExclusiveLock) {
+  create_routines(blocked_step_);
+  warm_up("CALL sell(false)");
+  const Reply reply = start_blocked_sale("CALL sell(true)");
+  while (client_.get_rerun_count() == 0)
+    ASSERT_EQ(*start_and_settle(other_, "CALL sell(false)"), "");
+  EXPECT_EQ(*start_and_settle(other_, "CALL sell(false)"), "");
+  cluster_.run_query(blocker_, "ROLLBACK");
+  EXPECT_EQ(cluster_.wait_for_reply(reply), "");
+}
+
+TEST_F(HiddenSpeculation, SlowTransactionEndsWithTheExclusiveLock) {
+  create_routines(blocked_step_);
+  warm_up("CALL sell(false)");
+  const Reply reply = start_blocked_sale("CALL sell(true)");
+  cluster_.simulator.run_for(500ms);
+  // The row stays hot during the second and third run.
+  warm_up("CALL sell(false)");
+  cluster_.simulator.run_for(5s);
+  EXPECT_EQ(client_.get_rerun_count(), 3);
+  EXPECT_EQ(cluster_.run_query(other_, "SELECT id FROM stock FOR UPDATE NOWAIT"), "error 55P03");
+  cluster_.run_query(blocker_, "ROLLBACK");
+  EXPECT_EQ(cluster_.wait_for_reply(reply), "");
+  EXPECT_EQ(count_sales(), "65");
+}
+
+TEST_F(HiddenSpeculation, StatementTimeoutSpansTheRuns) {
+  create_routines(blocked_step_);
+  warm_up("CALL sell(false)");
+  ASSERT_EQ(cluster_.run_query(client_, "SET statement_timeout = '800ms'"), "");
+  const Duration start_time = cluster_.simulator.get_elapsed_time();
+  EXPECT_EQ(cluster_.wait_for_reply(start_blocked_sale("CALL sell(true)")), "error 57014");
+  EXPECT_EQ(client_.get_rerun_count(), 1);
+  EXPECT_THAT(cluster_.simulator.get_elapsed_time() - start_time,
+              testing::AllOf(testing::Ge(800ms), testing::Lt(850ms)));
+}
+
 TEST_F(HiddenSpeculation, CommittedPartOfARoutineDoesNotRunAgain) {
   create_routines(fmt::format("COMMIT; {} PERFORM count(*) FROM bookings", kSale));
   warm_up("CALL sell(false)");

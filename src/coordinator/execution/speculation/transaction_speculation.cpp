@@ -12,6 +12,9 @@ namespace {
 // A transaction runs again unless its commit starts this soon after its first hidden increment.
 // NOWAIT and SKIP LOCKED, which wait for its rows, therefore do not reach kMaxSpeculativeLockWait.
 constexpr Duration kHiddenWindowTimeout = 500ms;
+// A slow machine lets many windows expire at once. If their transactions took exclusive locks then,
+// the increments that queue behind those would let further windows expire, without end.
+constexpr int kMaxHiddenRunCount = 3;
 
 }  // namespace
 
@@ -38,11 +41,31 @@ bool TransactionSpeculation::allows_rerun(const SqlError& error) const {
           error.sqlstate == SqlState::kLockNotAvailable);
 }
 
+bool TransactionSpeculation::allows_hidden_rerun() const {
+  return is_window_expired_ && runs_.run_count < kMaxHiddenRunCount;
+}
+
+void TransactionSpeculation::begin_rerun(bool is_hidden) {
+  is_non_interactive_ = is_hidden;
+  runs_ = {.run_count = runs_.run_count + 1,
+           .aborted_statement_number = runs_.statement_count,
+           .aborted_statement_start_time = runs_.statement_start_time};
+}
+
+TimePoint TransactionSpeculation::begin_timed_statement() {
+  runs_.statement_start_time = ++runs_.statement_count == runs_.aborted_statement_number
+                                   ? runs_.aborted_statement_start_time
+                                   : loop_.get_time();
+  return runs_.statement_start_time;
+}
+
 void TransactionSpeculation::expire_window() {
   window_timer_id_ = 0;
   is_window_expired_ = true;
-  for (const SpeculativeIncrement& increment : increments_)
-    policy_.record_revalidation(increment.plan->speculation.statement_hash);
+  if (!allows_hidden_rerun()) {
+    for (const SpeculativeIncrement& increment : increments_)
+      policy_.record_revalidation(increment.plan->speculation.statement_hash);
+  }
   transaction_.cancel_statement(make_rerun_error());
 }
 

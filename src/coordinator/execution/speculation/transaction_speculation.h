@@ -21,7 +21,7 @@ class SessionTransaction;
 //
 // A non-interactive transaction has run within one protocol cycle, and has had no effect that an
 // abort leaves behind. Its increments need no table option, and can be in a routine. Such hidden
-// increments are never revalidated: the cycle runs again without speculation instead.
+// increments are never revalidated: the cycle runs again instead.
 class TransactionSpeculation {
  public:
   TransactionSpeculation(SessionTransaction& transaction, SpeculationPolicy& policy,
@@ -32,7 +32,17 @@ class TransactionSpeculation {
   ~TransactionSpeculation() { cancel_window_timer(); }
 
   // Precedes a cycle that starts outside a transaction.
-  void begin_non_interactive() { is_non_interactive_ = true; }
+  void begin_non_interactive() {
+    is_non_interactive_ = true;
+    runs_ = {};
+  }
+  // Whether the run that follows the current one may speculate too.
+  [[nodiscard]] bool allows_hidden_rerun() const;
+  // Follows the abort of a run. `is_hidden` is the result of allows_hidden_rerun before it.
+  void begin_rerun(bool is_hidden);
+  // Returns the time from which statement_timeout counts for a client statement that begins now. It
+  // is that of the earlier run for the statement in which that run was aborted.
+  TimePoint begin_timed_statement();
   [[nodiscard]] bool is_non_interactive() const { return is_non_interactive_; }
   // Precedes output, a savepoint, or an effect that outlasts an abort. Throws make_rerun_error if
   // there are hidden increments.
@@ -87,6 +97,14 @@ class TransactionSpeculation {
     RelationId relation_id = 0;
     bool is_insert = false;
   };
+  struct CycleRuns {
+    int run_count = 1;
+    // These number the calls of begin_timed_statement in the current and in the previous run.
+    uint64_t statement_count = 0;
+    uint64_t aborted_statement_number = 0;
+    TimePoint statement_start_time{};
+    TimePoint aborted_statement_start_time{};
+  };
 
   Task<> revalidate_increments();
   // Returns whether the statement has the same result under the exclusive lock.
@@ -102,6 +120,7 @@ class TransactionSpeculation {
   SessionClient& client_;
   EventLoop& loop_;
   TimerId window_timer_id_ = 0;
+  CycleRuns runs_;
   bool is_window_expired_ = false;
   bool is_non_interactive_ = false;
   // SessionClient::try_hold_cycle has succeeded. All increments then count as hidden.
