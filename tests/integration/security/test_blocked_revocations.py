@@ -120,7 +120,6 @@ def test_dropped_role_gets_no_privileges(database, role, statement):
         check_equal(receive_sqlstate(second), sqlstate)
 
 
-@known_bug
 def test_drop_role_deadlocks_with_grant_to_new_role(start_cluster):
     cluster = start_cluster()
     creator, remover, monitor = (cluster.open_connection() for _ in range(3))
@@ -130,6 +129,25 @@ def test_drop_role_deadlocks_with_grant_to_new_role(start_cluster):
     wait_until(lambda: fetch_value(monitor, f"SELECT pg_blocking_pids({remover.info.backend_pid})"))
     sqlstate = get_sqlstate(creator, "GRANT SELECT ON cards TO analyst")
     creator.execute("COMMIT")
+    check_equal([sqlstate, receive_sqlstate(remover)], ["00000", "00000"])
+
+
+@pytest.mark.parametrize("command", ["DROP OWNED BY {}", "REASSIGN OWNED BY {} TO CURRENT_USER"])
+def test_role_change_starts_while_drop_owned_waits(database, command):
+    """The command neither blocks the role change, nor keeps its locks while it waits for it."""
+    creator, remover, blocker = (database.open_connection() for _ in range(3))
+    creator.execute("""CREATE ROLE parting_owner; CREATE TABLE cards (id int);
+        ALTER TABLE cards OWNER TO parting_owner""")
+    blocker_query = f"SELECT pg_blocking_pids({remover.info.backend_pid})"
+    blocker.execute("BEGIN; GRANT SELECT ON cards TO PUBLIC")
+    send_statement(
+        remover, f"BEGIN; {command.format('parting_owner')}; DROP ROLE parting_owner; COMMIT")
+    wait_until(lambda: fetch_value(creator, blocker_query))
+    creator.execute("BEGIN; CREATE ROLE joining_analyst")
+    blocker.execute("COMMIT")
+    wait_until(lambda: fetch_value(blocker, blocker_query) == [creator.info.backend_pid])
+    sqlstate = get_sqlstate(creator, "GRANT SELECT ON cards TO joining_analyst")
+    creator.execute("ROLLBACK")
     check_equal([sqlstate, receive_sqlstate(remover)], ["00000", "00000"])
 
 

@@ -1,7 +1,9 @@
 #include "coordinator/commands/roles/privilege_commands.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 
+#include <functional>
 #include <set>
 
 #include "catalog/object_dependencies.h"
@@ -13,6 +15,7 @@
 #include "coordinator/commands/roles/command_authorization.h"
 #include "coordinator/schema/access_control/role_directory.h"
 #include "coordinator/schema/catalog/installed_extension.h"
+#include "coordinator/state/transaction_block.h"
 
 namespace tessera {
 namespace {
@@ -206,6 +209,85 @@ Task<> reassign_extensions(SessionContext& session, CatalogKey schema_key, uint3
     co_await session.access.replace_privileges(*schema, std::move(changed));
 }
 
+Task<> reassign_objects(SessionContext& session, const ast::ReassignOwnedStatement& statement) {
+  const std::set<uint32_t> oids = co_await resolve_old_owners(session, statement.roles);
+  const uint32_t owner_oid = co_await resolve_new_owner(session, statement.new_owner);
+  const std::vector<DescriptorPtr> entries = co_await lock_dependent_entries(session, oids);
+  for (const DescriptorPtr& entry : entries) {
+    if (oids.contains(entry->owner_oid) && !is_owned_sequence(*entry)) {
+      if (entry->owner_oid != owner_oid)
+        co_await authorize_namespace_creation(session, entry->kind);
+      co_await store_owner(session, entry, owner_oid);
+    }
+    if (entry->kind != RelationKind::kSchema) continue;
+    for (const uint32_t oid : oids)
+      co_await reassign_extensions(session, get_oid_key(*entry), oid, owner_oid);
+  }
+}
+
+Task<> drop_objects_of_roles(SessionContext& session, const ast::DropOwnedStatement& statement) {
+  const std::set<uint32_t> oids = co_await resolve_old_owners(session, statement.roles);
+  const std::vector<DescriptorPtr> entries = co_await lock_dependent_entries(session, oids);
+  const RoleRights rights = co_await session.access.load_rights();
+  std::vector<DescriptorPtr> objects;
+  std::vector<DescriptorPtr> schemas;
+  ast::ExtensionStatement extension_drop{.action = ast::ExtensionStatement::Action::kDrop,
+                                         .is_cascading = statement.is_cascading};
+  for (const DescriptorPtr& entry : entries) {
+    for (const uint32_t oid : oids)
+      std::ranges::copy(list_owned_extensions(*entry, oid),
+                        std::back_inserter(extension_drop.names));
+    if (oids.contains(entry->owner_oid)) {
+      if (entry->kind == RelationKind::kDatabase || is_owned_sequence(*entry)) continue;
+      (entry->kind == RelationKind::kSchema ? schemas : objects).push_back(entry);
+      continue;
+    }
+    RelationDescriptor changed = *entry;
+    Acl& acl = changed.acl.emplace(get_acl(*entry));
+    for (const AclItem& item : get_acl(*entry)) {
+      if (!oids.contains(item.grantee_oid)) continue;
+      if (rights.has_rights_of(item.grantor_oid) || rights.has_rights_of(get_owner_oid(*entry))) {
+        remove_from_acl(acl, item, get_owner_oid(*entry), /*is_cascading=*/true);
+      } else {
+        session.send_notice(
+            NoticeSeverity::kWarning,
+            {kPrivilegeNotRevoked, R"(no privileges could be revoked for "{}")", entry->name});
+      }
+    }
+    co_await session.access.replace_privileges(*entry, std::move(changed));
+  }
+  DropCascade cascade(statement.is_cascading);
+  co_await drop_entries(session, std::move(objects), cascade);
+  if (!extension_drop.names.empty()) co_await change_extension(session, extension_drop);
+  co_await drop_entries(session, std::move(schemas), cascade);
+  cascade.send_notice(session);
+}
+
+// A DROP ROLE that follows in the transaction would wait for the role list while it holds the locks
+// of `run_command`, which the list's holder can need for a GRANT. So the transaction takes the list
+// with those locks, and waits for neither while it has the other.
+Task<> run_before_role_drop(SessionContext& session, std::function<Task<>()> run_command) {
+  constexpr int kMaxRetryCount = 3;
+  const auto roles = co_await session.access.load_roles();
+  const proto::Role& actor = roles->get_role(session.settings.get_current_role().oid);
+  if (session.block->has_single_statement() || !(actor.is_superuser() || actor.can_create_roles()))
+    co_return co_await run_command();
+  // No SQL statement can name this savepoint.
+  const std::string savepoint_name;
+  SavepointStack& savepoints = session.block->get_savepoints();
+  savepoints.create_savepoint(savepoint_name);
+  const absl::Cleanup release_savepoint = [&] {
+    // A failed rollback has emptied the stack.
+    if (!savepoints.is_empty()) savepoints.release_savepoint(savepoint_name);
+  };
+  for (int retry_count = 0;; ++retry_count) {
+    co_await session.access.wait_for_role_changes();
+    co_await run_command();
+    if (co_await session.access.try_lock_roles() || retry_count == kMaxRetryCount) break;
+    co_await savepoints.roll_back_to_savepoint(savepoint_name);
+  }
+}
+
 }  // namespace
 
 Task<> change_privileges(SessionContext& session, const ast::GrantStatement& statement) {
@@ -282,57 +364,11 @@ Task<> change_owner(SessionContext& session, const ast::AlterStatement& statemen
 
 Task<> reassign_owned_objects(SessionContext& session,
                               const ast::ReassignOwnedStatement& statement) {
-  const std::set<uint32_t> oids = co_await resolve_old_owners(session, statement.roles);
-  const uint32_t owner_oid = co_await resolve_new_owner(session, statement.new_owner);
-  const std::vector<DescriptorPtr> entries = co_await lock_dependent_entries(session, oids);
-  for (const DescriptorPtr& entry : entries) {
-    if (oids.contains(entry->owner_oid) && !is_owned_sequence(*entry)) {
-      if (entry->owner_oid != owner_oid)
-        co_await authorize_namespace_creation(session, entry->kind);
-      co_await store_owner(session, entry, owner_oid);
-    }
-    if (entry->kind != RelationKind::kSchema) continue;
-    for (const uint32_t oid : oids)
-      co_await reassign_extensions(session, get_oid_key(*entry), oid, owner_oid);
-  }
+  return run_before_role_drop(session, [&] { return reassign_objects(session, statement); });
 }
 
 Task<> drop_owned_objects(SessionContext& session, const ast::DropOwnedStatement& statement) {
-  const std::set<uint32_t> oids = co_await resolve_old_owners(session, statement.roles);
-  const std::vector<DescriptorPtr> entries = co_await lock_dependent_entries(session, oids);
-  const RoleRights rights = co_await session.access.load_rights();
-  std::vector<DescriptorPtr> objects;
-  std::vector<DescriptorPtr> schemas;
-  ast::ExtensionStatement extension_drop{.action = ast::ExtensionStatement::Action::kDrop,
-                                         .is_cascading = statement.is_cascading};
-  for (const DescriptorPtr& entry : entries) {
-    for (const uint32_t oid : oids)
-      std::ranges::copy(list_owned_extensions(*entry, oid),
-                        std::back_inserter(extension_drop.names));
-    if (oids.contains(entry->owner_oid)) {
-      if (entry->kind == RelationKind::kDatabase || is_owned_sequence(*entry)) continue;
-      (entry->kind == RelationKind::kSchema ? schemas : objects).push_back(entry);
-      continue;
-    }
-    RelationDescriptor changed = *entry;
-    Acl& acl = changed.acl.emplace(get_acl(*entry));
-    for (const AclItem& item : get_acl(*entry)) {
-      if (!oids.contains(item.grantee_oid)) continue;
-      if (rights.has_rights_of(item.grantor_oid) || rights.has_rights_of(get_owner_oid(*entry))) {
-        remove_from_acl(acl, item, get_owner_oid(*entry), /*is_cascading=*/true);
-      } else {
-        session.send_notice(
-            NoticeSeverity::kWarning,
-            {kPrivilegeNotRevoked, R"(no privileges could be revoked for "{}")", entry->name});
-      }
-    }
-    co_await session.access.replace_privileges(*entry, std::move(changed));
-  }
-  DropCascade cascade(statement.is_cascading);
-  co_await drop_entries(session, std::move(objects), cascade);
-  if (!extension_drop.names.empty()) co_await change_extension(session, extension_drop);
-  co_await drop_entries(session, std::move(schemas), cascade);
-  cascade.send_notice(session);
+  return run_before_role_drop(session, [&] { return drop_objects_of_roles(session, statement); });
 }
 
 }  // namespace tessera

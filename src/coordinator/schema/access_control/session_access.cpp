@@ -216,6 +216,19 @@ Task<std::shared_ptr<const RoleDirectory>> SessionAccess::lock_roles() {
   co_return decode_roles(entry);
 }
 
+Task<bool> SessionAccess::try_lock_roles() {
+  const DescriptorPtr entry =
+      co_await session_.catalog.find_entry(make_roles_key(), CatalogStore::Source::kCatalog);
+  if (!entry) co_return true;
+  co_return co_await session_.catalog.try_lock_entry(*entry);
+}
+
+Task<> SessionAccess::wait_for_role_changes() {
+  const DescriptorPtr entry =
+      co_await session_.catalog.find_entry(make_roles_key(), CatalogStore::Source::kCatalog);
+  if (entry) co_await session_.catalog.wait_for_entry(*entry);
+}
+
 Task<> SessionAccess::store_roles(proto::RoleList list) {
   const CatalogKey key = make_roles_key();
   const DescriptorPtr old_entry = co_await session_.catalog.lock_entry(key);

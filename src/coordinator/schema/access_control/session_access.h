@@ -49,6 +49,10 @@ class SessionAccess {
   Task<> lock_dropped_role(uint32_t role_oid);
   // Keeps other transactions from changing roles, and returns the newest roles.
   Task<std::shared_ptr<const RoleDirectory>> lock_roles();
+  // The same, but returns false instead of waiting.
+  Task<bool> try_lock_roles();
+  // Waits for the transactions that have locked the roles, and keeps no new lock.
+  Task<> wait_for_role_changes();
   // Call lock_roles first.
   Task<> store_roles(proto::RoleList list);
   // Call it before committing a change of a routine. Each loop then either stops confirming its
