@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
+#include <vector>
 
 #include "common/sql_error.h"
 #include "sql/executor/shard_dispatcher.h"
@@ -50,6 +52,8 @@ struct StatementRecord {
   bool is_nowait = false;
   // See TimeSlice::is_long.
   bool is_long = false;
+  // See ExecuteRequest.empty_relation_ids. Usually null.
+  std::shared_ptr<const std::vector<RelationId>> empty_relation_ids{};
 };
 
 // The statements of a DistributedTransaction, their snapshots and their undo. All requests belong

@@ -4,6 +4,7 @@
 #include "coordinator/commands/copy/copy_options.h"
 #include "coordinator/commands/copy/single_shard_dispatcher.h"
 #include "coordinator/execution/function_snapshots.h"
+#include "coordinator/execution/newer_relations.h"
 #include "coordinator/execution/portal_plan.h"
 #include "coordinator/execution/statement_attempts.h"
 #include "coordinator/execution/statement_locks.h"
@@ -12,6 +13,7 @@
 #include "coordinator/schema/locks/target_locks.h"
 #include "coordinator/session/portal_names.h"
 #include "coordinator/state/membership_lease.h"
+#include "sql/executor/shard_requests.h"
 #include "sql/functions/casts.h"
 #include "sql/parser/copy_statement.h"
 
@@ -210,20 +212,24 @@ class PortalRun {
            (session_.statement->uses_tables || plan.has_volatile_session_calls);
   }
 
-  // A function plans its statements with indexes that can be newer than its caller's snapshot.
-  [[nodiscard]] bool can_have_newer_indexes() const {
-    return starts_plan_ && session_.statement->inherited_snapshot != nullptr &&
-           (!outdated_index_ids_.empty() || session_.catalog.has_changes());
+  // A statement is planned with relations that can be newer than the snapshot of its transaction,
+  // or of its function's caller.
+  [[nodiscard]] bool can_have_newer_relations() const {
+    return !newer_relations_.is_empty() ||
+           (starts_plan_ && has_inherited_snapshot() && session_.catalog.has_changes());
   }
-  Task<> exclude_newer_indexes() {
-    return exclude_indexes_after_snapshot(session_, compiler_, portal_, outdated_index_ids_);
+  Task<> exclude_newer_relations() {
+    if (!has_inherited_snapshot())
+      return newer_relations_.prepare_attempt(session_, compiler_, portal_);
+    return exclude_indexes_after_snapshot(session_, compiler_, portal_,
+                                          newer_relations_.get_index_ids());
   }
-  // Returns whether `error` names such an index, which the next attempt then does not use.
-  bool try_record_newer_index(const SqlError& error) {
-    if (!starts_plan_ || session_.statement->inherited_snapshot == nullptr) return false;
-    const std::optional<RelationId> index_id = find_outdated_index(get_compiled(), error);
-    if (index_id) outdated_index_ids_.push_back(*index_id);
-    return index_id.has_value();
+  // Returns whether `error` names such a relation, which the next attempt then does not use.
+  bool try_record_newer_relation(const SqlError& error) {
+    return starts_plan_ &&
+           (has_inherited_snapshot() ||
+            (is_user_statement() && session_.transaction.is_repeatable_read())) &&
+           newer_relations_.try_record_error(session_, get_compiled(), error);
   }
 
   void begin_statement() {
@@ -243,6 +249,7 @@ class PortalRun {
       start_execution(session_, portal_,
                       options_.is_last_statement && speculation_.allows_commit_in_statement(*plan));
       if (allows_speculation_) transaction_.allow_speculation();
+      newer_relations_.hide_table_rows(session_.transaction);
     } else if (portal_.snapshot || (plan && plan->has_session_calls)) {
       // Its requests must not have the options of the session's last statement.
       session_.transaction.begin_statement();
@@ -307,11 +314,16 @@ class PortalRun {
     if (!portal_.snapshot && plan != nullptr &&
         (needs_function_snapshot() || has_requests_after_suspension(*plan)))
       portal_.snapshot = transaction_.get_statement_snapshot();
-    if (starts_plan_) co_await resolve_portal_names(session_, portal_);
+    if (!starts_plan_) co_return;
+    if (plan != nullptr) session_.activity.record_suspended_scans(list_scanned_index_ids(*plan));
+    co_await resolve_portal_names(session_, portal_);
   }
 
  private:
   [[nodiscard]] bool is_user_statement() const { return options_.system_statement == nullptr; }
+  [[nodiscard]] bool has_inherited_snapshot() const {
+    return session_.statement->inherited_snapshot != nullptr;
+  }
   [[nodiscard]] const CompiledStatement& get_compiled() const {
     return *portal_.statement->compiled;
   }
@@ -328,7 +340,7 @@ class PortalRun {
   // The names in `declared_` are not resolved again: see try_refresh_portal_plan.
   bool keeps_names_;
   const bool can_precede_savepoint_;
-  std::vector<RelationId> outdated_index_ids_;
+  NewerRelations newer_relations_;
   // The rest describes the current attempt.
   bool is_locked_write_ = false;
   bool allows_speculation_ = false;
@@ -378,7 +390,7 @@ Task<QueryProgress> execute_statement(SessionContext& session, StatementCompiler
   RowBatch batch;
   while (true) {
     if (!run.try_lock_plan(locks)) co_await run.lock_plan(locks);
-    if (run.can_have_newer_indexes()) co_await run.exclude_newer_indexes();
+    if (run.can_have_newer_relations()) co_await run.exclude_newer_relations();
     const CompiledStatement& compiled = *portal.statement->compiled;
     if (run.starts_plan() && compiled.sequence_name_count > 0)
       co_await resolve_portal_names(session, portal);
@@ -424,7 +436,7 @@ Task<QueryProgress> execute_statement(SessionContext& session, StatementCompiler
       co_return progress;
     } catch (SqlError& error) {
       if (options.system_statement == nullptr) hide_row_values(session, compiled, error);
-      if (!attempts.is_retryable(error) && !run.try_record_newer_index(error)) throw;
+      if (!attempts.is_retryable(error) && !run.try_record_newer_relation(error)) throw;
       failure = std::make_unique<SqlError>(std::move(error));
     }
     co_await attempts.undo_attempt(*failure, row_count > 0 && !sink.try_discard_rows());

@@ -67,17 +67,6 @@ Task<bool> try_refresh_portal_plan(SessionContext& session, StatementCompiler& c
   co_return true;
 }
 
-std::optional<RelationId> find_outdated_index(const CompiledStatement& compiled,
-                                              const SqlError& error) {
-  if (error.cause != ErrorCause::kOutdatedSnapshot) return std::nullopt;
-  for (const DescriptorPtr& relation : compiled.relations) {
-    for (const IndexDescriptor& index : relation->indexes) {
-      if (std::to_string(index.id) == error.cause_data) return index.id;
-    }
-  }
-  return std::nullopt;
-}
-
 Task<> exclude_indexes_after_snapshot(SessionContext& session, StatementCompiler& compiler,
                                       Portal& portal,
                                       std::span<const RelationId> outdated_index_ids) {

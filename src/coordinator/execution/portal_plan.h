@@ -15,10 +15,6 @@ void reject_changed_relations(const SessionCatalog& catalog, const CompiledState
 Task<bool> try_refresh_portal_plan(SessionContext& session, StatementCompiler& compiler,
                                    Portal& portal, bool locks_on_demand);
 
-// Returns the index of `compiled` that `error` reports as newer than the snapshot, if any.
-std::optional<RelationId> find_outdated_index(const CompiledStatement& compiled,
-                                              const SqlError& error);
-
 // For a query at StatementContext::inherited_snapshot. Gives `portal` a plan without the indexes of
 // `outdated_index_ids`, and without those that its transaction has built after that snapshot.
 // Throws 55006 if the transaction has rewritten one of the tables since then.

@@ -260,7 +260,8 @@ Task<PreparedStatementPtr> StatementCompiler::compile_on_demand_variant(
 
 Task<std::shared_ptr<const CompiledStatement>> StatementCompiler::compile_with_relations(
     const CompiledStatement& original, std::vector<DescriptorPtr> relations,
-    const BindingSettings& settings, bool locks_on_demand) {
+    const BindingSettings& settings, bool locks_on_demand,
+    std::span<const RelationId> unreadable_index_ids) {
   const auto compiled = std::make_shared<CompiledStatement>(original.source, original.syntax);
   compiled->relations = std::move(relations);
   compiled->declared_types = original.declared_types;
@@ -268,6 +269,9 @@ Task<std::shared_ptr<const CompiledStatement>> StatementCompiler::compile_with_r
   compiled->locks_on_demand = locks_on_demand;
   BindingContext context =
       session_.create_binding_context(compiled->relations, &compiled->relation_uses);
+  std::vector index_ids(unreadable_index_ids.begin(), unreadable_index_ids.end());
+  std::ranges::copy(context.unreadable_index_ids, std::back_inserter(index_ids));
+  context.unreadable_index_ids = index_ids;
   context.search_path = settings.search_path;
   context.format_context = settings.format_context;
   context.literal_enum_types = compiled->literal_enum_types = original.literal_enum_types;

@@ -95,7 +95,8 @@ class StatementCompiler {
   // stored versions, so the result must not be shared.
   Task<std::shared_ptr<const CompiledStatement>> compile_with_relations(
       const CompiledStatement& original, std::vector<DescriptorPtr> relations,
-      const BindingSettings& settings, bool locks_on_demand);
+      const BindingSettings& settings, bool locks_on_demand,
+      std::span<const RelationId> unreadable_index_ids = {});
 
   // Whether the plan of `statement` can be used without refresh_statement.
   [[nodiscard]] bool is_current(const PreparedStatement& statement) const {

@@ -129,6 +129,12 @@ void SessionActivity::record_idle_state(BlockStatus status) {
   has_failed_ = status == BlockStatus::kFailed;
 }
 
+void SessionActivity::record_suspended_scans(std::span<const RelationId> index_ids) {
+  const uint64_t number = session_.access_share_locks.get_transaction_number();
+  if (std::exchange(suspended_transaction_number_, number) != number) suspended_index_ids_.clear();
+  suspended_index_ids_.insert(index_ids.begin(), index_ids.end());
+}
+
 void SessionActivity::describe_session(Response::Session& description) const {
   description.set_process_id(session_.process_id);
   const RoleIdentity& role = session_.settings.get_login_role();
@@ -151,6 +157,9 @@ void SessionActivity::describe_session(Response::Session& description) const {
   }
   for (size_t index = 0; index < session_.access_share_locks.get_lock_count(); ++index)
     description.add_locked_table_oids(session_.access_share_locks.get_table_oid(index));
+  if (suspended_transaction_number_ == session_.access_share_locks.get_transaction_number()) {
+    for (const RelationId id : suspended_index_ids_) description.add_suspended_index_ids(id);
+  }
   description.set_start_time(start_time_);
   description.set_state_change_time(state_change_time_);
   if (transaction_start_time_) description.set_transaction_start_time(*transaction_start_time_);

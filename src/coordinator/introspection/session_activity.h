@@ -5,6 +5,8 @@
 #include <list>
 #include <map>
 #include <optional>
+#include <set>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -42,6 +44,8 @@ class SessionActivity {
   void record_error() { has_failed_ = true; }
   void record_recovery() { has_failed_ = false; }
   void record_idle_state(BlockStatus status);
+  // A cursor or portal can continue to read `index_ids` until the transaction ends.
+  void record_suspended_scans(std::span<const RelationId> index_ids);
   void describe_session(proto::SessionActivityResponse_Session& description) const;
   [[nodiscard]] SessionContext& get_session() const { return session_; }
 
@@ -64,6 +68,9 @@ class SessionActivity {
   int64_t state_change_time_ = start_time_;
   std::optional<int64_t> transaction_start_time_;
   std::optional<int64_t> query_start_time_;
+  // For the transaction with this AccessShareLocks::get_transaction_number.
+  std::set<RelationId> suspended_index_ids_;
+  uint64_t suspended_transaction_number_ = 0;
 };
 
 void register_activity_handler(LoopContext& loop);

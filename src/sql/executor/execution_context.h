@@ -75,7 +75,7 @@ struct ExecutionContext : EvaluationContext {
   bool writes_row_by_row = false;
   // The client can stop reading before the last row.
   bool has_row_limit = false;
-  // With `has_row_limit`, if the plan takes no locks: the fragments that have been sent.
+  // With `has_row_limit`, if the plan writes nothing: the fragments that have been sent.
   std::vector<const Fragment*> sent_fragments;
   // Cleared by the first request.
   bool allows_whole_statement = false;

@@ -30,7 +30,9 @@ std::vector<RelationVersion> list_joined_versions(const Fragment& fragment) {
 // Returns whether a query that can be suspended has sent `fragment` before. The first request
 // checks the versions, and the query must survive the online DDL after it.
 bool record_fragment(const Fragment& fragment, ExecutionContext& context) {
-  if (!context.has_row_limit || context.plan->takes_locks) return false;
+  if (!context.has_row_limit || context.plan->command != CommandKind::kSelect ||
+      std::ranges::any_of(context.plan->ctes, &CtePlan::is_modifying))
+    return false;
   if (std::ranges::count(context.sent_fragments, &fragment) > 0) return true;
   context.sent_fragments.push_back(&fragment);
   return false;
@@ -56,6 +58,15 @@ void collect_fragments(const PlanNodePtr& node, std::vector<const Fragment*>& fr
   if (const auto* gather = std::get_if<KeyedGatherNode>(&node->operation))
     fragments.push_back(&gather->fragment);
   for (const PlanNodePtr& input : node->inputs) collect_fragments(input, fragments);
+}
+
+std::vector<const Fragment*> list_fragments(const StatementPlan& plan) {
+  std::vector<const Fragment*> fragments;
+  collect_fragments(plan.root, fragments);
+  for (const Subquery& subquery : plan.subqueries) collect_fragments(subquery.root, fragments);
+  for (const CtePlan& cte : plan.ctes) collect_fragments(cte.root, fragments);
+  for (const auto& [key, fragment] : plan.global_entry_fragments) fragments.push_back(&fragment);
+  return fragments;
 }
 
 }  // namespace
@@ -125,15 +136,17 @@ Task<> check_relation_versions(const PlanNode& node, ExecutionContext& context) 
 }
 
 Task<> check_unsent_fragments(ExecutionContext& context) {
-  const StatementPlan& plan = *context.plan;
-  std::vector<const Fragment*> fragments;
-  collect_fragments(plan.root, fragments);
-  for (const Subquery& subquery : plan.subqueries) collect_fragments(subquery.root, fragments);
-  for (const CtePlan& cte : plan.ctes) collect_fragments(cte.root, fragments);
-  for (const auto& [key, fragment] : plan.global_entry_fragments) fragments.push_back(&fragment);
+  const std::vector<const Fragment*> fragments = list_fragments(*context.plan);
   for (const Fragment* fragment : fragments) {
     if (!record_fragment(*fragment, context)) co_await check_fragment_versions(*fragment, context);
   }
+}
+
+std::vector<RelationId> list_scanned_index_ids(const StatementPlan& plan) {
+  std::vector<RelationId> ids;
+  for (const Fragment* fragment : list_fragments(plan))
+    ids.insert(ids.end(), fragment->index_ids.begin(), fragment->index_ids.end());
+  return ids;
 }
 
 void ResultDecoder::start_batch(ExecutionContext& context) {

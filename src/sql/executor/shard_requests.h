@@ -31,6 +31,8 @@ Task<> check_relation_versions(const PlanNode& node, ExecutionContext& context);
 // For a query that can be suspended: checks the relation versions of the fragments that it has not
 // sent, so that it survives online DDL before their first requests. Throws kStalePlan.
 Task<> check_unsent_fragments(ExecutionContext& context);
+// The result can have duplicates.
+std::vector<RelationId> list_scanned_index_ids(const StatementPlan& plan);
 
 // Decodes the result batches of a fragment.
 class ResultDecoder {

@@ -65,6 +65,10 @@ struct LockedRow {
     // second counts as kUpdated.
     kConflictIfKeyChanged,
     kUpdatedIfKeyChanged,
+    // The key has two rows: the transaction's own `value`, which is kUnchanged, and
+    // `snapshot_value`. Another
+    // transaction has deleted that one, so locking it is a serialization failure.
+    kReusedKey,
   };
   State state = State::kUnchanged;
   std::string value;

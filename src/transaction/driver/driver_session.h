@@ -23,6 +23,7 @@ struct LockGroup {
   // The first member runs the session's statements. Each other one holds a session-level lock.
   std::vector<DriverSession*> members;
   bool has_lost_watched_locks = false;
+  std::function<void()> lost_lock_handler{};
 };
 
 // The unanswered aborts of one SQL session's transactions. Their calls can outlive the session.

@@ -328,6 +328,8 @@ void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_othe
   request.set_is_long(request.has_run_program() &&
                       (session_.statement.is_long || request_.is_load));
   if (request_.precedes_locks) request.set_read_timeout_nanoseconds(options.lock_timeout.count());
+  if (const auto& ids = session_.statement.empty_relation_ids; ids && !request_.takes_locks)
+    request.mutable_empty_relation_ids()->Assign(ids->begin(), ids->end());
   if (!request_.takes_locks) return;
   auto& locking = *request.mutable_locking();
   if (request.has_acquire_advisory_lock() || request.has_inherit_advisory_locks()) {
@@ -448,8 +450,11 @@ void RequestStream::record_result(Call& call, RpcResult<proto::ExecuteResponse> 
       participant.has_failed_read = false;
     }
   }
-  if (request_.operation == ShardOperation::kWatchTransaction)
-    session_.open_lock_group().has_lost_watched_locks = true;
+  if (request_.operation == ShardOperation::kWatchTransaction) {
+    LockGroup& group = session_.open_lock_group();
+    group.has_lost_watched_locks = true;
+    if (group.lost_lock_handler) group.lost_lock_handler();
+  }
   call.result = std::move(result);
   session_.wakeup.notify_all();
 }
@@ -631,14 +636,17 @@ Task<> RequestStream::handle_failure(Call& call, RpcStatus status, const SqlErro
   }
   session_.throw_if_canceled();
   if (status == RpcStatus::kRemoteError && !is_refusal(error)) {
+    // Such a request has neither read nor written a row.
+    const bool has_refused_relation =
+        error.sqlstate == SqlState::kStalePlan || error.cause == ErrorCause::kOutdatedSnapshot;
     if (is_unmarked_ && !call.has_received_batch &&
-        (error.sqlstate == SqlState::kStalePlan || keeps_unwritten_transaction(error))) {
+        (has_refused_relation || keeps_unwritten_transaction(error))) {
       session_.transaction.retry_policy.record_unmarked_failure();
     }
     // Deferrable keys are checked below the transaction's isolation level.
     const bool is_duplicate = error.sqlstate == SqlState::kUniqueViolation;
     if (is_duplicate ? session_.transaction.is_serializable
-                     : reports_reads_ && error.sqlstate != SqlState::kStalePlan) {
+                     : reports_reads_ && !has_refused_relation) {
       if (is_duplicate) co_await check_reads(session_);
       record_failed_reads(call);
     }

@@ -49,6 +49,8 @@ def test_started_cursor_gives_no_retryable_error_after_own_ddl(cluster):
     session = cluster.open_session()
     session.run_query(CREATE_JOBS)
     session.run_query(f"{DECLARE}; FETCH all_jobs; ALTER TABLE jobs ADD note text")
+    assert session.run_query("FETCH all_jobs") == [(2,)]
+    session.run_query(f"ROLLBACK; {DECLARE}; FETCH all_jobs; TRUNCATE jobs")
     assert session.try_query("FETCH all_jobs").sqlstate == "55006"
 
 

@@ -3,7 +3,7 @@
 import pytest
 
 from harness.promises import check_equal, known_bug
-from harness.statements import run_statement, try_statement
+from harness.statements import receive_sqlstate, run_statement, send_statement, try_statement
 from harness.wire_client import (
     SYNC, SqlError, encode_bind, encode_execute, encode_message, encode_parse, encode_query,
     extract_rows,
@@ -128,18 +128,45 @@ def test_failover_fails_partly_fetched_portal(start_cluster):
     check_equal(messages[-2], ("C", "SELECT 7999"))
 
 
-@known_bug
-def test_ordered_cursor_survives_concurrent_index_drop(database):
-    """ISO-5: PostgreSQL's DROP INDEX CONCURRENTLY waits for the cursor instead of failing it."""
-    reader, migration = database.open_connection(), database.open_connection()
+def declare_ordered_cursor(reader):
     reader.execute("""CREATE TABLE events (id int PRIMARY KEY, code int);
         SELECT create_distributed_table('events', 'id');
         INSERT INTO events SELECT id, id FROM generate_series(1, 3000) id;
         CREATE INDEX by_code ON events (code)""")
     reader.execute("ANALYZE events")
     reader.execute("BEGIN; DECLARE codes CURSOR FOR SELECT code FROM events ORDER BY code")
+
+
+@pytest.mark.parametrize("command", ["DROP", "REINDEX"])
+def test_ordered_cursor_survives_concurrent_index_drop(database, command):
+    """ISO-5: as in PostgreSQL, the command waits for the cursor instead of failing it."""
+    reader, migration = database.open_connection(), database.open_connection()
+    declare_ordered_cursor(reader)
+    migration.execute("SET lock_timeout = '1s'")
+    check_equal(try_statement(migration, f"{command} INDEX CONCURRENTLY by_code"), "55P03")
+    check_equal(try_statement(reader, "MOVE ALL FROM codes; COMMIT"), None)
+    migration.execute("RESET lock_timeout; DROP TABLE events")
+
+
+def test_concurrent_index_drop_does_not_wait_for_blocked_cursor(database):
+    """The cursor's transaction waits for the advisory lock of the migration."""
+    reader, migration = database.open_connection(), database.open_connection()
+    declare_ordered_cursor(reader)
+    migration.execute("SELECT pg_advisory_lock(1)")
+    send_statement(reader, "SELECT pg_advisory_xact_lock(1)")
+    migration.execute("SET statement_timeout = '100s'")
+    check_equal(try_statement(migration, "DROP INDEX CONCURRENTLY by_code"), None)
+    migration.execute("SELECT pg_advisory_unlock(1)")
+    check_equal(receive_sqlstate(reader), "00000")
+
+
+@known_bug
+def test_ordered_cursor_survives_reindex(database):
+    """PostgreSQL's REINDEX waits for the cursor."""
+    reader, migration = database.open_connection(), database.open_connection()
+    declare_ordered_cursor(reader)
     migration.execute("SET lock_timeout = '10s'")
-    try_statement(migration, "DROP INDEX CONCURRENTLY by_code")
+    try_statement(migration, "REINDEX INDEX by_code")
     check_equal(try_statement(reader, "MOVE ALL FROM codes"), None)
 
 

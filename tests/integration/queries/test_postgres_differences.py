@@ -138,7 +138,6 @@ def test_constant_division_by_zero_in_untaken_branch(check_last_result):
     )
 
 
-@known_bug
 def test_repeatable_read_of_table_created_after_snapshot(check_last_result):
     check_last_result(
         START_SNAPSHOT,
@@ -148,7 +147,70 @@ def test_repeatable_read_of_table_created_after_snapshot(check_last_result):
     )
 
 
+@pytest.mark.parametrize("statement", [
+    "SELECT count(*) FROM orders WHERE id = 1",
+    "SELECT count(*) FROM orders WHERE code = 1",
+    "SELECT count(orders.id) FROM items LEFT JOIN orders USING (id)",
+])
+def test_repeatable_read_ignores_loaded_rows_of_newer_table(check_last_result, statement):
+    """The rows are written before the snapshot, and committed after it."""
+    check_last_result(
+        InOtherSession("""BEGIN;
+            CREATE TABLE orders AS SELECT id, id AS code FROM generate_series(1, 100) id;
+            ALTER TABLE orders ADD PRIMARY KEY (id); CREATE INDEX ON orders (code)"""),
+        START_SNAPSHOT,
+        InOtherSession("COMMIT"),
+        statement,
+        expected=[(0,)],
+    )
+
+
+@pytest.mark.parametrize("change", [
+    "TRUNCATE items",
+    "ALTER TABLE items ALTER quantity TYPE numeric",
+    "DROP TABLE items; CREATE TABLE items (id int)",
+    "ALTER TABLE items RENAME TO old_items; CREATE TABLE items AS TABLE old_items",
+])
+def test_repeatable_read_refuses_replaced_table(database, change):
+    """PostgreSQL returns no rows here, although the snapshot had some."""
+    statements = (
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1", InOtherSession(change), "TABLE items")
+    check_equal(run_statements(database.open_connection, statements), "40001")
+
+
+@pytest.mark.parametrize("level", ["REPEATABLE READ", "SERIALIZABLE"])
+def test_snapshot_precedes_index(check_last_result, level):
+    check_last_result(
+        f"BEGIN ISOLATION LEVEL {level}; SELECT 1",
+        InOtherSession("CREATE INDEX ON items (quantity)"),
+        "UPDATE items SET quantity = 2 WHERE quantity = 1 AND id % 2 = 0",
+        "SELECT count(*) FROM items WHERE quantity = 1",
+        "COMMIT; SELECT count(*) FROM items WHERE quantity = 2",
+        expected=[(5,)],
+    )
+
+
 @known_bug
+def test_repeatable_read_writes_newer_table(check_last_result):
+    check_last_result(
+        START_SNAPSHOT,
+        InOtherSession("CREATE TABLE orders (id int PRIMARY KEY)"),
+        "INSERT INTO orders VALUES (1)",
+        expected=[],
+    )
+
+
+@pytest.mark.parametrize("condition", ["id = 1", "id = 1 AND quantity = 1"])
+def test_repeatable_read_refuses_deleted_row_of_reinserted_key(check_last_result, condition):
+    check_last_result(
+        START_SNAPSHOT,
+        InOtherSession("DELETE FROM items WHERE id = 1"),
+        "INSERT INTO items VALUES (1, 5)",
+        f"UPDATE items SET quantity = quantity + 1 WHERE {condition}",
+        expected="40001",
+    )
+
+
 def test_repeatable_read_locks_reinserted_key(check_last_result):
     check_last_result(
         START_SNAPSHOT,
@@ -169,7 +231,15 @@ def test_two_open_transactions_create_indexes(check_last_result):
     )
 
 
-@known_bug
+def test_locking_cursor_continues_after_other_ddl(check_last_result):
+    check_last_result(
+        "BEGIN; DECLARE ids CURSOR FOR SELECT id FROM items ORDER BY id FOR UPDATE; FETCH ids",
+        InOtherSession("CREATE INDEX ON items (quantity); GRANT SELECT ON items TO PUBLIC"),
+        "FETCH ids",
+        expected=[(2,)],
+    )
+
+
 def test_locking_cursor_continues_after_own_ddl(check_last_result):
     check_last_result(
         "BEGIN; DECLARE ids CURSOR FOR SELECT id FROM items ORDER BY id FOR UPDATE; FETCH ids",

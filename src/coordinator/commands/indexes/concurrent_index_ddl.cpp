@@ -5,6 +5,7 @@
 
 #include "catalog/table_indexes.h"
 #include "coordinator/commands/ddl/table_storage.h"
+#include "coordinator/commands/indexes/index_readers.h"
 #include "coordinator/commands/indexes/index_storage.h"
 #include "coordinator/commands/indexes/online_changes.h"
 #include "transaction/index_versions.h"
@@ -120,6 +121,9 @@ class ConcurrentIndexChange {
       const auto stored = std::ranges::find(table_->indexes, index.id, &IndexDescriptor::id);
       if (stored == table_->indexes.end()) break;
       established_state = stored->state;
+      // No statement starts to scan the index in this state.
+      if (established_state == IndexState::kDroppingDeleteOnly)
+        co_await wait_for_index_readers(session_, index.id);
     }
     // Writers that still had the index can have written tombstones after its removal.
     co_await run_own_transaction(

@@ -185,6 +185,22 @@ void resolve_key_share(const ScanNode& scan, LockedRow& row) {
   row.state = is_key_changed ? kUpdated : kUnchanged;
 }
 
+// Replaces the state kReusedKey. Only a column that differs proves that `scanned_row` is not the
+// deleted row.
+void resolve_reused_key(const ScanNode& scan, std::span<const Value> scanned_row, LockedRow& row,
+                        ExecutionContext& context) {
+  const auto has_scanned_values = [&](std::string_view stored_row) {
+    Row decoded_row(scanned_row.begin(), scanned_row.end());
+    decode_matching_row(scan, /*filter=*/nullptr, stored_row, decoded_row, context);
+    return std::ranges::equal(decoded_row, scanned_row);
+  };
+  if (has_scanned_values(row.snapshot_value) || !has_scanned_values(row.value)) {
+    throw SqlError(SqlState::kSerializationFailure,
+                   "could not serialize access due to concurrent delete");
+  }
+  row.state = LockedRow::State::kUnchanged;
+}
+
 // Whether a conjunct of `condition` for which is_joined_test holds has another operand in
 // `new_row`. `old_row` can be empty if no such operand has a column.
 bool has_changed_join_operand(const Expression& condition, std::span<const Value> old_row,
@@ -262,6 +278,8 @@ class LockOperator final : public Operator {
       if (recheck_error_) continue;
       if (locked_row.is_written_by_nested_statement && precedes_write_)
         throw make_triggered_change_error(policy_.mode == kUpdateLock ? "deleted" : "updated");
+      if (locked_row.state == LockedRow::State::kReusedKey)
+        resolve_reused_key(scan_, row, locked_row, context_);
       if (policy_.mode == kKeyShareLock) resolve_key_share(scan_, locked_row);
       bool is_matching = locked_row.state == LockedRow::State::kUnchanged;
       if (locked_row.state == LockedRow::State::kUpdated) {

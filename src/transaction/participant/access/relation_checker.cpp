@@ -1,5 +1,7 @@
 #include "transaction/participant/access/relation_checker.h"
 
+#include <algorithm>
+
 #include "transaction/request_shards.h"
 
 namespace tessera {
@@ -47,7 +49,8 @@ std::optional<SqlError> RelationChecker::find_version_error(const RequestTarget&
       error = SqlError(SqlState::kStalePlan, "relation {} has version {}, expected {}", relation_id,
                        relation.version & ~kAcceptsPreviousVersion, version);
     } else if (!error && context_.get_snapshot() != 0 &&
-               context_.get_snapshot() < relation.creation_timestamp) {
+               context_.get_snapshot() < relation.creation_timestamp &&
+               std::ranges::count(context_.request.empty_relation_ids(), relation_id) == 0) {
       error = SqlError(SqlState::kSerializationFailure,
                        "could not serialize access: a table or index was created or rewritten "
                        "after the snapshot")

@@ -127,8 +127,17 @@ Task<LockedRow> RowRechecker::lock_row(ShardId shard_id, RelationId relation_id,
     co_return LockedRow{.state = LockedRow::State::kSkipped};
   }
   // The key also identifies a row that another transaction has deleted.
-  if (row->prior_deletion == RowEntry::Deletion::kAfterSnapshot && context_.is_repeatable_read())
-    throw_concurrent_change(/*is_deleted=*/true);
+  if (row->prior_deletion == RowEntry::Deletion::kAfterSnapshot && context_.is_repeatable_read()) {
+    const auto* write = row->find_write_before(transaction, context_.request.command_id());
+    if (write == nullptr || write != &row->writes.back() || !write->value)
+      throw_concurrent_change(/*is_deleted=*/true);
+    LockedRow result{.state = LockedRow::State::kReusedKey, .value = std::string(*write->value)};
+    RowVersion seen =
+        co_await context_.read_version(target, relation_id, key, context_.get_snapshot());
+    if (!seen.value) throw_concurrent_change(/*is_deleted=*/true);
+    result.snapshot_value = std::move(*seen.value);
+    co_return result;
+  }
   const bool is_written = !row->writes.empty() && row->is_writer(*target.transaction) &&
                           row->writes.back().command_id >= context_.request.command_id();
   if (is_written && row->writes.back().snapshot_value)

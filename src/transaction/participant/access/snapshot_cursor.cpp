@@ -1,5 +1,7 @@
 #include "transaction/participant/access/snapshot_cursor.h"
 
+#include <algorithm>
+
 #include "transaction/participant/spill/spill_overlay.h"
 
 namespace tessera {
@@ -12,6 +14,7 @@ constexpr size_t kMaxRangesPerBatch = 256;
 
 Task<bool> SnapshotCursor::read_rows(size_t max_row_count, RowBuffer& rows) {
   rows.clear_rows();
+  if (std::ranges::count(context_.request.empty_relation_ids(), relation_id_) > 0) co_return false;
   if (!is_stable_) {
     co_await reader_.stabilize_ranges(target_, relation_id_, ranges_);
     is_stable_ = true;

@@ -1,0 +1,48 @@
+#include "coordinator/commands/indexes/index_readers.h"
+
+#include <algorithm>
+#include <set>
+
+#include "coordinator/introspection/monitoring/lock_views.h"
+#include "coordinator/introspection/session_activity.pb.h"
+
+namespace tessera {
+namespace {
+
+constexpr Duration kFirstPollInterval = 10ms;
+constexpr Duration kMaxPollInterval = 500ms;
+
+}  // namespace
+
+Task<> wait_for_index_readers(SessionContext& session, RelationId index_id) {
+  const Duration lock_timeout = session.settings.get_values().lock_timeout;
+  const TimePoint start_time = session.get_time();
+  std::set<int32_t> blocked_process_ids;
+  for (Duration interval = kFirstPollInterval;;
+       interval = std::min(2 * interval, kMaxPollInterval)) {
+    const proto::SessionActivityResponse activity = co_await fetch_locking_sessions(session.loop);
+    std::vector<const proto::SessionActivityResponse::Session*> readers;
+    for (const auto& other : activity.sessions()) {
+      if (other.process_id() != session.process_id &&
+          std::ranges::count(other.suspended_index_ids(), index_id) > 0)
+        readers.push_back(&other);
+    }
+    if (readers.empty()) co_return;
+    const auto wait_events = co_await fetch_wait_events(session.loop);
+    const std::set<int32_t> previous_ids = std::exchange(blocked_process_ids, {});
+    size_t stalled_count = 0;
+    for (const auto* reader : readers) {
+      if (std::ranges::none_of(reader->transaction_ids(),
+                               [&](TransactionId id) { return wait_events.contains(id); }))
+        continue;
+      blocked_process_ids.insert(reader->process_id());
+      stalled_count += previous_ids.count(reader->process_id());
+    }
+    if (stalled_count == readers.size() && interval == kMaxPollInterval) co_return;
+    if (lock_timeout != Duration::zero() && session.get_time() - start_time >= lock_timeout)
+      throw SqlError(SqlState::kLockNotAvailable, "canceling statement due to lock timeout");
+    co_await session.transaction.sleep_for(interval);
+  }
+}
+
+}  // namespace tessera

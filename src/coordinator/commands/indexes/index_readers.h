@@ -1,0 +1,14 @@
+#pragma once
+
+#include "coordinator/state/session_context.h"
+
+namespace tessera {
+
+// Waits for the other transactions that have suspended a scan of the index with `index_id`. Their
+// next FETCH would get 40001 after its removal. Throws 55P03 after lock_timeout.
+//
+// No deadlock probe sees this wait, so it omits a transaction that keeps waiting for a lock. It
+// also omits coordinators that do not answer.
+Task<> wait_for_index_readers(SessionContext& session, RelationId index_id);
+
+}  // namespace tessera
