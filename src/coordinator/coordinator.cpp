@@ -9,6 +9,7 @@
 #include "coordinator/introspection/progress/progress_views.h"
 #include "coordinator/introspection/session_activity.h"
 #include "coordinator/logical/slot_retention.h"
+#include "coordinator/routines/lost_session_locks.h"
 #include "coordinator/schema/catalog/cache_prefetch.h"
 #include "coordinator/schema/catalog/invalidation.h"
 #include "coordinator/schema/catalog/lost_invalidations.h"
@@ -97,6 +98,7 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
     register_retention_handler(loop);
     register_catalog_handlers(loop);
     serve_lock_announcements(loop);
+    register_lost_lock_handler(loop);
     loop.event_loop.spawn_task(confirm_departures(loop));
     if (index == 0) watch_for_abandoned_schemas(loop);
     if (index == 0) repair_tables_after_abandonments(loop);

@@ -18,6 +18,13 @@ struct CoordinatorLoop {
   bool operator==(const CoordinatorLoop&) const = default;
 };
 
+// Whether the failure of a call proves that the process of `recipient` has exited. A timeout proves
+// nothing. A refused connection alone could come from a firewall.
+inline bool has_exited(const CoordinatorLoop& recipient, RpcStatus status, const SqlError& error) {
+  return !recipient.is_alive && status == RpcStatus::kNotDelivered &&
+         error.cause == ErrorCause::kConnectionRefused;
+}
+
 // The result includes the loop of `rpc_node`.
 inline std::vector<CoordinatorLoop> list_coordinator_loops(RpcNode& rpc_node,
                                                            const ClusterView& cluster_view) {

@@ -82,12 +82,14 @@ class ShardStateMachine {
   // has applied its whole log.
   virtual void stop_primary() = 0;
 
-  // A planned transfer uses the next six, only between start_primary and stop_primary. The
+  // A planned transfer uses the next seven, only between start_primary and stop_primary. The
   // defaults suit a state machine without transactions.
   // Returns the start time of the oldest transaction that a drain would have to wait for.
   virtual std::optional<TimePoint> find_oldest_transaction_start(bool /*allows_migration*/) {
     return std::nullopt;
   }
+  // Whether it has locks that outlast transactions, and so would keep every drain from succeeding.
+  virtual bool has_session_locks() { return false; }
   // While draining, the shard admits only transactions that have started before the drain.
   virtual void set_draining(bool /*is_draining*/) {}
   // The current drain stops admitting those too.

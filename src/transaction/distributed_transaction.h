@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -75,6 +76,12 @@ class DistributedTransaction : public StatementDriver {
   virtual std::unique_ptr<DistributedTransaction> create_lock_holder() = 0;
   // True if a kWatchTransaction request of a group member has been answered.
   [[nodiscard]] virtual bool has_lost_watched_locks() const = 0;
+  // `handler` runs whenever such a request is answered. It must not destroy a group member.
+  virtual void set_lost_lock_handler(std::function<void()> handler) = 0;
+  // Returns 0 before the first locking request.
+  [[nodiscard]] virtual TransactionId get_transaction_id() const = 0;
+  // Returns the epoch of the primary that has the transaction's locks on the shard, or 0.
+  [[nodiscard]] virtual Epoch get_participant_epoch(ShardId shard_id) const = 0;
   // Whether this transaction or a group member has an advisory lock.
   [[nodiscard]] virtual bool has_advisory_locks() const = 0;
   // Throws 40001 unless their shards still have all of those. What the transaction has read before

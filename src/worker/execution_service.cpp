@@ -211,10 +211,7 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
     case proto::ExecuteRequest::kCheckReads:
       co_return co_await execution.get_validator().check_reads();
     case proto::ExecuteRequest::kAcquireAdvisoryLock:
-      if (co_await acquire_advisory_lock(context, execution.get_locker())) {
-        response.set_batch("granted");
-      }
-      co_return;
+      co_return response.set_batch(co_await acquire_advisory_lock(context, execution.get_locker()));
     case proto::ExecuteRequest::kInheritAdvisoryLocks:
       co_return inherit_advisory_locks(context);
     case proto::ExecuteRequest::kVerifyAdvisoryLocks:

@@ -2,6 +2,7 @@
 
 #include "rpc/transport.pb.h"
 #include "runtime/task_group.h"
+#include "transaction/participant/access/advisory_locks.h"
 #include "transaction/participant/early_release/receipts.h"
 #include "worker/migration_handlers.h"
 #include "worker/monitoring_handlers.h"
@@ -331,7 +332,10 @@ void ParticipantService::handle_disconnect(ConnectionId connection_id) {
     for (const auto& [id, transaction] : primary->get_locks().get_transactions()) {
       if (transaction->connection_id == connection_id) orphans.push_back(transaction);
     }
-    for (const auto& transaction : orphans) primary->disconnect_transaction(*transaction);
+    for (const auto& transaction : orphans) {
+      record_lost_session_lock(*primary, *transaction);
+      primary->disconnect_transaction(*transaction);
+    }
   }
   recovery_.request_pass();
 }

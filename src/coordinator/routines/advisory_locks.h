@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -10,6 +11,11 @@
 
 namespace tessera {
 
+namespace proto {
+class AdvisoryLockGrant;
+class LostSessionLocks;
+}  // namespace proto
+
 // The advisory locks of one session (docs/reference/locks.md). A transaction-level lock is a row
 // lock of the session's transaction. A session-level lock belongs to a transaction of its own.
 class AdvisoryLocks {
@@ -17,8 +23,8 @@ class AdvisoryLocks {
   // A key, and whether the lock is shared.
   using LockId = std::pair<std::string, bool>;
 
-  AdvisoryLocks(SessionTransaction& transaction, const SessionSettings& settings)
-      : transaction_(transaction), settings_(settings) {}
+  AdvisoryLocks(LoopContext& loop, SessionTransaction& transaction, const SessionSettings& settings)
+      : loop_(loop), transaction_(transaction), settings_(settings) {}
 
   // Both run within a statement, and return false if the lock is held by another session and
   // `waits` is false.
@@ -47,18 +53,27 @@ class AdvisoryLocks {
            transaction_.get_distributed_transaction().has_lost_watched_locks();
   }
   static SqlError make_lost_lock_error();
+  // Whether the session has or is requesting one of `locks`.
+  [[nodiscard]] bool has_session_lock(const proto::LostSessionLocks& locks) const;
+
+  // Runs when has_lost_lock becomes true.
+  std::function<void()> lost_lock_handler;
 
  private:
   struct SessionLock {
+    ShardId shard_id = 0;
     std::unique_ptr<DistributedTransaction> holder;
     // Gets its answer when the shard loses the lock. Destroyed before `holder`.
     std::unique_ptr<ShardStream> watch;
     uint64_t hold_count = 0;
   };
 
-  // Returns the group member that holds the lock, or null if `waits` is false and it is not free.
-  Task<std::unique_ptr<DistributedTransaction>> acquire_separate_lock(const LockId& id, bool waits);
+  // Returns a group member for one lock. Throws 54000 if the session has too many.
+  std::unique_ptr<DistributedTransaction> create_holder();
+  // Calls wait_for_former_holders if `grant` requires it. Returns whether the lock is granted.
+  Task<bool> accept_grant(proto::AdvisoryLockGrant grant, bool waits);
 
+  LoopContext& loop_;
   SessionTransaction& transaction_;
   const SessionSettings& settings_;
   std::map<LockId, SessionLock> session_locks_;

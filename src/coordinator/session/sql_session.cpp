@@ -151,6 +151,9 @@ class SqlSession final : public Session {
     context_.commands = &utilities_;
     context_.block = &block_;
     context_.activity.terminate_session = [this] { terminate_session(); };
+    context_.advisory_locks.lost_lock_handler = [this] {
+      terminate_session(AdvisoryLocks::make_lost_lock_error());
+    };
   }
   ~SqlSession() override {
     cancel_idle_timer();
@@ -247,7 +250,7 @@ class SqlSession final : public Session {
   }
   void send_command_tag(const CommandTag& tag);
   void send_description(const CompiledStatement& compiled, std::span<const WireFormat> formats);
-  void terminate_session();
+  void terminate_session(SqlError error = make_termination_error());
   void prepare_shutdown() override {
     if (replication_ && replication_->is_streaming()) terminate_session();
   }
@@ -847,17 +850,14 @@ BlockStatus SqlSession::enter_idle_state() {
   } else if (termination_error_) {
     context_.client.set_interruption(nullptr);
     schedule_termination({}, *termination_error_);
-  } else if (context_.advisory_locks.has_lost_lock()) {
-    schedule_termination({}, AdvisoryLocks::make_lost_lock_error());
   } else if (timeout != Duration::zero()) {
     schedule_termination(timeout, make_idle_timeout_error());
   }
   return block_.get_status();
 }
 
-void SqlSession::terminate_session() {
-  if (!termination_error_)
-    termination_error_ = std::make_unique<SqlError>(make_termination_error());
+void SqlSession::terminate_session(SqlError error) {
+  if (!termination_error_) termination_error_ = std::make_unique<SqlError>(std::move(error));
   if (is_idle_) {
     enter_idle_state();
   } else {

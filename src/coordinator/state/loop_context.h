@@ -104,6 +104,8 @@ struct LoopContext {
   std::map<uint32_t, std::set<TransactionId>> lock_announcements{};
   // False while `lock_announcements` can lack those that precede this process's start.
   bool has_fetched_lock_announcements = false;
+  // By shard, an epoch for which wait_for_former_holders has returned.
+  std::map<ShardId, Epoch> confirmed_lock_epochs{};
   std::list<SessionActivity*> sessions{};
   StatementRecorder statement_recorder{};
   TransactionHistory transaction_history{};

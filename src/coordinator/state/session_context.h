@@ -72,7 +72,7 @@ struct SessionContext final : SessionServices {
   TimeSlice routine_time_slice{loop.event_loop};
   uint64_t unnamed_cursor_count = 0;
   DeferredEvents deferred_events{*this};
-  AdvisoryLocks advisory_locks{transaction, settings};
+  AdvisoryLocks advisory_locks{loop, transaction, settings};
   AccessShareLocks access_share_locks{loop, transaction, settings};
   // The innermost level of the stack of running statements. Never null.
   StatementContext* statement = &client_statement_;

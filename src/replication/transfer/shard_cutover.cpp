@@ -62,7 +62,8 @@ Duration ShardCutover::choose_drain_timeout(TimePoint now, Duration elapsed) con
 }
 
 bool ShardCutover::allows_migration() const {
-  return is_failback_ && drain_timeout_ >= kMinMigratingDrainTimeout;
+  return drain_timeout_ >= kMinMigratingDrainTimeout && !must_abort_ &&
+         (is_failback_ || replica_.get_state_machine().has_session_locks());
 }
 
 // A transaction that has been open for longer than the timeout is unlikely to end within it, unless

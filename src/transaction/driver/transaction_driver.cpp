@@ -334,6 +334,19 @@ class DriverTransaction final : public DistributedTransaction {
     return session_.lock_group && session_.lock_group->has_lost_watched_locks;
   }
 
+  void set_lost_lock_handler(std::function<void()> handler) override {
+    session_.open_lock_group().lost_lock_handler = std::move(handler);
+  }
+
+  [[nodiscard]] TransactionId get_transaction_id() const override {
+    return session_.transaction.id;
+  }
+
+  [[nodiscard]] Epoch get_participant_epoch(ShardId shard_id) const override {
+    const auto participant = session_.transaction.participants.find(shard_id);
+    return participant == session_.transaction.participants.end() ? 0 : participant->second.epoch;
+  }
+
   [[nodiscard]] bool has_advisory_locks() const override {
     const TransactionRecord& transaction = session_.transaction;
     return session_.has_session_locks() ||

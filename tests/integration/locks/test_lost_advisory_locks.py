@@ -2,9 +2,23 @@
 
 import select
 
+import pytest
+
 from harness.concurrency import wait_until
-from harness.promises import check_promise, known_bug
-from harness.statements import run_statement
+from harness.placements import read_placements
+from harness.promises import check_equal, check_promise, known_bug
+from harness.statements import receive_sqlstate, run_statement, send_statement
+
+TRY_LOCK = "SELECT pg_try_advisory_lock(1)"
+
+
+def acquire_lost_lock(successor):
+    wait_until(lambda: run_statement(successor, TRY_LOCK) == [(True,)])
+
+
+def check_has_message(holder):
+    readable_sockets, _, _ = select.select([holder.fileno()], [], [], 0)
+    check_promise(readable_sockets, "expected an error for the first holder; got no message")
 
 
 @known_bug
@@ -14,6 +28,41 @@ def test_advisory_lock_has_two_holders_during_pause(start_cluster):
     holder, successor = cluster.open_connection(0), cluster.open_connection(1)
     holder.execute("SELECT pg_advisory_lock(1)")
     with cluster.pause_node("coordinator-1"):
-        wait_until(lambda: run_statement(successor, "SELECT pg_try_advisory_lock(1)") == [(True,)])
-        readable_sockets, _, _ = select.select([holder.fileno()], [], [], 0)
-    check_promise(readable_sockets, "expected an error for the first holder; got no message")
+        acquire_lost_lock(successor)
+        check_has_message(holder)
+
+
+def test_resumed_coordinator_does_not_confirm_lost_lock(start_cluster):
+    cluster = start_cluster()
+    holder, successor = cluster.open_connection(0), cluster.open_connection(1)
+    holder.execute("SELECT pg_advisory_lock(1)")
+    with cluster.pause_node("coordinator-1"):
+        send_statement(holder, TRY_LOCK)
+        acquire_lost_lock(successor)
+    check_promise(receive_sqlstate(holder) != "00000", "expected an error; got the lock again")
+
+
+@pytest.mark.parametrize("is_running", [False, True], ids=["idle", "running"])
+def test_advisory_lock_has_two_holders_after_failover(start_cluster, is_running):
+    """LOCK-11: the session of a lost lock ends before another one gets the lock."""
+    cluster = start_cluster(shards=1, workers=3)
+    holder, successor = cluster.open_connection(0), cluster.open_connection(1)
+    holder.execute("SELECT pg_advisory_lock(1)")
+    if is_running:
+        send_statement(holder, "SELECT pg_sleep(600)")
+    cluster.kill_nodes(read_placements(successor)[0][0])
+    acquire_lost_lock(successor)
+    check_has_message(holder)
+
+
+def test_move_ends_session_with_advisory_lock(start_cluster):
+    """E45: a session-level lock moves with its shard."""
+    cluster = start_cluster(shards=1, workers=4)
+    holder, other = cluster.open_connection(0), cluster.open_connection(1)
+    holder.execute("SELECT pg_advisory_lock(1)")
+    replicas = read_placements(other)[0][1]
+    (target,) = {f"worker-{number}" for number in range(1, 5)} - set(replicas)
+    other.execute(f"SELECT tessera_move_shard(0, '{target}')")
+    check_equal(run_statement(other, TRY_LOCK), [(False,)])
+    check_equal(run_statement(holder, "SELECT pg_advisory_unlock(1)"), [(True,)])
+    check_equal(run_statement(other, TRY_LOCK), [(True,)])

@@ -57,11 +57,29 @@ TEST(LockScenario, RunningStatementCannotCommitAfterItsSessionLockIsLost) {
             "1");
   const auto reply = ScenarioCluster::start_query(holder, make_deposit(account));
   cluster.simulator.run_for(100ms);
+  // The holder's coordinator does not notice the loss, which would cancel the statement.
+  cluster.simulator.partition_processes(cluster.coordinators[0].process, *lock_primary);
   lock_primary->restart_process();
-  ASSERT_EQ(cluster.run_with_retries(fmt::format("SELECT pg_try_advisory_lock({})", key)), "t");
+  cluster.simulator.run_for(1s);
   ASSERT_EQ(cluster.run_query(blocker, "COMMIT"), "");
   EXPECT_EQ(cluster.wait_for_reply(reply), "error 40001");
-  EXPECT_EQ(cluster.run_with_retries(make_balance_query(account)), "1");
+  EXPECT_EQ(cluster.run_query(blocker, make_balance_query(account)), "1");
+}
+
+// The primary's receive timeout expires up to 3 s before that of the holder's coordinator.
+TEST(LockScenario, SuccessorWaitsUntilTheSessionOfAnIsolatedHolderHasEnded) {
+  ScenarioCluster cluster;
+  SqlClient& holder = open_client(cluster);
+  SqlClient& successor = open_client(cluster, 1);
+  const auto [key, lock_primary] = acquire_remote_lock(cluster, holder, cluster.accounts[0]);
+  const auto sleep = ScenarioCluster::start_query(holder, "SELECT pg_sleep(600)");
+  const auto lock =
+      ScenarioCluster::start_query(successor, fmt::format("SELECT pg_advisory_lock({})", key));
+  cluster.simulator.block_link(cluster.coordinators[0].process, *lock_primary);
+  cluster.simulator.run_for(2s);
+  cluster.simulator.isolate_process(cluster.coordinators[0].process);
+  EXPECT_EQ(cluster.wait_for_reply(lock), "");
+  EXPECT_EQ(*sleep, "error 57P01");
 }
 
 // Commits `statements` until they are prepared on `participant`, whose primary then restarts. The

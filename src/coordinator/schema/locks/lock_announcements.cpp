@@ -148,11 +148,6 @@ Task<> transfer_locks(LoopContext& loop, LockAnnouncement announcement, RpcCalle
   }
 }
 
-// A timeout proves nothing. A refused connection alone could come from a firewall.
-bool has_exited(const CoordinatorLoop& recipient, const SqlError& error) {
-  return !recipient.is_alive && error.cause == ErrorCause::kConnectionRefused;
-}
-
 // Sends one announcement to the loops that have yet to acknowledge it.
 struct Broadcast {
   LoopContext& loop;
@@ -169,8 +164,7 @@ struct Broadcast {
         request, recipient.is_alive ? kAnnouncementTimeout : kDeadCoordinatorTimeout);
     has_committing_reader |= result.response.has_committing_reader();
     target_modes |= result.response.target_modes();
-    if (result.status == RpcStatus::kOk ||
-        (result.status == RpcStatus::kNotDelivered && has_exited(recipient, *result.error))) {
+    if (result.status == RpcStatus::kOk || has_exited(recipient, result.status, *result.error)) {
       acknowledged_loops.push_back(recipient);
     }
   }

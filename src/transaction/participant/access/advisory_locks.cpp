@@ -1,9 +1,14 @@
 #include "transaction/participant/access/advisory_locks.h"
 
+#include "transaction/advisory_locks.pb.h"
 #include "types/row_codec.h"
 
 namespace tessera {
 namespace {
+
+// A running coordinator notices within this time that the primary of a watch has become silent.
+constexpr Duration kLossDetectionTimeout = kRpcReceiveTimeout + 1s;
+constexpr Epoch kFirstEpoch = 1;
 
 // Returns the transactions in the input of the request's shard with `index`.
 std::vector<ShardTransactionPointer> find_holders(RequestContext& context, size_t index) {
@@ -23,19 +28,56 @@ std::vector<ShardTransactionPointer> find_holders(RequestContext& context, size_
   return holders;
 }
 
+void remove_detected_losses(ShardParticipant& primary) {
+  auto& losses = primary.get_locks().lost_session_locks;
+  const TimePoint now = primary.get_environment().loop.get_time();
+  while (!losses.empty() && losses.front().loss_time + kLossDetectionTimeout <= now)
+    losses.pop_front();
+}
+
+proto::AdvisoryLockGrant make_grant(ShardParticipant& primary, std::string_view key) {
+  proto::AdvisoryLockGrant grant;
+  grant.set_is_granted(true);
+  Duration loss_age = primary.get_epoch() > kFirstEpoch ? primary.get_age() : kLossDetectionTimeout;
+  remove_detected_losses(primary);
+  for (const LockTable::LostSessionLock& loss : primary.get_locks().lost_session_locks) {
+    if (loss.key != key) continue;
+    grant.mutable_lost_locks()->add_holder_ids(loss.holder_id);
+    loss_age = primary.get_environment().loop.get_time() - loss.loss_time;
+  }
+  if (loss_age >= kLossDetectionTimeout) return grant;
+  grant.mutable_lost_locks()->set_shard_id(primary.get_shard_id());
+  grant.mutable_lost_locks()->set_epoch(primary.get_epoch());
+  grant.set_detection_timeout_nanoseconds((kLossDetectionTimeout - loss_age).count());
+  return grant;
+}
+
 }  // namespace
 
-Task<bool> acquire_advisory_lock(RequestContext& context, Locker& locker) {
+Task<std::string> acquire_advisory_lock(RequestContext& context, Locker& locker) {
   const RequestTarget& target = context.get_targets().front();
   target.transaction->locks.group_id = context.request.locking().lock_group_id();
   const std::string_view input = get_shard_input(context.request, 0);
-  if (input.size() < 2 || static_cast<LockMode>(input[0]) > LockMode::kAccessExclusive) {
+  if (input.size() < 3 || static_cast<LockMode>(input[0]) > LockMode::kAccessExclusive) {
     throw SqlError(SqlState::kProtocolViolation, "malformed advisory lock request");
   }
   const AnyLockPolicy policy{static_cast<LockMode>(input[0]),
                              static_cast<LockWaitPolicy>(input[1])};
-  co_return co_await locker.acquire_row_lock(target, kAdvisoryLockRelationId, input.substr(2),
-                                             policy) != nullptr;
+  const std::string_view key = input.substr(3);
+  if (co_await locker.acquire_row_lock(target, kAdvisoryLockRelationId, key, policy) == nullptr)
+    co_return std::string();
+  target.transaction->locks.is_session_lock = input[2] != 0;
+  co_return make_grant(*target.primary, key).SerializeAsString();
+}
+
+void record_lost_session_lock(ShardParticipant& primary, const ShardTransaction& transaction) {
+  if (!transaction.locks.is_session_lock) return;
+  remove_detected_losses(primary);
+  for (const RowTable::iterator& row : transaction.locks.rows) {
+    primary.get_locks().lost_session_locks.push_back({std::string(row->first.second),
+                                                      transaction.id,
+                                                      primary.get_environment().loop.get_time()});
+  }
 }
 
 void inherit_advisory_locks(RequestContext& context) {
@@ -60,7 +102,9 @@ void verify_advisory_locks(RequestContext& context) {
 
 Task<> watch_transaction(RequestContext& context) {
   const RequestTarget& target = context.get_targets().front();
-  if (target.transaction) co_await context.wait_until_ended(target, {target.transaction});
+  if (!target.transaction) co_return;
+  target.transaction->locks.is_session_lock = true;
+  co_await context.wait_until_ended(target, {target.transaction});
 }
 
 }  // namespace tessera

@@ -4,6 +4,7 @@
 #include <absl/container/node_hash_map.h>
 #include <absl/types/span.h>
 
+#include <deque>
 #include <memory>
 #include <span>
 #include <vector>
@@ -68,6 +69,14 @@ class LockTable {
   // Returns those of `ids` that are here and have not started to prepare.
   [[nodiscard]] std::vector<ShardTransactionPointer> find_active_transactions(
       absl::Span<const TransactionId> ids) const;
+
+  struct LostSessionLock {
+    std::string key;
+    TransactionId holder_id = 0;
+    TimePoint loss_time;
+  };
+  // The session-level advisory locks of recently closed connections, oldest first.
+  std::deque<LostSessionLock> lost_session_locks;
 
  private:
   void unlock_row(const ShardTransaction& transaction, RowTable::iterator row);

@@ -44,6 +44,8 @@ struct LockSet {
   // If not 0, its advisory locks do not conflict with those of transactions that have the same
   // value.
   uint64_t group_id = 0;
+  // Its only row is a session-level advisory lock. After a migration, the watch sets this again.
+  bool is_session_lock = false;
   // LOCK TABLE has given it a mode that excludes others.
   bool has_explicit_lock = false;
   // A row has had a RowEntry::TentativeGrant.
