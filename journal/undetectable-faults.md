@@ -56,5 +56,7 @@ an id is a 64-bit number that clients keep as such, so two clusters that never c
 
 A paused coordinator and a dead one send the same messages: none. The lock of a dead coordinator's session must be released, or its key is blocked forever. So the lock of a
 paused one is released too, and its client cannot be told, because its only connection ends at the paused process. `test_advisory_lock_has_two_holders_during_pause` in
-tests/integration/locks shows this. Replicating the locks would keep them in a failover or a move, which was not built, but would not change this case. The former holder reads and commits
+tests/integration/locks shows this. The same holds if the network separates the client from its coordinator. It holds for any server: a client that is paused between reading
+its socket and acting cannot be told in time either. [The other cases are fixed](bugs/two-holders-of-advisory-lock.md): a coordinator that runs ends the session before a successor's
+statement returns, and one that resumes does not confirm the lock again. Replicated locks would keep the session in a failover, but would not change this case. The former holder reads and commits
 nothing (LOCK-10), so a value of `nextval` that it fetches under the lock can serve as a fencing token.

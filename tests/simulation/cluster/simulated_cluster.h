@@ -67,6 +67,7 @@ class SimulatedCluster {
   void heal_cluster();
   // A `node_name` replaces the name of the process, which still determines the address.
   void add_worker(const std::optional<std::string>& node_name = std::nullopt);
+  void add_coordinator();
   // Starts `process` if it is down. It stays down if an injected disk failure prevents its start.
   void start_process(SimulatedProcess& process);
 
@@ -85,7 +86,6 @@ class SimulatedCluster {
 
  private:
   void add_controller();
-  void add_coordinator();
   SimulatedProcess& add_process(const std::string& name, size_t loop_count);
   void record_termination(const SimulatedProcess& process, std::string_view reason);
   [[nodiscard]] NodeOptions make_node_options(const std::string& name) const;

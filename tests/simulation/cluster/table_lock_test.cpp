@@ -148,6 +148,23 @@ TEST(TableLock, LockerNeedsAMapWithEveryStartedCoordinator) {
   EXPECT_EQ(cluster.run_query(locker, std::string("ROLLBACK; ") + kLock), "");
 }
 
+TEST(TableLock, InvalidationNeedsAMapWithEveryStartedCoordinator) {
+  ScenarioCluster cluster;
+  SqlClient& migration = open_client(cluster, 0);
+  ASSERT_EQ(cluster.run_query(migration, "CREATE SEQUENCE ids CACHE 100"), "");
+  for (SimulatedProcess* controller : cluster.controllers) {
+    cluster.simulator.partition_processes(cluster.coordinators[0].process, *controller);
+    // Workers would relay the map.
+    for (auto& worker : cluster.workers)
+      cluster.simulator.partition_processes(worker.process, *controller);
+  }
+  cluster.add_coordinator();
+  SqlClient& client = open_client(cluster, 2);
+  ASSERT_EQ(cluster.run_query(client, "SELECT nextval('ids')"), "1");
+  ASSERT_EQ(cluster.run_query(migration, "SELECT setval('ids', 5000)"), "5000");
+  EXPECT_EQ(cluster.run_query(client, "SELECT nextval('ids')"), "5001");
+}
+
 TEST(TableLock, DdlRepeatsACanceledAnnouncement) {
   ScenarioCluster cluster;
   SqlClient& migration = open_client(cluster, 0);

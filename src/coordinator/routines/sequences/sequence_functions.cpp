@@ -428,7 +428,7 @@ Task<> set_sequence_value(SessionContext& session, SequenceArgument argument, in
   if (is_called) session.sequence_values.current_values[sequence.relation->oid] = value;
   std::vector<CatalogKey> keys{get_oid_key(*sequence.relation)};
   loop.descriptor_cache.invalidate_key(keys.front());
-  co_await broadcast_invalidation(loop.rpc_node, loop.cluster_view, std::move(keys));
+  co_await broadcast_invalidation(loop, std::move(keys));
 }
 
 }  // namespace tessera

@@ -8,6 +8,7 @@
 #include "coordinator/schema/catalog/invalidation.h"
 #include "coordinator/schema/catalog/lost_invalidations.h"
 #include "coordinator/schema/locks/access_share_locks.h"
+#include "coordinator/schema/locks/lock_announcements.h"
 #include "coordinator/state/undo_scope.h"
 #include "sql/plan/stored_text.h"
 #include "types/defined_types.h"
@@ -585,6 +586,8 @@ Task<> CatalogStore::initialize_catalog() {
     if (!is_catalog_current(row)) {
       co_await set_up_catalog(loop_);
     } else if (decode_catalog_row(row)->name == loop_.options.database) {
+      // Without the registration, a coordinator with an old map could omit this one's caches.
+      co_await fetch_lock_announcements(loop_, transaction_);
       loop_.catalog_state.is_initialized = true;
     } else {
       throw SqlError(SqlState::kObjectNotInPrerequisiteState,
@@ -618,8 +621,8 @@ Task<> CatalogStore::publish_changes() {
   if (keys.empty()) co_return;
   EventLoop& event_loop = loop_.event_loop;
   const TimePoint poll_end_time = event_loop.get_time() + kUncheckedEntryLifetime;
-  const bool is_acknowledged = co_await broadcast_invalidation(loop_.rpc_node, loop_.cluster_view,
-                                                               std::move(keys), waits_for_expiry);
+  const bool is_acknowledged =
+      co_await broadcast_invalidation(loop_, std::move(keys), waits_for_expiry);
   if (is_acknowledged) co_return;
   if (!waits_for_poll) {
     report_lost_invalidation(loop_);

@@ -1,8 +1,12 @@
 #include "coordinator/schema/catalog/invalidation.h"
 
+#include <spdlog/spdlog.h>
+
 #include "coordinator/coordinator_loops.h"
 #include "coordinator/schema/catalog/invalidation.pb.h"
+#include "coordinator/schema/locks/announcement_store.h"
 #include "coordinator/state/session_context.h"
+#include "pgwire/null_client.h"
 #include "runtime/task_group.h"
 
 namespace tessera {
@@ -32,6 +36,27 @@ Task<> send_invalidation(EventLoop& loop, CoordinatorLoop recipient,
   if (result.status == RpcStatus::kOk) --unacknowledged_count;
   if (result.status != RpcStatus::kOk && waits_for_expiry && loop.get_time() < expiry_time)
     co_await loop.sleep_for(expiry_time - loop.get_time());
+}
+
+struct MapCheck {
+  bool has_ended = false;
+  bool has_all_coordinators = false;
+  WaitQueue ended;
+};
+
+// A loop registers before it reads the catalog. So one that is missing from the result of this
+// read finds the committed change.
+Task<> check_map_version(LoopContext& loop, uint64_t map_version, std::shared_ptr<MapCheck> check) {
+  NullClient client;
+  try {
+    SessionContext session(loop, {}, client);
+    AnnouncementStore store(loop.catalog_plans, session.transaction);
+    check->has_all_coordinators = co_await store.fetch_map_version() <= map_version;
+  } catch (const SqlError& error) {
+    spdlog::debug("could not read the required map version: {}", error.message);
+  }
+  check->has_ended = true;
+  check->ended.notify_all();
 }
 
 Task<> add_session_count(RpcPeer& peer, const proto::CountSessionsRequest& request,
@@ -105,20 +130,29 @@ void apply_invalidation(const proto::InvalidateTablesRequest& request, Descripto
         {key.database_oid(), key.schema(), key.name(), key.name_qualifier(), key.oid()});
 }
 
-Task<bool> broadcast_invalidation(RpcNode& rpc_node, const ClusterView& cluster_view,
-                                  std::vector<CatalogKey> keys, bool waits_for_expiry) {
+Task<bool> broadcast_invalidation(LoopContext& loop, std::vector<CatalogKey> keys,
+                                  bool waits_for_expiry) {
+  EventLoop& event_loop = loop.event_loop;
+  const TimePoint expiry_time = event_loop.get_time() + kUncheckedEntryLifetime;
+  const auto map_check = std::make_shared<MapCheck>();
+  event_loop.spawn_task(check_map_version(loop, loop.cluster_view.get_map().version, map_check));
   const proto::InvalidateTablesRequest request = encode_invalidation(keys);
   size_t unacknowledged_count = 0;
-  TaskGroup calls(rpc_node.get_loop());
-  for (const CoordinatorLoop& recipient : list_coordinator_loops(rpc_node, cluster_view)) {
-    calls.start_task(send_invalidation(rpc_node.get_loop(), recipient, request, waits_for_expiry,
-                                       unacknowledged_count));
+  TaskGroup calls(event_loop);
+  for (const CoordinatorLoop& recipient :
+       list_coordinator_loops(loop.rpc_node, loop.cluster_view)) {
+    calls.start_task(
+        send_invalidation(event_loop, recipient, request, waits_for_expiry, unacknowledged_count));
   }
-  const bool has_unlisted_recipient = cluster_view.has_departing_coordinator();
-  if (has_unlisted_recipient && waits_for_expiry)
-    co_await rpc_node.get_loop().sleep_for(kUncheckedEntryLifetime);
+  const bool has_departing_recipient = loop.cluster_view.has_departing_coordinator();
   co_await calls.wait_for_tasks();
-  co_return unacknowledged_count == 0 && !has_unlisted_recipient;
+  if (!map_check->has_ended)
+    co_await map_check->ended.wait_for_notification(event_loop, expiry_time);
+  if (map_check->has_all_coordinators && !has_departing_recipient)
+    co_return unacknowledged_count == 0;
+  if (waits_for_expiry && event_loop.get_time() < expiry_time)
+    co_await event_loop.sleep_for(expiry_time - event_loop.get_time());
+  co_return false;
 }
 
 Task<uint64_t> count_database_sessions(RpcNode& rpc_node, const ClusterView& cluster_view,

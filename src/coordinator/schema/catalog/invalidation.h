@@ -36,10 +36,11 @@ Task<> call_coordinators(RpcNode& rpc_node, const ClusterView& cluster_view,
 proto::InvalidateTablesRequest encode_invalidation(std::span<const CatalogKey> keys);
 void apply_invalidation(const proto::InvalidateTablesRequest& request, DescriptorCache& cache);
 
-// With `waits_for_expiry`, returns when every loop of every coordinator has dropped the entries or
-// they have expired. Returns false if a loop has not acknowledged that. Never throws.
-Task<bool> broadcast_invalidation(RpcNode& rpc_node, const ClusterView& cluster_view,
-                                  std::vector<CatalogKey> keys, bool waits_for_expiry = true);
+// Follows the commit of the change. With `waits_for_expiry`, returns when every loop of every
+// coordinator has dropped the entries or they have expired. Returns false if a loop has not
+// acknowledged that. Never throws.
+Task<bool> broadcast_invalidation(LoopContext& loop, std::vector<CatalogKey> keys,
+                                  bool waits_for_expiry = true);
 
 // Returns the number of sessions in a database, on the loops that answer. With `terminates`, they
 // also start to close.

@@ -41,10 +41,10 @@ class AnnouncementStore {
   Task<> delete_announcement(LockAnnouncement announcement);
   // The map with `map_version` has the caller's coordinator. Returns the stored announcements.
   Task<std::vector<LockAnnouncement>> register_coordinator(uint64_t map_version);
-
- private:
+  // Returns the version from which the map has each coordinator that has registered.
   Task<uint64_t> fetch_map_version();
 
+ private:
   const CatalogPlans& plans_;
   SessionTransaction& transaction_;
 };
