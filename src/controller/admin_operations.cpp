@@ -324,7 +324,9 @@ void mark_removed(StateChange& change, ClusterNodeRecord& node) {
   change.mark_changed(node);
   std::vector<std::pair<uint64_t, NodeId>> removals;
   for (const auto& [id, record] : change.next.nodes) {
-    if (record.is_removed()) removals.emplace_back(record.version(), id);
+    // ClusterMap::abandonment_version is derived from the records.
+    if (record.is_removed() && !record.has_abandonment())
+      removals.emplace_back(record.version(), id);
   }
   if (removals.size() > kMaxRemovedNodeCount) {
     change.next.nodes.erase(std::ranges::min(removals).second);

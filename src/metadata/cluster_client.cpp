@@ -75,7 +75,7 @@ void merge_report(const LoopReport& report, proto::NodeHeartbeatRequest& request
 // Returns the record of the last process of `node_id` that has saved `map`, or an empty one.
 proto::ClusterNodeRecord find_saved_record(const proto::ClusterMapDelta& map, NodeId node_id) {
   const auto node = std::ranges::find(map.nodes(), node_id, &proto::ClusterNodeRecord::id);
-  return node == map.nodes().end() ? proto::ClusterNodeRecord() : *node;
+  return node == map.nodes().end() || node->is_removed() ? proto::ClusterNodeRecord() : *node;
 }
 
 // True if a replica of `worker_id` is from an unclosed copy, and has not caught up since.
@@ -392,7 +392,7 @@ class HeartbeatClient final : public ClusterClient {
   void receive_worker_map(const proto::ClusterMapDelta& map) {
     if (map.version() <= map_->version || !is_successor_map(map)) return;
     const auto node = std::ranges::find(map.nodes(), node_.id(), &proto::ClusterNodeRecord::id);
-    if (node == map.nodes().end()) {
+    if (node == map.nodes().end() || node->is_removed()) {
       // The other coordinators no longer respect this one's table locks.
       if (is_coordinator()) exit_as_rejected(kRemovalReason);
     } else if (node->process_token() != node_.process_token() &&

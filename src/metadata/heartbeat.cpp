@@ -102,7 +102,8 @@ void merge_map_delta(const proto::ClusterMapDelta& delta, proto::SavedClusterMap
   for (const proto::ClusterNodeRecord& node : delta.nodes()) {
     const auto position = std::ranges::find(nodes, node.id(), &proto::ClusterNodeRecord::id);
     if (position != nodes.end()) nodes.erase(position);
-    if (!node.is_removed()) *nodes.Add() = node;
+    // The abandonment must outlast a loss of the metadata store.
+    if (!node.is_removed() || node.has_abandonment()) *nodes.Add() = node;
   }
   while (std::cmp_less(map.shards_size(), delta.shard_count())) map.add_shards();
   for (const proto::ClusterShardRecord& shard : delta.shards()) {

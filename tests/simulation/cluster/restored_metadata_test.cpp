@@ -119,6 +119,31 @@ TEST_F(RestoredMetadata, KeepsACoordinatorThatHasNotReported) {
 }
 
 // No process that remains after the restore knows of the successor of `survivor`.
+// The repair of tables and the invalidation of slots depend on it. A snapshot's id ends with it.
+TEST_F(RestoredMetadata, KeepsTheAbandonmentVersionOfARemovedWorker) {
+  const std::string version_query = "SELECT split_part(pg_export_snapshot(), '-', 3)";
+  first.process.crash_process();
+  simulator.run_for(2s);
+  ASSERT_EQ(abandon_worker(first), "");
+  for (const char* function : {"tessera_drain_worker", "tessera_remove_node"}) {
+    ASSERT_FALSE(
+        run_with_retries(fmt::format("SELECT {}('{}')", function, first.process.get_name()))
+            .starts_with("error"));
+  }
+  simulator.run_for(3s);
+  const std::string version = run_with_retries(version_query);
+  ASSERT_NE(version, "");
+
+  simulator.crash_all_processes();
+  metadata.restore_records({});
+  for (SimulatedProcess* process : list_processes()) {
+    if (process != &first.process) process->restart_process();
+  }
+  simulator.run_for(30s);
+  EXPECT_EQ(run_with_retries(version_query), version);
+  EXPECT_EQ(run_with_retries("SELECT count(*) FROM tessera_nodes WHERE is_abandoned"), "0");
+}
+
 TEST_F(LostMember, ReplacedProcessAndUninformedReplicaMissNoCommit) {
   const MetadataRecords records = metadata.get_records();
   for (WorkerNode* worker : {&second, &survivor}) simulator.isolate_process(worker->process);
