@@ -16,9 +16,34 @@ If the catalog has lost the rewrite, the repair can go either way. Undoing it wo
 write to the source between the abandonment and the repair. So it is completed, and a coordinator refuses a table whose rewrite another shard has and shard 0 lacks.
 It is undone only if the new definition does not fit the rest of the catalog. The later rows then go to a table of their own, as do earlier rows whose conversion fails.
 
-A replay copies the rows that belong to the lagging shards. That is wrong if the distribution column's value can differ from the rewrite's, after a lost update or
-with a volatile conversion: the first version then omitted some rows and duplicated others, as an independent model run found. Such rows are now compared by their
-primary keys, which can bring back one that was deleted later. If the key itself is volatile, all rows are converted again and the target's are saved. A table without a key gets
-a saved copy of the uncertain rows, and can still lack or repeat those whose distribution column had a lost update.
+## Which rows a replay copies
+
+The first replay copied the rows that belong to the lagging shards. That is wrong if the distribution column's value can differ from the rewrite's, after a lost update or
+with a volatile conversion. The second compared primary keys, and so brought back rows that intact shards had deleted since. Neither could tell a row that never reached an
+intact shard from one that had changed there.
+
+| Option | Assessment |
+|---|---|
+| Refuse such rewrites while a replica is behind | No migration runs with a dead worker, which the guarantees allow today. A replica can also fall behind during the commit |
+| Read the target at the rewrite's timestamp | Holds the horizon for as long as a worker is dead, and cannot match a row whose key is volatile |
+| Refuse writes until the repair | The harmful writes precede the abandonment, when nothing is known |
+| A manifest | Chosen. The rewrite also writes each source key to the shard that receives the row |
+
+The replay copies the source's rows that no remaining manifest lists. It needs no key and no stable conversion, and changes no row of the target. A volatile distribution value must be
+computed once for both relations, so that rewrite converts its rows into the manifest and loads the target from there. A rewrite whose primary key determines the shard needs no manifest.
+Rows without a primary key keep their generated keys in a rewrite, so that the manifest of a second lost rewrite recognizes them.
+
+The earlier methods remain for three cases: a record of 0.6, a shard that loses the repair itself, and a redistribution after another lost rewrite has given the rows new random keys.
+
+## Older copies
+
+A survivor can be an older copy of a disk, from before a rewrite that all replicas have had. Its source is then the only one left. So a record moves to an archive instead of being deleted,
+and stays until its table is dropped. A rewrite that kept the rows on their shards is then repeated in full. After a redistribution, the other shards' sources are gone.
+
+## What no replay can do
+
+Let a column have the text `none`, which an update replaces by `0` before a type change to `integer`. The survivor of a shard has missed both. Its disk, and every other that remains, would be the same
+if the update had written `1`, so no repair can compute the row's value. A conversion that read a table which is gone has the same problem. The only prevention is to refuse rewrites while a replica is
+behind, which would stop migrations during every outage to protect against the loss of two more disks. So those rows are saved as text.
 
 The distribution of an empty table is not recorded. It is in nearly every schema script, and losing it is like losing `CREATE TABLE`.

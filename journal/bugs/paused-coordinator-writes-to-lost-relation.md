@@ -8,6 +8,6 @@
 
 **Fix:** The repair revokes the table's locks on all shards. Requests omit the token of a transaction's only table, so a coordinator that can have missed an invalidation now sends it too.
 
-**Cost:** Transactions that had used the table before its repair get 40001. The first statements after an idle period carry a token. The lost relation is never dropped. If the lost DDL had itself revoked the locks, its token remains valid.
+**Cost:** Transactions that had used the table before its repair get 40001. The first statements after an idle period carry a token. The lost relation is never dropped.
 
-**Tests:** `AbandonmentRepair.RefusesThePlansOfAPausedCoordinator`.
+**Tests:** `PausedCoordinator.CannotWriteToALostRelation`.

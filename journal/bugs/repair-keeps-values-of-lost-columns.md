@@ -8,7 +8,7 @@ whose repair had violated a constraint, the next new column had the lost one's v
 **Cause:** The repair's rewrite did not compare values with their types, and its fallback did not rewrite the rows.
 
 **Fix:** The repair scans the columns that can be widened without a rewrite, and widens those that need it. If an index cannot be built, it still rewrites the rows,
-and leaves the indexes outdated. Only duplicates in a global primary key prevent the rewrite.
+and leaves the indexes outdated. Only [duplicates in a global primary key](duplicate-keys-keep-lost-column.md) prevent the rewrite.
 
 The mark of an outdated index was not stored for an index without expressions, so queries read it although it lacked entries. It now has a field of its own.
 

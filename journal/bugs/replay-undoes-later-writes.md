@@ -6,7 +6,7 @@
 
 **Cause:** Only the source of a rewrite that shard 0 had lost was refused until the repair. The target accepted writes on the shards that had it, although this replay also writes to those.
 
-**Fix:** After an abandonment, an event loop's first statement on the target of a recorded redistribution checks that all shards have it. Otherwise it gives 40001. Writes from before a coordinator learns of the abandonment can still be undone or set aside: the replay cannot tell them from the rewrite's own rows.
+**Fix:** After an abandonment, an event loop's first statement on the target of a recorded redistribution checks that all shards have it. Otherwise it gives 40001. Earlier writes needed [a manifest](replay-cannot-identify-rows.md).
 
 **Cost:** That statement needs all shards of the table, and gives 40001 if DDL has locked it for a second.
 

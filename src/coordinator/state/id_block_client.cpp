@@ -16,9 +16,7 @@ constexpr Duration kFirstBlockPollInterval = 1ms;
 
 // After a restore or a loss of data, transactions up to this block can lack a status.
 uint64_t find_lost_id_block(const ClusterMap& map) {
-  uint64_t block = map.skipped_id_block;
-  for (const auto& [id, node] : map.nodes) block = std::max(block, node.lost_id_block);
-  return block;
+  return std::max(map.skipped_id_block, map.lost_id_block);
 }
 
 // Returns the first block from `min_block` on whose granting shard is available.

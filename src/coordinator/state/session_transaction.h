@@ -43,6 +43,7 @@ class SessionTransaction {
   FunctionContext create_function_context();
   [[nodiscard]] int64_t get_statement_timestamp() const { return statement_timestamp_; }
   void set_statement_timestamp(int64_t timestamp) { statement_timestamp_ = timestamp; }
+  void set_transaction_timestamp(int64_t timestamp) { transaction_timestamp_ = timestamp; }
   // Follows a statement of a routine. The next one shares only the cancellation and the timeout.
   void end_nested_statement() {
     ++statement_number_;

@@ -25,6 +25,9 @@ struct SessionFunctionDefinition : SessionFunction {
 // types/oid_alias.h. The binder applies it to each such value that does not come from a catalog.
 inline constexpr std::string_view kAliasResolverName = "tessera_resolve_oid_alias";
 
+// A bytea with the key under which a row is stored. No column of a table can have this name.
+inline constexpr std::string_view kRowKeyColumnName = "ctid";
+
 class StoredExpressionCache;
 struct RelationUse;
 class StatisticsSource;
@@ -64,6 +67,10 @@ struct BindingContext {
   std::span<const RelationId> unreadable_index_ids{};
   // Earlier versions of enums, whose labels the literals in the statement's own text have.
   std::span<const TypeId> literal_enum_types{};
+  // For the statements that DDL composes: tables have the hidden column kRowKeyColumnName.
+  bool exposes_row_keys = false;
+  // The last value of INSERT ... SELECT is the row's key. The table has no primary key.
+  bool assigns_row_keys = false;
 };
 
 }  // namespace tessera

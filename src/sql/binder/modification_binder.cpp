@@ -86,6 +86,9 @@ BoundSelect compute_generated_columns(BoundSelect rows, const RelationDescriptor
         column.is_generated && std::ranges::count(supplied_columns, index) == 0;
     outputs.push_back(is_computed ? stored.defaults[index] : make_column(index, column.type));
   }
+  // See BindingContext::assigns_row_keys.
+  if (rows.columns.size() > outputs.size())
+    outputs.push_back(make_column(outputs.size(), TypeId::kBytea));
   return project_select(std::move(rows), std::move(outputs));
 }
 
@@ -279,19 +282,21 @@ BoundSelect bind_inserted_rows(StatementState& state, const ast::InsertStatement
   // As in PostgreSQL, an error in the column list comes first.
   std::ignore = target.resolve_columns(insert.columns, 0);
   BoundSelect select = bind_untyped_select(state, source, state.command_scope);
-  const std::vector<uint32_t> targets =
-      target.resolve_columns(insert.columns, select.columns.size());
+  const size_t value_count = select.columns.size() - (state.context.assigns_row_keys ? 1 : 0);
+  const std::vector<uint32_t> targets = target.resolve_columns(insert.columns, value_count);
   RowBuilder row_builder(state, relation, stored, targets, &insert);
-  validate_value_count(insert, targets.size(), select.columns.size());
+  validate_value_count(insert, targets.size(), value_count);
   ExpressionList values;
-  for (uint32_t index = 0; index < select.columns.size(); ++index) {
+  for (uint32_t index = 0; index < value_count; ++index) {
     ExpressionPtr& output = select.outputs[index];
     // An untyped literal or parameter moves out of the query, to get the column's type.
     values.push_back(output->type.id == TypeId::kUnknown
                          ? std::exchange(output, make_constant({}, TypeId::kText))
                          : make_column(index, output->type));
   }
-  return project_select(std::move(select), row_builder.build_row(std::move(values)));
+  ExpressionList row = row_builder.build_row(std::move(values));
+  if (state.context.assigns_row_keys) row.push_back(make_column(value_count, TypeId::kBytea));
+  return project_select(std::move(select), std::move(row));
 }
 
 SelectList bind_returning(StatementState& state, const Scope& scope,

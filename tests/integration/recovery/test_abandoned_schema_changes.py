@@ -5,7 +5,7 @@ import pytest
 
 from harness.concurrency import poll_until
 from harness.placements import read_placements
-from harness.promises import check_equal, check_promise, known_bug
+from harness.promises import check_equal, check_promise
 
 ROW_COUNT = 100
 # By table: the lost statements, and whether the table keeps all rows on every shard.
@@ -191,7 +191,7 @@ def check_rows(session, query, expected_rows):
     check_equal(run_until_success(session, query), expected_rows)
 
 
-def check_rewritten_tables(session, catalog_loses_changes):
+def check_rewritten_tables(session):
     for name in SINGLE_TABLES:
         check_rows(session, f"SELECT count(*) FROM {name}", [(ROW_COUNT + 1,)])
     for key in range(1, ROW_COUNT + 1, 7):
@@ -200,13 +200,7 @@ def check_rewritten_tables(session, catalog_loses_changes):
     check_rows(session, "SELECT count(*) FROM classified WHERE size = 'small'", [(ROW_COUNT,)])
     run_until_success(session, "INSERT INTO priced VALUES (0, 100)")
     check_rows(session, "SELECT count(*) FROM priced", [(ROW_COUNT + 1,)])
-    # Without its function, the rewrite is undone if the catalog has lost it.
-    saved_rows = "UNION ALL SELECT id::int FROM converted_unconverted"
-    if catalog_loses_changes:
-        saved_rows = ""
-    run_until_success(session, "SELECT count(*) FROM converted")
-    query = f"SELECT count(*), count(DISTINCT id) FROM (SELECT id FROM converted {saved_rows}) ids"
-    check_rows(session, query, [(ROW_COUNT, ROW_COUNT)])
+    check_rows(session, "SELECT count(*), min(size), max(size) FROM converted", [(ROW_COUNT, 2, 2)])
 
 
 def check_column_values(session, catalog_loses_changes):
@@ -258,15 +252,6 @@ def check_new_oids(cluster):
     check_rows(session, f"SELECT 'later_table'::regclass::oid::bigint > {max_oid}", [(True,)])
 
 
-@known_bug
-@pytest.mark.exclusive
-def test_unrepeatable_rewrite_sets_rows_aside(start_cluster):
-    """REP-13: a table keeps its rows after a lost rewrite whose function has been dropped."""
-    cluster = start_cluster(workers=4, shards=16, threads=1)
-    lose_changes(cluster, catalog_loses_changes=False)
-    check_rows(cluster.open_session(), "SELECT count(*) FROM converted", [(ROW_COUNT,)])
-
-
 @pytest.mark.slow
 @pytest.mark.parametrize("catalog_loses_changes", [False, True])
 def test_abandonment_makes_table_unusable(start_cluster, catalog_loses_changes):
@@ -275,7 +260,7 @@ def test_abandonment_makes_table_unusable(start_cluster, catalog_loses_changes):
     lose_changes(cluster, catalog_loses_changes)
     session = cluster.open_session()
     check_global_indexes(session)
-    check_rewritten_tables(session, catalog_loses_changes)
+    check_rewritten_tables(session)
     check_column_values(session, catalog_loses_changes)
     check_enum_labels(session)
     for name in SEQUENCES:

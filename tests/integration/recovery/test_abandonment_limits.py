@@ -1,10 +1,13 @@
-"""Open bugs of the repair after an abandonment, and of the rows that it retains."""
+"""The repair after an abandonment, and the rows that it retains."""
+
+import subprocess
+import time
 
 import pytest
 
 from harness.concurrency import poll_until
 from harness.placements import read_placements
-from harness.promises import check_equal, check_promise, intermittent_bug, known_bug
+from harness.promises import check_equal, check_promise, known_bug
 from integration.recovery.test_abandoned_schema_changes import run_until_success
 
 pytestmark = pytest.mark.exclusive
@@ -39,7 +42,6 @@ def lose_statements(cluster, session, statements, catalog_loses_commits):
     return [shard for shard, (_, names) in placements.items() if set(names) != affected_workers]
 
 
-@intermittent_bug
 def test_replay_restores_rows_deleted_on_intact_shards(start_cluster):
     """REP-13: a shard that has lost no commit keeps its deletions."""
     cluster = start_cluster(workers=4, shards=16, threads=1)
@@ -62,7 +64,6 @@ def test_replay_restores_rows_deleted_on_intact_shards(start_cluster):
     check_equal(row_counts, [[(0,)]] * len(names))
 
 
-@known_bug
 def test_duplicate_primary_key_keeps_lost_column(start_cluster):
     """REP-13: a new column has no values of a column that the catalog has lost."""
     cluster = start_cluster(workers=4, shards=16, threads=1)
@@ -81,13 +82,29 @@ def test_duplicate_primary_key_keeps_lost_column(start_cluster):
 
 
 @known_bug
+def test_unrepeatable_rewrite_sets_rows_aside(start_cluster):
+    """REP-13: a table keeps its rows if a rewrite is lost together with the update before it."""
+    cluster = start_cluster(workers=4, shards=16, threads=1)
+    session = cluster.open_session()
+    session.run_query(CREATION.replace("tenant int", "tenant text"))
+    session.run_query("SELECT create_distributed_table('orders', 'id')")
+    session.run_query("UPDATE orders SET tenant = 'none'")
+    statements = [
+        "UPDATE orders SET tenant = '0'",
+        "ALTER TABLE orders ALTER tenant TYPE int USING tenant::int",
+    ]
+    lose_statements(cluster, session, statements, catalog_loses_commits=False)
+    check_equal(run_until_success(session, "SELECT count(*) FROM orders"), [(200,)])
+
+
 def test_dropped_table_keeps_former_rows(start_cluster):
     """DROP TABLE frees the rows from before a rewrite while a worker is dead."""
     cluster = start_cluster(workers=3, shards=4, threads=1)
     session = cluster.open_session()
+    # Workers reclaim a dropped relation at once only if it has 32 MiB.
     session.run_query(
         "CREATE TABLE events AS SELECT (SELECT string_agg(md5(id || ' ' || part), '')"
-        " FROM generate_series(1, 30) part) AS payload FROM generate_series(1, 20000) id"
+        " FROM generate_series(1, 30) part) AS payload FROM generate_series(1, 50000) id"
     )
     cluster.kill_nodes("worker-3")
     run_until_success(session, "ALTER TABLE events ALTER payload TYPE text USING payload || ''")
@@ -99,3 +116,31 @@ def test_dropped_table_keeps_former_rows(start_cluster):
         return run_until_success(session, query)[0][0]
 
     check_promise(poll_until(has_freed_space, 20), "expected under 2 MB of table files")
+
+
+@pytest.mark.parametrize("copy_has_catalog", [False, True])
+def test_older_copy_keeps_rows_of_rewritten_table(start_cluster, copy_has_catalog):
+    """REP-13: a survivor from before a completed rewrite costs no earlier row on any shard."""
+    cluster = start_cluster(workers=4, shards=16, threads=1)
+    session = cluster.open_session()
+    session.run_query(CREATION)
+    session.run_query("SELECT create_distributed_table('orders', 'id')")
+    assert cluster.wait_for_catch_up()
+    replicas = read_placements(session.connection)[0][1]
+    (other_worker,) = set(cluster.list_nodes("worker")) - set(replicas)
+    survivor = replicas[0] if copy_has_catalog else other_worker
+    cluster.kill_nodes(survivor)
+    subprocess.run(["cp", "-a", survivor, "copy"], cwd=cluster.directory, check=True)
+    cluster.start_node(survivor)
+    assert cluster.wait_for_catch_up()
+    run_until_success(session, "ALTER TABLE orders ALTER tenant TYPE numeric")
+    # Nothing shows when the source has been dropped. The test passes before that too.
+    time.sleep(5)
+
+    cluster.kill_nodes(survivor, *replicas[1:])
+    cluster.wipe_node(survivor)
+    subprocess.run(["cp", "-aT", "copy", survivor], cwd=cluster.directory, check=True)
+    cluster.start_node(survivor)
+    for name in replicas[1:]:
+        cluster.run_admin("abandon", name, "--accept-data-loss")
+    check_equal(run_until_success(session, "SELECT count(tenant) FROM orders"), [(200,)])

@@ -1,5 +1,6 @@
 // The repair of tables and indexes after an abandonment, beside other failures and sessions.
 
+#include <absl/strings/str_split.h>
 #include <gtest/gtest.h>
 
 #include "simulation/cluster/lost_member_fixture.h"
@@ -28,13 +29,20 @@ class AbandonmentRepair : public LostMember {
 
   // In `text`, {0} is the table's name.
   void run_for_each_table(std::string_view text) {
-    for (int index = 0; index < kTableCount; ++index)
+    for (int index = 0; index < table_count; ++index)
       ASSERT_EQ(run_with_retries(fmt::format(fmt::runtime(text), fmt::format("t{}", index))), "");
   }
   void stop_lagging_worker() {
     simulator.run_for(5s);
     lagging->process.crash_process();
     simulator.run_for(3s);
+  }
+  // Runs DDL while a coordinator cannot report its readers.
+  void run_with_revocation(const std::string& text) {
+    coordinators[1].process.pause_process();
+    EXPECT_EQ(run_query(open_client(*this), text), "") << text;
+    coordinators[1].process.resume_process();
+    simulator.run_for(5s);
   }
   void lose_workers() {
     for (WorkerNode* worker : lost) worker->process.crash_process();
@@ -45,6 +53,7 @@ class AbandonmentRepair : public LostMember {
     for (WorkerNode* worker : lost) ASSERT_EQ(abandon_worker(*worker), "");
   }
 
+  int table_count = kTableCount;
   WorkerNode* lagging = nullptr;
   WorkerNode* other = nullptr;
   std::vector<WorkerNode*> lost;
@@ -116,12 +125,21 @@ Task<> insert_item(SqlClient& client, size_t id, std::vector<bool>& outcomes) {
   }
 }
 
-TEST_F(AbandonmentRepair, RefusesThePlansOfAPausedCoordinator) {
-  ASSERT_EQ(run_with_retries("CREATE TABLE items (id int PRIMARY KEY);"
-                             "SELECT create_distributed_table('items', 'id')"),
-            "");
+constexpr std::string_view kItemsDefinition =
+    "CREATE TABLE items (id int PRIMARY KEY); SELECT create_distributed_table('items', 'id')";
+
+enum class LostChange : uint8_t { kTruncation, kTruncationWithRevocation, kReplacement };
+class PausedCoordinator : public AbandonmentRepair,
+                          public testing::WithParamInterface<LostChange> {};
+
+TEST_P(PausedCoordinator, CannotWriteToALostRelation) {
+  ASSERT_EQ(run_with_retries(std::string(kItemsDefinition)), "");
   stop_lagging_worker();
-  ASSERT_EQ(run_with_retries("TRUNCATE items"), "");
+  if (GetParam() == LostChange::kTruncationWithRevocation) run_with_revocation("TRUNCATE items");
+  ASSERT_EQ(run_with_retries(GetParam() == LostChange::kReplacement
+                                 ? fmt::format("DROP TABLE items; {}", kItemsDefinition)
+                                 : "TRUNCATE items"),
+            "");
   std::vector<SqlClient*> clients(20);
   for (SqlClient*& client : clients) {
     client = &open_client(*this, /*coordinator_index=*/1);
@@ -142,6 +160,225 @@ TEST_F(AbandonmentRepair, RefusesThePlansOfAPausedCoordinator) {
   EXPECT_EQ(run_with_retries("SELECT count(*) FROM items WHERE id > 0"),
             std::to_string(std::count(outcomes.begin(), outcomes.end(), true)));
 }
+
+INSTANTIATE_TEST_SUITE_P(AbandonmentRepair, PausedCoordinator,
+                         testing::Values(LostChange::kTruncation,
+                                         LostChange::kTruncationWithRevocation,
+                                         LostChange::kReplacement));
+
+TEST_F(AbandonmentRepair, ResetsLostRevocationCounts) {
+  ASSERT_EQ(run_with_retries(fmt::format("{}; CREATE TABLE notes (id int); CREATE SEQUENCE numbers;"
+                                         "CREATE VIEW report AS TABLE items; CREATE ROLE reader",
+                                         kItemsDefinition)),
+            "");
+  stop_lagging_worker();
+  const std::vector<std::string> changes{
+      "ALTER TABLE notes ADD body text", "CREATE OR REPLACE VIEW report AS TABLE items LIMIT 900",
+      "ALTER SEQUENCE numbers INCREMENT 2", "CREATE ROLE auditor"};
+  for (const std::string& text : changes) run_with_revocation(text);
+  lose_workers();
+  abandon_lost_workers();
+  simulator.run_for(20s);
+  EXPECT_EQ(
+      run_with_retries("INSERT INTO items SELECT nextval('numbers') FROM generate_series(1, 99)"),
+      "");
+  EXPECT_EQ(run_with_retries("SELECT count(*) FROM report LEFT JOIN notes USING (id)"), "99");
+  for (const std::string& text : changes) run_with_revocation(text);
+}
+
+TEST_F(AbandonmentRepair, RemovesALostColumnBesideDuplicateKeys) {
+  ASSERT_EQ(run_with_retries("CREATE TABLE orders (id int PRIMARY KEY, tenant int);"
+                             "SELECT create_distributed_table('orders', 'tenant');"
+                             "INSERT INTO orders SELECT id, -id FROM generate_series(1, 100) id"),
+            "");
+  stop_lagging_worker();
+  ASSERT_EQ(run_with_retries("ALTER TABLE orders ADD fee int; DELETE FROM orders;"
+                             "INSERT INTO orders SELECT id, id, 1 FROM generate_series(1, 100) id"),
+            "");
+  lose_workers();
+  abandon_lost_workers();
+  simulator.run_for(20s);
+  ASSERT_EQ(run_with_retries("SELECT count(*) > count(DISTINCT id) FROM orders"), "t");
+  ASSERT_EQ(run_with_retries("ALTER TABLE orders ADD discount int"), "");
+  EXPECT_EQ(run_with_retries("SELECT count(discount) FROM orders"), "0");
+}
+
+TEST_F(AbandonmentRepair, SavesTheSourceOfAConversionWithUnrecordedInputs) {
+  ASSERT_EQ(
+      run_with_retries("CREATE TABLE rates AS SELECT 2 AS rate; CREATE FUNCTION get_rate() "
+                       "RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (TABLE rates); END'"),
+      "");
+  for (const char* name : {"prices", "notes"}) {
+    ASSERT_EQ(run_with_retries(fmt::format(
+                  "CREATE TABLE {0} AS SELECT id, id AS value FROM generate_series(1, 100) id;"
+                  "SELECT create_distributed_table('{0}', 'id')",
+                  name)),
+              "");
+  }
+  stop_lagging_worker();
+  ASSERT_EQ(run_with_retries("ALTER TABLE prices ALTER value TYPE bigint USING value * get_rate();"
+                             "ALTER TABLE notes ALTER value TYPE text USING current_user"),
+            "");
+  lose_workers();
+  abandon_lost_workers();
+  simulator.run_for(20s);
+  for (const char* name : {"prices", "notes"}) {
+    EXPECT_EQ(run_with_retries(fmt::format("SELECT count(*) FROM {}", name)), "100");
+    EXPECT_EQ(
+        run_with_retries(fmt::format("SELECT bool_and(value = id) FROM {}_unconverted", name)),
+        "t");
+  }
+}
+
+struct RewriteCase {
+  std::string name;
+  std::string key_clause;
+  bool is_distributed = false;
+  // They leave {0} distributed by `column`, and keep `number`.
+  std::vector<std::string> statements;
+  std::string column;
+  // It holds for each earlier row afterwards.
+  std::string condition = "true";
+};
+
+void PrintTo(const RewriteCase& rewrite, std::ostream* stream) { *stream << rewrite.name; }
+
+// The second parameter is whether shard 0 loses commits.
+class LostRewrite : public AbandonmentRepair,
+                    public testing::WithParamInterface<std::tuple<RewriteCase, bool>> {};
+
+TEST_P(LostRewrite, KeepsEachRowOnceAndTheWritesOfIntactShards) {
+  const auto& [rewrite, catalog_loses_commits] = GetParam();
+  // Only some of the tables on one shard lose commits.
+  if (rewrite.column == "id") table_count = 1;
+  run_for_each_table("CREATE TABLE {0} (id int " + rewrite.key_clause +
+                     ", tenant int, number int);"
+                     "INSERT INTO {0} SELECT id, id + 5000, id FROM generate_series(1, 60) id");
+  if (rewrite.is_distributed) run_for_each_table("SELECT create_distributed_table('{0}', 'id')");
+  if (!catalog_loses_commits) std::swap(lagging, other);
+  const std::string is_intact = fmt::format(
+      "get_shard_id_for_distribution_column('{{0}}', {}) = ANY ('{{{{{}}}}}'::int[])",
+      rewrite.column,
+      run_with_retries(fmt::format("SELECT string_agg(shard_id::text, ',') FROM tessera_shards "
+                                   "WHERE replica_workers LIKE '%{}%'",
+                                   other->process.get_name())));
+  stop_lagging_worker();
+  for (const std::string& text : rewrite.statements) run_for_each_table(text);
+  const auto run_on_table = [&](const std::string& text, int index) {
+    return run_with_retries(fmt::format(fmt::runtime(text), fmt::format("t{}", index)));
+  };
+  const std::string query = "SELECT string_agg(number::text, ',' ORDER BY number) FROM {0}";
+  std::vector<std::string> expected_numbers;
+  for (int index = 0; index < table_count; ++index) {
+    // Each of these writes has one row, so that no shard which loses commits takes part.
+    const std::string keys = run_on_table(
+        fmt::format("SELECT string_agg({0}::text, ',') FROM (SELECT {0} FROM {{0}} WHERE {1} "
+                    "ORDER BY number LIMIT 6) keys",
+                    rewrite.column, is_intact),
+        index);
+    int key_count = 0;
+    for (const std::string& key : std::vector<std::string>(absl::StrSplit(keys, ','))) {
+      const std::string action =
+          ++key_count % 2 == 0 ? "DELETE FROM {0}" : "UPDATE {0} SET number = -number";
+      ASSERT_EQ(run_on_table(fmt::format("{} WHERE {} = '{}'", action, rewrite.column, key), index),
+                "");
+    }
+    expected_numbers.push_back(run_on_table(query, index));
+  }
+  // A deletion also changes a global entry. Its shard rolls it back unless it has the outcome.
+  simulator.run_for(5s);
+  lose_workers();
+  abandon_lost_workers();
+  simulator.run_for(30s);
+  for (int index = 0; index < table_count; ++index) {
+    EXPECT_EQ(run_on_table(query + " WHERE " + rewrite.condition, index), expected_numbers[index]);
+    const std::string lookup = fmt::format(
+        "SELECT count(*) FROM {{0}} a JOIN (SELECT DISTINCT {0} FROM {{0}} OFFSET 0) b USING ({0})",
+        rewrite.column);
+    EXPECT_EQ(run_on_table(lookup, index), "57");
+  }
+  EXPECT_EQ(run_with_retries("SELECT count(*) FROM pg_tables WHERE tablename ~ 'unconverted'"),
+            "0");
+}
+
+std::vector<RewriteCase> list_rewrite_cases() {
+  const std::string update = "UPDATE {0} SET tenant = -id";
+  const std::string distribution = "SELECT create_distributed_table('{0}', 'tenant')";
+  const std::string concurrent_distribution =
+      "SELECT create_distributed_table_concurrently('{0}', 'tenant')";
+  const std::string undistribution = "SELECT undistribute_table('{0}')";
+  const std::string widening = "ALTER TABLE {0} ALTER number TYPE numeric";
+  const std::string randomization = "ALTER TABLE {0} ALTER id TYPE uuid USING gen_random_uuid()";
+  const std::string key = "PRIMARY KEY";
+  return {
+      {"GlobalKey", key, false, {update, distribution}, "tenant"},
+      {"NoKey", "", false, {update, distribution}, "tenant"},
+      {"Concurrent", key, false, {update, concurrent_distribution, widening}, "tenant"},
+      {"Chain",
+       "",
+       true,
+       {undistribution, update, distribution, widening, widening + "(9)"},
+       "tenant"},
+      {"VolatileKey", key, true, {randomization}, "id"},
+      {"VolatileChain", key, true, {randomization, widening}, "id"},
+      {"KeyFromOtherColumn",
+       key,
+       true,
+       {update, "ALTER TABLE {0} ALTER id TYPE bigint USING tenant"},
+       "id"},
+      {"DroppedFunctions",
+       key,
+       true,
+       {"CREATE FUNCTION get_factor_{0}() RETURNS int LANGUAGE sql AS 'SELECT 2';"
+        "CREATE FUNCTION scale_{0}(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN $1 / 0;"
+        " EXCEPTION WHEN division_by_zero THEN RETURN $1 * get_factor_{0}(); END';"
+        "ALTER TABLE {0} ALTER tenant TYPE bigint USING scale_{0}(tenant)",
+        "DROP FUNCTION scale_{0}, get_factor_{0}"},
+       "id",
+       "tenant = 2 * (id + 5000)"},
+      {"TemporaryFunction",
+       key,
+       true,
+       {"CREATE FUNCTION pg_temp.negate(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN -$1; "
+        "END';"
+        "ALTER TABLE {0} ALTER tenant TYPE bigint USING pg_temp.negate(id);"
+        "DROP FUNCTION pg_temp.negate"},
+       "id",
+       "tenant = -id"},
+      {"RenamedLabel",
+       key,
+       true,
+       {"CREATE TYPE status_{0} AS ENUM ('open', 'new');"
+        "ALTER TABLE {0} ALTER tenant TYPE text USING 'open'::status_{0}::text || "
+        "(enum_last(NULL::status_{0}))::text",
+        "ALTER TYPE status_{0} RENAME VALUE 'new' TO 'later'"},
+       "id",
+       "tenant = 'opennew'"},
+      {"TimeAndSetting",
+       key,
+       true,
+       {"CREATE FUNCTION get_unit_{0}() RETURNS interval LANGUAGE plpgsql"
+        " AS 'BEGIN RETURN current_setting(''app.unit'', true); END'; SET app.unit = '1 day';"
+        "ALTER TABLE {0} ALTER tenant TYPE timestamptz USING now() + get_unit_{0}()"},
+       "id",
+       "tenant = (SELECT max(tenant) FROM {0})"},
+      {"ReplacedFunction",
+       key,
+       true,
+       {"CREATE FUNCTION scale_{0}(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 * 2';"
+        "ALTER TABLE {0} ALTER tenant TYPE bigint USING scale_{0}(id)",
+        "CREATE OR REPLACE FUNCTION scale_{0}(int) RETURNS int LANGUAGE sql AS 'SELECT 0'"},
+       "id",
+       "tenant = 2 * id"},
+  };
+}
+
+INSTANTIATE_TEST_SUITE_P(AbandonmentRepair, LostRewrite,
+                         testing::Combine(testing::ValuesIn(list_rewrite_cases()), testing::Bool()),
+                         [](const auto& info) {
+                           return std::get<0>(info.param).name +
+                                  (std::get<1>(info.param) ? "LostInCatalog" : "");
+                         });
 
 TEST_F(AbandonmentRepair, FindsARecordOnAnyShard) {
   run_for_each_table(

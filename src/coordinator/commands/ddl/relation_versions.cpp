@@ -37,6 +37,15 @@ RelationDescriptor select_relation_shard(RelationDescriptor relation, ShardId sh
   return relation;
 }
 
+RelationDescriptor strip_table(RelationDescriptor table) {
+  table.indexes.clear();
+  table.check_constraints.clear();
+  table.triggers.clear();
+  table.foreign_keys.clear();
+  table.referencing_keys.clear();
+  return table;
+}
+
 Task<bool> has_relation_version(LoopContext& loop, RelationVersion relation,
                                 std::span<const ShardId> shard_ids) {
   if (shard_ids.empty()) co_return true;
@@ -56,6 +65,26 @@ Task<bool> has_relation_version(LoopContext& loop, RelationVersion relation,
   }
   transaction->abort_transaction();
   co_return has_version;
+}
+
+Task<uint32_t> find_max_revocation_count(LoopContext& loop, uint32_t oid, uint32_t catalog_count) {
+  const RelationId id = make_revocation_relation_id(oid);
+  const std::vector<ShardId> shard_ids = list_all_shards(loop.cluster_view);
+  uint32_t max_count = catalog_count;
+  if (co_await has_relation_version(loop, {id, max_count}, shard_ids)) co_return max_count;
+  // The counts differ by the number of lost revocations.
+  for (const ShardId& shard_id : shard_ids) {
+    for (uint32_t distance = 0;; ++distance) {
+      if (co_await has_relation_version(loop, {id, max_count + distance}, {&shard_id, 1})) {
+        max_count += distance;
+        break;
+      }
+      if (distance > 0 && distance <= max_count &&
+          co_await has_relation_version(loop, {id, max_count - distance}, {&shard_id, 1}))
+        break;
+    }
+  }
+  co_return max_count;
 }
 
 Task<> wait_for_replicas(LoopContext& loop, const StoredRelation& relation) {

@@ -22,10 +22,18 @@ std::vector<StoredRelation> list_stored_relations(const LoopContext& loop,
 // Returns a descriptor for reading the rows that `relation` has on one shard, at any version.
 RelationDescriptor select_relation_shard(RelationDescriptor relation, ShardId shard_id);
 
+// Returns a descriptor for writing the rows of `table` without its secondary indexes, checks,
+// foreign keys and triggers.
+RelationDescriptor strip_table(RelationDescriptor table);
+
 // Whether all of `shard_ids` have `relation`. Version 0 means that it does not exist. Uses a
 // transaction of its own, and throws 55P03 if a shard has locked the relation for a second.
 Task<bool> has_relation_version(LoopContext& loop, RelationVersion relation,
                                 std::span<const ShardId> shard_ids);
+
+// Returns the highest revocation count that any shard has for `oid`, and at least `catalog_count`.
+// Throws like that function.
+Task<uint32_t> find_max_revocation_count(LoopContext& loop, uint32_t oid, uint32_t catalog_count);
 
 // Returns once no abandonment can lose a commit that `relation.shard_ids` have now. Throws 55P03 if
 // a replica stays behind for a second, and kStalePlan if a shard lacks `relation.version`.

@@ -8,6 +8,7 @@
 #include <span>
 
 #include "coordinator/commands/ddl/relation_versions.h"
+#include "coordinator/commands/ddl/rewrite_manifest.h"
 #include "coordinator/schema/catalog/catalog_plans.h"
 #include "transaction/id_block.pb.h"
 #include "transaction/index_versions.h"
@@ -18,6 +19,7 @@ namespace tessera {
 namespace {
 
 constexpr RelationId kRewriteLogId = 41;
+constexpr RelationId kRewriteArchiveId = 47;
 constexpr size_t kMaxRecordShardCount = 16;
 constexpr std::array kRecordedSettings = {"search_path",   "TimeZone",     "DateStyle",
                                           "IntervalStyle", "bytea_output", "extra_float_digits"};
@@ -42,12 +44,22 @@ std::shared_ptr<const StatementPlan> plan_on_shard(std::string_view text, ShardI
   RelationDescriptor log =
       make_catalog_table(kRewriteLogId, "rewrites", 2,
                          {{"table_oid", kInt8}, {"target_id", kInt8}, {"record", kBytea}});
-  log.placement.shard_id = shard_id;
-  return plan_internal_statement(text, {log});
+  RelationDescriptor archive = make_catalog_table(
+      kRewriteArchiveId, "archive", 2,
+      {{"table_oid", kInt8}, {"target_id", kInt8}, {"record", kBytea}, {"source_id", kInt8}});
+  log.placement.shard_id = archive.placement.shard_id = shard_id;
+  return plan_internal_statement(text, {log, archive});
+}
+
+std::string encode_fields(const Row& fields) {
+  std::string bytes;
+  encode_row(fields, bytes);
+  return bytes;
 }
 
 // A row of the two descriptors and then pairs: a column index or a setting's name, and its text.
-// A single last field stands for `has_retired_source`.
+// A single last field stands for `has_retired_source`. It is NULL in release 0.6, which ignores its
+// value, and otherwise a row of `manifest_id`, `transaction_timestamp` and `entries`.
 std::string encode_record(const RewriteRecord& record) {
   Row fields{Value::from_string(encode_relation_descriptor(record.source)),
              Value::from_string(encode_relation_descriptor(record.target))};
@@ -55,10 +67,15 @@ std::string encode_record(const RewriteRecord& record) {
     fields.insert(fields.end(), {Value::from_integer(index), Value::from_string(text)});
   for (const auto& [name, text] : record.settings)
     fields.insert(fields.end(), {Value::from_string(name), Value::from_string(text)});
-  if (record.has_retired_source) fields.emplace_back();
-  std::string bytes;
-  encode_row(fields, bytes);
-  return bytes;
+  if (record.has_retired_source) {
+    Row extension{Value::from_integer(static_cast<int64_t>(record.manifest_id)),
+                  record.transaction_timestamp ? Value::from_integer(*record.transaction_timestamp)
+                                               : Value()};
+    for (const auto& [oid, entry] : record.entries)
+      extension.push_back(Value::from_string(encode_relation_descriptor(*entry)));
+    fields.push_back(Value::from_string(encode_fields(extension)));
+  }
+  return encode_fields(fields);
 }
 
 RewriteRecord decode_record(std::string_view bytes) {
@@ -76,6 +93,15 @@ RewriteRecord decode_record(std::string_view bytes) {
       record.settings[std::string(fields[index].get_string())] = text;
     }
   }
+  if (!record.has_retired_source || fields.back().is_null()) return record;
+  const Row extension = decode_row(fields.back().get_string());
+  record.manifest_id = extension[0].get_integer();
+  if (!extension[1].is_null()) record.transaction_timestamp = extension[1].get_integer();
+  for (const Value& field : std::span(extension).subspan(2)) {
+    const auto entry =
+        std::make_shared<RelationDescriptor>(decode_relation_descriptor(field.get_string()));
+    record.entries[entry->oid] = entry;
+  }
   return record;
 }
 
@@ -90,16 +116,37 @@ Task<> insert_record(SessionContext& session, const RewriteRecord& record,
   }
 }
 
-// Adds the shard's records to `records`, by their target's id. `table_oid` 0 selects all tables.
+Task<> delete_record(SessionContext& session, std::string_view table_name,
+                     const RewriteRecord& record, ShardId shard_id) {
+  const auto plan = plan_on_shard(
+      fmt::format("DELETE FROM {} WHERE table_oid = $1 AND target_id = $2", table_name), shard_id);
+  co_await session.transaction.run_plan(plan, make_record_key(record));
+}
+
+// Adds the shard's records to `records`, by their target's id. `table_oid` 0 selects all tables,
+// without the archive.
 Task<> read_records(SessionTransaction& transaction, ShardId shard_id, uint32_t table_oid,
                     std::map<int64_t, RewriteRecord>& records) {
-  const std::string condition =
-      table_oid == 0 ? "" : fmt::format("WHERE table_oid = {}", table_oid);
-  const auto plan = plan_on_shard("SELECT target_id, record FROM rewrites " + condition, shard_id);
+  std::string text = "SELECT target_id, record FROM rewrites";
+  if (table_oid != 0) {
+    text += fmt::format(
+        " WHERE table_oid = {0} UNION ALL SELECT target_id, record FROM archive WHERE table_oid = "
+        "{0}",
+        table_oid);
+  }
+  const auto plan = plan_on_shard(text, shard_id);
   for (const Row& row : co_await transaction.read_rows_separately(plan, {})) {
     if (!records.contains(row[0].get_integer()))
       records.emplace(row[0].get_integer(), decode_record(row[1].get_string()));
   }
+}
+
+// Adds the sources of the shard's archived rewrites to `source_ids`, by their target's id.
+Task<> read_archived_sources(SessionTransaction& transaction, ShardId shard_id,
+                             std::map<int64_t, RelationId>& source_ids) {
+  const auto plan = plan_on_shard("SELECT target_id, source_id FROM archive", shard_id);
+  for (const Row& row : co_await transaction.read_rows_separately(plan, {}))
+    source_ids[row[0].get_integer()] = row[1].get_integer();
 }
 
 // The repair of that release could create the dropped source again, and kept the record.
@@ -150,16 +197,29 @@ std::set<ShardId> list_record_shards(const LoopContext& loop, const RelationDesc
   return shard_ids;
 }
 
+bool needs_rewrite_record(const SessionContext& session, const RelationDescriptor& source) {
+  return source.persistence != RelationPersistence::kTemporary &&
+         (!session.catalog.has_created_relation(source.id) || source.origin.is_rewrite);
+}
+
 Task<> retire_rewritten_relation(SessionContext& session, RewriteRecord record, bool has_rows) {
   const RelationDescriptor& source = record.source;
-  if (source.persistence == RelationPersistence::kTemporary ||
-      (!has_rows && source.placement != record.target.placement) ||
-      (session.catalog.has_created_relation(source.id) && !source.origin.is_rewrite)) {
+  if (!needs_rewrite_record(session, source) ||
+      (!has_rows && source.placement != record.target.placement)) {
+    if (record.manifest_id != 0) {
+      const RelationDescriptor manifest = describe_manifest(record);
+      co_await drop_from_shards(session, manifest);
+    }
     co_return co_await drop_from_shards(session, source);
   }
   co_await drop_from_shards(session, source, kRetiredRelationVersion);
   for (const char* name : kRecordedSettings)
     record.settings[name] = session.settings.get_setting(name);
+  if (record.source.columns != record.target.columns || !record.new_values.empty()) {
+    const auto& custom_texts = session.settings.get_values().custom_texts;
+    record.settings.insert(custom_texts.begin(), custom_texts.end());
+  }
+  record.transaction_timestamp = session.transaction.get_format_context().transaction_timestamp;
   co_await insert_record(session, record, list_rewrite_shards(session.loop, record));
 }
 
@@ -203,16 +263,27 @@ Task<std::set<RelationId>> list_lost_source_ids(LoopContext& loop,
     const std::span<const ShardId> available_ids(shard_ids.begin(), unavailable_ids.begin());
     if (co_await has_intact_shard(loop, available_ids)) shard_ids.resize(available_ids.size());
   }
+  // By the target's id. The archive is read second, so that a record which moves there is found.
+  std::map<int64_t, RelationId> lost_ids;
   for (const ShardId shard_id : shard_ids) {
-    if (shard_id != 0) co_await read_records(transaction, shard_id, /*table_oid=*/0, records);
+    if (shard_id == 0) continue;
+    co_await read_records(transaction, shard_id, /*table_oid=*/0, records);
+    co_await read_archived_sources(transaction, shard_id, lost_ids);
+  }
+  for (const auto& [target_id, record] : records) {
+    // Otherwise the source is in use again, or is missing on some shards.
+    if (record.has_retired_source) lost_ids[target_id] = record.source.id;
   }
   // This read is last, so it has each record that a concurrent rewrite has written.
   std::map<int64_t, RewriteRecord> catalog_records;
   co_await read_records(transaction, /*shard_id=*/0, /*table_oid=*/0, catalog_records);
+  std::map<int64_t, RelationId> archived_ids;
+  co_await read_archived_sources(transaction, /*shard_id=*/0, archived_ids);
+  for (const auto& [target_id, source_id] : archived_ids) lost_ids.erase(target_id);
   auto& state = loop.recovery_state;
   std::set<RelationId> stored_ids;
   for (const auto& [target_id, record] : catalog_records) {
-    records.erase(target_id);
+    lost_ids.erase(target_id);
     // One successful probe per abandonment is enough.
     const bool needs_probe = state.listed_abandonment_version != abandonment_version ||
                              state.lost_source_ids.contains(record.target.id);
@@ -221,10 +292,7 @@ Task<std::set<RelationId>> list_lost_source_ids(LoopContext& loop,
       stored_ids.insert(record.target.id);
   }
   std::set<RelationId> source_ids;
-  for (const auto& [target_id, record] : records) {
-    // Otherwise the source is in use again, or is missing on some shards.
-    if (record.has_retired_source) source_ids.insert(record.source.id);
-  }
+  for (const auto& [target_id, source_id] : lost_ids) source_ids.insert(source_id);
   stored_ids.insert(source_ids.begin(), source_ids.end());
   state.lost_source_ids = std::move(stored_ids);
   state.listed_abandonment_version = abandonment_version;
@@ -262,11 +330,43 @@ Task<bool> lock_rewrite(SessionContext& session, const RewriteRecord& record) {
   co_return (co_await session.transaction.run_plan(plan, make_record_key(record))).has_value();
 }
 
+Task<> archive_rewrite(SessionContext& session, const RewriteRecord& record) {
+  Row parameters = make_record_key(record);
+  parameters.push_back(Value::from_string(encode_record(record)));
+  parameters.push_back(Value::from_integer(static_cast<int64_t>(record.source.id)));
+  for (const ShardId shard_id : list_rewrite_shards(session.loop, record)) {
+    co_await delete_record(session, "rewrites", record, shard_id);
+    co_await session.transaction.run_plan(
+        plan_on_shard("INSERT INTO archive VALUES ($1, $2, $3, $4) ON CONFLICT DO NOTHING",
+                      shard_id),
+        parameters);
+  }
+}
+
 Task<> delete_rewrite(SessionContext& session, const RewriteRecord& record) {
   for (const ShardId shard_id : list_rewrite_shards(session.loop, record)) {
-    co_await session.transaction.run_plan(
-        plan_on_shard("DELETE FROM rewrites WHERE table_oid = $1 AND target_id = $2", shard_id),
-        make_record_key(record));
+    co_await delete_record(session, "rewrites", record, shard_id);
+    co_await delete_record(session, "archive", record, shard_id);
+  }
+}
+
+Task<std::set<uint32_t>> list_archived_table_oids(SessionContext& session) {
+  const auto plan = plan_on_shard("SELECT table_oid FROM archive", /*shard_id=*/0);
+  std::set<uint32_t> oids;
+  for (const Row& row : co_await session.transaction.read_rows_separately(plan, {}))
+    oids.insert(row[0].get_integer());
+  co_return oids;
+}
+
+Task<> delete_archived_rewrites(SessionContext& session, uint32_t table_oid) {
+  const auto plan =
+      plan_on_shard("SELECT record FROM archive WHERE table_oid = $1", /*shard_id=*/0);
+  Row parameters{Value::from_integer(table_oid)};
+  for (const Row& row :
+       co_await session.transaction.read_rows_separately(plan, std::move(parameters))) {
+    const RewriteRecord record = decode_record(row[0].get_string());
+    for (const ShardId shard_id : list_rewrite_shards(session.loop, record))
+      co_await delete_record(session, "archive", record, shard_id);
   }
 }
 

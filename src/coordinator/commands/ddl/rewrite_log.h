@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -10,12 +11,18 @@
 // A rewrite moves all rows of a table to a new relation, so a shard that loses its commit in an
 // abandonment would lose rows of any age. Each rewrite therefore keeps its source, and records on
 // several shards how to repeat it, until all replicas have the commit. A shard that has the record
-// has the commit.
+// has the commit. The record then moves to an archive, because a shard can still return to an older
+// copy of its disk, which has the source.
 namespace tessera {
 
 struct RewriteRecord {
   // Whether a row can be on different shards in `source` and `target`.
   [[nodiscard]] bool changes_shards() const;
+  // Whether neither relation has a primary key, so that rows keep their generated keys. Releases up
+  // to 0.6 gave them new ones, but wrote no manifests.
+  [[nodiscard]] bool keeps_row_keys() const {
+    return source.primary_key.empty() && target.primary_key.empty();
+  }
 
   RelationDescriptor source;
   RelationDescriptor target;
@@ -24,17 +31,26 @@ struct RewriteRecord {
   std::map<std::string, std::string> settings{};
   // False for a rewrite of release 0.5.
   bool has_retired_source = true;
+  // 0 if it has none: see rewrite_manifest.h.
+  RelationId manifest_id = 0;
+  // The types and routines that the conversions have used, which can change afterwards.
+  SessionCatalog::EntryMap entries{};
+  // now(). Releases up to 0.6 recorded neither this nor `entries`.
+  std::optional<int64_t> transaction_timestamp{};
 };
 
+// False if `source` is temporary or new, so that no earlier commit has written its rows.
+bool needs_rewrite_record(const SessionContext& session, const RelationDescriptor& source);
+
 // Ends a rewrite in the session's transaction. Stores `record` with the session's settings, drops
-// the indexes of its source and gives the source kRetiredRelationVersion. Only drops the source if
-// the table is temporary or new, or is redistributed without `has_rows`.
+// the indexes of its source and gives the source kRetiredRelationVersion. Only drops the source and
+// the manifest if the table needs no record, or is redistributed without `has_rows`.
 Task<> retire_rewritten_relation(SessionContext& session, RewriteRecord record, bool has_rows);
 
 // Returns the rewrites of `table` that any shard has recorded, in any order.
 Task<std::vector<RewriteRecord>> list_table_rewrites(SessionContext& session,
                                                      const RelationDescriptor& table);
-// Returns the rewrites of all tables that the catalog's shard has recorded.
+// Returns the rewrites of all tables that the catalog's shard has recorded and not archived.
 Task<std::vector<RewriteRecord>> list_catalog_rewrites(SessionContext& session);
 // Returns the sources of the rewrites that the catalog's shard has lost. Stores them in
 // `loop.recovery_state`, together with the targets that is_awaiting_replay has yet to probe. Throws
@@ -49,7 +65,13 @@ Task<bool> is_awaiting_replay(LoopContext& loop, SessionTransaction& transaction
 Task<> add_rewrite_to_catalog(SessionContext& session, const RewriteRecord& record);
 // Waits for another transaction that deletes `record`. Returns whether the catalog's shard has it.
 Task<bool> lock_rewrite(SessionContext& session, const RewriteRecord& record);
+Task<> archive_rewrite(SessionContext& session, const RewriteRecord& record);
+// Also deletes it from the archive.
 Task<> delete_rewrite(SessionContext& session, const RewriteRecord& record);
+// Returns the OIDs of the tables that have rewrites in the archive of the catalog's shard.
+Task<std::set<uint32_t>> list_archived_table_oids(SessionContext& session);
+// Deletes the rewrites of a dropped table that the catalog's shard has archived.
+Task<> delete_archived_rewrites(SessionContext& session, uint32_t table_oid);
 
 // Returns shard 0 and the first few shards of `table`, on which its DDL commits anyway.
 std::set<ShardId> list_record_shards(const LoopContext& loop, const RelationDescriptor& table);

@@ -11,12 +11,12 @@
 #include "catalog/table_indexes.h"
 #include "coordinator/commands/ddl/dependencies.h"
 #include "coordinator/commands/ddl/relation_versions.h"
+#include "coordinator/commands/ddl/rewrite_manifest.h"
 #include "coordinator/commands/ddl/sequence_ddl.h"
 #include "coordinator/commands/ddl/table_loader.h"
 #include "coordinator/commands/ddl/unconverted_rows.h"
 #include "coordinator/routines/sequences/sequence_functions.h"
 #include "sql/parser/parser.h"
-#include "sql/plan/plan_traversal.h"
 #include "transaction/index_versions.h"
 #include "transaction/request_shards.h"
 
@@ -55,17 +55,6 @@ Task<bool> fits_catalog(SessionContext& session, const RelationDescriptor& table
   co_return std::ranges::none_of(
       co_await find_dependents(session, table),
       [&](const DescriptorPtr& user) { return uses_entry_type(*user, table); });
-}
-
-bool has_volatile_expression(const PlanNode& node) {
-  bool is_volatile = false;
-  PlanOperation operation = node.operation;
-  for_each_expression(operation, [&](const ExpressionPtr& expression) {
-    is_volatile |= expression->volatility == Volatility::kVolatile;
-  });
-  return is_volatile || std::ranges::any_of(node.inputs, [](const PlanNodePtr& input) {
-           return has_volatile_expression(*input);
-         });
 }
 
 class EmptyStream final : public ShardStream {
@@ -141,9 +130,13 @@ void Violations::relax_constraints(RelationDescriptor& table) const {
 
 const RewriteRecord* RewriteReplay::find_record(RelationDescriptor RewriteRecord::* side,
                                                 RelationId id) const {
-  const auto found = std::ranges::find(
-      records_, id, [&](const RewriteRecord& record) { return (record.*side).id; });
-  return found == records_.end() ? nullptr : &*found;
+  // A source has a second rewrite, with a higher id, if a repair has undone the first.
+  const RewriteRecord* found = nullptr;
+  for (const RewriteRecord& record : records_) {
+    if ((record.*side).id == id && (found == nullptr || record.target.id > found->target.id))
+      found = &record;
+  }
+  return found;
 }
 
 Task<> RewriteReplay::adopt_later_definition() {
@@ -187,6 +180,10 @@ Task<> RewriteReplay::find_steps() {
     steps_.insert(steps_.begin(), std::move(step));
   }
   has_complete_source_ = missing_ids.empty();
+  // The sources of archived rewrites are normally gone.
+  steps_.erase(steps_.begin(), std::ranges::find_if(steps_, [](const Step& step) {
+                 return !step.source_shard_ids.empty();
+               }));
 }
 
 Task<> RewriteReplay::skip_used_values(uint32_t column_index) {
@@ -214,22 +211,29 @@ Task<> RewriteReplay::skip_used_values(uint32_t column_index) {
   }
 }
 
-Task<> RewriteReplay::prepare_conversions(const RewriteRecord& record) {
+Task<bool> RewriteReplay::prepare_conversions(const RewriteRecord& record) {
+  for (const auto& [name, value] : record.settings)
+    session_.settings.change_setting(name, value, /*is_local=*/true);
+  session_.catalog.set_recorded_entries(record.entries);
+  if (const std::optional<int64_t> timestamp = record.transaction_timestamp) {
+    session_.transaction.set_transaction_timestamp(*timestamp);
+    session_.transaction.set_statement_timestamp(*timestamp);
+  }
   for (size_t index = record.source.columns.size(); index < record.target.columns.size(); ++index) {
     unstable_columns_.insert(index);
     co_await skip_used_values(index);
   }
+  bool reads_session = false;
   for (const auto& [index, text] : record.new_values) {
-    const std::vector<ast::Statement> statements = parse_statements("SELECT " + text);
-    co_await session_.catalog.lock_definition_types(statements.front().referenced_tables);
-    std::vector<DescriptorPtr> tables{std::make_shared<RelationDescriptor>(record.source)};
-    const auto plan = co_await plan_definition_query(
-        session_,
-        fmt::format("SELECT {} FROM {}", text,
-                    format_qualified_name(record.source.get_qualified_name())),
-        std::move(tables));
-    if (has_volatile_expression(*plan->root)) unstable_columns_.insert(index);
+    if (!record.transaction_timestamp) {
+      const std::vector<ast::Statement> statements = parse_statements("SELECT " + text);
+      co_await session_.catalog.lock_definition_types(statements.front().referenced_tables);
+    }
+    const ConversionTraits traits = co_await analyze_conversion(session_, record.source, text);
+    if (traits.volatility == Volatility::kVolatile) unstable_columns_.insert(index);
+    reads_session |= traits.reads_session;
   }
+  co_return reads_session;
 }
 
 std::vector<ShardId> RewriteReplay::list_uncertain_shards(const Step& step) const {
@@ -257,15 +261,88 @@ Task<> RewriteReplay::set_rows_aside() {
   co_await save_unconverted_rows(
       session_, table_, table_,
       list_relation_shards(table_, session_.loop.cluster_view.get_shard_count()));
-  const auto table = std::make_shared<RelationDescriptor>(table_);
-  table->indexes.clear();
-  table->triggers.clear();
-  table->foreign_keys.clear();
-  table->referencing_keys.clear();
-  std::vector<DescriptorPtr> tables{table};
+  std::vector<DescriptorPtr> tables{std::make_shared<RelationDescriptor>(strip_table(table_))};
   co_await session_.transaction.run_plan(co_await plan_definition_query(
       session_, "DELETE FROM " + format_qualified_name(table_.get_qualified_name()),
       std::move(tables)));
+}
+
+Task<> RewriteReplay::run_copy(const RewriteRecord& record, RelationDescriptor source,
+                               RelationDescriptor target, RowCopyOptions options,
+                               ShardDispatcher& dispatcher) {
+  options.keeps_row_keys = record.keeps_row_keys();
+  const auto plan = co_await plan_row_copy(session_, std::move(source), std::move(target),
+                                           record.new_values, options);
+  session_.transaction.begin_statement();
+  co_await count_affected_rows(session_.transaction.start_execution(plan, {}, dispatcher));
+}
+
+Task<bool> RewriteReplay::try_copy_by_manifest(const Step& step, RelationDescriptor target) {
+  const RewriteRecord& record = *step.record;
+  if (record.manifest_id == 0 || !has_original_keys_) co_return false;
+  const auto manifest = std::make_shared<RelationDescriptor>(describe_manifest(record));
+  const std::vector<ShardId> missing_ids = co_await list_shards_without_relation(
+      session_.loop, manifest->id,
+      list_relation_shards(*manifest, session_.loop.cluster_view.get_shard_count()));
+  // It lacks the rows that an earlier repair has copied.
+  if (!std::ranges::includes(step.target_shard_ids, missing_ids)) co_return false;
+
+  // One statement reads both relations on all of their shards.
+  RelationDescriptor source = strip_table(record.source);
+  source.version = kRetiredRelationVersion;
+  source.primary_key.clear();
+  if (&step == &steps_.front())
+    co_await change_on_shards(session_, {source.id, 0, source.version},
+                              step.missing_source_shard_ids);
+  co_await change_on_shards(session_, {manifest->id, 0, manifest->version}, missing_ids);
+  const bool is_last = &step == &steps_.back();
+  // The next step reads only the shards that lack this target.
+  if (!is_last) target.placement = {.shard_id = step.target_shard_ids.front()};
+  RowCopyOptions options{.skips_existing_keys = is_last && keeps_primary_key(record),
+                         .manifest = manifest};
+  co_await run_copy(record, std::move(source), std::move(target), std::move(options),
+                    session_.transaction.get_distributed_transaction());
+  co_await change_on_shards(session_, {manifest->id, manifest->version, 0}, missing_ids);
+  has_displaced_rows_ = true;
+  co_return true;
+}
+
+Task<> RewriteReplay::copy_by_shard(const Step& step, RelationDescriptor target) {
+  const RewriteRecord& record = *step.record;
+  const bool is_last = &step == &steps_.back();
+  // The shard to which a row belongs normally shows whether the target has it. Otherwise its
+  // primary key does. Without either, the target starts again, or the rows are saved as well.
+  const std::vector<ShardId> uncertain_ids = list_uncertain_shards(step);
+  const bool is_uncertain = !uncertain_ids.empty() && is_last;
+  const bool compares_keys = is_uncertain && keeps_primary_key(record);
+  const bool starts_again = is_uncertain && !compares_keys &&
+                            unstable_columns_.contains(target.placement.distribution_column);
+  if (starts_again) {
+    co_await set_rows_aside();
+  } else if (!compares_keys) {
+    co_await save_unconverted_rows(session_, table_, record.source, uncertain_ids);
+  }
+  const bool copies_displaced_rows = has_displaced_rows_ && !record.changes_shards();
+  has_displaced_rows_ = copies_displaced_rows;
+  ShardDispatcher& transaction = session_.transaction.get_distributed_transaction();
+  InsertFilter filter(transaction, target.id, step.target_shard_ids);
+  for (const ShardId shard_id : list_input_shards(step)) {
+    if (copies_displaced_rows && !is_last) target.placement = {.shard_id = shard_id};
+    const bool skips_existing_keys =
+        copies_displaced_rows ? is_last && keeps_primary_key(record)
+                              : compares_keys && std::ranges::count(uncertain_ids, shard_id) > 0;
+    const bool is_filtered = !starts_again && !skips_existing_keys && !copies_displaced_rows;
+    RowCopyOptions options{.skips_existing_keys = skips_existing_keys};
+    co_await run_copy(record, select_relation_shard(record.source, shard_id), target,
+                      std::move(options), is_filtered ? filter : transaction);
+  }
+}
+
+std::vector<ShardId> RewriteReplay::list_input_shards(const Step& step) const {
+  std::vector<ShardId> shard_ids = step.source_shard_ids;
+  if (&step != &steps_.front())
+    std::ranges::copy(step.missing_source_shard_ids, std::back_inserter(shard_ids));
+  return shard_ids;
 }
 
 Task<> RewriteReplay::run_step(const Step& step, const Violations& violations) {
@@ -282,48 +359,32 @@ Task<> RewriteReplay::run_step(const Step& step, const Violations& violations) {
   target.primary_key_index_id = session_.loop.id_allocator.allocate_unique_id();
   for (const auto& [id, version] : list_index_storage(target))
     co_await change_table_storage(session_, target, {id, 0, version});
-  for (const auto& [name, value] : record.settings)
-    session_.settings.change_setting(name, value, /*is_local=*/true);
-
   // A stale plan could still write to the source on a shard that has lost the rewrite.
   co_await change_on_shards(session_,
                             {record.source.id, kAnyRelationVersion, kRetiredRelationVersion},
                             step.source_shard_ids);
-  std::vector<ShardId> shard_ids = step.source_shard_ids;
-  if (&step != &steps_.front())
-    std::ranges::copy(step.missing_source_shard_ids, std::back_inserter(shard_ids));
 
-  // The shard to which a row belongs normally shows whether the target has it. Otherwise its
-  // primary key does. Without either, the target starts again, or the rows are saved as well.
-  co_await prepare_conversions(record);
-  const std::vector<ShardId> uncertain_ids = list_uncertain_shards(step);
-  const bool is_uncertain = !uncertain_ids.empty() && &step == &steps_.back();
-  const bool compares_keys = is_uncertain && keeps_primary_key(record);
-  const bool starts_again = is_uncertain && !compares_keys &&
-                            unstable_columns_.contains(target.placement.distribution_column);
-  if (starts_again) {
-    co_await set_rows_aside();
-  } else if (!compares_keys) {
-    co_await save_unconverted_rows(session_, table_, record.source, uncertain_ids);
+  const bool reads_session = co_await prepare_conversions(record);
+  if (!co_await try_copy_by_manifest(step, target)) co_await copy_by_shard(step, target);
+  // No record has the state of the session, or of the relations that a function has locked.
+  if (reads_session || (!record.entries.empty() && !record.new_values.empty() &&
+                        session_.access_share_locks.get_lock_count() > initial_lock_count_)) {
+    const std::vector<ShardId> shard_ids = list_input_shards(step);
+    co_await save_unconverted_rows(session_, table_, record.source, shard_ids);
   }
-  ShardDispatcher& transaction = session_.transaction.get_distributed_transaction();
-  InsertFilter filter(transaction, target.id, step.target_shard_ids);
-  for (const ShardId shard_id : shard_ids) {
-    const bool skips_existing_keys =
-        compares_keys && std::ranges::count(uncertain_ids, shard_id) > 0;
-    const auto plan =
-        co_await plan_row_copy(session_, select_relation_shard(record.source, shard_id), target,
-                               record.new_values, skips_existing_keys);
-    session_.transaction.begin_statement();
-    co_await count_affected_rows(session_.transaction.start_execution(
-        plan, {}, starts_again || skips_existing_keys ? transaction : filter));
-  }
+  has_original_keys_ = target.primary_key.empty()
+                           ? has_original_keys_ && record.keeps_row_keys()
+                           : std::ranges::none_of(target.primary_key, [this](uint32_t index) {
+                               return unstable_columns_.contains(index);
+                             });
   for (const auto& [id, version] : list_index_storage(target))
     co_await change_table_storage(session_, target, {id, version, 0});
 }
 
 Task<> RewriteReplay::copy_rows(const Violations& violations) {
+  initial_lock_count_ = session_.access_share_locks.get_lock_count();
   for (const Step& step : steps_) co_await run_step(step, violations);
+  session_.catalog.set_recorded_entries({});
 }
 
 Task<> RewriteReplay::save_earlier_rows() {

@@ -73,9 +73,10 @@ class RewriteReplay {
   // Moves the sequences of an added column past the values that get_table has, because those can
   // have been drawn in lost commits.
   Task<> skip_used_values(uint32_t column_index);
-  // Locks the types and functions that `record` names, and adds the columns to which its replay can
-  // give other values than the rewrite did to `unstable_columns_`.
-  Task<> prepare_conversions(const RewriteRecord& record);
+  // Restores the settings, types and routines of `record`. Adds the columns to which its replay can
+  // give other values than the rewrite did to `unstable_columns_`. Returns whether a conversion has
+  // ConversionTraits::reads_session.
+  Task<bool> prepare_conversions(const RewriteRecord& record);
   // Returns the source shards of `step` whose rows the rewrite can have sent to other shards than
   // its replay does.
   [[nodiscard]] std::vector<ShardId> list_uncertain_shards(const Step& step) const;
@@ -83,6 +84,14 @@ class RewriteReplay {
   [[nodiscard]] bool keeps_primary_key(const RewriteRecord& record) const;
   // Calls save_unconverted_rows for the rows that get_table has, and deletes them.
   Task<> set_rows_aside();
+  // Returns the shards that have rows of the source once the earlier steps have run.
+  [[nodiscard]] std::vector<ShardId> list_input_shards(const Step& step) const;
+  Task<> run_copy(const RewriteRecord& record, RelationDescriptor source, RelationDescriptor target,
+                  RowCopyOptions options, ShardDispatcher& dispatcher);
+  // Copies the rows that the manifest lacks. Returns false if `step` has no usable manifest.
+  Task<bool> try_copy_by_manifest(const Step& step, RelationDescriptor target);
+  // Copies the rows that belong to the shards which lack `target`.
+  Task<> copy_by_shard(const Step& step, RelationDescriptor target);
   Task<> run_step(const Step& step, const Violations& violations);
 
   SessionContext& session_;
@@ -93,6 +102,11 @@ class RewriteReplay {
   std::vector<LaterRelation> later_relations_;
   std::set<uint32_t> unstable_columns_;
   bool has_complete_source_ = false;
+  size_t initial_lock_count_ = 0;
+  // Both describe the rows that the previous step has copied. They have the keys that the rewrite
+  // gave them, and they can belong to shards that have its commit.
+  bool has_original_keys_ = true;
+  bool has_displaced_rows_ = false;
 };
 
 }  // namespace tessera

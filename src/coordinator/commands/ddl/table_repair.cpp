@@ -1,5 +1,6 @@
 #include "coordinator/commands/ddl/table_repair.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -19,9 +20,14 @@
 #include "coordinator/commands/ddl/table_storage.h"
 #include "coordinator/commands/indexes/index_upgrade.h"
 #include "coordinator/commands/indexes/index_verification.h"
+#include "coordinator/commands/utility_runner.h"
 #include "coordinator/routines/sequences/retired_states.h"
+#include "coordinator/schema/access_control/role_cache.h"
 #include "coordinator/schema/catalog/lost_invalidations.h"
 #include "coordinator/state/session_identity.h"
+#include "sql/parser/parser.h"
+#include "transaction/lock_revocation.h"
+#include "transaction/peer_groups.h"
 
 namespace tessera {
 namespace {
@@ -38,6 +44,10 @@ Task<bool> matches_shards(LoopContext& loop, const RelationDescriptor& table) {
 // A table that is only on shards which have lost its rewrite matches them.
 Task<bool> needs_repair(SessionContext& session, const RelationDescriptor& table) {
   if (!co_await matches_shards(session.loop, table)) co_return true;
+  const RecoveryState& state = session.loop.recovery_state;
+  if (state.listed_abandonment_version == session.loop.cluster_view.get_map().abandonment_version &&
+      !state.lost_source_ids.contains(table.id))
+    co_return false;
   co_return (co_await list_lost_source_ids(session.loop, session.transaction)).contains(table.id);
 }
 
@@ -55,8 +65,8 @@ enum class IndexRepair : uint8_t {
   kRewrite,
   // Removes those values too, but leaves the secondary indexes to upgrade_indexes.
   kRewriteRows,
-  // Only marks the indexes as outdated.
-  kMarkIndexes,
+  // The same for a global primary key with duplicates, which no new relation can take.
+  kUpdateRows,
 };
 
 struct RepairMethod {
@@ -69,10 +79,10 @@ struct RepairMethod {
 constexpr std::array<RepairMethod, 6> kRepairMethods{{
     {RowRepair::kReplay, IndexRepair::kRewrite},
     {RowRepair::kReplay, IndexRepair::kRewriteRows},
-    {RowRepair::kReplay, IndexRepair::kMarkIndexes},
+    {RowRepair::kReplay, IndexRepair::kUpdateRows},
     {RowRepair::kSave, IndexRepair::kRewrite},
     {RowRepair::kSave, IndexRepair::kRewriteRows},
-    {RowRepair::kSave, IndexRepair::kMarkIndexes},
+    {RowRepair::kSave, IndexRepair::kUpdateRows},
 }};
 
 // The caller must mark the indexes of the result as outdated.
@@ -88,6 +98,25 @@ Task<DescriptorPtr> rewrite_without_index_entries(SessionContext& session, Descr
     co_await change_table_storage(session, *table, {id, 0, version});
   }
   co_return co_await store_table_version(session, table, std::move(changed));
+}
+
+// Stores each row of `table` again, with only the columns that it has.
+Task<> update_all_rows(SessionContext& session, const RelationDescriptor& table) {
+  co_await lock_on_shards(session, table);
+  const auto stripped = std::make_shared<RelationDescriptor>(strip_table(table));
+  for (ColumnDescriptor& column : stripped->columns) {
+    column.is_not_null = column.is_generated = false;
+    column.identity = ColumnIdentity::kNone;
+    column.default_expression.clear();
+  }
+  const auto column = std::ranges::find(table.columns, false, &ColumnDescriptor::is_dropped);
+  if (column == table.columns.end()) co_return;
+  std::string text =
+      fmt::format("UPDATE {0} SET {1} = {1}", format_qualified_name(table.get_qualified_name()),
+                  format_name(column->name));
+  std::vector<DescriptorPtr> tables{stripped};
+  const auto plan = co_await plan_definition_query(session, std::move(text), std::move(tables));
+  co_await session.transaction.run_plan(plan);
 }
 
 Task<DescriptorPtr> repair_table_storage(SessionContext& session, DescriptorPtr table,
@@ -121,6 +150,8 @@ Task<DescriptorPtr> repair_table_storage(SessionContext& session, DescriptorPtr 
   if (method.indexes == IndexRepair::kRewriteRows) {
     table = co_await rewrite_without_index_entries(session, table, std::move(changed));
     changed = *table;
+  } else {
+    co_await update_all_rows(session, *table);
   }
   for (IndexDescriptor& index : changed.indexes) index.has_outdated_entries = true;
   // The global entries of the primary key can be missing.
@@ -128,15 +159,58 @@ Task<DescriptorPtr> repair_table_storage(SessionContext& session, DescriptorPtr 
   co_return co_await store_table_version(session, table, std::move(changed));
 }
 
+// Returns the result of find_max_revocation_count, up to which it makes the session's lock valid.
+Task<uint32_t> accept_lost_revocations(SessionContext& session, uint32_t oid,
+                                       uint32_t catalog_count) {
+  const uint32_t max_count = co_await find_max_revocation_count(session.loop, oid, catalog_count);
+  session.access_share_locks.renew_lock(oid, max_count);
+  co_return max_count;
+}
+
+// Revokes the locks of all other transactions, also those whose count is a lost one up to
+// `max_count`. All shards have the count of `entry`.
+Task<> revoke_all_locks(SessionContext& session, uint32_t oid, DescriptorPtr entry,
+                        uint32_t max_count) {
+  RelationDescriptor changed = *entry;
+  uint32_t& count = changed.lock_revocation_count;
+  do {
+    count = co_await session.access_share_locks.revoke_locks(oid, count);
+  } while (count <= max_count);
+  co_await session.catalog.replace_entry(*entry, std::move(changed));
+}
+
 Task<> repair_locked_table(SessionContext& session, DescriptorPtr table, RepairMethod method,
                            const Violations& violations) {
+  const uint32_t max_count =
+      co_await accept_lost_revocations(session, table->oid, table->lock_revocation_count);
   table = co_await repair_table_storage(session, table, method, violations);
   // A coordinator can have cached a relation that only the catalog has lost, such as that of a
-  // TRUNCATE. The shards that still have it must refuse its writes.
-  RelationDescriptor changed = *table;
-  changed.lock_revocation_count =
-      co_await session.access_share_locks.revoke_locks(table->oid, table->lock_revocation_count);
-  co_await session.catalog.replace_entry(*table, std::move(changed));
+  // TRUNCATE. The shards that still have it must refuse its reads too.
+  co_await revoke_all_locks(session, table->oid, table, max_count);
+}
+
+// For a view, a sequence or the role list, of which the shards have only the revocation count.
+Task<> repair_revocation_count(SessionContext& session, CatalogKey key, uint32_t oid) {
+  const std::vector<ShardId> shard_ids = list_all_shards(session.loop.cluster_view);
+  const auto get_version = [oid](const DescriptorPtr& entry) {
+    return RelationVersion{make_revocation_relation_id(oid),
+                           entry ? entry->lock_revocation_count : 0};
+  };
+  DescriptorPtr entry = co_await session.catalog.find_entry(key, SessionCatalog::Source::kCatalog);
+  if (co_await has_relation_version(session.loop, get_version(entry), shard_ids)) co_return;
+  session.settings.change_setting("lock_timeout", "100ms", /*is_local=*/true);
+  entry = co_await session.catalog.lock_entry(key);
+  const RelationVersion version = get_version(entry);
+  if (co_await has_relation_version(session.loop, version, shard_ids)) co_return;
+  const uint32_t max_count = co_await accept_lost_revocations(session, oid, version.version);
+  co_await force_relation_version(session, version, shard_ids);
+  if (entry) co_await revoke_all_locks(session, oid, entry, max_count);
+}
+
+Task<bool> try_repair_revocation_count(LoopContext& loop, CatalogKey key, uint32_t oid) {
+  co_return !co_await try_in_new_session(loop, key.database_oid, [&](SessionContext& session) {
+    return repair_revocation_count(session, key, oid);
+  });
 }
 
 Task<> repair_table(SessionContext& session, DescriptorPtr listed, RepairMethod method,
@@ -147,6 +221,19 @@ Task<> repair_table(SessionContext& session, DescriptorPtr listed, RepairMethod 
   if (!co_await needs_repair(session, *table)) co_return;
   spdlog::warn(R"(repairing table "{}", of which an abandonment has lost a schema change)",
                table->name);
+  // The conversions of a rewrite can call stored functions.
+  StatementCompiler compiler(session);
+  PortalTable portals;
+  TransactionBlock block(session, portals);
+  UtilityRunner commands(session, compiler, block, portals);
+  session.portals = &portals;
+  session.block = &block;
+  session.commands = &commands;
+  const absl::Cleanup remove_runner = [&session] {
+    session.portals = nullptr;
+    session.block = nullptr;
+    session.commands = nullptr;
+  };
   co_await run_as_owner(session, table->oid,
                         repair_locked_table(session, table, method, violations));
 }
@@ -197,13 +284,13 @@ Task<> repair_tables(LoopContext& loop, uint64_t abandonment_version) {
     std::vector<DescriptorPtr> entries;
     is_finished = co_await try_list_all_entries(loop, entries);
     if (!co_await try_revive_sequence_states(loop)) is_finished = false;
+    if (!co_await try_repair_revocation_count(loop, make_roles_key(), kRoleListOid))
+      is_finished = false;
     for (const DescriptorPtr& entry : entries) {
-      if (entry->kind != RelationKind::kTable ||
-          entry->persistence == RelationPersistence::kTemporary ||
-          finished_oids.contains(entry->oid)) {
-        continue;
-      }
-      if (co_await try_repair_table(loop, entry)) {
+      if (!is_shared_relation(entry) || finished_oids.contains(entry->oid)) continue;
+      if (co_await (entry->kind == RelationKind::kTable
+                        ? try_repair_table(loop, entry)
+                        : try_repair_revocation_count(loop, get_oid_key(*entry), entry->oid))) {
         finished_oids.insert(entry->oid);
       } else {
         is_finished = false;
@@ -222,7 +309,10 @@ void repair_tables_after_abandonments(LoopContext& loop) {
     const std::optional<uint64_t> previous_version = std::exchange(known_version, version);
     if (version == previous_version.value_or(0)) return;
     // The cached definitions can be ones that the catalog has lost.
-    if (previous_version) report_lost_invalidation(loop);
+    if (previous_version) {
+      loop.descriptor_cache.invalidate_all_keys();
+      report_lost_invalidation(loop);
+    }
     loop.event_loop.spawn_task(repair_tables(loop, version));
     start_index_verification(loop);
   });

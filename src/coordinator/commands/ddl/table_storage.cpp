@@ -1,10 +1,12 @@
 #include "coordinator/commands/ddl/table_storage.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_join.h>
 
 #include "catalog/table_indexes.h"
 #include "coordinator/commands/copy/restore_mode.h"
 #include "coordinator/commands/ddl/rewrite_log.h"
+#include "coordinator/commands/ddl/rewrite_manifest.h"
 #include "coordinator/commands/ddl/table_loader.h"
 #include "coordinator/execution/command_runner.h"
 #include "coordinator/schema/access_control/query_authorization.h"
@@ -12,6 +14,7 @@
 #include "coordinator/state/session_computation.h"
 #include "sql/binder/bound_form.h"
 #include "sql/parser/parser.h"
+#include "sql/plan/plan_traversal.h"
 #include "sql/plan/speculative_update.h"
 #include "sql/plan/stored_text.h"
 #include "sql/planner/planner.h"
@@ -69,13 +72,84 @@ LockMode choose_lock_mode(const RelationDescriptor& table, const RelationDescrip
   return adds_only_keys(table, changed) ? kWriteBlockingChangeLock : LockMode::kAccessExclusive;
 }
 
+bool reads_unrecorded_state(const Expression& call) {
+  if (call.kind != ExpressionKind::kSessionCall || call.user_function) return false;
+  if (call.session_function->name != "current_setting") return true;
+  // A RewriteRecord has the settings of applications.
+  const Expression& name = *call.children.front();
+  return name.kind != ExpressionKind::kConstant || name.value.is_null() ||
+         name.value.get_string().find('.') == std::string_view::npos;
+}
+
+void add_conversion_traits(const PlanNode& node, ConversionTraits& traits) {
+  PlanOperation operation = node.operation;
+  for_each_expression(operation, [&](const ExpressionPtr& expression) {
+    traits.volatility = std::max(traits.volatility, expression->volatility);
+    visit_expression(*expression, [&](const Expression& part) {
+      traits.reads_session |= reads_unrecorded_state(part);
+    });
+  });
+  for (const PlanNodePtr& input : node.inputs) add_conversion_traits(*input, traits);
+}
+
+Task<std::shared_ptr<const StatementPlan>> plan_composed_statement(
+    SessionContext& session, std::string text, std::vector<DescriptorPtr> tables,
+    RowCopyOptions options) {
+  const size_t table_count = tables.size();
+  std::ranges::copy(session.catalog.get_definition_types(), std::back_inserter(tables));
+  for (size_t index = 0; index < table_count; ++index) {
+    if (tables[index])
+      std::ranges::copy(list_type_entries(*tables[index]), std::back_inserter(tables));
+  }
+  // A dump adds a primary key, which rewrites the table, after it has loaded the rows.
+  const bool is_restore = is_restore_session(session.settings);
+  try {
+    std::shared_ptr<const StatementPlan> plan;
+    co_await run_binding(
+        session,
+        [&](BindingContext context) {
+          context.is_restore = is_restore;
+          context.exposes_row_keys = options.keeps_row_keys || options.manifest;
+          context.assigns_row_keys = options.keeps_row_keys;
+          plan = plan_statement(parse_statements(text).front(), context, {},
+                                ParameterPolicy::kDeclaredOnly)
+                     .plan;
+        },
+        tables);
+    co_return plan;
+  } catch (SqlError& error) {
+    // The client does not have this text.
+    error.position = 0;
+    throw;
+  }
+}
+
+// Creates the target of `record`, and its manifest if it needs one. Returns whether it has rows.
+Task<bool> load_rewritten_rows(SessionContext& session, RewriteRecord& record) {
+  const RelationDescriptor& source = record.source;
+  const RelationDescriptor& target = record.target;
+  const ManifestKind kind = co_await choose_manifest_kind(session, record);
+  if (kind == ManifestKind::kRows) {
+    const RelationDescriptor manifest = co_await load_manifest(session, record, kind);
+    const RowCopyOptions options{.keeps_row_keys = record.keeps_row_keys()};
+    const auto plan = co_await plan_row_copy(session, manifest, target, {}, options);
+    co_return co_await load_new_table(session, target, plan) > 0;
+  }
+  const RowCopyOptions options{.keeps_row_keys = record.keeps_row_keys()};
+  const auto plan = co_await plan_row_copy(session, source, target, record.new_values, options);
+  const bool has_rows = co_await load_new_table(session, target, plan) > 0;
+  if (kind == ManifestKind::kKeys && (has_rows || source.placement == target.placement))
+    co_await load_manifest(session, record, kind);
+  co_return has_rows;
+}
+
 }  // namespace
 
 Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session,
                                                          RelationDescriptor source,
                                                          RelationDescriptor target,
                                                          const ColumnValues& new_values,
-                                                         bool skips_existing_keys) {
+                                                         const RowCopyOptions& options) {
   // Both keep their name, which errors show.
   source.schema = "source";
   target.schema = "target";
@@ -105,59 +179,65 @@ Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session
     values.push_back(value != new_values.end() ? value->second
                                                : format_name(source.columns[index].name));
   }
+  const std::string row_key = fmt::format("{}.{}", format_name(source.name), kRowKeyColumnName);
+  if (options.keeps_row_keys) values.push_back(row_key);
   std::string text =
       fmt::format("INSERT INTO target.{} {} SELECT {} FROM source.{}", format_name(target.name),
                   names.empty() ? "" : "(" + absl::StrJoin(names, ", ") + ")",
                   absl::StrJoin(values, ", "), format_name(source.name));
   std::vector<DescriptorPtr> tables;
-  if (skips_existing_keys) {
-    // It has no key, because the global entries of `target` can be incomplete.
-    const auto existing = std::make_shared<RelationDescriptor>(target);
-    existing->schema = "existing";
-    existing->name = source.name == "old" ? "older" : "old";
-    existing->primary_key.clear();
+  const std::string alias = source.name == "other" ? "another" : "other";
+  const auto add_table = [&](RelationDescriptor table, std::string schema) {
+    table.schema = std::move(schema);
+    // The global entries of `target` can be incomplete.
+    table.primary_key.clear();
+    tables.push_back(std::make_shared<RelationDescriptor>(std::move(table)));
+    return format_qualified_name(tables.back()->get_qualified_name());
+  };
+  const auto exclude_matches = [&](std::string_view from_item, std::string_view condition) {
+    text += fmt::format(" {} NOT EXISTS (SELECT FROM {} {} WHERE {})",
+                        tables.size() == 1 ? "WHERE" : "AND", from_item, alias, condition);
+  };
+  if (options.manifest) {
+    // OFFSET keeps the condition out of the scan, whose filter cannot read a row's key.
+    exclude_matches(fmt::format("(SELECT {} AS key FROM {} OFFSET 0)", kRowKeyColumnName,
+                                add_table(*options.manifest, "manifest")),
+                    fmt::format("{}.key = {}", alias, row_key));
+  }
+  if (options.skips_existing_keys) {
     std::vector<std::string> conditions;
     for (const uint32_t index : target.primary_key) {
-      conditions.push_back(fmt::format(
-          "{}.{} = {}.{}", format_name(existing->name), format_name(target.columns[index].name),
-          format_name(source.name), format_name(source.columns[index].name)));
+      conditions.push_back(
+          fmt::format("{}.{} = {}.{}", alias, format_name(target.columns[index].name),
+                      format_name(source.name), format_name(source.columns[index].name)));
     }
-    text += fmt::format(" WHERE NOT EXISTS (SELECT FROM existing.{} WHERE {})",
-                        format_name(existing->name), absl::StrJoin(conditions, " AND "));
-    tables.push_back(existing);
+    exclude_matches(add_table(target, "existing"), absl::StrJoin(conditions, " AND "));
   }
   tables.push_back(std::make_shared<RelationDescriptor>(std::move(source)));
   tables.push_back(std::make_shared<RelationDescriptor>(std::move(target)));
-  return plan_definition_query(session, std::move(text), std::move(tables));
+  return plan_composed_statement(session, std::move(text), std::move(tables), options);
 }
 
 Task<std::shared_ptr<const StatementPlan>> plan_definition_query(
     SessionContext& session, std::string text, std::vector<DescriptorPtr> tables) {
-  const size_t table_count = tables.size();
-  std::ranges::copy(session.catalog.get_definition_types(), std::back_inserter(tables));
-  for (size_t index = 0; index < table_count; ++index) {
-    if (tables[index])
-      std::ranges::copy(list_type_entries(*tables[index]), std::back_inserter(tables));
+  return plan_composed_statement(session, std::move(text), std::move(tables), {});
+}
+
+Task<ConversionTraits> analyze_conversion(SessionContext& session, const RelationDescriptor& source,
+                                          const std::string& conversion) {
+  std::vector<DescriptorPtr> tables{std::make_shared<RelationDescriptor>(source)};
+  const auto plan = co_await plan_definition_query(
+      session,
+      fmt::format("SELECT {} FROM {}", conversion,
+                  format_qualified_name(source.get_qualified_name())),
+      std::move(tables));
+  ConversionTraits traits;
+  add_conversion_traits(*plan->root, traits);
+  // A call without columns can have become a subquery.
+  for (const Subquery& subquery : plan->subqueries) {
+    if (subquery.root) add_conversion_traits(*subquery.root, traits);
   }
-  // A dump adds a primary key, which rewrites the table, after it has loaded the rows.
-  const bool is_restore = is_restore_session(session.settings);
-  try {
-    std::shared_ptr<const StatementPlan> plan;
-    co_await run_binding(
-        session,
-        [&](BindingContext context) {
-          context.is_restore = is_restore;
-          plan = plan_statement(parse_statements(text).front(), context, {},
-                                ParameterPolicy::kDeclaredOnly)
-                     .plan;
-        },
-        tables);
-    co_return plan;
-  } catch (SqlError& error) {
-    // The client does not have this text.
-    error.position = 0;
-    throw;
-  }
+  co_return traits;
 }
 
 Task<> change_table_storage(SessionContext& session, const RelationDescriptor& table,
@@ -312,9 +392,18 @@ Task<DescriptorPtr> rewrite_table(SessionContext& session, DescriptorPtr table,
   record_rewrite_origin(*table, changed);
   changed.missing_values.clear();
   co_await bind_table_expressions(session, changed, table.get());
-  const auto plan = co_await plan_row_copy(session, *table, changed, new_values);
-  const bool has_rows = co_await load_new_table(session, changed, plan) > 0;
   RewriteRecord record{*table, changed, std::move(new_values)};
+  for (const DescriptorPtr& entry : session.catalog.get_definition_types()) {
+    if (entry) record.entries[entry->oid] = entry;
+  }
+  bool has_rows = false;
+  {
+    const absl::Cleanup end_log = [&,
+                                   outer_log = session.catalog.set_routine_log(&record.entries)] {
+      session.catalog.set_routine_log(outer_log);
+    };
+    has_rows = co_await load_rewritten_rows(session, record);
+  }
   co_await retire_rewritten_relation(session, std::move(record), has_rows);
   co_return co_await session.catalog.replace_entry(*table, std::move(changed));
 }

@@ -60,14 +60,28 @@ Task<> invalidate_table_plans(SessionContext& session, DescriptorPtr table);
 
 // By column index, SQL expressions over the old row.
 using ColumnValues = std::map<uint32_t, std::string>;
+struct RowCopyOptions {
+  // The rows keep the keys under which they are stored. The target has no primary key.
+  bool keeps_row_keys = false;
+  // Omits the rows whose primary key the target has. The source must have those columns.
+  bool skips_existing_keys = false;
+  // If not null, omits the rows that it lists: see rewrite_manifest.h.
+  DescriptorPtr manifest{};
+};
 // Plans the insertion of all rows of `source` into `target`, without triggers and foreign keys.
-// With `skips_existing_keys`, it omits the rows whose primary key `target` has; both must have
-// those columns.
 Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session,
                                                          RelationDescriptor source,
                                                          RelationDescriptor target,
                                                          const ColumnValues& new_values,
-                                                         bool skips_existing_keys = false);
+                                                         const RowCopyOptions& options = {});
+struct ConversionTraits {
+  Volatility volatility = Volatility::kImmutable;
+  // It calls a built-in session function, such as current_user, whose result no record has.
+  bool reads_session = false;
+};
+// `conversion` is an element of ColumnValues.
+Task<ConversionTraits> analyze_conversion(SessionContext& session, const RelationDescriptor& source,
+                                          const std::string& conversion);
 // Replaces `table` by a new relation with the definition `changed` and the same rows, and returns
 // it. Columns that `table` lacks get their defaults. `action` is for errors.
 Task<DescriptorPtr> rewrite_table(SessionContext& session, DescriptorPtr table,

@@ -15,8 +15,6 @@ constexpr Duration kRevisionLifetime = 1s;
 // That of the catalog, which DDL needs anyway.
 constexpr ShardId kRoleLockShardId = 0;
 
-CatalogKey make_roles_key() { return {kRoleListDatabaseOid, "pg_catalog", "roles"}; }
-
 bool can_change_be_announced(const LoopContext& loop) {
   return can_be_announced(loop, kRoleListOid) || can_be_announced(loop, kPrivilegeListOid);
 }

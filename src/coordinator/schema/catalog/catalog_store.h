@@ -18,6 +18,7 @@ class AccessShareLocks;
 inline constexpr uint32_t kInitialDatabaseOid = 16384;
 // No database has this OID, so no name of a statement resolves to the entry of the roles.
 inline constexpr uint32_t kRoleListDatabaseOid = 1;
+inline CatalogKey make_roles_key() { return {kRoleListDatabaseOid, "pg_catalog", "roles"}; }
 
 // The schema of one session's temporary relations.
 struct TemporarySchema {

@@ -396,6 +396,19 @@ bool SessionCatalog::can_name_stored_function(const ast::TableName& name) const 
 Task<std::vector<DescriptorPtr>> SessionCatalog::find_routines(const ast::TableName& name,
                                                                Source source) {
   std::vector<DescriptorPtr> routines;
+  for (const auto& [oid, routine] : recorded_routines_) {
+    const bool has_schema =
+        name.schema.empty() ? std::ranges::count(get_search_path(), routine->schema) > 0
+        : name.schema == kTemporarySchemaAlias ? is_temporary_schema(routine->schema)
+                                               : name.schema == routine->schema;
+    if (has_schema && routine->name == name.name) routines.push_back(routine);
+  }
+  if (!routines.empty()) {
+    std::ranges::sort(routines, {}, [this](const DescriptorPtr& routine) {
+      return std::pair(std::ranges::find(get_search_path(), routine->schema), routine->oid);
+    });
+    co_return routines;
+  }
   if (const std::string& own_schema = get_temporary_schema().name;
       is_temporary_schema(name.schema) && name.schema != own_schema) {
     if (name.schema != kTemporarySchemaAlias || own_schema.empty()) co_return routines;
@@ -416,13 +429,20 @@ Task<std::vector<DescriptorPtr>> SessionCatalog::find_routines(const ast::TableN
     if (co_await access_.has_schema_privilege(schema, kUsagePrivilege))
       std::ranges::move(overloads, std::back_inserter(routines));
   }
+  if (routine_log_ != nullptr) {
+    for (const DescriptorPtr& routine : routines) routine_log_->try_emplace(routine->oid, routine);
+  }
   co_return routines;
 }
 
 Task<DescriptorPtr> SessionCatalog::find_routine(uint32_t oid) {
   if (get_loop().event_loop.get_time() >= get_loop().role_cache.refresh_time)
     co_await access_.load_roles();
-  co_return co_await find_object(oid);
+  if (const auto recorded = recorded_routines_.find(oid); recorded != recorded_routines_.end())
+    co_return recorded->second;
+  DescriptorPtr routine = co_await find_object(oid);
+  if (routine && routine_log_ != nullptr) routine_log_->try_emplace(oid, routine);
+  co_return routine;
 }
 
 Task<DescriptorPtr> SessionCatalog::lock_routine(
@@ -476,6 +496,15 @@ Task<> SessionCatalog::lock_definition_types(std::span<const ast::TableName> nam
     const std::vector<DescriptorPtr> types = co_await find_tables({&name, 1}, Source::kCatalog);
     for (const DescriptorPtr& entry : types)
       definition_types_.push_back(co_await lock_entry(get_oid_key(*entry), EntryLock::kReference));
+  }
+}
+
+void SessionCatalog::set_recorded_entries(const EntryMap& entries) {
+  definition_types_.clear();
+  recorded_routines_.clear();
+  for (const auto& [oid, entry] : entries) {
+    definition_types_.push_back(entry);
+    if (entry->kind == RelationKind::kRoutine) recorded_routines_[oid] = entry;
   }
 }
 

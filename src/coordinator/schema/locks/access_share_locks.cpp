@@ -191,7 +191,7 @@ Task<bool> AccessShareLocks::exclude_other_sessions(const RelationDescriptor& ta
 
 Task<uint32_t> AccessShareLocks::revoke_locks(uint32_t table_oid, uint32_t revocation_count) {
   const uint32_t new_count = revocation_count + 1;
-  if (TableLock* lock = find_lock(table_oid)) set_revocation_count(*lock, new_count);
+  renew_lock(table_oid, new_count);
   DistributedTransaction& transaction = transaction_.get_distributed_transaction();
   std::vector<ShardId> shard_ids(transaction.get_shard_count());
   std::iota(shard_ids.begin(), shard_ids.end(), 0);

@@ -51,6 +51,10 @@ class AccessShareLocks {
   // Revokes the locks of all other transactions on every shard. The caller must store the result as
   // the table's next lock_revocation_count, after `revocation_count`.
   Task<uint32_t> revoke_locks(uint32_t table_oid, uint32_t revocation_count);
+  // Makes this transaction's lock on the table, if any, valid up to `revocation_count`.
+  void renew_lock(uint32_t table_oid, uint32_t revocation_count) {
+    if (TableLock* lock = find_lock(table_oid)) set_revocation_count(*lock, revocation_count);
+  }
 
   [[nodiscard]] bool has_announced_lock(uint32_t table_oid) const {
     return !announcements_.empty() && announcement_results_.contains(table_oid);

@@ -81,8 +81,10 @@ TransactionRecovery::TransactionRecovery(RpcNode& rpc_node, ClusterView& cluster
         rpc_node_.get_loop().spawn_task(serve_vote_request(std::move(request), caller));
       });
   register_status_relay(rpc_node, cluster_view);
-  cluster_view.add_listener(
-      [this] { has_unavailable_shard_ = has_unavailable_shard(cluster_view_); });
+  cluster_view.add_listener([this] {
+    has_unavailable_shard_ = has_unavailable_shard(cluster_view_);
+    shards_.get_environment().lost_id_block = cluster_view_.get_map().lost_id_block;
+  });
   rpc_node.get_loop().spawn_task(run_passes());
 }
 

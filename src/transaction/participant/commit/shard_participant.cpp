@@ -78,6 +78,14 @@ void restore_increment(const IncrementMerger& merger, const proto::RowWrite& wri
   transaction.writes.record_increment();
 }
 
+// Such a transaction can have used a definition that the catalog has lost, and so have written to a
+// relation that no table has.
+void reject_abandoned_id(const ShardEnvironment& environment, TransactionId id) {
+  if (environment.lost_id_block == 0 || get_id_block(id) > environment.lost_id_block) return;
+  throw SqlError(SqlState::kSerializationFailure,
+                 "could not commit: a worker was abandoned after the transaction had started");
+}
+
 }  // namespace
 
 SqlError make_unavailable_error(ShardId shard_id) {
@@ -281,6 +289,7 @@ Task<Timestamp> ShardParticipant::vote_for_transaction(
     co_await wait_until_loggable(id);
   }
   check_lock_tokens(lock_tokens);
+  reject_abandoned_id(environment_, id);
   dependencies.inherit_predecessor_ids(predecessor_ids);
   for (const TransactionId condition_id : dependencies.list_vote_conditions()) {
     vote.add_predecessor_ids(condition_id);
@@ -378,6 +387,7 @@ Task<Timestamp> ShardParticipant::commit_transaction(TransactionId id, bool must
     co_await wait_for_lease(0);
     co_return 0;
   }
+  reject_abandoned_id(environment_, id);
 
   size_t row_index = 0;
   std::string write_set = encode_chunk(*transaction, row_index, environment_.write_set_buffer);

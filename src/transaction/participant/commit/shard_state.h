@@ -53,6 +53,8 @@ struct ShardEnvironment {
   WaitQueue chunk_finished;
   HotKeySampler hot_keys{loop.get_time()};
   SpillOptions spill_options;
+  // ClusterMap::lost_id_block.
+  uint64_t lost_id_block = 0;
   // The spills that are being merged in the background.
   size_t merge_count = 0;
   WaitQueue merge_finished;
