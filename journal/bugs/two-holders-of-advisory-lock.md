@@ -3,7 +3,7 @@
 **Found by:** the list of known bugs.
 
 **Symptom:** After a failover, a move or a partition, another client got the lock while the first one had been told nothing. An idle client learned of it only with its
-next statement, and a running statement continued. After a pause, `pg_try_advisory_lock` of the same key could return true without asking the shard.
+next statement, and a running statement continued. Until the loss was noticed, `pg_try_advisory_lock` of the same key returned true without asking the shard.
 
 **Cause:** The loss only set a flag that the next statement tested, and nothing ordered the successor's grant after it.
 
@@ -20,4 +20,4 @@ and the successor does not wait that long.
 **Cost:** None outside those 4 s, except for a round trip when a session takes a lock that it holds. Within them, one round to all coordinator loops, or the rest of the 4 s if one does not answer.
 After a coordinator's crash, its locks are granted once the controller has marked it as dead. A running statement of the former holder gets 57P01 instead of 40001.
 
-**Tests:** tests/integration/locks/test_lost_advisory_locks.py; `LockScenario.SuccessorWaitsUntilTheSessionOfAnIsolatedHolderHasEnded`.
+**Tests:** tests/integration/locks/test_lost_advisory_locks.py; `LockScenario.SuccessorWaitsUntilTheSessionOfAnIsolatedHolderHasEnded`, `LockScenario.LostLockIsNotGrantedAgainToItsHolder`.

@@ -45,6 +45,9 @@ struct CatalogState {
   // By role OID, the bytes that definitions have gained since their total size was last checked.
   absl::flat_hash_map<uint32_t, size_t> unchecked_growth;
   NameScopeRegistry name_scopes;
+  // See definition_lease.h.
+  TimePoint lease_expiry_time = TimePoint::min();
+  bool is_removing_announcements = false;
   // When the map showed that the catalog's shard had lost its majority. Empty while it has one.
   std::optional<TimePoint> outage_start_time;
   // For wait_for_invalidation_poll: the cache's verification time when this loop last found it too

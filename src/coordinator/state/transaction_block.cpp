@@ -3,6 +3,7 @@
 #include "coordinator/commands/roles/revocation_blockers.h"
 #include "coordinator/execution/command_runner.h"
 #include "coordinator/routines/sequences/retired_states.h"
+#include "coordinator/schema/catalog/definition_lease.h"
 #include "coordinator/schema/catalog/lost_invalidations.h"
 #include "coordinator/state/membership_lease.h"
 
@@ -127,7 +128,8 @@ bool TransactionBlock::can_commit_in_statement() const {
 
 bool TransactionBlock::has_precommit_work() const {
   return session_.deferred_events.has_events() || session_.catalog.has_revoked_locks() ||
-         session_.catalog.has_routine_changes() || session_.access.has_privilege_changes() ||
+         session_.catalog.has_unchecked_changes() || session_.catalog.has_routine_changes() ||
+         session_.access.has_privilege_changes() ||
          session_.cursors.find_unread_holdable_cursor() ||
          !session_.catalog.get_temporary_schema().commit_actions.empty();
 }
@@ -146,6 +148,7 @@ Task<CommitActionKeys> TransactionBlock::run_precommit_work() {
     co_await run_revocation(session_, session_.access.replace_revision());
   if (session_.catalog.has_routine_changes()) co_await session_.access.announce_routine_changes();
   if (session_.catalog.has_revoked_locks()) co_await record_lost_invalidation(session_);
+  if (session_.catalog.has_unchecked_changes()) co_await announce_definition_changes(session_);
   co_return obsolete_actions;
 }
 

@@ -7,7 +7,7 @@ import pytest
 from harness.concurrency import wait_until
 from harness.placements import read_placements
 from harness.promises import check_equal, check_promise, known_bug
-from harness.statements import receive_sqlstate, run_statement, send_statement
+from harness.statements import run_statement, send_statement
 
 TRY_LOCK = "SELECT pg_try_advisory_lock(1)"
 
@@ -30,16 +30,6 @@ def test_advisory_lock_has_two_holders_during_pause(start_cluster):
     with cluster.pause_node("coordinator-1"):
         acquire_lost_lock(successor)
         check_has_message(holder)
-
-
-def test_resumed_coordinator_does_not_confirm_lost_lock(start_cluster):
-    cluster = start_cluster()
-    holder, successor = cluster.open_connection(0), cluster.open_connection(1)
-    holder.execute("SELECT pg_advisory_lock(1)")
-    with cluster.pause_node("coordinator-1"):
-        send_statement(holder, TRY_LOCK)
-        acquire_lost_lock(successor)
-    check_promise(receive_sqlstate(holder) != "00000", "expected an error; got the lock again")
 
 
 @pytest.mark.parametrize("is_running", [False, True], ids=["idle", "running"])

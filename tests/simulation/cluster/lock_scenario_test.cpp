@@ -66,6 +66,17 @@ TEST(LockScenario, RunningStatementCannotCommitAfterItsSessionLockIsLost) {
   EXPECT_EQ(cluster.run_query(blocker, make_balance_query(account)), "1");
 }
 
+TEST(LockScenario, LostLockIsNotGrantedAgainToItsHolder) {
+  ScenarioCluster cluster;
+  SqlClient& holder = open_client(cluster);
+  const auto [key, lock_primary] = acquire_remote_lock(cluster, holder, cluster.accounts[0]);
+  cluster.simulator.partition_processes(cluster.coordinators[0].process, *lock_primary);
+  lock_primary->restart_process();
+  cluster.simulator.run_for(1s);
+  EXPECT_EQ(cluster.run_query(holder, fmt::format("SELECT pg_try_advisory_lock({})", key)),
+            "error 40001");
+}
+
 // The primary's receive timeout expires up to 3 s before that of the holder's coordinator.
 TEST(LockScenario, SuccessorWaitsUntilTheSessionOfAnIsolatedHolderHasEnded) {
   ScenarioCluster cluster;

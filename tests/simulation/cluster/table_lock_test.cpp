@@ -92,9 +92,13 @@ TEST(TableLock, CacheFollowsDdlOfAnUnreachableCoordinatorThatCrashesAtItsCommit)
   cluster.simulator.partition_processes(coordinator, cluster.coordinators[1].process);
   SqlClient& migration = open_client(cluster, 0);
   ASSERT_EQ(cluster.run_query(migration, "BEGIN; ALTER SEQUENCE events_id_seq RENAME TO ids"), "");
-  cluster.intercept_request<proto::CommitRequest>(
-      [&] { cluster.simulator.schedule_event(1us, [&] { coordinator.pause_process(); }); });
+  bool is_commit_sent = false;
+  cluster.intercept_request<proto::CommitRequest>([&] {
+    is_commit_sent = true;
+    cluster.simulator.schedule_event(1us, [&] { coordinator.pause_process(); });
+  });
   ScenarioCluster::start_query(migration, "COMMIT");
+  ASSERT_TRUE(cluster.simulator.run_until([&] { return is_commit_sent; }));
   cluster.simulator.run_for(100ms);
   coordinator.crash_process();
   cluster.simulator.run_for(5s);
@@ -163,6 +167,62 @@ TEST(TableLock, InvalidationNeedsAMapWithEveryStartedCoordinator) {
   ASSERT_EQ(cluster.run_query(client, "SELECT nextval('ids')"), "1");
   ASSERT_EQ(cluster.run_query(migration, "SELECT setval('ids', 5000)"), "5000");
   EXPECT_EQ(cluster.run_query(client, "SELECT nextval('ids')"), "5001");
+}
+
+struct DefinitionChange {
+  std::string query;
+  std::string change;
+  std::string expected_result;
+};
+
+// `start_fault` follows COMMIT, and keeps the second coordinator from getting the invalidation.
+void verify_changes_follow_rows(const std::function<void(ScenarioCluster&)>& start_fault) {
+  const DefinitionChange kChanges[] = {
+      {"SELECT get_fee()",
+       "CREATE OR REPLACE FUNCTION get_fee() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 2; END'",
+       "2"},
+      {"SELECT 5::cents", "ALTER DOMAIN cents ADD CHECK (VALUE < 3)", "error 23514"},
+      {"SET LOCAL ROLE clerk; SELECT count(*) FROM accounts",
+       "REVOKE SELECT ON accounts FROM clerk", "error 42501"}};
+  for (const auto& [query, change, expected_result] : kChanges) {
+    SCOPED_TRACE(change);
+    ScenarioCluster cluster;
+    SqlClient& migration = open_client(cluster, 0);
+    SqlClient& reader = open_client(cluster, 1);
+    ASSERT_EQ(cluster.run_query(migration, R"(CREATE DOMAIN cents AS int; CREATE ROLE clerk;
+        CREATE FUNCTION get_fee() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+        GRANT SELECT ON accounts TO clerk; CREATE TABLE migrations (id int))"),
+              "");
+    ASSERT_EQ(cluster.run_query(migration, "BEGIN; INSERT INTO migrations VALUES (1);" + change),
+              "");
+    ASSERT_NE(cluster.run_query(reader, query), expected_result);
+    ScenarioCluster::start_query(migration, "COMMIT");
+    start_fault(cluster);
+    const Duration deadline = cluster.simulator.get_elapsed_time() + 30s;
+    while (cluster.run_query(reader, "SELECT count(*) FROM migrations") != "1") {
+      ASSERT_LT(cluster.simulator.get_elapsed_time(), deadline);
+      cluster.run_query(reader, query);
+      cluster.simulator.run_for(5ms);
+    }
+    EXPECT_EQ(cluster.run_query(reader, query), expected_result);
+  }
+}
+
+TEST(TableLock, CommittedDefinitionAppliesOnACoordinatorThatIsCutOff) {
+  verify_changes_follow_rows([](ScenarioCluster& cluster) {
+    cluster.simulator.partition_processes(cluster.coordinators[0].process,
+                                          cluster.coordinators[1].process);
+  });
+}
+
+TEST(TableLock, CommittedDefinitionAppliesWithoutItsWithdrawal) {
+  verify_changes_follow_rows([](ScenarioCluster& cluster) {
+    // The announcements precede the commit's first request.
+    cluster.intercept_request<proto::PrepareRequest>([&cluster] {
+      cluster.simulator.partition_processes(cluster.coordinators[0].process,
+                                            cluster.coordinators[1].process);
+    });
+  });
 }
 
 TEST(TableLock, DdlRepeatsACanceledAnnouncement) {

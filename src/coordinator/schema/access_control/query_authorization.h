@@ -6,6 +6,7 @@
 #include <span>
 
 #include "coordinator/execution/compiled_statement.h"
+#include "coordinator/schema/catalog/definition_lease.h"
 #include "coordinator/state/session_context.h"
 
 // Checks the current role's privileges for reading and writing rows. The functions throw 42501.
@@ -22,7 +23,9 @@ inline bool is_statement_authorized(const SessionContext& session,
           compiled.authorization.cache_generation ==
               session.loop.descriptor_cache.get_generation() &&
           session.catalog.get_generation() != 0 &&
-          session.get_time() < session.loop.role_cache.refresh_time);
+          session.get_time() < session.loop.role_cache.refresh_time &&
+          !has_announced_definition_change(session.loop) &&
+          !has_announced_privilege_change(session.loop));
 }
 Task<> authorize_statement(SessionContext& session,
                            std::shared_ptr<const CompiledStatement> compiled);

@@ -2,6 +2,7 @@
 
 #include "catalog/entry_types.h"
 #include "coordinator/schema/access_control/role_directory.h"
+#include "coordinator/schema/catalog/definition_lease.h"
 #include "coordinator/schema/catalog/invalidation.h"
 #include "coordinator/schema/locks/lock_announcements.h"
 #include "coordinator/state/session_context.h"
@@ -37,6 +38,10 @@ Task<> SessionAccess::verify_revision() {
   const TimePoint start_time = session_.get_time();
   cache.refresh_time = cache.expiry_time;
   co_await fetch_lock_announcements(session_.loop, session_.transaction);
+  co_await renew_definition_lease(session_.loop, session_.transaction);
+  // A change that this loop has not acknowledged commits only after the lease.
+  const TimePoint expiry_time = std::clamp(session_.loop.catalog_state.lease_expiry_time,
+                                           start_time, start_time + kRevisionLifetime);
   std::optional<uint64_t> announcement_count;
   if (!can_change_be_announced(session_.loop)) announcement_count = cache.announcement_count;
   const DescriptorPtr entry =
@@ -46,8 +51,8 @@ Task<> SessionAccess::verify_revision() {
   if (std::exchange(cache.verified_revision, revision) != revision ||
       session_.loop.lock_announcements.contains(kPrivilegeListOid))
     session_.loop.descriptor_cache.invalidate_all_keys();
-  cache.refresh_time = start_time + kRevisionLifetime / 2;
-  cache.expiry_time = start_time + kRevisionLifetime;
+  cache.refresh_time = expiry_time - kRevisionLifetime / 2;
+  cache.expiry_time = expiry_time;
   cache.verified_announcement_count = announcement_count;
   cache.verified_revocation_count = entry ? entry->lock_revocation_count : 0;
 }

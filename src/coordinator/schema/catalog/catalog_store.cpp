@@ -4,6 +4,7 @@
 #include "catalog/table_indexes.h"
 #include "common/shared_memory_pool.h"
 #include "coordinator/schema/catalog/catalog_setup.h"
+#include "coordinator/schema/catalog/definition_lease.h"
 #include "coordinator/schema/catalog/definition_log.h"
 #include "coordinator/schema/catalog/invalidation.h"
 #include "coordinator/schema/catalog/lost_invalidations.h"
@@ -59,6 +60,10 @@ bool is_checked_by_shards(const CatalogKey& key, const DescriptorPtr& entry) {
                : key.is_name() && key.schema.empty() && key.database_oid != 0;
 }
 
+bool is_leased(const LoopContext& loop, const DescriptorCache::Entry& entry, TimePoint now) {
+  return now < entry.expiry_time && !has_announced_definition_change(loop);
+}
+
 // Whether `key` is that of a database, a schema or the roles.
 bool is_authorization_key(const CatalogKey& key) {
   return key.is_name() && (key.schema.empty() || key.schema == "pg_catalog");
@@ -106,12 +111,12 @@ Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source,
     const auto find_usable_entry = [&]() -> const DescriptorCache::Entry* {
       const DescriptorCache::Entry* cached = cache.find_entry(key);
       if (cached == nullptr || cached->read_time < min_read_time) return nullptr;
-      const TimePoint expiry_time = cached->read_time + kUncheckedEntryLifetime;
       const bool is_routine =
           cached->descriptor && cached->descriptor->kind == RelationKind::kRoutine;
       const bool is_valid =
-          now < expiry_time || (is_routine && are_routines_confirmed(loop_)) ||
-          (is_authorization_key(key) && is_extended_by_outage(loop_, expiry_time));
+          is_leased(loop_, *cached, now) || (is_routine && are_routines_confirmed(loop_)) ||
+          (is_authorization_key(key) &&
+           is_extended_by_outage(loop_, cached->read_time + kUncheckedEntryLifetime));
       return is_valid || is_checked_by_shards(key, cached->descriptor) ? cached : nullptr;
     };
     if (const auto* cached = find_usable_entry()) co_return cached->descriptor;
@@ -119,12 +124,17 @@ Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source,
     if (const auto* cached = find_usable_entry()) co_return cached->descriptor;
   }
   co_await initialize_catalog();
+  if (source == Source::kCache) co_await renew_definition_lease(loop_, transaction_);
+  const TimePoint expiry_time = loop_.catalog_state.lease_expiry_time;
   const CatalogPlans& plans = loop_.catalog_plans;
   const uint64_t generation = cache.get_generation();
   const uint64_t shared_generation = cache.get_shared_generation();
   DescriptorPtr descriptor = decode_catalog_row(co_await transaction_.run_plan_separately(
       key.is_name() ? plans.select_named_object : plans.select_object, make_key_parameters(key)));
-  const DescriptorCache::Entry entry{descriptor, now, loop_.event_loop.get_time()};
+  const DescriptorCache::Entry entry{.descriptor = descriptor,
+                                     .read_time = now,
+                                     .load_time = loop_.event_loop.get_time(),
+                                     .expiry_time = expiry_time};
   cache.store_entry(key, entry, generation);
   cache.export_entry(key, entry, shared_generation);
   co_return descriptor;
@@ -137,17 +147,20 @@ Task<std::vector<DescriptorPtr>> CatalogStore::list_overloads(CatalogKey key, So
   if (const auto* cached = cache.find_entry(key);
       source == Source::kCache && cached != nullptr &&
       cached->read_time >= table_locks_.get_min_read_time() &&
-      (now < cached->read_time + kUncheckedEntryLifetime || are_routines_confirmed(loop_))) {
+      (is_leased(loop_, *cached, now) || are_routines_confirmed(loop_))) {
     oids = cached->overload_oids;
   } else {
     co_await initialize_catalog();
+    if (source == Source::kCache) co_await renew_definition_lease(loop_, transaction_);
+    const TimePoint expiry_time = loop_.catalog_state.lease_expiry_time;
     const uint64_t generation = cache.get_generation();
     Row parameters = make_key_parameters(key);
     parameters.pop_back();
     const std::vector<Row> rows = co_await transaction_.read_rows_separately(
         loop_.catalog_plans.select_overloads, std::move(parameters));
     for (const Row& row : rows) oids.push_back(row[0].get_integer());
-    cache.store_entry(key, {.read_time = now, .overload_oids = oids}, generation);
+    cache.store_entry(key, {.read_time = now, .overload_oids = oids, .expiry_time = expiry_time},
+                      generation);
   }
   const auto has_name = [&](const DescriptorPtr& entry) {
     return entry && entry->kind == RelationKind::kRoutine && entry->name == key.name &&

@@ -105,6 +105,10 @@ class CatalogStore {
   [[nodiscard]] bool has_changes() const { return !changes_.empty(); }
   // Whether DDL of this transaction could not reach a coordinator.
   [[nodiscard]] bool has_revoked_locks() const { return has_revoked_locks_ && has_changes(); }
+  // Whether it has changed what other sessions can have cached, and no shard checks.
+  [[nodiscard]] bool has_unchecked_changes() const {
+    return has_unchecked_changes_ && !list_changed_keys().empty();
+  }
   [[nodiscard]] bool has_changed_entry(const RelationDescriptor& entry) const {
     return changes_.contains(get_oid_key(entry));
   }

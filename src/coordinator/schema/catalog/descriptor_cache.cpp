@@ -46,6 +46,7 @@ void DescriptorCache::store_under_key(const CatalogKey& key, const Entry& entry,
         cached->second.overload_oids == entry.overload_oids &&
         is_same_definition(cached->second.descriptor, entry.descriptor)) {
       cached->second.read_time = std::max(cached->second.read_time, entry.read_time);
+      cached->second.expiry_time = std::max(cached->second.expiry_time, entry.expiry_time);
       return;
     }
     erase_entry(key);

@@ -71,6 +71,8 @@ class DescriptorCache {
     uint64_t reset_count = 0;
     // For a result of make_overload_key.
     std::vector<uint32_t> overload_oids{};
+    // Applies if no shard checks the entry: see definition_lease.h.
+    TimePoint expiry_time = TimePoint::min();
   };
 
   // Changes whenever an entry is removed or replaced. Never 0.

@@ -8,6 +8,7 @@
 #include "coordinator/introspection/system_catalogs/system_table.h"
 #include "coordinator/routines/session_functions.h"
 #include "coordinator/schema/access_control/session_access.h"
+#include "coordinator/schema/catalog/definition_lease.h"
 #include "coordinator/schema/catalog/invalidation.h"
 #include "sql/binder/binder.h"
 #include "sql/functions/quoting.h"
@@ -290,7 +291,7 @@ Task<DescriptorPtr> SessionCatalog::search_schemas(const ast::TableName& name, b
 TimePoint SessionCatalog::get_min_absence_time(const RelationDescriptor& entry) const {
   const TimePoint now = get_loop().event_loop.get_time();
   if (entry.kind != RelationKind::kTable || has_changed_entry(entry))
-    return now - kUncheckedEntryLifetime;
+    return has_announced_definition_change(get_loop()) ? now : now - kUncheckedEntryLifetime;
   const auto* cached = get_loop().descriptor_cache.find_entry(get_name_key(entry));
   return cached != nullptr ? cached->load_time : now;
 }

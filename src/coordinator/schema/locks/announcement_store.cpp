@@ -29,6 +29,10 @@ Task<std::vector<LockAnnouncement>> AnnouncementStore::register_coordinator(uint
     Row parameters{Value::from_string(fmt::format("{:020}", map_version))};
     co_await transaction_.run_plan_separately(plans_.raise_map_version, std::move(parameters));
   }
+  co_return co_await list_announcements();
+}
+
+Task<std::vector<LockAnnouncement>> AnnouncementStore::list_announcements() {
   const std::vector<Row> rows =
       co_await transaction_.read_rows_separately(plans_.select_announcements, {});
   std::vector<LockAnnouncement> announcements;

@@ -41,6 +41,7 @@ class AnnouncementStore {
   Task<> delete_announcement(LockAnnouncement announcement);
   // The map with `map_version` has the caller's coordinator. Returns the stored announcements.
   Task<std::vector<LockAnnouncement>> register_coordinator(uint64_t map_version);
+  Task<std::vector<LockAnnouncement>> list_announcements();
   // Returns the version from which the map has each coordinator that has registered.
   Task<uint64_t> fetch_map_version();
 

@@ -76,17 +76,21 @@ Task<> expire_announcement(LoopContext& loop, LockAnnouncement announcement) {
   erase_announcement(loop, announcement);
 }
 
-Task<> delete_stored_announcement(SessionContext& session, LockAnnouncement announcement) {
+Task<> delete_announcement_row(SessionContext& session, LockAnnouncement announcement) {
   AnnouncementStore store(session.loop.catalog_plans, session.transaction);
   co_await store.delete_announcement(announcement);
 }
 
+Task<> delete_stored_announcement(LoopContext& loop, const LockAnnouncement& announcement) {
+  return run_in_background(loop, /*database_oid=*/0, "delete a lock announcement",
+                           [announcement](SessionContext& session) {
+                             return delete_announcement_row(session, announcement);
+                           });
+}
+
 Task<> expire_stored_announcement(LoopContext& loop, LockAnnouncement announcement) {
   co_await expire_announcement(loop, announcement);
-  co_await run_in_background(loop, /*database_oid=*/0, "delete a lock announcement",
-                             [announcement](SessionContext& session) {
-                               return delete_stored_announcement(session, announcement);
-                             });
+  co_await delete_stored_announcement(loop, announcement);
 }
 
 // A loop that has written or read the catalog row passes expire_stored_announcement.
@@ -263,6 +267,13 @@ Task<std::optional<LockModes>> fetch_target_modes(LoopContext& loop,
   if (!co_await broadcast.run_rounds(transaction, loop.event_loop.get_time() + timeout))
     co_return std::nullopt;
   co_return broadcast.target_modes;
+}
+
+Task<> delete_announcement_if_ended(LoopContext& loop, LockAnnouncement announcement) {
+  const TransactionStatus status =
+      co_await poll_transaction_status(loop, announcement.transaction_id);
+  if (status != TransactionStatus::kInProgress)
+    co_await delete_stored_announcement(loop, announcement);
 }
 
 void withdraw_announcement(LoopContext& loop, const LockAnnouncement& announcement,

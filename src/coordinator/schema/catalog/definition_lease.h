@@ -1,0 +1,35 @@
+#pragma once
+
+#include "coordinator/state/session_transaction.h"
+
+// No shard checks a cached routine, type or absence of a name. These rules keep a loop from using
+// one after the commit of its change, even if the committing coordinator fails or is cut off:
+//
+// 1. The transaction announces kDefinitionListOid before its commit. A loop that has the
+//    announcement uses no such entry, and invalidates them when the announcement ends.
+// 2. An entry expires with the lease that its loop had when it read the entry. A lease lasts for
+//    kUncheckedEntryLifetime from a read of the catalog that has found no such announcement.
+// 3. If a loop does not acknowledge the announcement, the commit waits for that long.
+namespace tessera {
+
+struct SessionContext;
+
+// The OID of pg_depend.
+inline constexpr uint32_t kDefinitionListOid = 2608;
+
+inline bool has_announced_definition_change(const LoopContext& loop) {
+  return loop.lock_announcements.contains(kDefinitionListOid);
+}
+
+// The privileges of a cached table can then be outdated too.
+inline bool has_announced_privilege_change(const LoopContext& loop) {
+  return loop.lock_announcements.contains(kPrivilegeListOid);
+}
+
+// Implements rules 1 and 3. Call it directly before the commit.
+Task<> announce_definition_changes(SessionContext& session);
+// Extends CatalogState::lease_expiry_time if half of the lease has passed, unless a change is
+// announced.
+Task<> renew_definition_lease(LoopContext& loop, SessionTransaction& transaction);
+
+}  // namespace tessera
