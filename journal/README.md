@@ -26,7 +26,8 @@ earlier ones, and [promises](promises.md) what release 0.4 promised. [cost-of-fi
 | [hot-rows](hot-rows.md) | A row's lock is released before its commit is durable. |
 | [escrow](escrow.md) | Increments of declared columns share the row's lock. |
 | [speculative-increments](speculative-increments.md) | Increments of hot rows share it without a declaration. |
-| [hot-row-convoys](hot-row-convoys.md) | Non-interactive increments speculate from their first run. |
+| [hot-row-convoys](hot-row-convoys.md) | Non-interactive increments speculate from their first run, and again after an expired window. |
+| [early-release-stays](early-release-stays.md) | Default tables keep early release and hidden speculation. |
 | [staged-rewrites](staged-rewrites.md) | Rewrites and index builds load an unpublished relation without row locks. |
 | [spilled-transactions](spilled-transactions.md) | Large transactions page their locks and writes to a private relation, which is merged after the commit. |
 | [large-statements](large-statements.md) | Pending keys wait in a temporary file, and COPY converts its fields on a thread pool. |

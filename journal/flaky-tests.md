@@ -69,14 +69,14 @@ The first form of `LockProbe.AbortsTheBatchOfABlockedIndexBuild` failed for 7 of
 ## Mutations that their tests no longer detected
 
 CI runs four mutations, so a change of timing or a second protection can hide the others unnoticed. A development build ran the 274 that edit no header:
-258 were detected, 15 were not, and one did not compile. Ten of those 16 are detected again:
+258 were detected, 15 were not, and one did not compile. Fourteen of those 16 are detected again:
 
-- Three have a new scenario or case, and two name another existing test.
+- Five have a new scenario or case, and two name another existing test.
 - Four of clean stops and restarts also remove the record of a missing log. Their scenarios pass with either protection.
+- Two scenarios no longer reached their situation. `CommitAtExpiry` took a sample of the retention clock for the expiry, and restart proofs had removed the forced takeover from `CoordinatorThatMissesAnAbandonmentReplacesItsBlock`.
 - `sequence_lock_has_no_token` compiles again.
 
 | Still not detected | What was tried |
 |---|---|
-| `coordinator_ignores_skipped_id_blocks`, `expiry_counts_as_commit_barrier`, `multi_shard_read_ignores_versions`, `part_of_a_request_commits_after_a_refusal` | The short scenarios of `simulation_test` do not detect them either |
+| `multi_shard_read_ignores_versions` | The reader's coordinator learns of DDL before it sends the request. A request that is delayed past `DROP INDEX CONCURRENTLY` reaches the check, and still has the right result |
 | `update_skips_an_undecided_insert` | Also a row that was inserted and then updated. An insertion is not released early, so the branch probably needs a restored vote |
-| `dead_replica_takes_all_retained_entries` | Nothing |

@@ -55,7 +55,7 @@ The testers' leads on [storage](leads-storage.md) and on [SQL](leads-sql.md) hav
 | K54, K55 | Stalls in early builds | K54 did not recur in 450 seeds. See the [leads](leads-storage.md) |
 | K53 | 3 of 82 backups failed | One cause that fits is fixed; the original messages were not kept |
 | K56 | Locks after `ROLLBACK TO` | No longer occurs |
-| K57 to K59 | Gaps in the tests | Partly open. CI runs only a sample of the mutations, and [six others are undetected](flaky-tests.md) |
+| K57 to K59 | Gaps in the tests | Partly open. CI runs only a sample of the mutations, and [two others are undetected](flaky-tests.md) |
 | K60 | A restarted coordinator's first statement | Fixed |
 
 ## Exceptions and contradictions

@@ -175,6 +175,42 @@ TEST(Cutover, RandomMovesCauseNoClientError) {
   }
 }
 
+// Both shards refuse the statement, and it is then sent to one at a time.
+TEST(Cutover, StatementOnTwoDrainedShardsCommitsOnBoth) {
+  for (const uint64_t seed : list_seeds(20)) {
+    SCOPED_TRACE(fmt::format("TESSERA_FIRST_SEED={} TESSERA_SEED_COUNT=1", seed));
+    CutoverCluster cluster(seed);
+    const Account& first = *std::ranges::find_if(cluster.accounts, &Account::shard_id);
+    const Account& second = *std::ranges::find_if(cluster.accounts, [&](const Account& other) {
+      return other.shard_id != 0 && other.primary != first.primary;
+    });
+    ClientGroup clients(cluster);
+    for (int count = 0; count < 2; ++count) {
+      clients.start_client(
+          [&] {
+            return fmt::format("UPDATE accounts SET balance = balance + 1 WHERE id IN ({}, {})",
+                               first.id, second.id);
+          },
+          [&](const TextRows&) { ++clients.deposit_count; });
+    }
+    for (int count = 0; count < 3; ++count) {
+      const auto& first_target = cluster.find_worker_without_replica(first.shard_id);
+      const auto& second_target = cluster.find_worker_without_replica(second.shard_id);
+      const auto second_move = CutoverCluster::start_query(
+          open_client(cluster, 1), fmt::format("SELECT tessera_move_shard({}, '{}')",
+                                               second.shard_id, second_target.get_name()));
+      EXPECT_EQ(cluster.wait_for_reply(cluster.start_move(first.shard_id, first_target)), "");
+      EXPECT_EQ(cluster.wait_for_reply(second_move), "");
+    }
+    clients.stop_clients();
+    EXPECT_THAT(clients.errors, IsEmpty());
+    for (const Account* account : {&first, &second}) {
+      EXPECT_EQ(cluster.run_with_retries(make_balance_query(*account)),
+                std::to_string(clients.deposit_count));
+    }
+  }
+}
+
 TEST(Cutover, HeartbeatFromTheCopyCausesNoFailover) {
   CutoverCluster cluster;
   const Account& account = cluster.accounts[0];

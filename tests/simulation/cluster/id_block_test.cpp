@@ -160,6 +160,8 @@ TEST(IdBlocks, UnknownBlockHasNoVerdictWhileItsShardIsUnavailable) {
 TEST(IdBlocks, CoordinatorThatMissesAnAbandonmentReplacesItsBlock) {
   ScenarioCluster cluster({.worker_count = 4});
   cluster.simulator.isolate_process(cluster.coordinators[1].process);
+  // Without restart proofs, the shards of the abandoned worker need a forced takeover.
+  for (auto& worker : cluster.workers) worker.process.crash_process({.is_power_loss = true});
   for (auto& worker : cluster.workers) worker.process.restart_process();
   cluster.workers[0].process.crash_process();
   SimulatedProcess& process = cluster.simulator.add_process("operator");

@@ -30,6 +30,7 @@ void fill_decision_batch(ScenarioCluster& cluster, const Account& account) {
     ASSERT_EQ(cluster.run_query(client, make_deposit(neighbor)), "");
 }
 
+// An EXPIRE entry without batches only advances the retention clock.
 bool wait_for_expire_entry(ScenarioCluster& cluster, ShardId shard_id) {
   const auto is_appended = std::make_shared<bool>(false);
   cluster.tap.add_listener([is_appended, shard_id](const TappedFrame& frame) {
@@ -39,9 +40,9 @@ bool wait_for_expire_entry(ScenarioCluster& cluster, ShardId shard_id) {
          const ShardAppend& append : appends.value()) {
       for (const LogEntryView& log_entry : append.entries) {
         proto::ShardEntry entry;
-        *is_appended |= append.shard_id == shard_id &&
-                        entry.ParseFromString(std::string(log_entry.content)) &&
-                        entry.kind() == proto::ShardEntry::EXPIRE;
+        *is_appended |=
+            append.shard_id == shard_id && entry.ParseFromString(std::string(log_entry.content)) &&
+            entry.kind() == proto::ShardEntry::EXPIRE && !entry.expired_batch_ids().empty();
       }
     }
   });

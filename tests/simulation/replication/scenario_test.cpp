@@ -245,7 +245,7 @@ TEST(Replication, AppointedPrimaryCopiesTheShardIfItIsBehind) {
   EXPECT_EQ(cluster.find_machine(1, 0)->get_copy_count(), 1);
 }
 
-TEST(Replication, DeadReplicaCausesNoCopyOfOtherShards) {
+void expect_no_copy_of_other_shards(Duration log_delay) {
   // Shard 0 is on nodes 1, 2 and 3, and shard 3 on nodes 4, 1 and 2.
   ReplicationCluster cluster({.worker_count = 4, .replication = {.retained_entry_bytes = 1 << 20}});
   cluster.restart_worker(1, /*loop_count=*/1);
@@ -254,7 +254,7 @@ TEST(Replication, DeadReplicaCausesNoCopyOfOtherShards) {
   ASSERT_TRUE(cluster.wait_for_convergence());
   const size_t copy_count = cluster.find_machine(3, 0)->get_copy_count();
   cluster.get_process(4).crash_process();
-  cluster.get_process(3).set_delays({.log = 20ms});
+  cluster.get_process(3).set_delays({.log = log_delay});
   for (int count = 0; count < 2000; ++count) {
     cluster.submit_entry(0, 1000);
     cluster.submit_entry(3, 1000);
@@ -264,6 +264,11 @@ TEST(Replication, DeadReplicaCausesNoCopyOfOtherShards) {
   ASSERT_TRUE(cluster.wait_for_convergence());
   EXPECT_EQ(cluster.find_machine(3, 0)->get_copy_count(), copy_count);
   EXPECT_EQ(cluster.find_machine(4, 3)->get_copy_count(), 1);
+}
+
+TEST(Replication, DeadReplicaCausesNoCopyOfOtherShards) {
+  expect_no_copy_of_other_shards(20ms);
+  expect_no_copy_of_other_shards(100ms);
 }
 
 TEST(Replication, IdleShardAndDeadReplicaDoNotPinSegments) {
