@@ -7,16 +7,18 @@ such as `d.owner = current_setting(...) OR s.is_public`, kept the setting of the
 
 **Cause:** An execution copied the settings once, and workers compute rows ahead of the reader. Only the session calls in the conditions of a single table ran on the coordinator.
 
-**Fix:** In `DECLARE`, an expression that depends on `TimeZone`, `DateStyle` or `IntervalStyle` counts like such a call: the query starts with the first `FETCH`, the coordinator
+**Fix:** In a cursor, an expression that depends on `TimeZone`, `DateStyle` or `IntervalStyle` counts like such a call: the query starts with the first `FETCH`, the coordinator
 evaluates the expression, and each `FETCH` copies the settings again. Conditions over several tables follow the join.
 
 Rows below a sort keep the settings of the first `FETCH`. That is no wrong answer: PostgreSQL gave other rows for the reported case only while the table had no statistics,
 and after `ANALYZE` it sorts and returns the same rows. Its hash and merge joins likewise filter single tables ahead of `FETCH`.
 
-A query with a fetch size and PL/pgSQL's `OPEN` share their plan with the plain query, and are unchanged. So are cursors with `FOR UPDATE`.
+A query with a fetch size is unchanged, because a driver can use one for every query, and each condition on a date would then transfer all rows.
+The conditions of a `FOR UPDATE` cursor stay on the workers, which check them again under the lock.
 
 **Cost:** The coordinator of such a cursor reads all rows that the other conditions select, unless an index bounds the scan. It was not measured.
+Such a cursor from PL/pgSQL's `OPEN` is planned again at its first `FETCH`.
 The errors of such a cursor come with `FETCH` instead of `DECLARE`, as in PostgreSQL.
 
 **Tests:** `test_cursor_condition_keeps_time_zone`, `test_join_condition_has_setting_of_each_fetch`, `test_ordered_cursor_keeps_setting_of_first_fetch`.
-`test_routine_cursor_keeps_time_zone` is an expected failure.
+`test_routine_cursor_keeps_time_zone`. `test_locking_cursor_keeps_time_zone` is an expected failure.

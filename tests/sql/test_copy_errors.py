@@ -1,6 +1,7 @@
 """COPY of inputs with several invalid lines reports the same error as PostgreSQL."""
 
 import random
+import re
 
 import psycopg
 import pytest
@@ -59,6 +60,38 @@ def test_first_error(shared_cluster, postgres, is_distributed, code_constraint, 
             expected = get_copy_error(reference, text, truncates)
             assert get_copy_error(connection, text, truncates) == expected
         connection.execute("DROP TABLE copied_rows")
+
+
+@pytest.mark.parametrize("invalid_value", [0, 1, 2, 3, 4])
+def test_line_of_domain_or_trigger_error(shared_cluster, postgres, invalid_value):
+    """The values fail in a domain, a trigger, its statement, its result and a generated column."""
+    values = [invalid_value if number == 2500 else 5 + number % 2 for number in range(3000)]
+    text = "".join(f"{number}\t{value}\n" for number, value in enumerate(values))
+    # Without a trigger, the rows pass in batches.
+    events = "UPDATE" if invalid_value in (0, 4) else "INSERT"
+    results = []
+    for server in (postgres, shared_cluster):
+        with server.open_connection() as connection, connection.transaction(force_rollback=True):
+            connection.execute(f"""
+                CREATE DOMAIN positive AS int CHECK (VALUE > 0);
+                CREATE TABLE notes (note text NOT NULL);
+                CREATE TABLE amounts (id int PRIMARY KEY, amount positive,
+                    ratio int GENERATED ALWAYS AS (1 / (amount - 4)) STORED);
+                CREATE FUNCTION check_amount() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+                    IF NEW.amount = 1 THEN RAISE 'too small'; END IF;
+                    IF NEW.amount = 2 THEN INSERT INTO notes VALUES ('a'), (NULL); END IF;
+                    IF NEW.amount = 3 THEN NEW.id = NULL; END IF;
+                    RETURN CASE WHEN NEW.amount <> 6 THEN NEW END; END $$;
+                CREATE TRIGGER check_amount BEFORE {events} ON amounts
+                    FOR EACH ROW EXECUTE FUNCTION check_amount()""")
+            statement = "COPY amounts (id, amount) FROM STDIN"
+            cursor = connection.cursor()
+            with pytest.raises(psycopg.Error) as failure, cursor.copy(statement) as copy:
+                copy.write(text)
+        context = failure.value.diag.context
+        line = re.match(r"COPY amounts, line \d+", context.splitlines()[-1])
+        results.append((failure.value.sqlstate, "check_amount" in context, line and line[0]))
+    assert results[1] == results[0]
 
 
 @pytest.mark.parametrize("line_count", [12, 150_000])

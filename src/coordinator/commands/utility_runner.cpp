@@ -180,7 +180,8 @@ Task<> UtilityRunner::declare_cursor(Portal& portal, const ast::DeclareCursorSta
   cursor->source = std::make_shared<Portal>(
       Portal{.statement = std::make_shared<PreparedStatement>(*portal.statement),
              .parameters = portal.parameters,
-             .composite_parameters = portal.composite_parameters});
+             .composite_parameters = portal.composite_parameters,
+             .is_cursor = true});
   charge_portal(*cursor->source, session_.memory_account, /*can_stay_open=*/true);
   portals_.attach_to_savepoint(*cursor->source);
   if (plan.takes_locks || plan.has_session_calls || plan.has_time_dependent_rows) {

@@ -52,6 +52,7 @@ struct CompiledStatement {
   bool has_parameter_dependent_plan = false;
   // As in PlannedStatement and plan_statement.
   uint64_t max_row_count = UINT64_MAX;
+  bool has_fallible_outputs = false;
   bool locks_on_demand = false;
   // See PortalNames::count_sequence_names.
   size_t sequence_name_count = 0;

@@ -56,11 +56,14 @@ bool has_early_effects(const Portal& portal, size_t max_row_count) {
     return false;
   const StatementPlan& plan = *compiled.plan;
   // The result of a stable call can change only while the portal is suspended.
-  const bool has_ordered_calls = portal.use == PortalUse::kResumable
-                                     ? plan.has_session_calls || plan.has_time_dependent_rows
-                                     : plan.has_volatile_session_calls;
+  const bool has_ordered_calls =
+      portal.use == PortalUse::kResumable
+          ? plan.has_session_calls || (portal.is_cursor && plan.has_time_dependent_rows)
+          : plan.has_volatile_session_calls;
   return plan.takes_locks || (has_ordered_calls && !reads_only_values(*plan.root)) ||
-         (portal.use == PortalUse::kRowsUntilError && !plan.scans.empty());
+         (portal.use == PortalUse::kRowsUntilError && !plan.scans.empty()) ||
+         (portal.use == PortalUse::kFirstRows && compiled.has_fallible_outputs &&
+          !plan.has_session_calls);
 }
 
 void start_execution(SessionContext& session, Portal& portal, bool is_last_statement) {

@@ -69,7 +69,8 @@ Task<> NewerRelations::prepare_attempt(SessionContext& session, StatementCompile
   // Later transactions use the original.
   portal.statement = std::make_shared<PreparedStatement>(*portal.statement);
   portal.statement->compiled = co_await compiler.compile_with_relations(
-      *compiled, compiled->relations, settings, compiled->locks_on_demand, index_ids_);
+      *compiled, compiled->relations, settings, compiled->locks_on_demand, portal.is_cursor,
+      index_ids_);
 }
 
 void NewerRelations::hide_table_rows(SessionTransaction& transaction) const {

@@ -47,6 +47,8 @@ struct Portal {
   // A simple query sends RowDescription with its result.
   bool sends_description = false;
   bool has_started = false;
+  // It is the source of a Cursor.
+  bool is_cursor = false;
   PortalUse use = PortalUse::kResumable;
   // A rollback to a savepoint with this number or a lower one closes the portal.
   uint64_t savepoint_number = 0;

@@ -62,7 +62,8 @@ Task<bool> try_refresh_portal_plan(SessionContext& session, StatementCompiler& c
   locks_on_demand |= declared->locks_on_demand;
   if (relations != declared->relations || locks_on_demand != declared->locks_on_demand) {
     statement.compiled = co_await compiler.compile_with_relations(
-        *declared, std::move(relations), *portal.binding_settings, locks_on_demand);
+        *declared, std::move(relations), *portal.binding_settings, locks_on_demand,
+        portal.is_cursor);
   }
   co_return true;
 }
@@ -102,7 +103,7 @@ Task<> exclude_indexes_after_snapshot(SessionContext& session, StatementCompiler
   // The routine keeps the original for its later calls.
   portal.statement = std::make_shared<PreparedStatement>(*portal.statement);
   portal.statement->compiled = co_await compiler.compile_with_relations(
-      *compiled, std::move(relations), settings, compiled->locks_on_demand);
+      *compiled, std::move(relations), settings, compiled->locks_on_demand, portal.is_cursor);
 }
 
 }  // namespace tessera

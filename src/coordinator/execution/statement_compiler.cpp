@@ -214,6 +214,7 @@ Task<PreparedStatementPtr> StatementCompiler::compile_statement(
     reject_copied_view(*compiled);
     compiled->is_cacheable &= planned.is_cacheable;
     compiled->max_row_count = planned.max_row_count;
+    compiled->has_fallible_outputs = planned.has_fallible_outputs;
     compiled->plan = std::move(planned.plan);
     compiled->sequence_name_count = PortalNames::count_sequence_names(*compiled->plan);
     compiled->parameter_types = compiled->plan->parameter_types;
@@ -260,7 +261,7 @@ Task<PreparedStatementPtr> StatementCompiler::compile_on_demand_variant(
 
 Task<std::shared_ptr<const CompiledStatement>> StatementCompiler::compile_with_relations(
     const CompiledStatement& original, std::vector<DescriptorPtr> relations,
-    const BindingSettings& settings, bool locks_on_demand,
+    const BindingSettings& settings, bool locks_on_demand, bool is_cursor,
     std::span<const RelationId> unreadable_index_ids) {
   const auto compiled = std::make_shared<CompiledStatement>(original.source, original.syntax);
   compiled->relations = std::move(relations);
@@ -283,7 +284,7 @@ Task<std::shared_ptr<const CompiledStatement>> StatementCompiler::compile_with_r
   const auto make_plan = [&] {
     compiled->relation_uses.clear();
     planned = plan_statement(query, context, original.parameter_types,
-                             ParameterPolicy::kDeclaredOnly, locks_on_demand);
+                             ParameterPolicy::kDeclaredOnly, locks_on_demand, is_cursor);
   };
   compiled->plan_memory = co_await run_compilation(session_, query.source_length, make_plan);
   compiled->max_row_count = planned.max_row_count;

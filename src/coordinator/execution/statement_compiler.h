@@ -95,7 +95,7 @@ class StatementCompiler {
   // stored versions, so the result must not be shared.
   Task<std::shared_ptr<const CompiledStatement>> compile_with_relations(
       const CompiledStatement& original, std::vector<DescriptorPtr> relations,
-      const BindingSettings& settings, bool locks_on_demand,
+      const BindingSettings& settings, bool locks_on_demand, bool is_cursor,
       std::span<const RelationId> unreadable_index_ids = {});
 
   // Whether the plan of `statement` can be used without refresh_statement.

@@ -99,6 +99,9 @@ struct SessionContext final : SessionServices {
                                                       const TriggerDescriptor& trigger) override;
   std::unique_ptr<RowSource> open_copy_source() override { return std::move(copy_source); }
   int64_t take_copy_ordinal() override { return copy_ordinals->take_ordinal(); }
+  [[nodiscard]] std::optional<int64_t> find_copy_ordinal(size_t skipped_count) const override {
+    return copy_ordinals != nullptr ? copy_ordinals->find_ordinal(skipped_count) : std::nullopt;
+  }
   Task<> run_statement_events(StatementEvents events) override;
 
   StatementContext client_statement_;

@@ -79,6 +79,10 @@ class PlanExecution final : public StatementExecution {
       batch.reset_rows(plan_->result_columns.size());
       co_return false;
     }
+    // Only a statement between two reads can change what the stable built-in functions return.
+    if (plan_->has_session_calls && !plan_->has_volatile_session_calls && !plan_->has_user_calls &&
+        !plan_->has_triggers)
+      context_.call_results.emplace();
     bool withholds_rows = false;
     const bool is_first_read = !root_;
     if (is_first_read) {
@@ -115,7 +119,7 @@ class PlanExecution final : public StatementExecution {
         context_.allows_whole_statement &=
             std::ranges::all_of(plan_->subqueries, &Subquery::is_hoisted_call);
       }
-    } else if (plan_->has_time_dependent_rows && !has_sort_keys(*plan_->root)) {
+    } else if (plan_->is_cursor && plan_->has_time_dependent_rows && !has_sort_keys(*plan_->root)) {
       // PostgreSQL computes sorted rows with the settings of the first FETCH.
       context_.services->update_format_context(context_.functions);
       context_.sorted_arrays.clear();
@@ -265,7 +269,7 @@ bool can_suspend_plan(const StatementPlan& plan) {
            std::ranges::none_of(plan.subqueries, has_locking_gather, &Subquery::root);
   }
   // A session call must not run for a row that is never fetched, or with an earlier role.
-  return plan.has_session_calls || plan.has_time_dependent_rows ||
+  return plan.has_session_calls || (plan.is_cursor && plan.has_time_dependent_rows) ||
          sends_requests_before_first_row(plan) || is_paged_cursor(plan);
 }
 

@@ -155,9 +155,11 @@ class EvaluationOrder {
   void mark_tree(PlanNodePtr& node, SessionAccesses readers) {
     const SessionAccesses accesses = collect_tree_accesses(*node);
     changes_settings_ |= accesses.changes_settings();
-    const bool has_dependency = can_exchange_state(readers, accesses) ||
-                                (readers.changes_tables() && returns_written_rows(*node)) ||
-                                (readers.reads_session_state() && has_triggered_rows(*node));
+    const bool has_dependency =
+        can_exchange_state(readers, accesses) ||
+        (readers.shares_sequence(accesses) && returns_written_rows(*node)) ||
+        (readers.changes_tables() && returns_written_rows(*node)) ||
+        (readers.reads_session_state() && has_triggered_rows(*node));
     if (has_dependency && is_returning_buffer(*node)) node = std::move(node->inputs[0]);
     // A modification needs a request for each row, so it stays batched unless a call can observe
     // the batch.

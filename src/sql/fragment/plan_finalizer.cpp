@@ -114,7 +114,8 @@ class PlanFinalizer {
       const bool is_condition = std::holds_alternative<FilterNode>(operation) ||
                                 (join != nullptr && &expression == &join->condition);
       expression = remove_decided_calls(expression, is_condition);
-      plan_.has_time_dependent_rows |= plan_.is_cursor && reads_time_settings(expression);
+      plan_.has_time_dependent_rows |=
+          plan_.command == CommandKind::kSelect && reads_time_settings(expression);
       if (!expression->can_suspend()) return;
       plan_.has_session_calls |= expression->contains_kind(ExpressionKind::kSessionCall);
       visit_expression(*expression, [this](const Expression& part) {

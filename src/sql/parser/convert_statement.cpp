@@ -323,6 +323,8 @@ void Converter::convert_statement_node(const Node* node, ast::Statement& stateme
       for (const ListCell& cell : get_cells(prepare.argtypes)) {
         result.parameter_types.push_back(convert_type_name(cast_node<TypeName>(cell.ptr_value)));
       }
+      // The prepared statement has its own parameters, and cannot use the variables of a routine.
+      resolver_ = nullptr;
       result.statement = convert_nested_statement(prepare.query);
       return;
     }

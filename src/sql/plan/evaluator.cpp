@@ -253,6 +253,16 @@ class Evaluator {
     return entries[index].elements;
   }
 
+  [[nodiscard]] const Value* find_earlier_result(const Expression& node,
+                                                 const Arguments& arguments) const {
+    if (!context_.call_results) return nullptr;
+    const auto entry = context_.call_results->find(&node);
+    return entry != context_.call_results->end() &&
+                   std::ranges::equal(entry->second.arguments, arguments)
+               ? &entry->second.result
+               : nullptr;
+  }
+
   [[gnu::noinline]] Value evaluate_session_call(const Expression& node) {
     if (call_log_ == nullptr) fail_evaluation(node);
     Arguments arguments;
@@ -262,7 +272,9 @@ class Evaluator {
     }
     if (call_log_->next_index == call_log_->results.size()) {
       std::optional<Value> result;
-      if (!is_subplan) {
+      if (const Value* earlier_result = find_earlier_result(node, arguments)) {
+        result = *earlier_result;
+      } else if (!is_subplan) {
         if (const LoopAccess access; access.is_granted()) {
           result = call_log_->services.try_call_function(*node.session_function, arguments);
         }
@@ -434,6 +446,8 @@ Task<> SessionEvaluation::run_pending_call() {
           ? context_.subplan_runner->run_subplan(pending_node_->index, pending_arguments_)
           : services_.call_function(*pending_node_->session_function, pending_arguments_);
   call_results_.push_back(co_await result);
+  if (context_.call_results && pending_node_->is_row_independent())
+    (*context_.call_results)[pending_node_] = {pending_arguments_, call_results_.back()};
   if (!can_change_settings(*pending_node_)) co_return;
   services_.update_format_context(context_.functions);
   if (context_.subplan_runner != nullptr) co_await context_.subplan_runner->rerun_hoisted_calls();

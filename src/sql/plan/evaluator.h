@@ -55,6 +55,12 @@ class SubplanRunner {
 
 struct LongCall {};
 
+// The last evaluation of a kSessionCall.
+struct CallResult {
+  Row arguments;
+  Value result;
+};
+
 // Everything that an expression reads besides its input row.
 struct EvaluationContext {
   FunctionContext functions;
@@ -68,6 +74,8 @@ struct EvaluationContext {
   std::vector<SortedArray> sorted_arrays = {};
   // Must be cleared when `parameters` change.
   std::map<const Expression*, MembershipIndex> membership_indexes = {};
+  // Set if a session call with the same arguments has the same result until this is cleared.
+  std::optional<std::map<const Expression*, CallResult>> call_results = std::nullopt;
   // The calls of kPrefilterRow, and those whose condition has raised an error.
   uint64_t prefilter_row_count = 0;
   uint64_t prefilter_failure_count = 0;

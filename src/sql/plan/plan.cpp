@@ -76,7 +76,7 @@ uint32_t count_output_columns(const PlanNode& node) {
           },
           [&](const ProjectSetNode& project) {
             return count_output_columns(*node.inputs[0]) + project.calls.size() +
-                   (project.has_end_rows ? 1 : 0);
+                   (project.has_end_rows ? 2 : 0);
           },
           [&](const auto& other) -> size_t {
             if constexpr (requires { other.returning; }) {

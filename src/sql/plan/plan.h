@@ -80,8 +80,8 @@ struct ProjectSetNode {
   std::vector<FunctionScanNode> calls;
   // It requests one input row at a time, because computing a row has side effects.
   bool reads_on_demand = false;
-  // After the results for each input row, it outputs a row in which all calls give NULL. A last
-  // column is false in those rows, and true in the others.
+  // After the results for each input row, it outputs a row in which all calls give NULL. Two last
+  // columns tell whether a row is no such row, and whether it is the first for its input row.
   bool has_end_rows = false;
 };
 
@@ -513,7 +513,7 @@ struct StatementDefinition {
   uint32_t variable_count = 0;
   // The plan for when a broadcast or the value set of an IN is too large.
   std::shared_ptr<const StatementPlan> fallback = nullptr;
-  // The statement is DECLARE CURSOR.
+  // The plan is for a cursor, whose rows have the settings of the FETCH that reads them.
   bool is_cursor = false;
 };
 
@@ -564,7 +564,7 @@ struct StatementPlan : StatementDefinition {
   // It calls a stored function that reads at the statement's snapshot, possibly in a trigger's
   // WHEN.
   bool has_stable_user_calls = false;
-  // It is a cursor with an expression for which reads_time_settings holds.
+  // It is a SELECT with an expression for which reads_time_settings holds.
   bool has_time_dependent_rows = false;
   // It has a TriggerNode, which implies `has_session_calls`.
   bool has_triggers = false;

@@ -50,7 +50,7 @@ bool depends_on_time_settings(const Expression& node) {
 }
 
 bool reads_time_settings(const ExpressionPtr& root) {
-  if (root->volatility == Volatility::kImmutable) return false;
+  if (root->volatility == Volatility::kImmutable || !depends_on_time_settings(*root)) return false;
   const auto replace_clock = [](const ExpressionPtr& node) {
     const bool is_clock = node->kind == ExpressionKind::kCall && node->children.empty();
     return is_clock ? make_constant({}, node->type) : nullptr;
@@ -92,7 +92,8 @@ void SessionAccesses::add_call(const Expression& call) {
       return;
     case StateAccess::kAdvancesSequence:
       changed_state_ |= kSequences;
-      advances_sequences_ = true;
+      add_sequence(call.children[0]->kind == ExpressionKind::kConstant ? call.children[0]->value
+                                                                       : Value());
       return;
     case StateAccess::kSetsSequence:
       changed_state_ |= kSequences;
@@ -116,10 +117,23 @@ void SessionAccesses::add_call(const Expression& call) {
   has_other_effects_ |= is_volatile;
 }
 
+void SessionAccesses::add_sequence(const Value& argument) {
+  // The bound keeps the planning time linear.
+  constexpr size_t kMaxSequenceCount = 32;
+  if (advanced_sequences_.size() < kMaxSequenceCount &&
+      std::ranges::count(advanced_sequences_, argument) == 0)
+    advanced_sequences_.push_back(argument);
+}
+
+bool SessionAccesses::shares_sequence(const SessionAccesses& other) const {
+  return std::ranges::find_first_of(advanced_sequences_, other.advanced_sequences_) !=
+         advanced_sequences_.end();
+}
+
 void SessionAccesses::add_accesses(const SessionAccesses& other) {
   read_state_ |= other.read_state_;
   changed_state_ |= other.changed_state_;
-  advances_sequences_ |= other.advances_sequences_;
+  for (const Value& argument : other.advanced_sequences_) add_sequence(argument);
   has_other_effects_ |= other.has_other_effects_;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "sql/plan/expression.h"
 
@@ -21,15 +22,18 @@ bool depends_on_time_settings(const Expression& node);
 // The same without the current time.
 bool reads_time_settings(const ExpressionPtr& root);
 
-// The kinds of state that some session calls can read and change. It does not distinguish between
-// sequences or between settings, because the body of a function can use any of them.
+// The kinds of state that some session calls can read and change. Except for nextval, it does not
+// distinguish between sequences or between settings, because the body of a function can use any of
+// them.
 class SessionAccesses {
  public:
   // Adds the calls within `root`, except those in its subqueries.
   void add_calls(const Expression& root);
   void add_accesses(const SessionAccesses& other);
 
-  [[nodiscard]] bool has_side_effects() const { return advances_sequences_ || has_other_effects_; }
+  [[nodiscard]] bool has_side_effects() const {
+    return !advanced_sequences_.empty() || has_other_effects_;
+  }
   // Whether a call other than nextval has a side effect.
   [[nodiscard]] bool has_unbatchable_effects() const { return has_other_effects_; }
   [[nodiscard]] bool reads_session_state() const { return read_state_ != 0; }
@@ -42,6 +46,9 @@ class SessionAccesses {
     return (read_state_ & writer.changed_state_) != 0;
   }
 
+  // Whether both call nextval with the same constant, or both with another kind of argument.
+  [[nodiscard]] bool shares_sequence(const SessionAccesses& other) const;
+
  private:
   // The bits of `read_state_` and `changed_state_`.
   static constexpr uint8_t kSequences = 1;
@@ -50,10 +57,12 @@ class SessionAccesses {
   static constexpr uint8_t kTables = 8;
 
   void add_call(const Expression& call);
+  void add_sequence(const Value& argument);
 
   uint8_t read_state_ = 0;
   uint8_t changed_state_ = 0;
-  bool advances_sequences_ = false;
+  // The distinct arguments of nextval, with NULL for those that are not constant.
+  std::vector<Value> advanced_sequences_;
   bool has_other_effects_ = false;
 };
 

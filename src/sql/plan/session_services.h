@@ -54,6 +54,10 @@ class SessionServices {
   virtual std::unique_ptr<RowSource> open_copy_source() = 0;
   // Returns the ordinal (row_errors.h) of the next row that a COPY's source has returned.
   virtual int64_t take_copy_ordinal() { return 0; }
+  // Returns that of the row which follows `skipped_count` others, if the source has returned it.
+  [[nodiscard]] virtual std::optional<int64_t> find_copy_ordinal(size_t /*skipped_count*/) const {
+    return std::nullopt;
+  }
   // Runs or defers `events`, before the statement returns a row. That can run other statements.
   virtual Task<> run_statement_events(StatementEvents /*events*/) {
     throw SqlError(SqlState::kFeatureNotSupported,

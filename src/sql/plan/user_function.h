@@ -35,6 +35,14 @@ inline const UserFunction* find_user_function(const SessionFunction& function) {
   return function.id == UserFunction::kId ? static_cast<const UserFunction*>(&function) : nullptr;
 }
 
+// Whether `node` calls a volatile SQL function that returns a set. In a select list, PostgreSQL
+// runs the last query of such a function only as far as the caller reads.
+inline bool is_volatile_sql_set(const Expression& node) {
+  if (!node.user_function || node.user_function->volatility != Volatility::kVolatile) return false;
+  const RoutineDefinition& definition = node.user_function->routine->get_routine();
+  return definition.returns_set && definition.language == RoutineDefinition::Language::kSql;
+}
+
 // Returns one of the stored functions that `root` calls, or null.
 inline const UserFunction* find_user_call(const Expression& root) {
   const UserFunction* function = nullptr;

@@ -64,12 +64,8 @@ void limit_function_sets(BoundSelect& select) {
                  : constant;
   };
   for (FunctionScanNode& scan : select.set_returning_calls) {
-    const UserFunction* original = scan.arguments[0]->user_function.get();
-    if (original == nullptr || original->volatility != Volatility::kVolatile) continue;
-    const RoutineDefinition& definition = original->routine->get_routine();
-    if (!definition.returns_set || definition.language != RoutineDefinition::Language::kSql)
-      continue;
-    const auto function = std::make_shared<UserFunction>(*original);
+    if (!is_volatile_sql_set(*scan.arguments[0])) continue;
+    const auto function = std::make_shared<UserFunction>(*scan.arguments[0]->user_function);
     function->has_row_limit = true;
     Expression call = *scan.arguments[0];
     call.session_function = function.get();

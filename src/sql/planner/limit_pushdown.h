@@ -16,8 +16,7 @@ void limit_grouped_rows(const BoundSelect& select, Pipeline& source);
 // LIMIT can need. If the union removes duplicates, `operand` must have none.
 void limit_union_operand(const BoundSelect& select, Pipeline& operand);
 
-// Passes the LIMIT of `select` to the volatile SQL functions among its set-returning calls.
-// PostgreSQL runs the last query of such a function only as far as the caller reads.
+// Passes the LIMIT of `select` to its set-returning calls for which is_volatile_sql_set holds.
 void limit_function_sets(BoundSelect& select);
 
 }  // namespace tessera

@@ -9,6 +9,7 @@
 #include "sql/plan/plan_traversal.h"
 #include "sql/plan/session_accesses.h"
 #include "sql/planner/access_paths.h"
+#include "sql/planner/conditions.h"
 #include "sql/planner/disjunctions.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/key_change_condition.h"
@@ -333,7 +334,8 @@ std::shared_ptr<const StatementPlan> plan_semi_joins(const StatementBinder& bind
 
 PlannedStatement plan_statement(const ast::Statement& statement, const BindingContext& context,
                                 std::span<const DataType> declared_parameter_types,
-                                ParameterPolicy parameter_policy, bool locks_on_demand) {
+                                ParameterPolicy parameter_policy, bool locks_on_demand,
+                                bool is_cursor) {
   RecordTypeReferences record_types;
   const RecordTypeScope type_scope(&record_types);
   const auto* cursor = std::get_if<ast::DeclareCursorStatement>(&statement.node);
@@ -341,7 +343,7 @@ PlannedStatement plan_statement(const ast::Statement& statement, const BindingCo
   const auto bind_syntax = [&](const BindingContext& binding_context) {
     BoundStatement result = bind_statement(query, binding_context, declared_parameter_types,
                                            parameter_policy == ParameterPolicy::kInferUndeclared);
-    result.is_cursor = cursor != nullptr;
+    result.is_cursor = is_cursor || cursor != nullptr;
     return result;
   };
   BoundStatement bound = bind_syntax(context);
@@ -354,13 +356,17 @@ PlannedStatement plan_statement(const ast::Statement& statement, const BindingCo
   const uint64_t max_row_count = select != nullptr && select->set_returning_calls.empty()
                                      ? derive_max_row_count(*select)
                                      : UINT64_MAX;
+  const bool has_fallible_outputs =
+      select != nullptr && std::holds_alternative<BoundTable>(select->source) &&
+      has_row_per_source_row(*select) && !absl::c_all_of(select->outputs, cannot_fail);
   const RowDemand demand = (cursor != nullptr && !cursor->is_holdable) || locks_on_demand
                                ? RowDemand::kSomeRows
                                : RowDemand::kAllRows;
   auto plan = plan_bound_statement(std::move(bound), context, bind_syntax,
                                    /*allows_broadcasts=*/true, demand);
   mark_removed_calls(context);
-  return {attach_type_references(std::move(plan), record_types), is_cacheable, max_row_count};
+  return {attach_type_references(std::move(plan), record_types), is_cacheable, max_row_count,
+          has_fallible_outputs};
 }
 
 PlannedCopy plan_copy_from(const ast::CopyStatement& statement, const BindingContext& context,

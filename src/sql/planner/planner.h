@@ -21,6 +21,8 @@ struct PlannedStatement {
   bool is_cacheable = true;
   // The result of derive_max_row_count for a query.
   uint64_t max_row_count = UINT64_MAX;
+  // It is a query with a row for each selected row of one table, and an output can raise an error.
+  bool has_fallible_outputs = false;
 };
 
 // Whether a statement can use parameters beyond the declared ones.
@@ -33,12 +35,12 @@ enum class ParameterPolicy : uint8_t {
 
 // Plans DECLARE CURSOR, or a statement for which is_plannable() holds. A parameter type of kUnknown
 // is inferred. With `locks_on_demand`, a query locks rows and makes calls as they are read, like a
-// cursor.
+// cursor. `is_cursor` is as in StatementDefinition, and DECLARE CURSOR implies it.
 PlannedStatement plan_statement(
     const ast::Statement& statement, const BindingContext& context,
     std::span<const DataType> declared_parameter_types = {},
     ParameterPolicy parameter_policy = ParameterPolicy::kInferUndeclared,
-    bool locks_on_demand = false);
+    bool locks_on_demand = false, bool is_cursor = false);
 
 struct PlannedCopy {
   std::shared_ptr<const StatementPlan> plan;

@@ -4,6 +4,7 @@
 
 #include "common/sql_error.h"
 #include "sql/binder/side_effects.h"
+#include "sql/plan/user_function.h"
 #include "sql/planner/row_demand.h"
 
 namespace tessera {
@@ -23,17 +24,26 @@ bool has_postponing_sort(const BoundSelect& select) {
          (select.distinct_on.empty() || select.order_by.size() > select.implicit_sort_key_count);
 }
 
-// The arguments of all set-returning calls are evaluated before the other outputs.
-void reject_effect_before_arguments(const BoundSelect& select, const ExpressionPtr* first_effect) {
-  for (const ExpressionPtr& output :
-       std::span(select.outputs).subspan(first_effect - select.outputs.data())) {
-    if (output->kind == ExpressionKind::kSetReturningCall &&
-        absl::c_any_of(select.set_returning_calls[output->index].arguments, has_effectful_call)) {
+// Returns the number of outputs up to the last set-returning call that has side effects and follows
+// `first_effect`, or 0.
+size_t count_outputs_before_set_effects(const BoundSelect& select,
+                                        const ExpressionPtr* first_effect) {
+  size_t output_count = 0;
+  for (size_t index = first_effect - select.outputs.data(); index < select.outputs.size();
+       ++index) {
+    if (select.outputs[index]->kind != ExpressionKind::kSetReturningCall) continue;
+    const ExpressionList& arguments =
+        select.set_returning_calls[select.outputs[index]->index].arguments;
+    if (absl::c_none_of(arguments, has_effectful_call)) continue;
+    // PostgreSQL alternates between the rows of such a function and the other outputs.
+    if (is_volatile_sql_set(*arguments[0])) {
       throw SqlError(SqlState::kFeatureNotSupported,
-                     "side effects both in the arguments of a set-returning function and in an "
-                     "earlier output are not supported");
+                     "side effects both in a set-returning SQL function and in an earlier output "
+                     "are not supported");
     }
+    output_count = index + 1;
   }
+  return output_count;
 }
 
 // PostgreSQL's costs, in units of cpu_operator_cost.
@@ -166,13 +176,29 @@ ExpressionUses list_effects_beside_sets(BoundSelect& select) {
 
 void add_set_returning_calls(BoundSelect& select, bool reads_on_demand, Pipeline& pipeline) {
   const ExpressionUses effects = list_effects_beside_sets(select);
-  if (!effects.empty()) reject_effect_before_arguments(select, effects[0]);
+  const auto is_call = [&](const ExpressionPtr* output) {
+    return absl::c_linear_search(effects, output) || (*output)->volatility == Volatility::kStable;
+  };
+  // The calls among the leading outputs compute their first row in order with the arguments.
+  ExpressionList first_values(
+      effects.empty() ? 0 : count_outputs_before_set_effects(select, effects[0]));
   ProjectSetNode project{.calls = std::exchange(select.set_returning_calls, {}),
                          .reads_on_demand = reads_on_demand,
                          .has_end_rows = !effects.empty()};
   ExpressionUses arguments;
-  for (FunctionScanNode& call : project.calls)
-    absl::c_copy(list_uses(call.arguments), std::back_inserter(arguments));
+  const auto add_arguments = [&](FunctionScanNode& call) {
+    if (!absl::c_linear_search(arguments, call.arguments.data()))
+      absl::c_copy(list_uses(call.arguments), std::back_inserter(arguments));
+  };
+  for (size_t index = 0; index < first_values.size(); ++index) {
+    const ExpressionPtr& output = select.outputs[index];
+    if (output->kind == ExpressionKind::kSetReturningCall) {
+      add_arguments(project.calls[output->index]);
+    } else if (is_call(&output)) {
+      arguments.push_back(&(first_values[index] = output));
+    }
+  }
+  absl::c_for_each(project.calls, add_arguments);
   const ExpressionUses outputs = list_uses(select.outputs);
   pipeline.compute_uses(arguments, outputs);
   pipeline.gather_rows();
@@ -180,16 +206,20 @@ void add_set_returning_calls(BoundSelect& select, bool reads_on_demand, Pipeline
   replace_calls(outputs, ExpressionKind::kSetReturningCall,
                 [&](uint32_t index) { return first_column + index; });
   ExpressionPtr is_result_row = make_column(first_column + project.calls.size(), TypeId::kBool);
+  const ExpressionPtr is_first_row = make_column(is_result_row->index + 1, TypeId::kBool);
+  for (size_t index = 0; index < first_values.size(); ++index) {
+    if (!first_values[index]) continue;
+    ExpressionPtr& output = select.outputs[index];
+    output = make_expression(ExpressionKind::kCase, output->type,
+                             {is_first_row, first_values[index], output});
+  }
   pipeline.add_operator(std::move(project));
   if (effects.empty()) return;
   // An output such as current_setting keeps its position among the calls that change the session.
   ExpressionUses call_uses;
   ExpressionUses later_uses = {&is_result_row};
-  for (ExpressionPtr* output : outputs) {
-    const bool is_call =
-        absl::c_linear_search(effects, output) || (*output)->volatility == Volatility::kStable;
-    (is_call ? call_uses : later_uses).push_back(output);
-  }
+  for (ExpressionPtr* output : outputs)
+    (is_call(output) ? call_uses : later_uses).push_back(output);
   compute_shared_keys(call_uses, later_uses, pipeline);
   pipeline.add_operator(FilterNode{std::move(is_result_row)});
 }

@@ -494,8 +494,14 @@ class SelectPlanner {
     }
     if (const ScanNode* scan = pipeline_.find_top_scan();
         is_cursor && scan != nullptr && should_page_cursor(select_, *scan, context_)) {
-      return read_in_pages(pipeline_, list_sort_keys(select_), list_uses(select_.outputs),
-                           kMinCursorPageRowCount, context_);
+      std::vector<SortKey> keys = list_sort_keys(select_);
+      // A row that is never fetched must raise no error, so the pages then have only the columns.
+      ExpressionList columns;
+      const bool can_fail = !absl::c_all_of(select_.outputs, cannot_fail);
+      if (can_fail) columns = Pipeline::renumber_columns(list_uses(select_.outputs));
+      return read_in_pages(pipeline_, std::move(keys),
+                           list_uses(can_fail ? columns : select_.outputs), kMinCursorPageRowCount,
+                           context_);
     }
     if (should_page_for_reader()) {
       return read_in_pages(pipeline_, list_sort_keys(select_), list_uses(select_.outputs),

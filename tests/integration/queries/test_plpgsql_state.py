@@ -34,12 +34,17 @@ def test_row_variable_follows_ddl_of_another_session(database, coordinator_index
     check_equal(connection.execute(statement).statusmessage, "DO")
 
 
-@pytest.mark.xfail(strict=True, reason="docs/reference/do-blocks.md lists these differences")
 @pytest.mark.parametrize(
     "body",
     [
         "PREPARE echo(int) AS SELECT $1;",
         "SELECT 1 / (3 - id) INTO quotient FROM items ORDER BY id;",
+        "SELECT 6 / (3 - id) INTO quotient FROM items WHERE id > 1 ORDER BY id;"
+        " ASSERT quotient = 6;",
+        pytest.param(
+            "FOR quotient IN SELECT 1 / (300 - id) FROM items ORDER BY id LOOP EXIT; END LOOP;",
+            marks=pytest.mark.xfail(strict=True, reason="docs/reference/do-blocks.md lists it"),
+        ),
     ],
 )
 def test_block_succeeds_as_in_postgres(database, body):

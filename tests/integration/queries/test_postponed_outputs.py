@@ -20,6 +20,11 @@ QUERIES = [
     " OFFSET 1 FETCH FIRST 2 ROWS WITH TIES",
     "SELECT (SELECT {next} FROM items other WHERE id = items.id) FROM items ORDER BY -id LIMIT 2",
     "SELECT sum({next}) OVER w FROM items WINDOW w AS (ORDER BY id) ORDER BY sum({next}) OVER w",
+    "SELECT {next}, generate_series({next}, 4)",
+    "SELECT {next}, generate_series({next}, 9), {next}, generate_series(1, {next} % 3), id"
+    " FROM items ORDER BY id LIMIT 12",
+    "SELECT unnest('{{1,2}}'::int[]), {next}, generate_series({next}, 3), currval('s')"
+    " FROM generate_series(1, 3)",
     "SELECT lag({next}) OVER (), lag({next}) OVER () FROM items ORDER BY 1, 2",
 ]
 
@@ -49,9 +54,10 @@ def test_calls_equal_postgres(database, postgres):
 def test_unsupported_call_order_is_rejected(database):
     """SQL-1: a query whose calls would differ from PostgreSQL's gets 0A000."""
     connection = database.open_connection()
-    connection.execute("CREATE SEQUENCE s")
+    connection.execute("""CREATE SEQUENCE s;
+        CREATE FUNCTION list_ids() RETURNS SETOF bigint LANGUAGE sql AS 'SELECT nextval(''s'')'""")
     for query in (
-        "SELECT nextval('s'), generate_series(nextval('s'), 4)",
+        "SELECT nextval('s'), list_ids()",
         "SELECT sum(nextval('s')) OVER () ORDER BY -sum(nextval('s')) OVER ()",
     ):
         check_equal(run_statement(connection, query), "0A000")

@@ -82,6 +82,23 @@ def test_set_completes_date_style_from_local_value(check_sql_case):
     check_sql_case()
 
 
+def test_modifications_alternate_on_one_sequence(check_sql_case):
+    """A modification and the reader of its rows draw from a shared sequence in turns."""
+    check_sql_case()
+
+
+@known_bug
+def test_modifications_name_one_sequence_differently(check_sql_case):
+    """They also alternate if one has the sequence in a default, and the other names it."""
+    check_sql_case()
+
+
+@known_bug
+def test_trigger_replaces_orphan_beside_exempt_row(check_sql_case):
+    """The check of a deleted row passes, although its trigger updates a row with the same key."""
+    check_sql_case()
+
+
 @known_bug
 def test_unneeded_calls_remain(check_sql_case):
     """An outer LIMIT stops an SQL function's set, and a body with a call skips an argument."""

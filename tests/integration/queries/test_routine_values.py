@@ -168,6 +168,11 @@ def test_cursor_condition_keeps_time_zone(check_sql_case):
 
 
 @known_bug
+def test_locking_cursor_keeps_time_zone(check_sql_case):
+    """ISO-5: the condition of a FOR UPDATE cursor has the time zone of each FETCH."""
+    check_sql_case()
+
+
 def test_routine_cursor_keeps_time_zone(check_sql_case):
     """ISO-5: a cursor that PL/pgSQL has opened has the time zone of each FETCH."""
     check_sql_case()

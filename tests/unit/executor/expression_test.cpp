@@ -119,6 +119,12 @@ TEST_F(ExpressionTest, EvaluatesAStableSessionCallOfAFragmentOnce) {
   EXPECT_EQ(trace_.requests.at(0).shards.size(), 1);
 }
 
+TEST_F(ExpressionTest, CursorConditionRepeatsStableCallOnlyForEachRead) {
+  EXPECT_EQ(run_sql("DECLARE matches CURSOR FOR SELECT id FROM items WHERE quantity = lookup(30)"),
+            "3");
+  EXPECT_THAT(recorded_arguments_.size(), testing::AllOf(testing::Ge(1), testing::Le(2)));
+}
+
 TEST_F(ExpressionTest, PrefilterRaisesFewErrors) {
   const ExpressionPtr number =
       make_cast(*find_cast(TypeId::kText, TypeId::kInt4, CastContext::kExplicit),

@@ -278,7 +278,11 @@ Task<uint64_t> copy_from_client(SessionContext& session, const ast::CopyStatemen
     co_return co_await insert_copy_rows(session, statement, copy, input);
   } catch (SqlError& error) {
     if (error.row_ordinal) {
-      error.context = input.describe_row(*error.row_ordinal);
+      // The context of a trigger or a function precedes the line.
+      const std::string position = input.describe_row(*error.row_ordinal);
+      error.context = error.context.empty() || error.context == position
+                          ? position
+                          : fmt::format("{}\n{}", error.context, position);
     } else if (error.context.empty() && error.sqlstate != SqlState::kForeignKeyViolation) {
       error.context = "COPY " + copy.relation->name;
     }

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <optional>
 
 namespace tessera {
 
@@ -18,6 +19,10 @@ class CopyOrdinals {
   int64_t add_row(uint64_t line_number, size_t line_size, size_t row_size = 0);
   // Returns the oldest queued ordinal.
   int64_t take_ordinal();
+  // Returns the queued ordinal at `index`, if it exists. The oldest has the index 0.
+  [[nodiscard]] std::optional<int64_t> find_ordinal(size_t index) const {
+    return index < ordinals_.size() ? std::optional(ordinals_[index]) : std::nullopt;
+  }
 
  private:
   bool has_groups_;

@@ -481,6 +481,8 @@ Task<uint64_t> EmbeddedSqlRunner::run_portal(Portal& portal, RowSink& sink, size
         dispatch_portal(portal, sink, max_row_count));
   } catch (SqlError& error) {
     error.position = 0;
+    // A COPY that has fired the routine would take it for one of its own rows.
+    error.row_ordinal.reset();
     if (!routine_.syntax.is_sql)
       append_sql_context(error, portal.statement->compiled->source->text);
     throw;

@@ -97,8 +97,14 @@ class RowTriggerOperator final : public Operator {
         batch, context_.writes_row_by_row || is_copy || is_view ? 1 : max_row_count);
     size_t kept_count = 0;
     for (size_t index = 0; index < batch.get_row_count(); ++index) {
-      const bool is_kept = co_await fire_row_triggers(triggers_, get_main_event(triggers_),
-                                                      batch.get_row(index), context_);
+      bool is_kept = false;
+      try {
+        is_kept = co_await fire_row_triggers(triggers_, get_main_event(triggers_),
+                                             batch.get_row(index), context_);
+      } catch (SqlError& error) {
+        if (is_copy) error.row_ordinal = context_.services->find_copy_ordinal(/*skipped_count=*/0);
+        throw;
+      }
       if (is_kept) batch.move_row(index, kept_count++);
       if (is_copy && (!is_kept || is_view)) context_.services->take_copy_ordinal();
     }

@@ -145,7 +145,7 @@ class ProjectSetOperator final : public Operator {
     if (!input_.has_next_row())
       co_await input_.replace_rows(node_.reads_on_demand ? 1 : max_row_count);
     batch.reset_rows(input_.get_rows().get_column_count() + node_.calls.size() +
-                     (node_.has_end_rows ? 1 : 0));
+                     (node_.has_end_rows ? 2 : 0));
     co_await ComputationStep(context_, [&] { expand_rows(batch, max_row_count); });
     co_return !input_.is_exhausted();
   }
@@ -154,7 +154,8 @@ class ProjectSetOperator final : public Operator {
   void expand_rows(RowBatch& batch, size_t max_row_count) {
     while (input_.has_next_row() && batch.get_row_count() < max_row_count) {
       const std::span<const Value> input_row = input_.get_next_row();
-      if (sequences_.empty()) {
+      const bool is_first = sequences_.empty();
+      if (is_first) {
         for (const FunctionScanNode& call : node_.calls)
           sequences_.emplace_back(call, input_row, context_);
       }
@@ -163,7 +164,10 @@ class ProjectSetOperator final : public Operator {
         auto output = std::ranges::copy(input_row, batch.append_row().begin()).out;
         for (ResultSequence& sequence : sequences_)
           *output++ = sequence.has_next_value() ? sequence.take_next_value() : Value();
-        if (node_.has_end_rows) *output = Value::from_bool(has_result);
+        if (node_.has_end_rows) {
+          output[0] = Value::from_bool(has_result);
+          output[1] = Value::from_bool(is_first);
+        }
       }
       if (!has_result) {
         sequences_.clear();

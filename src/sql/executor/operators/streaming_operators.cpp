@@ -5,6 +5,7 @@
 #include <optional>
 #include <utility>
 
+#include "common/sql_error.h"
 #include "sql/executor/computation_step.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/shard_requests.h"
@@ -79,22 +80,31 @@ class ProjectOperator final : public Operator {
       return next_index_ < input_rows_.get_row_count() && batch.get_row_count() < max_row_count &&
              byte_count < kBatchByteCount;
     };
-    if (can_any_suspend(expressions_)) {
-      while (has_next_row()) {
-        const std::span<Value> output = batch.append_row();
-        co_await evaluate_session_expressions(expressions_, input_rows_.get_row(next_index_++),
-                                              context_, output);
-        byte_count += get_row_memory_size(output);
-      }
-    } else {
-      const auto step = [&] {
+    try {
+      if (can_any_suspend(expressions_)) {
         while (has_next_row()) {
           const std::span<Value> output = batch.append_row();
-          evaluate_expressions(expressions_, input_rows_.get_row(next_index_++), context_, output);
+          co_await evaluate_session_expressions(expressions_, input_rows_.get_row(next_index_++),
+                                                context_, output);
           byte_count += get_row_memory_size(output);
         }
-      };
-      co_await ComputationStep(context_, step, has_operations(expressions_));
+      } else {
+        const auto step = [&] {
+          while (has_next_row()) {
+            const std::span<Value> output = batch.append_row();
+            evaluate_expressions(expressions_, input_rows_.get_row(next_index_++), context_,
+                                 output);
+            byte_count += get_row_memory_size(output);
+          }
+        };
+        co_await ComputationStep(context_, step, has_operations(expressions_));
+      }
+    } catch (SqlError& error) {
+      // The error of a domain or a default belongs to the last row of `batch`.
+      if (context_.dispatcher != nullptr && context_.plan->command == CommandKind::kCopy &&
+          batch.get_row_count() > 0)
+        error.row_ordinal = context_.services->find_copy_ordinal(batch.get_row_count() - 1);
+      throw;
     }
     batch_charge_.set_size(byte_count);
     co_return has_more_input_ || next_index_ < input_rows_.get_row_count();

@@ -1,0 +1,13 @@
+# The foreign key check of a deleted row fails
+
+**Found by:** reading the code of foreign keys, and then reproduced beside PostgreSQL.
+
+**Symptom:** An `AFTER` trigger deletes a new row without a parent, and updates an older row with the same key that a `NOT VALID` constraint exempts. The statement gives 23503.
+
+**Cause:** A check looks for a value instead of a row version. A row with that value which the trigger has written could be the new row with another primary key.
+
+**Fix:** None was built. Telling the two apart needs the history of a row, and a wrong guess would store an orphan.
+
+**Cost:** None.
+
+**Tests:** `test_trigger_replaces_orphan_beside_exempt_row` is an expected failure.
