@@ -57,7 +57,7 @@ only read the code or the bug's record. "Neither" marks leads that it did not ex
 | `DECLARE` works in a pipeline outside a block | Run | True, and unchanged: PostgreSQL gives 25P01, and no result is wrong |
 | A binary `xid8` becomes negative | Run | [Reproduced and fixed](bugs/binary-xid8-becomes-negative.md) |
 | A binary `timetz` can have an offset of 18 hours | Run | [Fixed](bugs/binary-timetz-accepts-large-offset.md) |
-| `Describe` gives other types for `nextval($1)` and `RANGE $1` | Run | Open, `test_described_parameter_has_other_type` |
+| `Describe` gives other types for `nextval($1)` and `RANGE $1` | Run | Fixed, `test_described_parameter_has_other_type` |
 | A resumed portal inherits a late cancellation | Run | Not reproduced in 200 attempts |
 | `pg_terminate_backend` spares a client that does not read | Run | [Reproduced and fixed](bugs/termination-waits-for-unread-results.md) |
 | A disconnection behind 128 KiB of input goes unnoticed in a lock wait | Run | True, and PostgreSQL keeps that session's locks too |

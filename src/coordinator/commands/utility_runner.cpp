@@ -368,12 +368,13 @@ std::vector<Row> UtilityRunner::show_settings(const ast::ShowStatement& statemen
 Task<std::string_view> UtilityRunner::change_settings(const ast::SetStatement& statement) {
   using enum ast::SetStatement::Kind;
   if (statement.is_local) block_.warn_outside_block("SET LOCAL");
+  std::optional<std::string> value;
+  if (statement.kind == kSetValue) value = absl::StrJoin(statement.values, ", ");
   if (is_role_setting(statement.name)) {
-    std::optional<std::string> value;
-    if (statement.kind == kSetValue) value = absl::StrJoin(statement.values, ", ");
     co_await change_role_setting(session_, statement.name, value, statement.is_local);
   } else {
-    co_await authorize_setting(session_, statement.name);
+    if (!session_.settings.keeps_default_replication_role(statement.name, value))
+      co_await authorize_setting(session_, statement.name);
     session_.settings.apply_statement(statement);
   }
   // Some pools send it instead of DISCARD ALL, to keep the prepared statements.

@@ -1,5 +1,6 @@
 #include "coordinator/routines/session_functions.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
@@ -46,10 +47,14 @@ SequenceArgument get_sequence_argument(const Call& call) {
     return {.oid = static_cast<uint32_t>(call.arguments[0].get_integer()),
             .needs_privilege = !function.is_identity_default};
   }
+  // The text of a regclass parameter can be an OID.
+  const std::string_view text = call.get_text(0);
+  if (uint32_t oid = 0; absl::SimpleAtoi({text.data(), text.size()}, &oid) && oid != 0)
+    return {.oid = oid};
   if (const PortalNames* names = call.session.statement->portal_names) {
-    if (const uint32_t oid = names->find_sequence_oid(call.get_text(0))) return {.oid = oid};
+    if (const uint32_t oid = names->find_sequence_oid(text)) return {.oid = oid};
   }
-  return {.name = call.get_text(0)};
+  return {.name = text};
 }
 
 Task<DescriptorPtr> resolve_table(SessionContext& session, std::string_view text) {
@@ -249,7 +254,8 @@ Task<Value> change_setting(Call call) {
   if (is_role_setting(name)) {
     co_await change_role_setting(call.session, name, value, call.arguments[2].is_true());
   } else {
-    co_await authorize_setting(call.session, name);
+    if (!call.session.settings.keeps_default_replication_role(name, value))
+      co_await authorize_setting(call.session, name);
     call.session.settings.change_setting(name, value, call.arguments[2].is_true());
   }
   co_return Value::from_string(call.session.settings.get_setting(call.get_text(0)));

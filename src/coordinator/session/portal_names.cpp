@@ -13,6 +13,15 @@
 namespace tessera {
 namespace {
 
+// Returns the first argument of `call`, without the cast of a regclass parameter to text.
+const Expression& get_name_argument(const Expression& call) {
+  const Expression& name = *call.children[0];
+  return name.kind == ExpressionKind::kCast && name.cast.source.id == TypeId::kRegclass &&
+                 name.type.id == TypeId::kText
+             ? *name.children[0]
+             : name;
+}
+
 // Whether `node` is a call whose first argument is a name that PostgreSQL resolves only once.
 bool has_constant_name(const Expression& node) {
   if (!is_sequence_write(node) && !is_session_call(node, "currval") &&
@@ -20,7 +29,7 @@ bool has_constant_name(const Expression& node) {
       !is_session_call(node, kAliasResolverName)) {
     return false;
   }
-  const ExpressionKind kind = node.children[0]->kind;
+  const ExpressionKind kind = get_name_argument(node).kind;
   return node.index != kTextNameCallIndex && node.children[0]->type.id != TypeId::kOid &&
          (kind == ExpressionKind::kConstant || kind == ExpressionKind::kParameter);
 }
@@ -76,9 +85,10 @@ Task<> PortalNames::resolve_names(SessionContext& session, const StatementPlan& 
       std::ranges::any_of(plan.ctes, reads_system_relation, &CtePlan::root))
     catalog_ = co_await session.system_catalog.load_relation_reader();
   for (const Expression* call : list_calls(plan)) {
-    const Expression& name = *call->children[0];
-    const Value& argument =
-        name.kind == ExpressionKind::kConstant ? name.value : parameters[name.index];
+    const Expression& name = get_name_argument(*call);
+    Value argument = name.kind == ExpressionKind::kConstant ? name.value : parameters[name.index];
+    if (&name != call->children[0].get())
+      argument = apply_cast(call->children[0]->cast, std::move(argument), {});
     try {
       if (!argument.is_null())
         co_await resolve_argument(session, *call->session_function, argument);

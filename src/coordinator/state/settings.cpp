@@ -154,7 +154,8 @@ void SessionSettings::apply_startup_options(std::string_view options) {
 }
 
 void SessionSettings::apply_startup_setting(std::string_view name, std::string_view value) {
-  if (const SettingDefinition* definition = find_setting_definition(name))
+  const SettingDefinition* definition = find_setting_definition(name);
+  if (definition != nullptr && !keeps_default_replication_role(name, value))
     authorize_setting_change(*definition, get_current_role().is_superuser);
   change_setting(name, value, /*is_local=*/false);
 }
@@ -278,6 +279,17 @@ void SessionSettings::change_transaction_mode(const SettingDefinition& definitio
     }
   }
   modes_ = modes;
+}
+
+bool SessionSettings::keeps_default_replication_role(std::string_view name,
+                                                     std::optional<std::string_view> value) const {
+  const SettingDefinition* definition = find_setting_definition(name);
+  if (definition == nullptr || definition->name != "session_replication_role") return false;
+  const size_t index = get_definition_index(*definition);
+  return current_->texts[index] == definition->default_text &&
+         pending_->texts[index] == definition->default_text &&
+         absl::AsciiStrToLower(std::string(value.value_or(startup_->texts[index]))) ==
+             definition->default_text;
 }
 
 void SessionSettings::apply_statement(const ast::SetStatement& statement) {

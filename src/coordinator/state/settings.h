@@ -58,6 +58,10 @@ class SessionSettings {
   [[nodiscard]] std::string get_setting(std::string_view name) const;
   // Without a `value`, restores the startup value. `is_local` limits the change to the transaction.
   void change_setting(std::string_view name, std::optional<std::string_view> value, bool is_local);
+  // Whether that call would leave session_replication_role at its default. Every role may do so,
+  // as in release 0.3.
+  [[nodiscard]] bool keeps_default_replication_role(std::string_view name,
+                                                    std::optional<std::string_view> value) const;
   void apply_statement(const ast::SetStatement& statement);
   void apply_statement(const ast::SetTransactionStatement& statement);
   // Unlike RESET ALL, it resets the roles too.

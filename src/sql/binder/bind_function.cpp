@@ -261,7 +261,19 @@ ExpressionPtr ExpressionBinder::bind_session_function(const ast::Expression& cal
                              takes_name && values.empty();
     values.push_back(bind_expression(is_named || is_relation ? argument.arguments[0] : argument));
   }
-  const bool has_text_name = !values.empty() && values[0]->type.id == TypeId::kText;
+  // The parameter is described as a regclass. Its text is a name, or the digits of an OID.
+  const bool has_untyped_name = is_sequence_function && !values.empty() &&
+                                values[0]->kind == ExpressionKind::kParameter &&
+                                values[0]->type.id == TypeId::kUnknown;
+  if (has_untyped_name) {
+    const uint32_t index = values[0]->index;
+    builder_.coerce(values[0], TypeId::kRegclass);
+    values[0] =
+        make_cast(find_cast(TypeId::kRegclass, TypeId::kText, CastContext::kExplicit).value(),
+                  make_parameter(index, TypeId::kRegclass));
+  }
+  const bool has_text_name =
+      !has_untyped_name && !values.empty() && values[0]->type.id == TypeId::kText;
   const bool has_oid = !values.empty() && (values[0]->type.id == TypeId::kOid ||
                                            values[0]->type.id == TypeId::kRegclass);
   const bool has_sequence_oid =

@@ -187,6 +187,7 @@ ExpressionPtr ExpressionBinder::bind_distinct_test(const ast::Expression& expres
   ExpressionList tests;
   for (size_t index = 0; index < left.fields.size(); ++index) {
     ExpressionList pair = {left.fields[index], right.fields[index]};
+    builder_.adapt_lsns(pair);
     builder_.coerce_comparison_operands(
         pair, resolve_equality(pair[0]->type, pair[1]->type).argument_types);
     tests.push_back(make_expression(ExpressionKind::kIsDistinct, TypeId::kBool, std::move(pair)));
@@ -284,12 +285,14 @@ ExpressionPtr ExpressionBinder::bind_in_list(const ast::Expression& expression) 
 ExpressionPtr ExpressionBinder::try_build_in_list(const ExpressionPtr& value,
                                                   const ExpressionList& elements) {
   if (elements.size() < 2) return nullptr;
-  std::vector<DataType> types = {value->type};
-  for (const ExpressionPtr& element : elements) types.push_back(element->type);
+  ExpressionList operands = {value};
+  operands.insert(operands.end(), elements.begin(), elements.end());
+  builder_.adapt_lsns(operands);
+  std::vector<DataType> types;
+  for (const ExpressionPtr& operand : operands) types.push_back(operand->type);
   const std::optional<DataType> common_type = find_common_type(types);
   if (!common_type) return nullptr;
-  const std::vector<TypeId> operand_types =
-      resolve_equality(value->type, *common_type).argument_types;
+  const std::vector<TypeId> operand_types = resolve_equality(types[0], *common_type).argument_types;
   ExpressionList children = {value};
   builder_.coerce_comparison_operands(children, operand_types);
   for (const ExpressionPtr& element : elements) {

@@ -29,7 +29,8 @@ void add_referenced_routines(const BindingContext& context, const RelationDescri
                        ? *current
                        : std::make_shared<RelationDescriptor>(
                              decode_relation_descriptor(reference.encoded_routine));
-    if (routine->name == call.text && (call.qualifier.empty() || call.qualifier == routine->schema))
+    if (has_function_name(*routine, call.text) &&
+        (call.qualifier.empty() || call.qualifier == routine->schema))
       routines.push_back(std::move(routine));
   }
 }
@@ -50,7 +51,7 @@ RoutineVector list_candidate_routines(const StatementState& state, const ast::Ex
   for (const std::string& schema :
        call.qualifier.empty() ? context.search_path : std::span(&call.qualifier, 1)) {
     for (const auto& entry : context.tables) {
-      if (entry && entry->kind == RelationKind::kRoutine && entry->name == call.text &&
+      if (entry && entry->kind == RelationKind::kRoutine && has_function_name(*entry, call.text) &&
           (entry->schema == schema ||
            (call.qualifier == kTemporarySchemaAlias && is_temporary_schema(entry->schema))) &&
           std::ranges::count(routines, entry->oid, &RelationDescriptor::oid) == 0)

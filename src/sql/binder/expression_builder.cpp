@@ -5,6 +5,7 @@
 #include "sql/functions/internal_functions.h"
 #include "sql/functions/registry.h"
 #include "sql/plan/constant_operands.h"
+#include "types/lsn_io.h"
 #include "types/type_dependencies.h"
 
 namespace tessera {
@@ -35,6 +36,18 @@ std::string_view find_date_conversion(TypeId source, TypeId target) {
     if (target == get_array_type(TypeId::kTimestamptz)) return kDatesAsTimestamptzs;
   }
   return {};
+}
+
+bool is_string_other_than_lsn(const ExpressionPtr& operand) {
+  if (operand->type.id != TypeId::kUnknown)
+    return get_type_info(operand->type.id).category == TypeCategory::kString;
+  if (operand->kind != ExpressionKind::kConstant || operand->value.is_null()) return false;
+  try {
+    parse_lsn_text(operand->value.get_string());
+    return false;
+  } catch (const SqlError&) {
+    return true;
+  }
 }
 
 }  // namespace
@@ -203,8 +216,19 @@ ExpressionPtr ExpressionBuilder::resolve_unknown(ExpressionPtr operand) {
   return operand->type.id == TypeId::kUnknown ? coerce(std::move(operand), TypeId::kText) : operand;
 }
 
+void ExpressionBuilder::adapt_lsns(std::span<ExpressionPtr> operands) {
+  const auto is_lsn = [](const ExpressionPtr& operand) { return operand->type.id == kLsnType; };
+  if (!tolerates_lsns_ || std::ranges::none_of(operands, is_lsn) ||
+      std::ranges::none_of(operands, is_string_other_than_lsn))
+    return;
+  for (ExpressionPtr& operand : operands) {
+    if (is_lsn(operand)) operand = coerce(operand, TypeId::kText);
+  }
+}
+
 DataType ExpressionBuilder::unify_types(std::span<ExpressionPtr> operands,
                                         std::string_view construct) {
+  adapt_lsns(operands);
   std::vector<DataType> types;
   types.reserve(operands.size());
   for (const ExpressionPtr& operand : operands) types.push_back(operand->type);
@@ -299,6 +323,7 @@ ExpressionList ExpressionBuilder::expand_record(const ExpressionPtr& record) {
 }
 
 ExpressionPtr ExpressionBuilder::build_operator(std::string_view symbol, ExpressionList operands) {
+  adapt_lsns(operands);
   const ResolvedFunction function = resolve_operator(symbol, list_types(operands));
   return build_call(function, std::move(operands));
 }

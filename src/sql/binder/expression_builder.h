@@ -77,6 +77,11 @@ class ExpressionBuilder {
   std::span<const TypeId> exchange_literal_enum_types(std::span<const TypeId> types) {
     return std::exchange(literal_enum_types_, types);
   }
+  // In release 0.5, a slot's LSNs had the type text. While this is set, as for stored queries,
+  // adapt_lsns has an effect. Returns the previous value.
+  bool exchange_lsn_tolerance(bool tolerates) { return std::exchange(tolerates_lsns_, tolerates); }
+  // Casts the LSNs among `operands` to text if another operand is a string that is no LSN.
+  void adapt_lsns(std::span<ExpressionPtr> operands);
   // Gives an operand of type kUnknown the type text.
   ExpressionPtr resolve_unknown(ExpressionPtr operand);
   // Coerces `operands` to their common type, and returns it.
@@ -151,6 +156,7 @@ class ExpressionBuilder {
   absl::btree_map<int, TypeId> catalog_literals_;
   std::span<const TypeId> literal_enum_types_;
   int conditional_depth_ = 0;
+  bool tolerates_lsns_ = context_.is_restore;
   bool has_field_selection_ = false;
   bool tracks_domain_calls_ = false;
   size_t repeated_node_count_ = 0;

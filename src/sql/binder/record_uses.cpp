@@ -117,6 +117,7 @@ RecordUses list_record_uses(BindingContext context, const RelationDescriptor& vi
   state.uses_original_rows = uses_original_rows;
   state.expanding_views = {&view};
   state.view_expansion = &expansion;
+  state.builder.exchange_lsn_tolerance(true);
   state.record_uses = &uses;
   bind_select(state, query, nullptr);
   return uses;

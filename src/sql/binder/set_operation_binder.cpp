@@ -16,15 +16,21 @@ std::vector<ResultColumn> describe_operand(const BoundSelect& operand) {
   return columns;
 }
 
-// Gives `columns` the common types of themselves and `operand`.
-void unify_columns(std::vector<ResultColumn>& columns, const BoundSelect& operand,
+// Gives `columns`, which began as those of `first`, the common types of themselves and `operand`.
+void unify_columns(ExpressionBuilder& builder, std::vector<ResultColumn>& columns,
+                   const BoundSelect& first, const BoundSelect& operand,
                    std::string_view construct) {
   if (operand.columns.size() != columns.size()) {
     throw SqlError(SqlState::kSyntaxError, "each {} query must have the same number of columns",
                    construct);
   }
   for (size_t index = 0; index < columns.size(); ++index) {
-    const DataType types[] = {columns[index].type, operand.outputs[index]->type};
+    const DataType type = columns[index].type;
+    ExpressionPtr values[] = {
+        type.id == TypeId::kUnknown ? first.outputs[index] : make_column(index, type),
+        operand.outputs[index]};
+    builder.adapt_lsns(values);
+    const DataType types[] = {values[0]->type, values[1]->type};
     columns[index].type = select_common_type(types, construct);
   }
 }
@@ -133,7 +139,8 @@ BoundSetOperation bind_set_operation(StatementState& state, const ast::SelectSta
     if (bound.operands.size() == 1) {
       columns = describe_operand(operand);
     } else {
-      unify_columns(columns, operand, kNames[static_cast<size_t>(operation.kind)]);
+      unify_columns(state.builder, columns, bound.operands.front(), operand,
+                    kNames[static_cast<size_t>(operation.kind)]);
     }
   }
   if (!operation.is_all || operation.kind != ast::SetOperation::Kind::kUnion) {

@@ -211,7 +211,7 @@ std::string StoredTextWriter::replace_type(const ast::TypeName& type_name) {
 
 std::string StoredTextWriter::replace_function_name(const ast::Expression& call) const {
   const auto match = called_functions_.find(call.position);
-  if (match == called_functions_.end() || match->second->name != call.text)
+  if (match == called_functions_.end() || !has_function_name(*match->second, call.text))
     return format_name(call.text);
   return format_placeholder({Kind::kFunction, match->second->oid});
 }

@@ -241,6 +241,7 @@ BoundSelect expand_view(StatementState& state, const RelationDescriptor& view) {
   auto outer_literals = std::exchange(state.builder.get_literal_types(), {});
   auto outer_catalog_literals = std::exchange(state.builder.get_catalog_literals(), {});
   const auto outer_enum_types = state.builder.exchange_literal_enum_types({});
+  const bool outer_lsn_tolerance = state.builder.exchange_lsn_tolerance(true);
   auto outer_subqueries = std::exchange(state.subquery_indexes, {});
   auto outer_aliases = std::exchange(state.function_row_aliases, {});
   state.expanding_views.push_back(&view);
@@ -263,6 +264,7 @@ BoundSelect expand_view(StatementState& state, const RelationDescriptor& view) {
   state.builder.get_literal_types() = std::move(outer_literals);
   state.builder.get_catalog_literals() = std::move(outer_catalog_literals);
   state.builder.exchange_literal_enum_types(outer_enum_types);
+  state.builder.exchange_lsn_tolerance(outer_lsn_tolerance);
   if (select.columns.size() != view.columns.size()) {
     throw SqlError(SqlState::kStalePlan, R"(the columns of view "{}" have changed)", view.name);
   }

@@ -81,7 +81,8 @@ std::string expand_function_name(const RelationDescriptor& owner, const Placehol
   if (visible_name == quote_identifier(function.name) &&
       get_function_overloads(function.name).empty())
     return visible_name;
-  return quote_qualified_name(function.schema, function.name);
+  const bool is_exact = visible_name == format_exact_function_name(placeholder.id);
+  return quote_qualified_name(function.schema, is_exact ? visible_name : function.name);
 }
 
 std::string expand_placeholder(const RelationDescriptor& owner, const Placeholder& placeholder,
@@ -178,6 +179,18 @@ std::string expand_stored_text(const RelationDescriptor& owner, std::string_view
     return expand_placeholder(owner, placeholder, format_object);
   });
 }
+
+std::string expand_with_exact_calls(const RelationDescriptor& owner, std::string_view text,
+                                    bool has_oid_literals) {
+  return replace_placeholders(text, [&](const Placeholder& placeholder) {
+    return expand_placeholder(owner, placeholder, [&](uint32_t oid) {
+      if (placeholder.kind == Kind::kFunction) return format_exact_function_name(oid);
+      return has_oid_literals ? std::to_string(oid) : std::string();
+    });
+  });
+}
+
+std::string format_exact_function_name(uint32_t oid) { return fmt::format("function {}", oid); }
 
 bool mentions_column(std::string_view text, uint32_t column_index) {
   return std::ranges::any_of(list_placeholders(text), [&](const Placeholder& placeholder) {

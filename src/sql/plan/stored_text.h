@@ -60,6 +60,17 @@ std::string expand_stored_text(const RelationDescriptor& owner, std::string_view
 // The same, but such a constant gets the result of `format_object`, unless that is empty.
 std::string expand_stored_text(const RelationDescriptor& owner, std::string_view text,
                                absl::FunctionRef<std::string(uint32_t oid)> format_object);
+// Like expand_stored_text, for SQL that is bound beside other functions than those of `text`. A
+// stored function has its format_exact_function_name, so no overload can take the call. With
+// `has_oid_literals`, each OID is a string, which becomes a placeholder if it is stored again.
+std::string expand_with_exact_calls(const RelationDescriptor& owner, std::string_view text,
+                                    bool has_oid_literals = false);
+// Returns the second name of a stored function in its schema, which no overload has.
+std::string format_exact_function_name(uint32_t oid);
+// Whether a call of `name` can mean `routine`.
+inline bool has_function_name(const RelationDescriptor& routine, std::string_view name) {
+  return routine.name == name || format_exact_function_name(routine.oid) == name;
+}
 
 bool mentions_column(std::string_view text, uint32_t column_index);
 // Whether the stored expression `text` uses its table's row as one value.

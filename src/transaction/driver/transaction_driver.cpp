@@ -1,6 +1,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/btree_set.h>
 
+#include "metadata/id_block_allocator.h"
 #include "runtime/task_group.h"
 #include "transaction/available_shards.h"
 #include "transaction/driver/abort_notice.h"
@@ -416,6 +417,9 @@ class DriverTransaction final : public DistributedTransaction {
     const IdAssignment assignment = co_await find_id_assignment(session_.context, id);
     if (assignment == IdAssignment::kUnknown) co_return TransactionStatus::kUnknown;
     if (assignment == IdAssignment::kUnassigned) {
+      // After a restore, it can be an id that the source has assigned beyond the skipped ones.
+      if (session_.context.cluster_view.get_map().skipped_id_block > kMaxInitialSkippedBlock)
+        co_return TransactionStatus::kUnknown;
       throw SqlError(SqlState::kInvalidParameterValue, "transaction ID {} is in the future", id);
     }
     const proto::TransactionStatus transaction_status =

@@ -22,6 +22,9 @@ def test_restored_cluster_gives_wrong_verdicts(start_cluster, tmp_path):
     for source_id in source_ids:
         query = f"SELECT txid_status({source_id}), tessera_resolve_xact({source_id})"
         check_equal(run_statement(connection, query), [(None, None)])
+    # Three abandonments advance the source by 3072 blocks of 2^41 ids, and the restore by fewer.
+    later_id = max(source_ids) + (3100 << 41)
+    check_equal(run_statement(connection, f"SELECT txid_status({later_id})"), [(None,)])
     [(new_id,)] = run_statement(connection, PAYMENT)
     check_promise(new_id > max(source_ids), f"the restored cluster assigned {new_id}")
     check_equal(run_statement(connection, f"SELECT txid_status({new_id})"), [("committed",)])

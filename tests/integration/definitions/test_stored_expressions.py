@@ -97,6 +97,11 @@ OVERLOADS = """
     CREATE FUNCTION halve(int) RETURNS numeric IMMUTABLE RETURN $1 / 2"""
 
 
+def test_ddl_keeps_called_overload(check_sql_case):
+    """DDL-6: VALIDATE, LIKE and a type change keep an expression's function beside a later one."""
+    check_sql_case()
+
+
 def test_other_expression_adds_overload(database):
     """DDL-6: a domain or view keeps its function when another expression has a later one."""
     connection = database.open_connection()

@@ -8,7 +8,7 @@ import psycopg
 import pytest
 from psycopg.types.enum import EnumInfo, register_enum
 
-from harness.promises import check_equal, known_bug
+from harness.promises import check_equal
 from harness.wire_client import SYNC, encode_statement
 
 
@@ -88,7 +88,7 @@ def test_binary_timetz_accepts_large_offset(database):
 
 
 @pytest.mark.parametrize("query, expected_type", [
-    pytest.param("SELECT nextval($1)", "regclass", marks=known_bug),
+    ("SELECT nextval($1)", "regclass"),
     ("SELECT sum(n) OVER (ORDER BY n RANGE $1 PRECEDING) FROM generate_series(1, 3) n", "int4"),
 ], ids=["nextval", "range"])
 def test_described_parameter_has_other_type(database, query, expected_type):
@@ -98,6 +98,21 @@ def test_described_parameter_has_other_type(database, query, expected_type):
     description = connection.pgconn.describe_prepared(b"")
     assert description.nparams == 1
     check_equal(description.param_type(0), connection.adapters.types[expected_type].oid)
+
+
+def test_sequence_parameter_is_name_or_oid(database):
+    """PRO-1: the regclass parameter of a sequence function has a text and a binary format."""
+    connection = database.open_connection()
+    connection.execute('CREATE SEQUENCE "Numbers"')
+    [(oid,)] = connection.execute("""SELECT '"Numbers"'::regclass::oid""")
+    connection.pgconn.prepare(b"advance", b"SELECT nextval($1), currval($1::regclass)")
+    arguments = [(b'public."Numbers"', 0), (str(oid).encode(), 0), (oid.to_bytes(4, "big"), 1)]
+    for number, (value, format_code) in enumerate(arguments, start=1):
+        result = connection.pgconn.exec_prepared(b"advance", [value], [format_code])
+        check_equal(result.error_message or result.get_value(0, 1), str(number).encode())
+    assert connection.pgconn.exec_prepared(b"advance", [None]).get_value(0, 0) is None
+    assert b"does not exist" in connection.pgconn.exec_prepared(b"advance", [b"x"]).error_message
+    assert connection.execute("""EXECUTE advance('"Numbers"')""").fetchall() == [(4, 4)]
 
 
 @pytest.mark.parametrize("query, expected", [

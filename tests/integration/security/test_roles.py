@@ -4,7 +4,7 @@ import http.client
 import json
 
 from harness.cluster import ROLE_PASSWORD
-from harness.promises import check_promise
+from harness.promises import check_equal, check_promise
 from harness.statements import run_statement
 
 
@@ -73,6 +73,23 @@ def test_role_name_runs_as_sql_in_restore(start_cluster, tmp_path):
         f" backup {backup_status}, restore {restore.returncode} {restore.stdout[-300:]!r},"
         f" superusers {superusers}",
     )
+
+
+def test_role_keeps_default_replication_role(database):
+    """UPG-4: as in 0.3, every role can set session_replication_role to the default that it has."""
+    database.create_role("default_setter")
+    connection = database.open_role_connection(
+        "default_setter", options="-c session_replication_role=origin")
+    for statement in ("SET session_replication_role = DEFAULT", "RESET session_replication_role",
+                      "SET session_replication_role = 'ORIGIN'",
+                      "SELECT set_config('session_replication_role', 'origin', false)"):
+        connection.execute(statement)
+    for value in ("replica", "local"):
+        check_equal(run_statement(connection, f"SET session_replication_role = {value}"), "42501")
+    # A reset must not turn the triggers off either.
+    administrator = database.open_connection(options="-c session_replication_role=replica")
+    administrator.execute("SET session_replication_role = origin; SET ROLE default_setter")
+    check_equal(run_statement(administrator, "RESET session_replication_role"), "42501")
 
 
 def test_createrole_alters_replication_role(check_sql_case):

@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 
-from harness.promises import check_equal
+from harness.promises import check_equal, known_bug
 from integration.upgrades.test_released_data import DIRECTORY, start_archived_cluster
 
 ARCHIVE_DIRECTORY = DIRECTORY / "stale_definitions"
@@ -50,6 +50,22 @@ def check_literals(cluster):
     check_equal(output.splitlines(), ["t|2026-01-31 18:00:00+00|2026-02-01 03:00:00+00|500|t"])
 
 
+def check_trigger_fields(cluster):
+    """(NEW).name in a condition follows its column."""
+    output = cluster.run_script(
+        """
+        ALTER TABLE shop.moves DROP amount;
+        ALTER TABLE shop.moves ALTER note TYPE varchar;
+        ALTER TABLE shop.moves RENAME amount TO total;
+        ALTER TABLE shop.moves RENAME fee TO amount;
+        INSERT INTO shop.moves VALUES (200, 1, 'a'), (300, 1, 'b'), (1, 200, 'c'),
+            (200, 200, '("new")."fee"');
+        SELECT count(*) FROM shop.large_moves;""",
+        check=False,
+    )
+    check_equal((output.count("ERROR"), output.splitlines()[-1]), (2, "2"))
+
+
 def test_stale_definitions_are_bound_again(create_cluster, tmp_path):
     """UPG-4, TRG-1, TYPE-1, PROC-1: an upgrade repairs the stored forms and binds the bodies."""
     cluster = start_archived_cluster(create_cluster, ARCHIVE_DIRECTORY / "data.tar.xz")
@@ -67,6 +83,7 @@ def test_stale_definitions_are_bound_again(create_cluster, tmp_path):
         output.splitlines(), ["2", "(5,high)", "EUR", "RETURN (SELECT fee FROM shop.rates)"])
     check_bodies(cluster)
     check_literals(cluster)
+    check_trigger_fields(cluster)
     output = cluster.run_script(
         "INSERT INTO shop.open_orders VALUES (3); SELECT min(id) FROM shop.refunds", check=False)
     check_equal(output, "0")
@@ -76,6 +93,22 @@ def test_stale_definitions_are_bound_again(create_cluster, tmp_path):
         {"get_cutoff", "get_opening", "get_utc_cutoff", "is_even", "take_number",
          "take_plan_number"})
     cluster.run_tool("backup", tmp_path / "backup")
+
+
+@known_bug
+def test_view_keeps_field_that_0_4_has_exposed(create_cluster):
+    """UPG-4, DDL-6: a view does not see a field that its function's type has gained under 0.4."""
+    cluster = start_archived_cluster(create_cluster, ARCHIVE_DIRECTORY / "data.tar.xz")
+    check_equal(cluster.run_script("TABLE shop.part_labels"), "outer")
+
+
+@known_bug
+def test_backup_of_0_4_calls_later_overload(cluster, tmp_path):
+    """BAK-2: a restored view calls the function that it has called in the source."""
+    subprocess.run(["tar", "--extract", "--file", ARCHIVE_DIRECTORY / "backup.tar.xz"],
+                   cwd=tmp_path, check=True)
+    cluster.run_tool("restore", tmp_path / "full")
+    check_equal(cluster.run_script("SELECT DISTINCT * FROM shop.hold_ids"), "numeric")
 
 
 def test_backup_with_raw_bodies_restores(cluster, tmp_path):

@@ -15,6 +15,11 @@ OVERLOADS = """
     CREATE DOMAIN positive AS int CHECK (VALUE > 0);
     CREATE FUNCTION get_type_name(positive) RETURNS text LANGUAGE sql AS $$SELECT 'positive'$$;
     CREATE FUNCTION get_type_name(int) RETURNS text LANGUAGE sql AS $$SELECT 'int'$$;"""
+OUTPUT_VIEWS = """
+    CREATE FUNCTION list_prices() RETURNS TABLE (price positive, id int)
+      LANGUAGE sql AS 'SELECT 1, 1';
+    CREATE VIEW prices AS SELECT * FROM list_prices();
+    CREATE VIEW type_names AS SELECT get_type_name(price) FROM prices;"""
 
 
 def upgrade_cluster(start_cluster, script):
@@ -43,11 +48,7 @@ def test_definition_casts_argument_of_base_overload(database):
 @needs_release
 def test_restored_view_calls_other_overload(start_cluster, tmp_path):
     """BAK-2, UPG-1: in 0.5, the column of an OUT parameter had its domain's base type."""
-    source = upgrade_cluster(start_cluster, OVERLOADS + """
-        CREATE FUNCTION list_prices() RETURNS TABLE (price positive, id int)
-          LANGUAGE sql AS 'SELECT 1, 1';
-        CREATE VIEW prices AS SELECT * FROM list_prices();
-        CREATE VIEW type_names AS SELECT get_type_name(price) FROM prices;""")
+    source = upgrade_cluster(start_cluster, OVERLOADS + OUTPUT_VIEWS)
     source.run_tool("backup", tmp_path / "backup")
     target = start_cluster(workers=3, threads=1)
     target.run_tool("restore", tmp_path / "backup")
@@ -55,6 +56,41 @@ def test_restored_view_calls_other_overload(start_cluster, tmp_path):
 
 
 @known_bug
+@pytest.mark.exclusive
+@needs_release
+def test_backup_of_0_5_calls_other_overload(start_cluster, tmp_path):
+    """BAK-2: the same for a backup that release 0.5 has written."""
+    with patch("harness.programs.TESSERA_BINARY", RELEASE_0_5_BINARY):
+        source = start_cluster(workers=3, threads=1)
+        source.run_script(OVERLOADS + OUTPUT_VIEWS)
+        assert source.run_script("TABLE type_names") == "int"
+        source.run_tool("backup", tmp_path / "backup")
+    target = start_cluster(workers=3, threads=1)
+    target.run_tool("restore", tmp_path / "backup")
+    check_equal(target.run_script("TABLE type_names"), "int")
+
+
+def test_dumped_query_combines_lsn_with_text(database):
+    """UPG-1, BAK-2: the views and bodies in a dump of 0.5 load, but a new one is refused."""
+    definitions = """
+        CREATE VIEW slots AS
+          SELECT coalesce(lsn, 'none') AS a, coalesce(lsn, current_user::text) <> '' AS b,
+            nullif(lsn, '') AS c, CASE WHEN false THEN lsn ELSE 'idle' END AS d, lsn < '10/0' AS e
+          FROM (SELECT restart_lsn FROM pg_replication_slots WHERE false
+                UNION ALL SELECT 'F/0') AS positions (lsn)
+          WHERE lsn <> '' AND lsn NOT IN ('', 'none') AND lsn IS DISTINCT FROM ''
+          UNION ALL SELECT 'none', NULL, NULL, NULL, NULL;
+        CREATE VIEW positions AS
+          SELECT 'none' UNION SELECT restart_lsn FROM pg_replication_slots WHERE false;
+        CREATE FUNCTION get_lsn() RETURNS text RETURN
+          (SELECT coalesce(min(restart_lsn), 'none') FROM pg_replication_slots WHERE false);"""
+    assert database.run_script(definitions, check=False).count("ERROR") == 3
+    database.run_script("SET check_function_bodies = off;" + definitions, check=False)
+    output = database.run_script(
+        "TABLE slots ORDER BY a; TABLE positions; SELECT get_lsn()", check=False)
+    check_equal(output.splitlines(), ["F/0|t|F/0|idle|t", "none||||", "none", "none"])
+
+
 @pytest.mark.exclusive
 @needs_release
 def test_upgrade_breaks_view_over_slot_lsn(start_cluster):

@@ -87,8 +87,9 @@ void convert_default(const RelationDescriptor& table, ColumnDescriptor& column, 
       text = fmt::format("CAST({} AS {})", text, format_stored_type(column.type.id));
     }
   }
+  const RelationDescriptor inputs = copy_binding_inputs(table, text);
   StatementState state(context);
-  state.stored_table = &table;
+  state.stored_table = &inputs;
   try {
     bind_default(state, {.name = column.name, .type = type}, parse_stored_expression(table, text));
   } catch (const SqlError& error) {
@@ -198,6 +199,7 @@ Task<> TableAlteration::drop_column_dependents(uint32_t index, DropCascade& casc
     const ast::AlterAction action{.name = column.name, .is_cascading = true};
     co_await drop_column(action);
   }
+  bind_trigger_fields(table_);
   drop_dependent_triggers(
       table_, [&](const auto& trigger) { return trigger_uses_column(trigger, index); }, object,
       cascade);
@@ -225,6 +227,7 @@ Task<> TableAlteration::drop_column_sequences(std::vector<DescriptorPtr> sequenc
 }
 
 Task<> TableAlteration::check_type_change(uint32_t index) {
+  bind_trigger_fields(table_);
   if (std::ranges::any_of(table_.triggers, [&](const auto& trigger) {
         return trigger_uses_column(trigger, index);
       })) {

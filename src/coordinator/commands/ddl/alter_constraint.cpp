@@ -89,8 +89,9 @@ void TableAlteration::add_check_test(const CheckConstraint& check, bool is_enfor
                  R"(check constraint "{}" of relation "{}" is violated by some row)", check.name,
                  table_.name);
   error.constraint_name = check.name;
-  row_tests_.push_back({fmt::format("({}) IS FALSE", expand_stored_text(table_, check.expression)),
-                        std::move(error), is_enforced});
+  row_tests_.push_back(
+      {fmt::format("({}) IS FALSE", expand_with_exact_calls(table_, check.expression)),
+       std::move(error), is_enforced});
 }
 
 Task<> TableAlteration::drop_constraint(const ast::AlterAction& action) {

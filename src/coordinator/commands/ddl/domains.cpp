@@ -111,8 +111,9 @@ Task<> validate_columns(SessionContext& session, DescriptorPtr table,
                         const DomainDefinition& domain, const std::string& condition) {
   const RelationDescriptor domain_table = make_domain_table(domain);
   const std::string violation =
-      condition.empty() ? "value IS NOT DISTINCT FROM NULL"
-                        : fmt::format("({}) IS FALSE", expand_stored_text(domain_table, condition));
+      condition.empty()
+          ? "value IS NOT DISTINCT FROM NULL"
+          : fmt::format("({}) IS FALSE", expand_with_exact_calls(domain_table, condition));
   const DataType value_type = domain_table.columns[0].type;
   const std::string_view collation = !is_collatable_type(value_type.id) ? ""
                                      : has_ascii_letters(value_type.collation)
@@ -136,6 +137,9 @@ Task<> validate_columns(SessionContext& session, DescriptorPtr table,
                     format_name(table->name), violation);
     std::vector<DescriptorPtr> entries = list_type_entries(domain_table);
     entries.push_back(table);
+    // The binder finds the domain's functions among the references of this nameless table.
+    entries.push_back(std::make_shared<RelationDescriptor>(
+        RelationDescriptor{.references = domain_table.references}));
     const auto plan = co_await plan_definition_query(session, query, std::move(entries));
     if (!co_await session.transaction.run_plan(plan, {}, IsolationLevel::kReadCommitted)) continue;
     SqlError error(condition.empty() ? SqlState::kNotNullViolation : SqlState::kCheckViolation,

@@ -87,6 +87,7 @@ Task<> rename_column(SessionContext& session, DescriptorPtr entry, std::string o
                    new_name, entry->name);
   }
   RelationDescriptor changed = *entry;
+  bind_trigger_fields(changed);
   changed.columns[*index].name = new_name;
   co_await reject_rename_in_bodies(session, *entry);
   entry = co_await store_entry(session, entry, std::move(changed));

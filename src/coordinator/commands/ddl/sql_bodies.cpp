@@ -1,6 +1,7 @@
 #include "coordinator/commands/ddl/sql_bodies.h"
 
 #include "catalog/routines.h"
+#include "coordinator/commands/copy/restore_mode.h"
 #include "coordinator/commands/ddl/dependencies.h"
 #include "coordinator/routines/procedural/interpreter.h"
 #include "coordinator/schema/access_control/query_authorization.h"
@@ -53,9 +54,11 @@ Task<DescriptorPtr> bind_unquoted_body(SessionContext& session, DescriptorPtr en
   RelationDescriptor bound = *entry;
   // As in PostgreSQL, a dump loads although the result's row type has gained a column.
   const bool checks_result = session.settings.get_setting("check_function_bodies") != "off";
+  const bool is_restore = is_restore_session(session.settings);
   const auto bind_body = [&](BindingContext context) {
     // A trigger can create a routine.
     context.transition_tables = {};
+    context.is_restore = is_restore;
     const std::vector<ResultColumn> columns = bind_routine_body(context, bound);
     if (checks_result) validate_result_columns(*entry, columns);
   };

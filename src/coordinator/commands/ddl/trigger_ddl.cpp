@@ -1,5 +1,9 @@
 #include "coordinator/commands/ddl/trigger_ddl.h"
 
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+
 #include "catalog/routines.h"
 #include "catalog/triggers.h"
 #include "coordinator/commands/ddl/object_lookup.h"
@@ -7,6 +11,7 @@
 #include "coordinator/schema/locks/definition_locks.h"
 #include "coordinator/state/session_computation.h"
 #include "sql/binder/trigger_binder.h"
+#include "sql/parser/parser.h"
 #include "sql/plan/stored_text.h"
 
 namespace tessera {
@@ -170,6 +175,28 @@ void drop_dependent_triggers(RelationDescriptor& relation,
     cascade.add_dependent(fmt::format("trigger {} on {}", trigger.name, describe_entry(relation)),
                           object);
     remove_trigger(relation, get_trigger_index(relation, trigger.name));
+  }
+}
+
+void bind_trigger_fields(RelationDescriptor& table) {
+  for (TriggerDescriptor& trigger : table.triggers) {
+    if (trigger.condition.find(").\"") == std::string::npos) continue;
+    std::vector<std::pair<std::string, std::string>> replacements;
+    for (uint32_t index = 0; index < table.columns.size(); ++index) {
+      if (table.columns[index].is_dropped) continue;
+      const std::string name = format_name(table.columns[index].name);
+      for (const std::string_view row : {"old", "new"}) {
+        const std::string column =
+            fmt::format("{}.{}", row, format_placeholder({Placeholder::Kind::kColumn, index}));
+        replacements.emplace_back(fmt::format(R"(("{}").{})", row, name), column);
+        replacements.emplace_back(fmt::format(R"(("{}".*).{})", row, name), column);
+      }
+    }
+    // Every second part is within a string literal.
+    std::vector<std::string> parts = absl::StrSplit(trigger.condition, '\'');
+    for (size_t index = 0; index < parts.size(); index += 2)
+      absl::StrReplaceAll(replacements, &parts[index]);
+    trigger.condition = absl::StrJoin(parts, "'");
   }
 }
 

@@ -19,6 +19,9 @@ void drop_dependent_triggers(RelationDescriptor& relation,
                              absl::FunctionRef<bool(const TriggerDescriptor&)> is_dependent,
                              std::string_view object, DropCascade& cascade);
 
+// Release 0.4 stored (NEW).name in a condition with the name. This replaces it with the column's
+// placeholder, and must precede a change of that column.
+void bind_trigger_fields(RelationDescriptor& table);
 bool trigger_uses_column(const TriggerDescriptor& trigger, uint32_t column_index);
 // `oid` is that of a function or a type.
 bool trigger_uses_object(const TriggerDescriptor& trigger, uint32_t oid);

@@ -45,8 +45,7 @@ std::string format_stored_type(DataType type) {
 }
 
 ast::Expression parse_named_expression(const RelationDescriptor& table, std::string_view text) {
-  return parse_expression(
-      expand_stored_text(table, text, [](uint32_t oid) { return std::to_string(oid); }));
+  return parse_expression(expand_with_exact_calls(table, text, /*has_oid_literals=*/true));
 }
 
 void rebind_conditions(RelationDescriptor& table, const RelationDescriptor& old_table,
@@ -56,8 +55,9 @@ void rebind_conditions(RelationDescriptor& table, const RelationDescriptor& old_
     const std::string converted = text.empty() ? "" : convert(text);
     if (converted.empty()) return;
     const ast::Expression expression = parse_expression(converted);
+    const RelationDescriptor inputs = copy_binding_inputs(old_table, text);
     StatementState state(context);
-    bind(state, old_table, expression);
+    bind(state, inputs, expression);
     StoredTextWriter writer(state);
     text = writer.write_expression(expression, old_table);
     writer.add_references(table);
@@ -81,7 +81,8 @@ void add_explicit_casts(RelationDescriptor& table, const RelationDescriptor& old
   const DeparseOptions options{.format_type = format_stored_type};
   rebind_conditions(table, old_table, context, [&](const std::string& text) {
     if (!mentions_column(text, column_index)) return std::string();
-    return deparse_expression(context, old_table, expand_stored_text(old_table, text), options)
+    return deparse_expression(context, copy_binding_inputs(old_table, text),
+                              expand_stored_text(old_table, text), options)
         .text;
   });
 }

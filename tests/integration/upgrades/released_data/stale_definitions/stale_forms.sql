@@ -29,3 +29,14 @@ CREATE TRIGGER record_attempt BEFORE INSERT ON open_orders
     WHEN (get_currency() = 'EUR' AND 'low' < 'high'::level AND nextval('attempts') > 0)
     EXECUTE FUNCTION record_attempt();
 CREATE OR REPLACE VIEW open_orders AS SELECT id, cents FROM orders;
+CREATE TABLE moves (amount int, fee int, note text);
+CREATE TABLE large_moves (amount int);
+CREATE FUNCTION record_move() RETURNS trigger LANGUAGE plpgsql
+    AS 'BEGIN INSERT INTO shop.large_moves VALUES (1); RETURN NULL; END';
+CREATE TRIGGER record_move AFTER INSERT ON moves FOR EACH ROW
+    WHEN ((NEW).amount > 100 AND (NEW.*).note <> '("new")."fee"') EXECUTE FUNCTION record_move();
+CREATE TABLE parts AS SELECT 1 AS id;
+CREATE TABLE labels AS SELECT 'outer' AS label;
+CREATE FUNCTION list_parts() RETURNS SETOF parts LANGUAGE sql AS 'SELECT * FROM shop.parts';
+CREATE VIEW part_labels AS SELECT (SELECT label FROM list_parts()) FROM labels;
+ALTER TABLE parts ADD label text DEFAULT 'later';
