@@ -37,6 +37,8 @@ struct SettingValues {
   std::vector<std::string> texts;
   // Application-defined settings, which have a period in their lowercase name.
   std::map<std::string, std::string> custom_texts;
+  // By lowercase name: identifies the last SET without LOCAL, even if that has kept the text.
+  std::map<std::string, uint64_t> assignment_numbers;
 
   // A timeout of 0 is disabled.
   Duration statement_timeout{};

@@ -95,6 +95,8 @@ size_t compute_settings_size(const SettingValues& values) {
     byte_count += sizeof(std::string) + name.size();
   for (const auto& [name, text] : values.custom_texts)
     byte_count += kMapNodeSize + name.size() + text.size();
+  for (const auto& [name, number] : values.assignment_numbers)
+    byte_count += kMapNodeSize + name.size();
   return byte_count;
 }
 
@@ -205,13 +207,14 @@ void SessionSettings::change_setting(std::string_view name, std::optional<std::s
   }
   const auto copy_with_change = [&](const SettingValues& original) {
     auto values = std::make_shared<SettingValues>(original);
+    const std::string key = absl::AsciiStrToLower(std::string(name));
+    if (!is_local) values->assignment_numbers[key] = ++assignment_count_;
     if (definition != nullptr) {
       const size_t index = get_definition_index(*definition);
       values->texts[index] =
           definition->parse_value(*definition, value.value_or(startup_->texts[index]), *values);
       return values;
     }
-    const std::string key = absl::AsciiStrToLower(std::string(name));
     const auto initial = startup_->custom_texts.find(key);
     values->custom_texts[key] =
         value.value_or(initial == startup_->custom_texts.end() ? std::string() : initial->second);
@@ -342,7 +345,12 @@ void SessionSettings::restore_local_settings(std::span<const std::string> names,
       const auto custom = values.custom_texts.find(name);
       return custom != values.custom_texts.end() ? custom->second : std::string();
     };
-    if (get_text(*pending_) == get_text(*outer.pending))
+    const auto get_assignment_number = [&](const SettingValues& values) {
+      const auto entry = values.assignment_numbers.find(absl::AsciiStrToLower(name));
+      return entry != values.assignment_numbers.end() ? entry->second : 0;
+    };
+    if (get_assignment_number(*pending_) == get_assignment_number(*outer.pending) &&
+        get_text(*pending_) == get_text(*outer.pending))
       change_setting(name, get_text(*outer.current), /*is_local=*/true);
   }
 }

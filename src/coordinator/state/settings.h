@@ -109,6 +109,7 @@ class SessionSettings {
   std::shared_ptr<const SettingValues> pending_;
   std::shared_ptr<const SettingValues> current_;
   std::shared_ptr<const SettingValues> reported_;
+  uint64_t assignment_count_ = 0;
   const RoleIdentity* role_override_ = nullptr;
   TransactionModes modes_;
   bool has_started_query_ = false;

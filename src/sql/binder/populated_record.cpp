@@ -55,7 +55,10 @@ class ExpressionBuilder::PopulatedRecordChecker {
  public:
   PopulatedRecordChecker(ExpressionBuilder& builder, const Expression& call,
                          bool allows_session_calls)
-      : builder_(builder), call_(call), document_type_(call.children[1]->type.id) {
+      : builder_(builder),
+        call_(call),
+        document_type_(call.children[1]->type.id),
+        is_in_query_(allows_session_calls) {
     const auto functions = builder.context_.session_functions;
     const auto function = std::ranges::find(functions, kDenialFinderName, &SessionFunction::name);
     if (allows_session_calls && builder.context_.relation_uses != nullptr &&
@@ -107,7 +110,8 @@ class ExpressionBuilder::PopulatedRecordChecker {
       for (size_t index = 0; index < fields.size(); ++index) {
         const RecordField definition = get_record_fields(type.id)[index];
         if (!has_domain_constraints(definition.type.get_declared_type()) ||
-            (denial_depth == kLevelLetCount && keeps_base_field(call_, definition.name)))
+            (!is_in_query_ && denial_depth == kLevelLetCount &&
+             keeps_base_field(call_, definition.name)))
           continue;
         ExpressionPtr& field = fields[index];
         const ExpressionPtr lacks_field = make_expression(ExpressionKind::kIsNull, TypeId::kBool,
@@ -188,6 +192,8 @@ class ExpressionBuilder::PopulatedRecordChecker {
   ExpressionBuilder& builder_;
   const Expression& call_;
   const TypeId document_type_;
+  // A grouping set of a query can replace any base record by NULL.
+  const bool is_in_query_;
   // If it is null, the statement needs EXECUTE for all bound checks.
   const SessionFunction* denial_finder_ = nullptr;
   std::vector<uint32_t> function_oids_;

@@ -178,6 +178,21 @@ def test_routine_cursor_keeps_time_zone(check_sql_case):
     check_sql_case()
 
 
+def test_function_loses_session_setting(check_sql_case):
+    """SQL-1: SET outlasts a function's SET clause, also if it assigns the session's own value."""
+    check_sql_case()
+
+
+def test_populate_record_stores_null_in_domain(check_sql_case):
+    """TYPE-1: populate_record tests all fields if ROLLUP has replaced its base record by NULL."""
+    check_sql_case()
+
+
+def test_view_definition_gains_cast_in_each_restore(check_sql_case):
+    """BAK-2: the definition of a view that calls an overloaded function is a fixed point."""
+    check_sql_case()
+
+
 def test_join_condition_has_setting_of_each_fetch(check_sql_case):
     """ISO-5: no plan of PostgreSQL evaluates a condition over both tables ahead of FETCH."""
     check_sql_case()

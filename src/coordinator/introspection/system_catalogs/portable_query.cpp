@@ -346,7 +346,7 @@ class PortableFormatter {
     for (const auto& [argument, type] : list_typed_arguments(call, called->second)) {
       const Expression* bound = find_bound_form(*argument);
       if (bound == nullptr || bound->type.get_declared_type() != type ||
-          has_domain_overload(call.text, type))
+          (argument->kind != Syntax::kCast && has_domain_overload(call.text, type)))
         argument_types_[argument] = type;
     }
   }
