@@ -96,6 +96,15 @@ beyond a partition. At first it finished at once.
 For a dead worker that remains a primary, that wait ends after 1 s. Nothing tells a stopped shard from one that is cut off with its majority,
 and the first must not stop the commits of other shards.
 
+So a skew above 1 s still inverted commits across a partition. Two sides that both commit and cannot communicate can only be ordered by clocks that agreed before.
+
+| Option | Outcome |
+|---|---|
+| Refuse commits on the side without a majority of the workers | It breaks REP-6, and needs a check before each commit. Not built. |
+| Let each announced timestamp advance with the monotonic clock | One wrong clock would shift all timestamps for good, and a primary that has not committed stays unknown. Not built. |
+| **All workers follow the highest wall clock, which the controller distributes** | Chosen. It needs no commit, and falls again when that clock is corrected. |
+| Also ignore a worker's own wall clock, and freeze the leading one while a primary is dead | It would cover a step during the partition. Not built. |
+
 ## DDL within a transaction
 
 The first version inferred a transaction's DDL from the descriptors before and after it. Backfills before a rewrite lost their column, and

@@ -14,6 +14,7 @@
 #include "metadata/map_file.h"
 #include "metadata/map_history.h"
 #include "metadata/membership.pb.h"
+#include "metadata/time/leading_clock.h"
 #include "metadata/usage_marker.h"
 #include "runtime/network.h"
 
@@ -197,6 +198,7 @@ class HeartbeatClient final : public ClusterClient {
   [[nodiscard]] Timestamp get_garbage_collection_horizon() const override { return horizon_; }
   [[nodiscard]] Timestamp get_vacuum_horizon() const override { return vacuum_horizon_; }
   [[nodiscard]] Timestamp get_min_clock_timestamp() const override { return min_clock_timestamp_; }
+  [[nodiscard]] Duration get_leading_clock_offset() const override { return leading_clock_offset_; }
   [[nodiscard]] uint64_t get_max_known_id_block() const override { return max_known_id_block_; }
 
  private:
@@ -313,6 +315,7 @@ class HeartbeatClient final : public ClusterClient {
 
   void send_request() {
     const TimePoint now = loop_.get_time();
+    request_.set_wall_time(loop_.get_wall_time());
     idle_deadline_ = TimePoint::min();
     if (now - leader_response_time_ > kLeaderResponseTimeout) {
       leader_index_.reset();
@@ -450,6 +453,10 @@ class HeartbeatClient final : public ClusterClient {
     horizon_ = response.garbage_collection_horizon();
     vacuum_horizon_ = response.vacuum_horizon();
     min_clock_timestamp_ = response.min_clock_timestamp();
+    if (response.leading_time() != 0) {
+      leading_clock_.record_sample(response.leading_time(), loop_.get_time());
+      leading_clock_offset_ = leading_clock_.get_offset();
+    }
     max_known_id_block_ = std::max(max_known_id_block_.load(), response.max_id_block());
     if (response.has_delta()) receive_delta(response.delta());
     // The leader appoints no primary until the workers have returned its token.
@@ -572,6 +579,8 @@ class HeartbeatClient final : public ClusterClient {
   std::atomic<Timestamp> horizon_ = 0;
   std::atomic<Timestamp> vacuum_horizon_ = 0;
   std::atomic<Timestamp> min_clock_timestamp_ = 0;
+  ClockOffsetFilter leading_clock_;
+  std::atomic<Duration> leading_clock_offset_ = Duration::min();
 
   proto::ClusterNodeRecord node_;
   uint64_t replaced_incarnation_ = 0;

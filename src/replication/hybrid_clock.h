@@ -4,6 +4,7 @@
 
 #include "common/ids.h"
 #include "common/timestamp_floor.h"
+#include "metadata/time/leading_clock.h"
 #include "metadata/time/time_interval.h"
 #include "runtime/event_loop.h"
 
@@ -32,6 +33,12 @@ class HybridClock {
     return latest_ = std::max(latest_ + 1, read_physical_time());
   }
   void observe_timestamp(Timestamp timestamp) { latest_ = std::max(latest_, timestamp); }
+  // Duration::min() makes it follow only the wall clock.
+  void set_leading_clock_offset(Duration offset) { leading_clock_offset_ = offset; }
+  // Returns 0 in that case.
+  [[nodiscard]] Timestamp get_leading_time() const {
+    return apply_clock_offset(leading_clock_offset_, loop_.get_time());
+  }
 
   // A lease of another term requires that the previous one has expired. `interval` bounds the
   // cluster time of the lease's term, in both methods.
@@ -57,7 +64,7 @@ class HybridClock {
 
  private:
   Timestamp read_physical_time() {
-    if (!is_leased_) return loop_.get_wall_time();
+    if (!is_leased_) return std::max(loop_.get_wall_time(), get_leading_time());
     const TimePoint raw_time = loop_.get_raw_time();
     is_leased_ = loop_.get_time() < lease_.expiry;
     if (!is_leased_) return lease_.end + 1;
@@ -67,6 +74,7 @@ class HybridClock {
   EventLoop& loop_;
   const TimestampFloor* floor_;
   Timestamp latest_ = 0;
+  Duration leading_clock_offset_ = Duration::min();
   bool is_leased_ = false;
   TimeLease lease_;
   TimeInterval interval_;

@@ -30,19 +30,23 @@ bool can_start_commits(const NodeInfo& node, const ClusterMap& map) {
 
 }  // namespace
 
-void register_announcement_handler(RpcNode& rpc_node, TimestampFloor& floor) {
+void register_announcement_handler(RpcNode& rpc_node, TimestampFloor& floor,
+                                   std::function<Timestamp()> get_leading_time) {
   rpc_node.register_handler<proto::CommitAnnouncement>(
-      [&](const proto::CommitAnnouncement& announcement, RpcCaller caller) {
+      [&, get_leading_time = std::move(get_leading_time)](
+          const proto::CommitAnnouncement& announcement, RpcCaller caller) {
         floor.raise_timestamp(announcement.timestamp());
         proto::CommitAnnouncementResponse response;
-        response.set_wall_time(rpc_node.get_loop().get_wall_time());
+        response.set_leading_time(get_leading_time());
+        response.set_wall_time(
+            std::max(rpc_node.get_loop().get_wall_time(), response.leading_time()));
         rpc_node.send_response(caller, response);
       });
 }
 
 CommitAnnouncer::CommitAnnouncer(RpcNode& rpc_node, ClusterView& view, TimestampFloor& floor)
     : rpc_node_(rpc_node), view_(view), floor_(floor) {
-  register_announcement_handler(rpc_node, floor);
+  register_announcement_handler(rpc_node, floor, [] { return 0; });
 }
 
 Task<> CommitAnnouncer::announce_commit(Timestamp timestamp) {
@@ -69,18 +73,28 @@ Task<> CommitAnnouncer::announce_commit(Timestamp timestamp) {
 }
 
 TimePoint CommitAnnouncer::estimate_catch_up_time(Timestamp timestamp, TimePoint start_time) {
+  const auto compute_passing_time = [&](Duration offset) {
+    return TimePoint(Duration(timestamp) - offset + kClockDriftMargin);
+  };
   TimePoint end_time = start_time;
   for (const auto& [id, node] : view_.get_map().nodes) {
     if (!can_start_commits(node, view_.get_map()) || node.role != NodeRole::kWorker) continue;
     const Recipient& recipient = recipients_[id];
     if (recipient.confirmed_timestamp >= timestamp) continue;
-    if (recipient.clock_offset) {
-      const TimePoint time(Duration(timestamp) - *recipient.clock_offset + kClockDriftMargin);
-      end_time = std::max(
-          end_time, node.is_alive ? time : std::min(time, start_time + kDeadPrimaryClockTimeout));
-    } else if (node.is_alive) {
-      end_time = std::max(end_time, start_time + kUnknownClockTimeout);
+    TimePoint time = start_time + kUnknownClockTimeout;
+    if (!node.is_alive) {
+      const auto offset = recipient.clock_offset ? recipient.clock_offset : leading_offset_;
+      if (!offset) continue;
+      time = std::min(compute_passing_time(*offset), start_time + kDeadPrimaryClockTimeout);
+    } else if (recipient.clock_offset) {
+      // The measurement can precede a rise of the leading clock, which the worker follows by
+      // `time`.
+      const TimePoint limit = leading_offset_
+                                  ? std::max(time, compute_passing_time(*leading_offset_))
+                                  : TimePoint::max();
+      time = std::min(compute_passing_time(*recipient.clock_offset), limit);
     }
+    end_time = std::max(end_time, time);
   }
   return end_time;
 }
@@ -103,8 +117,10 @@ void CommitAnnouncer::send_announcement(const NodeInfo& node) {
             called.has_failed = result.status != RpcStatus::kOk;
             if (!called.has_failed) {
               called.confirmed_timestamp = timestamp;
-              called.clock_offset = Duration(result.response.wall_time()) -
-                                    rpc_node_.get_loop().get_time().time_since_epoch();
+              const Duration now = rpc_node_.get_loop().get_time().time_since_epoch();
+              called.clock_offset = Duration(result.response.wall_time()) - now;
+              if (result.response.leading_time() != 0)
+                leading_offset_ = Duration(result.response.leading_time()) - now;
               const auto& nodes = view_.get_map().nodes;
               if (const auto found = nodes.find(id); found != nodes.end())
                 send_announcement(found->second);

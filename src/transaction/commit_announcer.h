@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <optional>
 
 #include "common/timestamp_floor.h"
@@ -11,7 +12,9 @@
 namespace tessera {
 
 // Makes the announcements that reach this event loop raise `floor`, which must outlive it.
-void register_announcement_handler(RpcNode& rpc_node, TimestampFloor& floor);
+// `get_leading_time` returns HybridClock::get_leading_time, or 0.
+void register_announcement_handler(RpcNode& rpc_node, TimestampFloor& floor,
+                                   std::function<Timestamp()> get_leading_time);
 
 // Gives commit timestamps the order of real time, which change feeds need. A transaction commits
 // above the TimestampFloor of both its coordinator and its workers, so either all coordinators or
@@ -54,6 +57,8 @@ class CommitAnnouncer {
   ClusterView& view_;
   TimestampFloor& floor_;
   absl::flat_hash_map<NodeId, Recipient> recipients_;
+  // Like Recipient::clock_offset, for the leading clock of the last worker that has reported one.
+  std::optional<Duration> leading_offset_;
   Timestamp max_timestamp_ = 0;
   Progress progress_;
   WaitQueue progressed_;

@@ -52,6 +52,10 @@ struct Worker::Components {
 
   void fill_report(size_t loop_index, LoopReport& report) {
     loops[loop_index].clock.observe_timestamp(cluster_client->get_min_clock_timestamp());
+    const ChangeRetention& retention =
+        loops[loop_index].participant.get_shards().get_environment().change_retention;
+    loops[loop_index].clock.set_leading_clock_offset(
+        retention.has_consumers() ? cluster_client->get_leading_clock_offset() : Duration::min());
     replication->fill_report(loop_index, report);
     report.previous_first_segment_id = restart_proof->get_previous_first_segment_id();
     report.previous_frame_count = restart_proof->get_previous_frame_count();
@@ -84,7 +88,8 @@ Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOpt
         rpc_node, cluster_view, store, parts.timestamp_floor, options.decision_retention,
         create_spill_storage(runtime, index, store.get_transaction_memory().get_pool()));
     register_change_service(rpc_node, cluster_view, loop.participant.get_shards());
-    register_announcement_handler(rpc_node, parts.timestamp_floor);
+    register_announcement_handler(rpc_node, parts.timestamp_floor,
+                                  [&loop] { return loop.clock.get_leading_time(); });
     register_checksum_service(rpc_node, cluster_view, loop.participant.get_shards());
     DiskWatchdog& watchdog = parts.disk_watchdogs.emplace_back(
         rpc_node, [&parts, index] { return parts.replication->get_log_stall_duration(index); });

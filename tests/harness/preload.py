@@ -1,5 +1,6 @@
 """Compiles the libraries that inject faults through LD_PRELOAD."""
 
+import struct
 import subprocess
 from pathlib import Path
 
@@ -21,3 +22,23 @@ def build_clock_environment(output_directory, node_name, offset_ms):
         "CLOCK_OFFSET_ARGUMENT": f"--name={node_name}",
         "CLOCK_OFFSET_MS": str(offset_ms),
     }
+
+
+def build_clock_fault_environment(output_directory: Path) -> dict[str, str]:
+    """Returns the variables with which the nodes obey `set_clock_offsets`."""
+    source_path = Path(__file__).with_name("clock_faults.c")
+    return {
+        "LD_PRELOAD": build_preload_library(source_path, output_directory),
+        "CLOCK_FAULT_DIRECTORY": str(output_directory),
+    }
+
+
+def set_clock_offsets(
+    output_directory: Path, node_name: str, wall_offset: int = 0, monotonic_offset: int = 0
+) -> None:
+    """Shifts the clocks of `node_name` by nanoseconds. The first call must precede its start."""
+    settings_path = output_directory / node_name
+    settings_path.touch()
+    with settings_path.open("r+b") as settings_file:
+        settings_file.write(
+            struct.pack("5q", wall_offset, monotonic_offset, monotonic_offset, 0, 0))

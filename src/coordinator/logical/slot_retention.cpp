@@ -76,13 +76,20 @@ Task<> enforce_slot_limits(LoopContext& loop, const ReplicationSlot& slot,
   spdlog::warn(R"(invalidated replication slot "{}": {})", slot.name, reason);
 }
 
-Task<> maintain_slots(LoopContext& loop) {
+Task<std::vector<ReplicationSlot>> list_valid_slots(LoopContext& loop) {
   std::vector<ReplicationSlot> slots = co_await list_slots(loop);
   std::erase_if(slots, std::not_fn(&ReplicationSlot::is_valid));
+  co_return slots;
+}
+
+Task<> maintain_slots(LoopContext& loop) {
+  std::vector<ReplicationSlot> slots = co_await list_valid_slots(loop);
   if (slots.empty()) co_return;
   const Timestamp min_position =
       std::ranges::min(slots, {}, &ReplicationSlot::get_position).get_position();
   const WorkerStatus workers = co_await release_changes(loop, min_position);
+  // The positions must be newer than the wall times, or a pause of this process would count as lag.
+  slots = co_await list_valid_slots(loop);
   for (const ReplicationSlot& slot : slots) co_await enforce_slot_limits(loop, slot, workers);
 }
 

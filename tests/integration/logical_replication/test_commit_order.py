@@ -5,7 +5,9 @@ import itertools
 import pytest
 
 from harness.placements import find_keys, read_replica_roles
-from harness.preload import build_clock_environment
+from harness.preload import (
+    build_clock_environment, build_clock_fault_environment, set_clock_offsets,
+)
 from harness.promises import check_equal, intermittent_bug
 from harness.session import Session, retry_query
 from integration.logical_replication.consumer import SCHEMA, Consumer
@@ -32,12 +34,14 @@ def test_acknowledged_commits_keep_their_order(start_cluster, tmp_path, killed_n
     check_equal([consumer.read_transaction()[0][2][0] for _ in keys], keys)
 
 
-@intermittent_bug
 @pytest.mark.exclusive
 @pytest.mark.namespaces
-def test_isolated_majority_inverts_commits(start_partitioned_cluster, tmp_path, monkeypatch):
+@pytest.mark.parametrize("steps_in_partition", [False, pytest.param(True, marks=intermittent_bug)])
+def test_isolated_majority_inverts_commits(
+        start_partitioned_cluster, tmp_path, monkeypatch, steps_in_partition):
     """FEED-2: a commit beyond a partition follows an earlier one from a faster clock."""
-    for name, value in build_clock_environment(tmp_path, "worker-1", 600_000).items():
+    set_clock_offsets(tmp_path, "worker-1", wall_offset=0 if steps_in_partition else 600 * 10**9)
+    for name, value in build_clock_fault_environment(tmp_path).items():
         monkeypatch.setenv(name, value)
     cluster = start_partitioned_cluster(workers=6, shards=6)
     cluster.session_type = Session
@@ -56,6 +60,7 @@ def test_isolated_majority_inverts_commits(start_partitioned_cluster, tmp_path, 
     isolated_names = [*replicas[isolated_shard], "coordinator-2"]
     cluster.block_links(
         isolated_names, [name for name in cluster.list_nodes() if name not in isolated_names])
+    set_clock_offsets(tmp_path, "worker-1", wall_offset=600 * 10**9)
     for session, key in ((first, first_key), (second, second_key)):
         assert not retry_query(session, f"INSERT INTO items VALUES ({key})", 60).sqlstate
     cluster.heal_network()

@@ -392,6 +392,8 @@ TEST_F(AbandonmentRepair, FindsARecordOnAnyShard) {
       "WHERE shard_id >= 16 AND replica_workers LIKE '%{}%'",
       other->process.get_name());
   const std::string name = run_with_retries(query);
+  // Until its shard has logged the outcome, the last commit depends on the lost shards.
+  simulator.run_for(1s);
   lose_workers();
   abandon_lost_workers();
   simulator.run_for(20s);

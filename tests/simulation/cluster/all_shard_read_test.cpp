@@ -77,7 +77,9 @@ TEST_F(AllShardRead, FirstRowsComeFromFewShards) {
 TEST_F(AllShardRead, ShortRangeOfTheDistributionColumnNamesOnlyItsShards) {
   const auto shard_count = std::make_shared<int>();
   cluster_.tap.add_listener([shard_count](const TappedFrame& frame) {
-    if (const auto request = frame.parse_request<proto::ExecuteRequest>())
+    // The coordinators poll the catalog in the background.
+    const auto request = frame.parse_request<proto::ExecuteRequest>();
+    if (request && request->relation_id() >= kFirstUserRelationId)
       *shard_count += request->shard_ids_size();
   });
   EXPECT_EQ(run_reader("SELECT sum(id) FROM accounts WHERE id > 9 AND id <= 12"), "33");

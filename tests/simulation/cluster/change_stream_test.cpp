@@ -12,6 +12,7 @@
 #include "rpc/rpc_node.h"
 #include "simulation/cluster/scenario_cluster.h"
 #include "simulation/cluster/subscriber.h"
+#include "transaction/messages.pb.h"
 
 namespace tessera {
 namespace {
@@ -31,11 +32,12 @@ class ChangeStream : public testing::Test {
     EXPECT_TRUE(simulator_.run_task(client_.get_loop(), subscriber_.wait_for_table(client_)));
     EXPECT_EQ(subscriber_.violations, std::vector<std::string>());
   }
-  void expect_first_deposit_before_second() {
+  void expect_first_deposit_before_second() { expect_deposit_before_second(first_); }
+  void expect_deposit_before_second(const ScenarioCluster::Account& first) {
     cluster_.heal_cluster();
-    subscriber_.check_rows = [this] {
+    subscriber_.check_rows = [this, id = first.id] {
       const auto is_first_unchanged = [&](const std::vector<std::string>& row) {
-        return row[0] == std::to_string(first_.id) && row[1] == "0";
+        return row[0] == std::to_string(id) && row[1] == "0";
       };
       EXPECT_TRUE(std::ranges::none_of(subscriber_.rows, is_first_unchanged));
     };
@@ -219,6 +221,62 @@ TEST_F(ChangeStream, CommitWaitsForTheClockOfAWorkerThatIsCutOffWithACoordinator
   EXPECT_LT(client_.get_loop().get_time() - start_time, 4s);
   ASSERT_EQ(cluster_.run_query(other_client, make_deposit(second_)), "");
   expect_first_deposit_before_second();
+}
+
+TEST_F(ChangeStream, CommitOfAnIsolatedMajorityFollowsOneFromAFasterClock) {
+  subscriber_.is_paused = true;
+  std::vector<SimulatedProcess*> isolated = second_.followers;
+  isolated.push_back(second_.primary);
+  const auto is_isolated = [&](const SimulatedProcess* process) {
+    return std::ranges::count(isolated, process) != 0;
+  };
+  const auto first = std::ranges::find_if(cluster_.accounts, [&](const auto& account) {
+    return !is_isolated(account.primary) && !std::ranges::all_of(account.followers, is_isolated);
+  });
+  ASSERT_NE(first, cluster_.accounts.end());
+  first->primary->shift_wall_clock(1h);
+  simulator_.run_for(10s);
+  SqlClient other_client(cluster_.coordinators[1]);
+  // This caches the table and reserves ids.
+  ASSERT_EQ(cluster_.run_query(other_client, "BEGIN;" + make_deposit(second_) + "ROLLBACK"), "");
+  isolated.push_back(&cluster_.coordinators[1].process);
+  for (SimulatedProcess* process : isolated) simulator_.isolate_process(*process);
+  for (SimulatedProcess* source : isolated) {
+    for (SimulatedProcess* target : isolated) simulator_.unblock_link(*source, *target);
+  }
+  simulator_.run_for(5s);
+  run_statement(make_deposit(*first));
+  ASSERT_EQ(cluster_.run_query(other_client, make_deposit(second_)), "");
+  expect_deposit_before_second(*first);
+}
+
+TEST_F(ChangeStream, PausedCoordinatorInvalidatesNoSlotThatHasAdvanced) {
+  const SimulatedProcess* streaming_process = nullptr;
+  SimulatedProcess* notified_process = nullptr;
+  bool is_paused = false;
+  cluster_.tap.add_listener([&](const TappedFrame& frame) {
+    if (is_paused) return;
+    if (frame.is_request<proto::ResolvedTimestampRequest>()) streaming_process = &frame.source;
+    if (frame.is_request<proto::ChangeRetentionNotice>() && streaming_process != nullptr &&
+        &frame.target != streaming_process) {
+      notified_process = &frame.target;
+    }
+    // This request reads the slots.
+    if (&frame.source == notified_process && frame.is_request<proto::ExecuteRequest>()) {
+      is_paused = true;
+      simulator_.schedule_event(0s, [&] { notified_process->pause_process(); });
+    }
+  });
+  ASSERT_TRUE(simulator_.run_until([&] { return is_paused; }));
+  // The slot's lag stays below the limit of a day.
+  for (int count = 0; count < 2; ++count) {
+    for (auto& worker : cluster_.workers) worker.process.shift_wall_clock(13h);
+    simulator_.run_for(1500ms);
+  }
+  notified_process->resume_process();
+  simulator_.run_for(3s);
+  EXPECT_EQ(cluster_.run_with_retries("SELECT wal_status FROM pg_replication_slots"), "reserved");
+  simulator_.crash_all_processes();
 }
 
 TEST_F(ChangeStream, CommitFollowsOneFromBeforeTheRestartOfItsWorkerAndCoordinator) {
