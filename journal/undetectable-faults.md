@@ -7,7 +7,7 @@ that must serve, and that is equal to the faulty run for every process that coul
 |---|---|---|---|
 | Two disks return to block images, and all witnesses have died | A power failure at the time of the images leaves the same bits on every disk | That a cluster serves after a power failure (REP-19) | `test_block_images_without_witnesses_lose_commits` |
 | Two abandoned workers run, cut off with a coordinator | The controllers and the third worker are down. The three processes receive the same messages | Traffic without controllers (REP-6) | `test_isolated_abandoned_workers_confirm_commits` |
-| A hypervisor stops the clocks of a primary and a coordinator, which then miss the new map | No pause. Neither process has received a message or seen time pass | Reads without a round trip to a follower | `test_stopped_clocks_extend_lease` |
+| A hypervisor stops the clocks of a coordinator, which then misses DDL | No pause. The process has neither received a message nor seen time pass | Statements that use cached definitions without a round trip to shard 0 | `test_stopped_clocks_extend_lease[function]` |
 | A dead worker's shards wait after 16 s without a leader, if a controller has restarted | That worker is the survivor of an abandonment that a restore of etcd has erased | Acknowledged commits, as [in release 0.3](proof-of-current-replicas.md) | The refusal is tested |
 | All replicas must return after a reboot of all workers | One of the two that have returned has an older disk, and the third has the only copy of a commit | Acknowledged commits (REP-22) | The refusal is tested |
 | An abandonment waits for 20 s | The worker still holds its registration lease | Failover within 16 s of an outage of the controllers | The wait is tested |
@@ -43,9 +43,10 @@ four loaded cores, prepared point reads gave these rates in alternating runs of 
 | 1 | 11,094, 10,308, 9,935 | 6,913, 7,028, 7,331 | 0.68 |
 | 32 | 40,870, 39,797, 41,143 | 31,076, 30,369, 26,173 | 0.74 |
 
-Those round trips stayed on one machine. With replicas in several zones, each statement would wait for one between zones. A whole fix would also add it to snapshots, status lookups
-and the resolved timestamp, and a coordinator could no longer use a cached view, role or sequence range without asking. It was rejected for that cost. A coordinator whose clocks kept
-running gets the new map within one heartbeat, unless it is cut off from the controllers and from all other workers.
+That prototype was rejected. [Confirmation rounds](confirmation-rounds.md) have since replaced it for all reads of rows, snapshots and status lookups.
+
+A coordinator's cached views, functions and roles still expire by its clock, as do the time windows of a snapshot's rounds. The same argument applies to the caches: each statement would have to
+read shard 0, because every statement uses a role. That would put all traffic on one shard, and stop it during that shard's outages. It was not built.
 
 ## Other limits
 

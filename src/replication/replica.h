@@ -11,6 +11,7 @@
 #include "metadata/cluster_client.h"
 #include "metadata/time/time_messages.pb.h"
 #include "replication/hybrid_clock.h"
+#include "runtime/wait_queue.h"
 #include "storage/mvcc_store.h"
 
 namespace tessera {
@@ -21,6 +22,9 @@ enum class DiskWriteKind : uint8_t { kValue, kSpilledDeletion };
 
 // The largest payload of one log entry.
 inline constexpr size_t kMaxEntryPayloadSize = size_t{128} << 20;
+
+// Numbers the moments of one event loop after which a quorum must answer a message. 0 needs none.
+using ConfirmationRound = uint64_t;
 
 // What a shard's state machine may do with its replica. Calls never reenter the state machine.
 class Replica {
@@ -40,6 +44,12 @@ class Replica {
   // True only if has_lease is true for every replica of this event loop that is between
   // start_primary and stop_primary. It usually takes constant time, and requests no renewal.
   virtual bool has_shared_lease(Timestamp /*timestamp*/) { return false; }
+  // A lease outlasts a pause during which the clocks stop. These two prove without a clock that no
+  // other primary had served when the round started. A round is valid for all replicas of the loop.
+  virtual ConfirmationRound start_confirmation_round() = 0;
+  // Returns null if a quorum has confirmed `round`. Otherwise asks a quorum, or with `asks_all` all
+  // followers, and returns a queue that one of the answers notifies. Requires a serving primary.
+  virtual WaitQueue* request_confirmation(ConfirmationRound round, bool asks_all) = 0;
   // False if this primary has no disk space for writes of `kind`, or no majority that has. Entries
   // are still accepted then, but such writes should not be appended.
   virtual bool has_disk_space(DiskWriteKind kind) = 0;

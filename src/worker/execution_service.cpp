@@ -127,6 +127,19 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
     }
   }
   const bool is_redirected = failure && failure->sqlstate == SqlState::kShardDraining;
+  // 55P03 says nothing about the rows, and must not be delayed.
+  const bool depends_on_rows =
+      !is_redirected && !(failure && failure->sqlstate == SqlState::kLockNotAvailable);
+  if (failure) execution.get_context().record_failure();
+  // While the request counts as running, no cutover can fail this wait.
+  if (request.has_locking() && depends_on_rows &&
+      !execution.get_context().request_confirmations()) {
+    try {
+      co_await execution.get_context().confirm_leases();
+    } catch (SqlError& error) {
+      failure = std::make_unique<SqlError>(std::move(error));
+    }
+  }
   const bool has_partial_effect =
       failure && stream.has_started_program &&
       (!keeps_unwritten_transaction(*failure) || execution.get_context().has_written());
@@ -164,10 +177,7 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
       response.set_timestamp(clock.generate_timestamp());
       rpc_node_.send_response(stream.caller, response);
     } else if (failure) {
-      // 55P03 says nothing about the rows, and must not be delayed.
-      if (!is_redirected && failure->sqlstate != SqlState::kLockNotAvailable) {
-        co_await wait_until_answerable(execution.get_context());
-      }
+      if (depends_on_rows) co_await wait_until_answerable(execution.get_context());
       failure->read_timestamp = shards_.get_environment().clock.generate_timestamp();
       rpc_node_.send_error(stream.caller, *failure);
     } else {

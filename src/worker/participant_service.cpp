@@ -108,7 +108,8 @@ Task<proto::IdAssignmentResponse> ParticipantService::report_id_assignment(
   const auto primary = get_primary(request.shard_id());
   const ShardState& state = primary->get_state();
   // Only the absence of a range can be outdated.
-  if (!state.is_id_reserved(request.unique_id())) co_await primary->wait_for_lease(0);
+  if (!state.is_id_reserved(request.unique_id()))
+    co_await primary->wait_for_lease(0, primary->start_confirmation_round());
   const TransactionId id = make_transaction_id(request.unique_id(), request.shard_id());
   proto::IdAssignmentResponse response;
   response.set_is_reserved(state.is_id_reserved(request.unique_id()));
@@ -174,11 +175,18 @@ Task<proto::SnapshotResponse> ParticipantService::take_snapshot(proto::SnapshotR
   const std::shared_ptr<const PrimaryTable> table = shards_.get_primary_table();
   std::vector<std::pair<ShardId, ShardTransactionPointer>> undecided;
   proto::SnapshotResponse response;
+  // A request with a timestamp only announces a snapshot, which the ceilings protect.
+  ConfirmationRound round = 0;
+  bool is_confirmed = true;
   for (const ShardId shard_id : request.shard_ids()) {
     const PrimaryTable::Entry* entry = table->find_entry(shard_id);
     if (entry == nullptr) {
       response.add_moved_shard_ids(shard_id);
       continue;
+    }
+    if (request.min_timestamp() == 0) {
+      if (round == 0) round = entry->primary->start_confirmation_round();
+      is_confirmed &= entry->primary->try_confirm_round(round);
     }
     if (request.reports_primary_age()) {
       const uint64_t age = entry->primary->get_age().count();
@@ -210,10 +218,10 @@ Task<proto::SnapshotResponse> ParticipantService::take_snapshot(proto::SnapshotR
     }
   }
   response.set_timestamp(environment.generate_snapshot());
-  if (table->has_leases(request.min_timestamp())) co_return response;
+  if (is_confirmed && table->has_leases(request.min_timestamp())) co_return response;
   for (const ShardId shard_id : request.shard_ids()) {
     if (const PrimaryTable::Entry* entry = table->find_entry(shard_id))
-      co_await entry->primary->wait_for_lease(request.min_timestamp());
+      co_await entry->primary->wait_for_lease(request.min_timestamp(), round);
   }
   co_return response;
 }

@@ -22,6 +22,8 @@ class PeerLinkSet {
   // See SentAppend.
   uint64_t allocate_stream_id() { return ++last_stream_id_; }
 
+  ConfirmationRound start_confirmation_round() { return ++context_.confirmation_round; }
+
   void send_requests() {
     for (auto& [key, link] : links_) link.send_requests();
   }

@@ -405,6 +405,34 @@ bool ShardPrimary::has_lease(Timestamp timestamp) {
   return true;
 }
 
+// A follower that has voted for a successor revokes the shard in every later response, which
+// deposes this primary before that response counts here.
+WaitQueue* ShardPrimary::request_confirmation(ConfirmationRound round, bool asks_all) {
+  const auto can_confirm = [](const Follower& follower) {
+    return follower.is_voter && follower.is_attached;
+  };
+  absl::InlinedVector<PeerLink*, 4> pending_links;
+  const auto is_quorum_complete = [&] {
+    return has_quorum(is_local_voter_, [&](const Follower& follower) {
+      return can_confirm(follower) && !std::ranges::count(pending_links, follower.link);
+    });
+  };
+  for (const Follower& follower : followers_) {
+    if (can_confirm(follower) && follower.link->get_confirmed_round() < round)
+      pending_links.push_back(follower.link);
+  }
+  if (is_quorum_complete()) return nullptr;
+  // The link with the latest answer comes first, so reads share its requests and avoid a slow peer.
+  WaitQueue* first_queue = nullptr;
+  while (!pending_links.empty() && (asks_all || !is_quorum_complete())) {
+    auto* link = std::ranges::max_element(pending_links, {}, &PeerLink::get_confirmed_round);
+    WaitQueue& queue = (*link)->request_confirmation(round);
+    if (first_queue == nullptr) first_queue = &queue;
+    pending_links.erase(link);
+  }
+  return first_queue != nullptr ? first_queue : &missing_quorum_queue_;
+}
+
 void ShardPrimary::handle_late_vote(const proto::ShardVote& vote) {
   earlier_leases_.add_release(vote.lease());
   earlier_leases_.add_time_lease_bound(

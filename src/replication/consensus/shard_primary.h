@@ -54,6 +54,8 @@ class ShardPrimary final : public SharedLease::Member {
   void handle_failure(const SentAppend& append);
 
   bool has_lease(Timestamp timestamp);
+  // See Replica::request_confirmation.
+  WaitQueue* request_confirmation(ConfirmationRound round, bool asks_all);
   bool limit_to_lease(TimePoint time, Timestamp timestamp, LeaseBound& bound) const override;
   // Returns the end of the loop's time lease, as far as a majority knows of it, or 0.
   [[nodiscard]] Timestamp compute_time_lease_end() const;
@@ -204,6 +206,8 @@ class ShardPrimary final : public SharedLease::Member {
   Timestamp served_timestamp_ = 0;
   // Commits use none of the members below, so those above share fewer cache lines.
   EarlierLeases earlier_leases_;
+  // The result of request_confirmation while too few followers are attached. Its waiters poll.
+  WaitQueue missing_quorum_queue_;
   // Exists only while serving with a transfer target.
   std::optional<ShardCutover> cutover_;
 };

@@ -84,6 +84,15 @@ bool ShardReplica::has_shared_lease(Timestamp timestamp) {
   return context_.shared_lease.has_lease(now, timestamp);
 }
 
+ConfirmationRound ShardReplica::start_confirmation_round() {
+  return context_.links.start_confirmation_round();
+}
+
+WaitQueue* ShardReplica::request_confirmation(ConfirmationRound round, bool asks_all) {
+  TESSERA_CHECK(is_serving(), "request_confirmation on shard {}, which is not serving", shard_id_);
+  return primary_->request_confirmation(round, asks_all);
+}
+
 void ShardReplica::append_local_entries(std::span<LogEntry> entries) {
   const LogIndex first_index = log_.get_last_index() + 1;
   for (LogEntry& entry : entries) {

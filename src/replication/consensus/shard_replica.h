@@ -38,6 +38,8 @@ class ShardReplica final : public Replica {
   void defer_entry(std::string payload) override;
   bool has_lease(Timestamp timestamp) override;
   bool has_shared_lease(Timestamp timestamp) override;
+  ConfirmationRound start_confirmation_round() override;
+  WaitQueue* request_confirmation(ConfirmationRound round, bool asks_all) override;
   bool has_disk_space(DiskWriteKind kind) override;
   Duration get_write_delay() override;
   Duration reserve_write_slot() override;

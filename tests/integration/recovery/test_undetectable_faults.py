@@ -1,14 +1,12 @@
 """Faults that no process can detect; see journal/undetectable-faults.md."""
 
 import signal
-import struct
 import subprocess
 import time
-from pathlib import Path
 
 import pytest
 
-from harness.preload import build_preload_library
+from harness.preload import build_clock_fault_environment, set_clock_offsets
 from harness.promises import check_promise, intermittent_bug, known_bug
 from harness.session import retry_query
 from integration.recovery.test_copied_directories import (
@@ -19,6 +17,10 @@ from integration.recovery.test_lost_majorities import (
 )
 
 pytestmark = [pytest.mark.namespaces, pytest.mark.exclusive]
+
+COUNT_QUERY = "SELECT count(*) FROM items WHERE id = 1"
+INSERTION = "INSERT INTO items VALUES (1) ON CONFLICT DO NOTHING"
+FUNCTION = "CREATE OR REPLACE FUNCTION get_number() RETURNS int LANGUAGE sql AS 'SELECT {}'"
 
 
 def isolate_nodes(cluster, names):
@@ -51,32 +53,36 @@ def test_isolated_abandoned_workers_confirm_commits(start_partitioned_cluster):
     check_promise(result.sqlstate is not None, "expected an error; got a commit")
 
 
-@intermittent_bug
-def test_stopped_clocks_extend_lease(start_partitioned_cluster, tmp_path, monkeypatch):
+@pytest.mark.parametrize("query, change", [
+    pytest.param(COUNT_QUERY, INSERTION, id="table"),
+    pytest.param(f"BEGIN ISOLATION LEVEL REPEATABLE READ; {COUNT_QUERY}", INSERTION, id="snapshot"),
+    pytest.param("SELECT count(*) FROM (SELECT FROM items WHERE id = 1 FOR UPDATE) locked",
+                 INSERTION, id="lock"),
+    pytest.param("SELECT get_number()", FUNCTION.format(1), id="function", marks=intermittent_bug),
+])
+def test_stopped_clocks_extend_lease(
+        start_partitioned_cluster, tmp_path, monkeypatch, query, change):
     """P6: no read is stale after a hypervisor has paused a primary and a coordinator."""
     paused_nodes = ["worker-1", "coordinator-2"]
-    settings_format = "5q"
     for name in paused_nodes:
-        (tmp_path / name).write_bytes(bytes(struct.calcsize(settings_format)))
-    library = build_preload_library(Path(__file__).with_name("clock_faults.c"), tmp_path)
-    monkeypatch.setenv("LD_PRELOAD", library)
-    monkeypatch.setenv("CLOCK_FAULT_DIRECTORY", str(tmp_path))
+        set_clock_offsets(tmp_path, name)
+    for name, value in build_clock_fault_environment(tmp_path).items():
+        monkeypatch.setenv(name, value)
     cluster = start_partitioned_cluster(workers=3, shards=1)
     writer, reader = cluster.open_session(0), cluster.open_session(1)
-    writer.run_query("CREATE TABLE items (id int PRIMARY KEY)")
+    writer.run_query("CREATE TABLE items (id int PRIMARY KEY); " + FUNCTION.format(0))
     writer.run_query("SELECT tessera_move_shard(0, 'worker-1')")
     assert cluster.wait_for_catch_up()
-    query = "SELECT count(*) FROM items WHERE id = 1"
     assert reader.fetch_value(query) == 0
+    reader.run_query("ROLLBACK")
 
     pause_time = time.monotonic_ns()
     cluster.pause_nodes(*paused_nodes)
     isolate_nodes(cluster, paused_nodes)
-    assert retry_query(writer, "INSERT INTO items VALUES (1) ON CONFLICT DO NOTHING", 30).rows == []
+    assert not retry_query(writer, change, 60).sqlstate
     future = reader.start_query(query)
     offset = pause_time - time.monotonic_ns()
     for name in paused_nodes:
-        with (tmp_path / name).open("r+b") as settings_file:
-            settings_file.write(struct.pack(settings_format, offset, offset, offset, 0, 0))
+        set_clock_offsets(tmp_path, name, wall_offset=offset, monotonic_offset=offset)
     cluster.signal_nodes(signal.SIGCONT, *paused_nodes)
     check_promise(future.result().rows != [(0,)], "expected the committed row or an error")

@@ -1,4 +1,5 @@
 // A healthy primary's lease expires while it is idle or briefly delayed. Clients must not notice.
+// A valid lease, in turn, does not prove that the primary is current.
 
 #include <fmt/core.h>
 #include <gtest/gtest.h>
@@ -27,6 +28,54 @@ TEST(ExpiredLease, IdleHomeShardReportsTheStatusWhileTheControllerHasLostItsFoll
   for (int count = 0; count < 3; ++count) {
     cluster.simulator.run_for(12200ms);
     EXPECT_EQ(cluster.run_query(observer, status_query), "in progress");
+  }
+}
+
+// A primary whose clocks have stopped during a pause cannot tell its state from this one.
+TEST(ValidLease, PrimaryAnswersNoReadWithoutAFollower) {
+  ScenarioCluster cluster;
+  SqlClient& client = open_client(cluster);
+  const std::string id = cluster.run_query(
+      open_client(cluster), "BEGIN;" + make_deposit(cluster.accounts[1]) + "SELECT txid_current()");
+  const std::vector<std::pair<std::string, std::string>> queries_and_results = {
+      {"SELECT balance FROM accounts WHERE id = 0", "0"},
+      {"SELECT sum(balance) FROM accounts", "0"},
+      {"BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT balance FROM accounts WHERE id = 0", "0"},
+      {"SELECT balance FROM accounts WHERE id = 0 FOR UPDATE", "0"},
+      {"BEGIN; SELECT balance FROM accounts WHERE id = 0 FOR SHARE", "0"},
+      {"DELETE FROM accounts WHERE id = 0 AND balance = 1", ""},
+      {"INSERT INTO accounts VALUES (0, 0)", "error 23505"},
+      {fmt::format("SELECT txid_status({})", id), "in progress"}};
+  for (const auto& [query, result] : queries_and_results) {
+    SCOPED_TRACE(query);
+    ASSERT_EQ(cluster.run_query(client, query), result);
+    ASSERT_EQ(cluster.run_query(client, "ROLLBACK"), "");
+    for (auto& first : cluster.workers) {
+      for (auto& second : cluster.workers) {
+        if (&first != &second) cluster.simulator.block_link(first.process, second.process);
+      }
+    }
+    const auto reply = ScenarioCluster::start_query(client, query);
+    cluster.simulator.run_for(10ms);
+    EXPECT_FALSE(reply->has_value());
+    cluster.simulator.heal_partitions();
+    EXPECT_EQ(cluster.wait_for_reply(reply), result);
+    ASSERT_EQ(cluster.run_query(client, "ROLLBACK"), "");
+    cluster.simulator.run_for(1s);
+  }
+}
+
+TEST(ValidLease, PausedFollowerDelaysReadsOnlyBriefly) {
+  ScenarioCluster cluster;
+  const Account& account = cluster.accounts[0];
+  SqlClient& client = open_client(cluster);
+  for (SimulatedProcess* follower : account.followers) {
+    ASSERT_EQ(cluster.run_query(client, make_balance_query(account)), "0");
+    follower->pause_process();
+    const TimePoint start_time = client.get_loop().get_time();
+    EXPECT_EQ(cluster.run_query(client, make_balance_query(account)), "0");
+    EXPECT_LT(client.get_loop().get_time() - start_time, 5ms);
+    follower->resume_process();
   }
 }
 

@@ -29,6 +29,9 @@ RequestContext::RequestContext(ShardEnvironment& shard_environment,
       time_slice_(environment.loop,
                   request.is_long() ? TimeSlice::Mode::kLong : TimeSlice::Mode::kNormal) {
   environment.clock.observe_timestamp(std::max(request.min_timestamp(), snapshot_));
+  // A successor commits above the lease's ceiling, so a given snapshot is never outdated.
+  if (snapshot_ == 0 || request.has_locking() || !request.has_run_program())
+    confirmation_round_ = targets_.front().primary->start_confirmation_round();
   if (request.transaction_id() == 0) return;
   for (const RequestTarget& target : targets_) {
     if (target.transaction) target.transaction->requests.contexts.push_back(this);
@@ -111,18 +114,40 @@ Task<> RequestContext::yield_if_needed() {
   check_target(targets_.front());
 }
 
+// A deposed primary cannot commit the write, so the log confirms what the request has read for it.
+ConfirmationRound RequestContext::get_required_round(const RequestTarget& target) const {
+  const bool is_write = has_written_ && !has_failed_ && target.transaction &&
+                        target.transaction->writes.has_changes();
+  return is_write ? 0 : confirmation_round_;
+}
+
+bool RequestContext::has_lease(const RequestTarget& target) {
+  return target.primary->try_confirm_round(get_required_round(target)) &&
+         target.primary->has_lease(snapshot_);
+}
+
 Task<> RequestContext::confirm_lease(const RequestTarget& target) {
   try {
-    co_await target.primary->wait_for_lease(snapshot_);
+    co_await target.primary->wait_for_lease(snapshot_, get_required_round(target));
   } catch (SqlError& error) {
     if (!target.transaction) error.sqlstate = SqlState::kNotPrimary;
     throw;
   }
 }
 
-Task<> RequestContext::confirm_leases() {
+bool RequestContext::request_confirmations() {
+  bool are_all_confirmed = true;
   for (const RequestTarget& target : targets_) {
-    if (!target.is_stable && !target.primary->has_lease(snapshot_)) co_await confirm_lease(target);
+    if (!target.is_stable)
+      are_all_confirmed &= target.primary->try_confirm_round(get_required_round(target));
+  }
+  return are_all_confirmed;
+}
+
+Task<> RequestContext::confirm_leases() {
+  if (targets_.size() > 1) request_confirmations();
+  for (const RequestTarget& target : targets_) {
+    if (!target.is_stable && !has_lease(target)) co_await confirm_lease(target);
   }
 }
 

@@ -74,7 +74,14 @@ class RequestContext {
   void check_target(const RequestTarget& target) const;
   // Throws kShardDraining if the shard is draining and this request can start again elsewhere.
   void check_draining(const RequestTarget& target) const;
+  // True if the target's primary has a lease for the snapshot, and needs no further confirmation.
+  bool has_lease(const RequestTarget& target);
+  // Waits for has_lease.
   Task<> confirm_lease(const RequestTarget& target);
+  // Asks the followers of all targets at once. Returns true if no answer is missing.
+  bool request_confirmations();
+  // The response will be an error, so no log entry will confirm it.
+  void record_failure() { has_failed_ = true; }
   // Returns when no shard can have had another primary while this request read from it.
   Task<> confirm_leases();
   void cancel_execution();
@@ -113,14 +120,18 @@ class RequestContext {
 
  private:
   [[nodiscard]] bool can_refuse() const;
+  [[nodiscard]] ConfirmationRound get_required_round(const RequestTarget& target) const;
 
   RequestTargets targets_;
   uint64_t shard_generation_;
   Timestamp snapshot_;
+  // Started at the request's arrival.
+  ConfirmationRound confirmation_round_ = 0;
   // 0 is no timeout.
   Duration commit_wait_timeout_;
   bool is_nowait_ = false;
   bool has_written_ = false;
+  bool has_failed_ = false;
   TimeSlice time_slice_;
   WaitQueue* current_queue_ = nullptr;
   bool is_canceled_ = false;

@@ -122,8 +122,7 @@ Task<> SnapshotReader::stabilize_targets() {
       return other->commit.get_timestamp() > context_.get_snapshot();
     });
     if (!undecided.empty()) co_await context_.wait_until_ended(target, std::move(undecided));
-    if (!target.primary->has_lease(context_.get_snapshot()))
-      co_await context_.confirm_lease(target);
+    if (!context_.has_lease(target)) co_await context_.confirm_lease(target);
     target.is_stable = true;
   }
 }
@@ -161,7 +160,7 @@ Task<> SnapshotReader::stabilize_ranges(RequestTarget& target, RelationId relati
                                                !ignores_pending_increments_));
   }
   if (target.transaction || context_.get_targets().size() > 1) co_return;
-  if (!target.primary->has_lease(context_.get_snapshot())) co_await context_.confirm_lease(target);
+  if (!context_.has_lease(target)) co_await context_.confirm_lease(target);
   target.is_stable = true;
 }
 

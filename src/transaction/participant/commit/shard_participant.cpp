@@ -187,11 +187,22 @@ void ShardParticipant::report_applied(LogIndex index) {
   applied_.notify_all();
 }
 
-Task<> ShardParticipant::wait_for_lease(Timestamp timestamp) {
-  while (!has_lease(timestamp)) {
-    if (is_stopped_) throw make_unavailable_error(shard_id_);
-    co_await environment_.loop.sleep_for(kLeasePollInterval);
+Task<> ShardParticipant::wait_for_lease(Timestamp timestamp, ConfirmationRound round) {
+  EventLoop& loop = environment_.loop;
+  const TimePoint fallback_time = loop.get_time() + kLeasePollInterval;
+  while (!is_stopped_) {
+    const TimePoint now = loop.get_time();
+    const bool is_leased = has_lease(timestamp);
+    if (WaitQueue* queue =
+            round == 0 ? nullptr : replica_.request_confirmation(round, now >= fallback_time)) {
+      co_await queue->wait_for_notification(loop, now + kLeasePollInterval);
+    } else if (is_leased) {
+      co_return;
+    } else {
+      co_await loop.sleep_for(kLeasePollInterval);
+    }
   }
+  throw make_unavailable_error(shard_id_);
 }
 
 LogIndex ShardParticipant::append_entry(proto::ShardEntry::Kind kind, TransactionId id,

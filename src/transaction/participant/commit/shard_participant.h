@@ -120,8 +120,17 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   // True only if has_lease is true for every primary of this loop. Requires that it has not
   // stopped.
   bool has_shared_lease(Timestamp timestamp) { return replica_.has_shared_lease(timestamp); }
-  // Waits for has_lease. Throws 40001 if the primary stops first.
-  Task<> wait_for_lease(Timestamp timestamp);
+  // See Replica for the rounds. A response that claims to be current needs one that has started
+  // after the arrival of its request, unless a log entry confirms it.
+  ConfirmationRound start_confirmation_round() { return replica_.start_confirmation_round(); }
+  // Returns whether a quorum has confirmed `round`, and otherwise asks one.
+  bool try_confirm_round(ConfirmationRound round) {
+    return round == 0 ||
+           (!is_stopped_ && replica_.request_confirmation(round, /*asks_all=*/false) == nullptr);
+  }
+  // Waits for has_lease and for the confirmation of `round`. Throws 40001 if the primary stops
+  // first.
+  Task<> wait_for_lease(Timestamp timestamp, ConfirmationRound round = 0);
 
   [[nodiscard]] Duration get_age() const { return environment_.loop.get_time() - start_time_; }
   // Precedes a commit that another shard's loop keeps from clients for `delay`.

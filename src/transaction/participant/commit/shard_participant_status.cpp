@@ -24,6 +24,8 @@ Task<proto::TransactionStatus> ShardParticipant::resolve_transaction(Transaction
   // The second pass runs once the commit barrier is applied, and with it any earlier COMMIT or
   // vote. An expired id needs one too: its EXPIRE entry can precede such an entry.
   bool has_applied_barrier = false;
+  const ConfirmationRound round = start_confirmation_round();
+  bool has_waited = false;
   while (!is_stopped_) {
     if (const auto* vote = state_.find_vote(id)) {
       if (!vote->predecessor_ids.empty()) break;
@@ -46,7 +48,9 @@ Task<proto::TransactionStatus> ShardParticipant::resolve_transaction(Transaction
       if (is_stopped_) break;
     }
     if (is_in_progress()) {
-      if (has_lease(0) && !locks_.find_transaction(id)->commit.is_syncing_last_entry())
+      if (has_lease(0) &&
+          replica_.request_confirmation(round, std::exchange(has_waited, true)) == nullptr &&
+          !locks_.find_transaction(id)->commit.is_syncing_last_entry())
         co_return make_status(proto::TransactionStatus::IN_PROGRESS);
       // The lease of a healthy primary expires too, after idleness or a short delay.
       co_await environment_.loop.sleep_for(kLeasePollInterval);
