@@ -23,6 +23,20 @@ size_t estimate_response_memory(const Response& response) {
   return 2 * (response.ByteSizeLong() + response.changes_size() * sizeof(proto::RowChange));
 }
 
+// See ChangeFilter.splits_updates.
+bool is_split_update(const proto::RowChange& change) {
+  return change.kind() == proto::RowChange::DELETION && change.has_new_row();
+}
+
+void add_split_insertions(proto::ChangeBatch& batch) {
+  for (int index = 0, count = batch.changes_size(); index < count; ++index) {
+    if (!is_split_update(batch.changes(index))) continue;
+    proto::RowChange& insertion = *batch.add_changes();
+    insertion = batch.changes(index);
+    insertion.set_kind(proto::RowChange::INSERTION);
+  }
+}
+
 // Moves `changes` to the result in the order of their delivery.
 std::vector<proto::RowChange> sort_changes(std::vector<proto::RowChange*> changes) {
   std::vector<std::tuple<Timestamp, int, size_t>> order;
@@ -88,6 +102,7 @@ Task<ChangeReader::Batch> ChangeReader::read_batch(Timestamp first, Timestamp la
   std::vector<proto::RowChange*> changes;
   size_t byte_count = 0;
   for (proto::ChangeBatch& response : responses) {
+    add_split_insertions(response);
     byte_count += estimate_response_memory(response);
     for (proto::RowChange& change : *response.mutable_changes()) {
       if (change.commit_timestamp() < end_timestamp) changes.push_back(&change);
@@ -117,9 +132,10 @@ Task<> ChangeReader::read_transaction(Timestamp timestamp, const proto::ChangeFi
     passes.emplace(proto::RowChange::DELETION, shard_id);
   for (; !passes.empty(); passes.erase(passes.begin())) {
     const auto [kind, shard_id] = *passes.begin();
-    co_await read_pages(request, shard_id, [&](std::span<const proto::RowChange> changes) {
+    co_await read_pages(request, shard_id, kind, [&](std::span<const proto::RowChange> changes) {
       for (const proto::RowChange& change : changes) {
         if (change.kind() > kind) passes.insert({change.kind(), shard_id});
+        if (is_split_update(change)) passes.insert({proto::RowChange::INSERTION, shard_id});
       }
       return consume(std::ranges::equal_range(changes, kind, {}, &proto::RowChange::kind));
     });
@@ -131,11 +147,12 @@ Task<> ChangeReader::read_relation(Timestamp timestamp, RelationId id,
   proto::ChangePageRequest request;
   request.set_timestamp(timestamp);
   request.set_scanned_relation_id(id);
-  for (const ShardId shard_id : shard_ids) co_await read_pages(request, shard_id, consume);
+  for (const ShardId shard_id : shard_ids)
+    co_await read_pages(request, shard_id, proto::RowChange::INSERTION, consume);
 }
 
 Task<> ChangeReader::read_pages(proto::ChangePageRequest request, ShardId shard_id,
-                                Consumer consume) {
+                                proto::RowChange::Kind pass_kind, Consumer consume) {
   request.set_shard_id(shard_id);
   while (true) {
     PoolCharge charge(memory_pool_);
@@ -152,6 +169,10 @@ Task<> ChangeReader::read_pages(proto::ChangePageRequest request, ShardId shard_
     }
     charge.set_size(estimate_response_memory(result.response));
     auto& changes = *result.response.mutable_changes();
+    for (proto::RowChange& change : changes) {
+      if (is_split_update(change) && pass_kind == proto::RowChange::INSERTION)
+        change.set_kind(pass_kind);
+    }
     const std::vector<proto::RowChange> sorted =
         sort_changes({changes.pointer_begin(), changes.pointer_end()});
     co_await consume(sorted);

@@ -45,7 +45,9 @@ class ChangeReader {
  private:
   static constexpr size_t kMaxBatchSize = size_t{4} << 20;
 
-  Task<> read_pages(proto::ChangePageRequest request, ShardId shard_id, Consumer consume);
+  // Each split update is delivered once, as an insertion if that is `pass_kind`.
+  Task<> read_pages(proto::ChangePageRequest request, ShardId shard_id,
+                    proto::RowChange::Kind pass_kind, Consumer consume);
   // Throws `error` unless it is transient.
   Task<> wait_before_retry(const SqlError& error);
 

@@ -158,8 +158,7 @@ class ShardChangeReader {
     const size_t byte_count = new_byte_count + change->old_row().size();
     if (!is_update || !filter.splits_updates()) co_return byte_count;
     change->set_kind(proto::RowChange::DELETION);
-    *changes.Add() = *change;
-    change->set_kind(proto::RowChange::INSERTION);
+    // The coordinator repeats it as an insertion.
     co_return 2 * byte_count;
   }
 

@@ -20,6 +20,11 @@ constexpr Duration kSlotSaveInterval = 1s;
 constexpr Duration kReplyTimeout = 60s;
 // A stream ends after this time on a coordinator that is cut off, so that its client reconnects.
 constexpr Duration kIsolationTimeout = 20s;
+// A client that confirms only commits gets an empty transaction after this time without one. It is
+// half of the lag that invalidates a slot on a low disk.
+constexpr Duration kEmptyTransactionInterval = 15s;
+// The keepalives ask for the confirmation of that transaction for this long.
+constexpr Duration kConfirmationRequestDuration = 2s;
 
 struct PgoutputOptions {
   std::vector<std::string> publication_names;
@@ -79,6 +84,7 @@ class ChangeSender final : public TableChangeConsumer {
       while (true) {
         co_await flush_changes();
         co_await stream_.deliver_changes();
+        write_empty_transaction_if_due();
       }
     } catch (const CopyDone&) {
       session_.client.send_copy_done();
@@ -143,6 +149,21 @@ class ChangeSender final : public TableChangeConsumer {
     writer_.end_transaction();
   }
 
+  // JDBC hides keepalives from the application, which then has nothing to confirm.
+  void write_empty_transaction_if_due() {
+    const TimePoint now = session_.get_time();
+    const Timestamp end_position = lsn_mapper_.get_end_position();
+    const Timestamp confirmable_position = std::max(end_position, slot_.get_position());
+    if (std::exchange(confirmable_position_, confirmable_position) != confirmable_position)
+      idle_start_time_ = now;
+    const bool ignores_keepalives =
+        slot_.get_position() >= end_position && received_position_ > slot_.get_position();
+    if (ignores_keepalives && now - idle_start_time_ >= kEmptyTransactionInterval &&
+        writer_.try_write_empty_transaction(stream_.get_position())) {
+      reply_request_end_time_ = now + kConfirmationRequestDuration;
+    }
+  }
+
   Task<> flush_changes() override {
     while (session_.client.has_input()) co_await read_reply();
     const TimePoint now = session_.get_time();
@@ -152,7 +173,8 @@ class ChangeSender final : public TableChangeConsumer {
     if (now >= keepalive_time_) {
       keepalive_time_ = now + kKeepaliveInterval;
       writer_.write_keepalive(stream_.get_position(),
-                              /*requests_reply=*/now - reply_time_ > kReplyTimeout / 2);
+                              /*requests_reply=*/now - reply_time_ > kReplyTimeout / 2 ||
+                                  now < reply_request_end_time_);
     }
     // A client that accepts no output can still confirm what it has received.
     while (!co_await session_.client.try_flush_output(
@@ -176,8 +198,7 @@ class ChangeSender final : public TableChangeConsumer {
     if (type != 'r')
       throw SqlError(SqlState::kProtocolViolation, "unexpected replication message type 0x{:02X}",
                      type);
-    // The position that the client has received.
-    reader.read_integer<Lsn>();
+    received_position_ = convert_lsn_to_position(reader.read_integer<Lsn>());
     // `start_position` can be in the future, where later slots would find no changes retained.
     const Timestamp max_position =
         std::min(stream_.get_position(), session_.loop.resolved_timestamp->get_timestamp() + 1);
@@ -217,6 +238,12 @@ class ChangeSender final : public TableChangeConsumer {
   TimePoint reply_time_ = session_.get_time();
   TimePoint keepalive_time_ = reply_time_;
   TimePoint save_time_ = reply_time_ + kSlotSaveInterval;
+  Timestamp received_position_ = 0;
+  // The position after the last commit that was sent, or the slot's if that is higher.
+  Timestamp confirmable_position_ = 0;
+  // When `confirmable_position_` last changed.
+  TimePoint idle_start_time_;
+  TimePoint reply_request_end_time_ = TimePoint::min();
   // Of the last attempt that shard 0 has answered.
   TimePoint last_save_time_ = reply_time_;
   // The LSN of the last attempt to save the slot.

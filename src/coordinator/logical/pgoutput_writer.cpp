@@ -71,6 +71,13 @@ void PgoutputWriter::end_transaction() {
   session_.client.send_copy_data(message_);
 }
 
+bool PgoutputWriter::try_write_empty_transaction(Timestamp position) {
+  if (lsn_mapper_.get_progress_lsn(position - 1) <= progress_lsn_) return false;
+  begin_transaction(position - 1);
+  end_transaction();
+  return true;
+}
+
 // As in PostgreSQL, a domain has its own OID and the name of its base type.
 void PgoutputWriter::describe_type(DataType type) {
   const uint32_t oid = get_type_oid(type.get_declared_type());

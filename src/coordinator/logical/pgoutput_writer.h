@@ -34,6 +34,9 @@ class PgoutputWriter {
   void forget_relations() { relations_.clear(); }
   // Sends Commit if there has been a Begin.
   void end_transaction();
+  // Sends a transaction without changes that ends at `position`, unless a message has reached that.
+  // Requires what write_keepalive does, and no open transaction.
+  bool try_write_empty_transaction(Timestamp position);
   // All commits below `position` must have been written.
   void write_keepalive(Timestamp position, bool requests_reply);
 

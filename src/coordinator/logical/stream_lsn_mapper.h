@@ -29,6 +29,8 @@ class StreamLsnMapper {
                                             : convert_position_to_lsn(commit_timestamp + 1);
   }
 
+  [[nodiscard]] Timestamp get_end_position() const { return end_position_; }
+
   // Call it before the first message of each transaction.
   void register_commit(Timestamp commit_timestamp) {
     if (commit_timestamp < legacy_limit_ && commit_timestamp == end_position_)

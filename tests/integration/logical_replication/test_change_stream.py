@@ -41,6 +41,27 @@ def test_expanding_value_is_charged(start_cluster):
     check_equal(error.value.pgcode, "53200")
 
 
+@pytest.mark.exclusive
+def test_update_of_large_row_with_unique_index(start_cluster):
+    """FEED-13: an update that can be split has its rows only once in memory."""
+    body_size = 30 << 20
+    cluster = start_cluster(workers=1, replicas=1, shards=1, threads=1, memory_mib=512)
+    connection = cluster.open_connection()
+    connection.execute(f"""
+        CREATE TABLE notes (id int PRIMARY KEY, code int UNIQUE, body text);
+        INSERT INTO notes VALUES (1, 1, repeat('x', {body_size}));
+        CREATE PUBLICATION changes FOR ALL TABLES""")
+    consumer = Consumer(cluster)
+    consumer.create_slot()
+    connection.execute("UPDATE notes SET body = body || 'y'")
+    connection.execute("UPDATE notes SET code = 2")
+    consumer.start_stream()
+    for expected_types in (["U"], ["D", "I"]):
+        changes = consumer.read_transaction()
+        check_equal([change[0] for change in changes], expected_types)
+        check_equal(len(changes[-1][-1][2]), body_size + 1)
+
+
 def test_net_effects(session, consumer):
     """Each transaction arrives with its net effect, under the definitions of its time."""
     cases = {

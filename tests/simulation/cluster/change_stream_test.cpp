@@ -250,6 +250,21 @@ TEST_F(ChangeStream, CommitOfAnIsolatedMajorityFollowsOneFromAFasterClock) {
   expect_deposit_before_second(*first);
 }
 
+TEST_F(ChangeStream, SlotAdvancesForAClientThatConfirmsOnlyCommits) {
+  simulator_.run_for(40s);
+  EXPECT_EQ(subscriber_.transaction_count, 0);
+  subscriber_.ignores_keepalives = true;
+  for (int count = 0; count < 2; ++count) {
+    run_statement(make_deposit(first_));
+    simulator_.run_for(40s);
+    EXPECT_EQ(cluster_.run_with_retries(
+                  "SELECT now() - confirmed_flush_time < '20 s' FROM pg_replication_slots"),
+              "t");
+    expect_equal_copy();
+  }
+  EXPECT_EQ(subscriber_.transaction_count, 6);
+}
+
 TEST_F(ChangeStream, PausedCoordinatorInvalidatesNoSlotThatHasAdvanced) {
   const SimulatedProcess* streaming_process = nullptr;
   SimulatedProcess* notified_process = nullptr;

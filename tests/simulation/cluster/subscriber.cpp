@@ -52,6 +52,9 @@ class Subscriber::Connection final : private NullClient {
     if (lsn + (subscriber_.confirms_next_lsn ? 1 : 0) < subscriber_.confirmed_lsn_)
       subscriber_.violations.push_back(
           fmt::format("LSN {} follows {}", lsn, subscriber_.confirmed_lsn_));
+    received_lsn_ = lsn;
+    has_reply_ |= is_keepalive;
+    if (is_keepalive && subscriber_.ignores_keepalives) return;
     if (is_keepalive) return confirm_lsn(lsn);
     reader.read_bytes(16);
     const char type = reader.read_integer<char>();
@@ -87,7 +90,8 @@ class Subscriber::Connection final : private NullClient {
   Task<std::optional<std::string_view>> read_copy_data() override {
     if (!std::exchange(has_reply_, false)) co_return std::nullopt;
     reply_ = "r";
-    for (int count = 0; count < 3; ++count)
+    append_big_endian(received_lsn_, 8, reply_);
+    for (int count = 0; count < 2; ++count)
       append_big_endian(subscriber_.confirmed_lsn_, 8, reply_);
     co_return reply_.append(9, '\0');
   }
@@ -100,6 +104,7 @@ class Subscriber::Connection final : private NullClient {
   // Includes the changes of an unfinished transaction.
   Rows rows_;
   std::string reply_;
+  Lsn received_lsn_ = 0;
   bool has_reply_ = false;
   bool has_slot_row_ = false;
   bool is_closing_ = false;

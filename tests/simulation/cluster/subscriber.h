@@ -31,6 +31,8 @@ class Subscriber {
   bool is_paused = false;
   // While it is set, the subscriber confirms each LSN plus 1, and reconnects after each commit.
   bool confirms_next_lsn = false;
+  // While it is set, the subscriber reports keepalives as received, but confirms only commits.
+  bool ignores_keepalives = false;
   std::vector<Timestamp> commit_timestamps;
 
  private:
