@@ -12,4 +12,4 @@ subquery that has side effects, for which no fix was attempted.
 
 **Cost:** None.
 
-**Tests:** `test_calls_equal_postgres` in `test_postponed_outputs.py`.
+**Tests:** `test_calls_equal_postgres` in `test_postponed_outputs.py`. `test_ordered_calls_are_refused` is an expected failure.

@@ -90,6 +90,15 @@ std::optional<Value> find_decided_value(const Expression& node, const Expression
     const auto is_null = [](const ExpressionPtr& operand) { return is_planned_null(*operand); };
     if (std::ranges::any_of(operands, is_null)) return Value();
   }
+  if (node.kind == ExpressionKind::kCase) {
+    size_t index = 0;
+    for (; index + 1 < operands.size(); index += 2) {
+      const std::optional<Value> condition = find_planned_value(*operands[index]);
+      if (!condition) return std::nullopt;
+      if (condition->is_true()) return find_planned_value(*operands[index + 1]);
+    }
+    return find_planned_value(*operands[index]);
+  }
   if (!is_connective(node)) return std::nullopt;
   const bool deciding_value = node.kind == ExpressionKind::kOr;
   for (const ExpressionPtr& operand : operands) {
@@ -98,6 +107,23 @@ std::optional<Value> find_decided_value(const Expression& node, const Expression
       return Value::from_bool(deciding_value);
   }
   return std::nullopt;
+}
+
+ExpressionPtr fold_decided_nodes(const ExpressionPtr& root, bool is_condition) {
+  if (root->children.empty() || root->is_runtime_result) return root;
+  check_stack_depth();
+  is_condition &= is_connective(*root);
+  ExpressionList operands;
+  operands.reserve(root->children.size());
+  for (const ExpressionPtr& child : root->children)
+    operands.push_back(fold_decided_nodes(child, is_condition));
+  if (std::optional<Value> value = find_decided_value(*root, operands, is_condition))
+    return make_constant(std::move(*value), root->type);
+  if (operands == root->children) return root;
+  // On the heap, to keep the frames of this recursion small.
+  auto copy = std::make_unique<Expression>(*root);
+  copy->children = std::move(operands);
+  return make_expression(std::move(*copy));
 }
 
 }  // namespace
@@ -124,30 +150,19 @@ bool is_planned_null(const Expression& expression) {
 }
 
 ExpressionPtr remove_decided_calls(const ExpressionPtr& root, bool is_condition) {
-  if (root->volatility != Volatility::kVolatile || root->is_runtime_result) return root;
-  check_stack_depth();
-  is_condition &= is_connective(*root);
-  ExpressionList operands;
-  operands.reserve(root->children.size());
-  for (const ExpressionPtr& child : root->children)
-    operands.push_back(remove_decided_calls(child, is_condition));
-  if (std::optional<Value> value = find_decided_value(*root, operands, is_condition))
-    return make_constant(std::move(*value), root->type);
-  if (operands == root->children) return root;
-  // On the heap, to keep the frames of this recursion small.
-  auto copy = std::make_unique<Expression>(*root);
-  copy->children = std::move(operands);
-  return make_expression(std::move(*copy));
+  return root->volatility == Volatility::kVolatile ? fold_decided_nodes(root, is_condition) : root;
 }
 
 bool can_parameters_decide_calls(const Expression& root) {
   if (root.volatility != Volatility::kVolatile || !root.can_suspend()) return false;
   bool is_found = false;
   visit_expression(root, [&](const Expression& node) {
-    const bool needs_null = !is_connective(node);
+    const bool is_case = node.kind == ExpressionKind::kCase;
+    const bool needs_null = !is_connective(node) && !is_case;
     if (needs_null && (node.volatility != Volatility::kVolatile || !propagates_planned_null(node)))
       return;
     for (const ExpressionPtr& operand : node.children) {
+      if (is_case && operand->type.id != TypeId::kBool) continue;
       const bool is_literal = operand->kind == ExpressionKind::kParameter ||
                               (operand->kind == ExpressionKind::kCast && operand->height == 2);
       is_found |= operand->contains_kind(ExpressionKind::kParameter) &&

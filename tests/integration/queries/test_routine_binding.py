@@ -100,6 +100,18 @@ def test_trigger_replaces_orphan_beside_exempt_row(check_sql_case):
 
 
 @known_bug
+def test_indirect_constant_keeps_call(check_sql_case):
+    """A constant from an IMMUTABLE or STRICT function, or in NULLIF, removes a call too."""
+    check_sql_case()
+
+
+@known_bug
+def test_ordered_calls_are_refused(check_sql_case):
+    """W13: three forms with side effects give PostgreSQL's results instead of 0A000."""
+    check_sql_case()
+
+
+@known_bug
 def test_unneeded_calls_remain(check_sql_case):
     """An outer LIMIT stops an SQL function's set, and a body with a call skips an argument."""
     check_sql_case()

@@ -30,6 +30,7 @@ UPDATE items SET id = coalesce(log_call(21) + NULL, id) WHERE log_call(22) > 0 O
 DELETE FROM items WHERE log_call(24) > id AND false;
 INSERT INTO items VALUES (log_call(25) + NULL);
 SELECT (SELECT log_call(26)) + NULL;
+SELECT log_call(28) + (id + NULL), log_call(29) + CASE WHEN 1 = 0 THEN id END FROM items WHERE id = 1;
 DO 'DECLARE flag bool; BEGIN flag := log_call(27) > 0 AND false; END';
 SELECT array_agg(n ORDER BY n) FROM calls;
 
