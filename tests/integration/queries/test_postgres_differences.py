@@ -231,6 +231,27 @@ def test_two_open_transactions_create_indexes(check_last_result):
     )
 
 
+@known_bug
+def test_function_renames_column_of_running_query(check_last_result):
+    check_last_result(
+        """CREATE FUNCTION rename_quantity() RETURNS int LANGUAGE plpgsql
+            AS 'BEGIN ALTER TABLE items RENAME quantity TO amount; RETURN 1; END'""",
+        "SELECT rename_quantity() FROM items WHERE id = 1",
+        expected=[(1,)],
+    )
+
+
+@known_bug
+def test_function_alters_domain_of_running_query(check_last_result):
+    check_last_result(
+        """CREATE DOMAIN cents AS int; CREATE TABLE fees AS SELECT 1::cents AS amount;
+        CREATE FUNCTION add_check() RETURNS int LANGUAGE plpgsql
+            AS 'BEGIN ALTER DOMAIN cents ADD CHECK (VALUE > 0); RETURN 1; END'""",
+        "SELECT add_check() FROM fees",
+        expected=[(1,)],
+    )
+
+
 def test_locking_cursor_continues_after_other_ddl(check_last_result):
     check_last_result(
         "BEGIN; DECLARE ids CURSOR FOR SELECT id FROM items ORDER BY id FOR UPDATE; FETCH ids",

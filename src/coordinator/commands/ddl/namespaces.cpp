@@ -98,12 +98,19 @@ Task<> check_database_is_unused(SessionContext& session, const RelationDescripto
                    database.name);
   }
   // Later logins wait for this lock: see SessionCatalog::select_database.
-  co_await session.access_share_locks.announce_lock(database.oid);
+  const AnnouncementResult announcement = co_await session.access_share_locks.announce_lock(
+      database.oid, terminates_sessions ? Duration::zero() : kAttemptCount * kRetryInterval);
   co_await session.access_share_locks.exclude_other_sessions(database, LockWaitPolicy::kWait);
   for (int attempt = 1;; ++attempt) {
     if (terminates_sessions) co_await authorize_database_termination(session, database.oid);
-    const uint64_t session_count = co_await count_database_sessions(
+    const auto [session_count, is_incomplete] = co_await count_database_sessions(
         session.loop.rpc_node, session.loop.cluster_view, database.oid, terminates_sessions);
+    if (!terminates_sessions &&
+        (is_incomplete || announcement == AnnouncementResult::kIncomplete)) {
+      throw SqlError(SqlState::kObjectInUse,
+                     R"(database "{}" can be in use on an unreachable coordinator)", database.name)
+          .with_hint("Try again later. Remove a coordinator that is permanently down.");
+    }
     if (session_count == 0) co_return;
     if (attempt == kAttemptCount) {
       throw SqlError(SqlState::kObjectInUse, R"(database "{}" is being accessed by other users)",

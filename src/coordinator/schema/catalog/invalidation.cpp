@@ -59,11 +59,13 @@ Task<> check_map_version(LoopContext& loop, uint64_t map_version, std::shared_pt
   check->ended.notify_all();
 }
 
-Task<> add_session_count(RpcPeer& peer, const proto::CountSessionsRequest& request,
-                         uint64_t& total_count) {
-  const auto result =
-      co_await peer.call_method<proto::CountSessionsResponse>(request, kUncheckedEntryLifetime);
-  total_count += result.response.session_count();
+Task<> add_session_count(CoordinatorLoop recipient, const proto::CountSessionsRequest& request,
+                         DatabaseSessions& sessions) {
+  const auto result = co_await recipient.peer->call_method<proto::CountSessionsResponse>(
+      request, kUncheckedEntryLifetime);
+  sessions.session_count += result.response.session_count();
+  sessions.is_incomplete |=
+      result.status != RpcStatus::kOk && !has_exited(recipient, result.status, *result.error);
 }
 
 }  // namespace
@@ -155,16 +157,17 @@ Task<bool> broadcast_invalidation(LoopContext& loop, std::vector<CatalogKey> key
   co_return false;
 }
 
-Task<uint64_t> count_database_sessions(RpcNode& rpc_node, const ClusterView& cluster_view,
-                                       uint32_t database_oid, bool terminates) {
+Task<DatabaseSessions> count_database_sessions(RpcNode& rpc_node, const ClusterView& cluster_view,
+                                               uint32_t database_oid, bool terminates) {
   proto::CountSessionsRequest request;
   request.set_terminates(terminates);
   request.set_database_oid(database_oid);
-  uint64_t total_count = 0;
-  co_await call_coordinators(rpc_node, cluster_view, [&](RpcPeer& peer) {
-    return add_session_count(peer, request, total_count);
-  });
-  co_return total_count;
+  DatabaseSessions sessions;
+  TaskGroup calls(rpc_node.get_loop());
+  for (const CoordinatorLoop& recipient : list_coordinator_loops(rpc_node, cluster_view))
+    calls.start_task(add_session_count(recipient, request, sessions));
+  co_await calls.wait_for_tasks();
+  co_return sessions;
 }
 
 }  // namespace tessera

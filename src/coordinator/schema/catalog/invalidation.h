@@ -42,9 +42,14 @@ void apply_invalidation(const proto::InvalidateTablesRequest& request, Descripto
 Task<bool> broadcast_invalidation(LoopContext& loop, std::vector<CatalogKey> keys,
                                   bool waits_for_expiry = true);
 
-// Returns the number of sessions in a database, on the loops that answer. With `terminates`, they
-// also start to close.
-Task<uint64_t> count_database_sessions(RpcNode& rpc_node, const ClusterView& cluster_view,
-                                       uint32_t database_oid, bool terminates);
+struct DatabaseSessions {
+  // On the loops that have answered.
+  uint64_t session_count = 0;
+  // A loop that can be running has not.
+  bool is_incomplete = false;
+};
+// With `terminates`, the sessions also start to close.
+Task<DatabaseSessions> count_database_sessions(RpcNode& rpc_node, const ClusterView& cluster_view,
+                                               uint32_t database_oid, bool terminates);
 
 }  // namespace tessera
