@@ -1,5 +1,7 @@
 #include "coordinator/schema/statistics/table_analysis.h"
 
+#include <set>
+
 #include <algorithm>
 
 #include "coordinator/schema/statistics/analyze.pb.h"
@@ -104,6 +106,39 @@ Task<> answer_analyze_request(LoopContext& loop, proto::AnalyzeRequest request, 
   }
 }
 
+// Asks the live coordinators that are not in `finished_ids`, and adds those that succeed. Returns
+// true if all do. A canceled statement does not wait for the coordinators, which finish their work.
+Task<bool> request_samples(SessionContext& session, const RelationDescriptor& table,
+                           std::set<NodeId>& finished_ids) {
+  struct Progress {
+    size_t running_count = 0;
+    std::set<NodeId> finished_ids;
+    WaitQueue waiters;
+  };
+  const auto progress = std::make_shared<Progress>();
+  proto::AnalyzeRequest request;
+  request.set_table(encode_relation_descriptor(table));
+  const ClusterView& view = session.loop.cluster_view;
+  size_t request_count = 0;
+  for (const auto& [id, node] : view.get_map().nodes) {
+    if (node.role != NodeRole::kCoordinator || finished_ids.contains(id) ||
+        !(node.is_alive || id == view.get_local_node_id()))
+      continue;
+    ++request_count;
+    ++progress->running_count;
+    session.loop.rpc_node.get_peer(node.rpc_address, 0)
+        .start_call<proto::AnalyzeResponse>(
+            request, kNoTimeout,
+            [progress, node_id = id](const RpcResult<proto::AnalyzeResponse>& result) {
+              if (result.response.has_succeeded()) progress->finished_ids.insert(node_id);
+              if (--progress->running_count == 0) progress->waiters.notify_all();
+            });
+  }
+  while (progress->running_count > 0) co_await session.transaction.wait_on_queue(progress->waiters);
+  finished_ids.insert(progress->finished_ids.begin(), progress->finished_ids.end());
+  co_return progress->finished_ids.size() == request_count;
+}
+
 }  // namespace
 
 Task<bool> update_statistics(LoopContext& loop, DescriptorPtr table, bool is_for_analyze) {
@@ -126,33 +161,20 @@ Task<bool> update_statistics(LoopContext& loop, DescriptorPtr table, bool is_for
   co_return statistics != nullptr;
 }
 
-// A canceled statement does not wait for the coordinators, which finish their work.
 Task<> analyze_table(SessionContext& session, DescriptorPtr table) {
-  struct Progress {
-    size_t running_count = 0;
-    bool has_succeeded = false;
-    WaitQueue waiters;
-  };
-  const auto progress = std::make_shared<Progress>();
-  proto::AnalyzeRequest request;
-  request.set_table(encode_relation_descriptor(*table));
-  const ClusterView& view = session.loop.cluster_view;
-  for (const auto& [id, node] : view.get_map().nodes) {
-    if (node.role != NodeRole::kCoordinator || !(node.is_alive || id == view.get_local_node_id()))
-      continue;
-    ++progress->running_count;
-    session.loop.rpc_node.get_peer(node.rpc_address, 0)
-        .start_call<proto::AnalyzeResponse>(
-            request, kNoTimeout, [progress](const RpcResult<proto::AnalyzeResponse>& result) {
-              progress->has_succeeded |= result.response.has_succeeded();
-              if (--progress->running_count == 0) progress->waiters.notify_all();
-            });
+  constexpr int kMaxAttemptCount = 3;
+  constexpr Duration kRetryDelay = 200ms;
+  std::set<NodeId> finished_ids;
+  for (int attempt_count = 1; !co_await request_samples(session, *table, finished_ids);
+       ++attempt_count) {
+    if (finished_ids.empty() || attempt_count == kMaxAttemptCount) {
+      co_return session.send_notice(
+          NoticeSeverity::kWarning,
+          SqlError(SqlState::kWarning, R"(skipping "{}"{} --- its workers are unreachable)",
+                   table->name, finished_ids.empty() ? "" : " on some coordinators"));
+    }
+    co_await session.transaction.sleep_for(kRetryDelay);
   }
-  while (progress->running_count > 0) co_await session.transaction.wait_on_queue(progress->waiters);
-  if (progress->has_succeeded) co_return;
-  session.send_notice(NoticeSeverity::kWarning,
-                      SqlError(SqlState::kWarning,
-                               R"(skipping "{}" --- its workers are unreachable)", table->name));
 }
 
 void register_analyze_handler(LoopContext& loop) {
