@@ -31,7 +31,9 @@ std::optional<ShardId> find_selected_shard(const SessionContext& session, const 
 bool writes_only_temporary_tables(const CompiledStatement& compiled) {
   bool has_write = false;
   for (const RelationUse& use : compiled.relation_uses) {
-    if (use.privileges == kSelectPrivilege || use.relation->kind != RelationKind::kTable) continue;
+    if (use.relation == nullptr || use.privileges == kSelectPrivilege ||
+        use.relation->kind != RelationKind::kTable)
+      continue;
     if (use.relation->persistence != RelationPersistence::kTemporary) return false;
     has_write = true;
   }

@@ -193,6 +193,11 @@ def test_view_definition_gains_cast_in_each_restore(check_sql_case):
     check_sql_case()
 
 
+def test_locking_statement_uses_inlined_function(check_sql_case):
+    """A locking query or a write to a temporary table can need EXECUTE on an inlined function."""
+    check_sql_case()
+
+
 def test_join_condition_has_setting_of_each_fetch(check_sql_case):
     """ISO-5: no plan of PostgreSQL evaluates a condition over both tables ahead of FETCH."""
     check_sql_case()

@@ -1,0 +1,13 @@
+CREATE FUNCTION is_email(address text) RETURNS bool LANGUAGE sql IMMUTABLE AS $$SELECT address LIKE '%@%'$$;
+CREATE DOMAIN email AS text CHECK (is_email(VALUE));
+CREATE TABLE users (id int PRIMARY KEY, address email); INSERT INTO users VALUES (1, 'a@b');
+SELECT id FROM users WHERE address = 'a@b'::email FOR UPDATE;
+CREATE TEMPORARY TABLE drafts (address email);
+INSERT INTO drafts VALUES ('c@d') RETURNING *;
+BEGIN READ ONLY;
+UPDATE drafts SET address = 'e@f' RETURNING *;
+SELECT id FROM users WHERE address = 'a@b'::email FOR UPDATE;
+ROLLBACK;
+CREATE FUNCTION nvl(a float8, b float8) RETURNS float8 RETURN coalesce(a, b);
+REVOKE EXECUTE ON FUNCTION nvl FROM PUBLIC;
+SELECT nvl(id, random()) FROM users FOR UPDATE;
