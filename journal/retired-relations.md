@@ -32,6 +32,7 @@ intact shard from one that had changed there.
 The replay copies the source's rows that no remaining manifest lists. It needs no key and no stable conversion, and changes no row of the target. A volatile distribution value must be
 computed once for both relations, so that rewrite converts its rows into the manifest and loads the target from there. A rewrite whose primary key determines the shard needs no manifest.
 Rows without a primary key keep their generated keys in a rewrite, so that the manifest of a second lost rewrite recognizes them.
+Release 0.1 generated equal keys on different shards, so the keys of a relation that can be that old get their shard's id appended.
 
 The earlier methods remain for three cases: a record of 0.6, a shard that loses the repair itself, and a redistribution after another lost rewrite has given the rows new random keys.
 

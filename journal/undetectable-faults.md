@@ -17,9 +17,16 @@ that must serve, and that is equal to the faulty run for every process that coul
 Let run A lose power at time t, and restart. In run B, the cluster continues after t and commits on two replicas while the third is down; then all processes die, and those
 two disks return to their images from t. If no other disk was written after t, every disk has the same bits in both runs, so the same processes do the same. A must serve (REP-19).
 
-So a fix must write to a third disk before it acknowledges a commit that only two replicas have, such as a durable witness. The controller's record of the frame counts, every
-2 s while a replica is down, already bounds the loss if etcd keeps running. Waiting for it would make each commit of a degraded shard depend on etcd, against REP-6, and B can include
-that disk in the images too. Against images of any two disks, and no more, it would work. It was not built.
+So a fix must write to a third disk before it acknowledges a commit that only two replicas have, and must read that disk before the shard serves again. No disk can have both duties:
+
+| Third disk | Why it cannot be required |
+|---|---|
+| The third replica's | It is down during the commit, and one worker's failure must not stop a shard |
+| etcd's or a controller's | Commits continue without them (REP-6), and an empty etcd must do (REP-7) |
+| A coordinator's or another worker's | In A, the shard must serve once its own replicas are back (REP-19). So let that machine stay off in both runs |
+
+Such a disk can only make the loss less likely, as the controller's record of the frame counts does: it is written every 2 s while a replica is down. A durable witness on
+a coordinator would help only if it reported before the takeover, and would add a sync to each commit of a degraded shard. It was not built.
 
 ## Abandoned workers that keep running
 
@@ -28,7 +35,10 @@ These three receive the same messages in both runs, so they commit in both or in
 
 Refusing in both is simple: a primary without a registration lease would need all of its replicas. But A includes the loss of a single machine that runs a worker and the only
 controller, after which all of that worker's shards would stop within 16 s, against REP-6. B needs an operator to state, wrongly, that two machines are off. Making `abandon`
-wait for all coordinators only moves that statement to their removal.
+wait for all coordinators only moves that statement to their removal, and the coordinators of a lost zone never return.
+
+The primary could instead require contact with a majority of all workers. That would refuse B in a large cluster whose isolated side is small, but not with three workers, and
+not if the other side is the small one. It would also stop shards in A that have lost nothing, once half of the workers are down. So no rule refuses B and keeps REP-6.
 
 ## Stopped clocks
 

@@ -6,8 +6,8 @@
 
 **Cause:** The repair removes such values with a rewrite, which the duplicates prevent. Its last method left the rows as they were.
 
-**Fix:** That method updates each row in place, which stores only the known columns.
+**Fix:** That method finds the number of values in the widest row, and gives the table a dropped column for each further one.
 
-**Cost:** One update of all rows of such a table.
+**Cost:** Up to two scans of such a table for each lost column, and two more. The values keep their space until the next rewrite.
 
 **Tests:** `AbandonmentRepair.RemovesALostColumnBesideDuplicateKeys`, and `test_duplicate_primary_key_keeps_lost_column`.

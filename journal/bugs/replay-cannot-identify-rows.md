@@ -10,6 +10,7 @@
 **Fix:** The rewrite writes a [manifest](../retired-relations.md#which-rows-a-replay-copies), and the replay copies only the rows that it lacks.
 
 **Cost:** Unless the primary key determines the shard, a rewrite that changes shards scans its source twice and writes a second, narrow row for each row. If the distribution column's conversion
-is not immutable, it writes each row twice. The manifest keeps its space as long as the source.
+is not immutable, it writes each row twice. Distributing 150,000 narrow rows took about 1.4 times as long as in 0.6 with a global key, and 1.5 times without a key
+(three runs each on a loaded machine, relative to a distribution by the primary key, because the builds differ). The manifest keeps its space as long as the source.
 
 **Tests:** `LostRewrite.KeepsEachRowOnceAndTheWritesOfIntactShards`, and `test_replay_restores_rows_deleted_on_intact_shards`.

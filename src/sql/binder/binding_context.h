@@ -25,8 +25,9 @@ struct SessionFunctionDefinition : SessionFunction {
 // types/oid_alias.h. The binder applies it to each such value that does not come from a catalog.
 inline constexpr std::string_view kAliasResolverName = "tessera_resolve_oid_alias";
 
-// A bytea with the key under which a row is stored. No column of a table can have this name.
+// The key under which a row is stored, and its shard. No column of a table can have these names.
 inline constexpr std::string_view kRowKeyColumnName = "ctid";
+inline constexpr std::string_view kRowShardColumnName = "cmin";
 
 class StoredExpressionCache;
 struct RelationUse;
@@ -67,7 +68,8 @@ struct BindingContext {
   std::span<const RelationId> unreadable_index_ids{};
   // Earlier versions of enums, whose labels the literals in the statement's own text have.
   std::span<const TypeId> literal_enum_types{};
-  // For the statements that DDL composes: tables have the hidden column kRowKeyColumnName.
+  // For the statements that DDL composes: tables have the hidden columns kRowKeyColumnName and
+  // kRowShardColumnName.
   bool exposes_row_keys = false;
   // The last value of INSERT ... SELECT is the row's key. The table has no primary key.
   bool assigns_row_keys = false;

@@ -290,6 +290,8 @@ BoundSource FromClause::bind_table(const ast::TableName& name, const ast::FromIt
   if (is_virtual) return VirtualTableNode{std::move(relation)};
   scope_.add_row_identity();
   if (state_.context.exposes_row_keys) {
+    scope_.add_system_column(kRowShardColumnName,
+                             make_column(scope_.get_column_count() - 2, TypeId::kInt4));
     scope_.add_system_column(kRowKeyColumnName,
                              make_column(scope_.get_column_count() - 1, TypeId::kBytea));
   }

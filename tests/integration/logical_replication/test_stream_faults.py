@@ -140,3 +140,25 @@ def test_abandonment_invalidates_slots(start_cluster):
     assert not retry_query(session, statement, 60).sqlstate
     mirror.apply_until_marker()
     mirror.check_table(session.connection, "accounts")
+
+
+@pytest.mark.exclusive
+def test_abandonment_of_streamed_commit_fails_slot(start_cluster):
+    """A stream that has sent a lost commit ends with an error, and its slot is invalid."""
+    cluster = start_cluster(workers=3, coordinators=2, shards=2, threads=1)
+    session = create_accounts(cluster)
+    mirror = Mirror(cluster, [])
+    assert cluster.wait_for_catch_up()
+    cluster.kill_nodes("worker-3")
+    assert not retry_query(session, "INSERT INTO markers VALUES (1)", 60).sqlstate
+    mirror.apply_until_marker()
+    reader = start_thread(mirror.read_transaction)
+    cluster.kill_nodes("worker-1", "worker-2")
+    cluster.start_node("worker-3")
+    for name in ("worker-1", "worker-2"):
+        cluster.run_admin("abandon", name, "--accept-data-loss")
+    assert not retry_query(session, "INSERT INTO markers VALUES (2)", 60).sqlstate
+    assert retry_query(session, "TABLE markers", 60).rows == [(2,)]
+    check_promise("abandoned" in str(reader.exception()), f"the stream has ended as {reader}")
+    with pytest.raises(psycopg2.errors.ObjectNotInPrerequisiteState, match="abandoned"):
+        Consumer(cluster, 1).start_stream(mirror.end_lsn)

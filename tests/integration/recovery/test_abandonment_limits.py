@@ -97,6 +97,22 @@ def test_unrepeatable_rewrite_sets_rows_aside(start_cluster):
     check_equal(run_until_success(session, "SELECT count(*) FROM orders"), [(200,)])
 
 
+@known_bug
+def test_random_keys_before_redistribution_lose_updates(start_cluster):
+    """REP-13: intact shards keep their updates after lost rewrites with random keys."""
+    cluster = start_cluster(workers=4, shards=16, threads=1)
+    session = cluster.open_session()
+    session.run_query(CREATION)
+    session.run_query("SELECT create_distributed_table('orders', 'id')")
+    statements = [
+        "ALTER TABLE orders ALTER id TYPE uuid USING gen_random_uuid()",
+        "ALTER TABLE orders ALTER id TYPE text",
+        "UPDATE orders SET tenant = 0",
+    ]
+    lose_statements(cluster, session, statements, catalog_loses_commits=False)
+    check_equal(run_until_success(session, "SELECT min(tenant), count(*) FROM orders"), [(0, 200)])
+
+
 def test_dropped_table_keeps_former_rows(start_cluster):
     """DROP TABLE frees the rows from before a rewrite while a worker is dead."""
     cluster = start_cluster(workers=3, shards=4, threads=1)

@@ -11,6 +11,7 @@ import psycopg
 import pytest
 
 from harness.concurrency import poll_until, wait_until
+from harness.placements import read_placements
 from harness.promises import check_equal, known_bug
 
 MIB = 1 << 20
@@ -85,10 +86,10 @@ def create_small_cluster(create_cluster):
     """A function that returns a cluster in which each worker has a file system of `size_mib`."""
     mount_points = []
 
-    def create_on_tmpfs(size_mib=128):
-        cluster = create_cluster(**SETTINGS)
+    def create_on_tmpfs(size_mib=128, **settings):
+        cluster = create_cluster(**SETTINGS | settings)
         cluster.stop_nodes()
-        for name in WORKERS:
+        for name in cluster.list_nodes("worker"):
             directory = cluster.directory / name
             original = directory.rename(directory.with_suffix(".original"))
             directory.mkdir()
@@ -201,8 +202,8 @@ def insert_indexed_rows(connection, row_count):
                                    f"FROM generate_series({start_id}, {start_id + 9999}) id")
 
 
-def limit_free_space(cluster, byte_count):
-    for name in WORKERS:
+def limit_free_space(cluster, byte_count, names=WORKERS):
+    for name in names:
         path = cluster.directory / name / "filler"
         fill_disk(path)
         os.truncate(path, path.stat().st_size - byte_count)
@@ -273,6 +274,29 @@ def test_large_delete_fails_on_full_disks(request, create_small_cluster):
         with suppress(psycopg.errors.DiskFull):
             execute_with_retries(connection, "DELETE FROM documents")
         check_equal(count_rows(connection), 0)
+
+
+@pytest.mark.exclusive
+def test_repair_needs_no_space_for_a_copy(request, create_small_cluster):
+    """DISK-2, REP-13: a table can be read and dropped after a lost ADD COLUMN on full disks."""
+    if rerun_in_mount_namespace(request):
+        return
+    cluster = create_small_cluster(size_mib=300, workers=4, shards=16)
+    with create_table(cluster) as connection:
+        assert try_insert(connection, 0)
+        assert cluster.wait_for_catch_up()
+        lost_workers = read_placements(connection)[0][1][1:]
+        survivors = sorted(set(cluster.list_nodes("worker")) - set(lost_workers))
+        cluster.kill_nodes(survivors[0])
+        execute_with_retries(connection, "ALTER TABLE documents ADD note text")
+        cluster.kill_nodes(*lost_workers)
+        cluster.start_node(survivors[0])
+        limit_free_space(cluster, 30 * MIB, survivors)
+        for name in lost_workers:
+            cluster.run_admin("abandon", name, "--accept-data-loss")
+        cursor = execute_with_retries(connection, "SELECT count(*) FROM documents")
+        check_equal(cursor.fetchall(), [(100,)])
+        execute_with_retries(connection, "DROP TABLE documents")
 
 
 def execute_with_retries(connection, statement):

@@ -40,6 +40,13 @@ def test_upgrade_removes_temporary_objects(start_cluster):
     cluster.run_script("DROP TABLE orders")
 
 
+def test_redistribution_keeps_rows_with_equal_keys(start_cluster):
+    """UPG-1: a rewrite keeps the generated keys of rows, which release 0.1 has repeated."""
+    cluster = upgrade_archived_cluster(start_cluster, "equal_row_keys")
+    cluster.run_script("SELECT undistribute_table('visits')")
+    check_equal(cluster.run_script("SELECT count(DISTINCT user_id) FROM visits"), "200")
+
+
 CONDITION = "(document @? '-$[*]')"
 
 

@@ -192,15 +192,42 @@ TEST_F(AbandonmentRepair, RemovesALostColumnBesideDuplicateKeys) {
                              "INSERT INTO orders SELECT id, -id FROM generate_series(1, 100) id"),
             "");
   stop_lagging_worker();
-  ASSERT_EQ(run_with_retries("ALTER TABLE orders ADD fee int; DELETE FROM orders;"
+  ASSERT_EQ(run_with_retries("ALTER TABLE orders ADD fee text, ADD tip int; DELETE FROM orders;"
                              "INSERT INTO orders SELECT id, id, 1 FROM generate_series(1, 100) id"),
             "");
   lose_workers();
   abandon_lost_workers();
   simulator.run_for(20s);
   ASSERT_EQ(run_with_retries("SELECT count(*) > count(DISTINCT id) FROM orders"), "t");
-  ASSERT_EQ(run_with_retries("ALTER TABLE orders ADD discount int"), "");
-  EXPECT_EQ(run_with_retries("SELECT count(discount) FROM orders"), "0");
+  ASSERT_EQ(run_with_retries("ALTER TABLE orders ADD discount int, ADD tax int DEFAULT 5"), "");
+  EXPECT_EQ(run_with_retries(
+                "SELECT count(*) FROM orders WHERE (discount, tax) IS DISTINCT FROM (NULL, 5)"),
+            "0");
+}
+
+TEST_F(AbandonmentRepair, LeavesNoValueThatItsColumnExcludes) {
+  ASSERT_EQ(
+      run_with_retries(
+          "CREATE DOMAIN quantity AS int CHECK (VALUE > 0);"
+          "CREATE TABLE orders (id int PRIMARY KEY, number int GENERATED ALWAYS AS IDENTITY,"
+          " total int GENERATED ALWAYS AS (id * 2) STORED, large quantity, negative quantity,"
+          " valid quantity, note text NOT NULL); SELECT create_distributed_table('orders', 'id')"),
+      "");
+  stop_lagging_worker();
+  ASSERT_EQ(run_with_retries("ALTER TABLE orders DROP number, DROP total, ALTER large TYPE bigint,"
+                             " ALTER negative TYPE int, ALTER note DROP NOT NULL;"
+                             "INSERT INTO orders SELECT generate_series(1, 100), 5e9, -1, 1"),
+            "");
+  lose_workers();
+  abandon_lost_workers();
+  simulator.run_for(20s);
+  EXPECT_EQ(run_with_retries("SELECT bool_and(total IS NOT DISTINCT FROM id * 2) AND"
+                             " count(DISTINCT number) = count(*) FROM orders"),
+            "t");
+  EXPECT_EQ(run_with_retries(
+                "SELECT string_agg(atttypid::regtype || ' ' || attnotnull, ', ' ORDER BY attnum)"
+                " FROM pg_attribute WHERE attrelid = 'orders'::regclass AND attnum > 3"),
+            "bigint false, integer false, quantity false, text false");
 }
 
 TEST_F(AbandonmentRepair, SavesTheSourceOfAConversionWithUnrecordedInputs) {
@@ -252,9 +279,11 @@ TEST_P(LostRewrite, KeepsEachRowOnceAndTheWritesOfIntactShards) {
   // Only some of the tables on one shard lose commits.
   if (rewrite.column == "id") table_count = 1;
   run_for_each_table("CREATE TABLE {0} (id int " + rewrite.key_clause +
-                     ", tenant int, number int);"
-                     "INSERT INTO {0} SELECT id, id + 5000, id FROM generate_series(1, 60) id");
-  if (rewrite.is_distributed) run_for_each_table("SELECT create_distributed_table('{0}', 'id')");
+                     ", tenant int, number int)");
+  // After TRUNCATE, RewriteRecord::has_ambiguous_keys holds for a table without a primary key.
+  if (rewrite.is_distributed)
+    run_for_each_table("SELECT create_distributed_table('{0}', 'id'); TRUNCATE {0}");
+  run_for_each_table("INSERT INTO {0} SELECT id, id + 5000, id FROM generate_series(1, 60) id");
   if (!catalog_loses_commits) std::swap(lagging, other);
   const std::string is_intact = fmt::format(
       "get_shard_id_for_distribution_column('{{0}}', {}) = ANY ('{{{{{}}}}}'::int[])",
@@ -320,6 +349,7 @@ std::vector<RewriteCase> list_rewrite_cases() {
        {undistribution, update, distribution, widening, widening + "(9)"},
        "tenant"},
       {"VolatileKey", key, true, {randomization}, "id"},
+      {"VolatileWithoutKey", "", true, {randomization, widening}, "id"},
       {"VolatileChain", key, true, {randomization, widening}, "id"},
       {"KeyFromOtherColumn",
        key,

@@ -179,10 +179,7 @@ Task<> TableAlteration::drop_column(const ast::AlterAction& action) {
     return mentions_column(check.expression, index);
   });
   add_named_type_reference(table_.columns[index].type, table_);
-  // No name and no type may remain in use. Stored values decode without their type.
-  table_.columns[index] = {.name = fmt::format("........pg.dropped.{}........", index + 1),
-                           .type = TypeId::kInt4,
-                           .is_dropped = true};
+  table_.columns[index] = make_dropped_column(index);
   if (index < table_.missing_values.size()) table_.missing_values[index] = Value();
   std::vector<DescriptorPtr> sequences = co_await lock_owned_sequences(session_, table_, index);
   co_await drop_column_sequences(std::move(sequences), cascade);

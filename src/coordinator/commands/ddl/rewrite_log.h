@@ -23,6 +23,10 @@ struct RewriteRecord {
   [[nodiscard]] bool keeps_row_keys() const {
     return source.primary_key.empty() && target.primary_key.empty();
   }
+  // Whether the source can be from release 0.1, which generated equal keys on different shards.
+  [[nodiscard]] bool has_ambiguous_keys() const {
+    return source.primary_key.empty() && source.is_hash_distributed() && !source.origin.is_rewrite;
+  }
 
   RelationDescriptor source;
   RelationDescriptor target;

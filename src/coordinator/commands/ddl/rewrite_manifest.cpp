@@ -37,9 +37,8 @@ RelationDescriptor describe_manifest(const RewriteRecord& record, ManifestKind k
   if (kind == ManifestKind::kRows) return manifest;
   manifest.check_constraints.clear();
   for (uint32_t index = 0; index < manifest.columns.size(); ++index) {
-    ColumnDescriptor& column = manifest.columns[index];
     if (index != manifest.placement.distribution_column)
-      column = {.name = column.name, .type = TypeId::kBool, .is_dropped = true};
+      manifest.columns[index] = make_dropped_column(index);
   }
   return manifest;
 }
@@ -48,7 +47,8 @@ Task<RelationDescriptor> load_manifest(SessionContext& session, RewriteRecord& r
                                        ManifestKind kind) {
   record.manifest_id = session.loop.id_allocator.allocate_unique_id();
   RelationDescriptor manifest = describe_manifest(record, kind);
-  const RowCopyOptions options{.keeps_row_keys = true};
+  const RowCopyOptions options{.keeps_row_keys = true,
+                               .qualifies_row_keys = record.has_ambiguous_keys()};
   const auto plan =
       co_await plan_row_copy(session, record.source, manifest, record.new_values, options);
   co_await load_new_table(session, manifest, plan);

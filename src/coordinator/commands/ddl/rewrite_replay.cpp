@@ -271,6 +271,7 @@ Task<> RewriteReplay::run_copy(const RewriteRecord& record, RelationDescriptor s
                                RelationDescriptor target, RowCopyOptions options,
                                ShardDispatcher& dispatcher) {
   options.keeps_row_keys = record.keeps_row_keys();
+  options.qualifies_row_keys = record.has_ambiguous_keys();
   const auto plan = co_await plan_row_copy(session_, std::move(source), std::move(target),
                                            record.new_values, options);
   session_.transaction.begin_statement();

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -33,6 +34,8 @@ namespace tessera {
 namespace {
 
 constexpr Duration kRepairRetryInterval = 500ms;
+// The attempts that fail for a full disk take at most 1 / this of the time.
+constexpr int kFullDiskIntervalFactor = 20;
 
 Task<bool> matches_shards(LoopContext& loop, const RelationDescriptor& table) {
   for (const StoredRelation& relation : list_stored_relations(loop, table)) {
@@ -65,8 +68,8 @@ enum class IndexRepair : uint8_t {
   kRewrite,
   // Removes those values too, but leaves the secondary indexes to upgrade_indexes.
   kRewriteRows,
-  // The same for a global primary key with duplicates, which no new relation can take.
-  kUpdateRows,
+  // Hides those values instead, which needs neither a unique primary key nor space for a copy.
+  kKeepRows,
 };
 
 struct RepairMethod {
@@ -79,10 +82,10 @@ struct RepairMethod {
 constexpr std::array<RepairMethod, 6> kRepairMethods{{
     {RowRepair::kReplay, IndexRepair::kRewrite},
     {RowRepair::kReplay, IndexRepair::kRewriteRows},
-    {RowRepair::kReplay, IndexRepair::kUpdateRows},
+    {RowRepair::kReplay, IndexRepair::kKeepRows},
     {RowRepair::kSave, IndexRepair::kRewrite},
     {RowRepair::kSave, IndexRepair::kRewriteRows},
-    {RowRepair::kSave, IndexRepair::kUpdateRows},
+    {RowRepair::kSave, IndexRepair::kKeepRows},
 }};
 
 // The caller must mark the indexes of the result as outdated.
@@ -98,25 +101,6 @@ Task<DescriptorPtr> rewrite_without_index_entries(SessionContext& session, Descr
     co_await change_table_storage(session, *table, {id, 0, version});
   }
   co_return co_await store_table_version(session, table, std::move(changed));
-}
-
-// Stores each row of `table` again, with only the columns that it has.
-Task<> update_all_rows(SessionContext& session, const RelationDescriptor& table) {
-  co_await lock_on_shards(session, table);
-  const auto stripped = std::make_shared<RelationDescriptor>(strip_table(table));
-  for (ColumnDescriptor& column : stripped->columns) {
-    column.is_not_null = column.is_generated = false;
-    column.identity = ColumnIdentity::kNone;
-    column.default_expression.clear();
-  }
-  const auto column = std::ranges::find(table.columns, false, &ColumnDescriptor::is_dropped);
-  if (column == table.columns.end()) co_return;
-  std::string text =
-      fmt::format("UPDATE {0} SET {1} = {1}", format_qualified_name(table.get_qualified_name()),
-                  format_name(column->name));
-  std::vector<DescriptorPtr> tables{stripped};
-  const auto plan = co_await plan_definition_query(session, std::move(text), std::move(tables));
-  co_await session.transaction.run_plan(plan);
 }
 
 Task<DescriptorPtr> repair_table_storage(SessionContext& session, DescriptorPtr table,
@@ -144,6 +128,8 @@ Task<DescriptorPtr> repair_table_storage(SessionContext& session, DescriptorPtr 
   for (const RewriteRecord& record : records) co_await add_rewrite_to_catalog(session, record);
   RelationDescriptor changed = *table;
   violations.relax_constraints(changed);
+  // The last method must succeed even if a generated column's expression fails.
+  if (method.indexes != IndexRepair::kKeepRows) co_await compute_derived_values(session, *table);
   co_await widen_exceeded_columns(session, table, changed);
   if (method.indexes == IndexRepair::kRewrite)
     co_return co_await rewrite_table(session, table, std::move(changed), "repairing");
@@ -151,7 +137,7 @@ Task<DescriptorPtr> repair_table_storage(SessionContext& session, DescriptorPtr 
     table = co_await rewrite_without_index_entries(session, table, std::move(changed));
     changed = *table;
   } else {
-    co_await update_all_rows(session, *table);
+    co_await hide_lost_columns(session, table, changed);
   }
   for (IndexDescriptor& index : changed.indexes) index.has_outdated_entries = true;
   // The global entries of the primary key can be missing.
@@ -242,8 +228,11 @@ Task<> check_table(SessionContext& session, DescriptorPtr table, bool& is_consis
   is_consistent = !co_await needs_repair(session, *table);
 }
 
-// Returns false if it must be called again, as while a shard is unavailable.
-Task<bool> try_repair_table(LoopContext& loop, DescriptorPtr table) {
+// Returns false if it must be called again, as while a shard is unavailable. A full disk sets
+// `retry_time`, because each attempt fills it for all tables. Later attempts then rewrite nothing.
+Task<bool> try_repair_table(LoopContext& loop, DescriptorPtr table,
+                            std::optional<TimePoint>& retry_time) {
+  if (retry_time > loop.event_loop.get_time()) co_return false;
   const auto run_transaction = [&](std::function<Task<>(SessionContext&)> work) {
     return try_in_new_session(loop, table->database_oid, std::move(work));
   };
@@ -254,6 +243,8 @@ Task<bool> try_repair_table(LoopContext& loop, DescriptorPtr table) {
   }
   if (is_consistent) co_return true;
   for (const RepairMethod method : kRepairMethods) {
+    if (retry_time && method.indexes != IndexRepair::kKeepRows) continue;
+    const TimePoint start_time = loop.event_loop.get_time();
     Violations violations;
     std::unique_ptr<SqlError> error;
     do {
@@ -269,6 +260,10 @@ Task<bool> try_repair_table(LoopContext& loop, DescriptorPtr table) {
     // Normally, another coordinator is repairing it.
     if (error->sqlstate == SqlState::kLockNotAvailable) break;
     spdlog::warn(R"(could not repair table "{}": {})", table->name, error->message);
+    if (error->sqlstate == SqlState::kDiskFull) {
+      const TimePoint now = loop.event_loop.get_time();
+      retry_time = retry_time ? now + kFullDiskIntervalFactor * (now - start_time) : now;
+    }
     // An abandonment can have lost the type's version for good.
     if (is_repeatable_failure(*error) && error->cause != ErrorCause::kOtherTypeVersion) break;
   }
@@ -278,6 +273,7 @@ Task<bool> try_repair_table(LoopContext& loop, DescriptorPtr table) {
 // Ends early if another abandonment starts another repair.
 Task<> repair_tables(LoopContext& loop, uint64_t abandonment_version) {
   std::set<uint32_t> finished_oids;
+  std::map<uint32_t, std::optional<TimePoint>> retry_times;
   for (bool is_finished = false; !is_finished;) {
     co_await loop.event_loop.sleep_for(kRepairRetryInterval);
     if (loop.cluster_view.get_map().abandonment_version != abandonment_version) co_return;
@@ -289,7 +285,7 @@ Task<> repair_tables(LoopContext& loop, uint64_t abandonment_version) {
     for (const DescriptorPtr& entry : entries) {
       if (!is_shared_relation(entry) || finished_oids.contains(entry->oid)) continue;
       if (co_await (entry->kind == RelationKind::kTable
-                        ? try_repair_table(loop, entry)
+                        ? try_repair_table(loop, entry, retry_times[entry->oid])
                         : try_repair_revocation_count(loop, get_oid_key(*entry), entry->oid))) {
         finished_oids.insert(entry->oid);
       } else {

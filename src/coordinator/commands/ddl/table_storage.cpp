@@ -135,7 +135,8 @@ Task<bool> load_rewritten_rows(SessionContext& session, RewriteRecord& record) {
     const auto plan = co_await plan_row_copy(session, manifest, target, {}, options);
     co_return co_await load_new_table(session, target, plan) > 0;
   }
-  const RowCopyOptions options{.keeps_row_keys = record.keeps_row_keys()};
+  const RowCopyOptions options{.keeps_row_keys = record.keeps_row_keys(),
+                               .qualifies_row_keys = record.has_ambiguous_keys()};
   const auto plan = co_await plan_row_copy(session, source, target, record.new_values, options);
   const bool has_rows = co_await load_new_table(session, target, plan) > 0;
   if (kind == ManifestKind::kKeys && (has_rows || source.placement == target.placement))
@@ -179,7 +180,11 @@ Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session
     values.push_back(value != new_values.end() ? value->second
                                                : format_name(source.columns[index].name));
   }
-  const std::string row_key = fmt::format("{}.{}", format_name(source.name), kRowKeyColumnName);
+  std::string row_key = fmt::format("{}.{}", format_name(source.name), kRowKeyColumnName);
+  if (options.qualifies_row_keys) {
+    row_key = fmt::format("({} || {}.{}::pg_catalog.text::pg_catalog.bytea)", row_key,
+                          format_name(source.name), kRowShardColumnName);
+  }
   if (options.keeps_row_keys) values.push_back(row_key);
   std::string text =
       fmt::format("INSERT INTO target.{} {} SELECT {} FROM source.{}", format_name(target.name),
@@ -258,6 +263,12 @@ Task<DescriptorPtr> lock_existing_table(SessionContext& session, const ast::Tabl
   if (DescriptorPtr table = co_await session.catalog.lock_table(name)) co_return table;
   co_await session.catalog.check_schema(name);
   throw make_undefined_table_error(name);
+}
+
+ColumnDescriptor make_dropped_column(size_t index) {
+  return {.name = fmt::format("........pg.dropped.{}........", index + 1),
+          .type = TypeId::kInt4,
+          .is_dropped = true};
 }
 
 void assign_relation_id(SessionContext& session, RelationDescriptor& relation) {

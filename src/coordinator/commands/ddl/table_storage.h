@@ -17,6 +17,9 @@ Task<std::shared_ptr<const StatementPlan>> plan_definition_query(SessionContext&
                                                                  std::string text,
                                                                  std::vector<DescriptorPtr> tables);
 
+// No name and no type may remain in use. Stored values decode without their type.
+ColumnDescriptor make_dropped_column(size_t index);
+
 // Gives `relation` and its indexes new ids and the first version.
 void assign_relation_id(SessionContext& session, RelationDescriptor& relation);
 // These four change nothing in the catalog. The first changes one relation on the shards of
@@ -63,6 +66,8 @@ using ColumnValues = std::map<uint32_t, std::string>;
 struct RowCopyOptions {
   // The rows keep the keys under which they are stored. The target has no primary key.
   bool keeps_row_keys = false;
+  // The source's keys are unique only within a shard, so its id is appended to them.
+  bool qualifies_row_keys = false;
   // Omits the rows whose primary key the target has. The source must have those columns.
   bool skips_existing_keys = false;
   // If not null, omits the rows that it lists: see rewrite_manifest.h.
