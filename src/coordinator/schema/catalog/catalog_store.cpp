@@ -506,7 +506,9 @@ void CatalogStore::record_name_changes(const RelationDescriptor* old_entry,
   const bool keeps_name = old_entry != nullptr && new_entry != nullptr &&
                           get_name_key(*old_entry) == get_name_key(*new_entry);
   const bool adds_name = new_entry != nullptr && !keeps_name;
-  has_unchecked_changes_ |= adds_name || entry.kind != RelationKind::kTable;
+  // Nothing reads a publication from the cache.
+  has_unchecked_changes_ |=
+      entry.kind != RelationKind::kPublication && (adds_name || entry.kind != RelationKind::kTable);
   if (adds_name && !entry.schema.empty() && entry.database_oid != 0)
     new_names_.push_back(entry.get_qualified_name());
   has_revoked_locks_ |= old_entry != nullptr &&

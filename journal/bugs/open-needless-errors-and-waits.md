@@ -1,0 +1,20 @@
+# Needless errors and waits of transactions that stay open
+
+**Found by:** the list of known bugs. None of them loses data or gives a wrong answer.
+
+| Bug | What was tried | Expected failure |
+|---|---|---|
+| 55006 if a function renames a column or alters a domain of its caller's table | The check was removed. Two queries then succeeded, but two updates and an insert with a trigger got 40001, because the running plan has the table's old version. A retry would repeat that forever, so the check stays | `test_function_renames_column_of_running_query`, `test_function_alters_domain_of_running_query` |
+| B73: an `UPDATE` that violates a check waits for the row's lock first | No attempt. PostgreSQL's order would add errors: a withdrawal would fail on the old balance while a deposit commits. It would also evaluate each new row twice | `test_check_violation_ignores_row_lock` |
+| B65: 40001 in a locking cursor if the operand of `IN (... UNION ...)` changes | No attempt. The worker has only the subquery's values, and cannot tell how PostgreSQL would recheck them. A cursor cannot start again at a later snapshot | `test_cursor_rechecks_operand_of_union` |
+| B79: two open transactions run `CREATE INDEX` on one table | No attempt. Both replace the table's one catalog entry and version, so a fix changes the catalog's format | `test_two_open_transactions_create_indexes` |
+| B45: a join with `NOWAIT` waits for a commit in doubt | No attempt. That commit can have been acknowledged, so the snapshot must wait or fail | `test_nowait_join_waits_for_row_in_doubt` |
+
+## Not reproduced
+
+All runs used a development build on four shared cores.
+
+- **B78,** deadlocks beside swaps of sequence names: three inserting sessions for 15 s, beside 454 swaps, and beside 270 with 0.6. There was no error.
+- **B42 and B43,** stalls: two runs of 70 s with DDL, `VACUUM`, row locks, foreign keys and 460 calls of `tessera_move_shard`, the second with kills and pauses of workers. The slowest of 3,074 DDL statements took 0.6 s,
+  and the slowest of 16,618 transactions on a contended row 0.3 s. `VACUUM` took up to 4.9 s, and 6.6 s with the faults, for a reason that was not traced.
+- **B81:** none of the 6,874 `SERIALIZABLE` updates of those runs got "lost its primary". 6,183 writes with foreign keys beside 11 partitions of 4 s got no "could not enforce foreign key".
