@@ -213,6 +213,8 @@ TEST_F(ChangeStream, CommitWaitsForTheClockOfAWorkerThatIsCutOffWithACoordinator
   ASSERT_EQ(cluster_.run_query(other_client, make_balance_query(second_)), "0");
   // The announcement of this commit measures the workers' clocks.
   run_statement("CREATE TABLE others (id int)");
+  // A leader would pass the shifted clock on to the other workers.
+  for (SimulatedProcess* controller : cluster_.controllers) controller->crash_process();
   for (SimulatedProcess* process : {second_.primary, &cluster_.coordinators[1].process})
     simulator_.partition_processes(cluster_.coordinators[0].process, *process);
   first_.primary->shift_wall_clock(3s);
