@@ -197,6 +197,8 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
       if (std::optional<Task<>> task = handle_message(*message)) co_await *task;
       if (channel_.is_output_full()) co_await session_.acquire_deferred_snapshots();
     } catch (const SqlError& error) {
+      if (session_.is_termination(error))
+        co_return write_error_message(output_, 'E', "FATAL", error);
       // The undo releases the channel's own mark.
       const auto mark = channel_.get_cycle_mark();
       is_rewound = mark.is_held && session_.try_undo_cycle(error);

@@ -197,6 +197,9 @@ class SqlSession final : public Session {
     overload_error_ = std::make_unique<SqlError>(error);
   }
   bool try_undo_cycle(const SqlError& error) override;
+  [[nodiscard]] bool is_termination(const SqlError& error) const override {
+    return termination_error_ && termination_error_->sqlstate == error.sqlstate;
+  }
   void fail_transaction() override {
     group_executions_.clear();
     ungrouped_count_ = 0;

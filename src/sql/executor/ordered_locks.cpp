@@ -13,7 +13,6 @@ namespace tessera {
 namespace {
 
 // Each row can take a round trip.
-constexpr size_t kMaxOrderedRowCount = 4096;
 constexpr size_t kMaxOrderedByteCount = size_t{1} << 20;
 
 // Returns the mode in which the fragment `node` waits for the lock of each row of its Scan.

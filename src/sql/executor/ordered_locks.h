@@ -11,6 +11,9 @@
 // request might not lock all of them.
 namespace tessera {
 
+// Also for an INSERT. Locking in order costs up to one round trip for each row.
+inline constexpr size_t kMaxOrderedRowCount = 4096;
+
 // The key of a row, and its shard.
 using RowLocation = std::pair<std::string, ShardId>;
 

@@ -117,6 +117,19 @@ def test_terminated_session_keeps_locks_and_commits(database):
     check_equal((lock_sqlstate, total), (None, "200"))
 
 
+def test_terminated_statement_gets_no_ready_message(database):
+    """Drivers take a connection for usable after ReadyForQuery."""
+    session, operator = database.open_wire_connection(0), database.open_wire_connection(1)
+    operator.run_query("SELECT pg_advisory_lock(5)")
+    session.send_messages(encode_query("SELECT pg_advisory_lock(5)"))
+    wait_until(
+        lambda: operator.fetch_value(f"SELECT pg_blocking_pids({session.process_id})") != "{}")
+    assert operator.fetch_value(f"SELECT pg_terminate_backend({session.process_id})") == "t"
+    check_equal(session.read_until("E")[-1][1][0], "57P01")
+    with pytest.raises(ConnectionError):
+        session.read_message()
+
+
 def test_termination_hides_commit(database):
     """TX-1: no error precedes the ReadyForQuery of a committed write whose result is unread."""
     session, operator = database.open_wire_connection(0), database.open_wire_connection(1)

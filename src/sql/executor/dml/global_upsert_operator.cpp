@@ -13,6 +13,7 @@
 #include "sql/executor/dml/trigger_operators.h"
 #include "sql/executor/index/global_index_requests.h"
 #include "sql/executor/operators/buffered_input.h"
+#include "sql/executor/ordered_locks.h"
 #include "sql/executor/shard_requests.h"
 #include "types/row_codec.h"
 
@@ -32,7 +33,8 @@ class GlobalUpsertOperator final : public Operator {
       : node_(node),
         insert_(std::get<RoutedInsertNode>(node.operation)),
         input_(std::move(input), context),
-        context_(context) {
+        context_(context),
+        is_ordered_(context.dispatcher->requires_lock_order()) {
     for (const BoundIndex& index : insert_.indexes) {
       if (index.is_global && is_arbiter(*insert_.on_conflict, index)) arbiters_.push_back(&index);
     }
@@ -116,7 +118,8 @@ class GlobalUpsertOperator final : public Operator {
     group_.clear();
     ArbiterKeys keys;
     const bool has_single_rows =
-        insert_.on_conflict->triggers && (context_.writes_row_by_row || can_change_unique_keys());
+        (is_ordered_ && std::cmp_less(first_ordinal_, kMaxOrderedRowCount)) ||
+        (insert_.on_conflict->triggers && (context_.writes_row_by_row || can_change_unique_keys()));
     for (size_t byte_count = 0; input_.has_next_row() && byte_count < kMaxGroupByteCount;
          input_.skip_row()) {
       ProposedRow row{input_.get_next_row(), std::vector<IndexEntry>(arbiters_.size())};
@@ -254,6 +257,7 @@ class GlobalUpsertOperator final : public Operator {
   const RoutedInsertNode& insert_;
   BufferedInput input_;
   ExecutionContext& context_;
+  const bool is_ordered_;
   std::vector<const BoundIndex*> arbiters_;
   std::vector<ProposedRow> group_;
   int64_t first_ordinal_ = 0;

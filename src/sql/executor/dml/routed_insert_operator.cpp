@@ -11,6 +11,7 @@
 #include "sql/executor/dml/row_errors.h"
 #include "sql/executor/index/global_index_requests.h"
 #include "sql/executor/operator.h"
+#include "sql/executor/ordered_locks.h"
 #include "sql/executor/shard_requests.h"
 #include "sql/executor/spill/spill_storage.h"
 #include "sql/plan/shard_access.h"
@@ -39,8 +40,6 @@ constexpr size_t kMaxUnchargedChunkSize = 2 * kSmallChunkByteCount;
 constexpr size_t kMinLongRowSize = size_t{64} << 10;
 // The next chunk can have thousands of inputs although the previous one had a single large one.
 constexpr size_t kMaxReservedInputSize = 4096;
-// Locking in input order costs up to one round trip for each row.
-constexpr int64_t kMaxOrderedRowCount = 4096;
 
 // Encodes rows into one input per shard.
 class ChunkBuilder {
@@ -86,7 +85,7 @@ class ChunkBuilder {
   }
   // Whether a request with `row` added could acquire its locks out of input order.
   [[nodiscard]] bool would_reorder_locks(std::span<const Value> row) const {
-    return !inputs_.empty() && row_count_ < kMaxOrderedRowCount &&
+    return !inputs_.empty() && std::cmp_less(row_count_, kMaxOrderedRowCount) &&
            inputs_[0].shard_id != get_row_shard(relation_, row, shard_count_);
   }
 

@@ -228,6 +228,7 @@ Task<bool> Locker::acquire_lock(const RequestTarget& target, Lock& lock, const R
       (context_.request.locking().holds_other_locks() || transaction.has_row_locks()) &&
       transaction.locks.find_relation_lock(context_.request.relation_id()) != nullptr;
   lock.enqueue_waiter(waiter);
+  if (waiter.is_granted) co_return true;
   // The row's entry can be gone after a failed wait.
   co_await continue_lock_wait(target, waiter, row_id != nullptr ? *row_id : RowId());
   co_return waiter.is_granted;

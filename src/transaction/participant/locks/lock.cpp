@@ -135,6 +135,9 @@ void Lock::enqueue_waiter(LockWaiter& waiter) {
   waiters_.insert(find_queue_position(waiter), waiter);
   if (wait_count_ < kHotLockWaitCount) ++wait_count_;
   queued_modes_ |= get_mode_bit(waiter.mode);
+  // It can have overtaken the only requests that it conflicts with.
+  if (waiter.holds_other_locks && !has_conflicting_holder(waiter.transaction, waiter.mode))
+    grant_waiters();
 }
 
 void Lock::remove_waiter(LockWaiter& waiter) {
@@ -172,7 +175,9 @@ bool Lock::has_contenders(size_t count) const {
 }
 
 bool Lock::can_overtake(const LockWaiter& waiter) const {
-  if (!has_conflicting_holder(waiter.transaction, waiter.mode)) return is_relation_ || is_advisory_;
+  // The request of a suspended escrow holder protects what its increment has reserved.
+  if (!has_conflicting_holder(waiter.transaction, waiter.mode))
+    return is_relation_ || is_advisory_ || find_holder(get_mode_bit(kEscrowLock)) == nullptr;
   if (waiter.mode == LockMode::kAccessShare) return false;
   // A tentative ACCESS EXCLUSIVE holder already has the catalog entry, so only writers overtake it.
   const LockModes overtakable_modes = waiter.mode <= LockMode::kRowExclusive

@@ -86,6 +86,7 @@ class Lock {
   // Holders of one lock group do not conflict in an advisory lock.
   void mark_advisory() { is_advisory_ = true; }
   void mark_relation() { is_relation_ = true; }
+  // A waiter with `holds_other_locks` can be granted at once.
   void enqueue_waiter(LockWaiter& waiter);
   void remove_waiter(LockWaiter& waiter);
   void release_lock(const ShardTransaction& transaction);
@@ -95,10 +96,9 @@ class Lock {
   // several holders can upgrade in turn. Its request keeps transactions that are no holders out.
   void suspend_holder(const ShardTransaction& transaction);
 
-  // Whether `waiter` can resolve a cycle without a victim. It requests a relation or advisory lock,
-  // and is blocked only by the queue, or is blocked only by tentative holders. DDL
-  // locks a table's shards one by one, so a writer that it waits for on one shard can wait for it
-  // on another.
+  // Whether `waiter` can resolve a cycle without a victim. It is blocked only by the queue, or only
+  // by tentative holders. DDL locks a table's shards one by one, so a writer that it waits for on
+  // one shard can wait for it on another.
   [[nodiscard]] bool can_overtake(const LockWaiter& waiter) const;
   // Grants such a request. The tentative holder waits for it in its next request.
   void overtake_blockers(LockWaiter& waiter);
