@@ -410,6 +410,22 @@ INSTANTIATE_TEST_SUITE_P(AbandonmentRepair, LostRewrite,
                                   (std::get<1>(info.param) ? "LostInCatalog" : "");
                          });
 
+TEST_F(AbandonmentRepair, DetachesTheSequenceOfADroppedColumn) {
+  ASSERT_EQ(run_with_retries("CREATE TABLE orders (id int PRIMARY KEY, amount int, number serial);"
+                             "SELECT create_distributed_table('orders', 'id')"),
+            "");
+  stop_lagging_worker();
+  ASSERT_EQ(run_with_retries("ALTER TABLE orders DROP number, ALTER amount TYPE numeric"), "");
+  lose_workers();
+  abandon_lost_workers();
+  simulator.run_for(20s);
+  EXPECT_EQ(run_with_retries("INSERT INTO orders VALUES (1, 0.5) RETURNING amount"), "0.5");
+  EXPECT_EQ(
+      run_with_retries(
+          "SELECT count(*) FROM pg_depend WHERE refobjsubid = 3 AND refobjid = 'orders'::regclass"),
+      "0");
+}
+
 TEST_F(AbandonmentRepair, FindsARecordOnAnyShard) {
   run_for_each_table(
       "CREATE TABLE {0} (id int PRIMARY KEY); INSERT INTO {0} VALUES (0);"

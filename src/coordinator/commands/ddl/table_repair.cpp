@@ -18,6 +18,7 @@
 #include "coordinator/commands/ddl/exceeded_columns.h"
 #include "coordinator/commands/ddl/relation_versions.h"
 #include "coordinator/commands/ddl/rewrite_replay.h"
+#include "coordinator/commands/ddl/sequence_ddl.h"
 #include "coordinator/commands/ddl/table_storage.h"
 #include "coordinator/commands/indexes/index_upgrade.h"
 #include "coordinator/commands/indexes/index_verification.h"
@@ -103,6 +104,20 @@ Task<DescriptorPtr> rewrite_without_index_entries(SessionContext& session, Descr
   co_return co_await store_table_version(session, table, std::move(changed));
 }
 
+// The catalog still has the sequence of a column whose DROP COLUMN it has lost. Other entries can
+// use that sequence, so it stays.
+Task<> detach_orphaned_sequences(SessionContext& session, const RelationDescriptor& table) {
+  for (const DescriptorPtr& sequence : co_await lock_owned_sequences(session, table)) {
+    RelationDescriptor changed = *sequence;
+    SequenceDefinition& definition = get_sequence(changed);
+    if (definition.owner_column_index < table.columns.size() &&
+        !table.columns[definition.owner_column_index].is_dropped)
+      continue;
+    definition.owner_table_oid = definition.owner_column_index = 0;
+    co_await session.catalog.replace_entry(*sequence, std::move(changed));
+  }
+}
+
 Task<DescriptorPtr> repair_table_storage(SessionContext& session, DescriptorPtr table,
                                          RepairMethod method, const Violations& violations) {
   const std::vector<RewriteRecord> records = co_await list_table_rewrites(session, *table);
@@ -119,8 +134,10 @@ Task<DescriptorPtr> repair_table_storage(SessionContext& session, DescriptorPtr 
                    table->name, empty_count);
     }
   }
-  if (replay.get_table().id != table->id)
+  if (replay.get_table().id != table->id) {
     table = co_await session.catalog.replace_entry(*table, replay.get_table());
+    co_await detach_orphaned_sequences(session, *table);
+  }
   co_await (method.rows == RowRepair::kReplay ? replay.copy_rows(violations)
                                               : replay.save_earlier_rows());
   co_await replay.save_later_rows();
