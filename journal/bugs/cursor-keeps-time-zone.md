@@ -8,7 +8,8 @@ such as `d.owner = current_setting(...) OR s.is_public`, kept the setting of the
 **Cause:** An execution copied the settings once, and workers compute rows ahead of the reader. Only the session calls in the conditions of a single table ran on the coordinator.
 
 **Fix:** In a cursor, an expression that depends on `TimeZone`, `DateStyle` or `IntervalStyle` counts like such a call: the query starts with the first `FETCH`, the coordinator
-evaluates the expression, and each `FETCH` copies the settings again. Conditions over several tables follow the join.
+evaluates the expression, and each `FETCH` copies the settings again. Conditions over several tables follow the last join. That excludes the conditions of earlier joins and of queries with `LATERAL`:
+an independent model run showed that those guard later functions (`test_cursor_postpones_join_guard`).
 
 Rows below a sort keep the settings of the first `FETCH`. That is no wrong answer: PostgreSQL gave other rows for the reported case only while the table had no statistics,
 and after `ANALYZE` it sorts and returns the same rows. Its hash and merge joins likewise filter single tables ahead of `FETCH`.

@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Tests:** `test_in_compares_cast_rows_by_field`.
+**Tests:** `test_in_compares_cast_rows_by_field`, and `test_in_splits_row_cast_through_text` for a regression of the first version.

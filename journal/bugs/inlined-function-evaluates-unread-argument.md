@@ -19,9 +19,9 @@ Release 0.6 therefore made exceptions, whose causes are now removed:
 | The body has `IN` or `ANY` | A list stopped at its first match, also in `1 IN (f(), g())` outside a function. PostgreSQL evaluates all elements | A list with a volatile or session call does so too |
 | An `IMMUTABLE` body has `\|\|` | Only the overloads that convert an operand are `STABLE` in PostgreSQL | The test is that of [deciding constants](call-runs-beside-deciding-constant.md) |
 | An unread argument has a column | The column determines an aggregate's level, and must be grouped | The argument stays in a branch that is never taken |
-| The function has had a `GRANT` or `REVOKE` | An inlined call needs `EXECUTE` even if the plan omits it | It is inlined if an argument can have an effect |
+| The function has had a `GRANT` or `REVOKE` | An inlined call needs `EXECUTE` even if the plan omits it | It is inlined if an argument is volatile. Including stable session calls gave needless 42501 errors in an independent model run |
 
-**Cost:** After a `REVOKE`, an unread output of a subquery needs `EXECUTE` on such a function if its argument has a stored function or a correlated subquery.
+**Cost:** After a `REVOKE`, such a call with a volatile argument needs `EXECUTE` even in a branch that a constant excludes.
 
 **Tests:** `test_inlined_function_skips_unread_argument`, `test_inlined_function_skips_read_argument`, `test_inlined_function_evaluates_unused_branch`,
-`test_privileges_do_not_affect_inlining`. `test_unneeded_calls_remain` is an expected failure for a body that calls another stored function.
+`test_privileges_do_not_affect_inlining`, `test_omitted_call_needs_execute`. `test_unneeded_calls_remain` is an expected failure for a body that calls another stored function.

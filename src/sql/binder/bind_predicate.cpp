@@ -71,8 +71,11 @@ bool uses_columns(const ClauseRules& rules, const Expression& root) {
 // Whether `syntax` is ROW(...), possibly with casts. PostgreSQL represents the cast of a row
 // constructor to a composite type as another row constructor.
 bool is_row_constructor(const ast::Expression& syntax) {
-  return syntax.kind == Syntax::kRow ||
-         (syntax.kind == Syntax::kCast && is_row_constructor(syntax.arguments[0]));
+  if (syntax.kind != Syntax::kCast) return syntax.kind == Syntax::kRow;
+  const ast::Expression& operand = syntax.arguments[0];
+  const bool changes_type =
+      operand.kind == Syntax::kCast && operand.type->name != syntax.type->name;
+  return !changes_type && is_row_constructor(operand);
 }
 
 }  // namespace

@@ -276,9 +276,7 @@ ExpressionPtr try_inline_function(const BindingContext& context, const BoundRout
   const bool is_optional = !is_required && function.routine->acl;
   const bool has_volatile_input =
       std::ranges::count(call.inputs, Volatility::kVolatile, &Expression::volatility) > 0;
-  if (is_optional && !has_volatile_input &&
-      std::ranges::none_of(call.inputs, &Expression::can_suspend))
-    return nullptr;
+  if (is_optional && !has_volatile_input) return nullptr;
   // remove_decided_calls then removes the call together with its inputs.
   const auto is_null = [](const ExpressionPtr& input) { return is_planned_null(*input); };
   if (!is_required && function.is_strict && has_volatile_input &&

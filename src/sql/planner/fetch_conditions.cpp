@@ -5,6 +5,7 @@
 
 #include "sql/plan/session_accesses.h"
 #include "sql/planner/conditions.h"
+#include "sql/planner/rewrite_safety.h"
 
 namespace tessera {
 namespace {
@@ -27,6 +28,14 @@ bool uses_several_items(const ExpressionPtr& condition, const BoundSource& sourc
   return false;
 }
 
+bool has_lateral_item(const BoundSource& source) {
+  const auto* join = std::get_if<std::unique_ptr<BoundJoin>>(&source);
+  const auto is_lateral = [](const BoundFromItem& item) {
+    return !item.lateral_bindings.empty() || has_lateral_item(item.source);
+  };
+  return join != nullptr && (is_lateral((*join)->left) || is_lateral((*join)->right));
+}
+
 }  // namespace
 
 bool depends_on_fetch(const ExpressionPtr& expression, const BoundSelect& select,
@@ -36,10 +45,14 @@ bool depends_on_fetch(const ExpressionPtr& expression, const BoundSelect& select
 }
 
 ExpressionPtr take_fetch_conditions(BoundSelect& select, const PlanningContext& context) {
+  // A conjunct can guard a later join or conjunct, which must not fail for the rows that it
+  // removes.
+  if (has_lateral_item(select.source)) return nullptr;
   ExpressionPtr result;
   const auto is_selected = [&](const ExpressionPtr& conjunct) {
     const bool is_join_key = is_equality_test(*conjunct) && !find_tested_operand(*conjunct);
-    return !is_join_key && is_movable(*conjunct) && depends_on_fetch(conjunct, select, context) &&
+    return !is_join_key && is_movable(*conjunct) &&
+           (depends_on_fetch(conjunct, select, context) || (result && !cannot_fail(conjunct))) &&
            uses_several_items(conjunct, select.source);
   };
   const auto move_conjuncts = [&](ExpressionPtr& condition) {
@@ -55,11 +68,9 @@ ExpressionPtr take_fetch_conditions(BoundSelect& select, const PlanningContext& 
     }
     condition = make_conjunction(std::move(remaining_conjuncts));
   };
-  for (BoundJoin* join = find_nested_join(select.source);
-       join != nullptr && (join->kind == JoinKind::kInner || join->kind == JoinKind::kLeft);
-       join = find_nested_join(join->left.source)) {
-    if (join->kind == JoinKind::kInner) move_conjuncts(join->condition);
-  }
+  if (BoundJoin* join = find_nested_join(select.source);
+      join != nullptr && join->kind == JoinKind::kInner)
+    move_conjuncts(join->condition);
   move_conjuncts(select.where);
   return result;
 }

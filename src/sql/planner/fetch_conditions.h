@@ -10,9 +10,9 @@ namespace tessera {
 bool depends_on_fetch(const ExpressionPtr& expression, const BoundSelect& select,
                       const PlanningContext& context);
 
-// Removes such conjuncts over several FROM items from the WHERE and the inner joins of `select`,
-// except the keys of joins. Returns their conjunction, or null. PostgreSQL can apply the other
-// conjuncts before a sort or a hash table.
+// Removes such conjuncts over several FROM items from the WHERE and the last join of `select`,
+// except the keys of joins, unless an item is LATERAL. Returns their conjunction, or null.
+// PostgreSQL can apply the other conjuncts before a sort or a hash table.
 ExpressionPtr take_fetch_conditions(BoundSelect& select, const PlanningContext& context);
 
 }  // namespace tessera

@@ -198,6 +198,21 @@ def test_locking_statement_uses_inlined_function(check_sql_case):
     check_sql_case()
 
 
+def test_cursor_postpones_join_guard(check_sql_case):
+    """ISO-5: in a cursor, a join's condition on dates still guards a later lateral function."""
+    check_sql_case()
+
+
+def test_omitted_call_needs_execute(check_sql_case):
+    """SEC-4: a call that the plan omits needs no EXECUTE, also with a stable session argument."""
+    check_sql_case()
+
+
+def test_in_splits_row_cast_through_text(check_sql_case):
+    """A row that has passed through text is no row constructor for IN."""
+    check_sql_case()
+
+
 def test_join_condition_has_setting_of_each_fetch(check_sql_case):
     """ISO-5: no plan of PostgreSQL evaluates a condition over both tables ahead of FETCH."""
     check_sql_case()
