@@ -6,8 +6,8 @@
 
 **Cause:** Stored texts of earlier releases can select a field by its alias, so the binder had kept that meaning for all stored text.
 
-**Fix:** The row has the names of its type everywhere. Only a name that the type lacks, and a stored `(row).*`, fall back to the aliases; a new definition stores the fields instead of `*`. A row `WITH ORDINALITY` omits the columns with generated aliases, which a dump keeps.
+**Fix:** The row has the names of its type everywhere. Only a name that the type lacks, and a stored `(row).*`, fall back to the aliases, for `*` to those of the last such row of its type; a new definition stores the fields instead of `*`. A row `WITH ORDINALITY` omits the columns with generated aliases, which a dump keeps.
 
 **Cost:** `ADD COLUMN` gives 0A000 if an unquoted body has such a row `WITH ORDINALITY`, as it does for column aliases.
 
-**Tests:** `test_function_row_in_stored_definition`, `test_alias_renames_field_in_view`, `test_row_with_ordinality_has_later_field`, `test_body_with_numbered_row_prevents_new_field`.
+**Tests:** `test_function_row_in_stored_definition`, `test_alias_renames_field_in_view`, `test_dumped_view_expands_rows_with_two_alias_lists`, `test_row_with_ordinality_has_later_field`, `test_body_with_numbered_row_prevents_new_field`.

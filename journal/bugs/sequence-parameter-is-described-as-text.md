@@ -6,7 +6,7 @@
 
 **Cause:** The functions take a name as `text`, which avoids loading the system catalogs.
 
-**Fix:** The parameter has the type `regclass`, and its text goes to the same function, which now also accepts an OID's digits.
+**Fix:** The parameter has the type `regclass`, and its name or a marked OID goes to the same function. A first version took any digits for an OID, which broke `nextval(2024::text)`.
 
 **Cost:** A client that can send only `text` for a string needs `$1::text`, as with PostgreSQL.
 

@@ -1,6 +1,5 @@
 #include "coordinator/routines/session_functions.h"
 
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
@@ -24,6 +23,7 @@
 #include "sql/binder/expression_builder.h"
 #include "sql/functions/casts.h"
 #include "types/distribution.h"
+#include "types/oid_alias.h"
 
 namespace tessera {
 namespace {
@@ -47,10 +47,9 @@ SequenceArgument get_sequence_argument(const Call& call) {
     return {.oid = static_cast<uint32_t>(call.arguments[0].get_integer()),
             .needs_privilege = !function.is_identity_default};
   }
-  // The text of a regclass parameter can be an OID.
+  // See format_sequence_parameter.
   const std::string_view text = call.get_text(0);
-  if (uint32_t oid = 0; absl::SimpleAtoi({text.data(), text.size()}, &oid) && oid != 0)
-    return {.oid = oid};
+  if (text.starts_with('\0')) return {.oid = get_alias_oid(Value::from_string(text.substr(1)))};
   if (const PortalNames* names = call.session.statement->portal_names) {
     if (const uint32_t oid = names->find_sequence_oid(text)) return {.oid = oid};
   }

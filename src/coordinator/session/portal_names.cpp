@@ -105,6 +105,8 @@ Task<> PortalNames::resolve_argument(SessionContext& session, const SessionFunct
     aliases_.try_emplace(make_alias_key(function, argument), std::move(alias));
     co_return;
   }
+  // A regclass parameter already has its OID.
+  if (argument.get_string().starts_with('\0')) co_return;
   const uint32_t oid = co_await resolve_sequence_oid(session, {.name = argument.get_string()});
   sequence_oids_.emplace(argument.get_string(), oid);
 }

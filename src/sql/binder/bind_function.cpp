@@ -31,6 +31,13 @@ uint32_t find_row_type_oid(const StatementState& state, TypeId type) {
   return 0;
 }
 
+// Converts a regclass to the text argument of a sequence function. One with an OID follows a zero
+// byte, which no name has.
+Value format_sequence_parameter(const Value& alias, const Cast&, const FormatContext&) {
+  return get_alias_oid(alias) == 0 ? Value::from_string(get_alias_name(alias))
+                                   : Value::from_string('\0' + std::string(alias.get_string()));
+}
+
 using Syntax = ast::ExpressionKind;
 
 constexpr size_t kMaxArgumentCount = 100;
@@ -261,16 +268,16 @@ ExpressionPtr ExpressionBinder::bind_session_function(const ast::Expression& cal
                              takes_name && values.empty();
     values.push_back(bind_expression(is_named || is_relation ? argument.arguments[0] : argument));
   }
-  // The parameter is described as a regclass. Its text is a name, or the digits of an OID.
+  // The parameter is described as a regclass.
   const bool has_untyped_name = is_sequence_function && !values.empty() &&
                                 values[0]->kind == ExpressionKind::kParameter &&
                                 values[0]->type.id == TypeId::kUnknown;
   if (has_untyped_name) {
     const uint32_t index = values[0]->index;
     builder_.coerce(values[0], TypeId::kRegclass);
-    values[0] =
-        make_cast(find_cast(TypeId::kRegclass, TypeId::kText, CastContext::kExplicit).value(),
-                  make_parameter(index, TypeId::kRegclass));
+    Cast cast = find_cast(TypeId::kRegclass, TypeId::kText, CastContext::kExplicit).value();
+    cast.implementation = format_sequence_parameter;
+    values[0] = make_cast(cast, make_parameter(index, TypeId::kRegclass));
   }
   const bool has_text_name =
       !has_untyped_name && !values.empty() && values[0]->type.id == TypeId::kText;

@@ -45,7 +45,8 @@ const std::vector<std::string>& find_legacy_names(const StatementState& state,
     // A new definition stores the fields of such a row instead of `*`.
     const bool is_new = state.expanding_views.empty() && state.view_recorder != nullptr &&
                         state.view_recorder->expands_aliased_rows;
-    return is_new ? names : first->second;
+    // The row that was bound last is the nearest one.
+    return is_new ? names : std::prev(last)->second;
   }
   const bool selects_field = node.kind == ast::ExpressionKind::kField;
   if (!selects_field || std::ranges::count(names, node.text) > 0) return names;

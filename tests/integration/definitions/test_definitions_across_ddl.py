@@ -273,6 +273,22 @@ def test_alias_renames_field_in_view(database):
     check_equal(output, '{"id": 1}')
 
 
+def test_dumped_view_expands_rows_with_two_alias_lists(database):
+    """UPG-4: in the text of 0.6, each (row).* has the aliases of its own function."""
+    output = database.run_script(
+        """
+        CREATE TABLE items AS SELECT 1 AS id;
+        CREATE FUNCTION list_items() RETURNS SETOF items LANGUAGE sql AS 'SELECT * FROM items';
+        SET check_function_bodies = off;
+        CREATE VIEW expansions AS
+            SELECT a FROM (SELECT (s.r).* FROM (SELECT r FROM list_items() r (a)) s) q UNION ALL
+            SELECT b FROM (SELECT (s.r).* FROM (SELECT r FROM list_items() r (b)) s) q;
+        TABLE expansions""",
+        check=False,
+    )
+    check_equal(output.splitlines(), ["1", "1"])
+
+
 def test_body_selects_field_by_alias(database):
     """UPG-4: the text of a body that release 0.5 has stored or dumped keeps its meaning."""
     output = database.run_script(

@@ -113,6 +113,8 @@ def test_sequence_parameter_is_name_or_oid(database):
     assert connection.pgconn.exec_prepared(b"advance", [None]).get_value(0, 0) is None
     assert b"does not exist" in connection.pgconn.exec_prepared(b"advance", [b"x"]).error_message
     assert connection.execute("""EXECUTE advance('"Numbers"')""").fetchall() == [(4, 4)]
+    connection.execute('CREATE SEQUENCE "2024"')
+    check_equal(connection.execute("SELECT nextval(2024::text)").fetchall(), [(1,)])
 
 
 @pytest.mark.parametrize("query, expected", [
