@@ -41,3 +41,8 @@ Development builds of d4780eeb and of this change ran alternately, with the serv
 
 With the servers on 16 busy cores, and so with more loops and less sharing, 32 clients kept 0.59 of their point reads (34,298, 28,239, 37,705 against 20,186, 22,780, 17,999), at 1.9 times the CPU.
 By design, an unshared read has four messages instead of two; messages were not counted. With replicas in several zones, such a read waits for a round trip to another zone.
+
+## Mutations
+
+The rounds overlap with the leases, so five mutations of leases now remove both. The [leading clock](change-stream.md#commit-order) hid two mutations of feeds, whose tests now run without
+controllers. `read_does_not_advance_clock` has not been detected since these two changes, for an unknown reason.

@@ -27,6 +27,10 @@ class ChangeStream : public testing::Test {
   void run_statement(const std::string& text) {
     simulator_.run_task(client_.get_loop(), client_.execute_with_retries(text));
   }
+  // A leader would pass a shifted wall clock on to the other workers.
+  void crash_controllers() {
+    for (SimulatedProcess* controller : cluster_.controllers) controller->crash_process();
+  }
   void expect_equal_copy() {
     subscriber_.is_paused = false;
     EXPECT_TRUE(simulator_.run_task(client_.get_loop(), subscriber_.wait_for_table(client_)));
@@ -197,6 +201,7 @@ TEST_F(ChangeStream, CommitFollowsOneWhoseCoordinatorIsCutOffFromItsWorker) {
   simulator_.run_for(10s);
   SqlClient other_client(cluster_.coordinators[1]);
   ASSERT_EQ(cluster_.run_query(other_client, make_balance_query(second_)), "0");
+  crash_controllers();
   simulator_.partition_processes(cluster_.coordinators[0].process, *second_.primary);
   first_.primary->shift_wall_clock(1h);
   const auto start_time = client_.get_loop().get_time();
@@ -213,8 +218,7 @@ TEST_F(ChangeStream, CommitWaitsForTheClockOfAWorkerThatIsCutOffWithACoordinator
   ASSERT_EQ(cluster_.run_query(other_client, make_balance_query(second_)), "0");
   // The announcement of this commit measures the workers' clocks.
   run_statement("CREATE TABLE others (id int)");
-  // A leader would pass the shifted clock on to the other workers.
-  for (SimulatedProcess* controller : cluster_.controllers) controller->crash_process();
+  crash_controllers();
   for (SimulatedProcess* process : {second_.primary, &cluster_.coordinators[1].process})
     simulator_.partition_processes(cluster_.coordinators[0].process, *process);
   first_.primary->shift_wall_clock(3s);
@@ -315,6 +319,7 @@ TEST_F(ChangeStream, CommitFollowsOneFromBeforeTheRestartOfItsWorkerAndCoordinat
 TEST_F(ChangeStream, SlotCreationTakesFewRoundsDespiteAWallClockThatIsAhead) {
   subscriber_.is_paused = true;
   run_statement("CREATE TABLE others (id int)");
+  crash_controllers();
   first_.primary->shift_wall_clock(1h);
   Subscriber other_subscriber(cluster_, "others");
   const Duration start_time = simulator_.get_elapsed_time();
