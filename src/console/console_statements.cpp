@@ -17,12 +17,12 @@ constexpr std::pair<std::string_view, std::string_view> kQueries[] = {
         is_complete
       FROM tessera_throughput ORDER BY started_at)"},
     {"nodes", R"(
-      SELECT name, role, address, zone, is_alive, is_draining, is_suspected
+      SELECT name, role, address, zone, is_alive, is_draining, is_suspected, is_abandoned
       FROM tessera_nodes ORDER BY role, length(name), name)"},
     // Only a leading controller updates is_alive.
     {"probed_nodes", R"(
       SELECT name, role, address, zone, is_alive AND is_responding AS is_alive, is_draining,
-        is_suspected, is_alive AND NOT is_responding AS is_unreachable
+        is_suspected, is_abandoned, is_alive AND NOT is_responding AS is_unreachable
       FROM tessera_nodes JOIN tessera_node_probes USING (node_id)
       ORDER BY role, length(name), name)"},
     {"control_nodes", R"(
@@ -30,8 +30,9 @@ constexpr std::pair<std::string_view, std::string_view> kQueries[] = {
       ORDER BY role, address)"},
     {"shards", R"(
       SELECT shard_id, primary_worker, replica_workers::text[] AS replica_workers, size_bytes,
-        round(reads_per_second * 10) / 10 AS reads, round(writes_per_second * 10) / 10 AS writes
-      FROM tessera_shards ORDER BY shard_id)"},
+        round(reads_per_second * 10) / 10 AS reads, round(writes_per_second * 10) / 10 AS writes,
+        has_majority, added_replica_count
+      FROM tessera_shards JOIN tessera_shard_majorities USING (shard_id) ORDER BY shard_id)"},
     {"hot_keys", R"(
       SELECT schemaname, relname, key, shard_id, reads_per_second, locks_per_second, suggestion
       FROM tessera_hot_keys ORDER BY reads_per_second + locks_per_second DESC LIMIT 8)"},

@@ -6,6 +6,7 @@ import { patchChildren } from "./patch.js";
 
 let workers = [];
 let deadWorkerNames = new Set();
+let abandonedWorkerNames = new Set();
 let hasLeadingController = false;
 
 export const getWorkers = () => workers;
@@ -25,12 +26,25 @@ export const isHealthy = (node) => getNodeState(node) === "";
 
 const countAlive = (nodes) => nodes.filter((node) => node.is_alive).length;
 
-// Returns "" unless the shard certainly refuses requests.
-export function findUnavailabilityReason({ primary_worker: primary, replica_workers: replicas }) {
-  const deadCount = replicas.filter((name) => deadWorkerNames.has(name)).length;
-  // During a move, the list includes a replica that does not vote yet, so half can be a majority.
-  if (2 * deadCount > replicas.length) return `${deadCount} of its ${replicas.length} replicas are down`;
-  return deadWorkerNames.has(primary) ? "its primary is down" : "";
+// Returns "" if a majority of `replicas` is alive. Abandoned workers are not members.
+function describeDeadMajority(replicas) {
+  const members = replicas.filter((name) => !abandonedWorkerNames.has(name));
+  const deadCount = members.filter((name) => deadWorkerNames.has(name)).length;
+  if (members.length === 0) return "all of its replicas are abandoned";
+  return 2 * deadCount < members.length ? ""
+    : `${deadCount} of its ${members.length} replicas are down`;
+}
+
+// Returns "" unless the shard certainly refuses requests. `has_majority` is current only while a
+// controller leads, so the dead replicas are counted here too.
+export function findUnavailabilityReason(shard) {
+  const replicas = shard.replica_workers;
+  // The replicas that a move has added can be members or not.
+  const oldReplicas = replicas.slice(0, replicas.length - shard.added_replica_count);
+  const reason = describeDeadMajority(replicas) && describeDeadMajority(oldReplicas);
+  if (reason) return reason;
+  if (!shard.has_majority) return "too few of its replicas are alive and current";
+  return deadWorkerNames.has(shard.primary_worker) ? "its primary is down" : "";
 }
 
 function renderLabels(sectionId, nodes) {
@@ -46,6 +60,8 @@ function renderLabels(sectionId, nodes) {
 export function renderNodes(nodes) {
   workers = nodes.filter((node) => node.role === "worker");
   deadWorkerNames = new Set(workers.filter((node) => !node.is_alive).map((node) => node.name));
+  abandonedWorkerNames =
+    new Set(workers.filter((node) => node.is_abandoned).map((node) => node.name));
   setSummary("nodes", `${countAlive(nodes)} of ${nodes.length} alive`);
   const hasDeadCoordinator = nodes.some((node) => node.role === "coordinator" && !node.is_alive);
   setOmission("statements", hasDeadCoordinator ? "a coordinator is down" : "");

@@ -86,6 +86,15 @@ Task<> write_node_probes(SessionContext& session, SystemRows& rows) {
   }
 }
 
+Task<> write_shard_majorities(SessionContext& session, SystemRows& rows) {
+  const ClusterMap& map = session.loop.cluster_view.get_map();
+  for (ShardId shard_id = 0; shard_id < map.shards.size(); ++shard_id) {
+    rows.add_values(
+        {shard_id, has_live_majority(map, shard_id), map.shards[shard_id].added_replica_count});
+  }
+  co_return;
+}
+
 Task<> write_shards(SessionContext& session, SystemRows& rows) {
   LoopContext& loop = session.loop;
   const ShardLoadSamples loads =
@@ -193,9 +202,12 @@ void add_control_node_view(SystemTableList& list) {
                         write_control_nodes);
 }
 
-void add_node_probe_view(SystemTableList& list) {
+void add_health_views(SystemTableList& list) {
   list.add_session_view("tessera_node_probes", "node_id int8, is_responding bool",
                         write_node_probes);
+  list.add_session_view("tessera_shard_majorities",
+                        "shard_id int8, has_majority bool, added_replica_count int8",
+                        write_shard_majorities);
 }
 
 }  // namespace tessera

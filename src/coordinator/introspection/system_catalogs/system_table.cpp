@@ -69,15 +69,28 @@ void SystemTableList::add_session_view(std::string_view name, std::string_view c
 const SystemTableList& get_system_tables() {
   static const SystemTableList kList = [] {
     SystemTableList list;
-    for (const auto add_tables :
-         {add_cluster_views,          add_activity_view,        add_progress_views,
-          add_relation_catalogs,      add_constraint_catalogs,  add_trigger_catalogs,
-          add_dependency_catalogs,    add_type_catalogs,        add_server_catalogs,
-          add_role_catalogs,          add_replication_catalogs, add_empty_catalogs,
-          add_column_statistics_view, add_system_views,         add_information_schema,
-          add_statistics_views,       add_lock_views,           add_hot_key_view,
-          add_control_node_view,      add_type_views,           add_routine_views,
-          add_node_probe_view}) {
+    for (const auto add_tables : {add_cluster_views,
+                                  add_activity_view,
+                                  add_progress_views,
+                                  add_relation_catalogs,
+                                  add_constraint_catalogs,
+                                  add_trigger_catalogs,
+                                  add_dependency_catalogs,
+                                  add_type_catalogs,
+                                  add_server_catalogs,
+                                  add_role_catalogs,
+                                  add_replication_catalogs,
+                                  add_empty_catalogs,
+                                  add_column_statistics_view,
+                                  add_system_views,
+                                  add_information_schema,
+                                  add_statistics_views,
+                                  add_lock_views,
+                                  add_hot_key_view,
+                                  add_control_node_view,
+                                  add_type_views,
+                                  add_routine_views,
+                                  add_health_views}) {
       add_tables(list);
     }
     return list;

@@ -70,7 +70,7 @@ class SystemTableList {
 
 void add_cluster_views(SystemTableList& list);
 void add_control_node_view(SystemTableList& list);
-void add_node_probe_view(SystemTableList& list);
+void add_health_views(SystemTableList& list);
 void add_activity_view(SystemTableList& list);
 void add_statistics_views(SystemTableList& list);
 void add_lock_views(SystemTableList& list);
