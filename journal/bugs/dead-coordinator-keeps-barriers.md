@@ -6,7 +6,11 @@
 
 **Cause:** A barrier's retention started only after every coordinator had answered that it will not assign its id.
 
-**Open.** 99bc75f1 asked only the live coordinators, and was undone. A paused coordinator counts as dead too, so after a pause beyond the retention period, its ids below a
-looked-up one had expired. `test_fence_of_future_id_expires_no_live_ids` forbids that, and failed in a run of CI. Removing the dead coordinator ends the leak.
+**Fix:** A coordinator also answers whether it owns the id's block, which settles the question without the others.
 
-**Test:** `test_dead_coordinator_keeps_fences`, an expected failure.
+**Still open** for the dead coordinator's ids, and for the blocks that no running process uses any longer. 99bc75f1 asked only the live coordinators, and was undone. A paused coordinator counts as dead too, so after a pause
+beyond the retention period, its ids below a looked-up one had expired. `test_fence_of_future_id_expires_no_live_ids` forbids that. Removing the dead coordinator ends the leak.
+
+**Cost:** One field in a response.
+
+**Test:** `test_dead_coordinator_keeps_fences`, whose case `dead_owner` is an expected failure.

@@ -74,6 +74,10 @@ void register_id_assignment_handler(RpcNode& rpc_node, const UniqueIdAllocator& 
   rpc_node.register_handler<proto::IdAssignmentRequest>(
       [&](const proto::IdAssignmentRequest& request, RpcCaller caller) {
         proto::IdAssignmentResponse response;
+        // This test comes first, because another thread can add a block between the two.
+        const uint64_t last_block_id =
+            request.unique_id() | ((uint64_t{1} << kIdBlockBitCount) - 1);
+        response.set_is_owner(id_allocator.is_future_id(last_block_id));
         response.set_is_future(id_allocator.is_future_id(request.unique_id()));
         rpc_node.send_response(caller, response);
       });

@@ -28,29 +28,33 @@ Task<> BarrierExpiry::expire_barriers(ShardId shard_id, Duration round_interval)
   primary = nullptr;
   std::vector<TransactionId> past_ids;
   for (const TransactionId id : last_ids) {
-    const std::optional<bool> is_future = co_await is_future_id(id);
-    if (!is_future) break;
-    if (!*is_future) past_ids.push_back(id);
+    const std::optional<bool> is_past = co_await is_past_id(id);
+    if (!is_past) break;
+    if (*is_past) past_ids.push_back(id);
   }
   if (!past_ids.empty()) aging_barriers_[shard_id] = {std::move(past_ids), loop.get_time()};
 }
 
-Task<std::optional<bool>> BarrierExpiry::is_future_id(TransactionId id) {
+Task<std::optional<bool>> BarrierExpiry::is_past_id(TransactionId id) {
   proto::IdAssignmentRequest request;
   request.set_unique_id(id >> kShardIdBitCount);
   request.set_shard_id(get_granting_shard(get_id_block(id), cluster_view_.get_shard_count()));
   std::vector<RpcPeer*> peers{&cluster_view_.get_primary_peer(request.shard_id())};
+  // A coordinator that counts as dead can be paused, and still own the block.
+  bool has_dead_coordinator = false;
   for (const auto& [node_id, node] : cluster_view_.get_map().nodes) {
-    if (node.role == NodeRole::kCoordinator)
-      peers.push_back(&rpc_node_.get_peer(node.rpc_address, 0));
+    if (node.role != NodeRole::kCoordinator) continue;
+    has_dead_coordinator |= !node.is_alive;
+    if (node.is_alive) peers.push_back(&rpc_node_.get_peer(node.rpc_address, 0));
   }
   for (RpcPeer* peer : peers) {
     const auto result =
         co_await peer->call_method<proto::IdAssignmentResponse>(request, kRequestTimeout);
     if (result.status != RpcStatus::kOk) co_return std::nullopt;
-    if (result.response.is_future()) co_return true;
+    if (result.response.is_future()) co_return false;
+    if (result.response.is_owner()) co_return true;
   }
-  co_return false;
+  co_return !has_dead_coordinator;
 }
 
 }  // namespace tessera

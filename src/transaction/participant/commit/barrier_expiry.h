@@ -12,7 +12,7 @@ namespace tessera {
 // Deletes the commit barriers that no later commit of their id block would take along.
 //
 // All lower ids of the block expire too. So the retention period of a barrier starts only once
-// every coordinator has answered that it will not assign the id.
+// the block's owner, or else every coordinator, has answered that it will not assign the id.
 class BarrierExpiry {
  public:
   BarrierExpiry(RpcNode& rpc_node, ClusterView& cluster_view, ShardSet& shards, Duration retention)
@@ -30,8 +30,9 @@ class BarrierExpiry {
     Duration age{};
   };
 
-  // Returns nothing if a node has not responded.
-  Task<std::optional<bool>> is_future_id(TransactionId id);
+  // Returns whether `id` is known to have been assigned or skipped, or nothing if a node has not
+  // responded.
+  Task<std::optional<bool>> is_past_id(TransactionId id);
 
   RpcNode& rpc_node_;
   ClusterView& cluster_view_;
