@@ -10,6 +10,9 @@
 | `test_pg_dump_loads_into_tessera[enlarged_row]` | Passed 7 times, twice on one core | Unknown |
 | `test_copy_fails_beside_view_replacement` | Passed 7 times, twice on one core | Unknown. Replacing the view earlier in the `COPY` also works. |
 
+Sanitizer builds [never detach a computation](../../src/runtime/loop_thread.cpp), so the three tests that need that are now skipped with them, like `ComputationTest`. With the sanitizer build of 0.6, they
+still failed, and `test_coordinator_survives_idle_connections` passed in its one run.
+
 **Symptom:** The measurements found one stall that the normal build has too: 0.35 s while `pg_dump` read a row of 33 MB.
 
 **Cause:** `COPY TO` escaped a large row on the event loop.

@@ -12,6 +12,7 @@ login storm it disconnects healthy clients, which get no error during a handshak
 
 **Cost:** A surplus client can be refused after its authentication instead of before it.
 
-**Still open:** Stalled clients that take every descriptor delay new connections by 20 s.
+**Still open:** Stalled clients that take every descriptor delay new connections by 20 s (`test_stalled_logins_delay_new_connections`). A timeout of 1 s made that test pass, but disconnected
+808 of the 1,000 healthy clients of `test_surplus_clients_leave_descriptors_for_nodes`, and was discarded. Before its authentication, nothing tells a stalled client from a slow one.
 
 **Tests:** `test_stalled_handshakes_refuse_logins`.

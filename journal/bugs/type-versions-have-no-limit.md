@@ -15,4 +15,4 @@ that gives a type a new version is not refused.
 
 **Cost:** The refusal lasts until the coordinator restarts.
 
-**Tests:** `test_type_versions_have_a_limit`. `test_record_types_of_dropped_views_remain[enum]` remains an expected failure.
+**Tests:** `test_type_versions_have_a_limit`. `test_record_types_of_dropped_views_remain[enum]` and `test_type_version_limit_outlasts_its_cause` are expected failures.

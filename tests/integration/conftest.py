@@ -18,7 +18,7 @@ from harness.namespace_cluster import NamespaceCluster
 from harness.namespaces import IS_IN_NAMESPACE, run_in_namespaces
 from harness.ports import reserve_ports
 from harness.postgres_database import PostgresDatabase
-from harness.programs import run_program
+from harness.programs import run_program, run_tessera
 from harness.promises import BrokenPromiseError, check_equal
 from harness.session import CommandSession
 from harness.slow_nodes import enable_hung_disks
@@ -169,6 +169,14 @@ def check_sql_case(get_module_cluster, request):
         check_equal(actual.splitlines(), expected.splitlines())
 
     return compare_output
+
+
+@pytest.fixture(scope="session")
+def detached_computations():
+    """Skips a test that needs long computations to leave the event loop, as without sanitizers."""
+    variables = {"ASAN_OPTIONS": "help=1", "TSAN_OPTIONS": "help=1"}
+    if "Sanitizer" in run_tessera("--version", env=os.environ | variables).stderr:
+        pytest.skip("a sanitizer build runs every computation on its event loop")
 
 
 @pytest.fixture

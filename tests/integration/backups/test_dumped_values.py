@@ -21,8 +21,10 @@ SCRIPTS = {
 
 
 @pytest.mark.parametrize("name", SCRIPTS)
-def test_pg_dump_loads_into_tessera(database, name):
+def test_pg_dump_loads_into_tessera(request, database, name):
     """BAK-6: the output of pg_dump has every stored row, and Tessera loads it."""
+    if name == "padded_numbers":
+        request.getfixturevalue("detached_computations")
     database.run_script(SCRIPTS[name])
     dump = run_program("pg_dump", environment=database.get_tool_environment(), check=False)
     check_equal(dump.returncode, 0)

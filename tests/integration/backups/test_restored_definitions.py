@@ -1,5 +1,7 @@
 """A restore accepts and keeps every definition that the source has stored."""
 
+import pytest
+
 from harness.promises import check_equal, check_promise
 from harness.statements import run_statement
 
@@ -108,6 +110,7 @@ def test_restore_refuses_computed_values(start_cluster, tmp_path):
     check_equal(target.run_script(query), source.run_script(query))
 
 
+@pytest.mark.usefixtures("detached_computations")
 def test_backup_fails_for_padded_numbers(start_cluster, tmp_path):
     """BAK-1, BAK-3: a small jsonb value whose ordinary text exceeds 256 MiB is restored."""
     source = start_cluster(workers=3, threads=1)

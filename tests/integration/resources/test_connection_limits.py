@@ -23,7 +23,7 @@ import pytest
 from harness.async_client import SSL_REQUEST, TLS_CONTEXT, AsyncConnection, open_async_connection
 from harness.concurrency import wait_until
 from harness.preload import build_preload_library
-from harness.promises import check_equal
+from harness.promises import check_equal, check_promise, known_bug
 from harness.statements import receive_sqlstate, send_statement
 
 DESCRIPTOR_LIMIT = 400
@@ -176,6 +176,20 @@ def test_stalled_handshakes_refuse_logins(cluster, session):
             client.sendall(SSL_REQUEST)
             client.recv(1)
         check_equal(count_login_outcomes(cluster.port, 1), {"ok": 1})
+
+
+@known_bug
+@pytest.mark.exclusive
+def test_stalled_logins_delay_new_connections(cluster, session):
+    """Clients that stop in their TLS handshakes cannot take the last descriptor."""
+    coordinator = cluster.get_node("coordinator-1")
+    resource.prlimit(coordinator["pid"], resource.RLIMIT_NOFILE, (DESCRIPTOR_LIMIT,) * 2)
+    with ExitStack() as stack:
+        for _ in range(DESCRIPTOR_LIMIT):
+            client = stack.enter_context(socket.create_connection(("127.0.0.1", cluster.port)))
+            client.sendall(SSL_REQUEST)
+        # The last client stands for a new one.
+        check_promise(select.select([client], [], [], 10)[0], "no response to SSLRequest in 10 s")
 
 
 def test_spilled_cursors_leave_descriptors(cluster, session):

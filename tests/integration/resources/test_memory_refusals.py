@@ -50,6 +50,7 @@ def test_refused_parse_closes_the_unnamed_statement(start_cluster):
     assert list_sqlstates(connection.exchange_messages(encode_bind(), SYNC)) == ["26000"]
 
 
+@pytest.mark.usefixtures("detached_computations")
 def test_large_bind_and_parsing_obey_statement_timeout(start_cluster):
     connection = start_cluster(memory_mib=2048).open_wire_connection()
     extract_rows(connection.exchange_messages(encode_parse("SELECT $1::jsonb", "p"), SYNC))

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.promises import check_equal, check_promise
+from harness.promises import check_equal, check_promise, known_bug
 from harness.statements import fetch_value, get_sqlstate
 from harness.wire_client import SYNC, encode_bind, encode_execute, encode_parse, encode_statement
 
@@ -119,17 +119,32 @@ def test_suspended_portals_are_charged(cluster):
     check_equal([value[0] for message_type, value in messages if message_type == "E"], ["53200"])
 
 
+def make_type_loop():
+    """Returns a block that creates large enums, and rolls each of them back."""
+    labels = ", ".join(f"'{index:060}'" for index in range(1500))
+    return make_loop("", 300, f"""
+        BEGIN CREATE TYPE status AS ENUM ({labels}); RAISE 'undo';
+        EXCEPTION WHEN raise_exception THEN NULL; END;""")
+
+
 def test_type_versions_have_a_limit(cluster):
     cluster.create_role("client")
     cluster.run_script("GRANT CREATE ON SCHEMA public TO client")
     connection = cluster.open_role_connection("client")
-    labels = ", ".join(f"'{index:060}'" for index in range(1500))
-    statement = make_loop("", 300, f"""
-        BEGIN CREATE TYPE status AS ENUM ({labels}); RAISE 'undo';
-        EXCEPTION WHEN raise_exception THEN NULL; END;""")
-    check_equal(get_sqlstate(connection, statement), "54000")
+    check_equal(get_sqlstate(connection, make_type_loop()), "54000")
     check_coordinator_peak(cluster)
     connection.execute("CREATE TABLE orders (id int); SELECT ROW(1, 2)")
+
+
+@known_bug
+@pytest.mark.exclusive
+def test_type_version_limit_outlasts_its_cause(cluster):
+    """MEM-1: versions of types that were rolled back do not count toward the limit."""
+    cluster.create_role("client")
+    cluster.run_script("GRANT CREATE ON SCHEMA public TO client")
+    connection = cluster.open_role_connection("client")
+    assert get_sqlstate(connection, make_type_loop()) in ("00000", "54000")
+    check_equal(get_sqlstate(connection, "CREATE TYPE mood AS ENUM ('calm')"), "00000")
 
 
 def test_array_is_charged_before_its_expansion(cluster):

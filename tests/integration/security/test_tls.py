@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import socket
 import ssl
 import stat
@@ -21,6 +22,7 @@ from harness.concurrency import wait_until
 from harness.local_cluster import LocalCluster
 from harness.ports import reserve_ports
 from harness.programs import TESSERA_BINARY, run_tessera
+from harness.promises import check_equal, known_bug
 from harness.relay import Relay
 
 SSL_REQUEST = struct.pack("!IHH", 8, 1234, 5679)
@@ -103,12 +105,9 @@ def test_node_accepts_only_certificates_of_its_cluster(cluster, foreign_tls_dire
         assert wait_for_controllers(cluster, ports, "--timeout=1", *flags).returncode == 1
 
 
-@pytest.mark.parametrize("identity", ["own", "foreign", "none"])
-def test_worker_and_etcd_check_the_certificate_of_a_client(
-    cluster, foreign_tls_directory, identity
-):
+def list_acceptances(cluster, directory):
+    """Returns whether the two ports of etcd and a worker accept the certificate in `directory`."""
     context = ssl.create_default_context(cafile=cluster.tls_directory / "ca.crt")
-    directory = {"own": cluster.tls_directory, "foreign": foreign_tls_directory}.get(identity)
     if directory is not None:
         context.load_cert_chain(directory / "node.crt", directory / "node.key")
 
@@ -125,7 +124,26 @@ def test_worker_and_etcd_check_the_certificate_of_a_client(
     results = [is_accepted(member[port], b"GET /version HTTP/1.1\r\nHost: localhost\r\n\r\n")
                for port in ("etcd_client_port", "internal_port")]
     results.append(is_accepted(cluster.get_node("worker-1")["port"], b""))
-    assert results == [identity == "own"] * 3
+    return results
+
+
+@pytest.mark.parametrize("identity", ["own", "foreign", "none"])
+def test_worker_and_etcd_check_the_certificate_of_a_client(
+    cluster, foreign_tls_directory, identity
+):
+    directory = {"own": cluster.tls_directory, "foreign": foreign_tls_directory}.get(identity)
+    assert list_acceptances(cluster, directory) == [identity == "own"] * 3
+
+
+@known_bug
+def test_replaced_certificate_of_other_host_keeps_access(cluster, tmp_path):
+    """A key that has leaked from another machine is useless here once it has been replaced."""
+    for name in ("ca.crt", "ca.key"):
+        shutil.copy(cluster.tls_directory.parent / name, tmp_path)
+    create_certificates(tmp_path, ["127.0.0.3"])
+    (tmp_path / "127.0.0.3").rename(tmp_path / "leaked")
+    create_certificates(tmp_path, ["127.0.0.3"])
+    check_equal(list_acceptances(cluster, tmp_path / "leaked"), [False] * 3)
 
 
 @contextmanager
