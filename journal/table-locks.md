@@ -74,7 +74,7 @@ a request, before each response, and before a vote or a commit. The other option
 A shard applies the new count when it has the DDL's request, not at its commit. Otherwise a migration could read a
 table that the revoked reader then writes. A statement of a transaction with one table sends no token, because
 that table's version changes with the count. Locks that start on the slow path have none either: their descriptor
-is from before the wait, and its count would be stale.
+is from before the wait, and its count would be stale. Beyond two tokens, a table that the transaction has created has none.
 
 A new primary at first restored a prepared transaction's relation locks without their new versions, which only the log
 had needed until then. A revoked reader could commit there until the DDL's outcome arrived. Sequences had no tokens, so

@@ -21,7 +21,7 @@ Those two commands therefore also exclude new ownerships and privileges of their
 **Cost:** With an unreachable coordinator, the commit announces twice. Two transactions that grant on the same objects in opposite orders can
 now deadlock, as in PostgreSQL.
 
-**Still open:** Changes of roles and memberships wait for each other, because all roles are one catalog entry.
+Changes of roles [no longer wait for each other](open-role-change-blocks-other-roles.md) either.
 
 **Tests:** `test_open_grant_of_owner_blocks_revoke_on_other_table`, `test_open_role_change_blocks_revoke_on_table`,
 `test_dropped_role_gets_no_privileges`, `test_drop_owned_spares_object_received_after_reassign`,

@@ -20,7 +20,7 @@ the wait itself, also that for another owner, needs separate entries for each ro
 A role with `CREATE` was spared too, because it could own an uncommitted object. Sessions now report the owners of the permanent
 objects that they have changed, so only an actual owner is.
 
-**Still open:** The owner of a permanent object, even an uncommitted one, can delay a revocation of a membership by an open change
-of roles. [Privileges no longer lock the role list](open-grant-blocks-revoke.md). A shard does not record why it aborted a transaction, so the holder's error names `REVOKE` only as a possible cause.
+[Privileges](open-grant-blocks-revoke.md) and [other roles](open-role-change-blocks-other-roles.md) no longer share a lock. An owner's open change of its own role still delays
+other changes of that role. A shard does not record why it aborted a transaction, so the holder's error names `REVOKE` only as a possible cause.
 
 **Tests:** tests/integration/security/test_blocked_revocations.py.

@@ -4,9 +4,10 @@ namespace tessera {
 
 void SavepointStack::create_savepoint(std::string name) {
   session_.transaction.get_speculation().require_interactive();
-  constexpr size_t kCatalogChangeSize = 192;
+  constexpr size_t kCatalogMarkSize = 80;
   const Savepoint* outer = is_empty() ? nullptr : &savepoints_.back();
-  size_t byte_count = sizeof(Savepoint) + (outer == nullptr ? 0 : outer->total_byte_count);
+  size_t byte_count =
+      sizeof(Savepoint) + kCatalogMarkSize + (outer == nullptr ? 0 : outer->total_byte_count);
   SessionSettings::Snapshot settings = session_.settings.take_snapshot();
   if (outer != nullptr && outer->settings.current != settings.current)
     byte_count += compute_settings_size(*settings.current);
@@ -14,18 +15,13 @@ void SavepointStack::create_savepoint(std::string name) {
       settings.pending != settings.current) {
     byte_count += compute_settings_size(*settings.pending);
   }
-  auto changes = outer == nullptr ? nullptr : outer->catalog_changes;
-  if (!changes || *changes != session_.catalog.get_changes()) {
-    changes = std::make_shared<SessionCatalog::Changes>(session_.catalog.get_changes());
-    byte_count += changes->size() * kCatalogChangeSize;
-  }
   charge_.grow_to(byte_count);
   savepoints_.push_back(
       {.name = std::move(name),
        .id = session_.transaction.get_distributed_transaction().get_savepoint_id(),
        .portal_number = portals_.allocate_savepoint_number(),
        .settings = std::move(settings),
-       .catalog_changes = std::move(changes),
+       .catalog_mark = session_.catalog.create_mark(),
        .deferred_events = session_.deferred_events.create_mark(),
        .access_share_lock_count = session_.access_share_locks.get_lock_count(),
        .total_byte_count = byte_count});
@@ -59,7 +55,7 @@ void SavepointStack::start_rollback() {
   portals_.remove_portals_since(savepoint.portal_number);
   session_.cursors.remove_cursors_since(savepoint.portal_number);
   session_.settings.restore_snapshot(savepoint.settings);
-  session_.catalog.restore_changes(*savepoint.catalog_changes);
+  session_.catalog.restore_changes(*savepoint.catalog_mark);
   session_.deferred_events.restore_mark(savepoint.deferred_events);
   session_.transaction.get_distributed_transaction().start_rollback(savepoint.id);
   session_.access_share_locks.release_locks(savepoint.access_share_lock_count);

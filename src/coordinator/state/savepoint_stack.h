@@ -35,7 +35,7 @@ class SavepointStack {
     uint32_t id = 0;
     uint64_t portal_number = 0;
     SessionSettings::Snapshot settings;
-    std::shared_ptr<const SessionCatalog::Changes> catalog_changes;
+    std::unique_ptr<CatalogChanges::Mark> catalog_mark;
     DeferredEvents::Mark deferred_events;
     size_t access_share_lock_count = 0;
     // The memory of this savepoint and all outer ones.

@@ -1,6 +1,5 @@
 #include "coordinator/state/transaction_block.h"
 
-#include "coordinator/commands/roles/revocation_blockers.h"
 #include "coordinator/execution/command_runner.h"
 #include "coordinator/routines/sequences/retired_states.h"
 #include "coordinator/schema/catalog/definition_lease.h"
@@ -129,7 +128,7 @@ bool TransactionBlock::can_commit_in_statement() const {
 bool TransactionBlock::has_precommit_work() const {
   return session_.deferred_events.has_events() || session_.catalog.has_revoked_locks() ||
          session_.catalog.has_unchecked_changes() || session_.catalog.has_routine_changes() ||
-         session_.access.has_privilege_changes() ||
+         session_.access.has_privilege_changes() || session_.access.has_role_changes() ||
          session_.cursors.find_unread_holdable_cursor() ||
          !session_.catalog.get_temporary_schema().commit_actions.empty();
 }
@@ -143,9 +142,10 @@ Task<CommitActionKeys> TransactionBlock::run_precommit_work() {
     co_await session_.deferred_events.run_all_events();
   }
   CommitActionKeys obsolete_actions = co_await run_commit_actions(session_);
+  if (session_.access.has_role_changes()) co_await session_.access.store_role_changes();
   if (session_.access.has_privilege_changes() &&
       !co_await session_.access.announce_privilege_changes())
-    co_await run_revocation(session_, session_.access.replace_revision());
+    co_await session_.access.replace_revision();
   if (session_.catalog.has_routine_changes()) co_await session_.access.announce_routine_changes();
   if (session_.catalog.has_revoked_locks()) co_await record_lost_invalidation(session_);
   if (session_.catalog.has_unchecked_changes()) co_await announce_definition_changes(session_);
@@ -181,13 +181,15 @@ Task<> TransactionBlock::commit_transaction(bool is_chained) {
   }
   session_.deferred_events.end_transaction();
   reset_state(BlockStatus::kIdle);
-  start_undone_state_removal(session_, /*is_commit=*/true);
+  std::vector<Row> new_sequence_ids = start_undone_state_removal(session_, /*is_commit=*/true);
   std::exception_ptr error;
   if (session_.transaction.has_started()) {
     try {
       co_await session_.transaction.commit_transaction();
-    } catch (const SqlError&) {
+    } catch (const SqlError& failure) {
       error = std::current_exception();
+      if (failure.sqlstate == SqlState::kSerializationFailure)
+        start_state_removal(session_.loop, std::move(new_sequence_ids));
     }
   } else {
     session_.transaction.abort_transaction();

@@ -5,7 +5,8 @@ import time
 import pytest
 
 from harness.concurrency import poll_until
-from harness.promises import check_promise
+from harness.promises import check_promise, known_bug
+from harness.statements import get_sqlstate
 
 # With one shard, it counts the rows of the catalog and of all sequence states.
 ROW_COUNT_QUERY = "SELECT tessera_check_replicas()"
@@ -78,6 +79,41 @@ def test_sequence_of_ended_session_leaves_no_row(start_cluster):
         "the rows remain",
     )
     assert session.fetch_value("SELECT nextval('kept')") == 2
+
+
+def test_sequence_of_failed_commit_leaves_no_row(start_cluster):
+    cluster = start_cluster(workers=3, shards=1, coordinators=1)
+    session, creator = cluster.open_session(), cluster.open_connection()
+    session.run_query("CREATE TABLE items (id serial); INSERT INTO items DEFAULT VALUES")
+    row_count = session.fetch_value(ROW_COUNT_QUERY)
+    for _ in range(10):
+        creator.execute("""BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE items;
+            CREATE SEQUENCE ids; SELECT nextval('ids')""")
+        session.run_query("UPDATE items SET id = id + 1")
+        assert get_sqlstate(creator, "COMMIT") == "40001"
+    check_promise(
+        poll_until(lambda: session.fetch_value(ROW_COUNT_QUERY) - row_count < 5, 60),
+        "the rows remain",
+    )
+    assert session.fetch_value("SELECT nextval('items_id_seq')") == 2
+
+
+@known_bug
+@pytest.mark.exclusive
+def test_sequence_of_dead_coordinator_leaves_no_row(start_cluster):
+    cluster = start_cluster(workers=3, shards=1, coordinators=2)
+    session, creator = cluster.open_session(), cluster.open_connection(1)
+    session.run_query("CREATE SEQUENCE kept; SELECT nextval('kept')")
+    row_count = session.fetch_value(ROW_COUNT_QUERY)
+    creator.execute("BEGIN")
+    for index in range(20):
+        creator.execute(f"CREATE SEQUENCE ids_{index}; SELECT nextval('ids_{index}')")
+    cluster.kill_nodes("coordinator-2")
+    cluster.start_node("coordinator-2")
+    check_promise(
+        poll_until(lambda: session.fetch_value(ROW_COUNT_QUERY) - row_count < 10, 40),
+        "the rows remain",
+    )
 
 
 def test_sequence_removal_appears_as_client(start_cluster):

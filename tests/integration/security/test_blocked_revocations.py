@@ -4,20 +4,23 @@ import psycopg
 import pytest
 
 from harness.concurrency import wait_until
-from harness.promises import check_equal, known_bug
+from harness.promises import check_equal
 from harness.statements import (
     fetch_value, get_sqlstate, receive_sqlstate, run_statement, send_statement)
 
 
 def test_open_transaction_blocks_revoke(start_cluster):
-    """SEC-4: in PostgreSQL, a role's setting takes no lock for which REVOKE waits."""
+    """SEC-4: a role's open change of its settings does not protect a membership."""
     cluster = start_cluster()
     cluster.create_role("client")
     superuser, client = cluster.open_connection(), cluster.open_role_connection("client")
-    superuser.execute("CREATE ROLE readers; CREATE ROLE analyst IN ROLE readers")
+    superuser.execute("CREATE ROLE readers ROLE client; CREATE ROLE analyst IN ROLE readers")
     superuser.execute("SET lock_timeout = '10s'")
     client.execute("BEGIN; ALTER ROLE CURRENT_USER SET work_mem = 100")
     check_equal(run_statement(superuser, "REVOKE readers FROM analyst"), "ok")
+    check_equal(run_statement(client, "COMMIT"), "ok")
+    client.execute("BEGIN; ALTER ROLE CURRENT_USER SET work_mem = 100")
+    check_equal(run_statement(superuser, "REVOKE readers FROM client"), "ok")
     with pytest.raises(psycopg.OperationalError, match="aborted"):
         client.execute("COMMIT")
 
@@ -91,11 +94,10 @@ def test_open_role_change_blocks_revoke_on_table(database):
     first.execute("ROLLBACK")
 
 
-@known_bug
 def test_open_role_change_blocks_other_role_change(database):
     """SEC-4: in PostgreSQL, two roles have no common lock."""
     first, second = database.open_connection(), database.open_connection()
-    second.execute("CREATE ROLE former_clerk; SET lock_timeout = 200")
+    second.execute("CREATE ROLE former_clerk; SET lock_timeout = '10s'")
     first.execute("BEGIN; CREATE ROLE new_clerk")
     result = run_statement(second, "ALTER ROLE former_clerk NOLOGIN")
     first.execute("ROLLBACK")
@@ -122,20 +124,21 @@ def test_dropped_role_gets_no_privileges(database, role, statement):
 
 def test_drop_role_deadlocks_with_grant_to_new_role(start_cluster):
     cluster = start_cluster()
-    creator, remover, monitor = (cluster.open_connection() for _ in range(3))
+    creator, remover = cluster.open_connection(), cluster.open_connection()
+    remover.execute("SET lock_timeout = '20s'")
     creator.execute("CREATE TABLE cards (id int); CREATE ROLE clerk; GRANT ALL ON cards TO clerk")
     creator.execute("BEGIN; CREATE ROLE analyst")
-    send_statement(remover, "BEGIN; DROP OWNED BY clerk; DROP ROLE clerk; COMMIT")
-    wait_until(lambda: fetch_value(monitor, f"SELECT pg_blocking_pids({remover.info.backend_pid})"))
-    sqlstate = get_sqlstate(creator, "GRANT SELECT ON cards TO analyst")
-    creator.execute("COMMIT")
-    check_equal([sqlstate, receive_sqlstate(remover)], ["00000", "00000"])
+    check_equal(get_sqlstate(remover, "BEGIN; DROP OWNED BY clerk; DROP ROLE clerk"), "00000")
+    send_statement(creator, "GRANT SELECT ON cards TO analyst; COMMIT")
+    wait_until(lambda: fetch_value(remover, f"SELECT pg_blocking_pids({creator.info.backend_pid})"))
+    check_equal([get_sqlstate(remover, "COMMIT"), receive_sqlstate(creator)], ["00000", "00000"])
 
 
 @pytest.mark.parametrize("command", ["DROP OWNED BY {}", "REASSIGN OWNED BY {} TO CURRENT_USER"])
 def test_role_change_starts_while_drop_owned_waits(database, command):
-    """The command neither blocks the role change, nor keeps its locks while it waits for it."""
+    """The command neither blocks the role change, nor waits for it."""
     creator, remover, blocker = (database.open_connection() for _ in range(3))
+    remover.execute("SET lock_timeout = '60s'")
     creator.execute("""CREATE ROLE parting_owner; CREATE TABLE cards (id int);
         ALTER TABLE cards OWNER TO parting_owner""")
     blocker_query = f"SELECT pg_blocking_pids({remover.info.backend_pid})"
@@ -145,10 +148,11 @@ def test_role_change_starts_while_drop_owned_waits(database, command):
     wait_until(lambda: fetch_value(creator, blocker_query))
     creator.execute("BEGIN; CREATE ROLE joining_analyst")
     blocker.execute("COMMIT")
-    wait_until(lambda: fetch_value(blocker, blocker_query) == [creator.info.backend_pid])
+    check_equal(receive_sqlstate(remover), "00000")
     sqlstate = get_sqlstate(creator, "GRANT SELECT ON cards TO joining_analyst")
     creator.execute("ROLLBACK")
-    check_equal([sqlstate, receive_sqlstate(remover)], ["00000", "00000"])
+    # DROP OWNED has dropped the table.
+    check_equal(sqlstate, "42P01" if command.startswith("DROP") else "00000")
 
 
 def test_drop_owned_spares_object_received_after_reassign(database):
@@ -178,9 +182,9 @@ def test_role_change_waits_for_database_creator(start_cluster):
     cluster = start_cluster()
     cluster.create_role("client")
     superuser, client = cluster.open_connection(), cluster.open_role_connection("client")
-    superuser.execute("CREATE ROLE analyst; ALTER ROLE client CREATEDB; SET lock_timeout = '4s'")
+    superuser.execute("ALTER ROLE client CREATEDB; SET lock_timeout = '4s'")
     client.execute("BEGIN; ALTER ROLE CURRENT_USER SET work_mem = 100")
-    check_equal(get_sqlstate(superuser, "ALTER ROLE analyst NOLOGIN"), "55P03")
+    check_equal(get_sqlstate(superuser, "ALTER ROLE client NOLOGIN"), "55P03")
 
 
 def test_open_transaction_blocks_revoke_of_owner(start_cluster):

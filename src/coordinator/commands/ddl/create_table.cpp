@@ -187,7 +187,7 @@ Task<std::optional<uint64_t>> create_table_as(SessionContext& session,
                                               std::span<const DataType> parameter_types,
                                               const Row& parameters) {
   const uint64_t irreversible_call_count = session.get_irreversible_call_count();
-  const CatalogStore::Changes changes = session.catalog.get_changes();
+  const auto catalog_mark = session.catalog.create_mark();
   const SessionCheckpoint checkpoint(session);
   for (int attempt_count = 1;; ++attempt_count) {
     UndoScope scope(session.transaction);
@@ -202,7 +202,7 @@ Task<std::optional<uint64_t>> create_table_as(SessionContext& session,
       }
     }
     co_await scope.undo_requests();
-    session.catalog.restore_changes(changes);
+    session.catalog.restore_changes(*catalog_mark);
     checkpoint.restore_session();
   }
 }

@@ -1,9 +1,7 @@
 #include "coordinator/commands/roles/privilege_commands.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 
-#include <functional>
 #include <set>
 
 #include "catalog/object_dependencies.h"
@@ -15,7 +13,6 @@
 #include "coordinator/commands/roles/command_authorization.h"
 #include "coordinator/schema/access_control/role_directory.h"
 #include "coordinator/schema/catalog/installed_extension.h"
-#include "coordinator/state/transaction_block.h"
 
 namespace tessera {
 namespace {
@@ -170,8 +167,7 @@ Task<std::set<uint32_t>> resolve_old_owners(SessionContext& session,
     oids.insert(role.oid());
   }
   for (const uint32_t oid : oids) co_await session.access.lock_old_owner(oid);
-  // Those locks exclude DROP ROLE. A wait for the role list could deadlock with a transaction that
-  // has changed a role and then grants to one of `oids`.
+  // Those locks exclude DROP ROLE.
   const auto newest_roles = co_await session.access.load_newest_roles();
   for (const uint32_t oid : oids) {
     if (newest_roles->find_role(oid) == nullptr)
@@ -263,31 +259,6 @@ Task<> drop_objects_of_roles(SessionContext& session, const ast::DropOwnedStatem
   cascade.send_notice(session);
 }
 
-// A DROP ROLE that follows in the transaction would wait for the role list while it holds the locks
-// of `run_command`, which the list's holder can need for a GRANT. So the transaction takes the list
-// with those locks, and waits for neither while it has the other.
-Task<> run_before_role_drop(SessionContext& session, std::function<Task<>()> run_command) {
-  constexpr int kMaxRetryCount = 3;
-  const auto roles = co_await session.access.load_roles();
-  const proto::Role& actor = roles->get_role(session.settings.get_current_role().oid);
-  if (session.block->has_single_statement() || !(actor.is_superuser() || actor.can_create_roles()))
-    co_return co_await run_command();
-  // No SQL statement can name this savepoint.
-  const std::string savepoint_name;
-  SavepointStack& savepoints = session.block->get_savepoints();
-  savepoints.create_savepoint(savepoint_name);
-  const absl::Cleanup release_savepoint = [&] {
-    // A failed rollback has emptied the stack.
-    if (!savepoints.is_empty()) savepoints.release_savepoint(savepoint_name);
-  };
-  for (int retry_count = 0;; ++retry_count) {
-    co_await session.access.wait_for_role_changes();
-    co_await run_command();
-    if (co_await session.access.try_lock_roles() || retry_count == kMaxRetryCount) break;
-    co_await savepoints.roll_back_to_savepoint(savepoint_name);
-  }
-}
-
 }  // namespace
 
 Task<> change_privileges(SessionContext& session, const ast::GrantStatement& statement) {
@@ -364,11 +335,11 @@ Task<> change_owner(SessionContext& session, const ast::AlterStatement& statemen
 
 Task<> reassign_owned_objects(SessionContext& session,
                               const ast::ReassignOwnedStatement& statement) {
-  return run_before_role_drop(session, [&] { return reassign_objects(session, statement); });
+  return reassign_objects(session, statement);
 }
 
 Task<> drop_owned_objects(SessionContext& session, const ast::DropOwnedStatement& statement) {
-  return run_before_role_drop(session, [&] { return drop_objects_of_roles(session, statement); });
+  return drop_objects_of_roles(session, statement);
 }
 
 }  // namespace tessera

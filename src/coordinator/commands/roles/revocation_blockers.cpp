@@ -6,7 +6,7 @@
 
 #include "coordinator/introspection/monitoring/worker_query.h"
 #include "coordinator/introspection/session_activity.pb.h"
-#include "coordinator/schema/access_control/role_directory.h"
+#include "coordinator/schema/access_control/role_changes.h"
 #include "coordinator/state/session_context.h"
 #include "runtime/wait_queue.h"
 #include "transaction/lock_revocation.h"
@@ -22,7 +22,8 @@ constexpr Duration kCheckInterval = 1s;
 bool is_catalog_lock(RelationId id, const RoleDirectory& roles) {
   const auto oid = static_cast<uint32_t>(id);
   return std::ranges::count(kCatalogRelationIds, id) > 0 ||
-         (id == make_revocation_relation_id(oid) && roles.find_role(oid) != nullptr);
+         (id == make_revocation_relation_id(oid) &&
+          (oid >= kFirstRoleChangeLockId || roles.find_role(oid) != nullptr));
 }
 
 // Returns the transactions for whose catalog locks those of `session` wait, also indirectly.

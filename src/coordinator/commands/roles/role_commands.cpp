@@ -41,6 +41,7 @@ Role& get_altered_role(RoleEditor& editor, std::string_view name, bool is_self_s
   Role& role = editor.get_role(name);
   if (!is_self_service || role.oid() != editor.get_actor().oid())
     editor.require_authority(role, "alter");
+  editor.mark_altered(role);
   return role;
 }
 
@@ -136,15 +137,13 @@ Task<> reject_dependent_objects(SessionContext& session, const Role& role) {
   }
 }
 
-}  // namespace
-
-Task<> define_role(SessionContext& session, const ast::DefineRoleStatement& statement) {
+Task<> apply_role_definition(SessionContext& session, RoleEditor& editor,
+                             const ast::DefineRoleStatement& statement) {
   const std::vector<ast::Option>& options = statement.options;
   for (const ast::Option& option : options) {
     if (std::ranges::count(options, option.name, &ast::Option::name) > 1)
       throw SqlError(SqlState::kSyntaxError, "conflicting or redundant options");
   }
-  RoleEditor editor(session, co_await session.access.lock_roles());
   uint32_t new_oid = 0;
   if (statement.is_new) new_oid = co_await session.catalog.allocate_oid();
   Role& role = statement.is_new
@@ -162,11 +161,10 @@ Task<> define_role(SessionContext& session, const ast::DefineRoleStatement& stat
         co_await apply_option(session, editor, statement, option, role);
     }
   }
-  co_await editor.store_changes();
 }
 
-Task<> rename_role(SessionContext& session, const ast::RenameRoleStatement& statement) {
-  RoleEditor editor(session, co_await session.access.lock_roles());
+Task<> apply_role_name(SessionContext& session, RoleEditor& editor,
+                     const ast::RenameRoleStatement& statement) {
   Role& role = editor.get_role(statement.role);
   if (role.oid() == editor.get_actor().oid() ||
       role.oid() == session.settings.get_values().session_role.oid) {
@@ -176,12 +174,12 @@ Task<> rename_role(SessionContext& session, const ast::RenameRoleStatement& stat
   editor.require_authority(role, "rename");
   require_alterable_role(role);
   editor.set_name(role, statement.new_name);
-  co_await editor.store_changes();
+  co_return;
 }
 
-Task<> change_role_default(SessionContext& session, const ast::RoleSettingStatement& statement) {
+Task<> apply_role_default(SessionContext& session, RoleEditor& editor,
+                        const ast::RoleSettingStatement& statement) {
   using enum ast::SetStatement::Kind;
-  RoleEditor editor(session, co_await session.access.lock_roles());
   Role& role = get_altered_role(editor, statement.role, /*is_self_service=*/true);
   require_alterable_role(role);
   const ast::SetStatement& change = statement.setting;
@@ -216,21 +214,11 @@ Task<> change_role_default(SessionContext& session, const ast::RoleSettingStatem
     for (const Role::Setting& stored : settings) total_size += stored.ByteSizeLong();
     check_stored_size(editor, role, "settings", total_size);
   }
-  co_await editor.store_changes();
+  co_return;
 }
 
-Task<> drop_roles(SessionContext& session, const ast::DropRoleStatement& statement) {
-  // The wait for a role's transactions precedes lock_roles, so that it delays no revocation.
-  const auto roles = co_await session.access.load_roles();
-  if (const Role& actor = roles->get_role(session.settings.get_current_role().oid);
-      actor.is_superuser() || actor.can_create_roles()) {
-    for (const std::string& name : statement.roles) {
-      const Role* role = roles->find_role(name);
-      if (role != nullptr && (actor.is_superuser() || !role->is_superuser()))
-        co_await session.access.lock_dropped_role(role->oid());
-    }
-  }
-  RoleEditor editor(session, co_await session.access.lock_roles());
+Task<> apply_role_drop(SessionContext& session, RoleEditor& editor,
+                       const ast::DropRoleStatement& statement) {
   editor.require_authority(Role(), "drop");
   for (const std::string& name : statement.roles) {
     if (name.empty() || name == "public" || name == ast::kSessionUserRole) {
@@ -238,8 +226,8 @@ Task<> drop_roles(SessionContext& session, const ast::DropRoleStatement& stateme
                      "cannot use special role specifier in DROP ROLE");
     }
     if (statement.if_exists && !editor.has_role(name)) {
-      send_skip_notice(session,
-                       {SqlState::kSuccessfulCompletion, R"(role "{}" does not exist)", name});
+      editor.send_notice(NoticeSeverity::kNotice, {SqlState::kSuccessfulCompletion,
+                                                   R"(role "{}" does not exist, skipping)", name});
       continue;
     }
     const Role& role = editor.get_role(name);
@@ -254,11 +242,9 @@ Task<> drop_roles(SessionContext& session, const ast::DropRoleStatement& stateme
     co_await reject_dependent_objects(session, role);
     editor.remove_role(role.oid());
   }
-  co_await editor.store_changes();
 }
 
-Task<> change_memberships(SessionContext& session, const ast::GrantRoleStatement& statement) {
-  RoleEditor editor(session, co_await session.access.lock_roles());
+Task<> apply_role_grant(RoleEditor& editor, const ast::GrantRoleStatement& statement) {
   editor.set_grantor(editor.get_role(statement.grantor));
   const auto change_member =
       statement.is_revoke ? &RoleEditor::remove_member : &RoleEditor::add_member;
@@ -268,7 +254,38 @@ Task<> change_memberships(SessionContext& session, const ast::GrantRoleStatement
                               statement.has_admin_option);
     }
   }
-  co_await editor.store_changes();
+  co_return;
+}
+
+}  // namespace
+
+Task<> define_role(SessionContext& session, const ast::DefineRoleStatement& statement) {
+  co_await RoleEditor::edit_roles(session, [&](RoleEditor& editor) {
+    return apply_role_definition(session, editor, statement);
+  });
+}
+
+Task<> rename_role(SessionContext& session, const ast::RenameRoleStatement& statement) {
+  co_await RoleEditor::edit_roles(session, [&](RoleEditor& editor) {
+    return apply_role_name(session, editor, statement);
+  });
+}
+
+Task<> change_role_default(SessionContext& session, const ast::RoleSettingStatement& statement) {
+  co_await RoleEditor::edit_roles(session, [&](RoleEditor& editor) {
+    return apply_role_default(session, editor, statement);
+  });
+}
+
+Task<> drop_roles(SessionContext& session, const ast::DropRoleStatement& statement) {
+  co_await RoleEditor::edit_roles(
+      session, [&](RoleEditor& editor) { return apply_role_drop(session, editor, statement); });
+}
+
+Task<> change_memberships(SessionContext& session, const ast::GrantRoleStatement& statement) {
+  co_await RoleEditor::edit_roles(session, [&](RoleEditor& editor) {
+    return apply_role_grant(editor, statement);
+  });
 }
 
 }  // namespace tessera

@@ -1,12 +1,14 @@
 #include "coordinator/commands/roles/role_editor.h"
 
 #include <absl/algorithm/container.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <map>
+
+#include "coordinator/schema/access_control/role_changes.h"
 
 namespace tessera {
 namespace {
-
-// Every change rewrites the whole list.
-constexpr int kMaxRoleCount = 10'000;
 
 auto find_membership(proto::Role& member, uint32_t role_oid) {
   return absl::c_find_if(*member.mutable_memberships(),
@@ -25,8 +27,68 @@ void reject_reserved_role_name(std::string_view name) {
     throw SqlError(SqlState::kReservedName, R"(role name "{}" is reserved)", name);
 }
 
-RoleEditor::RoleEditor(SessionContext& session, std::shared_ptr<const RoleDirectory> roles)
+Task<> RoleEditor::edit_roles(SessionContext& session,
+                              absl::FunctionRef<Task<>(RoleEditor&)> edit) {
+  SessionAccess& access = session.access;
+  std::set<std::string> notices;
+  std::set<uint32_t> held_lock_ids;
+  while (true) {
+    RoleEditor editor(session, co_await access.load_newest_roles(), notices);
+    co_await edit(editor);
+    const Changes changes = editor.list_changes();
+    std::map<uint32_t, LockMode> locks;
+    for (const uint32_t oid : editor.granted_oids_) locks[oid] = LockMode::kRowShare;
+    for (const auto& [old_role, new_role] : changes) {
+      if (old_role != nullptr)
+        locks[get_role_change_lock_id(old_role->oid())] = LockMode::kExclusive;
+      if (new_role != nullptr && (old_role == nullptr || old_role->name() != new_role->name()))
+        locks[get_role_name_lock_id(new_role->name())] = LockMode::kExclusive;
+    }
+    bool has_new_lock = false;
+    for (const auto& [lock_id, mode] : locks) {
+      if (!held_lock_ids.insert(lock_id).second) continue;
+      has_new_lock = true;
+      co_await access.lock_role(lock_id, mode);
+    }
+    if (has_new_lock) {
+      const auto newest_roles = co_await access.load_newest_roles();
+      if (newest_roles->get_list().revision() != editor.original_->get_list().revision()) {
+        notices.merge(editor.notices_);
+        continue;
+      }
+    }
+    proto::RoleChanges all_changes = access.get_role_changes();
+    for (const auto& [old_role, new_role] : changes)
+      record_role_change(all_changes, old_role, new_role);
+    if (!changes.empty()) access.set_role_changes(std::move(all_changes));
+    co_return;
+  }
+}
+
+RoleEditor::Changes RoleEditor::list_changes() const {
+  Changes changes;
+  absl::flat_hash_set<uint32_t> oids;
+  for (const proto::Role& role : list_.roles()) {
+    oids.insert(role.oid());
+    const proto::Role* old_role = original_->find_role(role.oid());
+    if (old_role == nullptr || altered_oids_.contains(role.oid()) || !is_same_role(*old_role, role))
+      changes.emplace_back(old_role, &role);
+  }
+  for (const proto::Role& role : original_->get_list().roles()) {
+    if (!oids.contains(role.oid())) changes.emplace_back(&role, nullptr);
+  }
+  return changes;
+}
+
+void RoleEditor::send_notice(NoticeSeverity severity, const SqlError& notice) {
+  notices_.insert(notice.message);
+  if (!earlier_notices_.contains(notice.message)) session_.send_notice(severity, notice);
+}
+
+RoleEditor::RoleEditor(SessionContext& session, std::shared_ptr<const RoleDirectory> roles,
+                       const std::set<std::string>& earlier_notices)
     : session_(session),
+      earlier_notices_(earlier_notices),
       original_(std::move(roles)),
       actor_(original_->get_role(session.settings.get_current_role().oid)),
       list_(original_->get_list()) {}
@@ -50,10 +112,7 @@ void RoleEditor::require_authority(const proto::Role& role, std::string_view act
 }
 
 proto::Role& RoleEditor::add_role(uint32_t oid, const std::string& name) {
-  if (list_.roles_size() >= kMaxRoleCount) {
-    throw SqlError(SqlState::kProgramLimitExceeded, "a cluster can have at most {} roles",
-                   kMaxRoleCount);
-  }
+  check_role_count(list_.roles_size() + 1);
   proto::Role& role = *list_.add_roles();
   require_authority(role, "create");
   role.set_oid(oid);
@@ -69,14 +128,7 @@ void RoleEditor::set_name(proto::Role& role, const std::string& name) const {
   role.set_name(name);
 }
 
-void RoleEditor::remove_role(uint32_t oid) {
-  list_.mutable_roles()->erase(find_role(list_, oid));
-  for (proto::Role& member : *list_.mutable_roles()) {
-    const auto membership = find_membership(member, oid);
-    if (membership != member.mutable_memberships()->end())
-      member.mutable_memberships()->erase(membership);
-  }
-}
+void RoleEditor::remove_role(uint32_t oid) { list_.mutable_roles()->erase(find_role(list_, oid)); }
 
 void RoleEditor::require_admin_option(const proto::Role& role) const {
   if (role.is_superuser() || actor_.is_superuser() || actor_.can_create_roles())
@@ -107,11 +159,11 @@ void RoleEditor::add_member(const proto::Role& role, proto::Role& member, bool h
   const auto existing = find_membership(member, role.oid());
   const bool is_new = existing == member.mutable_memberships()->end();
   if (!is_new && (!has_admin_option || existing->has_admin_option())) {
-    return session_.send_notice(
-        NoticeSeverity::kNotice,
-        {SqlState::kSuccessfulCompletion, R"(role "{}" is already a member of role "{}")",
-         member.name(), role.name()});
+    return send_notice(NoticeSeverity::kNotice, {SqlState::kSuccessfulCompletion,
+                                                 R"(role "{}" is already a member of role "{}")",
+                                                 member.name(), role.name()});
   }
+  granted_oids_.insert(role.oid());
   proto::Role::Membership& membership = is_new ? *member.add_memberships() : *existing;
   membership.set_role_oid(role.oid());
   membership.set_grantor_oid(grantor_oid_);
@@ -123,9 +175,9 @@ void RoleEditor::remove_member(const proto::Role& role, proto::Role& member,
   require_admin_option(role);
   const auto membership = find_membership(member, role.oid());
   if (membership == member.mutable_memberships()->end()) {
-    session_.send_notice(NoticeSeverity::kWarning,
-                         {SqlState::kWarning, R"(role "{}" is not a member of role "{}")",
-                          member.name(), role.name()});
+    send_notice(NoticeSeverity::kWarning,
+                {SqlState::kWarning, R"(role "{}" is not a member of role "{}")", member.name(),
+                 role.name()});
   } else if (is_only_admin_option) {
     membership->set_has_admin_option(false);
   } else {

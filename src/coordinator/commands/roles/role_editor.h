@@ -1,5 +1,9 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <set>
+
 #include "coordinator/schema/access_control/role_directory.h"
 #include "coordinator/state/session_context.h"
 
@@ -8,8 +12,9 @@ namespace tessera {
 // A copy of the roles that one command changes on behalf of the current role.
 class RoleEditor {
  public:
-  // `roles` is the result of SessionAccess::lock_roles.
-  RoleEditor(SessionContext& session, std::shared_ptr<const RoleDirectory> roles);
+  // Calls `edit` on the newest roles, locks what it has changed, and adds that to the transaction's
+  // changes. It calls `edit` again if another transaction has changed roles before those locks.
+  static Task<> edit_roles(SessionContext& session, absl::FunctionRef<Task<>(RoleEditor&)> edit);
 
   // The current role, as it was before the command.
   [[nodiscard]] const proto::Role& get_actor() const { return actor_; }
@@ -21,17 +26,32 @@ class RoleEditor {
 
   proto::Role& add_role(uint32_t oid, const std::string& name);
   void set_name(proto::Role& role, const std::string& name) const;
+  // The memberships in the role end when the changes are applied.
   void remove_role(uint32_t oid);
   // Applies to later calls of add_member. Only a superuser can name another role than its own.
   void set_grantor(const proto::Role& grantor);
   void add_member(const proto::Role& role, proto::Role& member, bool has_admin_option);
   void remove_member(const proto::Role& role, proto::Role& member, bool is_only_admin_option);
-  Task<> store_changes() { return session_.access.store_roles(std::move(list_)); }
+  // Locks `role` even if the command leaves it as it is.
+  void mark_altered(const proto::Role& role) { altered_oids_.insert(role.oid()); }
+  // Omits a notice that an earlier call of `edit` has sent.
+  void send_notice(NoticeSeverity severity, const SqlError& notice);
 
  private:
+  // The old and the new version of each role. One of them can be null.
+  using Changes = std::vector<std::pair<const proto::Role*, const proto::Role*>>;
+
+  RoleEditor(SessionContext& session, std::shared_ptr<const RoleDirectory> roles,
+             const std::set<std::string>& earlier_notices);
   void require_admin_option(const proto::Role& role) const;
+  [[nodiscard]] Changes list_changes() const;
 
   SessionContext& session_;
+  const std::set<std::string>& earlier_notices_;
+  std::set<std::string> notices_;
+  std::set<uint32_t> altered_oids_;
+  // The roles that have got a member.
+  std::set<uint32_t> granted_oids_;
   const std::shared_ptr<const RoleDirectory> original_;
   const proto::Role& actor_;
   proto::RoleList list_;

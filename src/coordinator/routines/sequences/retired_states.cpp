@@ -99,25 +99,33 @@ void record_new_sequence_id(SessionContext& session, RelationId id) {
   if (transaction_id != 0) values.new_ids.emplace(id, false);
 }
 
-void start_undone_state_removal(SessionContext& session, bool is_commit) {
+std::vector<Row> start_undone_state_removal(SessionContext& session, bool is_commit) {
   SessionSequenceValues& values = session.sequence_values;
-  if (values.new_ids.empty()) return;
-  std::map<RelationId, bool> new_ids = std::exchange(values.new_ids, {});
+  if (values.new_ids.empty()) return {};
+  const std::map<RelationId, bool> new_ids = std::exchange(values.new_ids, {});
   // A statement can have committed a transaction of its own.
-  if (values.defining_transaction_id != get_open_transaction_id(session)) return;
+  if (values.defining_transaction_id != get_open_transaction_id(session)) return {};
+  std::set<RelationId> committed_ids;
   for (const auto& [key, entry] : session.catalog.get_changes()) {
-    if (is_commit && entry) new_ids.erase(entry->id);
+    if (is_commit && entry) committed_ids.insert(entry->id);
   }
-  std::vector<Row> ids;
+  std::vector<Row> kept_ids;
+  std::vector<Row> undone_ids;
   for (const auto& [id, has_state] : new_ids) {
-    if (has_state) ids.push_back({Value::from_integer(static_cast<int64_t>(id))});
+    if (!has_state) continue;
+    (committed_ids.contains(id) ? kept_ids : undone_ids)
+        .push_back({Value::from_integer(static_cast<int64_t>(id))});
   }
+  start_state_removal(session.loop, std::move(undone_ids));
+  return kept_ids;
+}
+
+void start_state_removal(LoopContext& loop, std::vector<Row> ids) {
   if (ids.empty()) return;
-  session.loop.event_loop.spawn_task(
-      run_in_background(session.loop, kInitialDatabaseOid, kRemovalAction,
-                        [ids = std::move(ids)](SessionContext& background) {
-                          return remove_retired_states(background, ids);
-                        }));
+  loop.event_loop.spawn_task(run_in_background(loop, kInitialDatabaseOid, kRemovalAction,
+                                               [ids = std::move(ids)](SessionContext& background) {
+                                                 return remove_retired_states(background, ids);
+                                               }));
 }
 
 }  // namespace tessera

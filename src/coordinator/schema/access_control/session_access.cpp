@@ -1,7 +1,7 @@
 #include "coordinator/schema/access_control/session_access.h"
 
 #include "catalog/entry_types.h"
-#include "coordinator/schema/access_control/role_directory.h"
+#include "coordinator/schema/access_control/role_changes.h"
 #include "coordinator/schema/catalog/definition_lease.h"
 #include "coordinator/schema/catalog/invalidation.h"
 #include "coordinator/schema/locks/lock_announcements.h"
@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kRevisionLifetime = 1s;
 // That of the catalog, which DDL needs anyway.
 constexpr ShardId kRoleLockShardId = 0;
+
+CatalogKey make_role_changes_key() { return {kRoleListDatabaseOid, "pg_catalog", "role changes"}; }
 
 bool can_change_be_announced(const LoopContext& loop) {
   return can_be_announced(loop, kRoleListOid) || can_be_announced(loop, kPrivilegeListOid);
@@ -105,8 +107,8 @@ Task<std::shared_ptr<const RoleDirectory>> SessionAccess::load_roles() {
       }
     }
   }
-  co_return decode_roles(
-      co_await session_.catalog.find_entry(make_roles_key(), CatalogStore::Source::kCache));
+  co_return add_role_changes(decode_roles(
+      co_await session_.catalog.find_entry(make_roles_key(), CatalogStore::Source::kCache)));
 }
 
 Task<RoleRights> SessionAccess::load_rights() {
@@ -167,12 +169,12 @@ Task<> SessionAccess::authorize_column_types(std::span<const ColumnDescriptor> c
   }
 }
 
-Task<> SessionAccess::lock_role(uint32_t role_oid, LockMode mode) {
+Task<> SessionAccess::lock_role(uint32_t lock_id, LockMode mode) {
   // A role has no catalog row of its own, and no relation has its OID.
   session_.transaction.begin_statement();
   const auto stream = session_.transaction.get_distributed_transaction().start_request(
       {.shards = {{.shard_id = kRoleLockShardId}},
-       .relation = {make_revocation_relation_id(role_oid), 0},
+       .relation = {make_revocation_relation_id(lock_id), 0},
        .takes_locks = true,
        .relation_lock = {mode}});
   std::string batch;
@@ -180,8 +182,8 @@ Task<> SessionAccess::lock_role(uint32_t role_oid, LockMode mode) {
 }
 
 Task<std::shared_ptr<const RoleDirectory>> SessionAccess::load_newest_roles() {
-  co_return decode_roles(
-      co_await session_.catalog.find_entry(make_roles_key(), CatalogStore::Source::kCatalog));
+  co_return add_role_changes(decode_roles(
+      co_await session_.catalog.find_entry(make_roles_key(), CatalogStore::Source::kCatalog)));
 }
 
 Task<> SessionAccess::retain_current_role() {
@@ -211,25 +213,58 @@ Task<> SessionAccess::lock_dropped_role(uint32_t role_oid) {
 Task<std::shared_ptr<const RoleDirectory>> SessionAccess::lock_roles() {
   DescriptorPtr entry = co_await session_.catalog.lock_entry(make_roles_key());
   if (!entry) {
-    // An absent entry has no lock, so its first writers queue on that of the first database.
-    const CatalogKey database_key{.name = session_.loop.options.database};
-    co_await session_.catalog.lock_entry(database_key);
+    // An absent entry has no lock, so its first writers queue on that of an OID that no role has.
+    co_await lock_role(get_role_change_lock_id(0), LockMode::kExclusive);
     entry = co_await session_.catalog.lock_entry(make_roles_key());
   }
   co_return decode_roles(entry);
 }
 
-Task<bool> SessionAccess::try_lock_roles() {
-  const DescriptorPtr entry =
-      co_await session_.catalog.find_entry(make_roles_key(), CatalogStore::Source::kCatalog);
-  if (!entry) co_return true;
-  co_return co_await session_.catalog.try_lock_entry(*entry);
+DescriptorPtr SessionAccess::find_role_changes() const {
+  if (!session_.catalog.has_changes()) return nullptr;
+  const auto& changes = session_.catalog.get_changes();
+  const auto change = changes.find(make_role_changes_key());
+  return change == changes.end() ? nullptr : change->second;
 }
 
-Task<> SessionAccess::wait_for_role_changes() {
-  const DescriptorPtr entry =
-      co_await session_.catalog.find_entry(make_roles_key(), CatalogStore::Source::kCatalog);
-  if (entry) co_await session_.catalog.wait_for_entry(*entry);
+proto::RoleChanges SessionAccess::get_role_changes() const {
+  proto::RoleChanges changes;
+  if (const DescriptorPtr entry = find_role_changes())
+    changes.ParseFromString(entry->get_definition<RoleListDefinition>().encoded_roles);
+  return changes;
+}
+
+void SessionAccess::set_role_changes(proto::RoleChanges changes) {
+  changes.set_revision(session_.loop.id_allocator.allocate_unique_id());
+  session_.catalog.stage_entry(make_role_changes_key(),
+                               std::make_shared<RelationDescriptor>(RelationDescriptor{
+                                   .kind = RelationKind::kRoleList,
+                                   .definition = RoleListDefinition{changes.SerializeAsString()}}));
+}
+
+std::shared_ptr<const RoleDirectory> SessionAccess::add_role_changes(
+    std::shared_ptr<const RoleDirectory> committed) {
+  const DescriptorPtr changes = find_role_changes();
+  if (!changes) {
+    merged_ = {};
+    return committed;
+  }
+  const uint64_t revision = committed->get_list().revision();
+  if (merged_.changes != changes || merged_.committed_revision != revision) {
+    merged_ = {revision, changes,
+               std::make_shared<RoleDirectory>(apply_role_changes(*committed, get_role_changes()),
+                                               session_.loop.options.user)};
+  }
+  return merged_.roles;
+}
+
+Task<> SessionAccess::store_role_changes() {
+  const auto committed = co_await lock_roles();
+  const auto merged = add_role_changes(committed);
+  verify_role_changes(*committed, get_role_changes(), *merged);
+  co_await store_roles(merged->get_list());
+  session_.catalog.stage_entry(make_role_changes_key(), nullptr);
+  merged_ = {};
 }
 
 Task<> SessionAccess::store_roles(proto::RoleList list) {

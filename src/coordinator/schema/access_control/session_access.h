@@ -12,8 +12,9 @@ namespace tessera {
 
 struct SessionContext;
 namespace proto {
+class RoleChanges;
 class RoleList;
-}
+}  // namespace proto
 
 // One session's view of the roles.
 class SessionAccess {
@@ -47,14 +48,14 @@ class SessionAccess {
   Task<> lock_old_owner(uint32_t role_oid);
   // Waits for the transactions that retain `role_oid`, and makes later ones wait.
   Task<> lock_dropped_role(uint32_t role_oid);
-  // Keeps other transactions from changing roles, and returns the newest roles.
-  Task<std::shared_ptr<const RoleDirectory>> lock_roles();
-  // The same, but returns false instead of waiting.
-  Task<bool> try_lock_roles();
-  // Waits for the transactions that have locked the roles, and keeps no new lock.
-  Task<> wait_for_role_changes();
-  // Call lock_roles first.
-  Task<> store_roles(proto::RoleList list);
+  // `lock_id` is the OID of a role, or one of the ids of role_changes.h.
+  Task<> lock_role(uint32_t lock_id, LockMode mode);
+  // The transaction's changes of roles, which load_roles and load_newest_roles include.
+  [[nodiscard]] bool has_role_changes() const { return find_role_changes() != nullptr; }
+  [[nodiscard]] proto::RoleChanges get_role_changes() const;
+  void set_role_changes(proto::RoleChanges changes);
+  // Writes them to the catalog. Call it before the commit.
+  Task<> store_role_changes();
   // Call it before committing a change of a routine. Each loop then either stops confirming its
   // cached routines, or finds a new revision of the roles.
   Task<> announce_routine_changes();
@@ -69,7 +70,13 @@ class SessionAccess {
   [[nodiscard]] uint32_t resolve_role(const RoleDirectory& roles, std::string_view role) const;
 
  private:
-  Task<> lock_role(uint32_t role_oid, LockMode mode);
+  // Keeps other transactions from committing changes of roles, and returns the committed roles.
+  Task<std::shared_ptr<const RoleDirectory>> lock_roles();
+  // Call lock_roles first.
+  Task<> store_roles(proto::RoleList list);
+  [[nodiscard]] DescriptorPtr find_role_changes() const;
+  std::shared_ptr<const RoleDirectory> add_role_changes(
+      std::shared_ptr<const RoleDirectory> committed);
   // See RoleCache.
   Task<> verify_revision();
   // Returns false unless the verified revision is current, although the catalog is unavailable.
@@ -77,6 +84,12 @@ class SessionAccess {
   std::shared_ptr<const RoleDirectory> decode_roles(const DescriptorPtr& entry);
 
   SessionContext& session_;
+  // The last result of add_role_changes, and its inputs.
+  struct MergedRoles {
+    uint64_t committed_revision = 0;
+    DescriptorPtr changes;
+    std::shared_ptr<const RoleDirectory> roles;
+  } merged_;
   // The entries of replace_privileges. Those of an aborted transaction can remain.
   std::vector<CatalogKey> privilege_keys_;
 };

@@ -45,6 +45,11 @@ Row make_key_parameters(const CatalogKey& key) {
           Value::from_string(key.name), Value::from_string(key.name_qualifier)};
 }
 
+std::optional<IsolationLevel> select_isolation_level(const CatalogKey& key) {
+  if (key.database_oid == kRoleListDatabaseOid) return IsolationLevel::kReadCommitted;
+  return std::nullopt;
+}
+
 DescriptorPtr decode_catalog_row(const std::optional<Row>& row) {
   if (!row) return nullptr;
   return std::make_shared<RelationDescriptor>(
@@ -79,7 +84,8 @@ Task<> write_catalog_rows(SessionTransaction& transaction, const CatalogPlans& p
     co_await transaction.run_plan(
         predecessor != nullptr ? plans.update_object : plans.insert_object,
         append_parameter(make_key_parameters(get_oid_key(*entry)),
-                         Value::from_string(encode_relation_descriptor(*entry))));
+                         Value::from_string(encode_relation_descriptor(*entry))),
+        select_isolation_level(get_oid_key(*entry)));
     for (Row& row : list_own_dependencies(*entry, predecessor))
       co_await transaction.run_plan(plans.insert_dependency, std::move(row));
   }

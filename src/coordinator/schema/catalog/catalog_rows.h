@@ -9,6 +9,13 @@
 // The rows that represent an entry: one object, one name, and its dependencies.
 namespace tessera {
 
+// No database has this OID, so no name of a statement resolves to the entry of the roles.
+inline constexpr uint32_t kRoleListDatabaseOid = 1;
+
+// Returns the level for locking and writing the row, unless that is the transaction's. Changes of
+// roles are merged into the newest list, whatever the transaction's snapshot is.
+std::optional<IsolationLevel> select_isolation_level(const CatalogKey& key);
+
 // Returns the parameters that select the name row or the object row of `key`.
 Row make_key_parameters(const CatalogKey& key);
 // Returns null without a row.

@@ -103,7 +103,8 @@ std::vector<DescriptorPtr> list_existing_entries(
 
 Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source,
                                              TimePoint min_read_time) {
-  if (const auto change = changes_.find(key); change != changes_.end()) co_return change->second;
+  if (const auto change = get_changes().find(key); change != get_changes().end())
+    co_return change->second;
   DescriptorCache& cache = loop_.descriptor_cache;
   const TimePoint now = loop_.event_loop.get_time();
   if (source == Source::kCache) {
@@ -166,7 +167,7 @@ Task<std::vector<DescriptorPtr>> CatalogStore::list_overloads(CatalogKey key, So
     return entry && entry->kind == RelationKind::kRoutine && entry->name == key.name &&
            entry->schema == key.schema;
   };
-  for (const auto& [changed_key, entry] : changes_) {
+  for (const auto& [changed_key, entry] : get_changes()) {
     if (has_name(entry) && std::ranges::count(oids, entry->oid) == 0) oids.push_back(entry->oid);
   }
   std::vector<DescriptorPtr> routines;
@@ -211,7 +212,7 @@ Task<DescriptorPtr> CatalogStore::lock_resolved_entry(
 // DDL that holds ACCESS EXCLUSIVE needs the row, and the row's holder can request ACCESS EXCLUSIVE.
 // The first attempt therefore waits for neither lock while it holds the other.
 Task<DescriptorPtr> CatalogStore::lock_object(CatalogKey key, EntryLock mode) {
-  if (const auto change = changes_.find(key); change != changes_.end()) {
+  if (const auto change = get_changes().find(key); change != get_changes().end()) {
     DescriptorPtr entry = change->second;
     if (entry && mode == EntryLock::kExclusive) co_await lock_row(key, mode);
     co_return entry;
@@ -253,7 +254,7 @@ Task<DescriptorPtr> CatalogStore::lock_row(const CatalogKey& key, EntryLock mode
   DescriptorPtr descriptor = decode_catalog_row(co_await transaction_.run_plan(
       mode == EntryLock::kChange ? plans.lock_object_for_no_key_update
                                  : plans.lock_object_for_update,
-      make_key_parameters(key)));
+      make_key_parameters(key), select_isolation_level(key)));
   if (descriptor || !transaction_.is_repeatable_read()) co_return descriptor;
   if (const DescriptorPtr newer = co_await find_entry(key, Source::kCatalog)) {
     throw SqlError(SqlState::kSerializationFailure,
@@ -286,8 +287,8 @@ Task<std::vector<DescriptorPtr>> CatalogStore::list_dependents(const RelationDes
     dependents.try_emplace(added->second);
   }
   for (auto& [oid, dependent] : dependents) {
-    const auto change = changes_.find({.database_oid = entry.database_oid, .oid = oid});
-    if (change == changes_.end()) continue;
+    const auto change = get_changes().find({.database_oid = entry.database_oid, .oid = oid});
+    if (change == get_changes().end()) continue;
     const bool is_dependent =
         change->second && list_dependencies(*change->second).contains(entry.oid);
     dependent = is_dependent ? change->second : nullptr;
@@ -301,11 +302,11 @@ Task<std::vector<DescriptorPtr>> CatalogStore::list_entries(uint32_t database_oi
   std::vector<Row> rows = co_await transaction_.read_rows_separately(
       loop_.catalog_plans.select_objects, std::move(parameters));
   std::vector<DescriptorPtr> listed_entries = decode_catalog_rows(rows, loop_.catalog_state);
-  if (changes_.empty()) co_return listed_entries;
+  if (get_changes().empty()) co_return listed_entries;
   std::map<uint32_t, DescriptorPtr> entries;
   for (const DescriptorPtr& entry : listed_entries)
     entries.emplace_hint(entries.end(), entry->oid, entry);
-  for (const auto& [key, entry] : changes_) {
+  for (const auto& [key, entry] : get_changes()) {
     if (key.database_oid == database_oid && !key.is_name()) entries[key.oid] = entry;
   }
   co_return list_existing_entries(entries);
@@ -353,7 +354,7 @@ Task<> CatalogStore::retain_dependencies(const RelationDescriptor* old_entry,
                        current->name);
       }
       is_current = current && find_entry_type(*current) == *type;
-    } else if (const auto change = changes_.find(key); change != changes_.end()) {
+    } else if (const auto change = get_changes().find(key); change != get_changes().end()) {
       is_current = change->second != nullptr;
     } else {
       is_current = co_await retain_row(key);
@@ -413,6 +414,7 @@ Task<DescriptorPtr> CatalogStore::insert_entry(RelationDescriptor entry) {
   co_await assign_oids(entry);
   DescriptorPtr stored = std::make_shared<RelationDescriptor>(std::move(entry));
   co_await write_rows(nullptr, stored);
+  table_locks_.record_new_table(stored->oid);
   co_return stored;
 }
 
@@ -491,11 +493,11 @@ Task<> CatalogStore::write_rows(const RelationDescriptor* old_entry, DescriptorP
 }
 
 void CatalogStore::record_change(const RelationDescriptor& entry, const DescriptorPtr& value) {
-  changes_[get_name_key(entry)] = value;
-  changes_[get_oid_key(entry)] = value;
+  changes_.set_entry(get_name_key(entry), value);
+  changes_.set_entry(get_oid_key(entry), value);
   // The commit then invalidates the cached list of overloads.
   if (entry.kind == RelationKind::kRoutine)
-    changes_[make_overload_key(entry.database_oid, entry.get_qualified_name())] = nullptr;
+    changes_.set_entry(make_overload_key(entry.database_oid, entry.get_qualified_name()), nullptr);
   if (is_temporary_name(get_name_key(entry))) temporary_oids_.insert(entry.oid);
 }
 
@@ -614,22 +616,36 @@ Task<> CatalogStore::initialize_catalog() {
 }
 
 bool CatalogStore::has_routine_changes() const {
-  return std::ranges::any_of(changes_, [this](const auto& change) {
+  return std::ranges::any_of(get_changes(), [this](const auto& change) {
     return is_overload_key(change.first) && !is_temporary_name(change.first);
   });
 }
 
 std::vector<CatalogKey> CatalogStore::list_changed_keys() const {
   std::vector<CatalogKey> keys;
-  for (const auto& [key, descriptor] : changes_) {
+  for (const auto& [key, descriptor] : get_changes()) {
     if (!is_temporary_name(key) && !temporary_oids_.contains(key.oid)) keys.push_back(key);
   }
   return keys;
 }
 
+void CatalogStore::discard_changes() {
+  change_count_ += get_changes().size();
+  changes_.clear_entries();
+  table_locks_.clear_new_tables();
+  new_names_.clear();
+  has_revoked_locks_ = false;
+  has_unchecked_changes_ = false;
+  created_ids_.clear();
+  unreadable_index_ids_.clear();
+  locked_ids_.clear();
+  new_dependencies_.clear();
+  temporary_oids_.clear();
+}
+
 Task<> CatalogStore::publish_changes() {
   std::vector<CatalogKey> keys = list_changed_keys();
-  for (const auto& [key, descriptor] : changes_) loop_.descriptor_cache.invalidate_key(key);
+  for (const auto& [key, descriptor] : get_changes()) loop_.descriptor_cache.invalidate_key(key);
   const bool waits_for_expiry = has_unchecked_changes_;
   const bool waits_for_poll = has_revoked_locks_;
   discard_changes();

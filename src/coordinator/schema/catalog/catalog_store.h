@@ -3,9 +3,11 @@
 #include <absl/functional/function_ref.h>
 
 #include <map>
+#include <memory>
 #include <set>
 #include <vector>
 
+#include "coordinator/schema/catalog/catalog_changes.h"
 #include "coordinator/schema/catalog/catalog_rows.h"
 #include "coordinator/schema/catalog/descriptor_cache.h"
 #include "coordinator/state/session_transaction.h"
@@ -16,8 +18,6 @@ class AccessShareLocks;
 
 // The database that a cluster starts with. It cannot be dropped or renamed.
 inline constexpr uint32_t kInitialDatabaseOid = 16384;
-// No database has this OID, so no name of a statement resolves to the entry of the roles.
-inline constexpr uint32_t kRoleListDatabaseOid = 1;
 inline CatalogKey make_roles_key() { return {kRoleListDatabaseOid, "pg_catalog", "roles"}; }
 
 // The schema of one session's temporary relations.
@@ -45,8 +45,6 @@ enum class EntryLock : uint8_t {
 class CatalogStore {
  public:
   enum class Source : uint8_t { kCache, kCatalog };
-  // Has each entry under its name and its OID. Null for a deleted entry or a former name.
-  using Changes = std::map<CatalogKey, DescriptorPtr>;
   using EntryLocker = absl::FunctionRef<Task<DescriptorPtr>(DescriptorPtr)>;
 
   CatalogStore(LoopContext& loop, SessionTransaction& transaction, AccessShareLocks& table_locks)
@@ -102,7 +100,7 @@ class CatalogStore {
   [[nodiscard]] const TemporarySchema& get_temporary_schema() const { return temporary_schema_; }
   TemporarySchema& get_temporary_schema() { return temporary_schema_; }
 
-  [[nodiscard]] bool has_changes() const { return !changes_.empty(); }
+  [[nodiscard]] bool has_changes() const { return !get_changes().empty(); }
   // Whether DDL of this transaction could not reach a coordinator.
   [[nodiscard]] bool has_revoked_locks() const { return has_revoked_locks_ && has_changes(); }
   // Whether it has changed what other sessions can have cached, and no shard checks.
@@ -110,7 +108,7 @@ class CatalogStore {
     return has_unchecked_changes_ && !list_changed_keys().empty();
   }
   [[nodiscard]] bool has_changed_entry(const RelationDescriptor& entry) const {
-    return changes_.contains(get_oid_key(entry));
+    return get_changes().contains(get_oid_key(entry));
   }
   // The relations that this transaction has created on their shards.
   void record_created_relation(RelationId id) { created_ids_.insert(id); }
@@ -124,27 +122,27 @@ class CatalogStore {
   bool record_locked_relation(RelationId id) { return locked_ids_.insert(id).second; }
   // Returns the names that relations and types have received since the last call.
   std::vector<QualifiedName> take_new_names() { return std::exchange(new_names_, {}); }
-  // For savepoints.
-  [[nodiscard]] const Changes& get_changes() const { return changes_; }
+  [[nodiscard]] const CatalogChanges::Entries& get_changes() const {
+    return changes_.get_entries();
+  }
   [[nodiscard]] bool has_routine_changes() const;
-  void restore_changes(const Changes& changes) {
-    changes_ = changes;
+  // Keeps `entry`, which can be null, among the changes without writing a row. `key` is a name that
+  // no row has.
+  void stage_entry(const CatalogKey& key, DescriptorPtr entry) {
+    changes_.set_entry(key, std::move(entry));
+    ++change_count_;
+  }
+  // For savepoints. The mark must not outlive this object.
+  std::unique_ptr<CatalogChanges::Mark> create_mark() {
+    return std::make_unique<CatalogChanges::Mark>(changes_);
+  }
+  void restore_changes(const CatalogChanges::Mark& mark) {
+    changes_.restore_mark(mark);
     new_names_.clear();
     ++change_count_;
   }
   // Both end the transaction's changes. Call publish_changes if it may have committed.
-  void discard_changes() {
-    change_count_ += changes_.size();
-    changes_.clear();
-    new_names_.clear();
-    has_revoked_locks_ = false;
-    has_unchecked_changes_ = false;
-    created_ids_.clear();
-    unreadable_index_ids_.clear();
-    locked_ids_.clear();
-    new_dependencies_.clear();
-    temporary_oids_.clear();
-  }
+  void discard_changes();
   Task<> publish_changes();
   // Returns the keys of the changed entries that other sessions can have cached.
   [[nodiscard]] std::vector<CatalogKey> list_changed_keys() const;
@@ -192,7 +190,7 @@ class CatalogStore {
   LoopContext& loop_;
   SessionTransaction& transaction_;
   AccessShareLocks& table_locks_;
-  Changes changes_;
+  CatalogChanges changes_;
   std::vector<QualifiedName> new_names_;
   // A loop that misses one of the changes would not learn of it from a shard.
   bool has_unchecked_changes_ = false;

@@ -205,7 +205,7 @@ Task<RelationDescriptor> SessionCatalog::prepare_entry(const ast::TableName& nam
 }
 
 Task<DescriptorPtr> SessionCatalog::insert_entry(RelationDescriptor entry) {
-  // Any other owner is retained by its objects, or by the lock of all roles.
+  // Any other owner is retained by its objects, or by retain_role.
   if (entry.owner_oid == settings_.get_current_role().oid) co_await access_.retain_current_role();
   if (entry.kind == RelationKind::kTable || entry.kind == RelationKind::kView)
     co_await access_.authorize_column_types(entry.columns);

@@ -254,7 +254,8 @@ AccessShareLocks::TableLock* AccessShareLocks::find_lock(uint32_t table_oid) {
 }
 
 void AccessShareLocks::add_lock(const RelationDescriptor& table, std::shared_ptr<Holder> holder) {
-  const bool has_token = !holder;
+  // A new table's token matters only if it makes requests carry an earlier, single one.
+  const bool has_token = !holder && (tokens_.size() < 2 || !new_table_oids_.contains(table.oid));
   locks_.push_back({table.oid, table.lock_revocation_count, transaction_.get_statement_number(),
                     std::move(holder), has_token});
   if (!has_token) return;

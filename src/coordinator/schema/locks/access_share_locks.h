@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <ranges>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -78,6 +79,10 @@ class AccessShareLocks {
   // imported a snapshot would otherwise deadlock with DDL that waits for its exporting transaction.
   void allow_overtaking() { overtakes_ = true; }
 
+  // No other transaction can revoke the lock on a relation that this one has created.
+  void record_new_table(uint32_t table_oid) { new_table_oids_.insert(table_oid); }
+  void clear_new_tables() { new_table_oids_.clear(); }
+
   // For the repair of tables. Other sessions get 40001 for a result of list_lost_source_ids,
   // because the repair discards what they would write to it.
   void allow_replaced_tables() { allows_replaced_tables_ = true; }
@@ -138,6 +143,7 @@ class AccessShareLocks {
   std::vector<TableLock> locks_;
   // Those of `locks_`, in the same order.
   std::vector<LockToken> tokens_;
+  std::set<uint32_t> new_table_oids_;
   std::vector<LockAnnouncement> announcements_;
   // By table OID, for the transaction with `announcing_id_`.
   std::map<uint32_t, AnnouncementResult> announcement_results_;

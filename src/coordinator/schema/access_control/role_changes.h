@@ -1,0 +1,29 @@
+#pragma once
+
+#include "coordinator/schema/access_control/role_directory.h"
+
+// All roles are one catalog entry, which a transaction locks only for its commit. Until then, it
+// keeps its changes to itself, and locks the changed roles and new names (journal/role-changes.md).
+namespace tessera {
+
+// The ids of SessionAccess::lock_role from this one on are not OIDs.
+inline constexpr uint32_t kFirstRoleChangeLockId = uint32_t{1} << 30;
+constexpr uint32_t get_role_change_lock_id(uint32_t oid) { return kFirstRoleChangeLockId | oid; }
+// Two names can have the same lock.
+uint32_t get_role_name_lock_id(std::string_view name);
+
+bool is_same_role(const proto::Role& left, const proto::Role& right);
+// Throws 54000 if the role list cannot have `role_count` roles.
+void check_role_count(int role_count);
+
+// `old_role` is null for a created role, and `new_role` for a dropped one.
+void record_role_change(proto::RoleChanges& changes, const proto::Role* old_role,
+                        const proto::Role* new_role);
+// Returns the encoded proto::RoleList that has `changes` on top of `committed`.
+std::string apply_role_changes(const RoleDirectory& committed, const proto::RoleChanges& changes);
+// `merged` is the result of apply_role_changes. Throws 40001 if `changes` conflict with those that
+// other transactions have committed meanwhile, and 54000 if they make too many roles together.
+void verify_role_changes(const RoleDirectory& committed, const proto::RoleChanges& changes,
+                         const RoleDirectory& merged);
+
+}  // namespace tessera
