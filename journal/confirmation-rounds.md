@@ -45,4 +45,4 @@ By design, an unshared read has four messages instead of two; messages were not 
 ## Mutations
 
 The rounds overlap with the leases, so five mutations of leases now remove both. The [leading clock](change-stream.md#commit-order) hid two mutations of feeds, whose tests now run without
-controllers. `read_does_not_advance_clock` has not been detected since these two changes, for an unknown reason.
+controllers. The new timing hid `read_does_not_advance_clock`, because its test's second primary also followed the first shard.

@@ -200,14 +200,20 @@ TEST_F(ChangeStream, CommitFollowsOneWhoseCoordinatorIsCutOffFromItsWorker) {
   subscriber_.is_paused = true;
   simulator_.run_for(10s);
   SqlClient other_client(cluster_.coordinators[1]);
-  ASSERT_EQ(cluster_.run_query(other_client, make_balance_query(second_)), "0");
+  // A follower of the first shard would get the timestamp from its log.
+  const auto second = std::ranges::find_if(cluster_.accounts, [&](const auto& account) {
+    return account.primary != first_.primary &&
+           !std::ranges::count(first_.followers, account.primary);
+  });
+  ASSERT_NE(second, cluster_.accounts.end());
+  ASSERT_EQ(cluster_.run_query(other_client, make_balance_query(*second)), "0");
   crash_controllers();
-  simulator_.partition_processes(cluster_.coordinators[0].process, *second_.primary);
+  simulator_.partition_processes(cluster_.coordinators[0].process, *second->primary);
   first_.primary->shift_wall_clock(1h);
   const auto start_time = client_.get_loop().get_time();
   ASSERT_EQ(cluster_.run_query(client_, make_deposit(first_)), "");
   EXPECT_LT(client_.get_loop().get_time() - start_time, 100ms);
-  ASSERT_EQ(cluster_.run_query(other_client, make_deposit(second_)), "");
+  ASSERT_EQ(cluster_.run_query(other_client, make_deposit(*second)), "");
   expect_first_deposit_before_second();
 }
 
