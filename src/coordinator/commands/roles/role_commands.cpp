@@ -164,7 +164,7 @@ Task<> apply_role_definition(SessionContext& session, RoleEditor& editor,
 }
 
 Task<> apply_role_name(SessionContext& session, RoleEditor& editor,
-                     const ast::RenameRoleStatement& statement) {
+                       const ast::RenameRoleStatement& statement) {
   Role& role = editor.get_role(statement.role);
   if (role.oid() == editor.get_actor().oid() ||
       role.oid() == session.settings.get_values().session_role.oid) {
@@ -178,7 +178,7 @@ Task<> apply_role_name(SessionContext& session, RoleEditor& editor,
 }
 
 Task<> apply_role_default(SessionContext& session, RoleEditor& editor,
-                        const ast::RoleSettingStatement& statement) {
+                          const ast::RoleSettingStatement& statement) {
   using enum ast::SetStatement::Kind;
   Role& role = get_altered_role(editor, statement.role, /*is_self_service=*/true);
   require_alterable_role(role);
@@ -266,15 +266,13 @@ Task<> define_role(SessionContext& session, const ast::DefineRoleStatement& stat
 }
 
 Task<> rename_role(SessionContext& session, const ast::RenameRoleStatement& statement) {
-  co_await RoleEditor::edit_roles(session, [&](RoleEditor& editor) {
-    return apply_role_name(session, editor, statement);
-  });
+  co_await RoleEditor::edit_roles(
+      session, [&](RoleEditor& editor) { return apply_role_name(session, editor, statement); });
 }
 
 Task<> change_role_default(SessionContext& session, const ast::RoleSettingStatement& statement) {
-  co_await RoleEditor::edit_roles(session, [&](RoleEditor& editor) {
-    return apply_role_default(session, editor, statement);
-  });
+  co_await RoleEditor::edit_roles(
+      session, [&](RoleEditor& editor) { return apply_role_default(session, editor, statement); });
 }
 
 Task<> drop_roles(SessionContext& session, const ast::DropRoleStatement& statement) {
@@ -283,9 +281,8 @@ Task<> drop_roles(SessionContext& session, const ast::DropRoleStatement& stateme
 }
 
 Task<> change_memberships(SessionContext& session, const ast::GrantRoleStatement& statement) {
-  co_await RoleEditor::edit_roles(session, [&](RoleEditor& editor) {
-    return apply_role_grant(editor, statement);
-  });
+  co_await RoleEditor::edit_roles(
+      session, [&](RoleEditor& editor) { return apply_role_grant(editor, statement); });
 }
 
 }  // namespace tessera
