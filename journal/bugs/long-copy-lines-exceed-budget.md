@@ -16,5 +16,7 @@ buffer, and read-ahead is limited in bytes. The peaks are now 195, 219 and 215 M
 
 **Cost:** With little free memory, such lines are loaded one at a time.
 
+**Failed attempt** for lines of 15 MB: a sent line kept its charge for 30 s instead of 2 s. Six runs peaked at 211 to 273 MiB, against 226 to 262 MiB without the change, so that timeout is not the cause.
+
 **Tests:** `test_long_copy_lines_exhaust_coordinator_memory`. Its case of 15 MB, which exceeds the budget in some runs,
 is an expected failure. [Lines below 1 MiB](medium-copy-lines-exceed-budget.md) have their own entry.

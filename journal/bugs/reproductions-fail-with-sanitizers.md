@@ -18,6 +18,6 @@ still failed, and `test_coordinator_survives_idle_connections` passed in its one
 **Cause:** `COPY TO` escaped a large row on the event loop.
 
 **Fix:** It does so in a computation. The loop still copies the line to the connection's buffer. For a line of
-210 MB on an overloaded machine, the stall fell from 0.8 and 1.2 s to 0.2 and 0.5 s.
+210 MB on an overloaded machine, the stall fell from 0.8 and 1.2 s to 0.2 and 0.5 s. Three later runs, with no further change to that copy, gave 0.05 to 0.1 s.
 
 **Tests:** `test_large_copy_row_stalls_other_sessions`.
