@@ -69,6 +69,18 @@ def server(empty_server: BenchServer) -> BenchServer:
     return empty_server
 
 
+def test_run_replaces_only_changed_procedures(server: BenchServer) -> None:
+    """A replacement resets the SET clauses of a procedure."""
+    query = "SELECT count(proconfig) FROM pg_proc WHERE proname = 'transfer'"
+    server.run_bench("-T", 0.1, "--mix", "procedures")
+    server.execute_sql(f"ALTER PROCEDURE transfer SET work_mem = '8MB'; {query}")
+    server.run_bench("-T", 0.1, "--mix", "procedures")
+    assert server.execute_sql(query) == 1
+    server.execute_sql(f"DROP PROCEDURE checkout; {query}")
+    server.run_bench("-T", 0.1, "--mix", "procedures")
+    assert server.execute_sql(query) == 0
+
+
 @pytest.mark.parametrize("protocol", ["simple", "extended", "prepared"])
 @pytest.mark.parametrize("mix", ["marketplace", "procedures"])
 def test_mix_passes_its_checks(server: BenchServer, protocol: str, mix: str) -> None:

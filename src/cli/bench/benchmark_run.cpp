@@ -15,6 +15,16 @@ namespace {
 
 // "tessera" in ASCII.
 constexpr int64_t kProcedureLockKey = 0x74657373657261;
+// PostgreSQL fails one of two concurrent runs that replace the same procedure. A replacement also
+// pauses the calls of the generators that have started.
+constexpr std::string_view kCreateProcedures = R"(SELECT pg_advisory_xact_lock({0});
+  DO $setup$ BEGIN
+    IF (SELECT count(DISTINCT proname) < 2 FROM pg_proc
+        WHERE proname IN ('checkout', 'transfer') AND prosrc <> '' AND pg_function_is_visible(oid)
+          AND strpos($file${1}$file$, prosrc) > 0) THEN
+      {1}
+    END IF;
+  END $setup$)";
 
 // Calls `function` for each group on its own thread.
 template <typename Function>
@@ -99,11 +109,10 @@ RunReport run_benchmark(RunOptions options) {
   Verifier verifier(options);
   options.mix.size = verifier.complete_data_size(options.mix.size);
   if (options.mix.calls_procedures) {
-    // PostgreSQL fails one of two concurrent runs that replace the same procedure.
     ControlSession(options.endpoints)
-        .query_with_retries(fmt::format("SELECT pg_advisory_xact_lock({});\n{}", kProcedureLockKey,
-                                        get_workload_file("procedures.sql")),
-                            Seconds(options.timeout));
+        .query_with_retries(
+            fmt::format(kCreateProcedures, kProcedureLockKey, get_workload_file("procedures.sql")),
+            Seconds(options.timeout));
   }
   const OrderTotalsByType initial_totals = verifier.read_order_totals();
   RunReport report{
