@@ -58,7 +58,7 @@ for 5 to 50 ms, and one time in ten for 50 to 650 ms. Without the long pauses th
 | 6 | After the last expiry | The same history as the row above |
 
 So the reruns matter more than the 16 commits. Three runs outlast the pause after which a worker is replaced. A transaction that is always slow now wastes 1.5 s instead of 0.5 s,
-once in 17 calls. `statement_timeout` therefore spans the runs, which it did not before.
+once in 17 calls.
 
 **Interactive increments with `speculative_increments` still stall.** Their 16 commits protect an application that reads after its `UPDATE` from 40001 and 40P01, and the first burst is
 when all of its clients are exposed. Untried: sharing the evidence among a coordinator's threads, which divides the queue by their number, and delaying a thread's requests for hot rows until it has learned.

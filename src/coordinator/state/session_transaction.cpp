@@ -37,8 +37,8 @@ SessionTransaction::StatementScope::StatementScope(SessionTransaction& owner) : 
   ++owner.statement_number_;
   const Duration timeout = owner.settings_.get_values().statement_timeout;
   if (timeout == Duration::zero()) return;
-  const TimePoint deadline = owner.speculation_.begin_timed_statement() + timeout;
-  timer_id_ = owner.loop_.event_loop.start_timer(deadline, [this] {
+  EventLoop& loop = owner.loop_.event_loop;
+  timer_id_ = loop.start_timer(loop.get_time() + timeout, [this] {
     timer_id_ = 0;
     owner_.cancel_statement(
         {SqlState::kQueryCanceled, "canceling statement due to statement timeout"});

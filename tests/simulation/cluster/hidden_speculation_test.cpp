@@ -172,7 +172,7 @@ TEST_F(HiddenSpeculation, SlowTransactionEndsWithTheExclusiveLock) {
   EXPECT_EQ(count_sales(), "65");
 }
 
-TEST_F(HiddenSpeculation, StatementTimeoutSpansTheRuns) {
+TEST_F(HiddenSpeculation, ShortStatementTimeoutAllowsOneRerun) {
   create_routines(blocked_step_);
   warm_up("CALL sell(false)");
   ASSERT_EQ(cluster_.run_query(client_, "SET statement_timeout = '800ms'"), "");
@@ -180,7 +180,17 @@ TEST_F(HiddenSpeculation, StatementTimeoutSpansTheRuns) {
   EXPECT_EQ(cluster_.wait_for_reply(start_blocked_sale("CALL sell(true)")), "error 57014");
   EXPECT_EQ(client_.get_rerun_count(), 1);
   EXPECT_THAT(cluster_.simulator.get_elapsed_time() - start_time,
-              testing::AllOf(testing::Ge(800ms), testing::Lt(850ms)));
+              testing::AllOf(testing::Ge(800ms), testing::Lt(1350ms)));
+}
+
+TEST_F(HiddenSpeculation, AbortedRunDoesNotCountTowardStatementTimeout) {
+  create_routines("PERFORM count(*) FROM bookings");
+  warm_up("CALL sell(false)");
+  ASSERT_EQ(cluster_.run_query(client_, "SET statement_timeout = '300ms'"), "");
+  EXPECT_EQ(
+      cluster_.run_query(client_, "DO $$ BEGIN PERFORM pg_sleep(0.2); CALL sell(true); END $$"),
+      "");
+  EXPECT_EQ(client_.get_rerun_count(), 1);
 }
 
 TEST_F(HiddenSpeculation, CommittedPartOfARoutineDoesNotRunAgain) {

@@ -14,9 +14,21 @@ namespace {
 constexpr Duration kHiddenWindowTimeout = 500ms;
 // A slow machine lets many windows expire at once. If their transactions took exclusive locks then,
 // the increments that queue behind those would let further windows expire, without end.
-constexpr int kMaxHiddenRunCount = 3;
+constexpr int kMaxHiddenRerunCount = 2;
+// Those reruns delay a timeout of this length by a fifth.
+constexpr Duration kMinTimeoutForHiddenReruns = 5 * kMaxHiddenRerunCount * kHiddenWindowTimeout;
 
 }  // namespace
+
+void TransactionSpeculation::begin_non_interactive(Duration statement_timeout,
+                                                   Duration lock_timeout) {
+  const auto is_short = [](Duration timeout) {
+    return timeout != Duration::zero() && timeout < kMinTimeoutForHiddenReruns;
+  };
+  is_non_interactive_ = true;
+  hidden_rerun_budget_ =
+      is_short(statement_timeout) || is_short(lock_timeout) ? 0 : kMaxHiddenRerunCount;
+}
 
 void TransactionSpeculation::require_interactive() {
   if (!is_non_interactive_) return;
@@ -39,24 +51,6 @@ bool TransactionSpeculation::allows_rerun(const SqlError& error) const {
   return has_hidden_increments() &&
          (error.cause == ErrorCause::kChangedRow || error.sqlstate == SqlState::kDeadlockDetected ||
           error.sqlstate == SqlState::kLockNotAvailable);
-}
-
-bool TransactionSpeculation::allows_hidden_rerun() const {
-  return is_window_expired_ && runs_.run_count < kMaxHiddenRunCount;
-}
-
-void TransactionSpeculation::begin_rerun(bool is_hidden) {
-  is_non_interactive_ = is_hidden;
-  runs_ = {.run_count = runs_.run_count + 1,
-           .aborted_statement_number = runs_.statement_count,
-           .aborted_statement_start_time = runs_.statement_start_time};
-}
-
-TimePoint TransactionSpeculation::begin_timed_statement() {
-  runs_.statement_start_time = ++runs_.statement_count == runs_.aborted_statement_number
-                                   ? runs_.aborted_statement_start_time
-                                   : loop_.get_time();
-  return runs_.statement_start_time;
 }
 
 void TransactionSpeculation::expire_window() {

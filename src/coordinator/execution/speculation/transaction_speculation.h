@@ -31,18 +31,17 @@ class TransactionSpeculation {
   TransactionSpeculation& operator=(const TransactionSpeculation&) = delete;
   ~TransactionSpeculation() { cancel_window_timer(); }
 
-  // Precedes a cycle that starts outside a transaction.
-  void begin_non_interactive() {
-    is_non_interactive_ = true;
-    runs_ = {};
-  }
+  // Precedes a cycle that starts outside a transaction. Each run starts its timeouts again.
+  void begin_non_interactive(Duration statement_timeout, Duration lock_timeout);
   // Whether the run that follows the current one may speculate too.
-  [[nodiscard]] bool allows_hidden_rerun() const;
-  // Follows the abort of a run. `is_hidden` is the result of allows_hidden_rerun before it.
-  void begin_rerun(bool is_hidden);
-  // Returns the time from which statement_timeout counts for a client statement that begins now. It
-  // is that of the earlier run for the statement in which that run was aborted.
-  TimePoint begin_timed_statement();
+  [[nodiscard]] bool allows_hidden_rerun() const {
+    return is_window_expired_ && hidden_rerun_budget_ > 0;
+  }
+  // Follows the abort of a run for which that was true.
+  void begin_hidden_rerun() {
+    is_non_interactive_ = true;
+    --hidden_rerun_budget_;
+  }
   [[nodiscard]] bool is_non_interactive() const { return is_non_interactive_; }
   // Precedes output, a savepoint, or an effect that outlasts an abort. Throws make_rerun_error if
   // there are hidden increments.
@@ -97,14 +96,6 @@ class TransactionSpeculation {
     RelationId relation_id = 0;
     bool is_insert = false;
   };
-  struct CycleRuns {
-    int run_count = 1;
-    // These number the calls of begin_timed_statement in the current and in the previous run.
-    uint64_t statement_count = 0;
-    uint64_t aborted_statement_number = 0;
-    TimePoint statement_start_time{};
-    TimePoint aborted_statement_start_time{};
-  };
 
   Task<> revalidate_increments();
   // Returns whether the statement has the same result under the exclusive lock.
@@ -120,7 +111,7 @@ class TransactionSpeculation {
   SessionClient& client_;
   EventLoop& loop_;
   TimerId window_timer_id_ = 0;
-  CycleRuns runs_;
+  int hidden_rerun_budget_ = 0;
   bool is_window_expired_ = false;
   bool is_non_interactive_ = false;
   // SessionClient::try_hold_cycle has succeeded. All increments then count as hidden.
