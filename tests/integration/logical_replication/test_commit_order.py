@@ -8,8 +8,9 @@ from harness.placements import find_keys, read_replica_roles
 from harness.preload import (
     build_clock_environment, build_clock_fault_environment, set_clock_offsets,
 )
-from harness.promises import check_equal, intermittent_bug
+from harness.promises import check_equal, check_promise, intermittent_bug
 from harness.session import Session, retry_query
+from harness.statements import receive_sqlstate, send_statement
 from integration.logical_replication.consumer import SCHEMA, Consumer
 
 
@@ -67,3 +68,23 @@ def test_isolated_majority_inverts_commits(
     consumer.start_stream()
     check_equal([int(consumer.read_transaction()[0][2][0]) for _ in range(2)],
                 [first_key, second_key])
+
+
+@intermittent_bug
+@pytest.mark.exclusive
+def test_corrected_clock_blocks_commits(start_cluster, tmp_path):
+    """REP-6: commits continue without controllers after a wall clock has been ahead."""
+    set_clock_offsets(tmp_path, "worker-3", wall_offset=3600 * 10**9)
+    cluster = start_cluster(build_clock_fault_environment(tmp_path), workers=3, shards=1, threads=1)
+    connection = cluster.open_connection()
+    connection.execute(SCHEMA)
+    connection.execute("SELECT tessera_move_shard(0, 'worker-1')")
+    Consumer(cluster).create_slot()
+    for wall_offset in (3600 * 10**9, 0):
+        set_clock_offsets(tmp_path, "worker-3", wall_offset=wall_offset)
+        # The estimate of the leading clock falls after 64 heartbeats.
+        for _ in range(60):
+            connection.execute("UPDATE items SET amount = amount + 1; SELECT pg_sleep(0.2)")
+    cluster.kill_nodes(*cluster.list_nodes("controller"), "coordinator-2", "worker-3")
+    send_statement(connection, "INSERT INTO items VALUES (3)")
+    check_promise(receive_sqlstate(connection, timeout_seconds=10), "expected an answer in 10 s")

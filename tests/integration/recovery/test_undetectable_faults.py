@@ -58,6 +58,8 @@ def test_isolated_abandoned_workers_confirm_commits(start_partitioned_cluster):
     pytest.param(f"BEGIN ISOLATION LEVEL REPEATABLE READ; {COUNT_QUERY}", INSERTION, id="snapshot"),
     pytest.param("SELECT count(*) FROM (SELECT FROM items WHERE id = 1 FOR UPDATE) locked",
                  INSERTION, id="lock"),
+    pytest.param("BEGIN; UPDATE items SET amount = amount WHERE id = 2 RETURNING amount",
+                 "UPDATE items SET amount = 1 WHERE id = 2", id="write", marks=intermittent_bug),
     pytest.param("SELECT get_number()", FUNCTION.format(1), id="function", marks=intermittent_bug),
 ])
 def test_stopped_clocks_extend_lease(
@@ -70,7 +72,8 @@ def test_stopped_clocks_extend_lease(
         monkeypatch.setenv(name, value)
     cluster = start_partitioned_cluster(workers=3, shards=1)
     writer, reader = cluster.open_session(0), cluster.open_session(1)
-    writer.run_query("CREATE TABLE items (id int PRIMARY KEY); " + FUNCTION.format(0))
+    writer.run_query("CREATE TABLE items (id int PRIMARY KEY, amount int); " + FUNCTION.format(0))
+    writer.run_query("INSERT INTO items VALUES (2, 0)")
     writer.run_query("SELECT tessera_move_shard(0, 'worker-1')")
     assert cluster.wait_for_catch_up()
     assert reader.fetch_value(query) == 0
