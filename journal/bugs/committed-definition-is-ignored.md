@@ -12,7 +12,7 @@ That loop cannot refill its cache meanwhile: entries expire with a lease, which 
 
 Publications are exempt, because nothing reads them from the cache.
 
-**Cost:** Such a commit, `CREATE TABLE` included, has two more writes on shard 0 and a round to all coordinator loops. The median `CREATE TABLE` took 3.0 to 3.4 ms instead of 2.3 to 2.4 in three runs of a development build. Beside an unreachable coordinator, it holds its locks for up to 3 s more.
+**Cost:** Such a commit, `CREATE TABLE` included, has two more writes on shard 0 and a round to all coordinator loops. The median `CREATE TABLE` took 3.0 to 3.4 ms instead of 2.3 to 2.4 in three runs of a development build, before the deletion of the announcement became part of the commit. Beside an unreachable coordinator, it holds its locks for up to 3 s more.
 A loop reads the announcements twice a second while it uses such entries, and does not cache them during a commit of DDL.
 
 **Tests:** `TableLock.CommittedDefinitionAppliesOnACoordinatorThatIsCutOff`, `TableLock.CommittedDefinitionAppliesWithoutItsWithdrawal`.

@@ -182,6 +182,8 @@ Task<> TransactionBlock::commit_transaction(bool is_chained) {
   session_.deferred_events.end_transaction();
   reset_state(BlockStatus::kIdle);
   std::vector<Row> new_sequence_ids = start_undone_state_removal(session_, /*is_commit=*/true);
+  const TransactionId announcing_id =
+      session_.catalog.has_unchecked_changes() ? transaction.get_transaction_id() : 0;
   std::exception_ptr error;
   if (session_.transaction.has_started()) {
     try {
@@ -204,6 +206,8 @@ Task<> TransactionBlock::commit_transaction(bool is_chained) {
   session_.system_catalog.end_transaction();
   // After an error, the outcome can be unknown.
   if (session_.catalog.has_changes()) co_await session_.catalog.publish_changes();
+  if (announcing_id != 0 && !error)
+    co_await delete_definition_announcement(session_, announcing_id);
   if (std::exchange(session_.sequence_values.has_retired_state, false))
     start_retired_state_removal(session_.loop);
   session_.settings.end_transaction(!error, is_chained && !error);

@@ -1,5 +1,7 @@
 #include "coordinator/schema/catalog/definition_lease.h"
 
+#include <spdlog/spdlog.h>
+
 #include "coordinator/schema/catalog/invalidation.h"
 #include "coordinator/schema/locks/lock_announcements.h"
 #include "coordinator/state/session_context.h"
@@ -20,6 +22,16 @@ Task<> announce_definition_changes(SessionContext& session) {
       co_await session.access_share_locks.announce_lock(kDefinitionListOid);
   if (result == AnnouncementResult::kIncomplete)
     co_await session.transaction.sleep_for(kUncheckedEntryLifetime);
+}
+
+Task<> delete_definition_announcement(SessionContext& session, TransactionId id) {
+  AnnouncementStore store(session.loop.catalog_plans, session.transaction);
+  const LockAnnouncement announcement{{kDefinitionListOid}, id};
+  try {
+    co_await store.delete_announcement(announcement);
+  } catch (const SqlError& error) {
+    spdlog::debug("an announcement will be deleted in the background: {}", error.message);
+  }
 }
 
 Task<> renew_definition_lease(LoopContext& loop, SessionTransaction& transaction) {

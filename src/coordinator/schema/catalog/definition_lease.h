@@ -28,6 +28,8 @@ inline bool has_announced_privilege_change(const LoopContext& loop) {
 
 // Implements rules 1 and 3. Call it directly before the commit.
 Task<> announce_definition_changes(SessionContext& session);
+// Follows the commit of transaction `id`, so that leases are renewed again. Never throws.
+Task<> delete_definition_announcement(SessionContext& session, TransactionId id);
 // Extends CatalogState::lease_expiry_time if half of the lease has passed, unless a change is
 // announced.
 Task<> renew_definition_lease(LoopContext& loop, SessionTransaction& transaction);
