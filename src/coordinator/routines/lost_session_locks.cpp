@@ -15,13 +15,37 @@ constexpr Duration kResponseTimeout = 250ms;
 constexpr Duration kFirstRetryInterval = 1ms;
 constexpr Duration kMaxRetryInterval = 50ms;
 
+// A coordinator that has been cut off for this long has ended its sessions with locks.
+constexpr Duration kMinDeadDuration = kRpcReceiveTimeout + 1s;
+
+void update_death_times(LoopContext& loop) {
+  std::map<NodeId, TimePoint> times;
+  for (const auto& [id, node] : loop.cluster_view.get_map().nodes) {
+    if (node.role != NodeRole::kCoordinator || node.is_alive) continue;
+    const auto known = loop.coordinator_death_times.find(id);
+    times[id] =
+        known != loop.coordinator_death_times.end() ? known->second : loop.event_loop.get_time();
+  }
+  loop.coordinator_death_times = std::move(times);
+}
+
+// Otherwise a machine that is off would delay all advisory locks after each change of a primary.
+bool can_omit_coordinator(const LoopContext& loop, NodeId id,
+                          const proto::LostSessionLocks& locks) {
+  const auto death = loop.coordinator_death_times.find(id);
+  return locks.holder_ids().empty() && death != loop.coordinator_death_times.end() &&
+         death->second + kMinDeadDuration <= loop.event_loop.get_time();
+}
+
 // Appends `recipient` to `confirmed_loops` if it has no session with one of `locks`.
-Task<> ask_loop(CoordinatorLoop recipient, const proto::LostSessionLocks& locks,
+Task<> ask_loop(const LoopContext& loop, CoordinatorLoop recipient,
+                const proto::LostSessionLocks& locks,
                 std::vector<CoordinatorLoop>& confirmed_loops) {
   const auto result = co_await recipient.peer->call_method<proto::LostSessionLocksResponse>(
       locks, kResponseTimeout);
   if (result.status == RpcStatus::kOk ? !result.response.has_open_session()
-                                      : has_exited(recipient, result.status, *result.error)) {
+                                      : has_exited(recipient, result.status, *result.error) ||
+                                            can_omit_coordinator(loop, recipient.node_id, locks)) {
     confirmed_loops.push_back(recipient);
   }
 }
@@ -35,7 +59,7 @@ Task<bool> ask_remaining_loops(LoopContext& loop, const proto::LostSessionLocks&
        list_coordinator_loops(loop.rpc_node, loop.cluster_view)) {
     if (std::ranges::count(confirmed_loops, recipient) > 0) continue;
     ++expected_count;
-    calls.start_task(ask_loop(recipient, locks, confirmed_loops));
+    calls.start_task(ask_loop(loop, recipient, locks, confirmed_loops));
   }
   co_await calls.wait_for_tasks();
   co_return confirmed_loops.size() == expected_count &&
@@ -45,6 +69,7 @@ Task<bool> ask_remaining_loops(LoopContext& loop, const proto::LostSessionLocks&
 }  // namespace
 
 void register_lost_lock_handler(LoopContext& loop) {
+  loop.cluster_view.add_listener([&loop] { update_death_times(loop); });
   loop.rpc_node.register_handler<proto::LostSessionLocks>(
       [&loop](const proto::LostSessionLocks& locks, RpcCaller caller) {
         proto::LostSessionLocksResponse response;

@@ -109,6 +109,8 @@ struct LoopContext {
   bool has_fetched_lock_announcements = false;
   // By shard, an epoch for which wait_for_former_holders has returned.
   std::map<ShardId, Epoch> confirmed_lock_epochs{};
+  // When the map first showed each of the dead coordinators as dead.
+  std::map<NodeId, TimePoint> coordinator_death_times{};
   std::list<SessionActivity*> sessions{};
   StatementRecorder statement_recorder{};
   TransactionHistory transaction_history{};

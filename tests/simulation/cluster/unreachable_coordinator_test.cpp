@@ -20,6 +20,18 @@ TEST(UnreachableCoordinator, KeepsItsDatabaseFromBeingDropped) {
   EXPECT_EQ(cluster.run_query(client, "DROP DATABASE shop"), "");
 }
 
+TEST(UnreachableCoordinator, DoesNotDelayAdvisoryLocksAfterAMove) {
+  ScenarioCluster cluster({.shard_count = 1});
+  SqlClient& client = open_client(cluster, 0);
+  cluster.simulator.isolate_process(cluster.coordinators[1].process);
+  cluster.simulator.run_for(10s);
+  ASSERT_EQ(cluster.run_query(client, fmt::format("SELECT tessera_move_shard(0, '{}')",
+                                                  cluster.accounts[0].followers[0]->get_name())),
+            "");
+  EXPECT_EQ(cluster.run_query(client, "SET lock_timeout = 500; SELECT pg_advisory_xact_lock(1)"),
+            "");
+}
+
 TEST(UnreachableCoordinator, AnalyzeRepeatsItsFailedSample) {
   ScenarioCluster cluster;
   SqlClient& client = open_client(cluster, 0);
