@@ -11,6 +11,7 @@
 - The second run of a speculating transaction began without any wait. That is the form that both runs saw.
 
 **Fix:** an abort also goes to the current primary if that differs, and the session waits for it. After a reported migration it waits for up to 3 s. A second run waits like a client after an error.
+That wait at first ignored cancel requests, which an independent model run found (`HiddenSpeculation.CancellationBetweenTwoRunsEndsTheCall`).
 
 **Cost:** a `ROLLBACK` or an error lasts until the end of a migration. A second run starts one round trip later.
 

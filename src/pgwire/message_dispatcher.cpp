@@ -142,6 +142,7 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
   send_ready_for_query(status);
   bool is_skipping_until_sync = false;
   bool needs_admission = true;
+  bool is_rewound = false;
   while (true) {
     // A termination interrupts a flush. An Execute that precedes a Sync can have committed, and
     // drivers report an error before ReadyForQuery as that statement's.
@@ -181,7 +182,6 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
         message->type == kSync || message->type == kQuery || message->type == kFunctionCall;
     is_skipping_until_sync = false;
     bool has_failed = false;
-    bool is_rewound = false;
     try {
       if (refusal) {
         // As after any other error, a later Bind must not find the previous unnamed statement.
@@ -190,6 +190,7 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
           session_.close_statement("");
         std::rethrow_exception(refusal);
       }
+      if (std::exchange(is_rewound, false)) co_await session_.wait_before_rerun();
       if (can_start_transaction(message->type) && std::exchange(needs_admission, false) &&
           !channel_.get_admission_queue().try_admit()) {
         co_await wait_for_admission();
@@ -200,21 +201,18 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
       if (session_.is_termination(error))
         co_return write_error_message(output_, 'E', "FATAL", error);
       // The undo releases the channel's own mark.
-      const auto mark = channel_.get_cycle_mark();
-      is_rewound = mark.is_held && session_.try_undo_cycle(error);
-      if (is_rewound) {
+      if (const auto mark = channel_.get_cycle_mark();
+          mark.is_held && session_.try_undo_cycle(error)) {
         channel_.rewind_cycle(mark);
-      } else {
-        report_error(error);
-        is_skipping_until_sync = !ends_cycle;
+        channel_.mark_cycle();
+        is_rewound = true;
+        continue;
       }
+      report_error(error);
+      is_skipping_until_sync = !ends_cycle;
       has_failed = true;
     }
     if (has_failed) co_await session_.wait_for_releases();
-    if (is_rewound) {
-      channel_.mark_cycle();
-      continue;
-    }
     if (!ends_cycle) continue;
     status = session_.enter_idle_state();
     needs_admission = is_idle_ = status == BlockStatus::kIdle;

@@ -185,6 +185,8 @@ class Session {
   // Precedes fail_transaction in a held cycle. If it returns true, the session has its state from
   // before the cycle. The caller then discards `error` and the output, and runs the cycle again.
   virtual bool try_undo_cycle(const SqlError& /*error*/) { return false; }
+  // Precedes that run, which must not find the locks of the undone one. Throws if it is canceled.
+  virtual Task<> wait_before_rerun() { co_return; }
   // Whether `error` is the reason for which the session must end.
   [[nodiscard]] virtual bool is_termination(const SqlError& /*error*/) const { return false; }
   // Aborts the open transaction; a transaction block enters the failed state. Call it for every

@@ -106,8 +106,10 @@ def test_old_snapshot_cannot_read_a_newer_index(
         reader.execute("SELECT 1")
         connection.execute("CREATE INDEX CONCURRENTLY ON parcels (weight)")
         assert reader.execute("SELECT count(*) FROM parcels").fetchall() == [(ROW_COUNT,)]
-        with pytest.raises(psycopg.errors.SerializationFailure):
-            reader.execute("SELECT count(*) FROM parcels WHERE weight = 1")
+        query = "SELECT count(*) FROM parcels WHERE weight = 1"
+        expected_rows = connection.execute(query).fetchall()
+        assert connection.execute("DELETE FROM parcels WHERE weight = 1").rowcount > 0
+        assert reader.execute(query).fetchall() == expected_rows
 
 
 def test_concurrent_build_waits_for_a_writer_without_blocking_others(

@@ -197,6 +197,12 @@ class SqlSession final : public Session {
     overload_error_ = std::make_unique<SqlError>(error);
   }
   bool try_undo_cycle(const SqlError& error) override;
+  Task<> wait_before_rerun() override {
+    const absl::Cleanup restore_interruption = [this] { interrupt_if_terminating(); };
+    const SessionTransaction::StatementScope scope(context_.transaction);
+    co_await wait_for_releases();
+    context_.transaction.throw_if_canceled();
+  }
   [[nodiscard]] bool is_termination(const SqlError& error) const override {
     return termination_error_ && termination_error_->sqlstate == error.sqlstate;
   }

@@ -193,6 +193,16 @@ TEST_F(HiddenSpeculation, AbortedRunDoesNotCountTowardStatementTimeout) {
   EXPECT_EQ(client_.get_rerun_count(), 1);
 }
 
+TEST_F(HiddenSpeculation, CancellationBetweenTwoRunsEndsTheCall) {
+  create_routines("PERFORM count(*) FROM bookings");
+  warm_up("CALL sell(false)");
+  const Reply reply = ScenarioCluster::start_query(client_, "CALL sell(true)");
+  ASSERT_TRUE(cluster_.simulator.run_until([this] { return client_.get_rerun_count() == 1; }));
+  client_.cancel_statement();
+  EXPECT_EQ(cluster_.wait_for_reply(reply), "error 57014");
+  EXPECT_EQ(count_sales(), "0");
+}
+
 TEST_F(HiddenSpeculation, CommittedPartOfARoutineDoesNotRunAgain) {
   create_routines(fmt::format("COMMIT; {} PERFORM count(*) FROM bookings", kSale));
   warm_up("CALL sell(false)");

@@ -22,8 +22,9 @@ Task<> SqlClient::begin_request() {
 
 Task<> SqlClient::run_request(std::function<Task<>()> start_request) {
   std::exception_ptr error;
-  while (!error) {
+  for (bool is_rerun = false; !error; is_rerun = true) {
     try {
+      if (is_rerun) co_await session_->wait_before_rerun();
       co_return co_await start_request();
     } catch (const SqlError& request_error) {
       if (session_->try_undo_cycle(request_error)) {
@@ -32,11 +33,11 @@ Task<> SqlClient::run_request(std::function<Task<>()> start_request) {
         rows_.clear();
       } else {
         error = std::current_exception();
-        session_->fail_transaction();
       }
     }
-    co_await session_->wait_for_releases();
   }
+  session_->fail_transaction();
+  co_await session_->wait_for_releases();
   std::rethrow_exception(error);
 }
 
