@@ -39,7 +39,8 @@ The earlier methods remain for three cases: a record of 0.6, a shard that loses 
 ## Older copies
 
 A survivor can be an older copy of a disk, from before a rewrite that all replicas have had. Its source is then the only one left. So a record moves to an archive instead of being deleted,
-and stays until its table is dropped. A rewrite that kept the rows on their shards is then repeated in full. After a redistribution, the other shards' sources are gone.
+and stays until its table is dropped. A rewrite that kept the rows on their shards is then repeated in full. After a redistribution, the other shards' sources are gone:
+a test kept 163 of 200 rows. No disk has the others. Only keeping every source for good would save them, since a copy can have any age.
 
 ## What no replay can do
 

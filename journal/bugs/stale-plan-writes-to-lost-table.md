@@ -9,6 +9,6 @@
 **Fix:** No shard commits a write of a transaction whose id precedes an abandonment. A coordinator gets later ids only with the map, and discards its cached definitions when it receives that.
 
 **Cost:** Each abandonment gives 40001 to all open transactions that write, and to new ones until their coordinator has new ids. Coordinators then need shard 0 to use any table, so between two
-`abandon` commands for its replicas, all tables are unavailable. A commit can still pass in the time that the map takes to reach both its coordinator and its worker.
+`abandon` commands for its replicas, all tables are unavailable. Two gaps were closed later: [late ids](late-id-writes-to-lost-table.md) and [late maps](abandonment-precedes-its-map.md).
 
 **Tests:** `PausedCoordinator.CannotWriteToALostRelation`.

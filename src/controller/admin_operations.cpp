@@ -351,7 +351,21 @@ std::optional<uint32_t> advance_evacuation(StateChange& change, AdminOperation& 
   return shard_count;
 }
 
+// A worker with an earlier map commits writes to relations that the catalog has lost.
+bool is_abandonment_known(StateChange& change, const AdminRequest& request) {
+  const ClusterNodeRecord* abandoned = find_node(change.next, request.node_name());
+  return abandoned == nullptr || std::ranges::all_of(change.next.nodes, [&](const auto& entry) {
+           const ClusterNodeRecord& node = entry.second;
+           return get_node_role(node) != NodeRole::kWorker || !node.is_alive() ||
+                  node.is_abandoned() ||
+                  change.monitor.has_reported_on(node, abandoned->abandonment().map_version());
+         });
+}
+
 void advance_operation(StateChange& change, AdminOperation& operation) {
+  if (operation.request().kind() == AdminRequest::ABANDON_WORKER &&
+      !is_abandonment_known(change, operation.request()))
+    return;
   const auto& canceled_ids = operation.canceled_move_ids();
   uint32_t remaining_count = operation.move_count() - operation.finished_move_count();
   if (is_evacuation(operation.request())) {

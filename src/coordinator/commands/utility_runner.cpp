@@ -86,6 +86,8 @@ Task<std::string_view> UtilityRunner::run_attempt(const CompiledStatement& compi
     co_return "DO";
   }
   const SessionCatalog::CommandScope scope(session_.catalog);
+  session_.access_share_locks.set_dropping_tables(can_drop_tables(*compiled.syntax));
+  const absl::Cleanup end_drop = [this] { session_.access_share_locks.set_dropping_tables(false); };
   co_await lock_owned_tables(session_, *compiled.syntax);
   co_await authorize_command(session_, *compiled.syntax);
   co_await lock_altered_tables(session_, *compiled.syntax);

@@ -42,6 +42,7 @@ Task<Value> SessionContext::call_function(const SessionFunction& function,
                                           std::span<const Value> arguments) {
   if (const UserFunction* user_function = find_user_function(function))
     return call_user_function(*this, *user_function, arguments);
+  if (call_listener) call_listener(function, arguments);
   if (!is_repeatable_function(function)) {
     transaction.get_speculation().require_interactive();
     ++irreversible_call_count_;
@@ -90,6 +91,7 @@ void SessionContext::update_format_context(FormatContext& context) const {
 std::optional<Value> SessionContext::try_call_function(const SessionFunction& function,
                                                        std::span<const Value> arguments) {
   if (find_user_function(function) != nullptr) return std::nullopt;
+  if (call_listener) call_listener(function, arguments);
   return try_call_session_function(*this, function, arguments);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "common/memory_account.h"
@@ -84,6 +85,8 @@ struct SessionContext final : SessionServices {
   // Set by COPY FROM for its plan.
   std::unique_ptr<RowSource> copy_source;
   CopyOrdinals* copy_ordinals = nullptr;
+  // Unless empty, it precedes each call of a built-in session function, also within a routine.
+  std::function<void(const SessionFunction&, std::span<const Value>)> call_listener;
 
  private:
   // Only the executor calls these, through SessionServices.

@@ -61,6 +61,7 @@ class DriverTransaction final : public DistributedTransaction {
     if (session_.last_command_id == UINT32_MAX - 1)
       throw SqlError(SqlState::kProgramLimitExceeded,
                      "cannot have more than 2^32-2 commands in a transaction");
+    record_start();
     const bool has_own_snapshot = options.isolation_level == IsolationLevel::kReadCommitted;
     reset_statement({.options = options,
                      .command_id = ++session_.last_command_id,
@@ -378,6 +379,7 @@ class DriverTransaction final : public DistributedTransaction {
   }
 
   void set_lock_tokens(std::span<const LockToken> tokens) override {
+    if (!tokens.empty()) record_start();
     session_.lock_tokens = tokens;
   }
 
@@ -487,7 +489,19 @@ class DriverTransaction final : public DistributedTransaction {
     return make_transaction_id(session_.context.id_allocator.allocate_unique_id(), home_shard);
   }
 
+  // A transaction starts with its first statement, or with the table locks of its first plan.
+  void record_start() {
+    if (session_.last_command_id == 0 && session_.lock_tokens.empty())
+      initial_lost_id_block_ = get_lost_id_block();
+  }
+
   void assign_id(ShardId home_shard) {
+    record_start();
+    // Its plans can name lost relations, and the shards recognize that only by an earlier id.
+    if (initial_lost_id_block_ != get_lost_id_block()) {
+      throw SqlError(SqlState::kSerializationFailure,
+                     "could not write: a worker was abandoned after the transaction had started");
+    }
     TransactionRecord& transaction = session_.transaction;
     const TransactionId reserved_id = id_reservation_.take_id();
     transaction.is_id_disclosed = reserved_id != 0;
@@ -589,6 +603,8 @@ class DriverTransaction final : public DistributedTransaction {
   std::unique_ptr<RequestStream> home_request_;
   std::unique_ptr<RequestStream> rollback_request_;
   IdReservation id_reservation_;
+  // ClusterMap::lost_id_block at the start of the transaction.
+  uint64_t initial_lost_id_block_ = 0;
 };
 
 Task<> add_activity(RpcPeer& peer, ShardId shard_id, proto::ActivityResponse& activity) {

@@ -7,7 +7,7 @@ import pytest
 
 from harness.concurrency import poll_until
 from harness.placements import read_placements
-from harness.promises import check_equal, check_promise, known_bug
+from harness.promises import check_equal, check_promise, intermittent_bug, known_bug
 from integration.recovery.test_abandoned_schema_changes import run_until_success
 
 pytestmark = pytest.mark.exclusive
@@ -134,10 +134,8 @@ def test_dropped_table_keeps_former_rows(start_cluster):
     check_promise(poll_until(has_freed_space, 20), "expected under 2 MB of table files")
 
 
-@pytest.mark.parametrize("copy_has_catalog", [False, True])
-def test_older_copy_keeps_rows_of_rewritten_table(start_cluster, copy_has_catalog):
-    """REP-13: a survivor from before a completed rewrite costs no earlier row on any shard."""
-    cluster = start_cluster(workers=4, shards=16, threads=1)
+def count_rows_with_older_copy(cluster, statement, copy_has_catalog):
+    """Continues with a survivor from before `statement`, which all replicas have had."""
     session = cluster.open_session()
     session.run_query(CREATION)
     session.run_query("SELECT create_distributed_table('orders', 'id')")
@@ -149,8 +147,8 @@ def test_older_copy_keeps_rows_of_rewritten_table(start_cluster, copy_has_catalo
     subprocess.run(["cp", "-a", survivor, "copy"], cwd=cluster.directory, check=True)
     cluster.start_node(survivor)
     assert cluster.wait_for_catch_up()
-    run_until_success(session, "ALTER TABLE orders ALTER tenant TYPE numeric")
-    # Nothing shows when the source has been dropped. The test passes before that too.
+    run_until_success(session, statement)
+    # Nothing shows when the source has been dropped. All rows survive before that.
     time.sleep(5)
 
     cluster.kill_nodes(survivor, *replicas[1:])
@@ -159,4 +157,20 @@ def test_older_copy_keeps_rows_of_rewritten_table(start_cluster, copy_has_catalo
     cluster.start_node(survivor)
     for name in replicas[1:]:
         cluster.run_admin("abandon", name, "--accept-data-loss")
-    check_equal(run_until_success(session, "SELECT count(tenant) FROM orders"), [(200,)])
+    return run_until_success(session, "SELECT count(tenant) FROM orders")[0][0]
+
+
+@pytest.mark.parametrize("copy_has_catalog", [False, True])
+def test_older_copy_keeps_rows_of_rewritten_table(start_cluster, copy_has_catalog):
+    """REP-13: a survivor from before a completed rewrite costs no earlier row on any shard."""
+    cluster = start_cluster(workers=4, shards=16, threads=1)
+    statement = "ALTER TABLE orders ALTER tenant TYPE numeric"
+    check_equal(count_rows_with_older_copy(cluster, statement, copy_has_catalog), 200)
+
+
+@intermittent_bug
+def test_older_copy_loses_rows_of_redistributed_table(start_cluster):
+    """REP-13: a survivor from before a completed change of shards costs no earlier row."""
+    cluster = start_cluster(workers=4, shards=16, threads=1)
+    statement = "ALTER TABLE orders ALTER id TYPE text"
+    check_equal(count_rows_with_older_copy(cluster, statement, copy_has_catalog=False), 200)

@@ -276,6 +276,38 @@ def test_large_delete_fails_on_full_disks(request, create_small_cluster):
         check_equal(count_rows(connection), 0)
 
 
+def lose_statement_on_full_disks(cluster, connection, statement, catalog_loses_commits=True):
+    """Abandons two workers, and leaves the others too little space for a copy of a table."""
+    assert cluster.wait_for_catch_up()
+    replicas = read_placements(connection)[0][1]
+    lost_workers = replicas[1:]
+    (other_worker,) = set(cluster.list_nodes("worker")) - set(replicas)
+    lagging_worker = replicas[0] if catalog_loses_commits else other_worker
+    cluster.kill_nodes(lagging_worker)
+    execute_with_retries(connection, statement)
+    cluster.kill_nodes(*lost_workers)
+    cluster.start_node(lagging_worker)
+    limit_free_space(cluster, 30 * MIB, [replicas[0], other_worker])
+    for name in lost_workers:
+        cluster.run_admin("abandon", name, "--accept-data-loss")
+
+
+@pytest.mark.exclusive
+@pytest.mark.parametrize("catalog_loses_commits", [False, True])
+def test_drop_needs_no_space_for_a_replay(request, create_small_cluster, catalog_loses_commits):
+    """DISK-2, REP-13: a table can be dropped while its lost rewrite does not fit on the disks."""
+    if rerun_in_mount_namespace(request):
+        return
+    cluster = create_small_cluster(size_mib=300, workers=4, shards=16)
+    with create_table(cluster) as connection:
+        assert try_insert(connection, 0)
+        statement = "ALTER TABLE documents ALTER body TYPE bytea USING body::bytea"
+        lose_statement_on_full_disks(cluster, connection, statement, catalog_loses_commits)
+        execute_with_retries(connection, "DROP TABLE documents")
+        execute_with_retries(connection, "CREATE TABLE documents ()")
+        check_equal(count_rows(connection), 0)
+
+
 @pytest.mark.exclusive
 def test_repair_needs_no_space_for_a_copy(request, create_small_cluster):
     """DISK-2, REP-13: a table can be read and dropped after a lost ADD COLUMN on full disks."""

@@ -257,6 +257,172 @@ TEST_F(AbandonmentRepair, SavesTheSourceOfAConversionWithUnrecordedInputs) {
   }
 }
 
+TEST_F(AbandonmentRepair, SavesTheSourceIfAFunctionHasUnrecordedInputs) {
+  // The result of a function, and the change that calls it.
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {"current_user", "ALTER note TYPE text USING get_note_0()"},
+      {"current_setting(''application_name'')", "ALTER note TYPE text USING get_note_1()"},
+      {"(TABLE notes)", "ADD extra text DEFAULT get_note_2()"},
+      {"enum_first(NULL::status)",
+       "ALTER note TYPE text USING get_note_3(); ALTER TYPE status RENAME VALUE 'open' TO 'old'"}};
+  ASSERT_EQ(run_with_retries("CREATE TYPE status AS ENUM ('open')"), "");
+  // Shard 0 keeps the new label.
+  std::swap(lagging, other);
+  ASSERT_EQ(run_with_retries("CREATE TABLE notes AS SELECT 'old' AS note"), "");
+  for (size_t index = 0; index < cases.size(); ++index) {
+    ASSERT_EQ(run_with_retries(fmt::format(
+                  "CREATE FUNCTION get_note_{0}() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN "
+                  "{1}; END';"
+                  "CREATE TABLE t{0} AS SELECT id, id AS note FROM generate_series(1, 100) id;"
+                  "SELECT create_distributed_table('t{0}', 'id')",
+                  index, cases[index].first)),
+              "");
+  }
+  stop_lagging_worker();
+  for (size_t index = 0; index < cases.size(); ++index)
+    ASSERT_EQ(run_with_retries(fmt::format("ALTER TABLE t{} {}", index, cases[index].second)), "");
+  lose_workers();
+  abandon_lost_workers();
+  simulator.run_for(20s);
+  for (size_t index = 0; index < cases.size(); ++index)
+    EXPECT_EQ(
+        run_with_retries(fmt::format("SELECT bool_and(note = id) FROM t{}_unconverted", index)),
+        "t");
+}
+
+TEST_F(AbandonmentRepair, KeepsTheGeneratedValuesOfAReplacedFunction) {
+  constexpr std::string_view kFunction =
+      "CREATE OR REPLACE FUNCTION scale_id(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN "
+      "RETURN $1 * {}; END'";
+  ASSERT_EQ(run_with_retries(fmt::format(kFunction, 2)), "");
+  ASSERT_EQ(run_with_retries(
+                "CREATE TABLE orders (id int, total int GENERATED ALWAYS AS (scale_id(id)) STORED);"
+                "SELECT create_distributed_table('orders', 'id'); INSERT INTO orders SELECT "
+                "generate_series(1, 100)"),
+            "");
+  ASSERT_EQ(run_with_retries(fmt::format(kFunction, 3)), "");
+  stop_lagging_worker();
+  ASSERT_EQ(run_with_retries("ALTER TABLE orders ADD note text"), "");
+  lose_workers();
+  abandon_lost_workers();
+  simulator.run_for(20s);
+  EXPECT_EQ(run_with_retries("SELECT count(*) FROM orders WHERE total = id * 2"), "100");
+}
+
+TEST_F(AbandonmentRepair, KeepsADomainWhoseValuesHaveExpired) {
+  ASSERT_EQ(run_with_retries("CREATE DOMAIN future AS timestamptz CHECK (VALUE > now());"
+                             "CREATE TABLE offers (id int, deadline future);"
+                             "SELECT create_distributed_table('offers', 'id');"
+                             "INSERT INTO offers VALUES (1, now() + '1 s')"),
+            "");
+  stop_lagging_worker();
+  ASSERT_EQ(run_with_retries("ALTER TABLE offers ADD note text"), "");
+  lose_workers();
+  abandon_lost_workers();
+  simulator.run_for(20s);
+  EXPECT_EQ(run_with_retries("SELECT pg_typeof(deadline) FROM offers"), "future");
+}
+
+// Leaves shard 0 without the statement that has replaced the table `items`.
+class LostTable : public AbandonmentRepair {
+ protected:
+  LostTable() {
+    EXPECT_EQ(run_with_retries(std::string(kItemsDefinition)), "");
+    key = run_with_retries(fmt::format(
+        "SELECT min(id) FROM generate_series(1, 999) id JOIN tessera_shards ON shard_id = "
+        "get_shard_id_for_distribution_column('items', id) WHERE primary_worker = '{}' AND "
+        "replica_workers LIKE '%{}%'",
+        other->process.get_name(), lagging->process.get_name()));
+    stop_lagging_worker();
+    EXPECT_EQ(run_with_retries(fmt::format("DROP TABLE items; {}", kItemsDefinition)), "");
+  }
+  void check_insertion(const std::string& result) {
+    simulator.run_for(10s);
+    if (result != "error 40001") EXPECT_EQ(result, "");
+    EXPECT_EQ(run_with_retries("SELECT count(*) FROM items"), result.empty() ? "1" : "0");
+  }
+
+  // Its shard loses no commit, and has its primary on `other`.
+  std::string key;
+};
+
+TEST_F(LostTable, RefusesAnEarlierStatementThatWritesLater) {
+  const Reply reply = start_query(
+      open_client(*this), fmt::format("INSERT INTO items SELECT {} FROM pg_sleep(50)", key));
+  simulator.run_for(1s);
+  lose_workers();
+  abandon_lost_workers();
+  ASSERT_FALSE(reply->has_value());
+  check_insertion(wait_for_reply(reply));
+}
+
+TEST_F(LostTable, RefusesAWriteOfNodesThatLackTheMap) {
+  SqlClient& client = open_client(*this);
+  ASSERT_EQ(run_query(client, fmt::format("PREPARE add_item AS INSERT INTO items VALUES ({});"
+                                          "EXECUTE add_item; DELETE FROM items",
+                                          key)),
+            "");
+  lose_workers();
+  // Both abandonments then take effect at once.
+  simulator.run_for(25s);
+  for (SimulatedProcess* controller : controllers) {
+    simulator.block_link(*controller, other->process);
+    simulator.block_link(*controller, coordinators[0].process);
+  }
+  simulator.schedule_event(5s, [this] { simulator.heal_partitions(); });
+  abandon_lost_workers();
+  check_insertion(run_query(client, "EXECUTE add_item"));
+}
+
+// The parameter is whether shard 0 loses commits.
+class PartialReplay : public AbandonmentRepair, public testing::WithParamInterface<bool> {};
+
+TEST_P(PartialReplay, SavesOnlyTheRowsWhoseConversionFails) {
+  // The constraint on `id`, and the lost changes.
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {"PRIMARY KEY", "ALTER code TYPE int USING code::int"},
+      {"", "ALTER code TYPE int USING parse_code(t1.code), ADD number serial"},
+      {"PRIMARY KEY", "ALTER code TYPE varchar(3), ALTER id TYPE numeric USING id + 0"},
+      {"",
+       "ALTER id TYPE numeric; ALTER TABLE t3 ALTER code TYPE int USING code::int;"
+       "ALTER TABLE t3 ALTER id TYPE bigint"}};
+  ASSERT_EQ(run_with_retries("CREATE FUNCTION parse_code(text) RETURNS int IMMUTABLE "
+                             "LANGUAGE plpgsql AS 'BEGIN RETURN $1; END'"),
+            "");
+  for (size_t index = 0; index < cases.size(); ++index) {
+    ASSERT_EQ(
+        run_with_retries(fmt::format(
+            "CREATE TABLE t{0} (id int {1}, note text, code text); ALTER TABLE t{0} DROP note;"
+            "SELECT create_distributed_table('t{0}', 'id'); INSERT INTO t{0} SELECT id,"
+            " CASE id % 5 WHEN 0 THEN 'none' ELSE id::text END FROM generate_series(1, 200) id",
+            index, cases[index].first)),
+        "");
+  }
+  if (!GetParam()) std::swap(lagging, other);
+  stop_lagging_worker();
+  for (size_t index = 0; index < cases.size(); ++index) {
+    ASSERT_EQ(run_with_retries(fmt::format("UPDATE t{0} SET code = id; ALTER TABLE t{0} {1}", index,
+                                           cases[index].second)),
+              "");
+  }
+  lose_workers();
+  abandon_lost_workers();
+  simulator.run_for(30s);
+  for (size_t index = 0; index < cases.size(); ++index) {
+    SCOPED_TRACE(cases[index].second);
+    const auto run_on_table = [&](std::string_view text) {
+      return run_with_retries(fmt::format(fmt::runtime(text), fmt::format("t{}", index)));
+    };
+    EXPECT_EQ(run_on_table("SELECT count(*) FROM {0} WHERE id % 5 > 0 AND code::int = id"), "160");
+    EXPECT_EQ(run_on_table("SELECT string_agg(DISTINCT code, ',') FROM {0}_unconverted"), "none");
+    EXPECT_EQ(run_on_table("SELECT count(*) FROM (SELECT id::int FROM {0} UNION SELECT id::int "
+                           "FROM {0}_unconverted) ids"),
+              "200");
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(AbandonmentRepair, PartialReplay, testing::Bool());
+
 struct RewriteCase {
   std::string name;
   std::string key_clause;
@@ -356,6 +522,14 @@ std::vector<RewriteCase> list_rewrite_cases() {
        true,
        {update, "ALTER TABLE {0} ALTER id TYPE bigint USING tenant"},
        "id"},
+      {"KeyFromImmutableFunction",
+       key,
+       true,
+       {"CREATE FUNCTION shift_{0}(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 "
+        "+ 70; END';"
+        "ALTER TABLE {0} ALTER id TYPE bigint USING shift_{0}(id)"},
+       "id",
+       "id = tenant - 4930"},
       {"DroppedFunctions",
        key,
        true,
@@ -392,6 +566,15 @@ std::vector<RewriteCase> list_rewrite_cases() {
         "ALTER TABLE {0} ALTER tenant TYPE timestamptz USING now() + get_unit_{0}()"},
        "id",
        "tenant = (SELECT max(tenant) FROM {0})"},
+      {"SettingOfEarlierRewrite",
+       key,
+       true,
+       {"SET app.rate = 9; ALTER TABLE {0} ALTER tenant TYPE bigint USING id * "
+        "current_setting('app.rate')::int",
+        "ALTER TABLE {0} ALTER tenant TYPE int USING tenant + coalesce(current_setting('app.rate', "
+        "true)::int, 0)"},
+       "id",
+       "tenant = 9 * id"},
       {"ReplacedFunction",
        key,
        true,
@@ -424,6 +607,48 @@ TEST_F(AbandonmentRepair, DetachesTheSequenceOfADroppedColumn) {
       run_with_retries(
           "SELECT count(*) FROM pg_depend WHERE refobjsubid = 3 AND refobjid = 'orders'::regclass"),
       "0");
+}
+
+TEST_F(AbandonmentRepair, FindsARedistributionAfterALostLocalRewrite) {
+  run_for_each_table(
+      "CREATE TABLE {0} (id int PRIMARY KEY, amount int); INSERT INTO {0} VALUES (0)");
+  stop_lagging_worker();
+  run_for_each_table("ALTER TABLE {0} ALTER amount TYPE bigint");
+  run_for_each_table(
+      "ALTER TABLE {0} ALTER amount TYPE numeric; SELECT create_distributed_table('{0}', 'id')");
+  run_for_each_table(fmt::format(
+      "INSERT INTO {{0}} SELECT min(id) FROM generate_series(1, 99) id JOIN tessera_shards ON "
+      "shard_id ="
+      " get_shard_id_for_distribution_column('{{0}}', id) WHERE replica_workers LIKE '%{}%'",
+      other->process.get_name()));
+  simulator.run_for(1s);
+  lose_workers();
+  abandon_lost_workers();
+  simulator.run_for(20s);
+  for (int index = 0; index < kTableCount; ++index)
+    EXPECT_EQ(run_with_retries(fmt::format("SELECT count(*) FROM t{}", index)), "2");
+}
+
+TEST_F(AbandonmentRepair, DropsATableBeforeItsReplay) {
+  table_count = 3;
+  run_for_each_table(
+      "CREATE TABLE {0} (id int PRIMARY KEY, code int UNIQUE);"
+      "SELECT create_distributed_table('{0}', 'id'); INSERT INTO {0} SELECT generate_series(1, "
+      "50)");
+  stop_lagging_worker();
+  run_for_each_table("ALTER TABLE {0} ALTER code TYPE numeric");
+  lose_workers();
+  abandon_lost_workers();
+  // The first repair starts after 500 ms, and needs the locks that this transaction has.
+  SqlClient& client = open_client(*this);
+  ASSERT_EQ(run_query(client, "BEGIN; DROP TABLE t0; SAVEPOINT first; DROP TABLE t1, t2"), "");
+  simulator.run_for(5s);
+  ASSERT_EQ(run_query(client, "ROLLBACK TO first; DROP TABLE t1; COMMIT"), "");
+  simulator.run_for(20s);
+  EXPECT_EQ(run_with_retries(
+                "SELECT string_agg(tablename, ',') FROM pg_tables WHERE tablename ~ '^t[0-9]'"),
+            "t2");
+  EXPECT_EQ(run_with_retries("SELECT count(*) FROM t2"), "50");
 }
 
 TEST_F(AbandonmentRepair, FindsARecordOnAnyShard) {

@@ -5,6 +5,7 @@
 #include "coordinator/commands/ddl/key_ddl.h"
 #include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/commands/ddl/sequence_ddl.h"
+#include "coordinator/commands/ddl/table_repair.h"
 #include "coordinator/commands/ddl/table_storage.h"
 #include "coordinator/commands/ddl/type_users.h"
 #include "coordinator/routines/sequences/sequence_functions.h"
@@ -59,7 +60,12 @@ class DropList {
   }
 
   Task<> delete_entries() {
-    for (DescriptorPtr& entry : entries_) entry = co_await exclude_table_readers(session_, entry);
+    for (DescriptorPtr& entry : entries_) {
+      entry = co_await discard_pending_replay(session_, entry);
+      entry = co_await exclude_table_readers(session_, entry);
+    }
+    // The other tables that this changes must have been repaired.
+    session_.access_share_locks.set_dropping_tables(false);
     co_await drop_table_foreign_keys(session_, entries_, cascade_.is_cascading());
     // Views are first, because they can read the columns that drop_type_uses drops. Sequences and
     // named types are last, because only the tables that remain depend on them.

@@ -63,7 +63,7 @@ Task<std::optional<Row>> run_on_table(SessionContext& session, RelationDescripto
 }
 
 // Whether a value of the column violates a constraint of its domain. Earlier values can violate one
-// that is NOT VALID, so such a domain is not tested.
+// that is NOT VALID or not immutable, so such a domain is not tested.
 Task<bool> violates_domain(SessionContext& session, const RelationDescriptor& table,
                            const ColumnDescriptor& column) {
   if (column.type.domain == TypeId::kNone) co_return false;
@@ -76,6 +76,11 @@ Task<bool> violates_domain(SessionContext& session, const RelationDescriptor& ta
       get_type_entry_oid(column.type.domain), SessionCatalog::Source::kCatalog);
   if (!entry || entry->get_defined_type() != column.type.domain) co_return false;
   try {
+    const RelationDescriptor source = strip_table(table);
+    const std::string cast = fmt::format("{}::pg_catalog.text::{}", format_name(column.name),
+                                         format_qualified_name(entry->get_qualified_name()));
+    if (co_await find_conversion_volatility(session, source, cast) != Volatility::kImmutable)
+      co_return false;
     co_await run_on_table(session, remove_constraints(table),
                           fmt::format("SELECT count({}::{}) FROM", format_name(column.name),
                                       format_qualified_name(entry->get_qualified_name())),
@@ -95,12 +100,14 @@ Task<> compute_derived_values(SessionContext& session, const RelationDescriptor&
   for (const ColumnDescriptor& column : table.columns) {
     const std::string name = format_name(column.name);
     std::string condition = name + " IS NULL";
-    if (column.is_generated) {
+    if (!column.is_generated && column.identity == ColumnIdentity::kNone) continue;
+    // A stored function can have been replaced since it computed a value, or depend on settings.
+    if (column.is_generated &&
+        std::ranges::count(list_placeholders(column.default_expression),
+                           Placeholder::Kind::kFunction, &Placeholder::kind) == 0) {
       // Not every type has an equality operator.
       condition = fmt::format("{}::pg_catalog.text IS DISTINCT FROM ({})::pg_catalog.text", name,
                               expand_stored_text(table, column.default_expression));
-    } else if (column.identity == ColumnIdentity::kNone) {
-      continue;
     }
     co_await run_on_table(session, remove_constraints(table), "UPDATE",
                           fmt::format("SET {} = DEFAULT WHERE {}", name, condition));

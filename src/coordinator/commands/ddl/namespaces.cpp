@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include "coordinator/commands/ddl/create_table.h"
 #include "coordinator/commands/ddl/object_lookup.h"
+#include "coordinator/commands/ddl/table_repair.h"
 #include "coordinator/commands/ddl/table_storage.h"
 #include "coordinator/commands/roles/command_authorization.h"
 #include "coordinator/logical/slot_commands.h"
@@ -134,8 +135,9 @@ Task<> drop_database(SessionContext& session, const ast::DropStatement& statemen
       if ((listed->kind == RelationKind::kSchema) != is_schema_pass ||
           listed->kind == RelationKind::kIndex)
         continue;
-      const DescriptorPtr entry = co_await session.catalog.lock_entry(get_oid_key(*listed));
+      DescriptorPtr entry = co_await session.catalog.lock_entry(get_oid_key(*listed));
       if (!entry) continue;
+      entry = co_await discard_pending_replay(session, entry);
       if (entry->kind == RelationKind::kTable) co_await drop_from_shards(session, *entry);
       co_await session.catalog.delete_entry(*entry);
     }

@@ -34,6 +34,13 @@ std::set<ShardId> list_rewrite_shards(const LoopContext& loop, const RewriteReco
                                  : list_record_shards(loop, record.source);
 }
 
+// Also returns those on which share_preceding_records can have stored it.
+std::set<ShardId> list_archive_shards(const LoopContext& loop, const RewriteRecord& record) {
+  std::set<ShardId> shard_ids = list_first_shards(loop);
+  shard_ids.merge(list_rewrite_shards(loop, record));
+  return shard_ids;
+}
+
 Row make_record_key(const RewriteRecord& record) {
   return {Value::from_integer(record.source.oid),
           Value::from_integer(static_cast<int64_t>(record.target.id))};
@@ -113,6 +120,40 @@ Task<> insert_record(SessionContext& session, const RewriteRecord& record,
     co_await session.transaction.run_plan(
         plan_on_shard("INSERT INTO rewrites VALUES ($1, $2, $3) ON CONFLICT DO NOTHING", shard_id),
         parameters, IsolationLevel::kReadCommitted);
+  }
+}
+
+Task<> insert_archived_record(SessionContext& session, const RewriteRecord& record,
+                              ShardId shard_id) {
+  Row parameters = make_record_key(record);
+  parameters.push_back(Value::from_string(encode_record(record)));
+  parameters.push_back(Value::from_integer(static_cast<int64_t>(record.source.id)));
+  co_await session.transaction.run_plan(
+      plan_on_shard("INSERT INTO archive VALUES ($1, $2, $3, $4) ON CONFLICT DO NOTHING", shard_id),
+      std::move(parameters), IsolationLevel::kReadCommitted);
+}
+
+// Only the catalog's shard and its own have the rewrites of a table on one shard. If both lose
+// them, nothing would link the catalog's definition to a later redistribution of `table`. So its
+// shards get those records too.
+Task<> share_preceding_records(SessionContext& session, RelationDescriptor table) {
+  const auto plan = plan_on_shard(
+      "SELECT record FROM rewrites WHERE table_oid = $1 AND target_id = $2 UNION ALL "
+      "SELECT record FROM archive WHERE table_oid = $1 AND target_id = $2",
+      /*shard_id=*/0);
+  while (table.origin.is_rewrite && !table.is_hash_distributed()) {
+    Row key{Value::from_integer(table.oid), Value::from_integer(static_cast<int64_t>(table.id))};
+    const std::optional<Row> row =
+        co_await session.transaction.run_plan(plan, std::move(key), IsolationLevel::kReadCommitted);
+    if (!row) co_return;
+    RewriteRecord record = decode_record(row->front().get_string());
+    if (record.changes_shards() || !record.has_retired_source) co_return;
+    const std::set<ShardId> own_shard_ids = list_rewrite_shards(session.loop, record);
+    for (const ShardId shard_id : list_first_shards(session.loop)) {
+      if (!own_shard_ids.contains(shard_id))
+        co_await insert_archived_record(session, record, shard_id);
+    }
+    table = std::move(record.source);
   }
 }
 
@@ -221,6 +262,7 @@ Task<> retire_rewritten_relation(SessionContext& session, RewriteRecord record, 
   }
   record.transaction_timestamp = session.transaction.get_format_context().transaction_timestamp;
   co_await insert_record(session, record, list_rewrite_shards(session.loop, record));
+  if (record.changes_shards()) co_await share_preceding_records(session, source);
 }
 
 Task<std::vector<RewriteRecord>> list_table_rewrites(SessionContext& session,
@@ -331,23 +373,17 @@ Task<bool> lock_rewrite(SessionContext& session, const RewriteRecord& record) {
 }
 
 Task<> archive_rewrite(SessionContext& session, const RewriteRecord& record) {
-  Row parameters = make_record_key(record);
-  parameters.push_back(Value::from_string(encode_record(record)));
-  parameters.push_back(Value::from_integer(static_cast<int64_t>(record.source.id)));
   for (const ShardId shard_id : list_rewrite_shards(session.loop, record)) {
     co_await delete_record(session, "rewrites", record, shard_id);
-    co_await session.transaction.run_plan(
-        plan_on_shard("INSERT INTO archive VALUES ($1, $2, $3, $4) ON CONFLICT DO NOTHING",
-                      shard_id),
-        parameters);
+    co_await insert_archived_record(session, record, shard_id);
   }
 }
 
 Task<> delete_rewrite(SessionContext& session, const RewriteRecord& record) {
-  for (const ShardId shard_id : list_rewrite_shards(session.loop, record)) {
+  for (const ShardId shard_id : list_rewrite_shards(session.loop, record))
     co_await delete_record(session, "rewrites", record, shard_id);
+  for (const ShardId shard_id : list_archive_shards(session.loop, record))
     co_await delete_record(session, "archive", record, shard_id);
-  }
 }
 
 Task<std::set<uint32_t>> list_archived_table_oids(SessionContext& session) {
@@ -365,7 +401,7 @@ Task<> delete_archived_rewrites(SessionContext& session, uint32_t table_oid) {
   for (const Row& row :
        co_await session.transaction.read_rows_separately(plan, std::move(parameters))) {
     const RewriteRecord record = decode_record(row[0].get_string());
-    for (const ShardId shard_id : list_rewrite_shards(session.loop, record))
+    for (const ShardId shard_id : list_archive_shards(session.loop, record))
       co_await delete_record(session, "archive", record, shard_id);
   }
 }

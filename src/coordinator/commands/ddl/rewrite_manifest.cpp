@@ -13,9 +13,9 @@ Task<ManifestKind> choose_manifest_kind(SessionContext& session, const RewriteRe
     co_return ManifestKind::kNone;
   const auto conversion = record.new_values.find(target.placement.distribution_column);
   if (conversion != record.new_values.end()) {
-    const ConversionTraits traits =
-        co_await analyze_conversion(session, record.source, conversion->second);
-    if (traits.volatility != Volatility::kImmutable) co_return ManifestKind::kRows;
+    const Volatility volatility =
+        co_await find_conversion_volatility(session, record.source, conversion->second);
+    if (volatility != Volatility::kImmutable) co_return ManifestKind::kRows;
   }
   // USING can read other columns than the key.
   const bool depends_on_key =

@@ -1,5 +1,7 @@
 #include "coordinator/commands/ddl/rewrite_replay.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -9,6 +11,7 @@
 #include "catalog/entry_types.h"
 #include "catalog/object_dependencies.h"
 #include "catalog/table_indexes.h"
+#include "coordinator/commands/ddl/background_transaction.h"
 #include "coordinator/commands/ddl/dependencies.h"
 #include "coordinator/commands/ddl/relation_versions.h"
 #include "coordinator/commands/ddl/rewrite_manifest.h"
@@ -17,11 +20,16 @@
 #include "coordinator/commands/ddl/unconverted_rows.h"
 #include "coordinator/routines/sequences/sequence_functions.h"
 #include "sql/parser/parser.h"
+#include "sql/plan/row_batch.h"
 #include "transaction/index_versions.h"
 #include "transaction/request_shards.h"
 
 namespace tessera {
 namespace {
+
+// A statement's text lists the keys of the rows whose conversion fails.
+constexpr size_t kMaxFailingKeyBytes = size_t{1} << 20;
+constexpr size_t kProbeBatchRowCount = 256;
 
 // Other entries of the catalog must agree with these parts of a table.
 bool has_same_links(const RelationDescriptor& left, const RelationDescriptor& right) {
@@ -55,6 +63,41 @@ Task<bool> fits_catalog(SessionContext& session, const RelationDescriptor& table
   co_return std::ranges::none_of(
       co_await find_dependents(session, table),
       [&](const DescriptorPtr& user) { return uses_entry_type(*user, table); });
+}
+
+// `volatilities` are values of pg_proc.provolatile.
+bool has_routine(const RewriteRecord& record, std::string_view volatilities) {
+  return std::ranges::any_of(record.entries, [&](const auto& entry) {
+    return entry.second->kind == RelationKind::kRoutine &&
+           volatilities.find(entry.second->get_routine().volatility) != std::string_view::npos;
+  });
+}
+
+// The bodies of routines resolve the present types, not those of `record`.
+Task<bool> has_changed_type(SessionContext& session, const RewriteRecord& record) {
+  for (const auto& [oid, entry] : record.entries) {
+    if (entry->kind != RelationKind::kType) continue;
+    const DescriptorPtr current =
+        co_await session.catalog.find_object(oid, SessionCatalog::Source::kCatalog);
+    if (!current || current->version != entry->version) co_return true;
+  }
+  co_return false;
+}
+
+// Whether the replay of `record` can get another result from the call than the rewrite did.
+bool reads_unrecorded_state(const RewriteRecord& record, const SessionFunction& function,
+                            std::span<const Value> arguments) {
+  // An added serial column replaces no value.
+  if (function.name == "nextval") {
+    return std::ranges::any_of(record.new_values, [](const auto& entry) {
+      return absl::StrContains(entry.second, "nextval");
+    });
+  }
+  if (function.name != "current_setting") return function.name != kAliasResolverName;
+  if (arguments.front().is_null()) return false;
+  // A record has all settings of applications.
+  const std::string name(arguments.front().get_string());
+  return !absl::StrContains(name, '.') && !record.settings.contains(name);
 }
 
 class EmptyStream final : public ShardStream {
@@ -211,7 +254,7 @@ Task<> RewriteReplay::skip_used_values(uint32_t column_index) {
   }
 }
 
-Task<bool> RewriteReplay::prepare_conversions(const RewriteRecord& record) {
+Task<> RewriteReplay::prepare_conversions(const RewriteRecord& record) {
   for (const auto& [name, value] : record.settings)
     session_.settings.change_setting(name, value, /*is_local=*/true);
   session_.catalog.set_recorded_entries(record.entries);
@@ -223,17 +266,15 @@ Task<bool> RewriteReplay::prepare_conversions(const RewriteRecord& record) {
     unstable_columns_.insert(index);
     co_await skip_used_values(index);
   }
-  bool reads_session = false;
   for (const auto& [index, text] : record.new_values) {
     if (!record.transaction_timestamp) {
       const std::vector<ast::Statement> statements = parse_statements("SELECT " + text);
       co_await session_.catalog.lock_definition_types(statements.front().referenced_tables);
     }
-    const ConversionTraits traits = co_await analyze_conversion(session_, record.source, text);
-    if (traits.volatility == Volatility::kVolatile) unstable_columns_.insert(index);
-    reads_session |= traits.reads_session;
+    const Volatility volatility =
+        co_await find_conversion_volatility(session_, record.source, text);
+    if (volatility == Volatility::kVolatile) unstable_columns_.insert(index);
   }
-  co_return reads_session;
 }
 
 std::vector<ShardId> RewriteReplay::list_uncertain_shards(const Step& step) const {
@@ -267,9 +308,53 @@ Task<> RewriteReplay::set_rows_aside() {
       std::move(tables)));
 }
 
+Task<std::vector<std::string>> RewriteReplay::list_failing_keys(const Step& step,
+                                                                RelationDescriptor target) {
+  const RewriteRecord& record = *step.record;
+  std::vector<std::string> keys;
+  // Nothing would undo the writes of a routine that fails.
+  if (record.new_values.empty() || has_routine(record, "v")) co_return keys;
+  // Violations relaxes the other constraints. Without a primary key, the plan writes no global
+  // entry.
+  for (uint32_t index = 0; index < target.columns.size(); ++index)
+    target.columns[index].is_not_null = std::ranges::count(target.primary_key, index) > 0;
+  target.check_constraints.clear();
+  target.primary_key.clear();
+  InsertFilter filter(session_.transaction.get_distributed_transaction(), target.id, {});
+  const RowCopyOptions options{.reads_parameters = true};
+  const auto conversion = co_await plan_row_copy(session_, record.source, std::move(target),
+                                                 record.new_values, options);
+  size_t key_bytes = 0;
+  for (const ShardId shard_id : list_input_shards(step)) {
+    const auto plan =
+        co_await plan_keyed_scan(session_, select_relation_shard(record.source, shard_id));
+    const std::unique_ptr<StatementExecution> scan = session_.transaction.start_plan(plan, {});
+    scan->exclude_suspension();
+    RowBatch batch;
+    for (bool has_more_rows = true; has_more_rows;) {
+      has_more_rows = co_await scan->read_rows(batch, kProbeBatchRowCount);
+      for (size_t index = 0; index < batch.get_row_count(); ++index) {
+        const std::span<const Value> row = batch.get_row(index);
+        Row parameters(row.begin(), row.end() - 1);
+        try {
+          co_await count_affected_rows(session_.transaction.start_execution(
+              conversion, std::move(parameters), filter, /*allows_whole_statement=*/false));
+        } catch (const SqlError& error) {
+          key_bytes += row.back().get_string().size();
+          if (is_repeatable_failure(error) || key_bytes > kMaxFailingKeyBytes) throw;
+          keys.emplace_back(row.back().get_string());
+        }
+      }
+      co_await filter.yield_if_needed();
+    }
+  }
+  co_return keys;
+}
+
 Task<> RewriteReplay::run_copy(const RewriteRecord& record, RelationDescriptor source,
                                RelationDescriptor target, RowCopyOptions options,
                                ShardDispatcher& dispatcher) {
+  options.omitted_keys = failing_keys_;
   options.keeps_row_keys = record.keeps_row_keys();
   options.qualifies_row_keys = record.has_ambiguous_keys();
   const auto plan = co_await plan_row_copy(session_, std::move(source), std::move(target),
@@ -346,7 +431,8 @@ std::vector<ShardId> RewriteReplay::list_input_shards(const Step& step) const {
   return shard_ids;
 }
 
-Task<> RewriteReplay::run_step(const Step& step, const Violations& violations) {
+Task<> RewriteReplay::run_step(const Step& step, const Violations& violations,
+                               bool saves_failing_rows) {
   const RewriteRecord& record = *step.record;
   RelationDescriptor target = record.target;
   violations.relax_constraints(target);
@@ -365,16 +451,31 @@ Task<> RewriteReplay::run_step(const Step& step, const Violations& violations) {
                             {record.source.id, kAnyRelationVersion, kRetiredRelationVersion},
                             step.source_shard_ids);
 
-  const bool reads_session = co_await prepare_conversions(record);
+  co_await prepare_conversions(record);
+  bool has_other_inputs = false;
+  session_.call_listener = [&](const SessionFunction& function, std::span<const Value> arguments) {
+    has_other_inputs |= reads_unrecorded_state(record, function, arguments);
+  };
+  const absl::Cleanup remove_listener = [this] { session_.call_listener = nullptr; };
+  if (saves_failing_rows) failing_keys_ = co_await list_failing_keys(step, target);
+  if (!failing_keys_.empty()) {
+    const std::vector<ShardId> shard_ids = list_input_shards(step);
+    co_await save_unconverted_rows(session_, table_, record.source, shard_ids, failing_keys_);
+  }
   if (!co_await try_copy_by_manifest(step, target)) co_await copy_by_shard(step, target);
   // No record has the state of the session, or of the relations that a function has locked.
-  if (reads_session || (!record.entries.empty() && !record.new_values.empty() &&
-                        session_.access_share_locks.get_lock_count() > initial_lock_count_)) {
+  const bool can_read_tables =
+      record.new_values.empty() ? has_routine(record, "sv") : !record.entries.empty();
+  if (!has_other_inputs && has_routine(record, "isv"))
+    has_other_inputs = co_await has_changed_type(session_, record);
+  if (has_other_inputs ||
+      (can_read_tables && session_.access_share_locks.get_lock_count() > initial_lock_count_)) {
     const std::vector<ShardId> shard_ids = list_input_shards(step);
     co_await save_unconverted_rows(session_, table_, record.source, shard_ids);
   }
   has_original_keys_ = target.primary_key.empty()
-                           ? has_original_keys_ && record.keeps_row_keys()
+                           ? has_original_keys_ && record.keeps_row_keys() &&
+                                 record.transaction_timestamp.has_value()
                            : std::ranges::none_of(target.primary_key, [this](uint32_t index) {
                                return unstable_columns_.contains(index);
                              });
@@ -382,9 +483,14 @@ Task<> RewriteReplay::run_step(const Step& step, const Violations& violations) {
     co_await change_table_storage(session_, target, {id, version, 0});
 }
 
-Task<> RewriteReplay::copy_rows(const Violations& violations) {
+Task<> RewriteReplay::copy_rows(const Violations& violations, bool saves_failing_rows) {
   initial_lock_count_ = session_.access_share_locks.get_lock_count();
-  for (const Step& step : steps_) co_await run_step(step, violations);
+  const SessionSettings initial_settings = session_.settings;
+  for (const Step& step : steps_) {
+    // Unlike RESET, this makes the custom settings of the previous record undefined.
+    session_.settings = initial_settings;
+    co_await run_step(step, violations, saves_failing_rows);
+  }
   session_.catalog.set_recorded_entries({});
 }
 

@@ -43,8 +43,9 @@ class RewriteReplay {
   [[nodiscard]] bool has_complete_source() const { return has_complete_source_; }
 
   // Converts those rows, and adds them to get_table, which must exist on all of its shards. Writes
-  // no index entries.
-  Task<> copy_rows(const Violations& violations);
+  // no index entries. With `saves_failing_rows`, first calls save_unconverted_rows for the rows
+  // whose conversion fails, and omits them.
+  Task<> copy_rows(const Violations& violations, bool saves_failing_rows);
   // The alternative if the conversions fail: calls save_unconverted_rows for them.
   Task<> save_earlier_rows();
   // Calls that for the last target of the rewrites that follow get_table, and drops their targets.
@@ -74,9 +75,8 @@ class RewriteReplay {
   // have been drawn in lost commits.
   Task<> skip_used_values(uint32_t column_index);
   // Restores the settings, types and routines of `record`. Adds the columns to which its replay can
-  // give other values than the rewrite did to `unstable_columns_`. Returns whether a conversion has
-  // ConversionTraits::reads_session.
-  Task<bool> prepare_conversions(const RewriteRecord& record);
+  // give other values than the rewrite did to `unstable_columns_`.
+  Task<> prepare_conversions(const RewriteRecord& record);
   // Returns the source shards of `step` whose rows the rewrite can have sent to other shards than
   // its replay does.
   [[nodiscard]] std::vector<ShardId> list_uncertain_shards(const Step& step) const;
@@ -86,13 +86,15 @@ class RewriteReplay {
   Task<> set_rows_aside();
   // Returns the shards that have rows of the source once the earlier steps have run.
   [[nodiscard]] std::vector<ShardId> list_input_shards(const Step& step) const;
+  // Returns the keys of the rows of the source that cannot be converted for `target`.
+  Task<std::vector<std::string>> list_failing_keys(const Step& step, RelationDescriptor target);
   Task<> run_copy(const RewriteRecord& record, RelationDescriptor source, RelationDescriptor target,
                   RowCopyOptions options, ShardDispatcher& dispatcher);
   // Copies the rows that the manifest lacks. Returns false if `step` has no usable manifest.
   Task<bool> try_copy_by_manifest(const Step& step, RelationDescriptor target);
   // Copies the rows that belong to the shards which lack `target`.
   Task<> copy_by_shard(const Step& step, RelationDescriptor target);
-  Task<> run_step(const Step& step, const Violations& violations);
+  Task<> run_step(const Step& step, const Violations& violations, bool saves_failing_rows);
 
   SessionContext& session_;
   RelationDescriptor table_;
@@ -101,6 +103,8 @@ class RewriteReplay {
   std::vector<Step> steps_;
   std::vector<LaterRelation> later_relations_;
   std::set<uint32_t> unstable_columns_;
+  // The result of list_failing_keys for the running step.
+  std::vector<std::string> failing_keys_;
   bool has_complete_source_ = false;
   size_t initial_lock_count_ = 0;
   // Both describe the rows that the previous step has copied. They have the keys that the rewrite

@@ -30,6 +30,7 @@
 #include "sql/parser/parser.h"
 #include "transaction/lock_revocation.h"
 #include "transaction/peer_groups.h"
+#include "transaction/request_shards.h"
 
 namespace tessera {
 namespace {
@@ -46,8 +47,7 @@ Task<bool> matches_shards(LoopContext& loop, const RelationDescriptor& table) {
 }
 
 // A table that is only on shards which have lost its rewrite matches them.
-Task<bool> needs_repair(SessionContext& session, const RelationDescriptor& table) {
-  if (!co_await matches_shards(session.loop, table)) co_return true;
+Task<bool> is_lost_source(SessionContext& session, const RelationDescriptor& table) {
   const RecoveryState& state = session.loop.recovery_state;
   if (state.listed_abandonment_version == session.loop.cluster_view.get_map().abandonment_version &&
       !state.lost_source_ids.contains(table.id))
@@ -55,11 +55,33 @@ Task<bool> needs_repair(SessionContext& session, const RelationDescriptor& table
   co_return (co_await list_lost_source_ids(session.loop, session.transaction)).contains(table.id);
 }
 
+Task<bool> needs_repair(SessionContext& session, const RelationDescriptor& table) {
+  if (!co_await matches_shards(session.loop, table)) co_return true;
+  co_return co_await is_lost_source(session, table);
+}
+
+// Whether the rows of `table` can be in another relation than the one that the catalog names.
+Task<bool> needs_replay(SessionContext& session, const RelationDescriptor& table) {
+  const std::vector<ShardId> shard_ids =
+      list_relation_shards(table, session.loop.cluster_view.get_shard_count());
+  try {
+    if (!co_await has_relation_version(session.loop, {table.id, kAnyRelationVersion}, shard_ids))
+      co_return true;
+  } catch (const SqlError& error) {
+    // LOCK TABLE has succeeded, so no replay is pending.
+    if (error.sqlstate != SqlState::kLockNotAvailable) throw;
+    co_return false;
+  }
+  co_return co_await is_lost_source(session, table);
+}
+
 // What becomes of the rows that are in another relation than the one that the catalog names.
 enum class RowRepair : uint8_t {
   // The lost rewrites are repeated.
   kReplay,
-  // The rows are copied to a new table.
+  // The same, but the rows whose conversion fails are copied to a new table.
+  kReplayConvertibleRows,
+  // All rows are copied to a new table.
   kSave,
 };
 
@@ -80,10 +102,13 @@ struct RepairMethod {
 
 // In the order in which they are tried. None discards a row, so the table is refused until one
 // succeeds.
-constexpr std::array<RepairMethod, 6> kRepairMethods{{
+constexpr std::array<RepairMethod, 9> kRepairMethods{{
     {RowRepair::kReplay, IndexRepair::kRewrite},
     {RowRepair::kReplay, IndexRepair::kRewriteRows},
     {RowRepair::kReplay, IndexRepair::kKeepRows},
+    {RowRepair::kReplayConvertibleRows, IndexRepair::kRewrite},
+    {RowRepair::kReplayConvertibleRows, IndexRepair::kRewriteRows},
+    {RowRepair::kReplayConvertibleRows, IndexRepair::kKeepRows},
     {RowRepair::kSave, IndexRepair::kRewrite},
     {RowRepair::kSave, IndexRepair::kRewriteRows},
     {RowRepair::kSave, IndexRepair::kKeepRows},
@@ -122,7 +147,7 @@ Task<DescriptorPtr> repair_table_storage(SessionContext& session, DescriptorPtr 
                                          RepairMethod method, const Violations& violations) {
   const std::vector<RewriteRecord> records = co_await list_table_rewrites(session, *table);
   RewriteReplay replay(session, *table, records);
-  if (method.rows == RowRepair::kReplay) co_await replay.adopt_later_definition();
+  if (method.rows != RowRepair::kSave) co_await replay.adopt_later_definition();
   co_await replay.find_steps();
   for (const StoredRelation& relation : list_stored_relations(session.loop, replay.get_table())) {
     const size_t empty_count =
@@ -138,8 +163,9 @@ Task<DescriptorPtr> repair_table_storage(SessionContext& session, DescriptorPtr 
     table = co_await session.catalog.replace_entry(*table, replay.get_table());
     co_await detach_orphaned_sequences(session, *table);
   }
-  co_await (method.rows == RowRepair::kReplay ? replay.copy_rows(violations)
-                                              : replay.save_earlier_rows());
+  co_await (method.rows == RowRepair::kSave
+                ? replay.save_earlier_rows()
+                : replay.copy_rows(violations, method.rows == RowRepair::kReplayConvertibleRows));
   co_await replay.save_later_rows();
   // remove_retired_relations drops the relations of the records that the catalog's shard has.
   for (const RewriteRecord& record : records) co_await add_rewrite_to_catalog(session, record);
@@ -172,14 +198,14 @@ Task<uint32_t> accept_lost_revocations(SessionContext& session, uint32_t oid,
 
 // Revokes the locks of all other transactions, also those whose count is a lost one up to
 // `max_count`. All shards have the count of `entry`.
-Task<> revoke_all_locks(SessionContext& session, uint32_t oid, DescriptorPtr entry,
-                        uint32_t max_count) {
+Task<DescriptorPtr> revoke_all_locks(SessionContext& session, uint32_t oid, DescriptorPtr entry,
+                                     uint32_t max_count) {
   RelationDescriptor changed = *entry;
   uint32_t& count = changed.lock_revocation_count;
   do {
     count = co_await session.access_share_locks.revoke_locks(oid, count);
   } while (count <= max_count);
-  co_await session.catalog.replace_entry(*entry, std::move(changed));
+  co_return co_await session.catalog.replace_entry(*entry, std::move(changed));
 }
 
 Task<> repair_locked_table(SessionContext& session, DescriptorPtr table, RepairMethod method,
@@ -315,6 +341,39 @@ Task<> repair_tables(LoopContext& loop, uint64_t abandonment_version) {
 }
 
 }  // namespace
+
+Task<DescriptorPtr> discard_pending_replay(SessionContext& session, DescriptorPtr entry) {
+  if (session.loop.cluster_view.get_map().abandonment_version == 0 ||
+      entry->kind != RelationKind::kTable || !is_shared_relation(entry) ||
+      session.catalog.has_changed_entry(*entry) ||
+      session.access_share_locks.has_shard_lock(entry->oid, LockMode::kAccessExclusive))
+    co_return entry;
+  if (!co_await needs_replay(session, *entry)) co_return entry;
+  const uint32_t count = entry->lock_revocation_count;
+  const uint32_t max_count = co_await accept_lost_revocations(session, entry->oid, count);
+  std::set<RelationId> relation_ids;
+  const auto add_relation = [&](const RelationDescriptor& relation) {
+    relation_ids.insert(relation.id);
+    for (const RelationVersion& index : list_index_storage(relation))
+      relation_ids.insert(index.relation_id);
+  };
+  add_relation(*entry);
+  // remove_retired_relations drops their sources and manifests.
+  for (const RewriteRecord& record : co_await list_table_rewrites(session, *entry)) {
+    add_relation(record.target);
+    co_await add_rewrite_to_catalog(session, record);
+  }
+  const std::vector<ShardId> shard_ids = list_all_shards(session.loop.cluster_view);
+  for (const RelationId id : relation_ids)
+    co_await force_relation_version(session, {id, 0}, shard_ids);
+  co_await force_relation_version(session, {make_revocation_relation_id(entry->oid), count},
+                                  shard_ids);
+  RelationDescriptor empty_table = *entry;
+  assign_relation_id(session, empty_table);
+  co_await create_on_shards(session, empty_table);
+  entry = co_await session.catalog.replace_entry(*entry, std::move(empty_table));
+  co_return co_await revoke_all_locks(session, entry->oid, entry, max_count);
+}
 
 void repair_tables_after_abandonments(LoopContext& loop) {
   loop.cluster_view.add_listener([&loop, known_version = std::optional<uint64_t>()]() mutable {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/state/loop_context.h"
+#include "coordinator/state/session_context.h"
 
 namespace tessera {
 
@@ -8,5 +8,9 @@ namespace tessera {
 // a coordinator in a cluster that has had one. A shard that has lost a schema change, or has one
 // that the catalog has lost, would otherwise reject all statements on the table.
 void repair_tables_after_abandonments(LoopContext& loop);
+
+// Call it before dropping the locked `entry`, and drop the result instead. A table whose repair has
+// yet to repeat a rewrite, for which the disks can lack space, is replaced by an empty one.
+Task<DescriptorPtr> discard_pending_replay(SessionContext& session, DescriptorPtr entry);
 
 }  // namespace tessera

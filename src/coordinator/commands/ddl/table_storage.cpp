@@ -1,6 +1,7 @@
 #include "coordinator/commands/ddl/table_storage.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
 
 #include "catalog/table_indexes.h"
@@ -17,6 +18,7 @@
 #include "sql/plan/plan_traversal.h"
 #include "sql/plan/speculative_update.h"
 #include "sql/plan/stored_text.h"
+#include "sql/plan/user_function.h"
 #include "sql/planner/planner.h"
 
 namespace tessera {
@@ -72,29 +74,23 @@ LockMode choose_lock_mode(const RelationDescriptor& table, const RelationDescrip
   return adds_only_keys(table, changed) ? kWriteBlockingChangeLock : LockMode::kAccessExclusive;
 }
 
-bool reads_unrecorded_state(const Expression& call) {
-  if (call.kind != ExpressionKind::kSessionCall || call.user_function) return false;
-  if (call.session_function->name != "current_setting") return true;
-  // A RewriteRecord has the settings of applications.
-  const Expression& name = *call.children.front();
-  return name.kind != ExpressionKind::kConstant || name.value.is_null() ||
-         name.value.get_string().find('.') == std::string_view::npos;
-}
-
-void add_conversion_traits(const PlanNode& node, ConversionTraits& traits) {
+void raise_volatility(const PlanNode& node, Volatility& volatility) {
   PlanOperation operation = node.operation;
   for_each_expression(operation, [&](const ExpressionPtr& expression) {
-    traits.volatility = std::max(traits.volatility, expression->volatility);
+    if (expression->volatility == Volatility::kVolatile) volatility = Volatility::kVolatile;
     visit_expression(*expression, [&](const Expression& part) {
-      traits.reads_session |= reads_unrecorded_state(part);
+      if (part.function != nullptr) volatility = std::max(volatility, part.function->volatility);
+      if (part.kind == ExpressionKind::kSessionCall &&
+          (!part.user_function || part.user_function->routine->get_routine().volatility != 'i'))
+        volatility = std::max(volatility, Volatility::kStable);
     });
   });
-  for (const PlanNodePtr& input : node.inputs) add_conversion_traits(*input, traits);
+  for (const PlanNodePtr& input : node.inputs) raise_volatility(*input, volatility);
 }
 
 Task<std::shared_ptr<const StatementPlan>> plan_composed_statement(
     SessionContext& session, std::string text, std::vector<DescriptorPtr> tables,
-    RowCopyOptions options) {
+    RowCopyOptions options, std::vector<DataType> parameter_types = {}) {
   const size_t table_count = tables.size();
   std::ranges::copy(session.catalog.get_definition_types(), std::back_inserter(tables));
   for (size_t index = 0; index < table_count; ++index) {
@@ -109,9 +105,11 @@ Task<std::shared_ptr<const StatementPlan>> plan_composed_statement(
         session,
         [&](BindingContext context) {
           context.is_restore = is_restore;
-          context.exposes_row_keys = options.keeps_row_keys || options.manifest;
+          context.exposes_row_keys = options.keeps_row_keys || options.manifest ||
+                                     !options.selected_keys.empty() ||
+                                     !options.omitted_keys.empty();
           context.assigns_row_keys = options.keeps_row_keys;
-          plan = plan_statement(parse_statements(text).front(), context, {},
+          plan = plan_statement(parse_statements(text).front(), context, parameter_types,
                                 ParameterPolicy::kDeclaredOnly)
                      .plan;
         },
@@ -122,6 +120,17 @@ Task<std::shared_ptr<const StatementPlan>> plan_composed_statement(
     error.position = 0;
     throw;
   }
+}
+
+// Returns a subquery with the column `key`.
+std::string format_key_list(std::span<const std::string> keys) {
+  const auto append_hex = [](std::string* text, const std::string& key) {
+    *text += absl::BytesToHexString(key);
+  };
+  return fmt::format(
+      "(SELECT pg_catalog.decode(hex, 'hex') AS key FROM pg_catalog.unnest("
+      "pg_catalog.string_to_array('{}', ',')) hex OFFSET 0)",
+      absl::StrJoin(keys, ",", append_hex));
 }
 
 // Creates the target of `record`, and its manifest if it needs one. Returns whether it has rows.
@@ -186,10 +195,27 @@ Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session
                           format_name(source.name), kRowShardColumnName);
   }
   if (options.keeps_row_keys) values.push_back(row_key);
+  std::string source_item = "source." + format_name(source.name);
+  if (!options.selected_keys.empty()) {
+    // OFFSET keeps the condition out of the scan, whose filter cannot read a row's key.
+    source_item = fmt::format("(SELECT *, {} FROM {} OFFSET 0) {}", kRowKeyColumnName, source_item,
+                              format_name(source.name));
+  }
+  std::vector<DataType> parameter_types;
+  if (options.reads_parameters) {
+    std::vector<std::string> items;
+    for (const ColumnDescriptor& column : source.columns) {
+      if (column.is_dropped) continue;
+      parameter_types.push_back(column.type);
+      items.push_back(fmt::format("${} AS {}", parameter_types.size(), format_name(column.name)));
+    }
+    source_item = fmt::format("(SELECT {} OFFSET 0) {}", absl::StrJoin(items, ", "),
+                              format_name(source.name));
+  }
   std::string text =
-      fmt::format("INSERT INTO target.{} {} SELECT {} FROM source.{}", format_name(target.name),
+      fmt::format("INSERT INTO target.{} {} SELECT {} FROM {}", format_name(target.name),
                   names.empty() ? "" : "(" + absl::StrJoin(names, ", ") + ")",
-                  absl::StrJoin(values, ", "), format_name(source.name));
+                  absl::StrJoin(values, ", "), source_item);
   std::vector<DescriptorPtr> tables;
   const std::string alias = source.name == "other" ? "another" : "other";
   const auto add_table = [&](RelationDescriptor table, std::string schema) {
@@ -199,10 +225,21 @@ Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session
     tables.push_back(std::make_shared<RelationDescriptor>(std::move(table)));
     return format_qualified_name(tables.back()->get_qualified_name());
   };
-  const auto exclude_matches = [&](std::string_view from_item, std::string_view condition) {
-    text += fmt::format(" {} NOT EXISTS (SELECT FROM {} {} WHERE {})",
-                        tables.size() == 1 ? "WHERE" : "AND", from_item, alias, condition);
+  std::string_view keyword = "WHERE";
+  const auto add_condition = [&](std::string_view predicate, std::string_view from_item,
+                                 std::string_view condition) {
+    text += fmt::format(" {} {} (SELECT FROM {} {} WHERE {})", std::exchange(keyword, "AND"),
+                        predicate, from_item, alias, condition);
   };
+  const auto exclude_matches = [&](std::string_view from_item, std::string_view condition) {
+    add_condition("NOT EXISTS", from_item, condition);
+  };
+  const std::string is_listed =
+      fmt::format("{}.key = {}.{}", alias, format_name(source.name), kRowKeyColumnName);
+  if (!options.selected_keys.empty())
+    add_condition("EXISTS", format_key_list(options.selected_keys), is_listed);
+  if (!options.omitted_keys.empty())
+    exclude_matches(format_key_list(options.omitted_keys), is_listed);
   if (options.manifest) {
     // OFFSET keeps the condition out of the scan, whose filter cannot read a row's key.
     exclude_matches(fmt::format("(SELECT {} AS key FROM {} OFFSET 0)", kRowKeyColumnName,
@@ -220,7 +257,17 @@ Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session
   }
   tables.push_back(std::make_shared<RelationDescriptor>(std::move(source)));
   tables.push_back(std::make_shared<RelationDescriptor>(std::move(target)));
-  return plan_composed_statement(session, std::move(text), std::move(tables), options);
+  return plan_composed_statement(session, std::move(text), std::move(tables), options,
+                                 std::move(parameter_types));
+}
+
+Task<std::shared_ptr<const StatementPlan>> plan_keyed_scan(SessionContext& session,
+                                                           RelationDescriptor relation) {
+  std::string text = fmt::format("SELECT *, {} FROM {}", kRowKeyColumnName,
+                                 format_qualified_name(relation.get_qualified_name()));
+  std::vector<DescriptorPtr> tables{std::make_shared<RelationDescriptor>(std::move(relation))};
+  return plan_composed_statement(session, std::move(text), std::move(tables),
+                                 {.keeps_row_keys = true});
 }
 
 Task<std::shared_ptr<const StatementPlan>> plan_definition_query(
@@ -228,21 +275,22 @@ Task<std::shared_ptr<const StatementPlan>> plan_definition_query(
   return plan_composed_statement(session, std::move(text), std::move(tables), {});
 }
 
-Task<ConversionTraits> analyze_conversion(SessionContext& session, const RelationDescriptor& source,
-                                          const std::string& conversion) {
+Task<Volatility> find_conversion_volatility(SessionContext& session,
+                                            const RelationDescriptor& source,
+                                            const std::string& conversion) {
   std::vector<DescriptorPtr> tables{std::make_shared<RelationDescriptor>(source)};
   const auto plan = co_await plan_definition_query(
       session,
       fmt::format("SELECT {} FROM {}", conversion,
                   format_qualified_name(source.get_qualified_name())),
       std::move(tables));
-  ConversionTraits traits;
-  add_conversion_traits(*plan->root, traits);
+  Volatility volatility = Volatility::kImmutable;
+  raise_volatility(*plan->root, volatility);
   // A call without columns can have become a subquery.
   for (const Subquery& subquery : plan->subqueries) {
-    if (subquery.root) add_conversion_traits(*subquery.root, traits);
+    if (subquery.root) raise_volatility(*subquery.root, volatility);
   }
-  co_return traits;
+  co_return volatility;
 }
 
 Task<> change_table_storage(SessionContext& session, const RelationDescriptor& table,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string_view>
 
 #include "coordinator/state/session_context.h"
@@ -72,6 +73,11 @@ struct RowCopyOptions {
   bool skips_existing_keys = false;
   // If not null, omits the rows that it lists: see rewrite_manifest.h.
   DescriptorPtr manifest{};
+  // Unless empty, the copy has only, or omits, the rows that are stored under these keys.
+  std::span<const std::string> selected_keys{};
+  std::span<const std::string> omitted_keys{};
+  // The only row consists of the plan's parameters, one for each column that is not dropped.
+  bool reads_parameters = false;
 };
 // Plans the insertion of all rows of `source` into `target`, without triggers and foreign keys.
 Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session,
@@ -79,14 +85,14 @@ Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session
                                                          RelationDescriptor target,
                                                          const ColumnValues& new_values,
                                                          const RowCopyOptions& options = {});
-struct ConversionTraits {
-  Volatility volatility = Volatility::kImmutable;
-  // It calls a built-in session function, such as current_user, whose result no record has.
-  bool reads_session = false;
-};
-// `conversion` is an element of ColumnValues.
-Task<ConversionTraits> analyze_conversion(SessionContext& session, const RelationDescriptor& source,
-                                          const std::string& conversion);
+// Plans a query of all columns of `relation`, followed by the key under which the row is stored.
+Task<std::shared_ptr<const StatementPlan>> plan_keyed_scan(SessionContext& session,
+                                                           RelationDescriptor relation);
+// `conversion` is an element of ColumnValues. A stored function counts as declared, and a stable
+// cast as immutable.
+Task<Volatility> find_conversion_volatility(SessionContext& session,
+                                            const RelationDescriptor& source,
+                                            const std::string& conversion);
 // Replaces `table` by a new relation with the definition `changed` and the same rows, and returns
 // it. Columns that `table` lacks get their defaults. `action` is for errors.
 Task<DescriptorPtr> rewrite_table(SessionContext& session, DescriptorPtr table,

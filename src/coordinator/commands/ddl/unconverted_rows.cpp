@@ -13,8 +13,8 @@
 namespace tessera {
 
 Task<> save_unconverted_rows(SessionContext& session, const RelationDescriptor& table,
-                             const RelationDescriptor& relation,
-                             std::span<const ShardId> shard_ids) {
+                             const RelationDescriptor& relation, std::span<const ShardId> shard_ids,
+                             std::span<const std::string> keys) {
   if (shard_ids.empty()) co_return;
   RelationDescriptor saved{
       .schema = table.schema, .database_oid = table.database_oid, .owner_oid = table.owner_oid};
@@ -43,9 +43,10 @@ Task<> save_unconverted_rows(SessionContext& session, const RelationDescriptor& 
   assign_single_shard(session, saved);
   const DescriptorPtr stored = co_await session.catalog.insert_entry(std::move(saved));
   co_await create_on_shards(session, *stored);
+  const RowCopyOptions options{.selected_keys = keys};
   for (const ShardId shard_id : shard_ids) {
-    co_await session.transaction.run_plan(
-        co_await plan_row_copy(session, select_relation_shard(source, shard_id), *stored, values));
+    co_await session.transaction.run_plan(co_await plan_row_copy(
+        session, select_relation_shard(source, shard_id), *stored, values, options));
   }
   spdlog::warn(R"(saving in table "{}" the rows that cannot be converted for table "{}")",
                stored->name, table.name);

@@ -112,8 +112,9 @@ uint64_t SessionCatalog::get_scope_id() const {
   const RoleIdentity& role = settings_.get_current_role();
   if (scope_.database_oid != database_oid_ || scope_.temporary_schema_id != temporary_schema_id_ ||
       scope_.search_path != search_path || scope_.role_oid != role.oid ||
-      scope_.role_name != role.name) {
-    scope_ = {database_oid_, temporary_schema_id_, search_path, role.oid, role.name};
+      scope_.role_name != role.name || scope_.routine_log_id != routine_log_id_) {
+    scope_ = {database_oid_, temporary_schema_id_, search_path, role.oid,
+              role.name,     routine_log_id_};
     scope_id_ = get_loop().catalog_state.name_scopes.intern_scope(scope_);
   }
   return scope_id_;
@@ -367,6 +368,8 @@ Task<std::vector<DescriptorPtr>> SessionCatalog::find_tables(std::span<const ast
       const ast::TableName element_name{name.schema, name.name.substr(1), name.position, true};
       descriptor = co_await find_type(element_name, source);
     }
+    if (routine_log_ != nullptr && descriptor && descriptor->kind == RelationKind::kType)
+      routine_log_->try_emplace(descriptor->oid, descriptor);
     if (descriptor && visited_oids.insert(descriptor->oid).second)
       descriptors.push_back(std::move(descriptor));
   }
@@ -498,6 +501,11 @@ Task<> SessionCatalog::lock_definition_types(std::span<const ast::TableName> nam
     for (const DescriptorPtr& entry : types)
       definition_types_.push_back(co_await lock_entry(get_oid_key(*entry), EntryLock::kReference));
   }
+}
+
+SessionCatalog::EntryMap* SessionCatalog::set_routine_log(EntryMap* log) {
+  routine_log_id_ = log == nullptr ? 0 : get_loop().catalog_state.name_scopes.allocate_id();
+  return std::exchange(routine_log_, log);
 }
 
 void SessionCatalog::set_recorded_entries(const EntryMap& entries) {

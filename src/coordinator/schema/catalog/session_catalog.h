@@ -71,12 +71,10 @@ class SessionCatalog : public CatalogStore {
   // Identifies the session's NameScope within its event loop.
   [[nodiscard]] uint64_t get_scope_id() const;
   // While the result does not change, this session's names resolve to the same tables. Returns 0 if
-  // the transaction has changed the catalog, cannot trust the caches after a lock wait, or logs or
-  // replaces routines.
+  // the transaction has changed the catalog, cannot trust the caches after a lock wait, or replaces
+  // routines.
   [[nodiscard]] uint64_t get_generation() const {
-    if (has_changes() || get_table_locks().has_waited() || routine_log_ != nullptr ||
-        !recorded_routines_.empty())
-      return 0;
+    if (has_changes() || get_table_locks().has_waited() || !recorded_routines_.empty()) return 0;
     const std::pair inputs(get_loop().descriptor_cache.get_generation(), get_scope_id());
     if (std::exchange(generation_inputs_, inputs) != inputs) ++generation_;
     return generation_;
@@ -136,7 +134,7 @@ class SessionCatalog : public CatalogStore {
   // Like find_object, but a cached routine also outlasts an outage of the catalog's shard.
   Task<DescriptorPtr> find_routine(uint32_t oid);
   // Unless `log` is null, those two add their results to it. Returns the previous log.
-  EntryMap* set_routine_log(EntryMap* log) { return std::exchange(routine_log_, log); }
+  EntryMap* set_routine_log(EntryMap* log);
   // For the replay of a rewrite. Its types and routines become those of get_definition_types, and
   // the routines hide the catalog's of the same name or OID.
   void set_recorded_entries(const EntryMap& entries);
@@ -195,6 +193,7 @@ class SessionCatalog : public CatalogStore {
   uint64_t unchecked_lookup_count_ = 0;
   std::vector<DescriptorPtr> definition_types_;
   EntryMap* routine_log_ = nullptr;
+  uint64_t routine_log_id_ = 0;
   EntryMap recorded_routines_;
   // The last results of get_scope_id and get_generation, and their inputs.
   mutable NameScope scope_;

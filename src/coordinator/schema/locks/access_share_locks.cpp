@@ -213,7 +213,7 @@ Task<> AccessShareLocks::transfer_lock(uint32_t table_oid, Duration lock_timeout
 
 bool AccessShareLocks::can_be_replaced(const RelationDescriptor& table) const {
   const ClusterMap& map = loop_.cluster_view.get_map();
-  if (map.abandonment_version == 0 || allows_replaced_tables_ ||
+  if (map.abandonment_version == 0 || allows_replaced_tables_ || is_dropping_tables_ ||
       table.kind != RelationKind::kTable || table.id < kFirstUserRelationId)
     return false;
   const RecoveryState& state = loop_.recovery_state;

@@ -86,6 +86,8 @@ class AccessShareLocks {
   // For the repair of tables. Other sessions get 40001 for a result of list_lost_source_ids,
   // because the repair discards what they would write to it.
   void allow_replaced_tables() { allows_replaced_tables_ = true; }
+  // The same for a command that passes all tables which it locks to discard_pending_replay.
+  void set_dropping_tables(bool is_dropping) { is_dropping_tables_ = is_dropping; }
 
   // Runs beside the session's statements. After its first suspension it can outlive this object.
   Task<> transfer_lock(uint32_t table_oid, Duration lock_timeout);
@@ -150,6 +152,7 @@ class AccessShareLocks {
   TransactionId announcing_id_ = 0;
   bool overtakes_ = false;
   bool allows_replaced_tables_ = false;
+  bool is_dropping_tables_ = false;
   TimePoint min_read_time_ = TimePoint::min();
   uint64_t wait_count_ = 0;
   uint64_t transaction_number_ = 1;

@@ -112,6 +112,14 @@ Task<bool> wait_for_readers(SessionContext& session, const RelationDescriptor& t
 
 }  // namespace
 
+bool can_drop_tables(const ast::Statement& statement) {
+  using enum ast::ObjectKind;
+  const auto* drop = find_change<ast::DropStatement>(statement);
+  if (drop == nullptr) return false;
+  const ast::ObjectKind kind = drop->objects.front().kind;
+  return kind == kTable || kind == kSchema || kind == kDatabase;
+}
+
 Task<> lock_owned_tables(SessionContext& session, const ast::Statement& statement) {
   if (session.settings.get_transaction_modes().is_read_only) co_return;
   SessionCatalog& catalog = session.catalog;

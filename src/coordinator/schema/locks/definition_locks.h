@@ -16,4 +16,7 @@ Task<> lock_altered_tables(SessionContext& session, const ast::Statement& statem
 // coordinator is unreachable: see RelationDescriptor::lock_revocation_count.
 Task<DescriptorPtr> exclude_table_readers(SessionContext& session, DescriptorPtr table);
 
+// Whether `statement` is DROP TABLE, DROP SCHEMA or DROP DATABASE.
+bool can_drop_tables(const ast::Statement& statement);
+
 }  // namespace tessera
