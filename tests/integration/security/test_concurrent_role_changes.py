@@ -3,7 +3,7 @@
 import pytest
 
 from harness.concurrency import wait_until
-from harness.promises import check_equal
+from harness.promises import check_equal, known_bug
 from harness.statements import fetch_value, get_sqlstate, receive_sqlstate, send_statement
 
 MEMBERSHIP_QUERY = """SELECT string_agg(m.rolname || '>' || r.rolname, ' ' ORDER BY m.rolname)
@@ -96,3 +96,32 @@ def test_waiting_password_change_keeps_nologin(connections):
     check_equal(sqlstate, "00000")
     check_equal(fetch_value(connections[2], """SELECT NOT rolcanlogin AND rolpassword IS NOT NULL
         FROM pg_authid WHERE rolname = 'staff_a'"""), True)
+
+
+def test_revocation_waits_for_grant_of_admin_option(connections):
+    connections[0].execute("GRANT staff_b TO staff_a")
+    sqlstate = run_after_wait(connections, "GRANT staff_b TO staff_a WITH ADMIN OPTION",
+                              "REVOKE ADMIN OPTION FOR staff_b FROM staff_a")
+    query = "SELECT admin_option FROM pg_auth_members WHERE member = 'staff_a'::regrole"
+    check_equal((sqlstate, fetch_value(connections[2], query)), ("00000", False))
+
+
+def test_role_command_takes_snapshot(connections):
+    """ISO-2: the first statement of a transaction fixes its snapshot."""
+    first, second, _ = connections
+    second.execute("CREATE TABLE accounts AS SELECT 1 AS balance")
+    first.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; ALTER ROLE staff_a NOLOGIN")
+    second.execute("UPDATE accounts SET balance = 2")
+    check_equal(fetch_value(first, "SELECT balance FROM accounts"), 1)
+
+
+@known_bug
+def test_grants_to_members_in_opposite_orders_deadlock(connections):
+    """PostgreSQL locks the granted role, and not its member."""
+    first, second, _ = connections
+    first.execute("CREATE ROLE staff_d")
+    first.execute("BEGIN; GRANT staff_c TO staff_a")
+    second.execute("BEGIN; GRANT staff_d TO staff_b")
+    send_statement(first, "GRANT staff_c TO staff_b; COMMIT")
+    send_statement(second, "GRANT staff_d TO staff_a; COMMIT")
+    check_equal([receive_sqlstate(first), receive_sqlstate(second)], ["00000"] * 2)

@@ -29,6 +29,8 @@ void reject_reserved_role_name(std::string_view name) {
 
 Task<> RoleEditor::edit_roles(SessionContext& session,
                               absl::FunctionRef<Task<>(RoleEditor&)> edit) {
+  // The roles are read in other transactions.
+  co_await session.transaction.fix_snapshot();
   SessionAccess& access = session.access;
   std::set<std::string> notices;
   std::set<uint32_t> held_lock_ids;
@@ -179,6 +181,8 @@ void RoleEditor::remove_member(const proto::Role& role, proto::Role& member,
                 {SqlState::kWarning, R"(role "{}" is not a member of role "{}")", member.name(),
                  role.name()});
   } else if (is_only_admin_option) {
+    // An open transaction can have granted the option.
+    mark_altered(member);
     membership->set_has_admin_option(false);
   } else {
     member.mutable_memberships()->erase(membership);
