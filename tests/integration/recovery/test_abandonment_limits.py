@@ -174,3 +174,15 @@ def test_older_copy_loses_rows_of_redistributed_table(start_cluster):
     cluster = start_cluster(workers=4, shards=16, threads=1)
     statement = "ALTER TABLE orders ALTER id TYPE text"
     check_equal(count_rows_with_older_copy(cluster, statement, copy_has_catalog=False), 200)
+
+
+@known_bug
+def test_rewrite_refuses_row_of_maximum_size(start_cluster):
+    """A rewrite keeps a row of 32 MiB, although it appends the shard's id to a generated key."""
+    session = start_cluster(workers=3, shards=4, threads=1, memory_mib=2048).open_session()
+    session.run_query(
+        "CREATE TABLE documents (id int, body text);"
+        "SELECT create_distributed_table('documents', 'id'); TRUNCATE documents"
+    )
+    session.run_query(f"INSERT INTO documents VALUES (1, repeat('x', {(32 << 20) - 24}))")
+    run_until_success(session, "SELECT undistribute_table('documents')")
