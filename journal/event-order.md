@@ -26,5 +26,5 @@ An immediate check keeps its position if a trigger has written a row with the va
 ## Evidence
 
 The seeds 10001 to 15000 of tests/sql/test_random_events.py had one difference on eb1e760c. In 11064, a cascade rewrites a new row with a duplicate key, so PostgreSQL
-moves its unique check behind a trigger that defers it. Here the check keeps its position and gives 23505 (`test_rewritten_duplicate_is_checked_early`).
+moves its unique check behind a trigger that defers it. That [is fixed](bugs/rewritten-duplicate-checked-early.md).
 About 1,350 seeds from 20001 had none on a43a8fc1.

@@ -14,12 +14,16 @@ an independent model run showed that those guard later functions (`test_cursor_p
 Rows below a sort keep the settings of the first `FETCH`. That is no wrong answer: PostgreSQL gave other rows for the reported case only while the table had no statistics,
 and after `ANALYZE` it sorts and returns the same rows. Its hash and merge joins likewise filter single tables ahead of `FETCH`.
 
-A query with a fetch size is unchanged, because a driver can use one for every query, and each condition on a date would then transfer all rows.
-The conditions of a `FOR UPDATE` cursor stay on the workers, which check them again under the lock.
+The same holds for a join key: on tables without statistics, PostgreSQL also returned the rows of the first setting.
 
-**Cost:** The coordinator of such a cursor reads all rows that the other conditions select, unless an index bounds the scan. It was not measured.
+A named portal with a row limit gets the plan of a cursor. An unnamed one does not, because drivers use it to read a first row, and the next unnamed `Bind` or query closes it.
+A `FOR UPDATE` cursor evaluates the condition on the coordinator before and after the lock. A condition on the only lateral item follows the join if that item is a function or has a `LIMIT`.
+No condition moves if another one that can fail would then precede it, which a second independent model run found for `WHERE` (`test_cursor_postpones_where_guard`).
+
+**Cost:** The coordinator of such a cursor, or of such a query with a fetch size, reads all rows that the other conditions select, unless an index bounds the scan. It was not measured.
 Such a cursor from PL/pgSQL's `OPEN` is planned again at its first `FETCH`.
 The errors of such a cursor come with `FETCH` instead of `DECLARE`, as in PostgreSQL.
 
 **Tests:** `test_cursor_condition_keeps_time_zone`, `test_join_condition_has_setting_of_each_fetch`, `test_ordered_cursor_keeps_setting_of_first_fetch`.
-`test_routine_cursor_keeps_time_zone`. `test_locking_cursor_keeps_time_zone` is an expected failure.
+`test_routine_cursor_keeps_time_zone`, `test_locking_cursor_keeps_time_zone`, `test_portal_has_time_zone_of_each_execute`, `test_lateral_condition_has_setting_of_each_fetch`.
+`test_condition_before_lateral_item_keeps_setting` is an expected failure.

@@ -6,7 +6,7 @@
 
 **Cause:** Stored texts of earlier releases can select a field by its alias, so the binder had kept that meaning for all stored text.
 
-**Fix:** The row has the names of its type everywhere. Only a name that the type lacks, and a stored `(row).*`, fall back to the aliases, for `*` to those of the last such row of its type; a new definition stores the fields instead of `*`. A row `WITH ORDINALITY` omits the columns with generated aliases, which a dump keeps.
+**Fix:** The row has the names of its type in a new definition, and only a name that the type lacks falls back to the aliases. [Earlier definitions](upgrade-changes-aliased-rows.md) keep their meaning. A row `WITH ORDINALITY` omits the columns with generated aliases, which a dump keeps.
 
 **Cost:** `ADD COLUMN` gives 0A000 if an unquoted body has such a row `WITH ORDINALITY`, as it does for column aliases.
 

@@ -7,9 +7,9 @@
 **Cause:** A call returns its set as one array.
 
 **Fix:** The planner passes the query's `LIMIT` and `OFFSET`, or the single row of `EXISTS`, to a volatile SQL function in its select list.
-A second call gets the same bound instead of the remainder, and the limit of an enclosing query or a `FETCH` gives none. Those need a call that can be
+The `LIMIT` of an enclosing query that only projects is copied to its subquery. A second call gets the same bound instead of the remainder, and a `FETCH` gives none. Those need a call that can be
 suspended between two rows, which was not attempted.
 
 **Cost:** None.
 
-**Tests:** `test_limit_stops_set_of_sql_function`. `test_unneeded_calls_remain` is an expected failure.
+**Tests:** `test_limit_stops_set_of_sql_function`, `test_outer_limit_stops_set_of_sql_function`. `test_unneeded_calls_remain` is an expected failure.

@@ -21,7 +21,7 @@ namespace {
 
 // In version 1, the scripts also create their databases and have psql's commands.
 // Raise it whenever a release can write SQL or values that the one before it cannot load.
-constexpr int kFormatVersion = 4;
+constexpr int kFormatVersion = 5;
 constexpr const char* kManifestName = "manifest.json";
 constexpr int kCompressionLevel = 1;
 // The window covers a file and its dictionary.

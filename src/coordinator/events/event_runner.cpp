@@ -1,8 +1,10 @@
 #include "coordinator/events/event_runner.h"
 
 #include <optional>
+#include <set>
 #include <utility>
 
+#include "coordinator/events/event_queue.h"
 #include "coordinator/events/row_key_events.h"
 #include "coordinator/events/triggers/after_triggers.h"
 #include "coordinator/schema/access_control/query_authorization.h"
@@ -118,19 +120,34 @@ class EventRunner {
 
   Task<> enforce_foreign_keys(std::vector<ReferenceChange> changes) {
     if (changes.empty()) co_return;
+    for (const ReferenceChange& change : changes) {
+      if (!is_key_check(change) && pass_ == nullptr)
+        cascaded_table_oids_.insert(change.relation->referencing_keys[change.key_index].table_oid);
+    }
     ForeignKeyEnforcer enforcer(session_, &replaced_values_);
     co_await run_hiding_row_values(
         session_, enforcer.enforce_changes(std::move(changes), events_.can_be_outdated));
   }
 
   Task<> verify_unique_keys(std::vector<DeferrableKeyWrites> all_keys) {
-    for (const DeferrableKeyWrites& keys : all_keys) co_await verifier_.verify_keys(keys);
+    for (DeferrableKeyWrites& keys : all_keys) {
+      if (!cascaded_table_oids_.contains(keys.table->oid)) {
+        co_await verifier_.verify_keys(keys);
+        continue;
+      }
+      // If a cascade has rewritten the row, PostgreSQL checks it among the events of that cascade.
+      StatementEvents later_events;
+      later_events.deferrable_keys.push_back(std::move(keys));
+      co_await run_or_queue_events(session_, std::move(later_events));
+    }
   }
 
   SessionContext& session_;
   DeferredPass* const pass_;
   // The keys that have run, or that `row_keys_` has, are removed.
   StatementEvents events_;
+  // The tables on which a referential action of these events has run.
+  std::set<uint32_t> cascaded_table_oids_;
   UniqueKeyVerifier own_verifier_;
   UniqueKeyVerifier& verifier_;
   ReplacedValues own_replaced_values_;

@@ -47,7 +47,7 @@ struct Portal {
   // A simple query sends RowDescription with its result.
   bool sends_description = false;
   bool has_started = false;
-  // It is the source of a Cursor.
+  // It is the source of a Cursor, or a named portal that a client reads with a row limit.
   bool is_cursor = false;
   PortalUse use = PortalUse::kResumable;
   // A rollback to a savepoint with this number or a lower one closes the portal.

@@ -369,10 +369,13 @@ Task<PlannedStatement> StatementCompiler::plan_resolved_query(
   // A named type can have changed while the statement waited for its tables.
   std::vector<DataType> current_types(declared_types.begin(), declared_types.end());
   for (DataType& type : current_types) adopt_type_version(compiled.relations, type);
+  // A client can change its settings between two Execute messages.
+  const bool is_cursor = compiled.locks_on_demand && session_.statement->depth == 0;
   PlannedStatement planned;
   const auto make_plan = [&] {
     compiled.relation_uses.clear();
-    planned = plan_statement(query, context, current_types, policy, compiled.locks_on_demand);
+    planned =
+        plan_statement(query, context, current_types, policy, compiled.locks_on_demand, is_cursor);
   };
   compiled.plan_memory = co_await run_compilation(session_, query.source_length, make_plan);
   if (statistics.has_expired_statistics() && co_await statistics.refresh_statistics()) {

@@ -647,8 +647,10 @@ Task<> SqlSession::execute_portal(std::string_view name, uint32_t max_row_count,
   const SessionTransaction::StatementScope scope(context_.transaction);
   const bool is_first_run = !portal->has_started;
   try {
-    if (!name.empty() && is_first_run && row_limit != kNoRowLimit)
+    if (!name.empty() && is_first_run && row_limit != kNoRowLimit) {
+      portal->is_cursor = true;
       charge_portal(*portal, context_.memory_account, /*can_stay_open=*/true);
+    }
     co_await run_portal(*portal, row_limit, ends_transaction);
     if (!portal->execution) shrink_portal_charge(*portal);
     if (is_first_run) portals_.record_first_run(*portal);

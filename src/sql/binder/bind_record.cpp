@@ -45,8 +45,7 @@ std::vector<std::string> ExpressionBinder::list_operand_fields(const ast::Expres
       recorder->record_star(scope_, node, row.columns);
     }
   }
-  if (recorder != nullptr && !is_stored && is_field_expansion(node) &&
-      (recorder->body || state_.function_row_aliases.contains(record.type.id)))
+  if (find_body_recorder(state_) != nullptr && is_field_expansion(node))
     recorder->expanded_fields[&node] = names;
   RecordUse* use = find_recorded_use(state_, node);
   if (use == nullptr) return names;
@@ -122,9 +121,8 @@ ExpressionPtr ExpressionBinder::bind_whole_row(std::string_view relation_name) {
           : builder_.build_record(std::move(values), names, is_relation_row);
   if (BodyRecorder* body = find_body_recorder(state_))
     body->has_aliased_fields |= row.has_numbered_rows;
-  if (row.function_row_type && !std::ranges::equal(row.columns, names, {}, &Scope::Column::name) &&
-      (state_.view_recorder != nullptr || state_.query_owner != nullptr ||
-       state_.find_text_owner() != nullptr)) {
+  if (row.function_row_type && (state_.view_recorder != nullptr || state_.query_owner != nullptr ||
+                                state_.find_text_owner() != nullptr)) {
     auto& aliases = state_.function_row_aliases.insert({record->type.id, {}})->second;
     for (const Scope::Column& column : row.columns) aliases.emplace_back(column.name);
   }

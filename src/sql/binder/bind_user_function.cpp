@@ -8,6 +8,7 @@
 #include "sql/binder/stored_calls.h"
 #include "sql/binder/user_aggregates.h"
 #include "sql/parser/extension_list.h"
+#include "sql/plan/constant_operands.h"
 #include "sql/plan/session_accesses.h"
 #include "sql/plan/stored_text.h"
 
@@ -73,6 +74,12 @@ RoutineVector list_candidate_routines(const StatementState& state, const ast::Ex
       add_referenced_routines(context, *entry, call, routines);
   }
   return routines;
+}
+
+// The parent of a query's scope has the names of its WITH clause.
+bool is_in_subquery(const StatementState& state, const Scope& scope) {
+  return !state.expanding_views.empty() ||
+         (scope.get_parent() != nullptr && scope.get_parent()->get_parent() != nullptr);
 }
 
 }  // namespace
@@ -160,6 +167,11 @@ ExpressionPtr ExpressionBinder::try_bind_user_function(const ast::Expression& ca
     if (function.routine->acl || std::ranges::count(state_.context.tables, function.routine) == 0)
       record_function_use(state_.context, function.routine->oid);
     result = set_call_collation(result, type, arguments);
+    // PostgreSQL does not merge a subquery that calls a VOLATILE function into the enclosing query,
+    // so that query cannot fold the result.
+    if (function.volatility == Volatility::kVolatile &&
+        result->volatility == Volatility::kImmutable && is_in_subquery(state_, scope_))
+      result = mark_runtime_result(result);
   } else {
     result = make_expression({.kind = ExpressionKind::kSessionCall,
                               .type = returns_set ? TypeId::kRecordArray : type,

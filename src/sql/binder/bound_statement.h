@@ -76,6 +76,8 @@ struct BoundSelect {
   ExpressionPtr having;
   std::vector<WindowNode> windows;
   std::vector<FunctionScanNode> set_returning_calls;
+  // Those are the calls of a FROM item, which always compute their whole sets.
+  bool is_function_item = false;
   // One for each of `columns`, followed by the sort keys that are not among those.
   ExpressionList outputs;
   std::vector<ResultColumn> columns;

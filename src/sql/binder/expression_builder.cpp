@@ -226,6 +226,17 @@ void ExpressionBuilder::adapt_lsns(std::span<ExpressionPtr> operands) {
   }
 }
 
+void ExpressionBuilder::adapt_lsn_to_array(ExpressionPtr& operand, const ExpressionPtr& array) {
+  if (!tolerates_lsns_ || operand->type.id != kLsnType || array->type.id != TypeId::kUnknown ||
+      array->kind != ExpressionKind::kConstant || array->value.is_null())
+    return;
+  try {
+    parse_text_value(array->value.get_string(), get_array_type(kLsnType), {});
+  } catch (const SqlError&) {
+    operand = coerce(operand, TypeId::kText);
+  }
+}
+
 DataType ExpressionBuilder::unify_types(std::span<ExpressionPtr> operands,
                                         std::string_view construct) {
   adapt_lsns(operands);

@@ -82,6 +82,8 @@ class ExpressionBuilder {
   bool exchange_lsn_tolerance(bool tolerates) { return std::exchange(tolerates_lsns_, tolerates); }
   // Casts the LSNs among `operands` to text if another operand is a string that is no LSN.
   void adapt_lsns(std::span<ExpressionPtr> operands);
+  // The same for the operand of ANY or ALL, beside the elements of an untyped `array`.
+  void adapt_lsn_to_array(ExpressionPtr& operand, const ExpressionPtr& array);
   // Gives an operand of type kUnknown the type text.
   ExpressionPtr resolve_unknown(ExpressionPtr operand);
   // Coerces `operands` to their common type, and returns it.

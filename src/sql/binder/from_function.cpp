@@ -46,6 +46,16 @@ bool returns_composite(const StatementState& state, const ast::Expression& call,
           is_composite_type(get_result_type(*state.last_called_function).id));
 }
 
+// Up to release 0.6, the column aliases of a function renamed the fields of its whole row in a view
+// or an unquoted body. Stored and dumped text keeps that meaning, and a later definition avoids it
+// with ROWS FROM, which is equivalent in PostgreSQL.
+bool aliases_rename_fields(const StatementState& state, const ast::FromItem& item) {
+  if (item.is_rows_from) return false;
+  if (state.view_recorder != nullptr && state.expanding_views.empty())
+    return !state.view_recorder->is_new_text;
+  return state.query_owner != nullptr || state.find_text_owner() != nullptr;
+}
+
 // A set-returning function cannot read the catalog, so this one expands the result of another.
 ast::Expression add_publication_lookup(ast::Expression call) {
   call.text = "tessera_describe_published_tables";
@@ -77,6 +87,7 @@ BoundSource build_function_source(ExpressionList values, std::vector<FunctionSca
   auto select =
       std::make_unique<BoundSelect>(project_source(ValuesNode{.rows = {{}}}, std::move(values)));
   select->set_returning_calls = std::move(calls);
+  select->is_function_item = true;
   return select;
 }
 
@@ -154,10 +165,14 @@ BoundSource FromClause::bind_function(const ast::Expression& call, const ast::Fr
   const bool has_composite_result =
       values.size() == 1 && returns_composite(state_, call, result_type.id);
   const bool has_named_row = has_composite_result && !item.has_ordinality;
+  bool has_renamed_field = false;
   if (has_named_row && !field_aliases.empty() && field_aliases.size() <= columns.size()) {
     if (names.empty()) names = columns;
-    for (size_t index = 0; index < field_aliases.size(); ++index)
-      names[index].name = field_aliases[index];
+    for (size_t index = 0; index < field_aliases.size(); ++index) {
+      const std::string& alias = names[index].name = field_aliases[index];
+      if (aliases_rename_fields(state_, item) && !alias.starts_with(kUnusedColumnPrefix))
+        has_renamed_field |= std::exchange(columns[index].name, alias) != alias;
+    }
     field_aliases = {};
   }
   BoundSource source = build_function_source(std::move(values), std::move(calls));
@@ -191,7 +206,8 @@ BoundSource FromClause::bind_function(const ast::Expression& call, const ast::Fr
                            store_columns(std::move(columns)), field_aliases);
   scope_.rename_last_columns(store_columns(std::move(names)));
   scope_.get_last_relation().is_scalar = is_scalar;
-  if (has_named_row) scope_.get_last_relation().function_row_type = result_type;
+  if (has_named_row && !has_renamed_field)
+    scope_.get_last_relation().function_row_type = result_type;
   scope_.get_last_relation().has_numbered_rows = has_composite_result && item.has_ordinality;
   return source;
 }

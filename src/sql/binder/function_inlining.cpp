@@ -279,9 +279,9 @@ ExpressionPtr try_inline_function(const BindingContext& context, const BoundRout
   if (is_optional && !has_volatile_input) return nullptr;
   // remove_decided_calls then removes the call together with its inputs.
   const auto is_null = [](const ExpressionPtr& input) { return is_planned_null(*input); };
-  if (!is_required && function.is_strict && has_volatile_input &&
-      std::ranges::any_of(call.inputs, is_null))
-    return nullptr;
+  const bool has_null_result =
+      !is_required && function.is_strict && std::ranges::any_of(call.inputs, is_null);
+  if (has_null_result && has_volatile_input) return nullptr;
   try {
     const BindingContext body_context{.session_functions = context.session_functions,
                                       .format_context = context.format_context,
@@ -297,7 +297,8 @@ ExpressionPtr try_inline_function(const BindingContext& context, const BoundRout
     const bool substitutes_inputs = inliner.can_substitute_inputs(*body, call.inputs);
     if (is_optional && !substitutes_inputs) return nullptr;
     ExpressionPtr value = inliner.inline_call(call.inputs, substitutes_inputs);
-    if (!substitutes_inputs && !is_immutable) value = mark_runtime_result(value);
+    if (!substitutes_inputs && !is_immutable && !has_null_result)
+      value = mark_runtime_result(value);
     if (value->type != function.value_type) {
       value = ExpressionBuilder(body_context, {}, /*allows_undeclared_parameters=*/false)
                   .coerce(std::move(value), function.value_type, CastContext::kExplicit);

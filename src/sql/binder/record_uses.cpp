@@ -34,21 +34,13 @@ const RecordUse* find_original_use(StatementState& state, const ast::Expression&
   return uses->find_use(node);
 }
 
-// Up to release 0.6, the column aliases of a function renamed the fields of its whole row in stored
-// text. Returns the aliases that `node` of such a text means, or else `names`.
+// A definition that was written for release 0.6 can select a field of a function's whole row by its
+// column alias. Returns the aliases that `node` means, or else `names`.
 const std::vector<std::string>& find_legacy_names(const StatementState& state,
                                                   const ast::Expression& node, TypeId record_type,
                                                   const std::vector<std::string>& names) {
   const auto [first, last] = state.function_row_aliases.equal_range(record_type);
-  if (first == last) return names;
-  if (is_field_expansion(node)) {
-    // A new definition stores the fields of such a row instead of `*`.
-    const bool is_new = state.expanding_views.empty() && state.view_recorder != nullptr &&
-                        state.view_recorder->expands_aliased_rows;
-    // The row that was bound last is the nearest one.
-    return is_new ? names : std::prev(last)->second;
-  }
-  const bool selects_field = node.kind == ast::ExpressionKind::kField;
+  const bool selects_field = node.kind == ast::ExpressionKind::kField && !is_field_expansion(node);
   if (!selects_field || std::ranges::count(names, node.text) > 0) return names;
   for (auto entry = first; entry != last; ++entry) {
     if (std::ranges::count(entry->second, node.text) > 0) return entry->second;

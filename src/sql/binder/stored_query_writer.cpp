@@ -25,6 +25,7 @@ class StoredQueryWriter {
                 [this](ast::FromItem& item) { add_schema(std::get<ast::TableName>(item.source)); },
             .replace_type = std::bind_front(&StoredTextWriter::replace_type, &writer_),
             .replace_item = std::bind_front(&StoredQueryWriter::replace_item, this),
+            .change_function = std::bind_front(&StoredQueryWriter::mark_function, this),
             .replace_function_name =
                 std::bind_front(&StoredTextWriter::replace_function_name, &writer_),
             .change_target = std::bind_front(&StoredQueryWriter::add_schema, this),
@@ -46,6 +47,13 @@ class StoredQueryWriter {
     const bool is_in_pg_catalog =
         table.is_virtual && table.relation->schema != "information_schema";
     name.schema = is_in_pg_catalog ? "pg_catalog" : table.relation->schema;
+  }
+
+  // See aliases_rename_fields.
+  void mark_function(ast::FromItem& item) const {
+    item.is_rows_from |= state_.view_recorder->is_new_text &&
+                         !state_.function_row_aliases.empty() && !item.column_aliases.empty() &&
+                         item.column_types.empty() && !item.has_ordinality;
   }
 
   [[nodiscard]] const std::vector<std::string>* find_join_columns(const ast::Join& join) const {

@@ -181,6 +181,7 @@ void bind_view_definition(const ast::Statement& query, std::span<const std::stri
   recorder.whole_row_uses.emplace();
   // The text of a stored view, which has sources, or of a dumped one keeps its meaning.
   recorder.expands_aliased_rows = view.get_view().sources.empty() && !context.is_restore;
+  recorder.is_new_text = recorder.expands_aliased_rows;
   for (const ViewSource& source : view.get_view().sources)
     recorder.sources[source.local_name].column_count = source.column_count;
   StatementState state(context);

@@ -42,9 +42,11 @@ struct ViewRecorder {
   std::optional<std::vector<bool*>> whole_row_uses;
   // `(alias).*` has the column aliases, and is recorded like a `*` if they rename a column.
   bool expands_aliased_rows = false;
+  // False if the text comes from the catalog or from a dump.
+  bool is_new_text = false;
   // The SQL text that each `*` stands for.
   absl::flat_hash_map<const ast::Expression*, std::string> star_texts;
-  // The names that a (record).* stands for: each one in a body, and some in a view.
+  // The names that a (record).* in a body stands for.
   absl::flat_hash_map<const ast::Expression*, std::vector<std::string>> expanded_fields;
   // The bound form of each expression, by its position and kind.
   std::map<std::pair<int, ast::ExpressionKind>, ExpressionPtr> expressions;

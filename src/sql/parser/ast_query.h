@@ -203,6 +203,8 @@ struct FromItem {
   std::vector<std::string> column_aliases;
   bool is_lateral = false;
   bool has_ordinality = false;
+  // ROWS FROM with one function. It matters only in stored text: see aliases_rename_fields.
+  bool is_rows_from = false;
   // With a column definition list, the type for each of `column_aliases`.
   std::vector<TypeName> column_types;
 };

@@ -231,13 +231,17 @@ ast::FromItem Converter::convert_from_item(const Node* node) {
     alias = join->alias;
   } else if (const auto* function = get_if_tagged<RangeFunction>(node, T_RangeFunction)) {
     item.has_ordinality = function->ordinality;
-    if (function->is_rowsfrom) throw_unsupported("ROWS FROM");
+    // Each element of `functions` has a call and its column definition list.
+    const auto parts = get_cells(linitial(function->functions));
+    if (get_cells(function->functions).size() > 1 || parts[1].ptr_value != nullptr)
+      throw_unsupported("ROWS FROM with several functions or a column definition list");
+    item.is_rows_from = function->is_rowsfrom;
     for (const ListCell& cell : get_cells(function->coldeflist)) {
       const auto& column = cast_node<ColumnDef>(cell.ptr_value);
       item.column_aliases.emplace_back(column.colname);
       item.column_types.push_back(convert_type_name(*column.typeName));
     }
-    item.source = convert_expression(get_cells(linitial(function->functions))[0].ptr_value);
+    item.source = convert_expression(parts[0].ptr_value);
     alias = function->alias;
   } else {
     throw_unsupported(IsA(node, RangeTableSample) ? "TABLESAMPLE" : "XMLTABLE");

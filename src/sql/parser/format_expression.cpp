@@ -430,7 +430,8 @@ class ExpressionFormatter {
         std::holds_alternative<ast::Expression>(item.source)) {
       ast::FromItem changed = item;
       hooks_->change_function(changed);
-      return append_unchanged_from(changed);
+      // Other hooks identify the nodes of the call by their addresses.
+      return append_unchanged_from(changed, &item);
     }
     if (hooks_ == nullptr || !hooks_->change_table ||
         !std::holds_alternative<ast::TableName>(item.source)) {
@@ -441,8 +442,10 @@ class ExpressionFormatter {
     append_unchanged_from(changed);
   }
 
-  void append_unchanged_from(const ast::FromItem& item) {
+  // The source is that of `original`, unless that is null.
+  void append_unchanged_from(const ast::FromItem& item, const ast::FromItem* original = nullptr) {
     if (item.is_lateral) append("LATERAL ");
+    if (item.is_rows_from) append("ROWS FROM (");
     std::visit(
         [&](const auto& source) {
           if constexpr (requires { *source; }) {
@@ -451,7 +454,8 @@ class ExpressionFormatter {
             append(source);
           }
         },
-        item.source);
+        (original != nullptr ? *original : item).source);
+    if (item.is_rows_from) append(")");
     if (item.has_ordinality) append(" WITH ORDINALITY");
     append_alias(item.alias);
     if (item.column_types.empty()) return append_names(" (", item.column_aliases);

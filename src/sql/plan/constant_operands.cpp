@@ -83,6 +83,34 @@ bool propagates_planned_null(const Expression& node) {
                                   node.user_function->routine->get_routine().returns_set));
 }
 
+// Whether `node` has the form of NULLIF: its result is NULL or the value that it binds.
+bool is_nullif(const Expression& node) {
+  if (node.kind != ExpressionKind::kLet) return false;
+  const Expression& body = *node.children[1];
+  if (body.kind != ExpressionKind::kCase || body.children.size() != 3) return false;
+  const Expression& fallback = *body.children[2];
+  return body.children[0]->kind == ExpressionKind::kCall &&
+         body.children[0]->function->comparison == ComparisonKind::kEqual &&
+         body.children[1]->kind == ExpressionKind::kConstant && body.children[1]->value.is_null() &&
+         fallback.kind == ExpressionKind::kLetValue && fallback.index == 0;
+}
+
+// Whether PostgreSQL's planner evaluates `node`, which needs a call of an IMMUTABLE stored
+// function.
+bool is_planned_call(const ExpressionPtr& node) {
+  check_stack_depth();
+  if (!node->contains_kind(ExpressionKind::kSessionCall) || node->is_runtime_result) return false;
+  const bool is_immutable =
+      node->kind == ExpressionKind::kNot ||
+      (node->kind == ExpressionKind::kCall &&
+       node->function->volatility == Volatility::kImmutable &&
+       !is_mutable_in_postgres(*node->function)) ||
+      (node->user_function && node->user_function->volatility == Volatility::kImmutable);
+  return is_immutable && std::ranges::all_of(node->children, [](const ExpressionPtr& child) {
+           return is_planned_call(child) || find_planned_value(*child);
+         });
+}
+
 // Returns the result of `node` if one of `operands`, which replace its children, decides it.
 std::optional<Value> find_decided_value(const Expression& node, const ExpressionList& operands,
                                         bool is_condition) {
@@ -90,6 +118,7 @@ std::optional<Value> find_decided_value(const Expression& node, const Expression
     const auto is_null = [](const ExpressionPtr& operand) { return is_planned_null(*operand); };
     if (std::ranges::any_of(operands, is_null)) return Value();
   }
+  if (is_nullif(node) && is_planned_null(*operands[0])) return Value();
   if (node.kind == ExpressionKind::kCase) {
     size_t index = 0;
     for (; index + 1 < operands.size(); index += 2) {
@@ -119,6 +148,13 @@ ExpressionPtr fold_decided_nodes(const ExpressionPtr& root, bool is_condition) {
     operands.push_back(fold_decided_nodes(child, is_condition));
   if (std::optional<Value> value = find_decided_value(*root, operands, is_condition))
     return make_constant(std::move(*value), root->type);
+  // Such a call needs the session, so it can decide the result only during the execution.
+  if (is_connective(*root) && root->volatility == Volatility::kVolatile) {
+    auto position = operands.begin();
+    for (auto operand = position; operand != operands.end(); ++operand) {
+      if (is_planned_call(*operand)) std::rotate(position++, operand, operand + 1);
+    }
+  }
   if (operands == root->children) return root;
   // On the heap, to keep the frames of this recursion small.
   auto copy = std::make_unique<Expression>(*root);

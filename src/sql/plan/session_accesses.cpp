@@ -26,6 +26,29 @@ bool is_temporal_type(TypeId type) {
   return get_type_info(type).category == TypeCategory::kDatetime || type == TypeId::kInterval;
 }
 
+constexpr char kSequenceOidPrefix = '#';
+
+// Returns an element of SessionAccesses::advanced_sequences_ for the `argument` of nextval. The
+// spellings of a name have the same letters and digits in their last part.
+Value make_sequence_key(const Expression& argument) {
+  if (argument.kind != ExpressionKind::kConstant || argument.value.is_null()) return {};
+  if (get_type_info(argument.type.id).category != TypeCategory::kString)
+    return Value::from_string(kSequenceOidPrefix + std::to_string(argument.value.get_integer()));
+  const std::string_view name = argument.value.get_string();
+  std::string key;
+  for (const char character : name.substr(name.rfind('.') + 1)) {
+    if (absl::ascii_isalnum(character)) key += absl::ascii_tolower(character);
+  }
+  return Value::from_string(key);
+}
+
+// A name is resolved only during the execution, so it can mean the sequence with any OID.
+bool can_be_same_sequence(const Value& left_key, const Value& right_key) {
+  return left_key.is_null() || right_key.is_null() || left_key == right_key ||
+         left_key.get_string().starts_with(kSequenceOidPrefix) !=
+             right_key.get_string().starts_with(kSequenceOidPrefix);
+}
+
 }  // namespace
 
 bool depends_on_time_settings(const Expression& node) {
@@ -92,8 +115,7 @@ void SessionAccesses::add_call(const Expression& call) {
       return;
     case StateAccess::kAdvancesSequence:
       changed_state_ |= kSequences;
-      add_sequence(call.children[0]->kind == ExpressionKind::kConstant ? call.children[0]->value
-                                                                       : Value());
+      add_sequence(make_sequence_key(*call.children[0]));
       return;
     case StateAccess::kSetsSequence:
       changed_state_ |= kSequences;
@@ -126,8 +148,8 @@ void SessionAccesses::add_sequence(const Value& argument) {
 }
 
 bool SessionAccesses::shares_sequence(const SessionAccesses& other) const {
-  return std::ranges::find_first_of(advanced_sequences_, other.advanced_sequences_) !=
-         advanced_sequences_.end();
+  return std::ranges::find_first_of(advanced_sequences_, other.advanced_sequences_,
+                                    can_be_same_sequence) != advanced_sequences_.end();
 }
 
 void SessionAccesses::add_accesses(const SessionAccesses& other) {

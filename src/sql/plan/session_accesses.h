@@ -46,7 +46,7 @@ class SessionAccesses {
     return (read_state_ & writer.changed_state_) != 0;
   }
 
-  // Whether both call nextval with the same constant, or both with another kind of argument.
+  // Whether both can call nextval for the same sequence.
   [[nodiscard]] bool shares_sequence(const SessionAccesses& other) const;
 
  private:
@@ -61,7 +61,8 @@ class SessionAccesses {
 
   uint8_t read_state_ = 0;
   uint8_t changed_state_ = 0;
-  // The distinct arguments of nextval, with NULL for those that are not constant.
+  // The distinct arguments of nextval in normalized form, with NULL for those that are not
+  // constant.
   std::vector<Value> advanced_sequences_;
   bool has_other_effects_ = false;
 };

@@ -1,7 +1,9 @@
 #include "sql/planner/fetch_conditions.h"
 
+#include <algorithm>
 #include <memory>
 #include <utility>
+#include <vector>
 
 #include "sql/plan/session_accesses.h"
 #include "sql/planner/conditions.h"
@@ -36,24 +38,75 @@ bool has_lateral_item(const BoundSource& source) {
   return join != nullptr && (is_lateral((*join)->left) || is_lateral((*join)->right));
 }
 
-}  // namespace
-
-bool depends_on_fetch(const ExpressionPtr& expression, const BoundSelect& select,
-                      const PlanningContext& context) {
-  return expression->can_suspend() ||
-         (context.is_cursor && !select.lock_policy && reads_time_settings(expression));
+// Whether `source` computes its rows before any condition of the enclosing query.
+bool precedes_conditions(const BoundSource& source) {
+  const auto* select = std::get_if<std::unique_ptr<BoundSelect>>(&source);
+  if (select == nullptr) return std::holds_alternative<FunctionScanNode>(source);
+  return (*select)->limit || (*select)->is_function_item ||
+         (precedes_conditions((*select)->source) &&
+          std::ranges::all_of((*select)->outputs, cannot_fail));
 }
 
-ExpressionPtr take_fetch_conditions(BoundSelect& select, const PlanningContext& context) {
+bool is_join_key(const Expression& conjunct) {
+  return is_equality_test(conjunct) && !find_tested_operand(conjunct);
+}
+
+// Whether the WHERE or a join of `select` has a conjunct that can follow a condition over several
+// items, and can fail for a row which that condition removes.
+bool has_fallible_join_conjunct(const BoundSelect& select) {
+  ExpressionList conjuncts;
+  append_conjuncts(select.where, conjuncts);
+  size_t join_count = 0;
+  for (std::vector sources{&select.source}; !sources.empty();) {
+    const BoundJoin* join = find_nested_join(*sources.back());
+    sources.pop_back();
+    if (join == nullptr) continue;
+    ++join_count;
+    append_conjuncts(join->condition, conjuncts);
+    sources.insert(sources.end(), {&join->left.source, &join->right.source});
+  }
+  return std::ranges::any_of(conjuncts, [&](const ExpressionPtr& conjunct) {
+    if (cannot_fail(conjunct)) return false;
+    // The keys of a single join precede its other conditions.
+    return !is_movable(*conjunct) || (uses_several_items(conjunct, select.source) &&
+                                      (join_count > 1 || !is_join_key(*conjunct)));
+  });
+}
+
+}  // namespace
+
+bool depends_on_fetch(const ExpressionPtr& expression, const PlanningContext& context) {
+  return expression->can_suspend() || (context.is_cursor && reads_time_settings(expression));
+}
+
+ExpressionPtr take_fetch_conditions(BoundSelect& select, const PlanningContext& context,
+                                    RowDemand source_demand) {
+  // A join can apply its row limit or an ordered call before the conditions that follow it.
+  if (!context.can_be_suspended || !select.order_by.empty() ||
+      source_demand == RowDemand::kAllRows || context.session_accesses.has_side_effects())
+    return nullptr;
   // A conjunct can guard a later join or conjunct, which must not fail for the rows that it
-  // removes.
-  if (has_lateral_item(select.source)) return nullptr;
+  // removes. It cannot guard a lateral item whose columns it uses.
+  BoundJoin* join = find_nested_join(select.source);
+  if (join == nullptr) return nullptr;
+  const bool is_lateral = has_lateral_item(select.source);
+  if (is_lateral && (!join->left.lateral_bindings.empty() || has_lateral_item(join->left.source) ||
+                     !precedes_conditions(join->right.source)))
+    return nullptr;
+  const auto needs_last_join = [&](const ExpressionPtr& conjunct) {
+    if (!is_lateral) return uses_several_items(conjunct, select.source);
+    ColumnSet columns;
+    collect_columns(conjunct, columns);
+    return std::ranges::any_of(
+        columns, [&](const auto& column) { return join->right.has_column(column.first); });
+  };
   ExpressionPtr result;
   const auto is_selected = [&](const ExpressionPtr& conjunct) {
-    const bool is_join_key = is_equality_test(*conjunct) && !find_tested_operand(*conjunct);
-    return !is_join_key && is_movable(*conjunct) &&
-           (depends_on_fetch(conjunct, select, context) || (result && !cannot_fail(conjunct))) &&
-           uses_several_items(conjunct, select.source);
+    const bool is_key = is_join_key(*conjunct) && uses_several_items(conjunct, select.source) &&
+                        (!is_lateral || find_nested_join(join->left.source) != nullptr);
+    return !is_key && is_movable(*conjunct) &&
+           (depends_on_fetch(conjunct, context) || (result && !cannot_fail(conjunct))) &&
+           needs_last_join(conjunct);
   };
   const auto move_conjuncts = [&](ExpressionPtr& condition) {
     ExpressionList conjuncts;
@@ -68,11 +121,14 @@ ExpressionPtr take_fetch_conditions(BoundSelect& select, const PlanningContext& 
     }
     condition = make_conjunction(std::move(remaining_conjuncts));
   };
-  if (BoundJoin* join = find_nested_join(select.source);
-      join != nullptr && join->kind == JoinKind::kInner)
-    move_conjuncts(join->condition);
+  const ExpressionPtr original_condition = join->condition;
+  const ExpressionPtr original_where = select.where;
+  if (join->kind == JoinKind::kInner) move_conjuncts(join->condition);
   move_conjuncts(select.where);
-  return result;
+  if (result && !has_fallible_join_conjunct(select)) return result;
+  join->condition = original_condition;
+  select.where = original_where;
+  return nullptr;
 }
 
 }  // namespace tessera

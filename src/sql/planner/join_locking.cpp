@@ -7,6 +7,7 @@
 #include "sql/functions/registry.h"
 #include "sql/plan/session_accesses.h"
 #include "sql/plan/subquery_comparison.h"
+#include "sql/planner/fetch_conditions.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/keyed_scan.h"
 #include "sql/planner/paging.h"
@@ -195,10 +196,13 @@ Pipeline plan_locked_join(BoundSelect& select, RowLockPolicy policy, PlanningCon
   const bool is_paged = std::holds_alternative<BoundTable>(select.source) &&
                         (!select.where || is_movable(*select.where)) &&
                         derive_limit_demand(select, demand) == RowDemand::kFewRows;
+  const ExpressionPtr later_condition =
+      take_fetch_conditions(select, context, derive_source_demand(select, demand));
   Pipeline pipeline = is_paged ? read_table_in_pages(select, list_uses(values), context)
                                : plan_query_joins(select, list_uses(values), context, demand);
   pipeline.project_rows(std::move(values));
   pipeline.gather_rows();
+  if (later_condition) pipeline.add_operator(FilterNode{map_columns(later_condition)});
   for (ExpressionPtr& output : select.outputs) output = map_columns(output);
   SortNode sort;
   for (const BoundSortKey& key : select.order_by) {

@@ -6,6 +6,21 @@
 #include "sql/planner/paging.h"
 
 namespace tessera {
+namespace {
+
+// Whether `select`, or the subquery that is its source, has an output for which is_volatile_sql_set
+// holds.
+bool has_volatile_sql_set(const BoundSelect& select) {
+  if (select.is_function_item) return false;
+  const auto* subquery = std::get_if<std::unique_ptr<BoundSelect>>(&select.source);
+  return absl::c_any_of(select.set_returning_calls,
+                        [](const FunctionScanNode& scan) {
+                          return is_volatile_sql_set(*scan.arguments[0]);
+                        }) ||
+         (subquery != nullptr && has_volatile_sql_set(**subquery));
+}
+
+}  // namespace
 
 bool can_push_limit(const BoundSelect& select) {
   return select.limit && select.limit->is_row_independent() &&
@@ -50,6 +65,13 @@ void limit_union_operand(const BoundSelect& select, Pipeline& operand) {
   if (keys.empty()) return;
   operand.add_operator(SortNode{std::move(keys)});
   operand.add_operator(LimitNode{select.limit, select.offset, /*is_partial=*/true});
+}
+
+void limit_subquery_sets(const BoundSelect& select, BoundSelect& subquery) {
+  if (can_push_limit(select) && is_movable(*select.limit) && !select.offset && !select.where &&
+      select.order_by.empty() && has_row_per_source_row(select) && !subquery.limit &&
+      subquery.order_by.empty() && !subquery.lock_policy && has_volatile_sql_set(subquery))
+    subquery.limit = select.limit;
 }
 
 void limit_function_sets(BoundSelect& select) {

@@ -18,5 +18,7 @@ void limit_union_operand(const BoundSelect& select, Pipeline& operand);
 
 // Passes the LIMIT of `select` to its set-returning calls for which is_volatile_sql_set holds.
 void limit_function_sets(BoundSelect& select);
+// Copies the LIMIT of `select` to `subquery`, its source, if that can reach such a call.
+void limit_subquery_sets(const BoundSelect& select, BoundSelect& subquery);
 
 }  // namespace tessera

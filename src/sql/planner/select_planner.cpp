@@ -139,7 +139,7 @@ class SelectPlanner {
     select_.outputs.resize(select_.columns.size());
     // Workers compute rows ahead of the reader, and one that is never fetched must raise no error.
     const auto can_precede_fetch = [&](const ExpressionPtr& output) {
-      return cannot_fail(output) && !depends_on_fetch(output, select_, context_);
+      return cannot_fail(output) && !depends_on_fetch(output, context_);
     };
     if (is_root && demand_ == RowDemand::kSomeRows &&
         !absl::c_all_of(select_.outputs, can_precede_fetch))
@@ -171,12 +171,7 @@ class SelectPlanner {
       return pipeline;
     }
     if (is_join || has_subquery_test(select.where, context)) {
-      // A join can apply its row limit or an ordered call before the conditions that follow it.
-      const bool repeats_calls = context.can_be_suspended && select.order_by.empty() &&
-                                 source_demand != RowDemand::kAllRows &&
-                                 !context.session_accesses.has_side_effects();
-      ExpressionPtr later_condition =
-          repeats_calls ? take_fetch_conditions(select, context) : nullptr;
+      ExpressionPtr later_condition = take_fetch_conditions(select, context, source_demand);
       ExpressionUses uses = list_source_uses(select);
       if (later_condition) uses.push_back(&later_condition);
       Pipeline pipeline = plan_query_joins(select, uses, context, demand);
@@ -192,7 +187,7 @@ class SelectPlanner {
       select.where = split_coordinator_conjuncts(filter, [&](const ExpressionPtr& conjunct) {
         if (needs_coordinator(*conjunct)) return true;
         if (!repeats_calls || conjunct->is_row_independent()) return false;
-        const bool is_repeated = depends_on_fetch(conjunct, select, context);
+        const bool is_repeated = depends_on_fetch(conjunct, context);
         // A later conjunct must not fail for a row that such a call removes.
         if (!is_repeated &&
             (!follows_repeated_call || is_safe_filter(conjunct) || find_key_operand(*conjunct)))
@@ -220,6 +215,7 @@ class SelectPlanner {
     if (auto* subquery = std::get_if<std::unique_ptr<BoundSelect>>(&select.source)) {
       if (select.lock_policy) throw_unsupported_locking("this subquery in FROM");
       restrict_source(select);
+      limit_subquery_sets(select, **subquery);
       return plan_query(std::move(**subquery), context, source_demand);
     }
     if (auto* operation = std::get_if<std::unique_ptr<BoundSetOperation>>(&select.source)) {
@@ -278,7 +274,7 @@ class SelectPlanner {
 
   void plan_where() {
     ExpressionUses uses = list_source_uses(select_);
-    if (context_.can_be_suspended && depends_on_fetch(select_.where, select_, context_) &&
+    if (context_.can_be_suspended && depends_on_fetch(select_.where, context_) &&
         derive_source_demand(select_, demand_) != RowDemand::kAllRows) {
       uses.push_back(&select_.where);
       pipeline_.gather_columns(uses);
@@ -531,8 +527,9 @@ class SelectPlanner {
       }
     }
     std::vector<SortKey> keys = list_sort_keys(select_);
-    const bool is_routed = (is_on_several_shards() && (!keys.empty() || has_limit())) ||
-                           (demand_ != RowDemand::kAllRows && pipeline_.find_top_scan() != nullptr);
+    const bool is_routed =
+        (is_on_several_shards() && (!keys.empty() || has_limit())) ||
+        ((demand_ != RowDemand::kAllRows || select_.where) && pipeline_.find_top_scan() != nullptr);
     if (!is_routed) {
       add_sort(std::move(keys));
       pipeline_.add_operator(LockNode{policy});

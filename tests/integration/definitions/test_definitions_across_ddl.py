@@ -7,7 +7,7 @@ import psycopg
 
 from harness.postgres_server import run_postgres_server
 from harness.programs import run_program, run_psql
-from harness.promises import check_equal
+from harness.promises import check_equal, known_bug
 
 SCHEMA = """
     CREATE TYPE level AS ENUM ('low', 'high');
@@ -271,6 +271,68 @@ def test_alias_renames_field_in_view(database):
         TABLE documents"""
     )
     check_equal(output, '{"id": 1}')
+
+
+def test_aliased_rows_keep_meaning_in_dump(database, get_module_cluster):
+    """UPG-4, BAK-2: the aliases in the text of 0.6 rename fields, and those of new text do not."""
+    definitions = """
+        CREATE VIEW {0}_view AS SELECT to_jsonb(r) FROM list_items() r (number);
+        CREATE FUNCTION {0}_body() RETURNS jsonb
+            RETURN (SELECT to_jsonb(r) FROM list_items() r (number));"""
+    database.run_script(f"""
+        CREATE TABLE items AS SELECT 1 AS id;
+        CREATE FUNCTION list_items() RETURNS SETOF items LANGUAGE sql AS 'TABLE public.items';
+        {definitions.format("new")}
+        SET check_function_bodies = off;
+        {definitions.format("old")}""")
+    query = "TABLE old_view; SELECT old_body(); TABLE new_view; SELECT new_body()"
+    expected = ['{"number": 1}'] * 2 + ['{"id": 1}'] * 2
+    check_equal(database.run_script(query).splitlines(), expected)
+    dump = run_program("pg_dump", environment=database.get_tool_environment()).stdout
+    copy = get_module_cluster(64).create_database()
+    copy.run_script(dump)
+    check_equal(copy.run_script(query).splitlines(), expected)
+
+
+@known_bug
+def test_alias_renames_field_in_dump_of_postgres(database):
+    """SQL-1: a view from a dump of PostgreSQL has the field names of the function's result type."""
+    output = database.run_script(
+        """
+        SET check_function_bodies = false;
+        CREATE TABLE items AS SELECT 1 AS id;
+        CREATE FUNCTION list_items() RETURNS SETOF items LANGUAGE sql AS 'TABLE items';
+        CREATE VIEW documents AS SELECT to_jsonb(r.*) AS to_jsonb FROM list_items() r(number);
+        TABLE documents"""
+    )
+    check_equal(output, '{"id": 1}')
+
+
+def test_dumped_view_expands_two_rows_of_one_subquery(database):
+    """UPG-4: in the text of 0.6, each row has its own aliases, also beside another one."""
+    output = database.run_script(
+        """
+        CREATE TABLE items AS SELECT 1 AS id;
+        CREATE FUNCTION list_items() RETURNS SETOF items LANGUAGE sql AS 'TABLE items';
+        SET check_function_bodies = off;
+        CREATE VIEW expansions AS SELECT a, b FROM (
+            SELECT (s.x).*, (s.y).* FROM (SELECT x, y FROM list_items() x (a), list_items() y (b)) s
+        ) q;
+        TABLE expansions""",
+        check=False,
+    )
+    check_equal(output, "1|1")
+
+
+def test_type_change_resolves_overload(check_sql_case):
+    """SQL-1: after ALTER COLUMN TYPE, checks and indexes call the overload for the new type."""
+    check_sql_case()
+
+
+@known_bug
+def test_call_argument_needs_execute_for_all_checks(check_sql_case):
+    """SQL-1: in an argument of CALL, populate_record needs EXECUTE only for the checks that run."""
+    check_sql_case()
 
 
 def test_dumped_view_expands_rows_with_two_alias_lists(database):

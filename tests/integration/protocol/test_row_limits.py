@@ -17,3 +17,18 @@ def test_row_limit_reinterprets_literals(database, row_limit):
     connection.run_query("SET DateStyle = 'ISO, DMY'")
     messages = encode_bind([], "p"), encode_execute("", row_limit), SYNC
     check_equal(extract_rows(connection.exchange_messages(*messages)), [("1",)])
+
+
+def test_portal_has_time_zone_of_each_execute(database):
+    """ISO-5: the conditions and outputs of a suspended portal follow a change of TimeZone."""
+    connection = database.open_wire_connection()
+    connection.run_query("""
+        CREATE TABLE events (id int PRIMARY KEY, created_at timestamptz);
+        INSERT INTO events SELECT id, '2020-01-01 23:00+00' FROM generate_series(1, 3) id""")
+    connection.run_query("BEGIN; SET timezone = 'UTC'")
+    text = "SELECT id, created_at::date FROM events WHERE id = 1 OR created_at::date = '2020-01-02'"
+    messages = encode_parse(text), encode_bind(portal="p"), encode_execute("p", 1), SYNC
+    check_equal(extract_rows(connection.exchange_messages(*messages)), [("1", "2020-01-01")])
+    connection.run_query("SET timezone = 'Asia/Tokyo'")
+    rows = extract_rows(connection.exchange_messages(encode_execute("p", 5), SYNC))
+    check_equal(rows, [("2", "2020-01-02"), ("3", "2020-01-02")])

@@ -87,7 +87,6 @@ def test_modifications_alternate_on_one_sequence(check_sql_case):
     check_sql_case()
 
 
-@known_bug
 def test_modifications_name_one_sequence_differently(check_sql_case):
     """They also alternate if one has the sequence in a default, and the other names it."""
     check_sql_case()
@@ -99,7 +98,6 @@ def test_trigger_replaces_orphan_beside_exempt_row(check_sql_case):
     check_sql_case()
 
 
-@known_bug
 def test_indirect_constant_keeps_call(check_sql_case):
     """A constant from an IMMUTABLE or STRICT function, or in NULLIF, removes a call too."""
     check_sql_case()
@@ -111,9 +109,25 @@ def test_ordered_calls_are_refused(check_sql_case):
     check_sql_case()
 
 
+def test_folding_omits_call_beside_subquery_column(check_sql_case):
+    """The constant result of a VOLATILE function in a view removes no call outside of it."""
+    check_sql_case()
+
+
+@known_bug
+def test_immutable_null_keeps_call(check_sql_case):
+    """The NULL of an IMMUTABLE function that is not inlined removes the other operand's call."""
+    check_sql_case()
+
+
+def test_outer_limit_stops_set_of_sql_function(check_sql_case):
+    """The LIMIT of an enclosing query stops an SQL function's set."""
+    check_sql_case()
+
+
 @known_bug
 def test_unneeded_calls_remain(check_sql_case):
-    """An outer LIMIT stops an SQL function's set, and a body with a call skips an argument."""
+    """A cursor stops an SQL function's set, and a body with a call skips an argument."""
     check_sql_case()
 
 
@@ -152,7 +166,6 @@ def test_system_column_of_record_is_refused(database):
             EXCEPTION WHEN OTHERS THEN NULL; END $$""")
 
 
-@known_bug
 def test_rewritten_duplicate_is_checked_early(check_sql_case):
     """A unique check follows the events of the statement if a cascade has rewritten its row."""
     check_sql_case()

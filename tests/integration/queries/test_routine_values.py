@@ -167,9 +167,24 @@ def test_cursor_condition_keeps_time_zone(check_sql_case):
     check_sql_case()
 
 
-@known_bug
 def test_locking_cursor_keeps_time_zone(check_sql_case):
     """ISO-5: the condition of a FOR UPDATE cursor has the time zone of each FETCH."""
+    check_sql_case()
+
+
+def test_lateral_condition_has_setting_of_each_fetch(check_sql_case):
+    """ISO-5: so does a condition on a lateral function, and one over a join with FOR UPDATE."""
+    check_sql_case()
+
+
+def test_cursor_postpones_where_guard(check_sql_case):
+    """ISO-5: a cursor's date condition precedes a later join or subquery that can fail."""
+    check_sql_case()
+
+
+@known_bug
+def test_condition_before_lateral_item_keeps_setting(check_sql_case):
+    """ISO-5: the condition on the table before a lateral function has the setting of each FETCH."""
     check_sql_case()
 
 

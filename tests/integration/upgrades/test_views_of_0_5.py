@@ -79,6 +79,7 @@ def test_dumped_query_combines_lsn_with_text(database):
           FROM (SELECT restart_lsn FROM pg_replication_slots WHERE false
                 UNION ALL SELECT 'F/0') AS positions (lsn)
           WHERE lsn <> '' AND lsn NOT IN ('', 'none') AND lsn IS DISTINCT FROM ''
+            AND lsn <> ALL ('{idle,none}')
           UNION ALL SELECT 'none', NULL, NULL, NULL, NULL;
         CREATE VIEW positions AS
           SELECT 'none' UNION SELECT restart_lsn FROM pg_replication_slots WHERE false;

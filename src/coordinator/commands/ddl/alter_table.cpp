@@ -99,6 +99,17 @@ Task<> TableAlteration::run_actions(std::span<const ast::AlterAction> actions) {
     if (index + 1 < actions.size() && actions[index + 1].kind == kind) continue;
     // An expression over several columns can be valid only once all have their new types.
     if (kind == Kind::kAlterType) {
+      const BindingContext overload_context = session_.create_binding_context({});
+      if (co_await resolve_overloads(session_.catalog, table_, *stored_, overload_context)) {
+        needs_rewrite_ = true;
+        std::erase_if(row_tests_, [&](const RowTest& test) {
+          return std::ranges::count(table_.check_constraints, test.error.constraint_name,
+                                    &CheckConstraint::name) > 0;
+        });
+        for (const CheckConstraint& check : table_.check_constraints) {
+          if (check.is_validated) add_check_test(check, /*is_enforced=*/false);
+        }
+      }
       co_await run_unauthorized_binding(session_, [&](const BindingContext& context) {
         validate_stored_expressions(context, table_);
       });

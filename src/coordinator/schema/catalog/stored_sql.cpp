@@ -87,6 +87,37 @@ void add_explicit_casts(RelationDescriptor& table, const RelationDescriptor& old
   });
 }
 
+Task<bool> resolve_overloads(SessionCatalog& catalog, RelationDescriptor& table,
+                             const RelationDescriptor& old_table, BindingContext context) {
+  std::vector<DescriptorPtr> overloads;
+  for (const ObjectReference& reference : table.references) {
+    if (reference.encoded_routine.empty()) continue;
+    const RelationDescriptor routine = decode_relation_descriptor(reference.encoded_routine);
+    const ast::TableName name{.schema = routine.schema, .name = routine.name};
+    const std::vector<DescriptorPtr> routines =
+        co_await catalog.find_routines(name, SessionCatalog::Source::kCatalog);
+    if (routines.size() > 1) overloads.insert(overloads.end(), routines.begin(), routines.end());
+  }
+  if (overloads.empty()) co_return false;
+  std::vector<DescriptorPtr> entries = list_type_entries(table);
+  entries.insert(entries.end(), overloads.begin(), overloads.end());
+  context.format_context = {};
+  context.tables = entries;
+  const RelationDescriptor original = table;
+  rebind_conditions(table, original, context, [&](const std::string& text) {
+    bool has_retyped_column = false;
+    for (uint32_t index = 0; index < old_table.columns.size(); ++index) {
+      has_retyped_column |= old_table.columns[index].type.id != original.columns[index].type.id &&
+                            mentions_column(text, index);
+    }
+    const bool has_overloaded_call = std::ranges::any_of(
+        overloads, [&](const auto& routine) { return mentions_object(text, routine->oid); });
+    return has_retyped_column && has_overloaded_call ? expand_stored_text(original, text) : "";
+  });
+  co_return table.check_constraints != original.check_constraints ||
+      table.indexes != original.indexes;
+}
+
 bool is_identity_sequence(const RelationDescriptor& table, const RelationDescriptor& sequence) {
   const SequenceDefinition* definition = sequence.find_sequence();
   if (definition == nullptr || definition->owner_table_oid != table.oid) return false;

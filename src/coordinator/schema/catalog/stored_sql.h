@@ -3,11 +3,14 @@
 #include <absl/functional/function_ref.h>
 
 #include "catalog/relation_descriptor.h"
+#include "runtime/task.h"
 #include "sql/binder/binding_context.h"
 #include "sql/parser/ast_query.h"
 
 // Converts the stored expressions of a table for DDL that binds them again.
 namespace tessera {
+
+class SessionCatalog;
 
 // Returns entries for the named types that the stored expressions of `table` can name.
 std::vector<std::shared_ptr<const RelationDescriptor>> list_type_entries(
@@ -26,6 +29,10 @@ void rebind_conditions(RelationDescriptor& table, const RelationDescriptor& old_
 // column types from before the statement.
 void add_explicit_casts(RelationDescriptor& table, const RelationDescriptor& old_table,
                         uint32_t column_index, BindingContext context);
+// Resolves the calls of overloaded functions again in the checks and indexes of `table` that use a
+// column with another type than in `old_table`. Returns whether a call has changed.
+Task<bool> resolve_overloads(SessionCatalog& catalog, RelationDescriptor& table,
+                             const RelationDescriptor& old_table, BindingContext context);
 
 // Whether `sequence` generates the values of the identity column of `table` that owns it. Such a
 // column can own other sequences too.

@@ -1,0 +1,11 @@
+CREATE ROLE call_argument_caller;
+CREATE FUNCTION is_positive(x int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN x > 0; END';
+CREATE DOMAIN positive AS int CHECK (is_positive(VALUE));
+CREATE TABLE items (id int, amount positive);
+CREATE FUNCTION get_item() RETURNS items LANGUAGE sql AS 'TABLE items';
+CREATE PROCEDURE return_item(INOUT item items) LANGUAGE sql AS 'SELECT item';
+INSERT INTO items VALUES (1, 1);
+GRANT SELECT ON items TO call_argument_caller;
+REVOKE EXECUTE ON FUNCTION is_positive FROM PUBLIC;
+SET ROLE call_argument_caller;
+CALL return_item(jsonb_populate_record(get_item(), jsonb_build_object('id', 2)));

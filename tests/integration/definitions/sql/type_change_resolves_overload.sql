@@ -1,0 +1,14 @@
+CREATE FUNCTION get_width(int) RETURNS int IMMUTABLE RETURN 4;
+CREATE FUNCTION get_width(bigint) RETURNS int IMMUTABLE RETURN 8;
+CREATE FUNCTION get_width(smallint) RETURNS int IMMUTABLE RETURN 2;
+CREATE TABLE items (id int PRIMARY KEY, a int CHECK (get_width(a) > 2));
+CREATE INDEX ON items (get_width(a));
+INSERT INTO items VALUES (1, 1);
+ALTER TABLE items ALTER a TYPE smallint;
+ALTER TABLE items ADD CONSTRAINT narrow CHECK (get_width(a) < 8);
+ALTER TABLE items ALTER a TYPE bigint;
+ALTER TABLE items DROP CONSTRAINT narrow;
+ALTER TABLE items ALTER a TYPE bigint;
+SELECT id FROM items WHERE get_width(a) = 8;
+DROP FUNCTION get_width(int);
+DROP FUNCTION get_width(bigint);
