@@ -46,7 +46,10 @@ std::pair<int, SimulatedProcess*> acquire_remote_lock(ScenarioCluster& cluster, 
   }
 }
 
-TEST(LockScenario, RunningStatementCannotCommitAfterItsSessionLockIsLost) {
+// `lose_lock` runs while the holder of a session-level lock waits for a row lock.
+void expect_no_commit_after_lock_loss(
+    const std::function<void(ScenarioCluster&, int key, SimulatedProcess& lock_primary)>& lose_lock,
+    const std::string& expected_result) {
   ScenarioCluster cluster;
   const Account& account = cluster.accounts[0];
   SqlClient& holder = open_client(cluster);
@@ -57,13 +60,31 @@ TEST(LockScenario, RunningStatementCannotCommitAfterItsSessionLockIsLost) {
             "1");
   const auto reply = ScenarioCluster::start_query(holder, make_deposit(account));
   cluster.simulator.run_for(100ms);
-  // The holder's coordinator does not notice the loss, which would cancel the statement.
-  cluster.simulator.partition_processes(cluster.coordinators[0].process, *lock_primary);
-  lock_primary->restart_process();
-  cluster.simulator.run_for(1s);
+  lose_lock(cluster, key, *lock_primary);
   ASSERT_EQ(cluster.run_query(blocker, "COMMIT"), "");
-  EXPECT_EQ(cluster.wait_for_reply(reply), "error 40001");
+  EXPECT_EQ(cluster.wait_for_reply(reply), expected_result);
   EXPECT_EQ(cluster.run_query(blocker, make_balance_query(account)), "1");
+}
+
+TEST(LockScenario, RunningStatementCannotCommitAfterItsSessionLockIsLost) {
+  expect_no_commit_after_lock_loss(
+      [](ScenarioCluster& cluster, int /*key*/, SimulatedProcess& lock_primary) {
+        // The holder's coordinator does not notice the loss, which would cancel the statement.
+        cluster.simulator.partition_processes(cluster.coordinators[0].process, lock_primary);
+        lock_primary.restart_process();
+        cluster.simulator.run_for(1s);
+      },
+      "error 40001");
+}
+
+TEST(LockScenario, RunningStatementCannotCommitAfterItsSessionLockHasASuccessor) {
+  expect_no_commit_after_lock_loss(
+      [](ScenarioCluster& cluster, int key, SimulatedProcess& lock_primary) {
+        lock_primary.restart_process();
+        ASSERT_EQ(cluster.run_with_retries(fmt::format("SELECT pg_try_advisory_lock({})", key)),
+                  "t");
+      },
+      "error 57P01");
 }
 
 TEST(LockScenario, LostLockIsNotGrantedAgainToItsHolder) {
