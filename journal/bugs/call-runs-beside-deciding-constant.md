@@ -12,6 +12,7 @@ it omitted writes that PostgreSQL makes, dropped columns before the checks of gr
 
 - A constant records whether it is the result of something that PostgreSQL does not fold, such as `concat`, a domain check or a function with `SET`. Such a constant decides nothing.
 - The plan is finalized after all checks of the binder, and every statement passes that step.
+- The search does not enter a constant operand. Evaluating one that fails at each of its levels took quadratic time in an independent model run.
 - A statement whose literals could decide a call gets no template.
 
 A parameter decides nothing, as in PostgreSQL's generic plans. PostgreSQL's planner also calls an `IMMUTABLE` function that is not inlined. That needs the session here,

@@ -128,7 +128,7 @@ class PlanFinalizer {
       has_call_before_scans_ |=
           plan_.scans.empty() && expression->volatility == Volatility::kVolatile;
       if (is_in_fragment || !can_await(operation, expression))
-        expression = hoist_session_calls(expression);
+        expression = hoist_session_calls(expression, operation);
     });
 
     if (auto* update = std::get_if<UpdateNode>(&operation)) {
@@ -194,8 +194,19 @@ class PlanFinalizer {
     finalize_node(*plan_.ctes[index].root, /*is_in_fragment=*/false);
   }
 
-  // Replaces each session call with a new scalar subquery.
-  ExpressionPtr hoist_session_calls(const ExpressionPtr& root) {
+  // Whether `root` uses the result of a subquery with Subquery::follows_input_rows.
+  [[nodiscard]] bool follows_input_rows(const Expression& root) const {
+    bool is_found = false;
+    visit_expression(root, [&](const Expression& node) {
+      is_found |=
+          (node.kind == ExpressionKind::kSubquery || node.kind == ExpressionKind::kInSubquery) &&
+          plan_.subqueries[node.index].follows_input_rows;
+    });
+    return is_found;
+  }
+
+  // Replaces each session call in `root`, an expression of `operation`, with a new scalar subquery.
+  ExpressionPtr hoist_session_calls(const ExpressionPtr& root, PlanOperation& operation) {
     return rewrite_expression(root, [&](const ExpressionPtr& node) -> ExpressionPtr {
       if (!node->can_suspend()) return node;
       if (node->kind == ExpressionKind::kSubplan) {
@@ -203,7 +214,12 @@ class PlanFinalizer {
                        "a correlated subquery is not supported in this clause");
       }
       if (node->kind != ExpressionKind::kSessionCall) return nullptr;
-      if (!node->is_row_independent() || node->contains_kind(ExpressionKind::kVariable)) {
+      const bool is_dependent = follows_input_rows(*node);
+      auto* insert = std::get_if<RoutedInsertNode>(&operation);
+      ConflictAction* action =
+          insert != nullptr && insert->on_conflict ? &*insert->on_conflict : nullptr;
+      if (!node->is_row_independent() || node->contains_kind(ExpressionKind::kVariable) ||
+          (is_dependent && action == nullptr)) {
         throw SqlError(SqlState::kFeatureNotSupported,
                        "calling {}() for each row is not supported in this clause",
                        node->session_function->name);
@@ -211,7 +227,8 @@ class PlanFinalizer {
       const auto index = static_cast<uint32_t>(plan_.subqueries.size());
       plan_.subqueries.push_back(
           {.root = make_plan_node(ValuesNode{{{node}}}), .is_hoisted_call = true});
-      plan_.subquery_order.push_back(index);
+      plan_.subqueries.back().follows_input_rows = is_dependent;
+      (is_dependent ? action->dependent_subqueries : plan_.subquery_order).push_back(index);
       return make_expression(ExpressionKind::kSubquery, node->type, {}, index);
     });
   }

@@ -140,6 +140,10 @@ std::optional<Value> find_decided_value(const Expression& node, const Expression
 
 ExpressionPtr fold_decided_nodes(const ExpressionPtr& root, bool is_condition) {
   if (root->children.empty() || root->is_runtime_result) return root;
+  // The parent evaluates such an operand once. If it fails, each level would evaluate it again.
+  if (root->volatility == Volatility::kImmutable && root->is_row_independent() &&
+      !has_runtime_result(*root))
+    return root;
   check_stack_depth();
   is_condition &= is_connective(*root);
   ExpressionList operands;

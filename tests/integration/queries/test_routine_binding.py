@@ -120,6 +120,11 @@ def test_immutable_null_keeps_call(check_sql_case):
     check_sql_case()
 
 
+def test_upsert_passes_subquery_to_function(check_sql_case):
+    """A function in ON CONFLICT follows the subquery in its argument, beside a volatile call."""
+    check_sql_case()
+
+
 def test_outer_limit_stops_set_of_sql_function(check_sql_case):
     """The LIMIT of an enclosing query stops an SQL function's set."""
     check_sql_case()
