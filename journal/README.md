@@ -27,6 +27,8 @@ earlier ones, and [promises](promises.md) what release 0.4 promised. [cost-of-fi
 | [escrow](escrow.md) | Increments of declared columns share the row's lock. |
 | [speculative-increments](speculative-increments.md) | Increments of hot rows share it without a declaration. |
 | [hot-row-convoys](hot-row-convoys.md) | Non-interactive increments speculate from their first run, and again after an expired window. |
+| [confirmation-rounds](confirmation-rounds.md) | A current read waits for a round trip to a follower, which a loop's reads share. |
+| [role-changes](role-changes.md) | A transaction keeps its role changes private, and its commit merges them. |
 | [early-release-stays](early-release-stays.md) | Default tables keep early release and hidden speculation. |
 | [staged-rewrites](staged-rewrites.md) | Rewrites and index builds load an unpublished relation without row locks. |
 | [spilled-transactions](spilled-transactions.md) | Large transactions page their locks and writes to a private relation, which is merged after the commit. |

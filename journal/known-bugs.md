@@ -79,12 +79,11 @@ None of these has an expected-failure test.
 
 | Could cause | Suspicion |
 |---|---|
-| An error or a wait | A `SERIALIZABLE` commit waits for a reader in doubt; two DDL statements on one table, or upserts through a global index, can deadlock |
+| An error or a wait | A `SERIALIZABLE` commit waits for a reader in doubt |
 | An error or a wait | A move's target that applies entries more slowly than they are written never catches up |
 | An error or a wait | Two fault runs on a loaded machine had lock waits of 6 to 7 s after their last fault. In one recorded history, a `VACUUM` exceeded the client's timeout |
 | A crash or an error | Two [failures with AddressSanitizer](bugs/reproductions-fail-with-sanitizers.md) did not recur. |
 | A changed definition | A restore changed the result type of an upgraded view with `nullif` of mixed date types, and made a check of 0.2 with `COALESCE(t.*)` `NOT VALID`. A view with renamed columns and an unexpanded `*` can be read-only after `pg_dump` |
 | An error or a wait | 23505 does not wait for escrow or speculative increments of the conflicting row. An `UPDATE` with a session call whose lock mode is mispredicted can wait needlessly, or get 40P01. An `UPDATE` that moves a row to another shard appears to check its unchanged foreign keys |
-| Missing statistics | `ANALYZE` ignores the failure of one coordinator, which `test_analyze_reaches_every_coordinator` showed once on overloaded cores |
 | An incomplete restore, with exit status 1 | A view that refers to itself, or an index whose expression violates a later check of a domain |
 | A gap in the tests | The mutations `forced_takeover_ignores_lost_ceiling` and `index_scan_ignores_prepared_rows` are not detected |

@@ -12,43 +12,44 @@ the tree of 0.4 above them. Revert a564a10a to bring them back. Its fixes for bu
 
 B and W ids are those of the list of known bugs and promises at 0.4.
 
-- **Regressions that stay,** because the old bugs were worse: `json_populate_recordset` skips a `NOT VALID` check of a repeated value, `json_populate_record` can give a needless 42501,
-  a view of 0.5 that combines a slot's LSN with other text gives 22P02, and a table that was rewritten beside a dead replica keeps its space after `DROP TABLE`.
-  Two more were found after the source was frozen, and have had no attempt: `DROP OWNED` with `DROP ROLE` can deadlock (it locks a table's entry before the role list), and a cursor's
-  prefilter throws for each row that its guard would remove (4.5 s for 400,000 rows with a development build, against 0.08 s in 0.5).
+- **Regressions against 0.6 that stay.** None has had an attempt, and the old bugs were worse:
+  - Grants to the same members in opposite orders can deadlock.
+  - A rewrite gives 54000 for a row within a few bytes of 32 MiB in a distributed table without a primary key.
+  - An `IMMUTABLE` stored function in `USING` for the distribution column runs twice for each row.
+  - Seen once, without a test: `IN` and row comparisons with an inlined NULL make other calls than PostgreSQL, and `EXECUTE` of `nextval($1)` takes a text of digits for an OID.
 - **Fixes left to try** for lost data and wrong results of the [known issues](../docs/known-issues.md):
-  - Deleted rows that return after a lost redistribution, and the lost column beside duplicate global keys. By reading, a paused coordinator's lock token also outlasts lost DDL that had revoked locks.
-  - B16: a [prototype](undetectable-faults.md#stopped-clocks) with a round trip per read cost 26 to 32%, and covered only statements. B2 needs a third disk. B20's failovers and moves need replicated locks.
-  - A cursor's settings below a sort and its time zone, the enum literal after `ANALYZE`, the record after `ALTER TYPE`, the unneeded volatile calls, and the whole rows of functions in stored definitions.
-- **Hot rows collapse on 102 workers.** [One cause is fixed](hot-row-convoys.md), and that entry names the next experiment. [fleet-time](fleet-time.md) lists what else stands in the way.
-- The repair after an abandonment had lost data in each of four independent runs that tested it. Its last two fixes have had none. It needs another, with full disks, a single replica and a second loss during a repair.
+  - Random keys before a lost redistribution: one attempt repeated rows, and a chained manifest is untried. By reading, a worker that counts as dead but is still a primary can commit to a lost table until its failover.
+  - Stopped clocks: [reads are confirmed](confirmation-rounds.md), but cached definitions, a write's `RETURNING` and a pause within a snapshot's rounds are not.
+  - A clock's step during a partition, for which [change-stream](change-stream.md) names a design.
+  - The remaining volatile calls, and the overloads of a backup of 0.5. Two attempts at a cursor's condition before `LATERAL` broke guards.
+  - [No fix exists](undetectable-faults.md) for B2, B3 and a paused holder of an advisory lock, nor for what [no replay can compute](retired-relations.md), B21, a backup of 0.4's overloads, or an LSN plus 1 of a commit of 0.4.
+- **Hot rows collapse on 102 workers.** [Two causes are fixed](hot-row-convoys.md), and that entry names the next step. [fleet-time](fleet-time.md) lists what else stands in the way.
+- The repair after an abandonment had lost data in each of the six independent runs that tested it before 8ee995ec. A single replica, and a restore or drain onto full disks, are untested.
 - A locking statement can start again after its function has written, because the undo now covers those writes (B67). The architecture page of 0.4 excluded that (FN-5).
 - Callers of `create_binding_context` bypass the authorization of `run_binding`. By reading, they only store, compare or print, or their statement authorizes them.
-- The generators of nested statements and events have run about 1,350 and 7,200 seeds, with one difference that is a known issue. The simulation's model has no triggers or functions.
-- Transactions and locks:
-  - Not reproduced: B28 in 226 index builds without moves, and B71 in eight forms.
-  - Reproduced, and no fix attempted: B45, B69, B72, B73, B76's 55006, B77's `nextval`, B79's two DDL statements, and B65 for `ANY` and `UNION`.
-  - Only read: B81 and B82. Not examined: B42, B43, B70, B78, the rest of B23, W13's calls with side effects, and 55006 for `RENAME COLUMN` and `ALTER DOMAIN` in routines.
-- Replicas, not attempted: W8, W9, B35, B38, B41, B47, B50 to B52 and B83. [Some faults cannot be detected](undetectable-faults.md).
-- Guards: two attempts at B62 failed, and B34 has only a limit. B46 and B60 did not reproduce. Not attempted: B32, B55, and the rest of B31, B33, B39 and B64.
-- Feeds and backups: no fix is possible for B21, for the overloads of a backup of 0.4, or for an LSN plus 1 of a commit of 0.4. B58 did not recur. Not attempted: B56.
-  A JDBC client that confirms no keepalives can lose a slot that has caught up.
-- Rows with "None" in the known issues need an expected failure. E45 and E47 of the [promises](promises.md) are open.
-- Tests ([flaky-tests](flaky-tests.md)): six mutations are undetected, and four remove two overlapping protections. B87 is not attempted. `triggers-distributed-0` failed once for an unknown reason.
-  Of the 118 exclusive tests, which last ran on 0714b008, `test_ten_thousand_logins_beside_transactions` failed on overloaded cores and has not run since its fix.
+- The generators of nested statements and events have run about 1,350 and 7,200 seeds. The simulation's model has no triggers or functions.
+- Transactions and locks ([the runs and reasons](bugs/open-needless-errors-and-waits.md)):
+  - Not reproduced: B28, B42, B43, B71, B78 and B81. An attempt at 55006 for `RENAME COLUMN` and `ALTER DOMAIN` in routines failed.
+  - Not attempted: B45, B65 for `ANY` and `UNION`, B73, B79's two DDL statements, writes to a newer table (B72), and a cursor beside a plain `REINDEX` (B69).
+- Queries, not attempted: the needless 23503, `populate_record` in `CALL`, `FOR` over a failing row, and two of W13's three refusals.
+- Replicas: W8, W9 and B70 [stay by decision](early-release-stays.md). Not attempted: B38, B47, B50, B52, B56 and B83, of which the last two have no expected failure. B35, B41 and B51 did not recur, and were hardly rerun.
+- Guards: attempts at B33, B60 and B62 failed, and B34 has only a limit. B32 needs a feature. B39 and B46 did not reproduce. Not attempted: B55, and the rest of B64.
+- Backups, not attempted: the `fillfactor` of a primary key's index.
+- With one full disk of three, writes get 53100 while another replica is down, although the manual names only a majority of full disks. Without a leading controller, the console can show shards as unavailable after
+  their workers have resumed. Neither has had an attempt.
+- E45 (in part) and E47 of the [promises](promises.md) are open.
+- Tests: [flaky-tests](flaky-tests.md) lists the undetected mutations. Three tests of B87 are skipped with sanitizers. The 118 exclusive tests last ran on 0714b008.
 
 Leads, from reading or seen once:
 
-- **Possibly a wrong answer; take it first.** In 1 of 47 recorded histories of abdde9cc, `SKIP LOCKED` returned nothing for a row that only its client used, during a move and in a function that forces
-  a rerun of speculation. `MessageDispatcher` starts a rerun without `wait_for_releases`, so it may meet its first run's lock. About 13,000 targeted reruns did not repeat it. It needs a simulation
-  that aborts the first run within a cutover. The other histories had no violation.
-- A query that DDL builds from a stored expression sees the overloads of the table's other expressions. A `WHEN` of 0.4 with `(NEW).x` fails after a rename of `x`.
-- After an upgrade, views and bodies that `ADD COLUMN` had already broken under 0.4 stay broken.
-- A trigger that deletes a new row without a parent, and updates an older row with the same key, may get a needless 23503.
-- Streams with many DDL transactions seem slower than in 0.4. Under `--memory-mib 512`, an update of a row of 30 MiB stopped a slot with 53200.
-- `maintain_slots` compares an earlier position with a later wall time, so a coordinator that is paused in between can invalidate a slot that has advanced.
+- In one recorded history, five requests had no answer for 12 s under link delays, at a load of over 100.
+- A load of row locks committed 17 to 28% less than with 0.6, on shared cores and with a development build.
+- A cancel request is lost in the first round trip of a statement on an idle coordinator, as in 0.6.
+- Background transactions and the steps of concurrent index commands do not announce their new names. The waits of 1 s for cached definitions have no margin for clock rates.
+- Concurrent `SERIALIZABLE` DDL on unrelated objects often gives 40001.
+- Streams with many DDL transactions seem slower than in 0.4.
 - `create_distributed_table` of a table with a definition of 7 MB took 23 s, against 3 s in 0.5.
-- `COPY` errors from a domain or a `BEFORE` trigger do not name the line.
+- Two of 1,200 random reports with correlated subqueries and a small `work_mem` took over 20 s, and under 1.5 s in PostgreSQL.
 - [postgresql-conformance](postgresql-conformance.md) lists the remaining differences in PostgreSQL's regression files.
 
 ## Snapshots

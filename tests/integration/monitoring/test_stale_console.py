@@ -12,7 +12,7 @@ import pytest
 
 from harness.browser import open_console_page
 from harness.concurrency import wait_until
-from harness.promises import check_promise
+from harness.promises import check_promise, known_bug
 
 DETECTION_TIMEOUT_SECONDS = 15
 UPDATE_ALL_ROWS = "UPDATE accounts SET balance = balance + 1"
@@ -274,3 +274,16 @@ def test_throughput_history_shifts_at_second_boundary(cluster):
     with ThreadPoolExecutor(len(monitors)) as executor:
         list(executor.map(repeat_query, monitors))
     check_promise(len(first_seconds) == 1, f"the first complete second varies: {first_seconds}")
+
+
+@known_bug
+@pytest.mark.exclusive
+def test_resumed_workers_count_as_dead_without_controllers(cluster, page):
+    cluster.pause_nodes("worker-3", "worker-4")
+    page.wait_for_text("#nodes .summary", "4 of 6 alive")
+    cluster.pause_nodes("controller-1", "controller-2")
+    cluster.signal_nodes(signal.SIGCONT, "worker-3", "worker-4")
+    session = cluster.open_session()
+    wait_until(lambda: session.try_query(UPDATE_ALL_ROWS).sqlstate is None)
+    check_within_timeout(lambda: not any(page.read_texts("#shards .alert")),
+                         "the console shows serving shards as unavailable")

@@ -331,6 +331,20 @@ def test_repair_needs_no_space_for_a_copy(request, create_small_cluster):
         execute_with_retries(connection, "DROP TABLE documents")
 
 
+@pytest.mark.exclusive
+def test_one_full_disk_fails_writes_beside_dead_replica(request, create_small_cluster):
+    """REP-12: writes get 53100 only if a majority of the replicas is full."""
+    if rerun_in_mount_namespace(request):
+        pytest.xfail("known bug")
+    request.applymarker(known_bug)
+    cluster = create_small_cluster(size_mib=400)
+    with create_table(cluster) as connection:
+        limit_free_space(cluster, 16 * MIB, ["worker-2"])
+        wait_until(lambda: try_insert(connection, 0))
+        cluster.kill_nodes("worker-1")
+        check_equal(bool(poll_until(lambda: try_insert(connection, 1), 10)), True)
+
+
 def execute_with_retries(connection, statement):
     """Repeats `statement` while it fails because a primary is being replaced."""
     cursor = connection.cursor()
