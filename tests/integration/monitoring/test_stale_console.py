@@ -284,6 +284,6 @@ def test_resumed_workers_count_as_dead_without_controllers(cluster, page):
     cluster.pause_nodes("controller-1", "controller-2")
     cluster.signal_nodes(signal.SIGCONT, "worker-3", "worker-4")
     session = cluster.open_session()
-    wait_until(lambda: session.try_query(UPDATE_ALL_ROWS).sqlstate is None)
+    wait_until(lambda: session.try_query(UPDATE_ALL_ROWS) == "UPDATE 100")
     check_within_timeout(lambda: not any(page.read_texts("#shards .alert")),
                          "the console shows serving shards as unavailable")
