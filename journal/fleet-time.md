@@ -67,4 +67,16 @@ in all, and two had been suspected in earlier runs. At the peak of 129,600 conne
 | Uniform, 250,000/s offered | 253,000/s | 14, 227 | 5.7, 5.7, 12.0 | 14 / 41 / 8 / 9 / 28 | 11 / 29 / 0 / 16 / 44 | Round trips of 5.7 ms, and 62 at p99 | Its host withheld 61% |
 | Skewed procedures again | **81,000/s** | 9,400, 16,500 | 16.0, 16.6, 20.0 | 9 / 30 / 9 / 9 / 43 | 7 / 18 / 0 / 12 / 62 | Row locks | Its host withheld 60% |
 
+## After the second fix
+
+67944b40 has the [repeated speculation](hot-row-convoys.md#the-second-cause-expired-windows) and the [confirmation of reads](confirmation-rounds.md). It ran on a third set of such machines, whose hosts withheld about three times
+as much. The load took 24 s, with seven suspicions of workers in the whole run. **So these rows do not show the cost or gain of either change.**
+
+| Phase | Result | Request, ms: median, p99 | Seconds until half, 90%, last | Workers, % | Coordinators | They waited for | Why the last was last |
+|---|---|---|---|---|---|---|---|
+| Uniform, 250,000/s offered | 225,000/s | 92, 776 | 6.0, 7.6, 14.0 | 14 / 32 / 7 / 25 / 23 | 11 / 27 / 0 / 30 / 32 | Round trips of 12 ms, and 84 at p99 | Its host withheld 65%; the median's 31% |
+| Skewed procedures, 250,000/s offered | **58,000/s,** as the sum of the generators' rates | 15,000, 25,200 | The runs did not overlap | | | Row locks | |
+
+Each generator [replaced the procedures](bugs/generators-replace-running-procedures.md) at its start, beside the others' calls. That spread the starts over 52 s, and disturbed the earlier runs of the procedures too.
+
 Not run: data beyond memory, the spike on one listing, moves, and 1,000 machines.

@@ -60,5 +60,8 @@ for 5 to 50 ms, and one time in ten for 50 to 650 ms. Without the long pauses th
 So the reruns matter more than the 16 commits. Three runs outlast the pause after which a worker is replaced. A transaction that is always slow now wastes 1.5 s instead of 0.5 s,
 once in 17 calls.
 
+**It did not end the collapse [on 102 workers](fleet-time.md#after-the-second-fix).** That run had slower hosts, on which some coordinators had a p99 of seconds with uniform keys, and the generators' DDL disturbed it.
+Such a coordinator can use up all three runs. The next step is to end a window only when a lock probe waits for it, so that slowness alone never causes an exclusive lock. That needs a message from the probe's worker.
+
 **Interactive increments with `speculative_increments` still stall.** Their 16 commits protect an application that reads after its `UPDATE` from 40001 and 40P01, and the first burst is
 when all of its clients are exposed. Untried: sharing the evidence among a coordinator's threads, which divides the queue by their number, and delaying a thread's requests for hot rows until it has learned.

@@ -196,3 +196,26 @@ def test_locks_of_a_large_transaction_are_free_after_its_end(cluster, ending):
         holder.run_query("BEGIN; SELECT count(*) FROM (SELECT FROM jobs FOR UPDATE) AS locked")
         holder.run_query(ending)
         assert successor.fetch_value(request) == 1
+
+
+@intermittent_bug
+@pytest.mark.exclusive
+def test_ddl_in_doubt_blocks_unrelated_function(cluster):
+    """REP-3: the catalog's shard is available, and the migration does not involve the function."""
+    migrator, caller = cluster.open_session(0), cluster.open_session(1)
+    migrator.run_query("""
+        CREATE FUNCTION get_fee() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+        CREATE TABLE entries (id int); SELECT create_distributed_table('entries', 'id')""")
+    catalog_primary = migrator.fetch_value(
+        "SELECT primary_worker FROM tessera_shards WHERE shard_id = 0")
+    row = next(placement for placement in locate_keys(migrator, "entries", range(1, 51))
+               if placement.primary != catalog_primary)
+    migrator.run_query(f"BEGIN; INSERT INTO entries VALUES ({row.key}); CREATE TYPE x AS ENUM ()")
+    caller.run_query("SET statement_timeout = '1s'")
+    with ExitStack() as pauses:
+        for name in ("controller-1", "controller-2", row.primary):
+            pauses.enter_context(cluster.pause_node(name))
+        commit = migrator.start_query("COMMIT", delay_seconds=1.2)
+        result = caller.try_query("SELECT get_fee()")
+    commit.result()
+    check_equal(result.rows, [(1,)])
