@@ -1,5 +1,19 @@
 # The cost of the correctness fixes
 
+## After 0.6
+
+Figures in this table are from development builds on a loaded machine.
+
+| Fix | Speed | Availability and errors | Formats |
+|---|---|---|---|
+| [Confirmed reads](confirmation-rounds.md) | A round trip to a follower for each current read. Point reads took 1.3 to 1.9 times the CPU | With one follower dead, a read takes as long as the other's round trip | Heartbeats 6 |
+| Announced definitions | `CREATE TABLE` took 3.2 ms instead of 2.3 ms. Beside a loop of DDL and an unreachable coordinator, one client made 180 calls instead of 440 | Beside an unreachable coordinator, DDL takes 1 to 3 s longer and holds its locks meanwhile | |
+| Lost advisory locks | A round trip to take a held lock again | For 4 s after a failover or move, a grant asks all coordinators | |
+| Exact repair of rewrites | A redistribution by a column outside the primary key takes 1.4 to 1.5 times as long | Each abandonment gives 40001 to the open transactions that write | |
+| Time zones in cursors and portals | An unindexed condition that depends on the time zone runs on the coordinator: 109 ms instead of 18 ms for 400,000 rows | | |
+| Merged role changes | Two more requests for each command | 40P01 for changes of the same roles in opposite orders | |
+| Aliased rows of functions | | | Backups 5 |
+
 ## After 0.5
 
 | Fix | Speed | Availability and errors | Formats |
