@@ -80,3 +80,26 @@ CI runs four mutations, so a change of timing or a second protection can hide th
 |---|---|
 | `multi_shard_read_ignores_versions` | The reader's coordinator learns of DDL before it sends the request. A request that is delayed past `DROP INDEX CONCURRENTLY` reaches the check, and still has the right result |
 | `update_skips_an_undecided_insert` | Also a row that was inserted and then updated. An insertion is not released early, so the branch probably needs a restored vote |
+
+After the [confirmation rounds](confirmation-rounds.md), a development build of b9ee0d11 ran 48 mutations that edit no header: those of leases, ceilings and commit waits,
+the three of lock tokens, and `commit_ignores_lost_session_lock` among them. All were detected, `sequence_lock_has_no_token` included. The tests that detected them pass without a mutation.
+
+## The review of the tests that changed after 0.6
+
+An independent model run read each change of an existing test. Four were weaker than before, or than they could be:
+
+| Test | Change |
+|---|---|
+| `test_ordered_cursor_keeps_setting_of_first_fetch` | It passed only because an added `ANALYZE` made PostgreSQL sort its 12 rows. With 10,000 analyzed rows, PostgreSQL still differs. It is an expected failure again, and the passing form has its own name |
+| `LockScenario.RunningStatementCannotCommitAfterItsSessionLockIsLost` | It no longer had a successor. That form is now `...HasASuccessor`, and expects 57P01 |
+| `test_abandonment_makes_table_unusable` | It checks again that the converted rows have distinct ids |
+| `test_old_snapshot_cannot_read_a_newer_index` | It also deletes a row before the build, and requires that a new snapshot uses the index |
+
+Two changes of timing or workload were needed:
+
+- `AbandonmentRepair.FindsARecordOnAnyShard` waits 1 s before it loses the workers. Without that, 6 of 40 other seeds fail, and with it none. Each failure lacks only the row of the last commit,
+  which also changed shard 0. An abandonment of two workers [can roll that back](../docs/operations/failures.md#workers-that-do-not-return).
+- `test_dropped_table_keeps_former_rows` has 50 MB instead of 20 MB. The smaller table also fails the test without a dead worker. The larger one fails with 0.6.
+
+PostgreSQL 15 gives the expected output of all 39 new or changed SQL cases. The new and changed integration tests that CI runs passed five times, with 8 processes on 4 shared cores.
+The new and changed cluster simulations, except `LostRewrite`, passed with 12 other seeds.

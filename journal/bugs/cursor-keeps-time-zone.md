@@ -11,8 +11,8 @@ such as `d.owner = current_setting(...) OR s.is_public`, kept the setting of the
 evaluates the expression, and each `FETCH` copies the settings again. Conditions over several tables follow the last join. That excludes the conditions of earlier joins and of queries with `LATERAL`:
 an independent model run showed that those guard later functions (`test_cursor_postpones_join_guard`).
 
-Rows below a sort keep the settings of the first `FETCH`. That is no wrong answer: PostgreSQL gave other rows for the reported case only while the table had no statistics,
-and after `ANALYZE` it sorts and returns the same rows. Its hash and merge joins likewise filter single tables ahead of `FETCH`.
+Rows below a sort keep the settings of the first `FETCH`. PostgreSQL returns the same rows if it sorts, as for the reported 12 rows after `ANALYZE`.
+With 10,000 analyzed rows, or without statistics, it applies the later setting, so that case stays open. Its hash and merge joins likewise filter single tables ahead of `FETCH`.
 
 The same holds for a join key: on tables without statistics, PostgreSQL also returned the rows of the first setting.
 
@@ -24,6 +24,6 @@ No condition moves if another one that can fail would then precede it, which a s
 Such a cursor from PL/pgSQL's `OPEN` is planned again at its first `FETCH`.
 The errors of such a cursor come with `FETCH` instead of `DECLARE`, as in PostgreSQL.
 
-**Tests:** `test_cursor_condition_keeps_time_zone`, `test_join_condition_has_setting_of_each_fetch`, `test_ordered_cursor_keeps_setting_of_first_fetch`.
+**Tests:** `test_cursor_condition_keeps_time_zone`, `test_join_condition_has_setting_of_each_fetch`, `test_sorted_cursor_keeps_setting_of_first_fetch`.
 `test_routine_cursor_keeps_time_zone`, `test_locking_cursor_keeps_time_zone`, `test_portal_has_time_zone_of_each_execute`, `test_lateral_condition_has_setting_of_each_fetch`.
-`test_condition_before_lateral_item_keeps_setting` is an expected failure.
+`test_condition_before_lateral_item_keeps_setting` and `test_ordered_cursor_keeps_setting_of_first_fetch` are expected failures.

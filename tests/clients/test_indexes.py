@@ -104,12 +104,14 @@ def test_old_snapshot_cannot_read_a_newer_index(
     with shared_cluster.open_connection(1) as reader:
         reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
         reader.execute("SELECT 1")
+        # The index has no entry for this row.
+        assert connection.execute("DELETE FROM parcels WHERE id = 1").rowcount == 1
         connection.execute("CREATE INDEX CONCURRENTLY ON parcels (weight)")
         assert reader.execute("SELECT count(*) FROM parcels").fetchall() == [(ROW_COUNT,)]
         query = "SELECT count(*) FROM parcels WHERE weight = 1"
-        expected_rows = connection.execute(query).fetchall()
+        assert "Index Scan" in explain_query(connection, query)
         assert connection.execute("DELETE FROM parcels WHERE weight = 1").rowcount > 0
-        assert reader.execute(query).fetchall() == expected_rows
+        assert reader.execute(query).fetchall() == [(ROW_COUNT // 100,)]
 
 
 def test_concurrent_build_waits_for_a_writer_without_blocking_others(

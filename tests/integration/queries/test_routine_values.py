@@ -233,6 +233,12 @@ def test_join_condition_has_setting_of_each_fetch(check_sql_case):
     check_sql_case()
 
 
+@known_bug
 def test_ordered_cursor_keeps_setting_of_first_fetch(check_sql_case):
+    """ISO-5: with an index scan, PostgreSQL evaluates WHERE in each FETCH."""
+    check_sql_case()
+
+
+def test_sorted_cursor_keeps_setting_of_first_fetch(check_sql_case):
     """ISO-5: below a sort, PostgreSQL too evaluates WHERE for all rows in the first FETCH."""
     check_sql_case()

@@ -200,7 +200,8 @@ def check_rewritten_tables(session):
     check_rows(session, "SELECT count(*) FROM classified WHERE size = 'small'", [(ROW_COUNT,)])
     run_until_success(session, "INSERT INTO priced VALUES (0, 100)")
     check_rows(session, "SELECT count(*) FROM priced", [(ROW_COUNT + 1,)])
-    check_rows(session, "SELECT count(*), min(size), max(size) FROM converted", [(ROW_COUNT, 2, 2)])
+    query = "SELECT count(*), count(DISTINCT id), min(size), max(size) FROM converted"
+    check_rows(session, query, [(ROW_COUNT, ROW_COUNT, 2, 2)])
 
 
 def check_column_values(session, catalog_loses_changes):
