@@ -219,6 +219,14 @@ ExpressionPtr bind_index_predicate(StatementState& state, const RelationDescript
       .bind_condition(expression, "WHERE");
 }
 
+void validate_index_expressions(const BoundIndex& index) {
+  if (index.predicate) require_immutable(*index.predicate, "predicate");
+  for (size_t position = 0; position < index.keys.size(); ++position) {
+    require_immutable(*index.keys[position], "expression");
+    validate_key_type(index.keys[position]->type, index.descriptor.keys[position]);
+  }
+}
+
 BoundIndex bind_table_index(const RelationDescriptor& table, uint32_t position,
                             const BindingContext& context) {
   BoundIndex index(table, position, {}, nullptr);

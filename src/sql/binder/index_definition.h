@@ -34,6 +34,8 @@ IndexList bind_maintained_indexes(const RelationDescriptor& table, const Binding
 // Binds RelationDescriptor::indexes[position], or the primary key.
 BoundIndex bind_table_index(const RelationDescriptor& table, uint32_t position,
                             const BindingContext& context);
+// Repeats the checks of CREATE INDEX on expressions that have been bound anew.
+void validate_index_expressions(const BoundIndex& index);
 // Returns the primary key, if there is one, followed by all other indexes.
 IndexList bind_table_indexes(const std::shared_ptr<const RelationDescriptor>& table,
                              const BindingContext& context);

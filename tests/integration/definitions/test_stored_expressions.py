@@ -1,5 +1,7 @@
 """Stored expressions and views keep their meaning when DDL changes what they use."""
 
+import pytest
+
 from harness.promises import check_equal
 from harness.statements import get_sqlstate, run_statement
 
@@ -100,6 +102,22 @@ OVERLOADS = """
 def test_ddl_keeps_called_overload(check_sql_case):
     """DDL-6: VALIDATE, LIKE and a type change keep an expression's function beside a later one."""
     check_sql_case()
+
+
+@pytest.mark.parametrize("result, index, sqlstate", [
+    ("int STABLE RETURN extract(day FROM $1)", "(get_day(created_at))", "42P17"),
+    ("int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'", "(get_day(created_at))", "42P17"),
+    ("int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'", "(id) WHERE get_day(created_at) > 0", "42P17"),
+    ("json IMMUTABLE RETURN '1'::json", "(get_day(created_at))", "42704")])
+def test_type_change_refuses_unindexable_overload(database, result, index, sqlstate):
+    """The overload for the new type must pass the checks of CREATE INDEX."""
+    connection = database.open_connection()
+    connection.execute(f"""
+        CREATE FUNCTION get_day(timestamp) RETURNS int IMMUTABLE RETURN extract(day FROM $1);
+        CREATE FUNCTION get_day(timestamptz) RETURNS {result};
+        CREATE TABLE events (id int, created_at timestamp); CREATE INDEX ON events {index}""")
+    statement = "ALTER TABLE events ALTER created_at TYPE timestamptz"
+    check_equal(get_sqlstate(connection, statement), sqlstate)
 
 
 def test_other_expression_adds_overload(database):
