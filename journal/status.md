@@ -13,6 +13,8 @@ the tree of 0.4 above them. Revert a564a10a to bring them back. Its fixes for bu
 B and W ids are those of the list of known bugs and promises at 0.4.
 
 - **Regressions against 0.6 that stay.** None has had an attempt, and the old bugs were worse:
+  - The repair recomputes the NULLs of a generated column whose function was replaced. It should do so only for a column that some shard has lost.
+  - A NULL from a constant row constructor omits a volatile call that PostgreSQL makes.
   - Beside an unreachable coordinator, `CREATE TABLE` takes 2.3 s instead of 1.0 s, and an `ALTER TABLE` stalls writers for up to 4.1 s instead of 2.1 s (one comparison each). The wait after the commit may now be redundant.
   - Grants to the same members in opposite orders can deadlock.
   - A rewrite gives 54000 for a row within a few bytes of 32 MiB in a distributed table without a primary key.
@@ -26,7 +28,7 @@ B and W ids are those of the list of known bugs and promises at 0.4.
   - [No fix exists](undetectable-faults.md) for B2, B3 and a paused holder of an advisory lock, nor for what [no replay can compute](retired-relations.md), B21, a backup of 0.4's overloads, or an LSN plus 1 of a commit of 0.4.
 - **DDL in doubt blocks unrelated statements,** as in 0.6. It has had no attempt. By inference, the lookup of a name joins two catalog tables, and its snapshot waits for any undecided write of them.
 - **Hot rows collapse on 102 workers.** [Two causes are fixed](hot-row-convoys.md), and that entry names the next step. [fleet-time](fleet-time.md) lists what else stands in the way.
-- The repair after an abandonment had lost data in each of the six independent runs that tested it before 8ee995ec. A single replica, and a restore or drain onto full disks, are untested.
+- The repair after an abandonment had lost data in each of the seven independent runs that tested it. A single replica, and a restore or drain onto full disks, are untested.
 - A locking statement can start again after its function has written, because the undo now covers those writes (B67). The architecture page of 0.4 excluded that (FN-5).
 - Callers of `create_binding_context` bypass the authorization of `run_binding`. By reading, they only store, compare or print, or their statement authorizes them.
 - The generators of nested statements and events have run about 1,350 and 7,200 seeds. The simulation's model has no triggers or functions.
@@ -48,6 +50,7 @@ Leads, from reading or seen once:
 - A load of row locks committed 17 to 28% less than with 0.6, on shared cores and with a development build.
 - A cancel request is lost in the first round trip of a statement on an idle coordinator, as in 0.6.
 - Background transactions and the steps of concurrent index commands do not announce their new names. The waits of 1 s for cached definitions have no margin for clock rates.
+- After an upgrade from 0.5, two quoted SQL bodies with aliased rows returned the type's field names instead of the aliases.
 - Concurrent `SERIALIZABLE` DDL on unrelated objects often gives 40001.
 - Streams with many DDL transactions seem slower than in 0.4.
 - `create_distributed_table` of a table with a definition of 7 MB took 23 s, against 3 s in 0.5.

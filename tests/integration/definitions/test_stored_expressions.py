@@ -107,7 +107,8 @@ def test_ddl_keeps_called_overload(check_sql_case):
 @pytest.mark.parametrize("result, index, sqlstate", [
     ("int STABLE RETURN extract(day FROM $1)", "(get_day(created_at))", "42P17"),
     ("int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'", "(get_day(created_at))", "42P17"),
-    ("int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'", "(id) WHERE get_day(created_at) > 0", "42P17"),
+    ("int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'",
+     "(id) WHERE get_day(created_at) > 0", "42P17"),
     ("json IMMUTABLE RETURN '1'::json", "(get_day(created_at))", "42704")])
 def test_type_change_refuses_unindexable_overload(database, result, index, sqlstate):
     """The overload for the new type must pass the checks of CREATE INDEX."""

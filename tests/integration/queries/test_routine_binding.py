@@ -115,6 +115,12 @@ def test_folding_omits_call_beside_subquery_column(check_sql_case):
 
 
 @known_bug
+def test_null_from_row_removes_call(check_sql_case):
+    """PostgreSQL does not fold a test or field of a row constructor, so the other operand runs."""
+    check_sql_case()
+
+
+@known_bug
 def test_immutable_null_keeps_call(check_sql_case):
     """The NULL of an IMMUTABLE function that is not inlined removes the other operand's call."""
     check_sql_case()

@@ -82,6 +82,22 @@ def test_duplicate_primary_key_keeps_lost_column(start_cluster):
 
 
 @known_bug
+def test_repair_recomputes_null_of_replaced_function(start_cluster):
+    """REP-13: a lost ADD COLUMN does not change the values of another column."""
+    cluster = start_cluster(workers=4, shards=16, threads=1)
+    session = cluster.open_session()
+    function = """CREATE OR REPLACE FUNCTION get_bonus(id int) RETURNS int IMMUTABLE
+        LANGUAGE plpgsql AS 'BEGIN RETURN {}; END'"""
+    session.run_query(function.format("NULL"))
+    session.run_query(f"{CREATION}; {DISTRIBUTION}")
+    session.run_query("ALTER TABLE orders ADD bonus int GENERATED ALWAYS AS (get_bonus(id)) STORED")
+    session.run_query(function.format("id"))
+    statements = ["ALTER TABLE orders ADD fee int"]
+    lose_statements(cluster, session, statements, catalog_loses_commits=False)
+    check_equal(run_until_success(session, "SELECT count(bonus) FROM orders"), [(0,)])
+
+
+@known_bug
 def test_unrepeatable_rewrite_sets_rows_aside(start_cluster):
     """REP-13: a table keeps its rows if a rewrite is lost together with the update before it."""
     cluster = start_cluster(workers=4, shards=16, threads=1)
