@@ -14,6 +14,16 @@ Figures in this table are from development builds on a loaded machine.
 | Merged role changes | Two more requests for each command | 40P01 for changes of the same roles in opposite orders | |
 | Aliased rows of functions | | | Backups 5 |
 
+Release builds of 24bb7f74 and bf58d551 ran with the method under "After 0.4", for 8 s each. Every audit was exact, and no transaction failed. The skewed loads and PostgreSQL were not measured.
+
+| Load | 24bb7f74, thousands/s | bf58d551, thousands/s | Ratio of medians | The same for faabbc55 |
+|---|---|---|---|---|
+| Uniform, 512 clients | 146, 150, 147 | 139, 138, 162 | 0.94 | 1.06 |
+| The same, beside a loop of `REPEATABLE READ` snapshots | 155, 176, 120 | 72, 73, 95 | 0.47 | 0.58 |
+| Uniform, with a slot that nobody reads | 141, 178, 152 | 109, 112, 127 | 0.74 | 0.85 |
+
+All three ratios fell by 11 to 19%. The confirmed reads are the likely cause, but were not measured by themselves.
+
 ## After 0.5
 
 | Fix | Speed | Availability and errors | Formats |

@@ -41,12 +41,13 @@ B and W ids are those of the list of known bugs and promises at 0.4.
 - Backups, not attempted: the `fillfactor` of a primary key's index.
 - With one full disk of three, writes get 53100 while another replica is down, although the manual names only a majority of full disks. Without a leading controller, the console can show shards as unavailable after
   their workers have resumed. Neither has had an attempt.
+- The published comparison with PostgreSQL predates the confirmed reads.
 - E45 (in part) and E47 of the [promises](promises.md) are open.
 - Tests: [flaky-tests](flaky-tests.md) lists the undetected mutations. Three tests of B87 are skipped with sanitizers. The 118 exclusive tests last ran on 0714b008.
 
 Leads, from reading or seen once:
 
-- In one recorded history, five requests had no answer for 12 s under link delays, at a load of over 100.
+- With links of 100 ms, 12 clients of one row wait up to 20 s, as in 0.6. After a partition, two moves took 30 s once with 0.6, and in none of 13 later runs.
 - A load of row locks committed 17 to 28% less than with 0.6, on shared cores and with a development build.
 - A cancel request is lost in the first round trip of a statement on an idle coordinator, as in 0.6.
 - Background transactions and the steps of concurrent index commands do not announce their new names. The waits of 1 s for cached definitions have no margin for clock rates.
