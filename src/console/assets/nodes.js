@@ -7,6 +7,7 @@ import { patchChildren } from "./patch.js";
 let workers = [];
 let deadWorkerNames = new Set();
 let abandonedWorkerNames = new Set();
+let unconfirmedWorkerNames = new Set();
 let hasLeadingController = false;
 
 export const getWorkers = () => workers;
@@ -17,6 +18,7 @@ export const fetchNodes = () => runStatement(hasLeadingController ? "nodes" : "p
 export function getNodeState(node) {
   if (node.is_unreachable) return "unreachable";
   if (!node.is_alive) return "down";
+  if (node.is_unconfirmed) return "unconfirmed";
   if (node.is_suspected) return "suspected";
   if (node.is_leader) return "leader";
   return node.is_draining ? "draining" : "";
@@ -43,7 +45,9 @@ export function findUnavailabilityReason(shard) {
   const oldReplicas = replicas.slice(0, replicas.length - shard.added_replica_count);
   const reason = describeDeadMajority(replicas) && describeDeadMajority(oldReplicas);
   if (reason) return reason;
-  if (!shard.has_majority) return "too few of its replicas are alive and current";
+  if (!shard.has_majority && !replicas.some((name) => unconfirmedWorkerNames.has(name))) {
+    return "too few of its replicas are alive and current";
+  }
   return deadWorkerNames.has(shard.primary_worker) ? "its primary is down" : "";
 }
 
@@ -62,6 +66,8 @@ export function renderNodes(nodes) {
   deadWorkerNames = new Set(workers.filter((node) => !node.is_alive).map((node) => node.name));
   abandonedWorkerNames =
     new Set(workers.filter((node) => node.is_abandoned).map((node) => node.name));
+  unconfirmedWorkerNames =
+    new Set(workers.filter((node) => node.is_unconfirmed).map((node) => node.name));
   setSummary("nodes", `${countAlive(nodes)} of ${nodes.length} alive`);
   const hasDeadCoordinator = nodes.some((node) => node.role === "coordinator" && !node.is_alive);
   setOmission("statements", hasDeadCoordinator ? "a coordinator is down" : "");

@@ -12,7 +12,7 @@ import pytest
 
 from harness.browser import open_console_page
 from harness.concurrency import wait_until
-from harness.promises import check_promise, known_bug
+from harness.promises import check_promise
 
 DETECTION_TIMEOUT_SECONDS = 15
 UPDATE_ALL_ROWS = "UPDATE accounts SET balance = balance + 1"
@@ -276,7 +276,6 @@ def test_throughput_history_shifts_at_second_boundary(cluster):
     check_promise(len(first_seconds) == 1, f"the first complete second varies: {first_seconds}")
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_resumed_workers_count_as_dead_without_controllers(cluster, page):
     cluster.pause_nodes("worker-3", "worker-4")
@@ -287,3 +286,4 @@ def test_resumed_workers_count_as_dead_without_controllers(cluster, page):
     wait_until(lambda: session.try_query(UPDATE_ALL_ROWS) == "UPDATE 100")
     check_within_timeout(lambda: not any(page.read_texts("#shards .alert")),
                          "the console shows serving shards as unavailable")
+    page.wait_for_text("#nodes", "worker-3: unconfirmed")
