@@ -108,7 +108,8 @@ IndexKey bind_element(StatementState& state, const ast::IndexElement& element,
   const ExpressionPtr value = bind_index_key(state, table, *element.expression);
   require_immutable(*value, "expression");
   validate_key_type(value->type, key);
-  if (value->kind == ExpressionKind::kColumn) {
+  // An inlined function can return its argument now, and something else once it is replaced.
+  if (value->kind == ExpressionKind::kColumn && state.called_functions.empty()) {
     key.column = value->index;
   } else {
     // Workers print it in unique violations.

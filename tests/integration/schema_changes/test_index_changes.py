@@ -52,3 +52,13 @@ def test_waiting_index_build_deadlocks_with_writer(database):
     writer.run_query("COMMIT")
     results.append(future.result())
     check_equal(results, ["CREATE VIEW", "CREATE INDEX"])
+
+
+def test_type_change_validates_indexes(check_sql_case):
+    """IDX-1, CON-1: ALTER COLUMN TYPE leaves only indexes that CREATE INDEX would accept."""
+    check_sql_case()
+
+
+def test_index_keeps_identity_function(check_sql_case):
+    """IDX-1, CON-1: an index on a function that returns its argument follows that function."""
+    check_sql_case()

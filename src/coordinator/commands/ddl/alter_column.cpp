@@ -12,6 +12,7 @@
 #include "coordinator/schema/catalog/stored_sql.h"
 #include "coordinator/state/session_computation.h"
 #include "sql/binder/binder.h"
+#include "sql/binder/index_definition.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/binder/table_definition.h"
 #include "sql/functions/casts.h"
@@ -63,6 +64,18 @@ bool uses_column(const IndexDescriptor& index, uint32_t column_index) {
   return std::ranges::count(index.included_columns, column_index) > 0 ||
          std::ranges::count(index.keys, std::optional(column_index), &IndexKey::column) > 0 ||
          has_expression_on(index, column_index);
+}
+
+// The keys over `column_index` then use the default operator class of its new type.
+void clear_default_operator_classes(RelationDescriptor& table, uint32_t column_index) {
+  for (IndexDescriptor& index : table.indexes) {
+    for (IndexKey& key : index.keys) {
+      if ((key.column == column_index || mentions_column(key.expression, column_index)) &&
+          !key.operator_class.ends_with("_pattern_ops")) {
+        key.operator_class.clear();
+      }
+    }
+  }
 }
 
 SqlError make_column_state_error(SqlState sqlstate, const RelationDescriptor& table,
@@ -271,7 +284,10 @@ Task<> TableAlteration::change_column_type(const ast::AlterAction& action) {
   }
   co_await check_type_change(index);
   add_named_type_reference(column.type, table_);
-  if (type.id != column.type.id) add_explicit_casts(table_, *stored_, index, context);
+  if (type.id != column.type.id) {
+    add_explicit_casts(table_, *stored_, index, context);
+    clear_default_operator_classes(table_, index);
+  }
   const bool keeps_values =
       !conversion || is_plain_conversion(*conversion, column.name, type, context);
   // The value of an index expression can depend on the type.
@@ -299,6 +315,17 @@ Task<> TableAlteration::change_column_type(const ast::AlterAction& action) {
   const std::vector<ast::Option> options{
       {.name = "as", .value = std::string(get_type_info(type.id).name)}};
   co_await change_column_sequence(session_, table_, index, options);
+}
+
+void TableAlteration::validate_retyped_indexes(const BindingContext& context) const {
+  for (const uint32_t column_index : retyped_columns_) {
+    if (std::ranges::count(table_.primary_key, column_index) > 0)
+      validate_index_expressions(bind_table_index(table_, BoundIndex::kPrimaryKey, context));
+    for (uint32_t position = 0; position < table_.indexes.size(); ++position) {
+      if (uses_column(table_.indexes[position], column_index))
+        validate_index_expressions(bind_table_index(table_, position, context));
+    }
+  }
 }
 
 Task<> TableAlteration::change_default(const ast::AlterAction& action) {

@@ -14,7 +14,6 @@
 #include "coordinator/logical/publication_ddl.h"
 #include "coordinator/schema/catalog/stored_sql.h"
 #include "coordinator/state/session_computation.h"
-#include "sql/binder/index_definition.h"
 #include "sql/binder/scope.h"
 #include "sql/binder/table_definition.h"
 #include "sql/parser/parser.h"
@@ -101,7 +100,6 @@ Task<> TableAlteration::run_actions(std::span<const ast::AlterAction> actions) {
     // An expression over several columns can be valid only once all have their new types.
     if (kind == Kind::kAlterType) {
       const BindingContext overload_context = session_.create_binding_context({});
-      const std::vector<IndexDescriptor> old_indexes = table_.indexes;
       if (co_await resolve_overloads(session_.catalog, table_, *stored_, overload_context)) {
         needs_rewrite_ = true;
         std::erase_if(row_tests_, [&](const RowTest& test) {
@@ -114,10 +112,7 @@ Task<> TableAlteration::run_actions(std::span<const ast::AlterAction> actions) {
       }
       co_await run_unauthorized_binding(session_, [&](const BindingContext& context) {
         validate_stored_expressions(context, table_);
-        for (uint32_t position = 0; position < old_indexes.size(); ++position) {
-          if (table_.indexes[position] != old_indexes[position])
-            validate_index_expressions(bind_table_index(table_, position, context));
-        }
+        validate_retyped_indexes(context);
       });
     }
     // The values of new and converted columns must not depend on later actions.

@@ -42,6 +42,8 @@ class TableAlteration {
   Task<> drop_column_dependents(uint32_t index, DropCascade& cascade);
   Task<> drop_column_sequences(std::vector<DescriptorPtr> sequences, DropCascade& cascade);
   Task<> change_column_type(const ast::AlterAction& action);
+  // Repeats the checks of CREATE INDEX for the indexes over `retyped_columns_`.
+  void validate_retyped_indexes(const BindingContext& context) const;
   Task<> check_type_change(uint32_t index);
   Task<> change_default(const ast::AlterAction& action);
   void set_not_null(uint32_t index);
