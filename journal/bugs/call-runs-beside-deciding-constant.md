@@ -16,10 +16,10 @@ it omitted writes that PostgreSQL makes, dropped columns before the checks of gr
 - A statement whose literals could decide a call gets no template.
 
 A parameter decides nothing, as in PostgreSQL's generic plans. PostgreSQL's planner also calls an `IMMUTABLE` function that is not inlined. That needs the session here,
-so such a call becomes the first operand of `AND` or `OR`, and its NULL still does not decide a strict operator.
+so such a call becomes the first operand of `AND` or `OR`, and [precedes a strict operator](immutable-null-keeps-call.md).
 Before that step, and before NULL was followed through `NULLIF` and inlined `STRICT` functions, the counts were these. Of 1,500 random expressions that are dense in such constants, 208 made other calls than PostgreSQL in 0.6, and 34 with the fix, all of which also differed in 0.6.
 
 **Cost:** A recurring simple query with a volatile session call and a condition on literals alone is planned each time.
 
 **Tests:** `test_deciding_constant_removes_call`. `test_stable_operand_removes_write` and `test_folding_precedes_column_checks` guard against the first attempt's regressions.
-`test_indirect_constant_keeps_call` has the later steps. `test_immutable_null_keeps_call` is an expected failure.
+`test_indirect_constant_keeps_call` has the later steps.

@@ -27,17 +27,24 @@ ExpressionPtr make_null_test(bool is_negated, ExpressionPtr operand) {
                    make_expression(ExpressionKind::kIsNull, TypeId::kBool, {std::move(operand)}));
 }
 
-// Returns `tie_result` if the operands of `comparison` are equal, and otherwise `comparison`. Each
-// operand is evaluated once.
+// For a test that PostgreSQL does not fold, even if its operands are constants.
+ExpressionPtr mark_constant_test(const ExpressionPtr& test) {
+  return is_planned_constant(*test) || is_planned_call(*test) ? mark_runtime_result(test) : test;
+}
+
+// Returns `tie_result` if it is not null and the operands of `comparison` are equal, and otherwise
+// `comparison`. Each operand is evaluated once, even if the other one is a NULL constant.
 ExpressionPtr compare_fields_once(ExpressionBuilder& builder, const Expression& comparison,
                                   ExpressionPtr tie_result) {
   const ExpressionPtr pair = builder.build_record(comparison.children);
   const ExpressionList fields =
       builder.expand_record(make_expression(ExpressionKind::kLetValue, pair->type));
-  const ExpressionPtr result =
-      make_expression(ExpressionKind::kCase, TypeId::kBool,
-                      {builder.build_operator("=", fields), std::move(tie_result),
-                       make_call(*comparison.function, fields, TypeId::kBool)});
+  ExpressionPtr result =
+      mark_runtime_result(make_call(*comparison.function, fields, TypeId::kBool));
+  if (tie_result) {
+    result = make_expression(ExpressionKind::kCase, TypeId::kBool,
+                             {builder.build_operator("=", fields), std::move(tie_result), result});
+  }
   return make_expression(ExpressionKind::kLet, TypeId::kBool, {pair, result});
 }
 
@@ -131,35 +138,43 @@ ExpressionPtr ExpressionBinder::compare_operands(std::string_view symbol, const 
     throw SqlError(SqlState::kFeatureNotSupported, "operator {} is not supported for rows", symbol);
   }
   // (a, b) < (x, y) is a <= x AND (a < x OR b < y), whose first conjunct can select a key range.
-  size_t index = left.fields.size() - 1;
-  ExpressionPtr result = compare_fields(symbol, index);
-  while (index-- > 0) {
+  if (left.fields.size() == 1) return compare_fields(symbol, 0);
+  ExpressionPtr result;
+  for (size_t index = left.fields.size(); index-- > 0;) {
+    const auto build_test = [&](std::string_view field_symbol) {
+      return mark_constant_test(compare_fields(field_symbol, index));
+    };
     if (std::max(left.fields[index]->volatility, right.fields[index]->volatility) ==
         Volatility::kVolatile) {
       result = compare_fields_once(builder_, *compare_fields(symbol, index), std::move(result));
-      continue;
+    } else if (!result) {
+      result = build_test(symbol);
+    } else {
+      result = make_connective(ExpressionKind::kOr,
+                               {build_test(symbol.substr(0, 1)), std::move(result)});
+      result = make_connective(ExpressionKind::kAnd,
+                               {build_test(symbol[0] == '<' ? "<=" : ">="), std::move(result)});
     }
-    result = make_connective(ExpressionKind::kOr,
-                             {compare_fields(symbol.substr(0, 1), index), std::move(result)});
-    result =
-        make_connective(ExpressionKind::kAnd,
-                        {compare_fields(symbol[0] == '<' ? "<=" : ">=", index), std::move(result)});
   }
-  // PostgreSQL does not fold the comparisons of single fields.
-  return left.fields.size() > 1 && result->volatility == Volatility::kVolatile
-             ? mark_runtime_result(result)
-             : result;
+  return result;
 }
 
 // A row IS NULL if all fields are NULL, and IS NOT NULL if none is.
 ExpressionPtr ExpressionBinder::bind_null_test(const ast::Expression& expression) {
   auto [tests, is_row] = bind_operand(expression.arguments[0]);
   if (!is_row && is_record_type(tests[0]->type.id)) {
-    return builder_.build_internal_call(
+    return mark_constant_test(builder_.build_internal_call(
         kTestRecordFields, TypeId::kBool,
-        {tests[0], make_constant(Value::from_bool(!expression.is_negated), TypeId::kBool)});
+        {tests[0], make_constant(Value::from_bool(!expression.is_negated), TypeId::kBool)}));
   }
-  for (ExpressionPtr& test : tests) test = make_null_test(expression.is_negated, std::move(test));
+  // PostgreSQL folds the tests of single fields, unless the whole row is a constant.
+  const bool is_constant_row = is_row && std::ranges::all_of(tests, [](const ExpressionPtr& field) {
+                                 return is_planned_constant(*field) || is_planned_call(*field);
+                               });
+  for (ExpressionPtr& test : tests) {
+    test = make_null_test(expression.is_negated, std::move(test));
+    if (is_constant_row) test = mark_runtime_result(test);
+  }
   return make_connective(ExpressionKind::kAnd, std::move(tests));
 }
 

@@ -282,6 +282,14 @@ ExpressionPtr try_inline_function(const BindingContext& context, const BoundRout
   const bool has_null_result =
       !is_required && function.is_strict && std::ranges::any_of(call.inputs, is_null);
   if (has_null_result && has_volatile_input) return nullptr;
+  // So it does for the NULL of an IMMUTABLE call.
+  const auto is_call = [](const ExpressionPtr& input) { return is_planned_call(*input); };
+  const auto has_effect = [](const ExpressionPtr& input) {
+    return input->volatility == Volatility::kVolatile && input->can_suspend();
+  };
+  if (!is_required && function.is_strict && std::ranges::any_of(call.inputs, is_call) &&
+      std::ranges::any_of(call.inputs, has_effect))
+    return nullptr;
   try {
     const BindingContext body_context{.session_functions = context.session_functions,
                                       .format_context = context.format_context,

@@ -2,6 +2,7 @@
 
 #include "sql/binder/errors.h"
 #include "sql/binder/view_binder.h"
+#include "sql/plan/constant_operands.h"
 
 namespace tessera {
 namespace {
@@ -92,6 +93,7 @@ SelectList bind_select_list(StatementState& state, const Scope& scope, const Cla
   list.outputs.reserve(items.size());
   list.columns.reserve(items.size());
   UsingJoinRecorder* join_recorder = find_using_join_recorder(state);
+  const size_t volatile_call_count = state.volatile_call_count;
   for (const auto& [expression, alias] : items) {
     if (expression.kind == Syntax::kStar) {
       if (join_recorder != nullptr && expression.qualifier.empty() &&
@@ -129,6 +131,14 @@ SelectList bind_select_list(StatementState& state, const Scope& scope, const Cla
                                                : ResultColumn{name, output->type});
     }
     validate_output_count(list.outputs.size());
+  }
+  // PostgreSQL does not merge a subquery with a volatile call into the enclosing query, even if
+  // binding has removed that call, as in (ROW(1, f())).f1. That query then cannot fold the outputs.
+  if (state.volatile_call_count != volatile_call_count) {
+    for (ExpressionPtr& output : list.outputs) {
+      if (output->type.id != TypeId::kUnknown && is_planned_constant(*output))
+        output = mark_runtime_result(output);
+    }
   }
   return list;
 }

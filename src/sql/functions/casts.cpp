@@ -232,6 +232,11 @@ Value convert_oid_alias(const Value& value, const Cast& cast, const FormatContex
   return convert_integer(Value::from_integer(get_alias_oid(value)), {kOid, cast.target}, context);
 }
 
+// Unlike in the input of regclass, digits are a name instead of an OID.
+Value convert_relation_name(const Value& value, const Cast&, const FormatContext&) {
+  return make_oid_alias(0, value.get_string());
+}
+
 Value convert_jsonb_scalar(const Value& value, const Cast& cast, const FormatContext& context) {
   const JsonbView scalar(value);
   const TypeId target = cast.target.id;
@@ -295,7 +300,7 @@ std::optional<Conversion> find_catalog_conversion(TypeId source, TypeId target) 
     if (types == std::pair(kRegproc, kRegprocedure) || types == std::pair(kRegoper, kRegoperator))
       return Conversion{kImplicit};
     if (target == kRegclass && is_plain_string_type(source))
-      return make_text_conversion(source, target, kImplicit);
+      return Conversion{kImplicit, convert_relation_name};
   }
   if (is_oid_alias_type(source) && (target == kOid || target == kInt4 || target == kInt8)) {
     return Conversion{target == kOid ? kImplicit : kAssignment, convert_oid_alias};

@@ -14,6 +14,9 @@
 namespace tessera {
 namespace {
 
+// Each one adds a level to its expression.
+constexpr size_t kMaxDecidingCallCount = 32;
+
 // Whether PostgreSQL declares `function` STABLE or VOLATILE, if it is immutable here.
 bool is_mutable_in_postgres(const ScalarFunction& function) {
   constexpr std::string_view kPrefixes[] = {"array_to_json",
@@ -51,9 +54,7 @@ bool is_mutable_in_postgres(const Cast& cast) {
 
 // Returns the value of `expression` if PostgreSQL's planner has it as a constant.
 std::optional<Value> find_planned_value(const Expression& expression) {
-  if (expression.volatility != Volatility::kImmutable || !expression.is_row_independent() ||
-      has_runtime_result(expression))
-    return std::nullopt;
+  if (!is_planned_constant(expression)) return std::nullopt;
   try {
     FunctionContext context;
     return evaluate_constant_expression(expression, context);
@@ -95,20 +96,47 @@ bool is_nullif(const Expression& node) {
          fallback.kind == ExpressionKind::kLetValue && fallback.index == 0;
 }
 
-// Whether PostgreSQL's planner evaluates `node`, which needs a call of an IMMUTABLE stored
-// function.
-bool is_planned_call(const ExpressionPtr& node) {
-  check_stack_depth();
-  if (!node->contains_kind(ExpressionKind::kSessionCall) || node->is_runtime_result) return false;
-  const bool is_immutable =
-      node->kind == ExpressionKind::kNot ||
-      (node->kind == ExpressionKind::kCall &&
-       node->function->volatility == Volatility::kImmutable &&
-       !is_mutable_in_postgres(*node->function)) ||
-      (node->user_function && node->user_function->volatility == Volatility::kImmutable);
-  return is_immutable && std::ranges::all_of(node->children, [](const ExpressionPtr& child) {
-           return is_planned_call(child) || find_planned_value(*child);
-         });
+// Whether PostgreSQL's planner evaluates `node` if its operands are constants.
+bool is_foldable_node(const Expression& node) {
+  switch (node.kind) {
+    case ExpressionKind::kCall:
+      return node.function->volatility == Volatility::kImmutable &&
+             !is_mutable_in_postgres(*node.function) && node.function->name != kTestRecordFields;
+    case ExpressionKind::kCast:
+      return node.cast.volatility == Volatility::kImmutable && !is_mutable_in_postgres(node.cast);
+    case ExpressionKind::kSessionCall:
+      return node.user_function && node.user_function->volatility == Volatility::kImmutable &&
+             (!is_record_type(node.type.id) || is_composite_type(node.type.id));
+    case ExpressionKind::kAnd:
+    case ExpressionKind::kOr:
+    case ExpressionKind::kNot:
+    case ExpressionKind::kIsNull:
+    case ExpressionKind::kIsTrue:
+    case ExpressionKind::kIsFalse:
+    case ExpressionKind::kIsDistinct:
+    case ExpressionKind::kCase:
+    case ExpressionKind::kCoalesce:
+      return true;
+    default:
+      return false;
+  }
+}
+
+// Returns the tests of the single fields if `node` is IS [NOT] NULL of a volatile row constructor.
+ExpressionPtr expand_null_test(const Expression& node) {
+  const auto is_call = [](const Expression& call, std::string_view name) {
+    return call.kind == ExpressionKind::kCall && call.function->name == name;
+  };
+  if (node.volatility != Volatility::kVolatile || !is_call(node, kTestRecordFields) ||
+      !is_call(*node.children[0], kMakeRecord))
+    return nullptr;
+  ExpressionList tests;
+  for (const ExpressionPtr& field : node.children[0]->children) {
+    tests.push_back(make_expression(ExpressionKind::kIsNull, TypeId::kBool, {field}));
+    if (!node.children[1]->value.is_true())
+      tests.back() = make_expression(ExpressionKind::kNot, TypeId::kBool, {tests.back()});
+  }
+  return make_conjunction(std::move(tests));
 }
 
 // Returns the result of `node` if one of `operands`, which replace its children, decides it.
@@ -141,10 +169,10 @@ std::optional<Value> find_decided_value(const Expression& node, const Expression
 ExpressionPtr fold_decided_nodes(const ExpressionPtr& root, bool is_condition) {
   if (root->children.empty() || root->is_runtime_result) return root;
   // The parent evaluates such an operand once. If it fails, each level would evaluate it again.
-  if (root->volatility == Volatility::kImmutable && root->is_row_independent() &&
-      !has_runtime_result(*root))
-    return root;
+  if (is_planned_constant(*root)) return root;
   check_stack_depth();
+  if (const ExpressionPtr tests = expand_null_test(*root))
+    return fold_decided_nodes(tests, is_condition);
   is_condition &= is_connective(*root);
   ExpressionList operands;
   operands.reserve(root->children.size());
@@ -156,7 +184,7 @@ ExpressionPtr fold_decided_nodes(const ExpressionPtr& root, bool is_condition) {
   if (is_connective(*root) && root->volatility == Volatility::kVolatile) {
     auto position = operands.begin();
     for (auto operand = position; operand != operands.end(); ++operand) {
-      if (is_planned_call(*operand)) std::rotate(position++, operand, operand + 1);
+      if (is_planned_call(**operand)) std::rotate(position++, operand, operand + 1);
     }
   }
   if (operands == root->children) return root;
@@ -164,6 +192,55 @@ ExpressionPtr fold_decided_nodes(const ExpressionPtr& root, bool is_condition) {
   auto copy = std::make_unique<Expression>(*root);
   copy->children = std::move(operands);
   return make_expression(std::move(*copy));
+}
+
+bool is_strict_row_operator(const Expression& node) {
+  return !node.is_row_independent() && !node.is_runtime_result && propagates_planned_null(node);
+}
+
+// Returns `node`, which is strict, with a kLetValue for each planned call whose NULL would be its
+// result. The index of that value is the call's in `calls`.
+ExpressionPtr extract_deciding_calls(const ExpressionPtr& node, ExpressionList& calls) {
+  check_stack_depth();
+  auto copy = std::make_unique<Expression>(*node);
+  for (ExpressionPtr& operand : copy->children) {
+    if (is_strict_row_operator(*operand)) {
+      operand = extract_deciding_calls(operand, calls);
+    } else if (calls.size() < kMaxDecidingCallCount && is_planned_call(*operand)) {
+      calls.push_back(operand);
+      operand = make_expression(ExpressionKind::kLetValue, operand->type, {}, calls.size() - 1);
+    }
+  }
+  return copy->children == node->children ? node : make_expression(std::move(*copy));
+}
+
+// A planned call needs the session, so a strict operator tests its result for NULL during the
+// execution, before it evaluates the volatile operands. The outermost of nested ones has all tests.
+ExpressionPtr guard_strict_nodes(const ExpressionPtr& root, bool has_strict_parent) {
+  if (root->volatility != Volatility::kVolatile || root->is_runtime_result ||
+      !root->contains_kind(ExpressionKind::kSessionCall))
+    return root;
+  check_stack_depth();
+  const bool is_strict = is_strict_row_operator(*root);
+  auto copy = std::make_unique<Expression>(*root);
+  for (ExpressionPtr& child : copy->children) child = guard_strict_nodes(child, is_strict);
+  ExpressionPtr result =
+      copy->children == root->children ? root : make_expression(std::move(*copy));
+  if (!is_strict || has_strict_parent || root->free_let_depth > 0) return result;
+  ExpressionList calls;
+  result = extract_deciding_calls(result, calls);
+  if (calls.empty()) return result;
+  ExpressionList branches;
+  for (uint32_t index = 0; index < calls.size(); ++index) {
+    ExpressionPtr value = make_expression(ExpressionKind::kLetValue, calls[index]->type, {}, index);
+    branches.push_back(make_expression(ExpressionKind::kIsNull, TypeId::kBool, {std::move(value)}));
+    branches.push_back(make_constant({}, root->type));
+  }
+  branches.push_back(std::move(result));
+  result = make_expression(ExpressionKind::kCase, root->type, std::move(branches));
+  for (const ExpressionPtr& call : calls)
+    result = make_expression(ExpressionKind::kLet, root->type, {call, result});
+  return result;
 }
 
 }  // namespace
@@ -184,13 +261,28 @@ ExpressionPtr mark_runtime_result(const ExpressionPtr& expression) {
   return marked;
 }
 
+bool is_planned_constant(const Expression& expression) {
+  return expression.volatility == Volatility::kImmutable && expression.is_row_independent() &&
+         !has_runtime_result(expression);
+}
+
+bool is_planned_call(const Expression& node) {
+  check_stack_depth();
+  if (!node.contains_kind(ExpressionKind::kSessionCall) || node.is_runtime_result) return false;
+  return is_foldable_node(node) &&
+         std::ranges::all_of(node.children, [](const ExpressionPtr& child) {
+           return is_planned_call(*child) || find_planned_value(*child);
+         });
+}
+
 bool is_planned_null(const Expression& expression) {
   const std::optional<Value> value = find_planned_value(expression);
   return value && value->is_null();
 }
 
 ExpressionPtr remove_decided_calls(const ExpressionPtr& root, bool is_condition) {
-  return root->volatility == Volatility::kVolatile ? fold_decided_nodes(root, is_condition) : root;
+  if (root->volatility != Volatility::kVolatile) return root;
+  return guard_strict_nodes(fold_decided_nodes(root, is_condition), /*has_strict_parent=*/false);
 }
 
 bool can_parameters_decide_calls(const Expression& root) {

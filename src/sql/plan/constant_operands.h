@@ -10,8 +10,12 @@ namespace tessera {
 bool has_runtime_result(const Expression& root);
 // Returns `expression` with Expression::is_runtime_result.
 ExpressionPtr mark_runtime_result(const ExpressionPtr& expression);
-// Whether `expression` is a NULL constant in PostgreSQL's planner.
+// Whether `expression` is a constant in PostgreSQL's planner, and whether it is a NULL constant.
+bool is_planned_constant(const Expression& expression);
 bool is_planned_null(const Expression& expression);
+// Whether PostgreSQL's planner evaluates `node`, which needs a call of an IMMUTABLE stored
+// function.
+bool is_planned_call(const Expression& node);
 
 // Returns `root` without the volatile calls that PostgreSQL removes. With `is_condition`, the
 // caller does not distinguish NULL from FALSE.

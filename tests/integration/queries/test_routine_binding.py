@@ -114,13 +114,16 @@ def test_folding_omits_call_beside_subquery_column(check_sql_case):
     check_sql_case()
 
 
-@known_bug
 def test_null_from_row_removes_call(check_sql_case):
     """PostgreSQL does not fold a test or field of a row constructor, so the other operand runs."""
     check_sql_case()
 
 
-@known_bug
+def test_row_operands_make_calls_of_postgres(check_sql_case):
+    """Tests and comparisons of rows decide no operator, and a constant in a field does."""
+    check_sql_case()
+
+
 def test_immutable_null_keeps_call(check_sql_case):
     """The NULL of an IMMUTABLE function that is not inlined removes the other operand's call."""
     check_sql_case()
@@ -184,4 +187,9 @@ def test_rewritten_duplicate_is_checked_early(check_sql_case):
 
 def test_rare_row_and_setting_results(check_sql_case):
     """The whole row of a function in an unquoted body has the function's result type."""
+    check_sql_case()
+
+
+def test_text_of_digits_names_relation(check_sql_case):
+    """A cast from text to regclass takes digits for a name, also in an argument of EXECUTE."""
     check_sql_case()
