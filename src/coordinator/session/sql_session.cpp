@@ -272,6 +272,12 @@ class SqlSession final : public Session {
   [[nodiscard]] bool needs_invalidation_poll() const {
     return block_.get_status() == BlockStatus::kIdle && can_have_missed_invalidation(context_.loop);
   }
+  // The wait is brief, and precedes the statement's own scope, which starts statement_timeout.
+  Task<> wait_for_cancelable_poll() {
+    const SessionTransaction::StatementScope scope(context_.transaction, /*has_timeout=*/false);
+    co_await wait_for_invalidation_poll(context_.loop);
+    context_.transaction.throw_if_canceled();
+  }
   // With many clients, a session has left the cache by the time of its next statement.
   void prefetch_state() { prefetch_object(*this); }
   // Sends `error` as FATAL and closes the connection if the session is still idle after `delay`.
@@ -335,7 +341,7 @@ Task<> SqlSession::execute_query(std::string_view text) {
   cancel_idle_timer();
   compiler_.remove_statement("");
   portals_.remove_portal("");
-  if (needs_invalidation_poll()) co_await wait_for_invalidation_poll(context_.loop);
+  if (needs_invalidation_poll()) co_await wait_for_cancelable_poll();
   if (replication_ && co_await replication_->try_run_command(text)) co_return;
   const PlanCache::Key key{.text = text};
   PreparedStatementPtr cached = compiler_.find_cached_statement(key);
@@ -402,7 +408,7 @@ Task<> SqlSession::parse_statement(std::string_view name, std::string_view text,
   }
   context_.transaction.get_id_reservation().record_parse(text);
   if (name.empty()) compiler_.remove_statement(name);
-  if (needs_invalidation_poll()) co_await wait_for_invalidation_poll(context_.loop);
+  if (needs_invalidation_poll()) co_await wait_for_cancelable_poll();
   const PlanCache::Key key{text, parameter_type_oids};
   PreparedStatementPtr statement = compiler_.find_cached_statement(key);
   const SessionTransaction::StatementScope scope(context_.transaction);

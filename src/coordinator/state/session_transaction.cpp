@@ -32,11 +32,12 @@ Task<std::vector<Row>> read_all_rows(StatementExecution& execution) {
   co_return rows;
 }
 
-SessionTransaction::StatementScope::StatementScope(SessionTransaction& owner) : owner_(owner) {
+SessionTransaction::StatementScope::StatementScope(SessionTransaction& owner, bool has_timeout)
+    : owner_(owner) {
   owner.is_in_statement_ = true;
   ++owner.statement_number_;
   const Duration timeout = owner.settings_.get_values().statement_timeout;
-  if (timeout == Duration::zero()) return;
+  if (!has_timeout || timeout == Duration::zero()) return;
   EventLoop& loop = owner.loop_.event_loop;
   timer_id_ = loop.start_timer(loop.get_time() + timeout, [this] {
     timer_id_ = 0;

@@ -24,7 +24,7 @@ class SessionTransaction {
   // statement_timeout only have an effect while a scope exists.
   class [[nodiscard]] StatementScope {
    public:
-    explicit StatementScope(SessionTransaction& owner);
+    explicit StatementScope(SessionTransaction& owner, bool has_timeout = true);
     StatementScope(const StatementScope&) = delete;
     StatementScope& operator=(const StatementScope&) = delete;
     ~StatementScope();
