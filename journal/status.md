@@ -22,7 +22,7 @@ B and W ids are those of the list of known bugs and promises at 0.4.
   - Random keys before a lost redistribution: one attempt repeated rows, and a chained manifest is untried. By reading, a worker that counts as dead but is still a primary can commit to a lost table until its failover.
   - Stopped clocks: [reads are confirmed](confirmation-rounds.md), but cached definitions, a write's `RETURNING` and a pause within a snapshot's rounds are not.
   - A clock's step during a partition, for which [change-stream](change-stream.md) names a design.
-  - A cursor's settings below a sort or in a join key, which PostgreSQL keeps only in some plans. The remaining volatile calls, and the overloads of a backup of 0.5. Two attempts at a cursor's condition before `LATERAL` broke guards.
+  - A cursor's settings below a sort or in a join key, which PostgreSQL keeps only in some plans. The remaining volatile calls, and a view of 0.5 that calls two overloads. Two attempts at a cursor's condition before `LATERAL` broke guards.
   - [No fix exists](undetectable-faults.md) for B2, B3 and a paused holder of an advisory lock, nor for what [no replay can compute](retired-relations.md), B21, a backup of 0.4's overloads, or an LSN plus 1 of a commit of 0.4.
 - **DDL in doubt blocks unrelated statements,** as in 0.6. It has had no attempt. By inference, the lookup of a name joins two catalog tables, and its snapshot waits for any undecided write of them.
 - **Hot rows collapse on 102 workers.** [Two causes are fixed](hot-row-convoys.md), and that entry names the next step. [fleet-time](fleet-time.md) lists what else stands in the way.
@@ -36,7 +36,6 @@ B and W ids are those of the list of known bugs and promises at 0.4.
 - Queries, not attempted: the needless 23503, `populate_record` in `CALL`, `FOR` over a failing row, and two of W13's three refusals.
 - Replicas: W8, W9 and B70 [stay by decision](early-release-stays.md). Not attempted: B38, B47, B50, B52, B56 and B83, of which the last two have no expected failure. B35, B41 and B51 did not recur, and were hardly rerun.
 - Guards: attempts at B33, B60 and B62 failed, and B34 has only a limit. B32 needs a feature. B39 and B46 did not reproduce. Not attempted: B55, and the rest of B64.
-- Backups, not attempted: the `fillfactor` of a primary key's index.
 - With one full disk of three, writes get 53100 while another replica is down, although the manual names only a majority of full disks. Without a leading controller, the console can show shards as unavailable after
   their workers have resumed. Neither has had an attempt.
 - The published comparison with PostgreSQL predates the confirmed reads.
@@ -47,9 +46,7 @@ Leads, from reading or seen once:
 
 - With links of 100 ms, 12 clients of one row wait up to 20 s, as in 0.6. After a partition, two moves took 30 s once with 0.6, and in none of 13 later runs.
 - A load of row locks committed 17 to 28% less than with 0.6, on shared cores and with a development build.
-- A cancel request is lost in the first round trip of a statement on an idle coordinator, as in 0.6.
 - Background transactions and the steps of concurrent index commands do not announce their new names. The waits of 1 s for cached definitions have no margin for clock rates.
-- After an upgrade from 0.5, two quoted SQL bodies with aliased rows returned the type's field names instead of the aliases.
 - Concurrent `SERIALIZABLE` DDL on unrelated objects often gives 40001.
 - Streams with many DDL transactions seem slower than in 0.4.
 - `create_distributed_table` of a table with a definition of 7 MB took 23 s, against 3 s in 0.5.

@@ -9,6 +9,6 @@
 **Fix:** Stored and dumped text keeps the meaning of 0.6, with the same binding. A new definition is stored with `ROWS FROM (f()) x (a)`, which no earlier release
 accepted and which is equivalent in PostgreSQL. The meaning is thus part of the text, so neither the upgrade nor the restore converts anything.
 
-**Cost:** Backups have format 5, because 0.6 cannot load `ROWS FROM`. A dump of PostgreSQL is indistinguishable from one of 0.6, so its aliases rename the fields, as they did in 0.6.
+**Cost:** Backups have format 5, because 0.6 cannot load `ROWS FROM`. A dump of PostgreSQL needed [another fix](dump-of-postgres-renames-fields.md).
 
-**Tests:** `test_aliased_rows_keep_meaning_in_dump`, `test_dumped_view_expands_two_rows_of_one_subquery`. `test_alias_renames_field_in_dump_of_postgres` is an expected failure.
+**Tests:** `test_aliased_rows_keep_meaning_in_dump`, `test_dumped_view_expands_two_rows_of_one_subquery`.

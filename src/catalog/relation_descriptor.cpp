@@ -95,6 +95,23 @@ SequenceDefinition decode_sequence(const proto::StoredRelation::Sequence& stored
           .type = find_type_by_oid(stored.type_oid()).value_or(TypeId::kInt8)};
 }
 
+using IndexOptions = std::vector<std::pair<std::string, std::string>>;
+using StoredIndexOptions = google::protobuf::RepeatedPtrField<proto::StoredRelation::IndexOption>;
+
+void encode_index_options(const IndexOptions& options, StoredIndexOptions& stored) {
+  for (const auto& [name, value] : options) {
+    auto& stored_option = *stored.Add();
+    stored_option.set_name(name);
+    stored_option.set_value(value);
+  }
+}
+
+IndexOptions decode_index_options(const StoredIndexOptions& stored) {
+  IndexOptions options;
+  for (const auto& option : stored) options.emplace_back(option.name(), option.value());
+  return options;
+}
+
 void encode_index(const IndexDescriptor& index, proto::StoredRelation::Index& stored) {
   stored.set_id(index.id);
   stored.set_oid(index.oid);
@@ -122,11 +139,7 @@ void encode_index(const IndexDescriptor& index, proto::StoredRelation::Index& st
   stored.set_state(static_cast<uint32_t>(index.state));
   stored.set_timing(static_cast<uint32_t>(index.timing));
   for (const uint32_t column : index.included_columns) stored.add_included_columns(column);
-  for (const auto& [name, value] : index.storage_options) {
-    auto& stored_option = *stored.add_storage_options();
-    stored_option.set_name(name);
-    stored_option.set_value(value);
-  }
+  encode_index_options(index.storage_options, *stored.mutable_storage_options());
 }
 
 IndexDescriptor decode_index(const proto::StoredRelation::Index& stored,
@@ -154,8 +167,7 @@ IndexDescriptor decode_index(const proto::StoredRelation::Index& stored,
         can_call_function(index.predicate) ||
         std::ranges::any_of(stored.keys(), &proto::StoredRelation::IndexKey::has_expression);
   }
-  for (const auto& option : stored.storage_options())
-    index.storage_options.emplace_back(option.name(), option.value());
+  index.storage_options = decode_index_options(stored.storage_options());
   for (const uint32_t column : stored.included_columns()) {
     index.included_columns.push_back(check_column_index(column, table));
   }
@@ -420,6 +432,7 @@ void encode_entry_fields(const RelationDescriptor& descriptor, proto::StoredRela
     stored.add_disabled_foreign_key_oids(oid);
   stored.set_database_oid(descriptor.database_oid);
   stored.set_primary_key_oid(descriptor.primary_key_oid);
+  encode_index_options(descriptor.primary_key_options, *stored.mutable_primary_key_options());
   stored.set_name_qualifier(descriptor.name_qualifier);
   for (const auto& [key, encoding] : descriptor.bound_expressions) {
     auto& expression = *stored.add_bound_expressions();
@@ -464,6 +477,7 @@ void decode_entry_fields(const proto::StoredRelation& stored, RelationDescriptor
     descriptor.disabled_foreign_key_oids.push_back(oid);
   descriptor.database_oid = stored.database_oid();
   descriptor.primary_key_oid = stored.primary_key_oid();
+  descriptor.primary_key_options = decode_index_options(stored.primary_key_options());
   descriptor.name_qualifier = stored.name_qualifier();
   for (const auto& expression : stored.bound_expressions())
     descriptor.bound_expressions[expression.key()] = expression.encoding();

@@ -348,6 +348,8 @@ struct RelationDescriptor {
   std::vector<uint32_t> disabled_foreign_key_oids{};
   // The ClusterMap::lost_id_block at which its global indexes were last compared with its rows.
   uint64_t verified_id_block = 0;
+  // IndexDescriptor::storage_options of the primary key.
+  std::vector<std::pair<std::string, std::string>> primary_key_options{};
 
   bool operator==(const RelationDescriptor&) const = default;
 

@@ -21,7 +21,7 @@ namespace {
 
 // In version 1, the scripts also create their databases and have psql's commands.
 // Raise it whenever a release can write SQL or values that the one before it cannot load.
-constexpr int kFormatVersion = 5;
+constexpr int kFormatVersion = 6;
 constexpr const char* kManifestName = "manifest.json";
 constexpr int kCompressionLevel = 1;
 // The window covers a file and its dictionary.
@@ -134,6 +134,7 @@ Manifest BackupDirectory::read_manifest() const {
     auto manifest = json["contents"].get<Manifest>();
     manifest.has_old_scripts = json["format_version"] == 1;
     manifest.has_users_text = json["format_version"] <= 2;
+    manifest.is_legacy_dump = json["format_version"] <= 3;
     return manifest;
   } catch (const nlohmann::json::exception& error) {
     throw_damage_error(path, error.what());

@@ -42,7 +42,7 @@ bool must_follow_rows(const ScriptStatement& statement) {
 
 // As in pg_dump's own script, (alias).* then has the meaning that it had in the dumped view.
 void enable_dump_syntax(SqlConnection& connection) {
-  connection.run_query("SET LOCAL check_function_bodies = off");
+  connection.run_query("SET LOCAL check_function_bodies = off; SET LOCAL row_security = off");
 }
 
 // As in an upgrade, the settings of a routine's owner represent those of its callers.
@@ -116,11 +116,19 @@ void create_view_in_two_steps(SqlConnection& connection, const ScriptStatement& 
 
 }  // namespace
 
+std::optional<QueryError> DefinitionLoader::try_transaction(
+    absl::FunctionRef<void(SqlConnection&)> run_statements) {
+  return session_.try_transaction([&](SqlConnection& connection) {
+    if (is_legacy_dump_) connection.run_query("SET LOCAL tessera.legacy_dump = on");
+    run_statements(connection);
+  });
+}
+
 std::optional<QueryError> DefinitionLoader::try_statement(const ScriptStatement& statement) {
   // A view of a subquery would not be updatable.
   if (const auto view = unwrap_view_definition(statement); view && !try_statement(*view))
     return std::nullopt;
-  std::optional<QueryError> error = session_.try_transaction([&](SqlConnection& connection) {
+  std::optional<QueryError> error = try_transaction([&](SqlConnection& connection) {
     if (!statement.grantor.empty()) return run_as_grantor(connection, statement);
     if (is_routine_definition(statement))
       return create_routine(connection, statement, /*sets_search_path=*/false);
@@ -130,7 +138,7 @@ std::optional<QueryError> DefinitionLoader::try_statement(const ScriptStatement&
   if (!error) return error;
   // In a body of release 0.4, a literal such as that of nextval can lack its schema.
   if (is_routine_definition(statement)) {
-    const auto retry_error = session_.try_transaction([&](SqlConnection& connection) {
+    const auto retry_error = try_transaction([&](SqlConnection& connection) {
       create_routine(connection, statement, /*sets_search_path=*/true);
     });
     return retry_error ? error : std::nullopt;
@@ -138,12 +146,12 @@ std::optional<QueryError> DefinitionLoader::try_statement(const ScriptStatement&
   // The limits of an identity's sequence can exceed the type of its column. The end of the script
   // sets the type of such a sequence.
   if (const auto parts = split_identity_definition(statement); !parts.empty()) {
-    return session_.try_transaction([&](SqlConnection& connection) {
+    return try_transaction([&](SqlConnection& connection) {
       for (const ScriptStatement& part : parts) connection.run_single_statement(part.text);
     });
   }
   if (!statement.text.starts_with("CREATE VIEW ")) return error;
-  return session_.try_transaction([&](SqlConnection& connection) {
+  return try_transaction([&](SqlConnection& connection) {
     create_view_in_two_steps(connection, statement, is_finishing_);
   });
 }
@@ -174,7 +182,7 @@ bool DefinitionLoader::create_recursive_routines() {
   }
   while (!stubs.empty()) {
     size_t last_index = 0;
-    const auto error = session_.try_transaction([&](SqlConnection& connection) {
+    const auto error = try_transaction([&](SqlConnection& connection) {
       enable_dump_syntax(connection);
       for (const auto& [index, stub] : stubs) {
         last_index = index;

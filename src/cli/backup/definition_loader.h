@@ -9,8 +9,13 @@ namespace tessera::backup {
 // does not stop the others, and runs again in finish_statements, since it can need a later one.
 class DefinitionLoader {
  public:
-  DefinitionLoader(const std::string& database_name, FailureLog& failures)
-      : database_name_(database_name), session_(database_name), failures_(failures) {}
+  // See Manifest::is_legacy_dump.
+  DefinitionLoader(const std::string& database_name, FailureLog& failures,
+                   bool is_legacy_dump = false)
+      : database_name_(database_name),
+        session_(database_name),
+        failures_(failures),
+        is_legacy_dump_(is_legacy_dump) {}
 
   // Postpones a foreign key or a separate check, which must follow the rows.
   void run_statement(ScriptStatement statement);
@@ -31,6 +36,7 @@ class DefinitionLoader {
     std::string error_message{};
   };
 
+  std::optional<QueryError> try_transaction(absl::FunctionRef<void(SqlConnection&)> run_statements);
   std::optional<QueryError> try_statement(const ScriptStatement& statement);
   // Returns false unless `statement`, which has failed with `error`, is a CREATE TABLE whose
   // columns now exist.
@@ -45,6 +51,7 @@ class DefinitionLoader {
   std::string database_name_;
   RestoreSession session_;
   FailureLog& failures_;
+  bool is_legacy_dump_;
   std::vector<PendingStatement> pending_;
   // A view may now read itself, after which nothing else can be defined on it.
   bool is_finishing_ = false;

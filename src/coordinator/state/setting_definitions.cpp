@@ -469,6 +469,8 @@ constexpr SettingDefinition kDefinitions[] = {
     // it on only where neither can happen (journal/time-intervals.md).
     {"tessera.clock_snapshots", "off", parse_value_flag<&SettingValues::allows_clock_snapshots>,
      "Whether snapshots can come from cluster time instead of rounds to the workers."},
+    {"tessera.legacy_dump", "off", parse_any_boolean,
+     "Whether the dump that the session loads comes from release 0.5 or earlier."},
     {"tessera.max_slot_lag", "1d", parse_timeout<&SettingValues::max_slot_lag>,
      "The lag at which a replication slot that the session creates is invalidated."},
     {"tessera.parallel_commit", "on", parse_value_flag<&SettingValues::allows_parallel_commit>,

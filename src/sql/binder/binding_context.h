@@ -1,8 +1,10 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "catalog/relation_descriptor.h"
@@ -38,6 +40,15 @@ inline std::span<const std::string> get_default_search_path() {
   return kSchemas;
 }
 
+// The definition of a view or an unquoted body that an earlier release can have stored or printed.
+// It keeps the meaning that it had there.
+struct DumpedDefinition {
+  // Its SQL text, or empty if PostgreSQL cannot have printed it. See aliases_rename_fields.
+  std::string_view text{};
+  // Up to release 0.5, a field of an anonymous record had the base type of its domain.
+  bool lacks_field_domains = false;
+};
+
 // Everything that the meaning of a statement depends on.
 struct BindingContext {
   // Those of ast::Statement::referenced_tables that exist, in any order. Null elements are
@@ -60,8 +71,9 @@ struct BindingContext {
   bool joins_in_subqueries = false;
   // Optional; see planner/table_statistics.h. It affects only the speed of the plan.
   StatisticsSource* statistics = nullptr;
-  // The statement restores a dump: see RoutedInsertNode::is_restore and bind_view_definition.
+  // The statement restores a dump: see RoutedInsertNode::is_restore and adapt_lsns.
   bool is_restore = false;
+  std::optional<DumpedDefinition> dumped_definition{};
   // Those of the running trigger. They hide tables, and are read like `virtual_tables`.
   std::span<const std::shared_ptr<const RelationDescriptor>> transition_tables{};
   // The indexes whose entries are newer than the transaction's snapshot. Only writes use them.

@@ -83,7 +83,7 @@ std::vector<ResultColumn> bind_routine_body(const BindingContext& context,
   ViewRecorder recorder;
   recorder.whole_row_uses.emplace();
   recorder.expands_aliased_rows = true;
-  recorder.is_new_text = !context.is_restore;
+  recorder.is_new_text = !context.dumped_definition;
   std::vector<std::string> texts;
   std::vector<ResultColumn> columns;
   for (const ast::Statement& statement : statements) {

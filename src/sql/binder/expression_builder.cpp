@@ -309,6 +309,13 @@ ExpressionPtr ExpressionBuilder::build_row_constructor(const ExpressionList& val
   return row_constructors_.emplace(build_record(values), values).first->first;
 }
 
+DataType ExpressionBuilder::get_field_type(TypeId record_type, const RecordField& field) const {
+  const bool lacks_domain = context_.dumped_definition &&
+                            context_.dumped_definition->lacks_field_domains &&
+                            !is_composite_type(record_type);
+  return lacks_domain ? field.type.get_base_type() : field.type;
+}
+
 ExpressionPtr ExpressionBuilder::build_field(const ExpressionPtr& record, size_t index) {
   has_field_selection_ = true;
   if (record->kind == ExpressionKind::kCall && record->function->name == kMakeRecord &&
@@ -316,7 +323,7 @@ ExpressionPtr ExpressionBuilder::build_field(const ExpressionPtr& record, size_t
     return record->children[index];
   }
   return build_internal_call(
-      kGetArrayElement, get_record_fields(record->type.id)[index].type,
+      kGetArrayElement, get_field_type(record->type.id, get_record_fields(record->type.id)[index]),
       {record, make_constant(Value::from_integer(static_cast<int64_t>(index) + 1), TypeId::kInt4)});
 }
 

@@ -102,6 +102,8 @@ class ExpressionBuilder {
                              bool is_relation_row = false);
   // For ROW(...). A conversion to a composite type gives its untyped `values` the fields' types.
   ExpressionPtr build_row_constructor(const ExpressionList& values);
+  // The type that a selection of `field` from a record of `record_type` has.
+  [[nodiscard]] DataType get_field_type(TypeId record_type, const RecordField& field) const;
   ExpressionPtr build_field(const ExpressionPtr& record, size_t index);
   // Returns all fields. Throws 42809 if `record` has another type.
   ExpressionList expand_record(const ExpressionPtr& record);

@@ -47,12 +47,12 @@ bool returns_composite(const StatementState& state, const ast::Expression& call,
 }
 
 // Up to release 0.6, the column aliases of a function renamed the fields of its whole row in a view
-// or an unquoted body. Stored and dumped text keeps that meaning, and a later definition avoids it
-// with ROWS FROM, which is equivalent in PostgreSQL.
+// or an unquoted body. Text that Tessera has stored or dumped keeps that meaning, and any other
+// definition avoids it with ROWS FROM, which is equivalent in PostgreSQL.
 bool aliases_rename_fields(const StatementState& state, const ast::FromItem& item) {
   if (item.is_rows_from) return false;
   if (state.view_recorder != nullptr && state.expanding_views.empty())
-    return !state.view_recorder->is_new_text;
+    return !has_new_aliases(state, item);
   return state.query_owner != nullptr || state.find_text_owner() != nullptr;
 }
 
@@ -130,7 +130,7 @@ BoundSource FromClause::bind_function(const ast::Expression& call, const ast::Fr
     const ExpressionPtr value = make_column(index, values[index]->type);
     if (is_record_type(value->type.id)) {
       for (const RecordField& field : get_record_fields(value->type.id))
-        columns.push_back({field.name, field.type});
+        columns.push_back({field.name, state_.builder.get_field_type(value->type.id, field)});
       std::ranges::move(state_.builder.expand_record(value), std::back_inserter(outputs));
       continue;
     }

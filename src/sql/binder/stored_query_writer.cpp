@@ -51,9 +51,9 @@ class StoredQueryWriter {
 
   // See aliases_rename_fields.
   void mark_function(ast::FromItem& item) const {
-    item.is_rows_from |= state_.view_recorder->is_new_text &&
-                         !state_.function_row_aliases.empty() && !item.column_aliases.empty() &&
-                         item.column_types.empty() && !item.has_ordinality;
+    item.is_rows_from |= has_new_aliases(state_, item) && !state_.function_row_aliases.empty() &&
+                         !item.column_aliases.empty() && item.column_types.empty() &&
+                         !item.has_ordinality;
   }
 
   [[nodiscard]] const std::vector<std::string>* find_join_columns(const ast::Join& join) const {

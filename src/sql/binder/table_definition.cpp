@@ -86,6 +86,7 @@ void add_primary_key(const ast::PrimaryKeyConstraint& key, const NameSet& used_n
     throw SqlError(SqlState::kDuplicateObject,
                    "constraint \"{}\" for relation \"{}\" already exists", key.name, relation.name);
   }
+  relation.primary_key_options = key.storage_options;
   relation.primary_key_name =
       key.name.empty() ? choose_constraint_name(relation.name, {}, "pkey", used_names) : key.name;
 }

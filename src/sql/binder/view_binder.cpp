@@ -7,6 +7,7 @@
 #include "sql/binder/select_binder.h"
 #include "sql/binder/stored_query_writer.h"
 #include "sql/binder/table_definition.h"
+#include "sql/functions/quoting.h"
 #include "sql/parser/parser.h"
 #include "sql/plan/stored_text.h"
 
@@ -157,6 +158,15 @@ void ViewRecorder::record_star(const Scope& scope, const ast::Expression& star,
   star_texts[&star] = fmt::format("{}", fmt::join(texts, ", "));
 }
 
+bool has_new_aliases(const StatementState& state, const ast::FromItem& item) {
+  if (state.view_recorder->is_new_text) return true;
+  if (!state.context.dumped_definition || item.column_aliases.empty()) return false;
+  // PostgreSQL prints `f() r(a)`, and every release of Tessera `f() AS r (a)`.
+  const std::string_view text = state.context.dumped_definition->text;
+  return text.find(") " + quote_identifier(item.alias) + '(') != std::string_view::npos ||
+         text.find(") " + format_name(item.alias) + '(') != std::string_view::npos;
+}
+
 void add_result_columns(std::span<const ResultColumn> columns, std::span<const std::string> names,
                         RelationDescriptor& relation) {
   if (names.size() > columns.size()) {
@@ -180,7 +190,7 @@ void bind_view_definition(const ast::Statement& query, std::span<const std::stri
   ViewRecorder recorder;
   recorder.whole_row_uses.emplace();
   // The text of a stored view, which has sources, or of a dumped one keeps its meaning.
-  recorder.expands_aliased_rows = view.get_view().sources.empty() && !context.is_restore;
+  recorder.expands_aliased_rows = view.get_view().sources.empty() && !context.dumped_definition;
   recorder.is_new_text = recorder.expands_aliased_rows;
   for (const ViewSource& source : view.get_view().sources)
     recorder.sources[source.local_name].column_count = source.column_count;

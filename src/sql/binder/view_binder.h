@@ -83,6 +83,9 @@ inline BodyRecorder* find_body_recorder(const StatementState& state) {
 // that `view` already has limit the columns that the query sees.
 void bind_view_definition(const ast::Statement& query, std::span<const std::string> column_names,
                           const BindingContext& context, RelationDescriptor& view);
+// Whether the column aliases of the function call `item` have PostgreSQL's meaning in the text that
+// state.view_recorder records. See aliases_rename_fields.
+bool has_new_aliases(const StatementState& state, const ast::FromItem& item);
 // Gives `relation` the columns of a query's result.
 void add_result_columns(std::span<const ResultColumn> columns, std::span<const std::string> names,
                         RelationDescriptor& relation);

@@ -37,6 +37,8 @@ struct PrimaryKeyConstraint {
   std::string name;
   std::vector<std::string> columns;
   int position = 0;
+  // See IndexDefinition::storage_options.
+  std::vector<std::pair<std::string, std::string>> storage_options{};
 };
 
 struct CheckConstraint {

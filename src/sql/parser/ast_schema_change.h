@@ -175,6 +175,8 @@ struct CreateViewStatement {
   bool is_temporary = false;
   std::vector<Option> options;
   std::shared_ptr<const Statement> query;
+  // The SQL text of the whole statement.
+  std::string text;
 };
 
 // CREATE TABLE AS or SELECT INTO.

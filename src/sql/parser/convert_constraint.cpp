@@ -10,7 +10,6 @@ void reject_constraint_options(const Constraint& node) {
   if (node.skip_validation && node.contype != CONSTR_CHECK)
     throw_unsupported("NOT VALID", location);
   if (node.including != nullptr) throw_unsupported("INCLUDE", location);
-  if (node.options != nullptr) throw_unsupported("a storage parameter", location);
   if (node.indexspace != nullptr) throw_unsupported("TABLESPACE", location);
 }
 
@@ -57,7 +56,10 @@ void Converter::add_constraint(const Constraint& node, std::vector<std::string> 
                       "multiple primary keys for table \"{}\" are not allowed", table_name),
              node.location);
   }
-  constraints.primary_key = {std::move(name), std::move(key_columns), node.location + 1};
+  ast::IndexDefinition index = convert_unique_constraint(node, {});
+  if (index.has_global_option) throw_unsupported("a global option of a primary key", node.location);
+  constraints.primary_key = {std::move(name), std::move(key_columns), node.location + 1,
+                             std::move(index.storage_options)};
 }
 
 }  // namespace tessera::raw_tree

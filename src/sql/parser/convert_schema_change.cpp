@@ -298,7 +298,8 @@ ast::CreateViewStatement SchemaChangeConverter::convert_view(const ViewStmt& nod
                                      node.replace,
                                      node.view->relpersistence == 't',
                                      convert_options(node.options),
-                                     converter_.convert_nested_statement(node.query)};
+                                     converter_.convert_nested_statement(node.query),
+                                     std::string(converter_.source_)};
   if (!statement.query->is_plannable()) throw_unsupported("SELECT INTO in a view");
   return statement;
 }

@@ -50,7 +50,7 @@ def test_restore_keeps_names_of_expanded_row(check_restored_writes, copy_databas
     definitions = """
         CREATE TABLE items (id int, name text); INSERT INTO items VALUES (1, 'a');
         CREATE VIEW new_view AS SELECT key FROM (SELECT (item).* FROM items item (key)) AS rows;
-        SET check_function_bodies = off;
+        SET check_function_bodies = off; SET row_security = off;
         CREATE VIEW old_view AS SELECT id FROM (SELECT (item).* FROM items item (key)) AS rows;
         RESET check_function_bodies;
         SELECT 'CREATE VIEW copied_view AS' || pg_get_viewdef('old_view') \\gexec"""

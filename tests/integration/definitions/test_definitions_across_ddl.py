@@ -283,7 +283,7 @@ def test_aliased_rows_keep_meaning_in_dump(database, get_module_cluster):
         CREATE TABLE items AS SELECT 1 AS id;
         CREATE FUNCTION list_items() RETURNS SETOF items LANGUAGE sql AS 'TABLE public.items';
         {definitions.format("new")}
-        SET check_function_bodies = off;
+        SET check_function_bodies = off; SET row_security = off;
         {definitions.format("old")}""")
     query = "TABLE old_view; SELECT old_body(); TABLE new_view; SELECT new_body()"
     expected = ['{"number": 1}'] * 2 + ['{"id": 1}'] * 2
@@ -294,18 +294,37 @@ def test_aliased_rows_keep_meaning_in_dump(database, get_module_cluster):
     check_equal(copy.run_script(query).splitlines(), expected)
 
 
-@known_bug
-def test_alias_renames_field_in_dump_of_postgres(database):
-    """SQL-1: a view from a dump of PostgreSQL has the field names of the function's result type."""
-    output = database.run_script(
+def test_alias_renames_field_in_dump_of_postgres(database, postgres):
+    """SQL-1: in a dump of PostgreSQL, a whole row has the field names of the function's type."""
+    environment = postgres.get_environment()
+    run_psql("CREATE DATABASE aliased_rows", environment)
+    environment["PGDATABASE"] = "aliased_rows"
+    run_psql(
         """
-        SET check_function_bodies = false;
-        CREATE TABLE items AS SELECT 1 AS id;
-        CREATE FUNCTION list_items() RETURNS SETOF items LANGUAGE sql AS 'TABLE items';
-        CREATE VIEW documents AS SELECT to_jsonb(r.*) AS to_jsonb FROM list_items() r(number);
-        TABLE documents"""
+        CREATE TABLE items AS SELECT 1 AS id, 2 AS price;
+        CREATE FUNCTION list_items() RETURNS SETOF items LANGUAGE sql AS 'TABLE public.items';
+        CREATE VIEW documents AS SELECT to_jsonb(r), number FROM list_items() AS r (number);
+        CREATE VIEW nested_documents AS
+            SELECT to_jsonb(s), (s."Row").id
+            FROM (SELECT "Row" FROM list_items() AS "Row" (price, id)) AS s;
+        CREATE FUNCTION get_document() RETURNS jsonb
+            RETURN (SELECT to_jsonb(r) FROM list_items() AS r (number));""",
+        environment,
     )
-    check_equal(output, '{"id": 1}')
+    query = "TABLE documents; TABLE nested_documents; SELECT get_document();"
+    expected = run_psql(query, environment)
+    for options in ([], ["--quote-all-identifiers"]):
+        target, copy = database.create_database(), database.create_database()
+        dump = run_program("pg_dump", "--no-owner", *options, environment=environment).stdout
+        target.run_script(dump)
+        check_equal(target.run_script(query), expected)
+        copy.run_script(run_program("pg_dump", environment=target.get_tool_environment()).stdout)
+        check_equal(copy.run_script(query), expected)
+
+
+def test_unchecked_definitions_ignore_aliases(check_sql_case):
+    """SQL-1: check_function_bodies alone does not give aliases their former meaning."""
+    check_sql_case()
 
 
 def test_dumped_view_expands_two_rows_of_one_subquery(database):
@@ -314,7 +333,7 @@ def test_dumped_view_expands_two_rows_of_one_subquery(database):
         """
         CREATE TABLE items AS SELECT 1 AS id;
         CREATE FUNCTION list_items() RETURNS SETOF items LANGUAGE sql AS 'TABLE items';
-        SET check_function_bodies = off;
+        SET check_function_bodies = off; SET row_security = off;
         CREATE VIEW expansions AS SELECT a, b FROM (
             SELECT (s.x).*, (s.y).* FROM (SELECT x, y FROM list_items() x (a), list_items() y (b)) s
         ) q;
@@ -341,7 +360,7 @@ def test_dumped_view_expands_rows_with_two_alias_lists(database):
         """
         CREATE TABLE items AS SELECT 1 AS id;
         CREATE FUNCTION list_items() RETURNS SETOF items LANGUAGE sql AS 'SELECT * FROM items';
-        SET check_function_bodies = off;
+        SET check_function_bodies = off; SET row_security = off;
         CREATE VIEW expansions AS
             SELECT a FROM (SELECT (s.r).* FROM (SELECT r FROM list_items() r (a)) s) q UNION ALL
             SELECT b FROM (SELECT (s.r).* FROM (SELECT r FROM list_items() r (b)) s) q;

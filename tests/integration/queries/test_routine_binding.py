@@ -46,9 +46,8 @@ def test_folding_precedes_column_checks(check_sql_case):
     check_sql_case()
 
 
-@known_bug
 def test_primary_key_loses_index_options(check_sql_case):
-    """ADD PRIMARY KEY USING INDEX keeps the index's storage options."""
+    """A primary key keeps the storage options of its index or of its WITH clause."""
     check_sql_case()
 
 

@@ -5,6 +5,7 @@ from unittest.mock import patch
 
 import pytest
 
+from harness.programs import run_tessera
 from harness.promises import check_equal, check_promise, known_bug
 
 RELEASE_0_5_BINARY = os.environ.get("TESSERA_0_5")
@@ -15,6 +16,7 @@ OVERLOADS = """
     CREATE DOMAIN positive AS int CHECK (VALUE > 0);
     CREATE FUNCTION get_type_name(positive) RETURNS text LANGUAGE sql AS $$SELECT 'positive'$$;
     CREATE FUNCTION get_type_name(int) RETURNS text LANGUAGE sql AS $$SELECT 'int'$$;"""
+LEGACY_SETTINGS = "SET check_function_bodies = off; SET tessera.legacy_dump = on;"
 OUTPUT_VIEWS = """
     CREATE FUNCTION list_prices() RETURNS TABLE (price positive, id int)
       LANGUAGE sql AS 'SELECT 1, 1';
@@ -55,7 +57,21 @@ def test_restored_view_calls_other_overload(start_cluster, tmp_path):
     check_equal(target.run_script("TABLE type_names"), "int")
 
 
+def test_legacy_dump_calls_base_overload(database):
+    """BAK-2: in a dump of 0.5, the column of an OUT parameter has its domain's base type."""
+    database.run_script(OVERLOADS + LEGACY_SETTINGS + OUTPUT_VIEWS)
+    check_equal(database.run_script("TABLE type_names"), "int")
+
+
 @known_bug
+def test_legacy_view_calls_both_overloads(database):
+    """BAK-2: the same beside a call of the domain's overload."""
+    database.run_script(OVERLOADS + LEGACY_SETTINGS + OUTPUT_VIEWS + """
+        CREATE VIEW pairs AS
+          SELECT get_type_name(price) AS a, get_type_name(1::positive) AS b FROM list_prices();""")
+    check_equal(database.run_script("TABLE pairs"), "int|positive")
+
+
 @pytest.mark.exclusive
 @needs_release
 def test_backup_of_0_5_calls_other_overload(start_cluster, tmp_path):
@@ -64,7 +80,7 @@ def test_backup_of_0_5_calls_other_overload(start_cluster, tmp_path):
         source = start_cluster(workers=3, threads=1)
         source.run_script(OVERLOADS + OUTPUT_VIEWS)
         assert source.run_script("TABLE type_names") == "int"
-        source.run_tool("backup", tmp_path / "backup")
+        run_tessera("backup", tmp_path / "backup", env=source.get_tool_environment())
     target = start_cluster(workers=3, threads=1)
     target.run_tool("restore", tmp_path / "backup")
     check_equal(target.run_script("TABLE type_names"), "int")

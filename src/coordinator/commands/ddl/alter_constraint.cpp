@@ -32,6 +32,7 @@ Task<> TableAlteration::add_index_constraint(const ast::IndexConstraint& constra
   ast::TableConstraints primary_key;
   ast::PrimaryKeyConstraint& key = primary_key.primary_key.emplace();
   key.name = constraint.name.empty() ? index->name : constraint.name;
+  key.storage_options = index->storage_options;
   for (const auto& [column, expression, is_descending, has_nulls_first, operator_class, collation] :
        index->keys) {
     if (!index->is_unique || !index->predicate.empty() || !column || is_descending ||
@@ -140,6 +141,7 @@ Task<> TableAlteration::drop_primary_key(bool is_cascading) {
   }
   table_.primary_key.clear();
   table_.primary_key_name.clear();
+  table_.primary_key_options.clear();
   const uint32_t index_oid = std::exchange(table_.primary_key_oid, 0);
   needs_rewrite_ = true;
   if (table_.referencing_keys.empty()) co_return;

@@ -90,6 +90,7 @@ void copy_constraints(const LikeSource& source, ast::CreateTableStatement& state
                    R"(multiple primary keys for table "{}" are not allowed)", statement.table.name);
   }
   ast::PrimaryKeyConstraint& key = constraints.primary_key.emplace();
+  key.storage_options = source.table->primary_key_options;
   for (const uint32_t index : source.table->primary_key)
     key.columns.push_back(source.table->columns[index].name);
 }

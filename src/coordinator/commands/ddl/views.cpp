@@ -84,10 +84,12 @@ Task<> create_view(SessionContext& session, const ast::CreateViewStatement& stat
   RelationDescriptor view = co_await prepare_relation(session, statement.view, RelationKind::kView,
                                                       is_temporary ? 't' : 'p');
   const bool is_restore = is_restore_session(session.settings);
+  const auto dumped_definition = detect_dumped_definition(session.settings, statement.text);
   co_await run_unauthorized_binding(
       session,
       [&](BindingContext context) {
         context.is_restore = is_restore;
+        context.dumped_definition = dumped_definition;
         // The view stores its query as text, and none of its columns is a record.
         RecordTypeReferences record_types;
         const RecordTypeScope type_scope(&record_types);

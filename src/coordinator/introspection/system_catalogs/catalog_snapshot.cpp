@@ -22,7 +22,8 @@ IndexDescriptor describe_primary_key(const RelationDescriptor& table) {
   IndexDescriptor index{.oid = table.primary_key_oid,
                         .name = table.primary_key_name,
                         .is_unique = true,
-                        .is_constraint = true};
+                        .is_constraint = true,
+                        .storage_options = table.primary_key_options};
   for (const uint32_t column : table.primary_key) index.keys.push_back({.column = column});
   return index;
 }

@@ -252,6 +252,7 @@ DescriptorPtr bind_legacy_body(SessionContext& session, std::span<const Descript
     schemas.insert(schemas.end(), {routine.schema, "public"});
     context.search_path = schemas;
     context.is_restore = true;
+    context.dumped_definition.emplace();
     bind_routine_body(context, bound);
     resolve_literals(entries, bound, schemas);
     if (depends_on_settings(context, entries, routine, bound)) {
