@@ -19,7 +19,7 @@ B and W ids are those of the list of known bugs and promises at 0.4.
   - A rewrite gives 54000 for a row within a few bytes of 32 MiB in a distributed table without a primary key.
   - An `IMMUTABLE` stored function in `USING` for the distribution column runs twice for each row.
 - **Fixes left to try** for lost data and wrong results of the [known issues](../docs/known-issues.md):
-  - Random keys before a lost redistribution: one attempt repeated rows, and a chained manifest is untried. By reading, a worker that counts as dead but is still a primary can commit to a lost table until its failover.
+  - Random keys before a lost redistribution: one attempt repeated rows, and a chained manifest is untried.
   - Stopped clocks: [reads are confirmed](confirmation-rounds.md), but cached definitions, a write's `RETURNING` and a pause within a snapshot's rounds are not.
   - A clock's step during a partition, for which [change-stream](change-stream.md) names a design.
   - A cursor's settings below a sort or in a join key, which PostgreSQL keeps only in some plans. The remaining volatile calls, and a view of 0.5 that calls two overloads. Two attempts at a cursor's condition before `LATERAL` broke guards.

@@ -8,6 +8,6 @@
 
 **Fix:** The command also waits until each live worker has reported on that map. The shards continue as early as before.
 
-**Cost:** The command waits for a heartbeat, or until an unreachable worker counts as dead. Such a worker can still commit until its shards have other primaries.
+**Cost:** The command waits for a heartbeat, or until an unreachable worker counts as dead. Such a worker needed [another fix](dead-primary-writes-to-lost-table.md).
 
 **Tests:** `LostTable.RefusesAWriteOfNodesThatLackTheMap`.

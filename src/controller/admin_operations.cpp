@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 #include <utility>
+#include <vector>
 
 #include "controller/abandonment.h"
 #include "controller/coordinator_exit.h"
@@ -13,6 +14,7 @@
 #include "controller/move_planner.h"
 #include "metadata/admin_client.h"
 #include "metadata/id_block_allocator.h"
+#include "replication/protocol_constants.h"
 
 namespace tessera {
 namespace {
@@ -351,15 +353,27 @@ std::optional<uint32_t> advance_evacuation(StateChange& change, AdminOperation& 
   return shard_count;
 }
 
-// A worker with an earlier map commits writes to relations that the catalog has lost.
+// A worker with an earlier map commits writes to relations that the catalog has lost. One that
+// counts as dead can still be a primary, and learns of the abandonment from a follower's answer:
+// see Replica::has_recent_quorum.
 bool is_abandonment_known(StateChange& change, const AdminRequest& request) {
   const ClusterNodeRecord* abandoned = find_node(change.next, request.node_name());
-  return abandoned == nullptr || std::ranges::all_of(change.next.nodes, [&](const auto& entry) {
-           const ClusterNodeRecord& node = entry.second;
-           return get_node_role(node) != NodeRole::kWorker || !node.is_alive() ||
-                  node.is_abandoned() ||
-                  change.monitor.has_reported_on(node, abandoned->abandonment().map_version());
-         });
+  if (abandoned == nullptr) return true;
+  std::vector<const ClusterNodeRecord*> live_workers;
+  Duration delay{};
+  for (const auto& [id, node] : change.next.nodes) {
+    if (get_node_role(node) != NodeRole::kWorker || node.is_abandoned() || node.is_removed())
+      continue;
+    if (node.is_alive()) {
+      live_workers.push_back(&node);
+    } else {
+      delay = add_drift_margin(kMajorityLossTimeout);
+    }
+  }
+  return std::ranges::all_of(live_workers, [&](const ClusterNodeRecord* node) {
+    return change.monitor.has_reported_abandonment(*node, abandoned->abandonment().map_version(),
+                                                   delay);
+  });
 }
 
 void advance_operation(StateChange& change, AdminOperation& operation) {

@@ -64,6 +64,8 @@ void NodeMonitor::record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat,
   if (!status.heartbeat.is_disk_full()) status.disk_full_time = time_;
   if (status.heartbeat.departure_version() != heartbeat.departure_version())
     status.departure_report_time = time_;
+  if (status.heartbeat.abandonment_version() != heartbeat.abandonment_version())
+    status.abandonment_report_time = time_;
   status.heartbeat = heartbeat;
   std::ranges::sort(*status.heartbeat.mutable_incomplete_shards());
   status.connection_id = connection_id;
@@ -266,6 +268,13 @@ bool NodeMonitor::has_reported_departure(const proto::ClusterNodeRecord& node,
   const NodeStatus* status = find_status(node);
   return status != nullptr && status->heartbeat.departure_version() == departure_version &&
          time_ - status->departure_report_time >= duration;
+}
+
+bool NodeMonitor::has_reported_abandonment(const proto::ClusterNodeRecord& node,
+                                           uint64_t abandonment_version, Duration duration) const {
+  const NodeStatus* status = find_status(node);
+  return status != nullptr && status->heartbeat.abandonment_version() >= abandonment_version &&
+         time_ - status->abandonment_report_time >= duration;
 }
 
 bool NodeMonitor::has_reported_on_replica(const proto::ClusterNodeRecord& node,

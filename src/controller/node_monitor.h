@@ -106,6 +106,10 @@ class NodeMonitor {
   // True if the heartbeats of `node` have had `departure_version` for at least `duration`.
   [[nodiscard]] bool has_reported_departure(const proto::ClusterNodeRecord& node,
                                             uint64_t departure_version, Duration duration) const;
+  // The same for `abandonment_version` or a later one.
+  [[nodiscard]] bool has_reported_abandonment(const proto::ClusterNodeRecord& node,
+                                              uint64_t abandonment_version,
+                                              Duration duration) const;
   // True if the replica of `shard` on `node` has caught up since its process started.
   [[nodiscard]] bool has_current_replica(const proto::ClusterNodeRecord& node,
                                          const proto::ClusterShardRecord& shard) const;
@@ -152,6 +156,8 @@ class NodeMonitor {
     Duration disk_full_time{};
     // The first heartbeat with the current departure_version.
     Duration departure_report_time{};
+    // The same for abandonment_version.
+    Duration abandonment_report_time{};
     Duration confirmation_start_time{};
     Duration confirmation_end_time = Duration::min();
     Duration suspicion_end_time = Duration::min();

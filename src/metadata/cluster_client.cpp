@@ -246,6 +246,7 @@ class HeartbeatClient final : public ClusterClient {
     *request_.mutable_node() = node_;
     request_.set_replaced_incarnation(replaced_incarnation_);
     request_.set_map_version(installed_version_);
+    request_.set_abandonment_version(installed_abandonment_version_);
     request_.set_departure_version(map_->departure_version);
     request_.set_max_map_version(newest_map_.map().version());
     request_.set_map_term_token(newest_map_.map().term_token());
@@ -538,6 +539,7 @@ class HeartbeatClient final : public ClusterClient {
         if (!is_coordinator()) log_witnesses_.choose_witnesses(*map);
       }
       installed_version_ = map->version;
+      installed_abandonment_version_ = map->abandonment_version;
     }
   }
 
@@ -587,6 +589,7 @@ class HeartbeatClient final : public ClusterClient {
   std::shared_ptr<const ClusterMap> map_ = std::make_shared<ClusterMap>();
   uint32_t worker_count_ = 0;
   uint64_t installed_version_ = 0;
+  uint64_t installed_abandonment_version_ = 0;
   // Equal to `map_` once that is set, and until then the map that the previous process saved.
   proto::SavedClusterMap newest_map_;
   bool is_newest_map_needed_ = false;

@@ -50,6 +50,11 @@ class Replica {
   // Returns null if a quorum has confirmed `round`. Otherwise asks a quorum, or with `asks_all` all
   // followers, and returns a queue that one of the answers notifies. Requires a serving primary.
   virtual WaitQueue* request_confirmation(ConfirmationRound round, bool asks_all) = 0;
+  // True if a quorum has answered requests that were sent at most kMajorityLossTimeout ago. Unlike
+  // the condition for stop_primary, this discounts no stall.
+  [[nodiscard]] virtual bool has_recent_quorum() const = 0;
+  // The highest ClusterMap::lost_id_block in the answers to this event loop.
+  [[nodiscard]] virtual uint64_t get_peer_lost_id_block() const = 0;
   // False if this primary has no disk space for writes of `kind`, or no majority that has. Entries
   // are still accepted then, but such writes should not be appended.
   virtual bool has_disk_space(DiskWriteKind kind) = 0;

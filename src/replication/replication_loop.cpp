@@ -308,6 +308,7 @@ void ReplicationLoop::handle_request(const proto::ReplicationRequest& request,
     response.set_is_congested(memory_budget_.get_usage().unapplied_byte_count > unapplied_limit_ &&
                               context_.store.is_overloaded());
     response.set_log_stall_milliseconds(log_writer_.get_stall_duration() / 1ms);
+    response.set_lost_id_block(view_.get_map().lost_id_block);
     response.set_is_disk_full(context_.store.is_disk_full());
     response.set_is_spill_space_exhausted(context_.store.is_spill_space_exhausted());
     response.set_withheld_share(

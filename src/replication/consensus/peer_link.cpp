@@ -198,6 +198,7 @@ void PeerLink::handle_response(const SentRequest& sent, proto::ReplicationRespon
   lease_expiry_ =
       std::max(lease_expiry_, sent.send_time + subtract_drift_margin(sent.lease_duration));
   contact_time_ = std::max(contact_time_, sent.send_time);
+  context_.lost_id_block = std::max(context_.lost_id_block, response.lost_id_block());
   const Duration response_time = context_.event_loop.get_time() - sent.send_time;
   if (response_time <= kFastResponseTime && !sent.is_confirmation) ++fast_response_count_;
   if (sent.confirmation_round > confirmed_round_) {

@@ -31,6 +31,8 @@ struct PeerLinkContext {
   std::function<ShardReplica*(ShardId)> find_replica;
   // The latest round. The response to any request confirms the rounds that preceded the request.
   ConfirmationRound confirmation_round = 0;
+  // The highest ReplicationResponse.lost_id_block.
+  uint64_t lost_id_block = 0;
 };
 
 // What a primary must remember of one ShardAppend until its response.

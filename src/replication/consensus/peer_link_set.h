@@ -23,6 +23,7 @@ class PeerLinkSet {
   uint64_t allocate_stream_id() { return ++last_stream_id_; }
 
   ConfirmationRound start_confirmation_round() { return ++context_.confirmation_round; }
+  [[nodiscard]] uint64_t get_lost_id_block() const { return context_.lost_id_block; }
 
   void send_requests() {
     for (auto& [key, link] : links_) link.send_requests();

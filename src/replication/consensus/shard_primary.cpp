@@ -383,6 +383,14 @@ bool ShardPrimary::has_majority(TimePoint now) const {
   });
 }
 
+bool ShardPrimary::has_recent_quorum() const {
+  const TimePoint min_contact_time = context_.event_loop.get_time() - kMajorityLossTimeout;
+  return has_quorum(is_local_voter_, [&](const Follower& follower) {
+    return follower.is_voter && follower.link != nullptr &&
+           follower.link->get_contact_time() >= min_contact_time;
+  });
+}
+
 bool ShardPrimary::has_disk_space(DiskWriteKind kind) const {
   const auto lacks_space = [kind](const auto& disk) {
     return kind == DiskWriteKind::kValue ? disk.is_disk_full() : disk.is_spill_space_exhausted();

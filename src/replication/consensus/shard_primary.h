@@ -56,6 +56,7 @@ class ShardPrimary final : public SharedLease::Member {
   bool has_lease(Timestamp timestamp);
   // See Replica::request_confirmation.
   WaitQueue* request_confirmation(ConfirmationRound round, bool asks_all);
+  [[nodiscard]] bool has_recent_quorum() const;
   bool limit_to_lease(TimePoint time, Timestamp timestamp, LeaseBound& bound) const override;
   // Returns the end of the loop's time lease, as far as a majority knows of it, or 0.
   [[nodiscard]] Timestamp compute_time_lease_end() const;

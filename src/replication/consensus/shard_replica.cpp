@@ -84,6 +84,12 @@ bool ShardReplica::has_shared_lease(Timestamp timestamp) {
   return context_.shared_lease.has_lease(now, timestamp);
 }
 
+bool ShardReplica::has_recent_quorum() const {
+  return is_serving() && primary_->has_recent_quorum();
+}
+
+uint64_t ShardReplica::get_peer_lost_id_block() const { return context_.links.get_lost_id_block(); }
+
 ConfirmationRound ShardReplica::start_confirmation_round() {
   return context_.links.start_confirmation_round();
 }

@@ -79,9 +79,13 @@ void restore_increment(const IncrementMerger& merger, const proto::RowWrite& wri
 }
 
 // Such a transaction can have used a definition that the catalog has lost, and so have written to a
-// relation that no table has.
-void reject_abandoned_id(const ShardEnvironment& environment, TransactionId id) {
-  if (environment.lost_id_block == 0 || get_id_block(id) > environment.lost_id_block) return;
+// relation that no table has. A primary without the latest map learns of the abandonment from its
+// followers, so `replica` must have a recent quorum.
+void reject_abandoned_id(const ShardEnvironment& environment, const Replica& replica,
+                         TransactionId id) {
+  const uint64_t lost_id_block =
+      std::max(environment.lost_id_block, replica.get_peer_lost_id_block());
+  if (lost_id_block == 0 || get_id_block(id) > lost_id_block) return;
   throw SqlError(SqlState::kSerializationFailure,
                  "could not commit: a worker was abandoned after the transaction had started");
 }
@@ -268,12 +272,17 @@ bool ShardParticipant::fits_in_one_entry(const ShardTransaction& transaction) {
 
 Task<ShardTransactionPointer> ShardParticipant::wait_until_loggable(TransactionId id) {
   const ShardTransactionPointer transaction = get_idle_transaction(id);
-  if (transaction->dependencies.is_empty()) co_return transaction;
+  if (transaction->dependencies.is_empty() && replica_.has_recent_quorum()) co_return transaction;
   // A predecessor whose COMMIT entry is in this log needs no wait: if that entry is lost, so is
   // every later one.
-  if (!co_await transaction->dependencies.wait_for_predecessors(environment_.loop)) {
+  if (!transaction->dependencies.is_empty() &&
+      !co_await transaction->dependencies.wait_for_predecessors(environment_.loop)) {
     throw make_predecessor_error(shard_id_);
   }
+  // For reject_abandoned_id.
+  while (!is_stopped_ && !replica_.has_recent_quorum())
+    co_await environment_.loop.sleep_for(kLeasePollInterval);
+  if (is_stopped_) throw make_unavailable_error(shard_id_);
   co_return get_idle_transaction(id);
 }
 
@@ -295,12 +304,13 @@ Task<Timestamp> ShardParticipant::vote_for_transaction(
   const auto self = shared_from_this();
   const ShardTransactionPointer transaction = get_idle_transaction(id);
   DependencySet& dependencies = transaction->dependencies;
-  if (!dependencies.is_empty() &&
-      (!dependencies.allows_conditional_vote() || !fits_in_one_entry(*transaction))) {
+  if (!replica_.has_recent_quorum() ||
+      (!dependencies.is_empty() &&
+       (!dependencies.allows_conditional_vote() || !fits_in_one_entry(*transaction)))) {
     co_await wait_until_loggable(id);
   }
   check_lock_tokens(lock_tokens);
-  reject_abandoned_id(environment_, id);
+  reject_abandoned_id(environment_, replica_, id);
   dependencies.inherit_predecessor_ids(predecessor_ids);
   for (const TransactionId condition_id : dependencies.list_vote_conditions()) {
     vote.add_predecessor_ids(condition_id);
@@ -398,7 +408,7 @@ Task<Timestamp> ShardParticipant::commit_transaction(TransactionId id, bool must
     co_await wait_for_lease(0);
     co_return 0;
   }
-  reject_abandoned_id(environment_, id);
+  reject_abandoned_id(environment_, replica_, id);
 
   size_t row_index = 0;
   std::string write_set = encode_chunk(*transaction, row_index, environment_.write_set_buffer);
