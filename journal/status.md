@@ -13,11 +13,8 @@ the tree of 0.4 above them. Revert a564a10a to bring them back. Its fixes for bu
 B and W ids are those of the list of known bugs and promises at 0.4.
 
 - **Regressions against 0.6 that stay.** None has had an attempt, and the old bugs were worse:
-  - The repair recomputes the NULLs of a generated column whose function was replaced. It should do so only for a column that some shard has lost.
   - Beside an unreachable coordinator, `CREATE TABLE` takes 2.3 s instead of 1.0 s, and an `ALTER TABLE` stalls writers for up to 4.1 s instead of 2.1 s (one comparison each). The wait after the commit may now be redundant.
   - Grants to the same members in opposite orders can deadlock.
-  - A rewrite gives 54000 for a row within a few bytes of 32 MiB in a distributed table without a primary key.
-  - An `IMMUTABLE` stored function in `USING` for the distribution column runs twice for each row.
 - **Fixes left to try** for lost data and wrong results of the [known issues](../docs/known-issues.md):
   - Random keys before a lost redistribution: one attempt repeated rows, and a chained manifest is untried.
   - Stopped clocks: [reads are confirmed](confirmation-rounds.md), but cached definitions, a write's `RETURNING` and a pause within a snapshot's rounds are not.

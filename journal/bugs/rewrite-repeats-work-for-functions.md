@@ -8,6 +8,6 @@
 
 **Fix:** A rewrite has its own `NameScope`, so it uses only the plans that it has made. A function's declared volatility selects the manifest.
 
-**Cost:** That function runs twice for each row. Any other for the distribution column still needs the third copy.
+**Cost:** That function ran [twice for each row](immutable-conversion-runs-twice.md). Any other for the distribution column still needs the third copy.
 
 **Tests:** The run's scripts. The cases `DroppedFunctions` and `KeyFromImmutableFunction` of `LostRewrite` check the results; no test measures the time or space.

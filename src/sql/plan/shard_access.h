@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <numeric>
@@ -35,6 +36,14 @@ inline void check_row_size(size_t byte_count, bool is_restore = false) {
   if (byte_count <= max_size) return;
   throw SqlError(SqlState::kProgramLimitExceeded, "row is too big: size {}, maximum size {}",
                  byte_count, max_size);
+}
+
+// A table without a primary key stores its rows under generated keys of this size.
+inline constexpr size_t kGeneratedKeySize = 2 * sizeof(uint64_t);
+
+// Returns the bytes of `key` that count toward kMaxRowSize. A rewrite can lengthen a generated key.
+inline size_t count_key_bytes(std::string_view key, bool is_primary_key) {
+  return is_primary_key ? key.size() : std::min(key.size(), kGeneratedKeySize);
 }
 
 // Throws 54000 if no statement may write a row or an index entry of these sizes.

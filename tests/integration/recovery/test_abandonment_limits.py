@@ -81,8 +81,8 @@ def test_duplicate_primary_key_keeps_lost_column(start_cluster):
     check_equal(run_until_success(session, "SELECT count(discount) FROM orders"), [(0,)])
 
 
-@known_bug
-def test_repair_recomputes_null_of_replaced_function(start_cluster):
+@pytest.mark.parametrize("catalog_loses_commits", [False, True])
+def test_repair_recomputes_null_of_replaced_function(start_cluster, catalog_loses_commits):
     """REP-13: a lost ADD COLUMN does not change the values of another column."""
     cluster = start_cluster(workers=4, shards=16, threads=1)
     session = cluster.open_session()
@@ -93,7 +93,7 @@ def test_repair_recomputes_null_of_replaced_function(start_cluster):
     session.run_query("ALTER TABLE orders ADD bonus int GENERATED ALWAYS AS (get_bonus(id)) STORED")
     session.run_query(function.format("id"))
     statements = ["ALTER TABLE orders ADD fee int"]
-    lose_statements(cluster, session, statements, catalog_loses_commits=False)
+    lose_statements(cluster, session, statements, catalog_loses_commits)
     check_equal(run_until_success(session, "SELECT count(bonus) FROM orders"), [(0,)])
 
 
@@ -192,7 +192,6 @@ def test_older_copy_loses_rows_of_redistributed_table(start_cluster):
     check_equal(count_rows_with_older_copy(cluster, statement, copy_has_catalog=False), 200)
 
 
-@known_bug
 def test_rewrite_refuses_row_of_maximum_size(start_cluster):
     """A rewrite keeps a row of 32 MiB, although it appends the shard's id to a generated key."""
     session = start_cluster(workers=3, shards=4, threads=1, memory_mib=2048).open_session()
@@ -202,3 +201,5 @@ def test_rewrite_refuses_row_of_maximum_size(start_cluster):
     )
     session.run_query(f"INSERT INTO documents VALUES (1, repeat('x', {(32 << 20) - 24}))")
     run_until_success(session, "SELECT undistribute_table('documents')")
+    run_until_success(session, "UPDATE documents SET id = 2")
+    check_equal(session.try_query("UPDATE documents SET body = body || 'x'"), "ERROR 54000")

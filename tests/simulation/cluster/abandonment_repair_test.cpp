@@ -3,6 +3,8 @@
 #include <absl/strings/str_split.h>
 #include <gtest/gtest.h>
 
+#include <array>
+
 #include "simulation/cluster/lost_member_fixture.h"
 
 namespace tessera {
@@ -309,6 +311,36 @@ TEST_F(AbandonmentRepair, KeepsTheGeneratedValuesOfAReplacedFunction) {
   EXPECT_EQ(run_with_retries("SELECT count(*) FROM orders WHERE total = id * 2"), "100");
 }
 
+TEST_F(AbandonmentRepair, ComputesOnlyTheNullsOfADroppedExpression) {
+  constexpr std::string_view kFunction =
+      "CREATE OR REPLACE FUNCTION get_bonus(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN "
+      "RETURN {}; END'";
+  ASSERT_EQ(run_with_retries(fmt::format(kFunction, "NULL")), "");
+  table_count = 3;
+  run_for_each_table(
+      "CREATE TABLE {0} (id int, kept int GENERATED ALWAYS AS (get_bonus(id)) STORED,"
+      " bonus int GENERATED ALWAYS AS (get_bonus(id)) STORED);"
+      "SELECT create_distributed_table('{0}', 'id'); INSERT INTO {0} SELECT generate_series(1, "
+      "99)");
+  ASSERT_EQ(run_with_retries(fmt::format(kFunction, "$1")), "");
+  stop_lagging_worker();
+  ASSERT_EQ(run_with_retries("ALTER TABLE t0 ADD note text; ALTER TABLE t1 DROP bonus;"
+                             "ALTER TABLE t2 ALTER bonus DROP EXPRESSION"),
+            "");
+  run_for_each_table("INSERT INTO {0} SELECT generate_series(-99, -1)");
+  simulator.run_for(1s);
+  lose_workers();
+  abandon_lost_workers();
+  simulator.run_for(20s);
+  EXPECT_EQ(run_with_retries("SELECT count(bonus) FROM t0 WHERE id > 0"), "0");
+  for (const std::string name : {"t0", "t1", "t2"}) {
+    EXPECT_EQ(run_with_retries("SELECT count(kept) FROM " + name + " WHERE id > 0"), "0");
+    EXPECT_EQ(run_with_retries("SELECT bool_and(bonus IS NOT DISTINCT FROM id) FROM " + name +
+                               " WHERE id < 0"),
+              "t");
+  }
+}
+
 TEST_F(AbandonmentRepair, KeepsADomainWhoseValuesHaveExpired) {
   ASSERT_EQ(run_with_retries("CREATE DOMAIN future AS timestamptz CHECK (VALUE > now());"
                              "CREATE TABLE offers (id int, deadline future);"
@@ -373,6 +405,41 @@ TEST_F(LostTable, RefusesAWriteOfNodesThatLackTheMap) {
   abandon_lost_workers();
   check_insertion(run_query(client, "EXECUTE add_item"));
 }
+
+// The first parameter is whether the primary and the coordinator are also paused. The second varies
+// the workers that they ask for the map.
+class DeadPrimary : public LostTable, public testing::WithParamInterface<std::tuple<bool, int>> {};
+
+// Its shard has only one live replica, and so gets no other primary.
+TEST_P(DeadPrimary, RefusesAWriteToALostTable) {
+  const auto [is_paused, delay_index] = GetParam();
+  SqlClient& client = open_client(*this);
+  ASSERT_EQ(run_query(client, fmt::format("PREPARE add_item AS INSERT INTO items VALUES ({});"
+                                          "EXECUTE add_item; DELETE FROM items",
+                                          key)),
+            "");
+  lose_workers();
+  simulator.run_for(25s);
+  const std::array isolated_processes{&other->process, &coordinators[0].process};
+  for (SimulatedProcess* controller : controllers) {
+    for (SimulatedProcess* process : isolated_processes)
+      simulator.block_link(*controller, *process);
+  }
+  simulator.run_for(3s + delay_index * 250ms);
+  for (SimulatedProcess* process : isolated_processes) {
+    if (is_paused) process->pause_process();
+  }
+  abandon_lost_workers();
+  const Reply reply = start_query(client, "EXECUTE add_item");
+  for (SimulatedProcess* process : isolated_processes) {
+    if (is_paused) process->resume_process();
+  }
+  simulator.schedule_event(5s, [this] { simulator.heal_partitions(); });
+  check_insertion(wait_for_reply(reply));
+}
+
+INSTANTIATE_TEST_SUITE_P(AbandonmentRepair, DeadPrimary,
+                         testing::Combine(testing::Bool(), testing::Range(0, 6)));
 
 // The parameter is whether shard 0 loses commits.
 class PartialReplay : public AbandonmentRepair, public testing::WithParamInterface<bool> {};
@@ -530,6 +597,13 @@ std::vector<RewriteCase> list_rewrite_cases() {
         "ALTER TABLE {0} ALTER id TYPE bigint USING shift_{0}(id)"},
        "id",
        "id = tenant - 4930"},
+      {"KeyFromMisdeclaredFunction",
+       "",
+       true,
+       {"CREATE FUNCTION draw_{0}(int) RETURNS uuid IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN "
+        "gen_random_uuid(); END';"
+        "ALTER TABLE {0} ALTER id TYPE uuid USING draw_{0}(id)"},
+       "id"},
       {"DroppedFunctions",
        key,
        true,

@@ -5,12 +5,14 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "catalog/entry_types.h"
 #include "coordinator/commands/ddl/background_transaction.h"
+#include "coordinator/commands/ddl/dropped_expression_log.h"
 #include "coordinator/commands/ddl/relation_versions.h"
 #include "coordinator/commands/ddl/table_storage.h"
 #include "sql/binder/bound_statement.h"
@@ -97,14 +99,16 @@ Task<bool> violates_domain(SessionContext& session, const RelationDescriptor& ta
 
 Task<> compute_derived_values(SessionContext& session, const RelationDescriptor& table) {
   co_await lock_table_rows(session, table, "repairing");
-  for (const ColumnDescriptor& column : table.columns) {
+  const std::set<uint32_t> dropped_indexes = co_await take_dropped_expressions(session, table);
+  for (uint32_t index = 0; index < table.columns.size(); ++index) {
+    const ColumnDescriptor& column = table.columns[index];
     const std::string name = format_name(column.name);
     std::string condition = name + " IS NULL";
     if (!column.is_generated && column.identity == ColumnIdentity::kNone) continue;
     // A stored function can have been replaced since it computed a value, or depend on settings.
-    if (column.is_generated &&
-        std::ranges::count(list_placeholders(column.default_expression),
-                           Placeholder::Kind::kFunction, &Placeholder::kind) == 0) {
+    if (is_generated_by_function(column)) {
+      if (!dropped_indexes.contains(index)) continue;
+    } else if (column.is_generated) {
       // Not every type has an equality operator.
       condition = fmt::format("{}::pg_catalog.text IS DISTINCT FROM ({})::pg_catalog.text", name,
                               expand_stored_text(table, column.default_expression));

@@ -8,7 +8,8 @@
 namespace tessera {
 
 // Updates the rows of `table` whose generated column is wrong, or whose identity column is NULL. A
-// generated column that calls a stored function is wrong only if it is NULL.
+// generated column that calls a stored function is wrong only if it is NULL, and the catalog has
+// lost the removal of its expression.
 Task<> compute_derived_values(SessionContext& session, const RelationDescriptor& table);
 
 // Changes each column of `changed` that has other values than it allows: it gets its widest type,

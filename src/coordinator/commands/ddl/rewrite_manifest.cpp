@@ -16,6 +16,8 @@ Task<ManifestKind> choose_manifest_kind(SessionContext& session, const RewriteRe
     const Volatility volatility =
         co_await find_conversion_volatility(session, record.source, conversion->second);
     if (volatility != Volatility::kImmutable) co_return ManifestKind::kRows;
+    if (co_await calls_stored_function(session, record.source, conversion->second))
+      co_return ManifestKind::kComputedKeys;
   }
   // USING can read other columns than the key.
   const bool depends_on_key =
@@ -40,6 +42,8 @@ RelationDescriptor describe_manifest(const RewriteRecord& record, ManifestKind k
     if (index != manifest.placement.distribution_column)
       manifest.columns[index] = make_dropped_column(index);
   }
+  // The target reports a violation, with the whole row.
+  manifest.columns[manifest.placement.distribution_column].is_not_null = false;
   return manifest;
 }
 

@@ -13,6 +13,9 @@ enum class ManifestKind : uint8_t {
   kNone,
   // The rows have only the distribution column.
   kKeys,
+  // The same rows. That column's conversion calls an immutable stored function, which must run
+  // once for each row, so the target takes its values from them.
+  kComputedKeys,
   // That column's conversion can give another value each time. So the rows have all converted
   // values, and the target is loaded from them.
   kRows,
@@ -20,7 +23,7 @@ enum class ManifestKind : uint8_t {
 
 Task<ManifestKind> choose_manifest_kind(SessionContext& session, const RewriteRecord& record);
 
-// `record.manifest_id` is not 0. A manifest of either kind can be read as kKeys.
+// `record.manifest_id` is not 0. A manifest of any kind can be read as kKeys.
 RelationDescriptor describe_manifest(const RewriteRecord& record,
                                      ManifestKind kind = ManifestKind::kKeys);
 

@@ -6,6 +6,7 @@
 
 #include "catalog/table_indexes.h"
 #include "coordinator/commands/copy/restore_mode.h"
+#include "coordinator/commands/ddl/dropped_expression_log.h"
 #include "coordinator/commands/ddl/rewrite_log.h"
 #include "coordinator/commands/ddl/rewrite_manifest.h"
 #include "coordinator/commands/ddl/table_loader.h"
@@ -26,6 +27,9 @@ namespace {
 
 constexpr uint64_t kNoVersion = 0;
 constexpr uint64_t kFirstVersion = 1;
+// Conversions use the source's columns without a qualifier, so these names must differ from them.
+constexpr std::string_view kManifestKeyName = R"("........manifest.key........")";
+constexpr std::string_view kManifestValueName = R"("........manifest.value........")";
 
 Task<> change_version(SessionContext& session, const RelationDescriptor& relation,
                       uint64_t old_version, uint64_t new_version,
@@ -105,9 +109,9 @@ Task<std::shared_ptr<const StatementPlan>> plan_composed_statement(
         session,
         [&](BindingContext context) {
           context.is_restore = is_restore;
-          context.exposes_row_keys = options.keeps_row_keys || options.manifest ||
-                                     !options.selected_keys.empty() ||
-                                     !options.omitted_keys.empty();
+          context.exposes_row_keys =
+              options.keeps_row_keys || options.manifest || options.distribution_manifest ||
+              !options.selected_keys.empty() || !options.omitted_keys.empty();
           context.assigns_row_keys = options.keeps_row_keys;
           plan = plan_statement(parse_statements(text).front(), context, parameter_types,
                                 ParameterPolicy::kDeclaredOnly)
@@ -120,6 +124,16 @@ Task<std::shared_ptr<const StatementPlan>> plan_composed_statement(
     error.position = 0;
     throw;
   }
+}
+
+Task<std::shared_ptr<const StatementPlan>> plan_conversion(SessionContext& session,
+                                                           const RelationDescriptor& source,
+                                                           const std::string& conversion) {
+  std::vector<DescriptorPtr> tables{std::make_shared<RelationDescriptor>(source)};
+  return plan_definition_query(session,
+                               fmt::format("SELECT {} FROM {}", conversion,
+                                           format_qualified_name(source.get_qualified_name())),
+                               std::move(tables));
 }
 
 // Returns a subquery with the column `key`.
@@ -144,8 +158,12 @@ Task<bool> load_rewritten_rows(SessionContext& session, RewriteRecord& record) {
     const auto plan = co_await plan_row_copy(session, manifest, target, {}, options);
     co_return co_await load_new_table(session, target, plan) > 0;
   }
-  const RowCopyOptions options{.keeps_row_keys = record.keeps_row_keys(),
-                               .qualifies_row_keys = record.has_ambiguous_keys()};
+  RowCopyOptions options{.keeps_row_keys = record.keeps_row_keys(),
+                         .qualifies_row_keys = record.has_ambiguous_keys()};
+  if (kind == ManifestKind::kComputedKeys) {
+    options.distribution_manifest =
+        std::make_shared<RelationDescriptor>(co_await load_manifest(session, record, kind));
+  }
   const auto plan = co_await plan_row_copy(session, source, target, record.new_values, options);
   const bool has_rows = co_await load_new_table(session, target, plan) > 0;
   if (kind == ManifestKind::kKeys && (has_rows || source.placement == target.placement))
@@ -176,6 +194,7 @@ Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session
              return mentions_column(check.expression, entry.first);
            });
   });
+  const std::string alias = source.name == "other" ? "another" : "other";
   std::vector<std::string> names;
   std::vector<std::string> values;
   for (uint32_t index = 0; index < source.columns.size(); ++index) {
@@ -188,6 +207,8 @@ Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session
     const auto value = new_values.find(index);
     values.push_back(value != new_values.end() ? value->second
                                                : format_name(source.columns[index].name));
+    if (options.distribution_manifest && index == target.placement.distribution_column)
+      values.back() = fmt::format("{}.{}", alias, kManifestValueName);
   }
   std::string row_key = fmt::format("{}.{}", format_name(source.name), kRowKeyColumnName);
   if (options.qualifies_row_keys) {
@@ -217,7 +238,6 @@ Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session
                   names.empty() ? "" : "(" + absl::StrJoin(names, ", ") + ")",
                   absl::StrJoin(values, ", "), source_item);
   std::vector<DescriptorPtr> tables;
-  const std::string alias = source.name == "other" ? "another" : "other";
   const auto add_table = [&](RelationDescriptor table, std::string schema) {
     table.schema = std::move(schema);
     // The global entries of `target` can be incomplete.
@@ -225,6 +245,13 @@ Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session
     tables.push_back(std::make_shared<RelationDescriptor>(std::move(table)));
     return format_qualified_name(tables.back()->get_qualified_name());
   };
+  if (const DescriptorPtr& manifest = options.distribution_manifest) {
+    text += fmt::format(
+        " JOIN (SELECT {0}, {1} FROM {2} OFFSET 0) {3} ({4}, {5}) ON {3}.{4} = {6}",
+        kRowKeyColumnName,
+        format_name(manifest->columns[manifest->placement.distribution_column].name),
+        add_table(*manifest, "manifest"), alias, kManifestKeyName, kManifestValueName, row_key);
+  }
   std::string_view keyword = "WHERE";
   const auto add_condition = [&](std::string_view predicate, std::string_view from_item,
                                  std::string_view condition) {
@@ -278,12 +305,7 @@ Task<std::shared_ptr<const StatementPlan>> plan_definition_query(
 Task<Volatility> find_conversion_volatility(SessionContext& session,
                                             const RelationDescriptor& source,
                                             const std::string& conversion) {
-  std::vector<DescriptorPtr> tables{std::make_shared<RelationDescriptor>(source)};
-  const auto plan = co_await plan_definition_query(
-      session,
-      fmt::format("SELECT {} FROM {}", conversion,
-                  format_qualified_name(source.get_qualified_name())),
-      std::move(tables));
+  const auto plan = co_await plan_conversion(session, source, conversion);
   Volatility volatility = Volatility::kImmutable;
   raise_volatility(*plan->root, volatility);
   // A call without columns can have become a subquery.
@@ -291,6 +313,11 @@ Task<Volatility> find_conversion_volatility(SessionContext& session,
     if (subquery.root) raise_volatility(*subquery.root, volatility);
   }
   co_return volatility;
+}
+
+Task<bool> calls_stored_function(SessionContext& session, const RelationDescriptor& source,
+                                 const std::string& conversion) {
+  co_return (co_await plan_conversion(session, source, conversion))->has_user_calls;
 }
 
 Task<> change_table_storage(SessionContext& session, const RelationDescriptor& table,
@@ -419,6 +446,7 @@ Task<DescriptorPtr> store_table_version(SessionContext& session, DescriptorPtr t
   } else {
     changed.version = session.catalog.allocate_version();
     co_await change_version(session, *table, table->version, changed.version, mode);
+    co_await record_dropped_expressions(session, *table, changed);
   }
   co_return co_await session.catalog.replace_entry(*table, std::move(changed));
 }

@@ -73,6 +73,8 @@ struct RowCopyOptions {
   bool skips_existing_keys = false;
   // If not null, omits the rows that it lists: see rewrite_manifest.h.
   DescriptorPtr manifest{};
+  // If not null, a manifest that lists all rows, and supplies their distribution values.
+  DescriptorPtr distribution_manifest{};
   // Unless empty, the copy has only, or omits, the rows that are stored under these keys.
   std::span<const std::string> selected_keys{};
   std::span<const std::string> omitted_keys{};
@@ -93,6 +95,9 @@ Task<std::shared_ptr<const StatementPlan>> plan_keyed_scan(SessionContext& sessi
 Task<Volatility> find_conversion_volatility(SessionContext& session,
                                             const RelationDescriptor& source,
                                             const std::string& conversion);
+// Whether `conversion` calls a stored function that is not inlined.
+Task<bool> calls_stored_function(SessionContext& session, const RelationDescriptor& source,
+                                 const std::string& conversion);
 // Replaces `table` by a new relation with the definition `changed` and the same rows, and returns
 // it. Columns that `table` lacks get their defaults. `action` is for errors.
 Task<DescriptorPtr> rewrite_table(SessionContext& session, DescriptorPtr table,

@@ -88,7 +88,7 @@ bool RowUpdater::write_row(ShardId shard_id, std::string_view key, std::span<con
   encode_row(row, stored_row_);
   if (assigns_primary_key_) encode_primary_key(relation_, row, new_key_);
   const std::string_view new_key = assigns_primary_key_ ? new_key_ : key;
-  check_row_size(new_key.size() + stored_row_.size());
+  check_row_size(count_key_bytes(new_key, !relation_.primary_key.empty()) + stored_row_.size());
   if (new_key != key) return false;
   context_.access->write_row(shard_id, relation_.id, key, std::move(stored_row_));
   return true;

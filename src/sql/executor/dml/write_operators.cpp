@@ -74,7 +74,8 @@ class InsertOperator final : public Operator {
         } else {
           encode_primary_key(relation_, row_, key_);
         }
-        check_row_size(key_.size() + stored_row.size(), node_.is_restore);
+        check_row_size(count_key_bytes(key_, !relation_.primary_key.empty()) + stored_row.size(),
+                       node_.is_restore);
         if (node_.on_conflict && !is_relocated) {
           if (!co_await insert_or_resolve_row(*node_.on_conflict, std::move(stored_row))) continue;
         } else if (!co_await access.insert_row(shard_id_, relation_.id, key_,

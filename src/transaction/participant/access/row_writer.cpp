@@ -297,7 +297,7 @@ Task<> RowWriter::wait_for_entry_owner(ShardId shard_id, RelationId index_id,
 
 std::string RowWriter::generate_row_key(ShardId shard_id) {
   ShardTransaction& transaction = *context_.get_target(shard_id).transaction;
-  std::string key(2 * sizeof(uint64_t), '\0');
+  std::string key(kGeneratedKeySize, '\0');
   auto* bytes = reinterpret_cast<unsigned char*>(key.data());
   boost::endian::store_big_u64(bytes, transaction.id);
   // Each shard counts by itself, and a concurrent distribution takes keys to other shards.
