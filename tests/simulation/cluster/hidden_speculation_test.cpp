@@ -123,6 +123,22 @@ TEST_F(HiddenSpeculation, StepThatCanObserveTheOrderCausesOneRerun) {
   }
 }
 
+TEST_F(HiddenSpeculation, CompiledClockReadingCausesOneRerun) {
+  for (const char* step :
+       {"moment := clock_timestamp()", "IF clock_timestamp() > moment THEN NULL; END IF",
+        "moment := greatest(moment, clock_timestamp())"}) {
+    SCOPED_TRACE(step);
+    create_routines(step);
+    SqlClient& client = open_client(cluster_);
+    ASSERT_EQ(cluster_.run_query(client, "CALL sell(true)"), "");
+    warm_up("CALL sell(false)");
+    const auto rerun_count = client.get_rerun_count();
+    EXPECT_EQ(cluster_.run_query(client, "CALL sell(true)"), "");
+    EXPECT_EQ(client.get_rerun_count(), rerun_count + 1);
+    EXPECT_EQ(count_sales(), "2");
+  }
+}
+
 TEST_F(HiddenSpeculation, OpenBlockHasTheExclusiveLock) {
   create_routines("NULL");
   warm_up("CALL sell(false)");

@@ -57,8 +57,7 @@ ExpressionPtr replace_element_reads(const ExpressionPtr& root, size_t parameter_
     ExpressionPtr subscript = find_parameter_subscript(*node);
     if (!subscript) return nullptr;
     subscript = replace_element_reads(subscript, parameter_count, reads);
-    if (!is_arithmetic_expression(*subscript) || subscript->volatility == Volatility::kVolatile)
-      return node;
+    if (!is_arithmetic_expression(*subscript)) return node;
     reads.push_back({node->children[0]->index, subscript});
     return make_parameter(parameter_count + reads.size() - 1, node->type);
   });
@@ -89,7 +88,7 @@ std::shared_ptr<const SimpleExpression> analyze_simple_expression(
 bool is_arithmetic_expression(const Expression& root) {
   constexpr uint32_t kMaxNodeCount = 256;
   return root.node_count <= kMaxNodeCount && !root.can_suspend() &&
-         get_type_info(root.type.id).length > 0 &&
+         root.volatility != Volatility::kVolatile && get_type_info(root.type.id).length > 0 &&
          std::ranges::all_of(root.children,
                              [](const auto& child) { return is_arithmetic_expression(*child); });
 }

@@ -28,6 +28,7 @@ std::shared_ptr<const SimpleExpression> analyze_simple_expression(
     const CompiledStatement& compiled, std::span<const DataType> parameter_types);
 
 // Whether `root` is small and has only values of a fixed size, so that it cannot stall the loop.
+// It must not be volatile either, because a clock reading needs the locks of earlier increments.
 bool is_arithmetic_expression(const Expression& root);
 
 }  // namespace tessera::procedural
