@@ -30,7 +30,7 @@ B and W ids are those of the list of known bugs and promises at 0.4.
 - Transactions and locks ([the runs and reasons](bugs/open-needless-errors-and-waits.md)):
   - Not reproduced: B28, B42, B43, B71, B78 and B81. An attempt at 55006 for `RENAME COLUMN` and `ALTER DOMAIN` in routines failed.
   - Not attempted: B45, B65 for `ANY` and `UNION`, B73, B79's two DDL statements, writes to a newer table (B72), and a cursor beside a plain `REINDEX` (B69).
-- Queries, not attempted: the needless 23503, `populate_record` in `CALL`, `FOR` over a failing row, and two of W13's three refusals.
+- Queries, not attempted: the needless 23503, `populate_record` in a stored expression, `FOR` over a failing join, and the rest of W13's refusals.
 - Replicas: W8, W9 and B70 [stay by decision](early-release-stays.md). Not attempted: B38, B47, B50, B52, B56 and B83, of which the last two have no expected failure. B35, B41 and B51 did not recur, and were hardly rerun.
 - Guards: attempts at B33, B60 and B62 failed, and B34 has only a limit. B32 needs a feature. B39 and B46 did not reproduce. Not attempted: B55, and the rest of B64.
 - With one full disk of three, writes get 53100 while another replica is down, although the manual names only a majority of full disks. Without a leading controller, the console can show shards as unavailable after

@@ -7,11 +7,9 @@
 **Cause:** The arguments of all sets were evaluated before the other outputs, so the order of the calls would have differed from PostgreSQL's.
 
 **Fix:** The earlier outputs compute their first value together with those arguments, in the order of the select list. A volatile SQL function keeps the refusal,
-because PostgreSQL alternates between its rows and the other outputs. So do a repeated volatile window call within `ORDER BY`, and `FOR UPDATE` with `ORDER BY` and a
-subquery that has side effects.
+because PostgreSQL alternates between its rows and the other outputs.
 
-For the window call, an attempt kept both calls instead of merging them. It returned other sequence values than PostgreSQL in two of three queries, such as 1 instead of 2 for
-`SELECT sum(nextval('s')) OVER () ORDER BY -sum(nextval('s')) OVER ()`, and was discarded. No fix was attempted for the other two forms.
+A [repeated window call](window-calls-of-sort-keys.md) and a [subquery beside `FOR UPDATE`](locking-sort-refuses-subquery.md) were refused for similar reasons.
 
 **Cost:** None.
 

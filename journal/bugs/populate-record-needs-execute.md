@@ -6,8 +6,9 @@
 
 **Cause:** The check is inlined, and a statement needs the privileges of everything that it has bound.
 
-**Fix:** The call looks up the privileges when it runs, and a check raises 42501 only when it is reached. An argument of `CALL` or `EXECUTE` and a stored expression still need all of them.
+**Fix:** The call looks up the privileges when it runs, and a check raises 42501 only when it is reached. So does an argument of `CALL` or `EXECUTE`, which had been
+treated like a stored expression because neither allows subqueries. A stored expression still needs all of them.
 
 **Cost:** One session call for each row and function, if a domain check of the row type calls a stored function.
 
-**Tests:** `test_computed_document_needs_execute`.
+**Tests:** `test_computed_document_needs_execute`, `test_call_argument_needs_execute_for_all_checks`. `test_default_needs_execute_for_all_checks` is an expected failure.

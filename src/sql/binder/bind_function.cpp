@@ -217,8 +217,11 @@ ExpressionPtr ExpressionBinder::bind_builtin_function(const ast::Expression& cal
   const bool returns_set = function.scalar->returns_set;
   if (domain != TypeId::kNone)
     result = set_domain(std::move(result), returns_set ? get_array_type(domain) : domain);
-  if (function.scalar->parses_result)
-    result = builder_.check_parsed_result(std::move(result), rules_.allows_subqueries);
+  if (function.scalar->parses_result) {
+    const bool allows_session_calls = rules_.allows_subqueries || rules_.name == "CALL argument" ||
+                                      rules_.name == "EXECUTE parameter";
+    result = builder_.check_parsed_result(std::move(result), allows_session_calls);
+  }
   // The cast from oid qualifies a name outside the search path.
   if (find_named_type(described_type) != TypeId::kNone && can_resolve_type)
     return builder_.coerce(builder_.coerce(std::move(result), TypeId::kOid), TypeId::kRegtype);

@@ -30,36 +30,136 @@ ExpressionList list_volatile_keys(const BoundSelect& select) {
   return keys;
 }
 
+bool has_volatile_operand(const WindowCall& call) {
+  const auto is_volatile = [](const ExpressionPtr& operand) {
+    return operand && operand->volatility == Volatility::kVolatile;
+  };
+  return is_volatile(call.filter) || absl::c_any_of(call.arguments, is_volatile);
+}
+
 bool are_equal_volatile_calls(const WindowCall& left, const WindowCall& right) {
   const auto are_equal = [](const ExpressionPtr& first, const ExpressionPtr& second) {
     return first && second ? are_expressions_equal(*first, *second) : first == second;
   };
-  const auto is_volatile = [](const ExpressionPtr& operand) {
-    return operand && operand->volatility == Volatility::kVolatile;
-  };
-  return (is_volatile(left.filter) || absl::c_any_of(left.arguments, is_volatile)) &&
-         left.function == right.function && left.aggregate == right.aggregate &&
-         are_equal(left.filter, right.filter) &&
+  return has_volatile_operand(left) && left.function == right.function &&
+         left.aggregate == right.aggregate && are_equal(left.filter, right.filter) &&
          std::ranges::equal(left.arguments, right.arguments, are_equal);
 }
 
-// Whether the kWindowCall whose index is `call_id`, and which has a duplicate, is both a result
-// column and a sort key. Throws 0A000 if it is only a part of a sort key.
-bool is_sorted_column(const BoundSelect& select, uint32_t call_id) {
-  bool is_found = false;
+// Where a select list has a window call.
+enum class CallPosition : uint8_t { kOther, kSortedColumn, kHiddenSortKey, kWithinSortKey };
+
+CallPosition find_call_position(const BoundSelect& select, uint32_t call_id) {
+  CallPosition position = CallPosition::kOther;
   for (const BoundSortKey& key : select.order_by) {
     const Expression& output = *select.outputs[key.output_index];
     visit_expression(output, [&](const Expression& node) {
       if (node.kind != ExpressionKind::kWindowCall || node.index != call_id) return;
-      if (&node != &output) {
-        throw SqlError(SqlState::kFeatureNotSupported,
-                       "a repeated window call with a volatile argument is not supported within "
-                       "an ORDER BY expression");
-      }
-      is_found |= key.output_index < select.columns.size();
+      position = &node != &output                           ? CallPosition::kWithinSortKey
+                 : key.output_index < select.columns.size() ? CallPosition::kSortedColumn
+                                                            : CallPosition::kHiddenSortKey;
     });
   }
-  return is_found;
+  return position;
+}
+
+// Replaces the index of each kWindowCall in `root` by its element of `new_ids`.
+ExpressionPtr renumber_calls(const ExpressionPtr& root, std::span<const uint32_t> new_ids) {
+  return rewrite_expression(root, [&](const ExpressionPtr& node) -> ExpressionPtr {
+    if (node->kind != ExpressionKind::kWindowCall) return nullptr;
+    return make_expression(node->kind, node->type, {}, new_ids[node->index]);
+  });
+}
+
+// Returns for each of `calls` the index of the first one that equals it.
+std::vector<uint32_t> list_first_equal_ids(const std::vector<WindowCall>& calls) {
+  std::vector<uint32_t> first_ids;
+  for (const WindowCall& call : calls) {
+    const auto is_equal = [&](const WindowCall& other) {
+      return &other == &call || are_equal_volatile_calls(other, call);
+    };
+    first_ids.push_back(absl::c_find_if(calls, is_equal) - calls.begin());
+  }
+  return first_ids;
+}
+
+// An ORDER BY expression means the first output that equals it. The binder does not find that one
+// if it has a volatile window call. `select` must have one window.
+void resolve_repeated_sort_keys(BoundSelect& select) {
+  std::vector<WindowCall>& calls = select.windows[0].calls;
+  const std::vector<uint32_t> first_ids = list_first_equal_ids(calls);
+  ExpressionList outputs;
+  for (const ExpressionPtr& output : select.outputs)
+    outputs.push_back(renumber_calls(output, first_ids));
+  std::vector<bool> is_removed(calls.size());
+  for (BoundSortKey& key : select.order_by) {
+    const size_t index = find_equal_expression(outputs, *outputs[key.output_index]);
+    ExpressionPtr& output = select.outputs[key.output_index];
+    if (key.output_index < select.columns.size() || index >= key.output_index ||
+        !outputs[index]->contains_kind(ExpressionKind::kWindowCall))
+      continue;
+    visit_expression(*output, [&](const Expression& node) {
+      if (node.kind == ExpressionKind::kWindowCall && first_ids[node.index] != node.index)
+        is_removed[node.index] = true;
+    });
+    output = make_constant({}, output->type);
+    key.output_index = index;
+  }
+  std::vector<WindowCall> old_calls = std::exchange(calls, {});
+  std::vector<uint32_t> new_ids;
+  for (size_t id = 0; id < old_calls.size(); ++id) {
+    new_ids.push_back(is_removed[id] ? new_ids[first_ids[id]] : calls.size());
+    if (!is_removed[id]) calls.push_back(std::move(old_calls[id]));
+  }
+  for (ExpressionPtr* use : list_output_uses(select)) *use = renumber_calls(*use, new_ids);
+}
+
+// Throws 0A000 unless the equal calls within the sort keys of `select` can stay separate.
+// PostgreSQL merges them below another window, and gives a copy of a key the value of that key.
+void validate_repeated_key_calls(const BoundSelect& select) {
+  bool is_supported = select.windows.size() == 1 && select.distinct_on.empty();
+  if (is_supported) {
+    const std::vector<uint32_t> first_ids = list_first_equal_ids(select.windows[0].calls);
+    ExpressionList keys;
+    ExpressionList other_outputs = select.outputs;
+    for (const BoundSortKey& key : select.order_by) {
+      const ExpressionPtr output = std::exchange(other_outputs[key.output_index], nullptr);
+      if (output && output->kind != ExpressionKind::kWindowCall &&
+          output->contains_kind(ExpressionKind::kWindowCall))
+        keys.push_back(renumber_calls(output, first_ids));
+    }
+    for (const ExpressionPtr& output : other_outputs) {
+      if (!output) continue;
+      visit_expression(*renumber_calls(output, first_ids), [&](const Expression& node) {
+        is_supported &= find_equal_expression(keys, node) == keys.size();
+      });
+    }
+  }
+  if (is_supported) return;
+  throw SqlError(SqlState::kFeatureNotSupported,
+                 "a repeated window call with a volatile argument is not supported within this "
+                 "ORDER BY expression");
+}
+
+// PostgreSQL evaluates the calls of the sort keys before those of the other outputs. `select` must
+// have one window.
+void move_key_calls_first(BoundSelect& select) {
+  constexpr uint32_t kNoId = UINT32_MAX;
+  std::vector<WindowCall> calls = std::exchange(select.windows[0].calls, {});
+  std::vector<uint32_t> new_ids(calls.size(), kNoId);
+  const auto move_call = [&](uint32_t id) {
+    if (new_ids[id] != kNoId) return;
+    new_ids[id] = select.windows[0].calls.size();
+    select.windows[0].calls.push_back(std::move(calls[id]));
+  };
+  for (uint32_t index = 0; index < select.outputs.size(); ++index) {
+    if (std::ranges::count(select.order_by, index, &BoundSortKey::output_index) == 0) continue;
+    visit_expression(*select.outputs[index], [&](const Expression& node) {
+      if (node.kind == ExpressionKind::kWindowCall) move_call(node.index);
+    });
+  }
+  for (uint32_t id = 0; id < calls.size(); ++id) move_call(id);
+  for (ExpressionPtr* use : list_output_uses(select)) *use = renumber_calls(*use, new_ids);
 }
 
 bool contains_current_row(const WindowFrame& frame) {
@@ -86,18 +186,27 @@ void compute_volatile_window_keys(BoundSelect& select, Pipeline& pipeline) {
 }
 
 void merge_equal_window_calls(BoundSelect& select) {
+  const bool reorders_calls = select.windows.size() == 1 && select.distinct_on.empty() &&
+                              absl::c_any_of(select.windows[0].calls, has_volatile_operand);
+  if (reorders_calls) resolve_repeated_sort_keys(select);
+  bool has_repeated_key_call = false;
   for (uint32_t window_index = 0; window_index < select.windows.size(); ++window_index) {
     std::vector<WindowCall>& calls = select.windows[window_index].calls;
     const uint32_t first_id = window_index * kWindowIndexFactor;
     for (uint32_t index = calls.size(); index-- > 0;) {
-      const auto is_equal = [&](const WindowCall& call) {
-        return are_equal_volatile_calls(call, calls[index]);
-      };
-      const uint32_t kept_id = first_id + (absl::c_find_if(calls, is_equal) - calls.begin());
       const uint32_t removed_id = first_id + index;
-      if (kept_id >= removed_id) continue;
-      const bool is_kept_call_sorted = is_sorted_column(select, kept_id);
-      if (is_sorted_column(select, removed_id) && is_kept_call_sorted) continue;
+      uint32_t kept_id = first_id;
+      for (; kept_id < removed_id; ++kept_id) {
+        if (!are_equal_volatile_calls(calls[kept_id - first_id], calls[index])) continue;
+        if (find_call_position(select, kept_id) != CallPosition::kWithinSortKey &&
+            find_call_position(select, removed_id) != CallPosition::kWithinSortKey)
+          break;
+        if (!std::exchange(has_repeated_key_call, true)) validate_repeated_key_calls(select);
+      }
+      if (kept_id == removed_id ||
+          (find_call_position(select, kept_id) == CallPosition::kSortedColumn &&
+           find_call_position(select, removed_id) == CallPosition::kSortedColumn))
+        continue;
       for (ExpressionPtr* use : list_output_uses(select)) {
         *use = rewrite_expression(*use, [&](const ExpressionPtr& node) -> ExpressionPtr {
           if (node->kind != ExpressionKind::kWindowCall || node->index < removed_id ||
@@ -110,6 +219,7 @@ void merge_equal_window_calls(BoundSelect& select) {
       calls.erase(calls.begin() + index);
     }
   }
+  if (reorders_calls) move_key_calls_first(select);
 }
 
 void compute_window_inputs(WindowNode& window, ExpressionUses later_uses,

@@ -10,7 +10,8 @@ namespace tessera {
 // PostgreSQL, every equal expression in an output, an argument or another key uses that value.
 void compute_volatile_window_keys(BoundSelect& select, Pipeline& pipeline);
 
-// Below a sort, PostgreSQL evaluates equal window calls once, even if their operands are volatile.
+// Below a sort, PostgreSQL evaluates equal window calls once, even if their operands are volatile,
+// except within a sort key. Those of the sort keys run first.
 void merge_equal_window_calls(BoundSelect& select);
 
 struct WindowInputOptions {

@@ -348,9 +348,14 @@ def test_type_change_resolves_overload(check_sql_case):
     check_sql_case()
 
 
-@known_bug
 def test_call_argument_needs_execute_for_all_checks(check_sql_case):
     """SQL-1: in an argument of CALL, populate_record needs EXECUTE only for the checks that run."""
+    check_sql_case()
+
+
+@known_bug
+def test_default_needs_execute_for_all_checks(check_sql_case):
+    """In a column's default, populate_record needs EXECUTE only for the checks that run."""
     check_sql_case()
 
 

@@ -26,6 +26,12 @@ QUERIES = [
     "SELECT unnest('{{1,2}}'::int[]), {next}, generate_series({next}, 3), currval('s')"
     " FROM generate_series(1, 3)",
     "SELECT lag({next}) OVER (), lag({next}) OVER () FROM items ORDER BY 1, 2",
+    "SELECT sum({next}) OVER () ORDER BY -sum({next}) OVER ()",
+    "SELECT max({next}) OVER () FROM items ORDER BY sum({next}) OVER ()",
+    "SELECT -sum({next}) OVER () FROM items ORDER BY -sum({next}) OVER (), -sum({next}) OVER ()",
+    "SELECT sum({next}) OVER (), sum({next}) OVER () FROM items ORDER BY 2, sum({next}) OVER ()",
+    "SELECT id, (SELECT {next} + id), {next} FROM items ORDER BY id OFFSET 1 LIMIT 2 FOR UPDATE",
+    "SELECT id, (SELECT {next} + id) > id FROM items ORDER BY -id FOR UPDATE",
 ]
 
 
@@ -58,6 +64,6 @@ def test_unsupported_call_order_is_rejected(database):
         CREATE FUNCTION list_ids() RETURNS SETOF bigint LANGUAGE sql AS 'SELECT nextval(''s'')'""")
     for query in (
         "SELECT nextval('s'), list_ids()",
-        "SELECT sum(nextval('s')) OVER () ORDER BY -sum(nextval('s')) OVER ()",
+        "SELECT 2 * -sum(nextval('s')) OVER () ORDER BY -sum(nextval('s')) OVER ()",
     ):
         check_equal(run_statement(connection, query), "0A000")

@@ -1,0 +1,10 @@
+CREATE ROLE default_caller;
+CREATE FUNCTION is_positive(x int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN x > 0; END';
+CREATE DOMAIN positive AS int CHECK (is_positive(VALUE));
+CREATE TYPE item AS (id int, amount positive);
+CREATE FUNCTION get_item() RETURNS item SECURITY DEFINER LANGUAGE sql AS 'SELECT 1, 1::positive';
+CREATE TABLE orders (id int DEFAULT (jsonb_populate_record(get_item(), jsonb_build_object('id', 2))).id);
+GRANT INSERT, SELECT ON orders TO default_caller;
+REVOKE EXECUTE ON FUNCTION is_positive FROM PUBLIC;
+SET ROLE default_caller;
+INSERT INTO orders DEFAULT VALUES RETURNING id;
