@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -45,6 +46,13 @@ bool precedes_conditions(const BoundSource& source) {
   return (*select)->limit || (*select)->is_function_item ||
          (precedes_conditions((*select)->source) &&
           std::ranges::all_of((*select)->outputs, cannot_fail));
+}
+
+// Whether the rows of `source` come from functions in FROM.
+bool is_function_source(const BoundSource& source) {
+  const auto* select = std::get_if<std::unique_ptr<BoundSelect>>(&source);
+  if (select == nullptr) return std::holds_alternative<FunctionScanNode>(source);
+  return (*select)->is_function_item || is_function_source((*select)->source);
 }
 
 bool is_join_key(const Expression& conjunct) {
@@ -129,6 +137,22 @@ ExpressionPtr take_fetch_conditions(BoundSelect& select, const PlanningContext& 
   join->condition = original_condition;
   select.where = original_where;
   return nullptr;
+}
+
+bool has_fetch_condition_before_functions(const JoinGraph& graph, const PlanningContext& context) {
+  const std::span<const JoinGraph::Member> members = graph.get_members();
+  if (!context.can_be_suspended || members.size() < 2 || !members[0].bindings.empty() ||
+      members[0].kind != JoinKind::kInner)
+    return false;
+  const auto is_lateral_function = [](const JoinGraph::Member& member) {
+    return !member.bindings.empty() && is_function_source(member.item->source);
+  };
+  return std::ranges::all_of(members.subspan(1), is_lateral_function) &&
+         std::ranges::any_of(graph.get_conditions(), [&](const JoinGraph::Condition& condition) {
+           return depends_on_fetch(condition.expression, context) &&
+                  is_movable(*condition.expression) &&
+                  uses_only_item(condition.expression, *members[0].item);
+         });
 }
 
 }  // namespace tessera

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sql/planner/join_graph.h"
 #include "sql/planner/planning_context.h"
 #include "sql/planner/row_demand.h"
 
@@ -16,5 +17,9 @@ bool depends_on_fetch(const ExpressionPtr& expression, const PlanningContext& co
 // sort or a hash table. `source_demand` is that for the rows of the FROM clause.
 ExpressionPtr take_fetch_conditions(BoundSelect& select, const PlanningContext& context,
                                     RowDemand source_demand);
+
+// Whether `graph` is one item with such a condition, followed by LATERAL functions. The condition
+// can guard them, so it stays below the joins, which must read that item row by row.
+bool has_fetch_condition_before_functions(const JoinGraph& graph, const PlanningContext& context);
 
 }  // namespace tessera

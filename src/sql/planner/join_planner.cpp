@@ -6,6 +6,7 @@
 #include "sql/executor/restrictions.h"
 #include "sql/planner/broadcasts.h"
 #include "sql/planner/correlated_lookups.h"
+#include "sql/planner/fetch_conditions.h"
 #include "sql/planner/join_order.h"
 #include "sql/planner/one_time_filter.h"
 #include "sql/planner/paging.h"
@@ -191,8 +192,11 @@ class JoinPlanner {
     goal.needs_ties |= prefix.size() < goal.order.size();
     goal.order = prefix;
     const JoinOrder order = choose_join_order(graph, goal, context_);
+    const bool reads_single_rows =
+        is_on_demand &&
+        (has_effectful_item || has_fetch_condition_before_functions(graph, context_));
     JoinedRows rows = order.ordered_row_count > 0 ? plan_in_order(graph, order, goal, used_columns)
-                      : has_effectful_item && is_on_demand
+                      : reads_single_rows
                           ? plan_on_demand(graph, order, used_columns)
                           : plan_graph(graph, order, used_columns,
                                        goal.first_item != nullptr ? demand_ : RowDemand::kAllRows);

@@ -511,9 +511,9 @@ class SelectPlanner {
           has_index_for_order(scan->relation, scan->filter, list_sort_keys(select_),
                               context_.estimator.get_context());
       limit_worker_rows();
-      if (has_calls_per_fetch || postpones_errors || absl::c_any_of(select_.outputs, [](const auto& output) {
-            return needs_coordinator(*output);
-          })) {
+      if (has_calls_per_fetch || postpones_errors ||
+          absl::c_any_of(select_.outputs,
+                         [](const auto& output) { return needs_coordinator(*output); })) {
         // Session functions can have effects, so they run only for the rows that pass LIMIT.
         pipeline_.gather_columns(list_uses(select_.outputs));
       } else {

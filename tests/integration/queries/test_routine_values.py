@@ -182,9 +182,14 @@ def test_cursor_postpones_where_guard(check_sql_case):
     check_sql_case()
 
 
-@known_bug
 def test_condition_before_lateral_item_keeps_setting(check_sql_case):
     """ISO-5: the condition on the table before a lateral function has the setting of each FETCH."""
+    check_sql_case()
+
+
+@known_bug
+def test_condition_before_lateral_subquery_keeps_setting(check_sql_case):
+    """A condition before a LATERAL subquery that reads a table has the setting of each FETCH."""
     check_sql_case()
 
 
