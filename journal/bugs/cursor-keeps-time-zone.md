@@ -14,6 +14,10 @@ an independent model run showed that those guard later functions (`test_cursor_p
 Rows below a sort keep the settings of the first `FETCH`. PostgreSQL returns the same rows if it sorts, as for the reported 12 rows after `ANALYZE`.
 With 10,000 analyzed rows, or without statistics, it applies the later setting, so that case stays open. Its hash and merge joins likewise filter single tables ahead of `FETCH`.
 
+An attempt moved `ORDER BY` below such a condition if an index provides the order, as for calls with side effects. That passed `test_ordered_cursor_keeps_setting_of_first_fetch` and failed
+`test_sorted_cursor_keeps_setting_of_first_fetch`, and the first `FETCH` from 200,000 rows took 100 to 200 ms instead of 12 ms. It was discarded. The two cases differ only in `ANALYZE`,
+so both pass only if a result depends on statistics, which are sampled in the background here.
+
 The same holds for a join key: on tables without statistics, PostgreSQL also returned the rows of the first setting.
 
 A named portal with a row limit gets the plan of a cursor. An unnamed one does not, because drivers use it to read a first row, and the next unnamed `Bind` or query closes it.
