@@ -13,7 +13,7 @@ a name. Triggers, policies and overloaded functions would each have repeated the
 
 | Question | Options | Choice |
 |---|---|---|
-| Lookup by name | Two reads and a check of the name; a copy of the descriptor in the name's row; a join | The join. It is two key lookups in one request and at one snapshot. |
+| Lookup by name | Two reads and a check of the name; a copy of the descriptor in the name's row; a join | The join at first, as one request at one snapshot. It [waited for unrelated DDL](bugs/ddl-in-doubt-blocks-lookups.md), so the two reads replaced it. |
 | A new dependent beside `DROP` | Rely on `ACCESS SHARE`; lock the referenced row | `FOR KEY SHARE`, as for a foreign key. Types have no table lock, and DDL revokes that of an unreachable coordinator. |
 | Who writes dependency rows | Each command; the store, from the descriptor | The store. Seven calls that added or removed dependents were deleted. |
 | `nextval('name')` in a statement | Resolve it in the binder; resolve it before each execution | Before each execution. No shard checks a sequence, so a plan with its OID would need the same lookup. |

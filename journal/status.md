@@ -21,7 +21,7 @@ B and W ids are those of the list of known bugs and promises at 0.4.
   - A clock's step during a partition, for which [change-stream](change-stream.md) names a design.
   - A cursor's settings below a sort or in a join key, which PostgreSQL keeps only in some plans: [an attempt](bugs/cursor-keeps-time-zone.md) at the sort failed. The remaining volatile calls, and a view of 0.5 that calls two overloads. A cursor's condition [before a `LATERAL` subquery](bugs/condition-before-lateral-function.md).
   - [No fix exists](undetectable-faults.md) for B2, B3 and a paused holder of an advisory lock, nor for what [no replay can compute](retired-relations.md), B21, a backup of 0.4's overloads, or an LSN plus 1 of a commit of 0.4.
-- **DDL in doubt blocks unrelated statements,** as in 0.6. It has had no attempt. By inference, the lookup of a name joins two catalog tables, and its snapshot waits for any undecided write of them.
+- **A change of roles in doubt blocks unrelated statements.** [Other DDL no longer does](bugs/ddl-in-doubt-blocks-lookups.md). The rest needs a catalog row for each role, and has had no attempt.
 - **Hot rows collapse on 102 workers.** [Two causes are fixed](hot-row-convoys.md), and that entry names the next step. [fleet-time](fleet-time.md) lists what else stands in the way.
 - The repair after an abandonment had lost data in each of the seven independent runs that tested it. A single replica, and a restore or drain onto full disks, are untested.
 - A locking statement can start again after its function has written, because the undo now covers those writes (B67). The architecture page of 0.4 excluded that (FN-5).

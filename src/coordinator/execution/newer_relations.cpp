@@ -20,7 +20,7 @@ Task<bool> has_entry_at_snapshot(SessionContext& session, const RelationDescript
   const CatalogPlans& plans = session.loop.catalog_plans;
   for (const CatalogKey& key : std::vector{get_oid_key(table), get_name_key(table)}) {
     const std::vector<Row> rows = co_await session.transaction.read_rows_at_snapshot(
-        key.is_name() ? plans.select_named_object : plans.select_object, make_key_parameters(key));
+        key.is_name() ? plans.select_name : plans.select_object, make_key_parameters(key));
     if (!rows.empty()) co_return true;
   }
   co_return false;

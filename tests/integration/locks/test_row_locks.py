@@ -198,9 +198,12 @@ def test_locks_of_a_large_transaction_are_free_after_its_end(cluster, ending):
         assert successor.fetch_value(request) == 1
 
 
-@intermittent_bug
 @pytest.mark.exclusive
-def test_ddl_in_doubt_blocks_unrelated_function(cluster):
+@pytest.mark.parametrize("ddl", [
+    pytest.param("CREATE TYPE x AS ENUM ()", id="type"),
+    pytest.param("CREATE ROLE x", id="role", marks=intermittent_bug),
+])
+def test_ddl_in_doubt_blocks_unrelated_function(cluster, ddl):
     """REP-3: the catalog's shard is available, and the migration does not involve the function."""
     migrator, caller = cluster.open_session(0), cluster.open_session(1)
     migrator.run_query("""
@@ -210,7 +213,7 @@ def test_ddl_in_doubt_blocks_unrelated_function(cluster):
         "SELECT primary_worker FROM tessera_shards WHERE shard_id = 0")
     row = next(placement for placement in locate_keys(migrator, "entries", range(1, 51))
                if placement.primary != catalog_primary)
-    migrator.run_query(f"BEGIN; INSERT INTO entries VALUES ({row.key}); CREATE TYPE x AS ENUM ()")
+    migrator.run_query(f"BEGIN; INSERT INTO entries VALUES ({row.key}); {ddl}")
     caller.run_query("SET statement_timeout = '1s'")
     with ExitStack() as pauses:
         for name in ("controller-1", "controller-2", row.primary):

@@ -73,6 +73,7 @@ CatalogPlans::CatalogPlans() {
   const std::string name_key =
       " WHERE database_oid = $1 AND schema = $2 AND name = $3 AND qualifier = $4";
   select_named_object = plan_text("SELECT descriptor FROM tessera_names" + object_join + name_key);
+  select_name = plan_text("SELECT oid FROM tessera_names" + name_key);
   select_overloads = plan_text(
       "SELECT oid FROM tessera_names "
       "WHERE database_oid = $1 AND schema = $2 AND name = $3 AND qualifier > ''");

@@ -44,6 +44,8 @@ struct CatalogPlans {
 
   // Names have the key $1, a schema ($2), a name ($3) and its qualifier ($4), and an OID ($5).
   std::shared_ptr<const StatementPlan> select_named_object;
+  // Returns the OID.
+  std::shared_ptr<const StatementPlan> select_name;
   // Returns the OIDs of the name's entries that have a qualifier.
   std::shared_ptr<const StatementPlan> select_overloads;
   std::shared_ptr<const StatementPlan> insert_name;

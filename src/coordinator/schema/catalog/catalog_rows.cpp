@@ -37,6 +37,13 @@ std::vector<Row> list_own_dependencies(const RelationDescriptor& entry,
   return rows;
 }
 
+Task<DescriptorPtr> read_object(SessionTransaction& transaction, const CatalogPlans& plans,
+                                uint32_t database_oid, uint32_t oid) {
+  Row parameters = make_key_parameters({.database_oid = database_oid, .oid = oid});
+  co_return decode_catalog_row(
+      co_await transaction.run_plan_separately(plans.select_object, std::move(parameters)));
+}
+
 }  // namespace
 
 Row make_key_parameters(const CatalogKey& key) {
@@ -54,6 +61,24 @@ DescriptorPtr decode_catalog_row(const std::optional<Row>& row) {
   if (!row) return nullptr;
   return std::make_shared<RelationDescriptor>(
       decode_relation_descriptor(row->front().get_string()));
+}
+
+Task<DescriptorPtr> read_committed_entry(SessionTransaction& transaction, const CatalogPlans& plans,
+                                         const CatalogKey& key, uint32_t expected_oid) {
+  if (!key.is_name()) co_return co_await read_object(transaction, plans, key.database_oid, key.oid);
+  if (expected_oid != 0) {
+    DescriptorPtr entry = co_await read_object(transaction, plans, key.database_oid, expected_oid);
+    if (entry && get_name_key(*entry) == key) co_return entry;
+  }
+  const std::optional<Row> name =
+      co_await transaction.run_plan_separately(plans.select_name, make_key_parameters(key));
+  if (!name) co_return nullptr;
+  DescriptorPtr entry =
+      co_await read_object(transaction, plans, key.database_oid, name->front().get_integer());
+  if (entry && get_name_key(*entry) == key) co_return entry;
+  // The object has lost the name between the two reads.
+  co_return decode_catalog_row(co_await transaction.run_plan_separately(plans.select_named_object,
+                                                                        make_key_parameters(key)));
 }
 
 Task<> write_catalog_rows(SessionTransaction& transaction, const CatalogPlans& plans,

@@ -20,6 +20,11 @@ std::optional<IsolationLevel> select_isolation_level(const CatalogKey& key);
 Row make_key_parameters(const CatalogKey& key);
 // Returns null without a row.
 DescriptorPtr decode_catalog_row(const std::optional<Row>& row);
+// Returns the entry of `key`, or null. It reads single rows, because the snapshot of a join waits
+// for every undecided write of the catalog. A name needs only one read if it still belongs to
+// `expected_oid`, which can be 0.
+Task<DescriptorPtr> read_committed_entry(SessionTransaction& transaction, const CatalogPlans& plans,
+                                         const CatalogKey& key, uint32_t expected_oid);
 
 // Replaces the rows of `old_entries` by those of `new_entries`, and writes only the rows that
 // differ. Throws make_duplicate_entry_error if another entry has one of the names.

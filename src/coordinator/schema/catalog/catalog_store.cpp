@@ -127,11 +127,13 @@ Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source,
   co_await initialize_catalog();
   if (source == Source::kCache) co_await renew_definition_lease(loop_, transaction_);
   const TimePoint expiry_time = loop_.catalog_state.lease_expiry_time;
-  const CatalogPlans& plans = loop_.catalog_plans;
   const uint64_t generation = cache.get_generation();
   const uint64_t shared_generation = cache.get_shared_generation();
-  DescriptorPtr descriptor = decode_catalog_row(co_await transaction_.run_plan_separately(
-      key.is_name() ? plans.select_named_object : plans.select_object, make_key_parameters(key)));
+  const DescriptorCache::Entry* previous = cache.find_entry(key);
+  const uint32_t expected_oid =
+      previous != nullptr && previous->descriptor ? previous->descriptor->oid : 0;
+  DescriptorPtr descriptor =
+      co_await read_committed_entry(transaction_, loop_.catalog_plans, key, expected_oid);
   const DescriptorCache::Entry entry{.descriptor = descriptor,
                                      .read_time = now,
                                      .load_time = loop_.event_loop.get_time(),

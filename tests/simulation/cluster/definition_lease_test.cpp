@@ -1,0 +1,56 @@
+// Cached definitions when a commit of DDL is in doubt, or cannot reach a coordinator.
+
+#include <gtest/gtest.h>
+
+#include "simulation/cluster/scenario_cluster.h"
+
+namespace tessera {
+namespace {
+
+constexpr const char* kDefinitions = R"(CREATE ROLE clerk; GRANT SELECT ON accounts TO clerk;
+    CREATE FUNCTION get_fee() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+    CREATE VIEW fees AS SELECT 1; CREATE SEQUENCE ids; CREATE TABLE audits (id int))";
+
+// Starts a commit of `ddl` that stays prepared on the catalog's shard. Returns an account whose
+// shard remains available.
+const ScenarioCluster::Account& start_commit_in_doubt(ScenarioCluster& cluster,
+                                                      const std::string& ddl) {
+  SqlClient& migration = open_client(cluster, 0);
+  EXPECT_EQ(cluster.run_query(migration, kDefinitions), "");
+  const auto& local = *std::ranges::find(cluster.accounts, 0U, &ScenarioCluster::Account::shard_id);
+  const ScenarioCluster::Account& remote = cluster.find_remote_account(local);
+  EXPECT_EQ(cluster.run_query(migration, "BEGIN;" + make_deposit(remote) + ";" + ddl), "");
+  for (SimulatedProcess* controller : cluster.controllers) controller->pause_process();
+  remote.primary->pause_process();
+  ScenarioCluster::start_query(migration, "COMMIT");
+  cluster.simulator.run_for(2s);
+  return local;
+}
+
+TEST(DefinitionLease, DdlInDoubtDoesNotBlockOtherDefinitions) {
+  for (const char* ddl : {"CREATE TYPE mood AS ENUM ()", "GRANT SELECT ON audits TO clerk",
+                          "CREATE FUNCTION get_tax() RETURNS int LANGUAGE sql AS 'SELECT 2'"}) {
+    SCOPED_TRACE(ddl);
+    ScenarioCluster cluster;
+    const ScenarioCluster::Account& account = start_commit_in_doubt(cluster, ddl);
+    SqlClient& client = open_client(cluster, 1);
+    ASSERT_EQ(cluster.run_query(client, "SET statement_timeout = 500"), "");
+    EXPECT_EQ(cluster.run_query(client, "SELECT get_fee()"), "1");
+    EXPECT_EQ(cluster.run_query(client, "SET ROLE clerk;" + make_balance_query(account)), "0");
+  }
+}
+
+TEST(DefinitionLease, DdlInDoubtBlocksItsOwnDefinitions) {
+  for (const char* ddl : {"ALTER FUNCTION get_fee RENAME TO get_tax", "DROP FUNCTION get_fee",
+                          "CREATE FUNCTION get_fee(int) RETURNS int LANGUAGE sql AS 'SELECT 2'"}) {
+    SCOPED_TRACE(ddl);
+    ScenarioCluster cluster;
+    start_commit_in_doubt(cluster, ddl);
+    SqlClient& client = open_client(cluster, 1);
+    ASSERT_EQ(cluster.run_query(client, "SET statement_timeout = 500"), "");
+    EXPECT_EQ(cluster.run_query(client, "SELECT get_fee()"), "error 57014");
+  }
+}
+
+}  // namespace
+}  // namespace tessera
