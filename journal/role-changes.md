@@ -9,7 +9,7 @@ change of its own password, delayed `ALTER ROLE other NOLOGIN` without limit. Th
 | Aborting the holder, as for unprivileged roles | Not built: it would abort migrations |
 | Private changes that the commit merges (chosen) | The format and the polling of the revision stay as they are |
 
-A command edits a copy of the newest roles, and `RoleEditor` finds the differences. It then locks each changed role and each new name, and keeps a granted role from being dropped.
+A command edits a copy of the newest roles, and `RoleEditor` finds the differences. It then locks each changed role, each [changed membership](bugs/grants-to-same-members-deadlock.md) and each new name, and keeps a granted role from being dropped.
 If the list has changed meanwhile, the command runs again under those locks. No command can forget a lock, because the locks follow from the differences.
 
 The changes are an entry among the transaction's catalog changes that has no row, so savepoints undo them. Each read of the roles applies them to the committed list.

@@ -3,7 +3,7 @@
 import pytest
 
 from harness.concurrency import wait_until
-from harness.promises import check_equal, known_bug
+from harness.promises import check_equal
 from harness.statements import fetch_value, get_sqlstate, receive_sqlstate, send_statement
 
 MEMBERSHIP_QUERY = """SELECT string_agg(m.rolname || '>' || r.rolname, ' ' ORDER BY m.rolname)
@@ -81,13 +81,24 @@ def run_after_wait(connections, first_statement, second_statement):
     ("CREATE ROLE staff_d", "ALTER ROLE staff_a RENAME TO staff_d", "42710"),
     ("DROP ROLE staff_a", "ALTER ROLE staff_a CREATEDB", "42704"),
     ("DROP ROLE staff_a", "GRANT staff_a TO staff_b", "42704"),
+    ("DROP ROLE staff_b", "GRANT staff_a TO staff_b", "42704"),
     ("GRANT staff_a TO staff_b", "DROP ROLE staff_a", "00000"),
+    ("GRANT staff_a TO staff_b", "DROP ROLE staff_b", "00000"),
     ("ALTER ROLE staff_a SUPERUSER", "ALTER ROLE staff_a NOSUPERUSER", "00000")])
 def test_conflicting_role_changes_wait(connections, first_statement, second_statement, sqlstate):
     check_equal(run_after_wait(connections, first_statement, second_statement), sqlstate)
     check_equal(fetch_value(connections[2], """SELECT count(*) FROM pg_roles
         WHERE rolname LIKE 'staff%' AND (rolsuper OR oid IN (SELECT member FROM pg_auth_members))
         """), 0)
+
+
+def test_grant_to_altered_role_overtakes_its_drop(connections):
+    first, second, monitor = connections
+    first.execute("BEGIN; ALTER ROLE staff_a CREATEDB")
+    send_statement(second, "DROP ROLE staff_a")
+    wait_until(lambda: fetch_value(monitor, f"SELECT pg_blocking_pids({second.info.backend_pid})"))
+    check_equal(get_sqlstate(first, "GRANT staff_b TO staff_a; COMMIT"), "00000")
+    check_equal(receive_sqlstate(second), "00000")
 
 
 def test_waiting_password_change_keeps_nologin(connections):
@@ -115,7 +126,6 @@ def test_role_command_takes_snapshot(connections):
     check_equal(fetch_value(first, "SELECT balance FROM accounts"), 1)
 
 
-@known_bug
 def test_grants_to_members_in_opposite_orders_deadlock(connections):
     """PostgreSQL locks the granted role, and not its member."""
     first, second, _ = connections
@@ -125,3 +135,21 @@ def test_grants_to_members_in_opposite_orders_deadlock(connections):
     send_statement(first, "GRANT staff_c TO staff_b; COMMIT")
     send_statement(second, "GRANT staff_d TO staff_a; COMMIT")
     check_equal([receive_sqlstate(first), receive_sqlstate(second)], ["00000"] * 2)
+    check_equal(sorted(fetch_value(first, MEMBERSHIP_QUERY).split()),
+                ["staff_a>staff_c", "staff_a>staff_d", "staff_b>staff_c", "staff_b>staff_d"])
+
+
+@pytest.mark.parametrize("statement", ["ALTER ROLE staff_a CREATEDB", "GRANT staff_d TO staff_a"])
+def test_commit_keeps_concurrent_revocation_from_its_member(connections, statement):
+    """The transaction sees the other one's grant in its second statement, but not its end."""
+    first, second, monitor = connections
+    first.execute("CREATE ROLE staff_d; CREATE ROLE staff_e")
+    first.execute("BEGIN; GRANT staff_b TO staff_a")
+    check_equal(get_sqlstate(second, "GRANT staff_c TO staff_a"), "00000")
+    first.execute(statement)
+    check_equal(get_sqlstate(second, "REVOKE staff_c FROM staff_a; GRANT staff_e TO staff_a"),
+                "00000")
+    check_equal(get_sqlstate(first, "COMMIT"), "00000")
+    check_equal(fetch_value(monitor, """SELECT ARRAY[pg_has_role('staff_a', 'staff_b', 'MEMBER'),
+        pg_has_role('staff_a', 'staff_c', 'MEMBER'), pg_has_role('staff_a', 'staff_e', 'MEMBER')]
+        """), [True, False, True])

@@ -3,10 +3,6 @@
 #include <absl/algorithm/container.h>
 #include <absl/container/flat_hash_set.h>
 
-#include <map>
-
-#include "coordinator/schema/access_control/role_changes.h"
-
 namespace tessera {
 namespace {
 
@@ -33,22 +29,14 @@ Task<> RoleEditor::edit_roles(SessionContext& session,
   co_await session.transaction.fix_snapshot();
   SessionAccess& access = session.access;
   std::set<std::string> notices;
-  std::set<uint32_t> held_lock_ids;
+  std::set<std::pair<uint32_t, LockMode>> held_locks;
   while (true) {
     RoleEditor editor(session, co_await access.load_newest_roles(), notices);
     co_await edit(editor);
     const Changes changes = editor.list_changes();
-    std::map<uint32_t, LockMode> locks;
-    for (const uint32_t oid : editor.granted_oids_) locks[oid] = LockMode::kRowShare;
-    for (const auto& [old_role, new_role] : changes) {
-      if (old_role != nullptr)
-        locks[get_role_change_lock_id(old_role->oid())] = LockMode::kExclusive;
-      if (new_role != nullptr && (old_role == nullptr || old_role->name() != new_role->name()))
-        locks[get_role_name_lock_id(new_role->name())] = LockMode::kExclusive;
-    }
     bool has_new_lock = false;
-    for (const auto& [lock_id, mode] : locks) {
-      if (!held_lock_ids.insert(lock_id).second) continue;
+    for (const auto& [lock_id, mode] : editor.list_locks(changes)) {
+      if (!held_locks.emplace(lock_id, mode).second) continue;
       has_new_lock = true;
       co_await access.lock_role(lock_id, mode);
     }
@@ -59,12 +47,44 @@ Task<> RoleEditor::edit_roles(SessionContext& session,
         continue;
       }
     }
-    proto::RoleChanges all_changes = access.get_role_changes();
-    for (const auto& [old_role, new_role] : changes)
-      record_role_change(all_changes, old_role, new_role);
-    if (!changes.empty()) access.set_role_changes(std::move(all_changes));
+    editor.record_changes(changes);
     co_return;
   }
+}
+
+std::map<uint32_t, LockMode> RoleEditor::list_locks(const Changes& changes) const {
+  std::map<uint32_t, LockMode> locks;
+  // kRowShare conflicts only with the kExclusive of DROP ROLE.
+  for (const uint32_t oid : granted_oids_) locks[oid] = LockMode::kRowShare;
+  for (const MembershipKey key : changed_memberships_) {
+    const uint32_t member_oid = get_member_oid(key);
+    // No other transaction knows a member that the command creates.
+    if (original_->find_role(member_oid) == nullptr) continue;
+    locks[get_role_change_lock_id(member_oid)] = LockMode::kRowShare;
+    locks[get_membership_lock_id(key)] = LockMode::kExclusive;
+  }
+  for (const auto& [old_role, new_role] : changes) {
+    if (old_role != nullptr) {
+      locks[get_role_change_lock_id(old_role->oid())] =
+          new_role != nullptr ? LockMode::kShareRowExclusive : LockMode::kExclusive;
+    }
+    if (new_role != nullptr && (old_role == nullptr || old_role->name() != new_role->name()))
+      locks[get_role_name_lock_id(new_role->name())] = LockMode::kExclusive;
+  }
+  return locks;
+}
+
+void RoleEditor::record_changes(const Changes& changes) const {
+  if (changes.empty() && changed_memberships_.empty()) return;
+  proto::RoleChanges all_changes = session_.access.get_role_changes();
+  for (const auto& [old_role, new_role] : changes)
+    record_role_change(all_changes, old_role, new_role);
+  const RoleDirectory edited(list_.SerializeAsString(), session_.loop.options.user);
+  for (const MembershipKey key : changed_memberships_) {
+    record_membership_change(all_changes, key, find_membership(*original_, key),
+                             find_membership(edited, key));
+  }
+  session_.access.set_role_changes(std::move(all_changes));
 }
 
 RoleEditor::Changes RoleEditor::list_changes() const {
@@ -73,7 +93,8 @@ RoleEditor::Changes RoleEditor::list_changes() const {
   for (const proto::Role& role : list_.roles()) {
     oids.insert(role.oid());
     const proto::Role* old_role = original_->find_role(role.oid());
-    if (old_role == nullptr || altered_oids_.contains(role.oid()) || !is_same_role(*old_role, role))
+    if (old_role == nullptr || altered_oids_.contains(role.oid()) ||
+        !has_same_attributes(*old_role, role))
       changes.emplace_back(old_role, &role);
   }
   for (const proto::Role& role : original_->get_list().roles()) {
@@ -166,6 +187,7 @@ void RoleEditor::add_member(const proto::Role& role, proto::Role& member, bool h
                                                  member.name(), role.name()});
   }
   granted_oids_.insert(role.oid());
+  changed_memberships_.insert(make_membership_key(member.oid(), role.oid()));
   proto::Role::Membership& membership = is_new ? *member.add_memberships() : *existing;
   membership.set_role_oid(role.oid());
   membership.set_grantor_oid(grantor_oid_);
@@ -177,12 +199,14 @@ void RoleEditor::remove_member(const proto::Role& role, proto::Role& member,
   require_admin_option(role);
   const auto membership = find_membership(member, role.oid());
   if (membership == member.mutable_memberships()->end()) {
-    send_notice(NoticeSeverity::kWarning,
-                {SqlState::kWarning, R"(role "{}" is not a member of role "{}")", member.name(),
-                 role.name()});
-  } else if (is_only_admin_option) {
-    // An open transaction can have granted the option.
-    mark_altered(member);
+    return send_notice(NoticeSeverity::kWarning,
+                       {SqlState::kWarning, R"(role "{}" is not a member of role "{}")",
+                        member.name(), role.name()});
+  }
+  // Even a membership without the option is locked, because an open transaction can have granted
+  // it.
+  changed_memberships_.insert(make_membership_key(member.oid(), role.oid()));
+  if (is_only_admin_option) {
     membership->set_has_admin_option(false);
   } else {
     member.mutable_memberships()->erase(membership);

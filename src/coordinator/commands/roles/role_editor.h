@@ -2,9 +2,10 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <map>
 #include <set>
 
-#include "coordinator/schema/access_control/role_directory.h"
+#include "coordinator/schema/access_control/role_changes.h"
 #include "coordinator/state/session_context.h"
 
 namespace tessera {
@@ -45,6 +46,9 @@ class RoleEditor {
              const std::set<std::string>& earlier_notices);
   void require_admin_option(const proto::Role& role) const;
   [[nodiscard]] Changes list_changes() const;
+  // Returns the modes by the ids of SessionAccess::lock_role.
+  [[nodiscard]] std::map<uint32_t, LockMode> list_locks(const Changes& changes) const;
+  void record_changes(const Changes& changes) const;
 
   SessionContext& session_;
   const std::set<std::string>& earlier_notices_;
@@ -52,6 +56,7 @@ class RoleEditor {
   std::set<uint32_t> altered_oids_;
   // The roles that have got a member.
   std::set<uint32_t> granted_oids_;
+  std::set<MembershipKey> changed_memberships_;
   const std::shared_ptr<const RoleDirectory> original_;
   const proto::Role& actor_;
   proto::RoleList list_;

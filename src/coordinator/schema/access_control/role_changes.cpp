@@ -1,5 +1,6 @@
 #include "coordinator/schema/access_control/role_changes.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/hash/hash.h>
 #include <xxhash.h>
@@ -21,6 +22,46 @@ void retain_memberships(proto::Role& role, const Predicate& has_role) {
       memberships.end());
 }
 
+proto::Role strip_memberships(proto::Role role) {
+  role.clear_memberships();
+  return role;
+}
+
+// Keeps the first old version of `key`, and its last new one. Either argument can be null.
+template <typename Key, typename Version>
+void record_change(google::protobuf::Map<Key, Version>& old_versions,
+                   google::protobuf::Map<Key, Version>& new_versions, Key key,
+                   const Version* old_version, const Version* new_version) {
+  if (old_version != nullptr && new_versions.erase(key) == 0) old_versions[key] = *old_version;
+  if (new_version != nullptr) new_versions[key] = *new_version;
+}
+
+void apply_membership_changes(proto::RoleList& list, const proto::RoleChanges& changes) {
+  absl::flat_hash_map<uint32_t, proto::Role*> roles;
+  for (proto::Role& role : *list.mutable_roles()) roles[role.oid()] = &role;
+  for (proto::Role& member : *list.mutable_roles()) {
+    retain_memberships(member, [&](uint32_t oid) {
+      const MembershipKey key = make_membership_key(member.oid(), oid);
+      return roles.contains(oid) && !changes.old_memberships().contains(key) &&
+             !changes.new_memberships().contains(key);
+    });
+  }
+  const std::map<MembershipKey, proto::Role::Membership> sorted_memberships(
+      changes.new_memberships().begin(), changes.new_memberships().end());
+  for (const auto& [key, membership] : sorted_memberships) {
+    const auto member = roles.find(get_member_oid(key));
+    if (member != roles.end() && roles.contains(membership.role_oid()))
+      *member->second->add_memberships() = membership;
+  }
+}
+
+bool is_in_cycle(const RoleDirectory& roles, uint32_t oid) {
+  return std::ranges::any_of(
+      roles.list_memberships(oid, /*requires_inherit=*/false), [&](uint32_t reached_oid) {
+        return find_membership(roles, make_membership_key(reached_oid, oid)) != nullptr;
+      });
+}
+
 SqlError make_role_conflict_error(const proto::Role& role) {
   return {SqlState::kSerializationFailure,
           R"(could not change role "{}" due to a concurrent change of roles)", role.name()};
@@ -32,8 +73,22 @@ uint32_t get_role_name_lock_id(std::string_view name) {
   return (2 * kFirstRoleChangeLockId) | XXH32(name.data(), name.size(), /*seed=*/0);
 }
 
-bool is_same_role(const proto::Role& left, const proto::Role& right) {
-  return left.SerializeAsString() == right.SerializeAsString();
+uint32_t get_membership_lock_id(MembershipKey key) {
+  return get_role_name_lock_id(fmt::format("pg_{}", key));
+}
+
+const proto::Role::Membership* find_membership(const RoleDirectory& roles, MembershipKey key) {
+  const proto::Role* member = roles.find_role(get_member_oid(key));
+  if (member == nullptr) return nullptr;
+  for (const proto::Role::Membership& membership : member->memberships()) {
+    if (make_membership_key(member->oid(), membership.role_oid()) == key) return &membership;
+  }
+  return nullptr;
+}
+
+bool has_same_attributes(const proto::Role& left, const proto::Role& right) {
+  return strip_memberships(left).SerializeAsString() ==
+         strip_memberships(right).SerializeAsString();
 }
 
 void check_role_count(int role_count) {
@@ -44,9 +99,16 @@ void check_role_count(int role_count) {
 
 void record_role_change(proto::RoleChanges& changes, const proto::Role* old_role,
                         const proto::Role* new_role) {
-  if (old_role != nullptr && changes.mutable_new_roles()->erase(old_role->oid()) == 0)
-    (*changes.mutable_old_roles())[old_role->oid()] = *old_role;
-  if (new_role != nullptr) (*changes.mutable_new_roles())[new_role->oid()] = *new_role;
+  const uint32_t oid = (old_role != nullptr ? old_role : new_role)->oid();
+  record_change(*changes.mutable_old_roles(), *changes.mutable_new_roles(), oid, old_role,
+                new_role);
+}
+
+void record_membership_change(proto::RoleChanges& changes, MembershipKey key,
+                              const proto::Role::Membership* old_membership,
+                              const proto::Role::Membership* new_membership) {
+  record_change(*changes.mutable_old_memberships(), *changes.mutable_new_memberships(), key,
+                old_membership, new_membership);
 }
 
 std::string apply_role_changes(const RoleDirectory& committed, const proto::RoleChanges& changes) {
@@ -56,42 +118,43 @@ std::string apply_role_changes(const RoleDirectory& committed, const proto::Role
   for (const auto& [oid, role] : changes.new_roles()) new_roles[oid] = &role;
   for (const proto::Role& role : committed.get_list().roles()) {
     if (const auto changed = new_roles.extract(role.oid())) {
-      *list.add_roles() = *changed.mapped();
+      proto::Role& altered = *list.add_roles() = *changed.mapped();
+      *altered.mutable_memberships() = role.memberships();
     } else if (!changes.old_roles().contains(role.oid())) {
       *list.add_roles() = role;
     }
   }
-  for (const auto& [oid, role] : new_roles) *list.add_roles() = *role;
-  absl::flat_hash_set<uint32_t> oids;
-  for (const proto::Role& role : list.roles()) oids.insert(role.oid());
-  for (proto::Role& role : *list.mutable_roles())
-    retain_memberships(role, [&](uint32_t oid) { return oids.contains(oid); });
+  for (const auto& [oid, role] : new_roles) *list.add_roles() = strip_memberships(*role);
+  apply_membership_changes(list, changes);
   return list.SerializeAsString();
 }
 
 void verify_role_changes(const RoleDirectory& committed, const proto::RoleChanges& changes,
                          const RoleDirectory& merged) {
-  const auto encode_role = [&](proto::Role role) {
-    retain_memberships(role, [&](uint32_t oid) { return merged.find_role(oid) != nullptr; });
-    return role.SerializeAsString();
-  };
   // The locks exclude all of these conflicts but a cycle. A lost update could undo a revocation, so
   // the commit does not rely on them.
   for (const auto& [oid, role] : changes.old_roles()) {
-    if (encode_role(committed.get_role(oid)) != encode_role(role))
-      throw make_role_conflict_error(role);
+    if (!has_same_attributes(committed.get_role(oid), role)) throw make_role_conflict_error(role);
   }
   for (const auto& [oid, role] : changes.new_roles()) {
     const proto::Role* namesake = committed.find_role(role.name());
     if (committed.get_role(oid).name() != role.name() && namesake != nullptr &&
         merged.get_role(namesake->oid()).name() == role.name())
       throw make_role_conflict_error(role);
-    const std::vector<uint32_t> oids = merged.list_memberships(oid, /*requires_inherit=*/false);
-    for (const uint32_t reached_oid : oids) {
-      if (std::ranges::count(merged.get_role(reached_oid).memberships(), oid,
-                             &proto::Role::Membership::role_oid) > 0)
-        throw make_role_conflict_error(role);
-    }
+  }
+  for (const auto& [key, membership] : changes.old_memberships()) {
+    const proto::Role::Membership* current = find_membership(committed, key);
+    // The drop of the granted role removes its memberships without their locks.
+    if (committed.find_role(membership.role_oid()) != nullptr &&
+        (current == nullptr || current->SerializeAsString() != membership.SerializeAsString()))
+      throw make_role_conflict_error(committed.get_role(get_member_oid(key)));
+  }
+  absl::flat_hash_set<uint32_t> member_oids;
+  for (const auto& [key, membership] : changes.new_memberships()) {
+    const uint32_t oid = get_member_oid(key);
+    if ((!changes.old_memberships().contains(key) && find_membership(committed, key) != nullptr) ||
+        (member_oids.insert(oid).second && is_in_cycle(merged, oid)))
+      throw make_role_conflict_error(merged.get_role(oid));
   }
   check_role_count(merged.get_list().roles_size());
 }

@@ -3,7 +3,8 @@
 #include "coordinator/schema/access_control/role_directory.h"
 
 // All roles are one catalog entry, which a transaction locks only for its commit. Until then, it
-// keeps its changes to itself, and locks the changed roles and new names (journal/role-changes.md).
+// keeps its changes to itself, and locks the changed roles, the changed memberships and the new
+// names (journal/role-changes.md).
 namespace tessera {
 
 // The ids of SessionAccess::lock_role from this one on are not OIDs.
@@ -12,13 +13,28 @@ constexpr uint32_t get_role_change_lock_id(uint32_t oid) { return kFirstRoleChan
 // Two names can have the same lock.
 uint32_t get_role_name_lock_id(std::string_view name);
 
-bool is_same_role(const proto::Role& left, const proto::Role& right);
+// The OID of a member, and below it the OID of the granted role.
+using MembershipKey = uint64_t;
+constexpr MembershipKey make_membership_key(uint32_t member_oid, uint32_t role_oid) {
+  return uint64_t{member_oid} << 32 | role_oid;
+}
+constexpr uint32_t get_member_oid(MembershipKey key) { return key >> 32; }
+// It can be the lock of another membership, or of a name.
+uint32_t get_membership_lock_id(MembershipKey key);
+// Returns null if `roles` has no such membership.
+const proto::Role::Membership* find_membership(const RoleDirectory& roles, MembershipKey key);
+
+bool has_same_attributes(const proto::Role& left, const proto::Role& right);
 // Throws 54000 if the role list cannot have `role_count` roles.
 void check_role_count(int role_count);
 
-// `old_role` is null for a created role, and `new_role` for a dropped one.
+// Ignores the memberships. `old_role` is null for a created role, and `new_role` for a dropped one.
 void record_role_change(proto::RoleChanges& changes, const proto::Role* old_role,
                         const proto::Role* new_role);
+// `old_membership` is null for a granted membership, and `new_membership` for a revoked one.
+void record_membership_change(proto::RoleChanges& changes, MembershipKey key,
+                              const proto::Role::Membership* old_membership,
+                              const proto::Role::Membership* new_membership);
 // Returns the encoded proto::RoleList that has `changes` on top of `committed`.
 std::string apply_role_changes(const RoleDirectory& committed, const proto::RoleChanges& changes);
 // `merged` is the result of apply_role_changes. Throws 40001 if `changes` conflict with those that
