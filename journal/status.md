@@ -12,9 +12,6 @@ the tree of 0.4 above them. Revert a564a10a to bring them back. Its fixes for bu
 
 B and W ids are those of the list of known bugs and promises at 0.4.
 
-- **Regressions against 0.6 that stay.** None has had an attempt, and the old bugs were worse:
-  - Beside an unreachable coordinator, `CREATE TABLE` takes 2.3 s instead of 1.0 s, and an `ALTER TABLE` stalls writers for up to 4.1 s instead of 2.1 s (one comparison each). The wait after the commit may now be redundant.
-  - Grants to the same members in opposite orders can deadlock.
 - **Fixes left to try** for lost data and wrong results of the [known issues](../docs/known-issues.md):
   - Random keys before a lost redistribution: one attempt repeated rows, and a chained manifest is untried.
   - Stopped clocks: [reads are confirmed](confirmation-rounds.md), but cached definitions, a write's `RETURNING` and a pause within a snapshot's rounds are not.
@@ -43,7 +40,6 @@ Leads, from reading or seen once:
 
 - With links of 100 ms, 12 clients of one row wait up to 20 s, as in 0.6. After a partition, two moves took 30 s once with 0.6, and in none of 13 later runs.
 - A load of row locks committed 17 to 28% less than with 0.6, on shared cores and with a development build.
-- Background transactions and the steps of concurrent index commands do not announce their new names. The waits of 1 s for cached definitions have no margin for clock rates.
 - Concurrent `SERIALIZABLE` DDL on unrelated objects often gives 40001.
 - Streams with many DDL transactions seem slower than in 0.4.
 - `create_distributed_table` of a table with a definition of 7 MB took 23 s, against 3 s in 0.5.

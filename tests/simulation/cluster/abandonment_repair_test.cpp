@@ -5,6 +5,8 @@
 
 #include <array>
 
+#include "coordinator/schema/catalog/definition_lease.h"
+#include "coordinator/schema/locks/lock_announcements.pb.h"
 #include "simulation/cluster/lost_member_fixture.h"
 
 namespace tessera {
@@ -681,6 +683,23 @@ TEST_F(AbandonmentRepair, DetachesTheSequenceOfADroppedColumn) {
       run_with_retries(
           "SELECT count(*) FROM pg_depend WHERE refobjsubid = 3 AND refobjid = 'orders'::regclass"),
       "0");
+}
+
+TEST_F(AbandonmentRepair, AnnouncesTheChangeOfASequence) {
+  ASSERT_EQ(run_with_retries("CREATE TABLE orders (id int PRIMARY KEY, amount int, number serial);"
+                             "SELECT create_distributed_table('orders', 'id')"),
+            "");
+  stop_lagging_worker();
+  ASSERT_EQ(run_with_retries("ALTER TABLE orders DROP number, ALTER amount TYPE numeric"), "");
+  lose_workers();
+  const auto is_announced = std::make_shared<bool>(false);
+  tap.add_listener([is_announced](const TappedFrame& frame) {
+    const auto request = frame.parse_request<proto::AnnounceLockRequest>();
+    *is_announced |= request && request->table_oids(0) == kDefinitionListOid;
+  });
+  abandon_lost_workers();
+  simulator.run_for(20s);
+  EXPECT_TRUE(*is_announced);
 }
 
 TEST_F(AbandonmentRepair, FindsARedistributionAfterALostLocalRewrite) {

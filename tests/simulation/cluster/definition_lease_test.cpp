@@ -52,5 +52,47 @@ TEST(DefinitionLease, DdlInDoubtBlocksItsOwnDefinitions) {
   }
 }
 
+// Returns the duration of `ddl` on the first coordinator.
+Duration measure_ddl(ScenarioCluster& cluster, const std::string& ddl) {
+  SqlClient& migration = open_client(cluster, 0);
+  EXPECT_EQ(cluster.run_query(migration, "SELECT count(*) FROM accounts"), "64");
+  const Duration start_time = cluster.simulator.get_elapsed_time();
+  EXPECT_EQ(cluster.run_query(migration, ddl), "");
+  return cluster.simulator.get_elapsed_time() - start_time;
+}
+
+TEST(DefinitionLease, DdlWaitsForOneLeaseOfAPausedCoordinator) {
+  ScenarioCluster cluster;
+  cluster.coordinators[1].process.pause_process();
+  cluster.simulator.run_for(10s);
+  const Duration duration = measure_ddl(cluster, "CREATE TABLE audits (id int)");
+  EXPECT_GE(duration, 1s);
+  EXPECT_LT(duration, 1500ms);
+}
+
+TEST(DefinitionLease, UserSchemaShadowsAViewOnACoordinatorThatIsCutOff) {
+  ScenarioCluster cluster;
+  SqlClient& migration = open_client(cluster, 0);
+  SqlClient& reader = open_client(cluster, 1);
+  ASSERT_EQ(cluster.run_query(migration, R"(CREATE ROLE clerk SUPERUSER;
+      CREATE VIEW fees AS SELECT 1; CREATE TABLE migrations (id int))"),
+            "");
+  ASSERT_EQ(cluster.run_query(migration, R"(BEGIN; INSERT INTO migrations VALUES (1);
+      CREATE SCHEMA clerk; CREATE VIEW clerk.fees AS SELECT 2)"),
+            "");
+  ASSERT_EQ(cluster.run_query(reader, "SET ROLE clerk; TABLE fees"), "1");
+  cluster.simulator.run_for(500ms);
+  cluster.simulator.partition_processes(cluster.coordinators[0].process,
+                                        cluster.coordinators[1].process);
+  ScenarioCluster::start_query(migration, "COMMIT");
+  const Duration deadline = cluster.simulator.get_elapsed_time() + 30s;
+  while (cluster.run_query(reader, "SELECT count(*) FROM migrations") != "1") {
+    ASSERT_LT(cluster.simulator.get_elapsed_time(), deadline);
+    cluster.run_query(reader, "TABLE fees");
+    cluster.simulator.run_for(5ms);
+  }
+  EXPECT_EQ(cluster.run_query(reader, "TABLE fees"), "2");
+}
+
 }  // namespace
 }  // namespace tessera

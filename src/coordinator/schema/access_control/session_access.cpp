@@ -12,7 +12,7 @@
 namespace tessera {
 namespace {
 
-constexpr Duration kRevisionLifetime = 1s;
+constexpr Duration kRevisionLifetime = kDefinitionLeaseDuration;
 // That of the catalog, which DDL needs anyway.
 constexpr ShardId kRoleLockShardId = 0;
 

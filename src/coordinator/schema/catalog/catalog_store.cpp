@@ -506,7 +506,9 @@ void CatalogStore::record_change(const RelationDescriptor& entry, const Descript
 void CatalogStore::record_name_changes(const RelationDescriptor* old_entry,
                                        const RelationDescriptor* new_entry) {
   const RelationDescriptor& entry = new_entry != nullptr ? *new_entry : *old_entry;
-  if (entry.persistence == RelationPersistence::kTemporary) return;
+  if (entry.persistence == RelationPersistence::kTemporary ||
+      (entry.kind == RelationKind::kSchema && is_temporary_schema(entry.name)))
+    return;
   const bool keeps_name = old_entry != nullptr && new_entry != nullptr &&
                           get_name_key(*old_entry) == get_name_key(*new_entry);
   const bool adds_name = new_entry != nullptr && !keeps_name;
@@ -638,6 +640,7 @@ void CatalogStore::discard_changes() {
   new_names_.clear();
   has_revoked_locks_ = false;
   has_unchecked_changes_ = false;
+  has_expired_leases_ = false;
   created_ids_.clear();
   unreadable_index_ids_.clear();
   locked_ids_.clear();
@@ -648,7 +651,7 @@ void CatalogStore::discard_changes() {
 Task<> CatalogStore::publish_changes() {
   std::vector<CatalogKey> keys = list_changed_keys();
   for (const auto& [key, descriptor] : get_changes()) loop_.descriptor_cache.invalidate_key(key);
-  const bool waits_for_expiry = has_unchecked_changes_;
+  const bool waits_for_expiry = has_unchecked_changes_ && !has_expired_leases_;
   const bool waits_for_poll = has_revoked_locks_;
   discard_changes();
   if (keys.empty()) co_return;

@@ -107,6 +107,8 @@ class CatalogStore {
   [[nodiscard]] bool has_unchecked_changes() const {
     return has_unchecked_changes_ && !list_changed_keys().empty();
   }
+  // No loop has a lease from now until the commit, so publish_changes need not wait for an expiry.
+  void record_lease_expiry() { has_expired_leases_ = true; }
   [[nodiscard]] bool has_changed_entry(const RelationDescriptor& entry) const {
     return get_changes().contains(get_oid_key(entry));
   }
@@ -194,6 +196,7 @@ class CatalogStore {
   std::vector<QualifiedName> new_names_;
   // A loop that misses one of the changes would not learn of it from a shard.
   bool has_unchecked_changes_ = false;
+  bool has_expired_leases_ = false;
   bool has_revoked_locks_ = false;
   uint64_t change_count_ = 0;
   TemporarySchema temporary_schema_;

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "coordinator/schema/catalog/invalidation.h"
 #include "coordinator/schema/locks/lock_announcements.h"
 #include "coordinator/state/session_context.h"
 
@@ -18,10 +17,9 @@ Task<> remove_announcements(LoopContext& loop, std::vector<LockAnnouncement> ann
 }  // namespace
 
 Task<> announce_definition_changes(SessionContext& session) {
-  const AnnouncementResult result =
-      co_await session.access_share_locks.announce_lock(kDefinitionListOid);
-  if (result == AnnouncementResult::kIncomplete)
-    co_await session.transaction.sleep_for(kUncheckedEntryLifetime);
+  const AnnouncementResult result = co_await session.access_share_locks.announce_lock(
+      kDefinitionListOid, kUncheckedEntryLifetime);
+  if (result == AnnouncementResult::kIncomplete) session.catalog.record_lease_expiry();
 }
 
 Task<> delete_definition_announcement(SessionContext& session, TransactionId id) {
@@ -37,7 +35,7 @@ Task<> delete_definition_announcement(SessionContext& session, TransactionId id)
 Task<> renew_definition_lease(LoopContext& loop, SessionTransaction& transaction) {
   CatalogState& state = loop.catalog_state;
   const TimePoint start_time = loop.event_loop.get_time();
-  if (start_time + kUncheckedEntryLifetime / 2 < state.lease_expiry_time ||
+  if (start_time + kDefinitionLeaseDuration / 2 < state.lease_expiry_time ||
       has_announced_definition_change(loop))
     co_return;
   AnnouncementStore store(loop.catalog_plans, transaction);
@@ -47,7 +45,7 @@ Task<> renew_definition_lease(LoopContext& loop, SessionTransaction& transaction
   });
   if (announcements.empty()) {
     state.lease_expiry_time =
-        std::max(state.lease_expiry_time, start_time + kUncheckedEntryLifetime);
+        std::max(state.lease_expiry_time, start_time + kDefinitionLeaseDuration);
   } else if (!std::exchange(state.is_removing_announcements, true)) {
     // Their coordinators can have failed.
     loop.event_loop.spawn_task(remove_announcements(loop, std::move(announcements)));

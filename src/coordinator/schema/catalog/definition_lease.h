@@ -1,6 +1,8 @@
 #pragma once
 
+#include "coordinator/schema/catalog/invalidation.h"
 #include "coordinator/state/session_transaction.h"
+#include "replication/protocol_constants.h"
 
 // No shard checks a cached routine, type or absence of a name. These rules keep a loop from using
 // one after the commit of its change, even if the committing coordinator fails or is cut off:
@@ -8,14 +10,17 @@
 // 1. The transaction announces kDefinitionListOid before its commit. A loop that has the
 //    announcement uses no such entry, and invalidates them when the announcement ends.
 // 2. An entry expires with the lease that its loop had when it read the entry. A lease lasts for
-//    kUncheckedEntryLifetime from a read of the catalog that has found no such announcement.
-// 3. If a loop does not acknowledge the announcement, the commit waits for that long.
+//    kDefinitionLeaseDuration from a read of the catalog that has found no such announcement.
+// 3. If a loop does not acknowledge the announcement, the commit waits until the announcement has
+//    been stored for kUncheckedEntryLifetime.
 namespace tessera {
 
 struct SessionContext;
 
 // The OID of pg_depend.
 inline constexpr uint32_t kDefinitionListOid = 2608;
+// It ends within kUncheckedEntryLifetime on the clock of any other coordinator.
+inline constexpr Duration kDefinitionLeaseDuration = subtract_drift_margin(kUncheckedEntryLifetime);
 
 inline bool has_announced_definition_change(const LoopContext& loop) {
   return loop.lock_announcements.contains(kDefinitionListOid);

@@ -291,8 +291,11 @@ Task<DescriptorPtr> SessionCatalog::search_schemas(const ast::TableName& name, b
 // was read after the table's version holds for as long as shards accept that version.
 TimePoint SessionCatalog::get_min_absence_time(const RelationDescriptor& entry) const {
   const TimePoint now = get_loop().event_loop.get_time();
-  if (entry.kind != RelationKind::kTable || has_changed_entry(entry))
-    return has_announced_definition_change(get_loop()) ? now : now - kUncheckedEntryLifetime;
+  if (entry.kind != RelationKind::kTable || has_changed_entry(entry)) {
+    const TimePoint expiry_time = get_loop().catalog_state.lease_expiry_time;
+    const bool has_lease = now < expiry_time && !has_announced_definition_change(get_loop());
+    return has_lease ? expiry_time - kDefinitionLeaseDuration : now;
+  }
   const auto* cached = get_loop().descriptor_cache.find_entry(get_name_key(entry));
   return cached != nullptr ? cached->load_time : now;
 }

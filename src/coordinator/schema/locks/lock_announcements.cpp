@@ -4,6 +4,7 @@
 
 #include "coordinator/commands/ddl/background_transaction.h"
 #include "coordinator/coordinator_loops.h"
+#include "coordinator/schema/catalog/definition_lease.h"
 #include "coordinator/schema/catalog/invalidation.h"
 #include "coordinator/schema/locks/lock_announcements.pb.h"
 #include "coordinator/schema/locks/target_locks.h"
@@ -158,6 +159,8 @@ struct Broadcast {
   LockAnnouncement announcement;
   // An older map can lack a coordinator that has not read the stored announcement.
   uint64_t min_map_version = 0;
+  // For a loop that counts as alive.
+  Duration call_timeout = kAnnouncementTimeout;
   std::vector<CoordinatorLoop> acknowledged_loops{};
   bool has_committing_reader = false;
   LockModes target_modes = 0;
@@ -165,7 +168,7 @@ struct Broadcast {
   Task<> send_announcement(CoordinatorLoop recipient) {
     const auto request = encode_announcement<proto::AnnounceLockRequest>(announcement);
     const auto result = co_await recipient.peer->call_method<proto::AnnounceLockResponse>(
-        request, recipient.is_alive ? kAnnouncementTimeout : kDeadCoordinatorTimeout);
+        request, recipient.is_alive ? call_timeout : kDeadCoordinatorTimeout);
     has_committing_reader |= result.response.has_committing_reader();
     target_modes |= result.response.target_modes();
     if (result.status == RpcStatus::kOk || has_exited(recipient, result.status, *result.error)) {
@@ -241,11 +244,13 @@ Task<> fetch_lock_announcements(LoopContext& loop, SessionTransaction& transacti
 
 Task<AnnouncementResult> announce_exclusive_lock(LoopContext& loop, SessionTransaction& transaction,
                                                  LockAnnouncement announcement, Duration timeout) {
-  const TimePoint deadline = loop.event_loop.get_time() + timeout;
   record_announcement(loop, announcement, expire_stored_announcement);
   AnnouncementStore store(loop.catalog_plans, transaction);
   const uint64_t min_map_version = co_await store.insert_announcement(announcement);
+  const TimePoint deadline = loop.event_loop.get_time() + timeout;
   Broadcast broadcast{loop, announcement, min_map_version};
+  // The leases have expired after `timeout`, so a later acknowledgment has no use.
+  if (announcement.table_oids.front() == kDefinitionListOid) broadcast.call_timeout = timeout;
   if (!co_await broadcast.run_rounds(transaction, deadline)) {
     loop.event_loop.spawn_task(repeat_broadcast(std::move(broadcast)));
     co_return AnnouncementResult::kIncomplete;

@@ -11,8 +11,8 @@ void serve_lock_announcements(LoopContext& loop);
 // Sets LoopContext::has_fetched_lock_announcements.
 Task<> fetch_lock_announcements(LoopContext& loop, SessionTransaction& transaction);
 
-// Returns kIncomplete after `timeout`, or after one attempt if that takes longer. The announcement
-// is then repeated in the background.
+// Returns kIncomplete once the announcement has been stored for `timeout`, or after one attempt if
+// that takes longer. The announcement is then repeated in the background.
 Task<AnnouncementResult> announce_exclusive_lock(LoopContext& loop, SessionTransaction& transaction,
                                                  LockAnnouncement announcement, Duration timeout);
 // Repeats an acknowledged announcement once. Returns true if the result is kComplete.
