@@ -12,3 +12,4 @@ A shared lock on the member conflicts only with `DROP ROLE`. The stored format i
 **Cost:** One more lock request for each changed membership.
 
 **Tests:** `test_grants_to_members_in_opposite_orders_deadlock`, `test_commit_keeps_concurrent_revocation_from_its_member`, `test_grant_to_altered_role_overtakes_its_drop`.
+`test_open_transaction_blocks_revoke` required that a `REVOKE` abort its member's open change of a setting. It now requires that both commit and the revocation holds, and tests the abort with `ALTER ROLE`.

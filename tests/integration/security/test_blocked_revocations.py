@@ -21,6 +21,10 @@ def test_open_transaction_blocks_revoke(start_cluster):
     check_equal(run_statement(client, "COMMIT"), "ok")
     client.execute("BEGIN; ALTER ROLE CURRENT_USER SET work_mem = 100")
     check_equal(run_statement(superuser, "REVOKE readers FROM client"), "ok")
+    check_equal(run_statement(client, "COMMIT"), "ok")
+    check_equal(client.execute("SELECT pg_has_role('readers', 'MEMBER')").fetchone(), (False,))
+    client.execute("BEGIN; ALTER ROLE CURRENT_USER SET work_mem = 200")
+    check_equal(run_statement(superuser, "ALTER ROLE client NOINHERIT"), "ok")
     with pytest.raises(psycopg.OperationalError, match="aborted"):
         client.execute("COMMIT")
 
