@@ -21,6 +21,9 @@ Release 0.6 therefore made exceptions, whose causes are now removed:
 | An unread argument has a column | The column determines an aggregate's level, and must be grouped | The argument stays in a branch that is never taken |
 | The function has had a `GRANT` or `REVOKE` | An inlined call needs `EXECUTE` even if the plan omits it | It is inlined if an argument is volatile. Including stable session calls gave needless 42501 errors in an independent model run |
 
+A body that calls another stored function is not inlined. An attempt loaded the functions that an unquoted body refers to with each statement, and inlined such a body if an argument was volatile.
+That fixed the reported case, but no quoted body. For two mutually recursive functions it omitted a call that PostgreSQL makes, so it was discarded.
+
 **Cost:** After a `REVOKE`, such a call with a volatile argument needs `EXECUTE` even in a branch that a constant excludes.
 
 **Tests:** `test_inlined_function_skips_unread_argument`, `test_inlined_function_skips_read_argument`, `test_inlined_function_evaluates_unused_branch`,
